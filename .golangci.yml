@@ -1,0 +1,11 @@
+version: "2"
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, unconvert, usetesting]
+  settings:
+    misspell:
+      ignore-rules: [neighbours, catalogue, cancelled, labelled, licence]
+  exclusions:
+    presets: [std-error-handling]
+formatters:
+  enable: [gofmt]

@@ -1,0 +1,122 @@
+// Package catalog describes the fleet: which farms, turbines and sensors should
+// exist, with their names, units and rates. A Catalog never changes once built;
+// an edit makes the next version.
+package catalog
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Catalog is one version of the fleet's description.
+type Catalog struct {
+	Version int `json:"version"`
+	// Kinds is indexed by sample.KindID. Later versions only append to it: a kind
+	// that is dropped or changes component stays here, in no model.
+	Kinds  []Kind  `json:"kinds"`
+	Models []Model `json:"models"`
+	Farms  []Farm  `json:"farms"` // By rising ID.
+}
+
+// Class says how a sensor's values behave.
+type Class string
+
+// The classes of sensor.
+const (
+	Analog    Class = ""
+	Counter   Class = "counter"
+	Switch    Class = "switch"
+	State     Class = "state"
+	Direction Class = "direction"
+)
+
+// The values of a turbine's State sensor.
+const (
+	StateStopped = iota
+	StateProducing
+	StateCurtailed // Producing, below what the wind allows.
+	StateService
+	StateFault
+)
+
+// Kind is a numbered set of like sensors. Two models may each have a kind of the
+// same name.
+type Kind struct {
+	ID        sample.KindID `json:"id"`
+	Name      string        `json:"name"`
+	Component string        `json:"component"`
+	Count     int           `json:"count"`
+	Unit      string        `json:"unit"`
+	Hz        float64       `json:"hz"`
+	Min       float64       `json:"min"`
+	Max       float64       `json:"max"`
+	Class     Class         `json:"class,omitempty"`
+	// OnChange sensors report only when their value changes.
+	OnChange bool `json:"on_change,omitempty"`
+	// Aliases are site tags for the whole kind; Tags, if set, has one for each sensor.
+	Aliases []string `json:"aliases,omitempty"`
+	Tags    []string `json:"tags,omitempty"`
+}
+
+// Model is a type of turbine.
+type Model struct {
+	Name  string          `json:"name"`
+	Kinds []sample.KindID `json:"kinds"` // Rising.
+}
+
+// Farm is one site, with its own edge machines and link.
+type Farm struct {
+	ID       int       `json:"id"` // From 1.
+	Name     string    `json:"name,omitempty"`
+	Turbines []Turbine `json:"turbines"` // By rising ID.
+}
+
+// Turbine is one machine of a farm.
+type Turbine struct {
+	ID         int   `json:"id"`    // From 1, within the farm.
+	Model      int   `json:"model"` // Index into Models.
+	Feeder     int   `json:"feeder"`
+	Neighbours []int `json:"neighbours,omitempty"`
+	// Hz, if set, is the rate of all of this turbine's sensors.
+	Hz float64 `json:"hz,omitempty"`
+}
+
+// Farm returns the farm with that id, or nil.
+func (c *Catalog) Farm(id int) *Farm {
+	i := sort.Search(len(c.Farms), func(i int) bool { return c.Farms[i].ID >= id })
+	if i == len(c.Farms) || c.Farms[i].ID != id {
+		return nil
+	}
+	return &c.Farms[i]
+}
+
+// Turbine returns the turbine with that id, or nil. The farm may be nil.
+func (f *Farm) Turbine(id int) *Turbine {
+	if f == nil {
+		return nil
+	}
+	i := sort.Search(len(f.Turbines), func(i int) bool { return f.Turbines[i].ID >= id })
+	if i == len(f.Turbines) || f.Turbines[i].ID != id {
+		return nil
+	}
+	return &f.Turbines[i]
+}
+
+// Has reports whether a turbine, which may be nil, has sensors of a kind.
+func (c *Catalog) Has(t *Turbine, kind sample.KindID) bool {
+	if t == nil {
+		return false
+	}
+	_, ok := slices.BinarySearch(c.Models[t.Model].Kinds, kind)
+	return ok
+}
+
+// Hz returns the declared rate of a kind on a turbine.
+func (c *Catalog) Hz(t *Turbine, kind sample.KindID) float64 {
+	if t.Hz > 0 {
+		return t.Hz
+	}
+	return c.Kinds[kind].Hz
+}

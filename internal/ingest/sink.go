@@ -1,0 +1,75 @@
+// Package ingest turns what gateways send into checked batches, one file a
+// protocol, and hands them to a Sink. An acknowledgement means the same on every
+// protocol: two machines of the farm hold the samples.
+package ingest
+
+import (
+	"context"
+	"errors"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Batch is everything that one source has for a span of farm time.
+type Batch struct {
+	// Span holds every sample in Runs, and the source will send no other in it. A
+	// batch with no runs is a progress heartbeat. Span.From is the last batch's
+	// Span.To, unless Before is set. The span may be empty, to carry only a Note.
+	Span sample.Span
+	// Before says why the source has nothing just before Span: it has only now
+	// started (report.SourceSilent), or it ran out of room (report.SourceDropped).
+	Before report.Reason
+	// Runs is encoded runs, checked against the catalogue, with each sensor's times
+	// rising. It is not used after Append returns.
+	Runs []byte
+	// Note is kept with the same care as samples, and returned by Open until the
+	// source's progress passes NoteUntil. It lets a protocol without sequence numbers
+	// carry its state over to another machine.
+	Note      []byte
+	NoteUntil sample.Time
+}
+
+// Position is how far a source had come.
+type Position struct {
+	// Through is the end of what the farm holds, or zero. It may not all have been
+	// acknowledged, so a source resumes from its last acknowledgement if that is earlier.
+	Through sample.Time
+	Notes   [][]byte // Oldest first.
+}
+
+// Source is one gateway's part of one turbine. Two sources never share a component.
+type Source struct {
+	Turbine    int
+	Components []string // Nil for all.
+}
+
+// Errors from a Sink.
+var (
+	ErrNotReady = errors.New("this edge machine is not ready for data")
+	ErrReplaced = errors.New("another connection now sends this turbine's data")
+)
+
+// Sink is the farm, as one edge machine's gateways see it.
+type Sink interface {
+	// Catalog is nil until headquarters has sent one.
+	Catalog() *catalog.Catalog
+	// Healthy is false while this machine is out of touch with most of its farm.
+	// A gateway should then prefer another, and stay only if there is none.
+	Healthy() bool
+	// Home names the machine on which a turbine's samples are numbered, for
+	// protocols that don't number them, and gives its address on the farm's network.
+	Home(turbine int) (name, addr string)
+	// Open starts a session, and ends any other of the same source. Each time more
+	// of the session's batches are safe, acked is called with how many are, in all.
+	// It must not block or call the Sink.
+	Open(ctx context.Context, source Source, acked func(batches int)) (Session, Position, error)
+}
+
+// Session takes one source's batches in order. Repeating a span is harmless.
+type Session interface {
+	// Append never waits for another machine. After an error, Open again.
+	Append(b *Batch) error
+	Close()
+}

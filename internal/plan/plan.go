@@ -1,0 +1,178 @@
+// Package plan is a rule after checking: names resolved to catalogue ids, limits
+// in the tested value's unit, and nothing left to guess. The language makes plans,
+// stages run them, and they are stored, so a field's name and meaning are fixed.
+package plan
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Plan is one checked rule, valid for one version of the catalogue.
+type Plan struct {
+	Condition
+	Related []Related `cbor:",omitempty"` // Saved besides the causes. Defaults are spelled out.
+	Message string    `cbor:",omitempty"`
+}
+
+// Condition is the part of a rule that decides its alerts. Episodes survive an
+// edit that leaves it equal.
+type Condition struct {
+	Read []Sensors
+	// Turbines lists the turbines watched on each farm, rising. Nil means all.
+	Turbines map[int][]int `cbor:",omitempty"`
+	While    []Gate        `cbor:",omitempty"` // All must hold.
+	Steps    []Step        `cbor:",omitempty"`
+	Tests    []Test        // By rising severity.
+	Clear    Clear
+	Unit     string `cbor:",omitempty"` // Of the tested value.
+}
+
+// Sensors selects sensors of one kind. A turbine without that kind has none.
+type Sensors struct {
+	Kind sample.KindID
+	Only []int `cbor:",omitempty"` // Indexes from 0, rising. Nil means all.
+}
+
+// Gate is one condition of "only while", on the turbine's latest values. Where it
+// selects several sensors, all must pass.
+type Gate struct {
+	Sensors []Sensors
+	// With In, the value must be one of these. Otherwise it must lie between Low and
+	// High, which may be infinite: strictly, unless Inclusive.
+	In        []float64   `cbor:",omitempty"`
+	Low, High float64     `cbor:",omitempty"`
+	Inclusive bool        `cbor:",omitempty"`
+	Not       bool        `cbor:",omitempty"`
+	For       sample.Time `cbor:",omitempty"`
+	Text      string      // As the operator would say it: "producing".
+}
+
+// Op is what a step does.
+type Op string
+
+// The steps that calculate.
+const (
+	Take       Op = "take"    // Func merges the Group's latest values.
+	Rolling    Op = "rolling" // Func over Window; merges the Group if one is set.
+	Change     Op = "change"  // Over Window.
+	Rate       Op = "rate"    // Change over Window, for each Per.
+	Minus      Op = "minus"   // This value less Other.
+	Difference Op = "difference"
+	Compare    Op = "compare" // This value less the Peers' median, or less Other.
+)
+
+// Func is the sum that a Take or Rolling step does.
+type Func string
+
+// The functions. "take average" is Mean, "highest" Max and "lowest" Min.
+const (
+	Mean       Func = "mean"
+	Max        Func = "max"
+	Min        Func = "min"
+	Total      Func = "total"
+	Spread     Func = "spread"
+	CountAbove Func = "count above"
+	CountBelow Func = "count below"
+	RMS        Func = "rms"
+	Peak       Func = "peak"
+	StdDev     Func = "std dev"
+)
+
+// Level is a set of turbines, relative to one.
+type Level string
+
+// The levels. The zero value is no grouping.
+const (
+	Turbine    Level = "turbine"
+	Neighbours Level = "neighbours"
+	Feeder     Level = "feeder"
+	Farm       Level = "farm"
+	Farms      Level = "farms" // Only in Related.
+)
+
+// Step is one calculating stage. "group by" is folded into the step that merges.
+type Step struct {
+	Op      Op
+	Func    Func        `cbor:",omitempty"`
+	Group   Level       `cbor:",omitempty"` // Turbine, Feeder or Farm.
+	Window  sample.Time `cbor:",omitempty"` // A multiple of 100 ms.
+	Per     sample.Time `cbor:",omitempty"`
+	Limit   float64     `cbor:",omitempty"` // For CountAbove and CountBelow.
+	Other   []Sensors   `cbor:",omitempty"`
+	Scale   float64     `cbor:",omitempty"` // Other*Scale + Shift is in this value's unit.
+	Shift   float64     `cbor:",omitempty"`
+	Peers   Level       `cbor:",omitempty"` // Farm or Neighbours.
+	Percent bool        `cbor:",omitempty"`
+	Wraps   bool        `cbor:",omitempty"` // The input is a direction in degrees.
+	Unit    string      `cbor:",omitempty"` // Of the output.
+	Text    string      // As tidied: "rolling mean 10s".
+}
+
+// Severity ranks alerts. Zero is no alert.
+type Severity int
+
+// The severities.
+const (
+	Warn Severity = iota + 1
+	Alert
+	Critical
+)
+
+// String returns the word that the language uses.
+func (s Severity) String() string { return [...]string{"none", "warn", "alert", "critical"}[s] }
+
+// Check is what a test looks for.
+type Check string
+
+// The checks.
+const (
+	Above   Check = "above"   // High.
+	Below   Check = "below"   // Low.
+	Outside Check = "outside" // Low to High.
+	Stuck   Check = "stuck"
+	Silent  Check = "silent"
+)
+
+// Test raises an alert of one severity.
+type Test struct {
+	Severity  Severity
+	Check     Check
+	Low, High float64     `cbor:",omitempty"`
+	For       sample.Time `cbor:",omitempty"`
+	Times     int         `cbor:",omitempty"` // "N times in": with Within, instead of For.
+	Within    sample.Time `cbor:",omitempty"`
+	// Group is set where "group by" is followed by no merging step. The test then
+	// has one key for the group: Silent and Stuck need every member to be so, and a
+	// limit needs any one.
+	Group Level `cbor:",omitempty"`
+}
+
+// Clear ends an episode.
+type Clear struct {
+	Manual bool `cbor:",omitempty"`
+	// Check is Above or Below Limit, or empty for "back inside every test's limit".
+	Check Check   `cbor:",omitempty"`
+	Limit float64 `cbor:",omitempty"`
+	// For is how long that must last: 10 s with no "clear", and the time in "clear after".
+	For sample.Time `cbor:",omitempty"`
+}
+
+// Related is a set of streams to save with an alert.
+type Related struct {
+	Kinds []sample.KindID `cbor:",omitempty"` // Rising.
+	// OwnComponent adds the component of the sensor that fired or, for a key that
+	// merges several, of all that the rule reads.
+	OwnComponent bool `cbor:",omitempty"`
+	// From is relative to the turbines of the alert's key. Neighbours includes them.
+	From  Level
+	Farms []int `cbor:",omitempty"` // With From == Farms.
+}
+
+// Key is what an alert is about: one sensor, or a merged turbine, feeder or farm.
+type Key struct {
+	_       struct{} `cbor:",toarray"`
+	Feeder  int      // Set only for a merged feeder.
+	Turbine int      // Zero for a merged feeder or farm.
+	Kind    sample.KindID
+	Sensor  int // The sensor's index plus one; zero for any merged key.
+}

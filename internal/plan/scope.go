@@ -1,0 +1,199 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// Before and After bound an alert's window around its triggering sample.
+	Before, After = 30 * sample.Second, 30 * sample.Second
+	// Tick is the longest time between two outputs of a stage.
+	Tick = 100 * sample.Millisecond
+	// Stale is the age at which a sensor's latest value becomes unknown.
+	Stale = 3 * sample.Second
+)
+
+// Window is the span saved for an alert at t. It includes both of its ends.
+func Window(t sample.Time) sample.Span { return sample.Span{From: t - Before - 1, To: t + After} }
+
+// Part is a block of raw streams: each of Kinds on each of Turbines that has it.
+type Part struct {
+	Farm     int
+	Turbines []int
+	Kinds    []sample.KindID
+	Span     sample.Span
+}
+
+// Groups lists the part's groups that exist.
+func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
+	var out []sample.Group
+	farm := c.Farm(p.Farm)
+	for _, id := range p.Turbines {
+		turbine := farm.Turbine(id)
+		for _, kind := range p.Kinds {
+			if c.Has(turbine, kind) {
+				out = append(out, sample.Group{Turbine: id, Kind: kind})
+			}
+		}
+	}
+	return out
+}
+
+// Reach is how far before its own time an output of the step reads its inputs.
+func (s *Step) Reach() sample.Time {
+	if s.Op == Rolling {
+		return s.Window + Tick
+	}
+	return s.Window + Stale + Tick
+}
+
+// LookBack is how far before its own time the tested value depends on raw samples.
+func (c *Condition) LookBack() sample.Time {
+	var steps, gates sample.Time
+	for i := range c.Steps {
+		steps += c.Steps[i].Reach()
+	}
+	for _, g := range c.While {
+		gates = max(gates, g.For+Stale+Tick)
+	}
+	return steps + gates
+}
+
+// WarmUp is how much input must be replayed to rebuild every stage and timer.
+func (c *Condition) WarmUp() sample.Time {
+	timers := c.Clear.For
+	for _, t := range c.Tests {
+		timers = max(timers, t.For+t.Within)
+	}
+	return c.LookBack() + timers + Stale + Tick
+}
+
+// AcrossTurbines reports whether any key's value depends on several turbines.
+func (c *Condition) AcrossTurbines() bool {
+	across := func(l Level) bool { return l == Feeder || l == Farm }
+	return slices.ContainsFunc(c.Steps, func(s Step) bool { return across(s.Group) || s.Peers != "" }) ||
+		slices.ContainsFunc(c.Tests, func(t Test) bool { return across(t.Group) })
+}
+
+// Watched lists the turbines of a farm that the rule reads.
+func (c *Condition) Watched(cat *catalog.Catalog, farmID int) []int {
+	farm := cat.Farm(farmID)
+	if farm == nil {
+		return nil
+	}
+	var out []int
+	for i := range farm.Turbines {
+		t := &farm.Turbines[i]
+		if (c.Turbines == nil || slices.Contains(c.Turbines[farmID], t.ID)) &&
+			slices.ContainsFunc(c.Read, func(s Sensors) bool { return cat.Has(t, s.Kind) }) {
+			out = append(out, t.ID)
+		}
+	}
+	return out
+}
+
+// InputKinds lists, rising, the kinds that a key's first steps calculate from,
+// gates included. The zero Key stands for every key.
+func (c *Condition) InputKinds(key Key, steps int) []sample.KindID {
+	var out []sample.KindID
+	add := func(list []Sensors) {
+		for _, s := range list {
+			out = append(out, s.Kind)
+		}
+	}
+	if key.Sensor > 0 && !slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Peers != "" }) {
+		out = append(out, key.Kind)
+	} else {
+		add(c.Read)
+	}
+	for _, g := range c.While {
+		add(g.Sensors)
+	}
+	for _, s := range c.Steps[:steps] {
+		add(s.Other)
+	}
+	slices.Sort(out)
+	return slices.Compact(out)
+}
+
+// keyTurbines lists the watched turbines that a key stands for.
+func (c *Condition) keyTurbines(cat *catalog.Catalog, farm int, key Key) []int {
+	if key.Turbine != 0 {
+		return []int{key.Turbine}
+	}
+	return slices.DeleteFunc(c.Watched(cat, farm), func(id int) bool {
+		return key.Feeder != 0 && cat.Farm(farm).Turbine(id).Feeder != key.Feeder
+	})
+}
+
+// widen returns the turbines at a level around the given ones, rising.
+func widen(farm *catalog.Farm, turbines []int, level Level) []int {
+	if level == Turbine || farm == nil {
+		return turbines
+	}
+	var out []int
+	for _, t := range farm.Turbines {
+		if level == Farm || slices.ContainsFunc(turbines, func(id int) bool {
+			own := farm.Turbine(id)
+			return id == t.ID || level == Feeder && own.Feeder == t.Feeder ||
+				level == Neighbours && slices.Contains(own.Neighbours, t.ID)
+		}) {
+			out = append(out, t.ID)
+		}
+	}
+	return out
+}
+
+// Causes is the raw data from which a key's stages are recomputed over window.
+// No task reads anything up to dataFrom, when its rule came into force.
+func (c *Condition) Causes(cat *catalog.Catalog, farm int, key Key, window sample.Span, dataFrom sample.Time) Part {
+	turbines := c.keyTurbines(cat, farm, key)
+	for _, s := range c.Steps {
+		if s.Peers != "" {
+			watched := c.Watched(cat, farm)
+			turbines = slices.DeleteFunc(widen(cat.Farm(farm), turbines, s.Peers),
+				func(id int) bool { return !slices.Contains(watched, id) })
+		}
+	}
+	window.From = min(window.From, max(window.From-c.LookBack(), dataFrom))
+	return Part{Farm: farm, Turbines: turbines, Kinds: c.InputKinds(key, len(c.Steps)), Span: window}
+}
+
+// Scope is all the raw data that an alert needs: its causes first, then the
+// related streams. Parts may overlap. The zero Key gives all that any key could need.
+func (p *Plan) Scope(cat *catalog.Catalog, farm int, key Key, window sample.Span, dataFrom sample.Time) []Part {
+	parts := []Part{p.Causes(cat, farm, key, window, dataFrom)}
+	for _, r := range p.Related {
+		kinds := r.Kinds
+		if r.OwnComponent {
+			kinds = p.withOwnComponent(cat, key, kinds)
+		}
+		if r.From != Farms {
+			parts = append(parts, Part{farm, widen(cat.Farm(farm), p.keyTurbines(cat, farm, key), r.From), kinds, window})
+			continue
+		}
+		for _, other := range r.Farms {
+			parts = append(parts, Part{other, widen(cat.Farm(other), nil, Farm), kinds, window})
+		}
+	}
+	return parts
+}
+
+func (p *Plan) withOwnComponent(cat *catalog.Catalog, key Key, kinds []sample.KindID) []sample.KindID {
+	own := map[string]bool{}
+	for _, s := range p.Read {
+		if key.Sensor == 0 || s.Kind == key.Kind {
+			own[cat.Kinds[s.Kind].Component] = true
+		}
+	}
+	var out []sample.KindID
+	for i := range cat.Kinds {
+		if k := &cat.Kinds[i]; own[k.Component] || slices.Contains(kinds, k.ID) {
+			out = append(out, k.ID)
+		}
+	}
+	return out
+}

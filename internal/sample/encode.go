@@ -1,0 +1,136 @@
+package sample
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+)
+
+// HeaderSize is the size of an encoded run before its times, values and quality.
+const HeaderSize = 48
+
+const (
+	flagWide = 1 << iota
+	flagTimes
+	flagQuality
+)
+
+var le = binary.LittleEndian
+
+// ErrMalformed reports bytes that are not a run.
+var ErrMalformed = errors.New("malformed run of samples")
+
+// Append appends the run's encoding to dst. Encoded runs may be concatenated.
+func (r *Run) Append(dst []byte) []byte {
+	var flags uint16
+	if r.Wide {
+		flags |= flagWide
+	}
+	if r.Times != nil {
+		flags |= flagTimes
+	}
+	if r.Quality != nil {
+		flags |= flagQuality
+	}
+	dst = le.AppendUint16(dst, uint16(r.Kind))
+	dst = le.AppendUint16(dst, uint16(r.First))
+	dst = le.AppendUint16(dst, uint16(r.Sensors))
+	dst = le.AppendUint16(dst, flags)
+	dst = le.AppendUint32(dst, uint32(r.Count))
+	dst = le.AppendUint32(dst, r.Incarnation)
+	dst = le.AppendUint64(dst, r.Seq)
+	dst = le.AppendUint64(dst, uint64(r.Start))
+	dst = le.AppendUint64(dst, uint64(r.Step))
+	dst = le.AppendUint64(dst, uint64(r.Offset))
+	return append(append(append(dst, r.Times...), r.Values...), r.Quality...)
+}
+
+// Parse points r at the first run in data and returns that run's size. It checks
+// the layout only, not that times rise or that the sensors exist.
+func (r *Run) Parse(data []byte) (int, error) {
+	if len(data) < HeaderSize {
+		return 0, ErrMalformed
+	}
+	flags := le.Uint16(data[6:])
+	r.Kind, r.First, r.Sensors = KindID(le.Uint16(data)), int(le.Uint16(data[2:])), int(le.Uint16(data[4:]))
+	r.Count, r.Incarnation, r.Seq = int(le.Uint32(data[8:])), le.Uint32(data[12:]), le.Uint64(data[16:])
+	r.Start, r.Step, r.Offset = Time(le.Uint64(data[24:])), Time(le.Uint64(data[32:])), Time(le.Uint64(data[40:]))
+	r.Wide, r.Times, r.Quality = flags&flagWide != 0, nil, nil
+
+	values := HeaderSize
+	if flags&flagTimes != 0 {
+		values += 8 * r.Count
+	}
+	quality := values + r.Count*r.Sensors*r.Width()
+	end := quality
+	if flags&flagQuality != 0 {
+		end += r.Count * r.Sensors
+	}
+	if flags >= flagQuality<<1 || r.Count == 0 || r.Sensors == 0 || end > len(data) {
+		return 0, ErrMalformed
+	}
+	if values > HeaderSize {
+		r.Times = data[HeaderSize:values:values]
+		r.Start = r.Time(0)
+	}
+	r.Values = data[values:quality:quality]
+	if end > quality {
+		r.Quality = data[quality:end:end]
+	}
+	return end, nil
+}
+
+// Runs ranges over encoded runs that were checked on their way in, giving each
+// with its bytes. The Run is reused from one step to the next.
+func Runs(data []byte) iter.Seq2[*Run, []byte] {
+	return func(yield func(*Run, []byte) bool) {
+		var r Run
+		for len(data) > 0 {
+			n, err := r.Parse(data)
+			if err != nil {
+				panic(err)
+			}
+			if !yield(&r, data[:n]) {
+				return
+			}
+			data = data[n:]
+		}
+	}
+}
+
+// Builder concatenates runs, joining each to the one before where it continues it.
+type Builder struct {
+	data   []byte
+	last   Run // Only its header fields are kept up to date.
+	lastAt int
+}
+
+// Add appends a run, unless it has no rows.
+func (b *Builder) Add(r *Run) {
+	if r.Count == 0 {
+		return
+	}
+	if step, ok := b.continuedBy(r); ok {
+		b.last.Count, b.last.Step = b.last.Count+r.Count, step
+		le.PutUint32(b.data[b.lastAt+8:], uint32(b.last.Count))
+		le.PutUint64(b.data[b.lastAt+32:], uint64(step))
+		b.data = append(b.data, r.Values...)
+		return
+	}
+	b.last, b.lastAt = *r, len(b.data)
+	b.data = r.Append(b.data)
+}
+
+func (b *Builder) continuedBy(r *Run) (step Time, ok bool) {
+	l := &b.last
+	if l.Count == 0 || l.Times != nil || r.Times != nil || l.Quality != nil || r.Quality != nil {
+		return 0, false
+	}
+	step = r.Start - l.End()
+	return step, step > 0 && (l.Count == 1 || l.Step == step) && (r.Count == 1 || r.Step == step) &&
+		l.Kind == r.Kind && l.First == r.First && l.Sensors == r.Sensors && l.Wide == r.Wide &&
+		l.Incarnation == r.Incarnation && l.Offset == r.Offset && l.Seq+uint64(l.Count) == r.Seq
+}
+
+// Bytes returns the encoded runs.
+func (b *Builder) Bytes() []byte { return b.data }

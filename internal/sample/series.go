@@ -1,0 +1,26 @@
+package sample
+
+// Point is one sample of one instance.
+type Point struct {
+	Time        Time // Farm time.
+	Offset      Time // Farm time minus source time.
+	Seq         uint64
+	Value       float64
+	Incarnation uint32
+	Quality     Quality
+}
+
+// AppendPoints appends to dst the samples of one sensor in a run, if it has any.
+func (r *Run) AppendPoints(dst []Point, sensor int) []Point {
+	column := sensor - r.First
+	if column < 0 || column >= r.Sensors {
+		return dst
+	}
+	for row := range r.Count {
+		dst = append(dst, Point{
+			Time: r.Time(row), Offset: r.Offset, Seq: r.Seq + uint64(row),
+			Value: r.Value(row, column), Incarnation: r.Incarnation, Quality: r.QualityAt(row, column),
+		})
+	}
+	return dst
+}

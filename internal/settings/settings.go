@@ -1,0 +1,40 @@
+// Package settings is the settings file of one edge or headquarters machine.
+package settings
+
+// Node is what edge and headquarters machines have in common.
+type Node struct {
+	// Name is unique within the farm, or among headquarters' machines.
+	Name string `toml:"name"`
+	// Data is the folder for everything stored, credentials included.
+	Data string `toml:"data"`
+	// Listen is the host:port for other machines: TCP, and at headquarters UDP too.
+	Listen string `toml:"listen"`
+	// Peers has the address of every founding machine of the group, by name. A machine
+	// that is added later lists itself and at least one other, and sets Join.
+	Peers map[string]string `toml:"peers"`
+	Join  bool              `toml:"join,omitempty"`
+	// Web is the host:port of the API and pages.
+	Web string `toml:"web"`
+}
+
+// Edge is the settings of an edge machine.
+type Edge struct {
+	Node
+	Farm int `toml:"farm"`
+	// HQ lists the Listen addresses of headquarters' machines, as the farm reaches them.
+	HQ []string `toml:"hq"`
+	// Ingest is the host:port for gateways that speak the batch protocol.
+	Ingest string `toml:"ingest"`
+	// LinkMbps caps the farm's use of its link. Zero takes what the link gives.
+	LinkMbps float64 `toml:"link_mbps,omitempty"`
+	// HoldMB and OutboxMB are disk budgets. Nil takes the default.
+	HoldMB   *int64 `toml:"hold_mb,omitempty"`
+	OutboxMB *int64 `toml:"outbox_mb,omitempty"`
+	// Faults lets an admin inject faults through the API, for tests.
+	Faults bool `toml:"faults,omitempty"`
+}
+
+// HQ is the settings of a headquarters machine.
+type HQ struct {
+	Node
+}
