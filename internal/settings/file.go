@@ -1,0 +1,110 @@
+package settings
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Load reads an edge's or a headquarters machine's settings. A relative data folder is
+// taken from the file's own folder.
+func Load[T Edge | HQ](path string) (T, error) {
+	var s T
+	if err := Read(path, &s); err != nil {
+		return s, err
+	}
+	var node *Node
+	var err error
+	switch s := any(&s).(type) {
+	case *Edge:
+		node, err = &s.Node, s.validate()
+	case *HQ:
+		node, err = &s.Node, s.validate()
+	}
+	if err != nil {
+		return s, fmt.Errorf("%s: %w", path, err)
+	}
+	if !filepath.IsAbs(node.Data) {
+		node.Data = filepath.Join(filepath.Dir(path), node.Data)
+	}
+	return s, nil
+}
+
+// Read decodes any TOML file into v. It refuses a key that v has no place for, with its line.
+func Read(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
+		return fmt.Errorf("%s is saved as UTF-16: save it as UTF-8", path)
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s, line %d: there is no setting called %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s, line %d: %s", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Save writes v as a TOML file.
+func Save(path string, v any) error {
+	text, err := toml.Marshal(v)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
+func (n *Node) validate() error {
+	switch {
+	case n.Name == "":
+		return errors.New("name is missing: give this machine a name")
+	case n.Data == "":
+		return errors.New("data is missing: name a folder for this machine's data")
+	case n.Peers[n.Name] == "":
+		return fmt.Errorf("peers must list this machine, %q, with the address at which others reach it", n.Name)
+	}
+	err := errors.Join(address("listen", n.Listen), address("web", n.Web))
+	for name, addr := range n.Peers {
+		err = errors.Join(err, address("peers."+name, addr))
+	}
+	return err
+}
+
+func (e *Edge) validate() error {
+	switch {
+	case e.Farm < 1:
+		return errors.New("farm is missing: give the farm's number, from 1")
+	case len(e.HQ) == 0:
+		return errors.New("hq is missing: list the addresses of headquarters' machines")
+	case e.LinkMbps < 0, e.HoldMB != nil && *e.HoldMB < 0, e.OutboxMB != nil && *e.OutboxMB < 0:
+		return errors.New("link_mbps, hold_mb and outbox_mb cannot be below zero")
+	}
+	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest))
+	for _, addr := range e.HQ {
+		err = errors.Join(err, address("hq", addr))
+	}
+	return err
+}
+
+func address(key, value string) error {
+	if _, _, err := net.SplitHostPort(value); err != nil {
+		return fmt.Errorf("%s must be a host and a port, such as \"10.0.0.5:7400\", and is %q", key, value)
+	}
+	return nil
+}

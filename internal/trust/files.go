@@ -1,0 +1,109 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// AuthorityFile returns where a data folder keeps the authority's certificate, as PEM.
+func AuthorityFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "ca.pem") }
+
+// NodeFile returns where a data folder keeps its machine's certificate and key, as PEM.
+// They share a file, so that a crash during renewal cannot part them.
+func NodeFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "node.pem") }
+
+func signerFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "signer.pem") }
+
+// Save writes the credentials into a data folder, for its owner's eyes only.
+func (c *Credentials) Save(dataDir string) error {
+	if err := writeFile(AuthorityFile(dataDir), certificatePEM(c.authority)); err != nil {
+		return err
+	}
+	return writePair(NodeFile(dataDir), c.Certificate())
+}
+
+// Load reads the credentials in a data folder.
+func Load(dataDir string) (*Credentials, error) {
+	cert, err := readPair(NodeFile(dataDir))
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(AuthorityFile(dataDir))
+	if err != nil {
+		return nil, fmt.Errorf("read credentials: %w", err)
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no PEM certificate", AuthorityFile(dataDir))
+	}
+	authority, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", AuthorityFile(dataDir), err)
+	}
+	return NewCredentials(cert, authority)
+}
+
+// Save writes the authority, with its secret key, into a data folder.
+func (a *Authority) Save(dataDir string) error { return writePair(signerFile(dataDir), a.cert) }
+
+// LoadAuthority reads the authority that Save wrote.
+func LoadAuthority(dataDir string) (*Authority, error) {
+	cert, err := readPair(signerFile(dataDir))
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{cert: cert}, nil
+}
+
+func certificatePEM(cert *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})
+}
+
+func readPair(path string) (tls.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("read credentials: %w", err)
+	}
+	cert, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return cert, nil
+}
+
+func writePair(path string, cert tls.Certificate) error {
+	key, err := x509.MarshalPKCS8PrivateKey(cert.PrivateKey)
+	if err != nil {
+		return fmt.Errorf("encode the key for %s: %w", path, err)
+	}
+	return writeFile(path, append(certificatePEM(cert.Leaf), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...))
+}
+
+// writeFile leaves the old file or the new one after a crash, never a part of either.
+func writeFile(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(dir, ".new-*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(f.Name()))
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
