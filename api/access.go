@@ -1,0 +1,69 @@
+package api
+
+// Role is what a person or token may do. Each includes the one before.
+type Role string
+
+// The roles.
+const (
+	Viewer   Role = "viewer"   // Reads alerts, snapshots, rules and health.
+	Operator Role = "operator" // Edits rules, handles alerts and reviews snapshots.
+	Admin    Role = "admin"    // Manages the catalogue, people, machines and storage.
+)
+
+// Caller is who a request came from.
+type Caller struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+}
+
+// SignIn starts a session.
+type SignIn struct {
+	Name     string `json:"name"`
+	Password string `json:"password"`
+}
+
+// SignInLink is a path that signs a browser in once, as whoever asked for it.
+type SignInLink struct {
+	Next    string `json:"next,omitempty"` // The page to open afterwards.
+	Path    string `json:"path,omitempty"`
+	Expires Time   `json:"expires,omitempty"`
+}
+
+// User is a person who can sign in. In a change, what is left out stays.
+type User struct {
+	Name     string `json:"name,omitempty"`
+	Role     Role   `json:"role,omitempty"`
+	Password string `json:"password,omitempty"` // Never given back.
+	Created  Time   `json:"created,omitempty"`
+}
+
+// PasswordChange changes the caller's own password.
+type PasswordChange struct {
+	Old string `json:"old"`
+	New string `json:"new"`
+}
+
+// Token lets a script use the API.
+type Token struct {
+	Name    string `json:"name"`
+	Role    Role   `json:"role"`
+	Expires Time   `json:"expires,omitempty"`
+	Created Time   `json:"created,omitempty"`
+	By      string `json:"by,omitempty"`
+	Secret  string `json:"secret,omitempty"` // Shown once, when the token is made.
+}
+
+// AuditEntry is one change, or one sign-in.
+type AuditEntry struct {
+	At      Time   `json:"at"`
+	Who     string `json:"who"`
+	From    string `json:"from"`    // The caller's network address.
+	Machine string `json:"machine"` // That took the request.
+	What    string `json:"what"`
+}
+
+// AuditPage is part of the audit log, newest first.
+type AuditPage struct {
+	Entries []AuditEntry `json:"entries"`
+	Next    string       `json:"next,omitempty"` // Pass as "page" for older ones.
+}

@@ -1,0 +1,111 @@
+package api
+
+// Key is what an alert or a derived stream is about: one sensor, or a merged
+// turbine, feeder or (with nothing set) farm.
+type Key struct {
+	Feeder  int `json:"feeder,omitempty"`
+	Turbine int `json:"turbine,omitempty"`
+	Kind    int `json:"kind,omitempty"`   // A catalogue id; meaningful only with Sensor.
+	Sensor  int `json:"sensor,omitempty"` // Within the kind, from 1.
+}
+
+// The states of a snapshot, for one alert or for all its members.
+const (
+	Pending    = "pending"    // The farm has not yet given the alert its snapshot id.
+	Collecting = "collecting" // Headquarters has acknowledged no record yet.
+	Partial    = "partial"    // Saved, with a list of what is missing.
+	Complete   = "complete"   // Saved, with nothing missing.
+)
+
+// Alert is one episode of one rule on one key.
+type Alert struct {
+	ID   string `json:"id"`
+	Farm int    `json:"farm"`
+	Key
+	SensorName  string `json:"sensor_name,omitempty"`
+	Rule        int    `json:"rule"`
+	RuleVersion int    `json:"rule_version"`
+	RuleName    string `json:"rule_name,omitempty"`
+	Message     string `json:"message,omitempty"` // The rule's instruction to the operator.
+	Severity    string `json:"severity"`          // "warn", "alert" or "critical".
+	Value       Float  `json:"value"`
+	Unit        string `json:"unit,omitempty"`
+
+	Time     Time `json:"time"`               // Of the sample that made the rule true.
+	Raised   Time `json:"raised"`             // When the farm's detector fired.
+	Received Time `json:"received,omitempty"` // When headquarters first had it.
+
+	Active    bool   `json:"active"`
+	Cleared   Time   `json:"cleared,omitempty"`
+	ClearedBy string `json:"cleared_by,omitempty"` // Empty when the value recovered.
+	Unchecked bool   `json:"unchecked,omitempty"`  // Active, but its "only while" is false.
+	Shelved   bool   `json:"shelved,omitempty"`
+	Ack       *Ack   `json:"ack,omitempty"`
+
+	Snapshot string `json:"snapshot,omitempty"` // Empty while State is Pending.
+	State    string `json:"state"`
+	Revision int    `json:"revision,omitempty"` // Of the saved record, from 1.
+	Saved    Time   `json:"saved,omitempty"`
+}
+
+// Ack is a person's acknowledgement.
+type Ack struct {
+	By   string `json:"by"`
+	Note string `json:"note,omitempty"`
+	At   Time   `json:"at"`
+}
+
+// AlertPage is part of a search's result, newest first.
+type AlertPage struct {
+	Alerts []Alert `json:"alerts"`
+	Next   string  `json:"next,omitempty"` // Pass as "page" for older ones.
+}
+
+// Action asks to acknowledge or clear the listed alerts, or all of a snapshot's.
+type Action struct {
+	Alerts   []string `json:"alerts,omitempty"`
+	Snapshot string   `json:"snapshot,omitempty"`
+	Note     string   `json:"note,omitempty"`
+}
+
+// Done says how many things a request applied to.
+type Done struct {
+	Count int `json:"count"`
+}
+
+// The types of Event.
+const (
+	EventRaised   = "raised"
+	EventAssigned = "assigned" // An alert that was raised as Pending now has its snapshot id.
+	EventCleared  = "cleared"
+	EventSnapshot = "snapshot" // State or Revision has changed.
+	EventUpdated  = "updated"  // Ack, Shelved or Unchecked has changed.
+	// EventCurrent restates an alert, after the feed could not resume exactly.
+	EventCurrent = "current"
+)
+
+// Event is one change in the live feed, with the whole alert as it then stood.
+type Event struct {
+	Type  string `json:"type"`
+	Alert Alert  `json:"alert"`
+}
+
+// Batch is one message of the live feed. One with no events is a heartbeat.
+type Batch struct {
+	Cursor string  `json:"cursor,omitempty"` // Resumes the feed after this batch.
+	Now    Time    `json:"now"`
+	Events []Event `json:"events"`
+}
+
+// Shelf quiets a farm's, a rule's or a turbine's alerts until it expires. They are
+// still recorded and captured.
+type Shelf struct {
+	ID      string `json:"id,omitempty"`
+	Farm    int    `json:"farm,omitempty"`
+	Turbine int    `json:"turbine,omitempty"`
+	Rule    int    `json:"rule,omitempty"`
+	Reason  string `json:"reason"`
+	By      string `json:"by,omitempty"`
+	From    Time   `json:"from,omitempty"`
+	Until   Time   `json:"until"`
+}

@@ -1,0 +1,113 @@
+package api
+
+// Node says which machine answered, and to whom.
+type Node struct {
+	Role    string `json:"role"` // "hq" or "edge".
+	Farm    int    `json:"farm,omitempty"`
+	Name    string `json:"name"`
+	Now     Time   `json:"now"`
+	Config  int    `json:"config"`  // The version of rules, catalogue and access together.
+	Catalog int    `json:"catalog"` // Zero until a farm has first heard from headquarters.
+	Faults  bool   `json:"faults,omitempty"`
+	You     Caller `json:"you"`
+}
+
+// Fleet is the health of what one machine can see: at a farm, only that farm.
+type Fleet struct {
+	Now    Time      `json:"now"`
+	Config int       `json:"config"`
+	HQ     []Machine `json:"hq,omitempty"`
+	Farms  []Farm    `json:"farms"`
+}
+
+// Farm is the health of one farm and its link.
+type Farm struct {
+	ID       int    `json:"id"`
+	Name     string `json:"name,omitempty"`
+	Turbines int    `json:"turbines"`
+	LinkUp   bool   `json:"link_up"`
+	// LastContact is when a message last crossed the link. At headquarters, the
+	// fields below are as old as that.
+	LastContact  Time      `json:"last_contact,omitempty"`
+	Config       int       `json:"config"`
+	Epoch        uint64    `json:"epoch"`
+	OpenCuts     int       `json:"open_cuts"`
+	BacklogBytes int64     `json:"backlog_bytes"`
+	Oldest       Time      `json:"oldest_unsent,omitempty"`
+	LinkBits     float64   `json:"link_bits_per_s"`
+	Edges        []Machine `json:"edges"`
+}
+
+// Machine is the health of one machine. The figures are for edges only.
+type Machine struct {
+	Name         string   `json:"name"`
+	State        string   `json:"state"` // "live", "joining" or "down".
+	Leader       bool     `json:"leader,omitempty"`
+	Since        Time     `json:"since,omitempty"`
+	ClockOffset  float64  `json:"clock_offset_s"`
+	HorizonLag   float64  `json:"horizon_lag_s"`
+	MemoryBytes  int64    `json:"memory_bytes"`
+	HoldBytes    int64    `json:"hold_bytes"`
+	HoldBudget   int64    `json:"hold_budget"`
+	OutboxBytes  int64    `json:"outbox_bytes"`
+	OutboxBudget int64    `json:"outbox_budget"`
+	SensorsSeen  int      `json:"sensors_seen"`
+	SensorsDue   int      `json:"sensors_due"`
+	Problems     []string `json:"problems,omitempty"`
+}
+
+// The types of Fault.
+const (
+	FaultStallRule       = "stall_rule"       // Rule's tasks on this edge.
+	FaultStallChannels   = "stall_channels"   // Those out of this edge's shards of Component.
+	FaultSuppressMarkers = "suppress_markers" // On the channels of Turbine's Component.
+	FaultSlowDisk        = "slow_disk"        // Each sync takes DelaySeconds longer.
+)
+
+// Fault is injected into one edge machine whose settings allow it.
+type Fault struct {
+	Type         string  `json:"type"`
+	Seconds      float64 `json:"seconds"` // How long it lasts.
+	Rule         int     `json:"rule,omitempty"`
+	Turbine      int     `json:"turbine,omitempty"`
+	Component    string  `json:"component,omitempty"`
+	DelaySeconds float64 `json:"delay_s,omitempty"`
+}
+
+// CatalogImport holds the text of a site's spreadsheets. One that is left out
+// keeps that half of the catalogue as it is.
+type CatalogImport struct {
+	Sensors []byte `json:"sensors,omitempty"` // Base64 in JSON, since files come in any encoding.
+	Layout  []byte `json:"layout,omitempty"`
+	DryRun  bool   `json:"dry_run,omitempty"`
+}
+
+// CatalogChange is the result of changing the catalogue.
+type CatalogChange struct {
+	Version  int      `json:"version"`
+	Farms    int      `json:"farms"`
+	Turbines int      `json:"turbines"`
+	Sensors  int      `json:"sensors"`
+	Rules    int      `json:"rules"` // Checked again.
+	Notes    []string `json:"notes,omitempty"`
+}
+
+// The events that a Webhook can take.
+const (
+	HookAlertRaised   = "alert_raised"
+	HookSnapshotSaved = "snapshot_saved"
+)
+
+// Webhook is an address to which headquarters posts events.
+type Webhook struct {
+	ID     string   `json:"id,omitempty"`
+	URL    string   `json:"url"` // Listed without its path, which often is a secret.
+	Events []string `json:"events,omitempty"`
+	// Secret signs each delivery. It is shown once, when the webhook is added.
+	Secret string `json:"secret,omitempty"`
+}
+
+// Retention says how long headquarters keeps snapshots that are not on hold.
+type Retention struct {
+	Days int `json:"days"` // Zero keeps them for ever.
+}

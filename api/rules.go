@@ -1,0 +1,117 @@
+package api
+
+// The outcomes of checking a rule.
+const (
+	OK   = "ok"
+	Ask  = "ask" // It may not mean what was meant: adding it needs Confirm.
+	Stop = "stop"
+)
+
+// CheckRequest asks what a rule's text means.
+type CheckRequest struct {
+	Text string `json:"text"`
+	// Cursor, if set, asks for completions there. Like every position in a rule's
+	// text, it counts UTF-16 code units from 0, as a browser does.
+	Cursor *int `json:"cursor,omitempty"`
+}
+
+// Check is what a rule's text means, or what is wrong with it.
+type Check struct {
+	Outcome     string       `json:"outcome"`
+	Tidy        string       `json:"tidy,omitempty"` // The same for rules that mean the same.
+	Message     string       `json:"message,omitempty"`
+	ReadBack    string       `json:"read_back,omitempty"`
+	Notes       []string     `json:"notes,omitempty"`
+	Spot        *Spot        `json:"spot,omitempty"`
+	Fix         string       `json:"fix,omitempty"` // The whole rule, corrected.
+	Cost        *Cost        `json:"cost,omitempty"`
+	Completions []Completion `json:"completions,omitempty"`
+}
+
+// Spot is a part of a rule's text, from Start up to but not including End.
+type Spot struct {
+	Start int `json:"start"`
+	End   int `json:"end"`
+}
+
+// Cost is the size of one alert's snapshot.
+type Cost struct {
+	Streams     int     `json:"streams"`
+	Samples     int64   `json:"samples"`
+	LinkSeconds float64 `json:"link_seconds"`
+}
+
+// Completion is text that could replace Spot.
+type Completion struct {
+	Spot
+	Text   string `json:"text"`
+	Detail string `json:"detail,omitempty"`
+}
+
+// RuleRequest adds a rule or changes one. In a change, what is left out stays.
+type RuleRequest struct {
+	Name    string `json:"name,omitempty"`
+	Text    string `json:"text,omitempty"`
+	Trial   *bool  `json:"trial,omitempty"` // Count what it would raise, and raise nothing.
+	Confirm bool   `json:"confirm,omitempty"`
+	// Version, if set, refuses the change unless the rule is still at that version.
+	Version int `json:"version,omitempty"`
+}
+
+// Rule is one version of a rule.
+type Rule struct {
+	ID      int    `json:"id"`
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	Text    string `json:"text"`
+	Trial   bool   `json:"trial,omitempty"`
+	Catalog int    `json:"catalog"` // The catalogue version that it was checked against.
+	// Check is given when one rule is fetched, added or changed.
+	Check *Check `json:"check,omitempty"`
+	// Coverage is given for a rule that is in force.
+	Coverage *Coverage `json:"coverage,omitempty"`
+}
+
+// Coverage is what a rule is watching now.
+type Coverage struct {
+	Summary   string         `json:"summary"` // "watching 1,251 of 1,260 turbines"
+	Turbines  int            `json:"turbines"`
+	Watched   int            `json:"watched"`
+	WouldFire int            `json:"would_fire,omitempty"` // Alerts counted in trial.
+	Farms     []FarmCoverage `json:"farms"`
+}
+
+// FarmCoverage is what a rule is watching on one farm.
+type FarmCoverage struct {
+	Farm      int     `json:"farm"`
+	Version   int     `json:"version"` // That the farm last reported running; zero for none.
+	Since     Time    `json:"since,omitempty"`
+	Turbines  int     `json:"turbines"`
+	Watched   int     `json:"watched"`
+	WouldFire int     `json:"would_fire,omitempty"`
+	Blind     []Blind `json:"blind,omitempty"`
+}
+
+// Blind lists turbines that a rule is not watching, and why.
+type Blind struct {
+	Reason   string `json:"reason"`
+	Turbines []int  `json:"turbines"`
+}
+
+// RuleChange is one entry of a rule's history.
+type RuleChange struct {
+	Rule
+	What string `json:"what"` // "added", "changed", "removed", "restored" or "rechecked".
+	By   string `json:"by"`
+	At   Time   `json:"at"`
+}
+
+// Probe is the current value at one step of a running rule.
+type Probe struct {
+	Step string `json:"step"`
+	Key
+	SensorName string `json:"sensor_name,omitempty"`
+	Time       Time   `json:"time,omitempty"`
+	Value      Float  `json:"value"` // NaN when unknown.
+	Note       string `json:"note,omitempty"`
+}

@@ -1,0 +1,150 @@
+// Package web serves the HTTP API of headquarters and of each farm. It owns all
+// conversion to and from package api, the checking of requests, authentication and
+// the audit log. A node supplies a Backend, which only stores and fetches.
+//
+// No route answers without authentication, except the health checks and signing in.
+package web
+
+import (
+	"context"
+	"errors"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Errors that a Backend wraps to choose the answer's status. The caller sees the
+// whole text, so it should be in plain words. Any other error is logged, and
+// answered as "try again".
+var (
+	ErrNotFound = errors.New("not found")
+	ErrConflict = errors.New("changed meanwhile")
+	ErrRefused  = errors.New("refused")
+	// ErrAtHQ says that a farm no longer holds a snapshot's samples.
+	ErrAtHQ = errors.New("headquarters has this snapshot, and the farm no longer holds its samples")
+)
+
+// Backend is what headquarters and a farm's edges both serve. Its methods are
+// called concurrently. What they return is never changed, by either side, and a
+// method that writes returns once this machine's reads show the write.
+type Backend interface {
+	// Ready says in plain words why the machine can't do its work, or returns nil.
+	Ready() error
+	// Config is in force here. It is nil until a farm has heard from headquarters.
+	// It is called for every request.
+	Config() *report.Config
+	// Rule returns any version of a rule with the catalogue of its plan, or nils.
+	// It is called for every alert that is shown.
+	Rule(id, version int) (*report.Rule, *catalog.Catalog)
+	// Fleet returns the latest health and rule coverage.
+	Fleet(ctx context.Context) (Fleet, error)
+	// Probe returns the current value at each step of a rule on one turbine.
+	Probe(ctx context.Context, farm, rule, turbine int) ([]report.Probe, error)
+
+	// Alert returns one alert, or ErrNotFound.
+	Alert(ctx context.Context, id report.AlertID) (Alert, error)
+	// Alerts returns what Query.Select would, given every alert.
+	Alerts(ctx context.Context, q Query) ([]Alert, error)
+	// Feed returns the feed to which the node publishes every change of an alert.
+	Feed() *Feed
+	// Act acknowledges or clears alerts of one farm, which exist.
+	Act(ctx context.Context, farm int, actions []report.Action) error
+	// Shelves returns the shelves. It may include expired ones.
+	Shelves() []report.Shelf
+	// Shelve adds a shelf, or replaces the one with its ID.
+	Shelve(ctx context.Context, shelf report.Shelf) error
+
+	// Retire removes a machine from this machine's own group for good.
+	Retire(ctx context.Context, name string) error
+
+	Records
+}
+
+// Records is a small ordered store that all machines of the group share. This
+// package keeps sessions and the audit log in it, and bounds both at a farm.
+type Records interface {
+	// Write applies all the records or none. An empty value deletes its key.
+	Write(ctx context.Context, records ...Record) error
+	// Scan returns up to limit records with from <= key < to, by rising key.
+	Scan(from, to string, limit int) ([]Record, error)
+}
+
+// Record is one entry of Records.
+type Record struct {
+	Key   string
+	Value []byte
+}
+
+// Headquarters is what only headquarters serves. Its Backend implements this too.
+type Headquarters interface {
+	// Edit makes e.Apply(Config()) the configuration, and adds e.Rules to the
+	// history. It fails with ErrConflict unless e.Base is the current version.
+	Edit(ctx context.Context, e Edit) error
+	// LastRuleID is the highest id that any rule has had.
+	LastRuleID() int
+	// RuleHistory returns the changes of one rule, or with zero of all, oldest first.
+	RuleHistory(ctx context.Context, id int) ([]RuleChange, error)
+	// Review returns a snapshot's review, which is zero if it has none.
+	Review(ctx context.Context, snapshot string) (Review, error)
+	SetReview(ctx context.Context, snapshot string, r Review) error
+	Policy() Policy
+	// SetPolicy fails with ErrConflict unless p.Version is one more than the current one.
+	SetPolicy(ctx context.Context, p Policy) error
+}
+
+// Injector is implemented by the Backend of an edge. It is used only where the
+// settings allow faults.
+type Injector interface {
+	// Inject starts a fault, whose fields have been checked, and returns at once.
+	Inject(ctx context.Context, fault api.Fault) error
+}
+
+// Alert is an alert and what this node knows of its snapshot.
+type Alert struct {
+	report.Alert
+	// State, Revision and Saved come from headquarters' latest verdict. An empty
+	// State means collecting.
+	State    report.State
+	Revision int
+	Saved    sample.Time
+	Received sample.Time // When headquarters first had the alert. Zero at a farm.
+}
+
+// Fleet is the health of what a node can see.
+type Fleet struct {
+	HQ    []report.EdgeHealth // Name, State, Leader, Since and Problems. Empty at a farm.
+	Farms []Farm              // One that has never been heard from may be left out.
+}
+
+// Farm is the latest that is known of one farm.
+type Farm struct {
+	ID          int
+	LinkUp      bool
+	LastContact sample.Time // When a message last crossed the link.
+	Config      int
+	Health      report.Health
+	Rules       []report.RuleStatus // All of them.
+}
+
+// Review is an engineer's judgement of a snapshot.
+type Review struct {
+	Verdict, Note string
+	Hold          bool // Retention must not delete it.
+	By            string
+	At            sample.Time
+}
+
+// Policy is headquarters' own settings, which don't go to the farms.
+type Policy struct {
+	Version       int
+	Webhooks      []Webhook
+	RetentionDays int // Zero keeps snapshots for ever.
+}
+
+// Webhook is an address to which headquarters posts events.
+type Webhook struct {
+	ID, URL, Secret string
+	Events          []string // api.HookAlertRaised, api.HookSnapshotSaved.
+}

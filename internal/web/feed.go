@@ -1,0 +1,104 @@
+package web
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/windsnap/windsnap/api"
+)
+
+// feedSize holds the raising, saving and clearing of three storms.
+const feedSize = 1 << 16
+
+// Feed broadcasts the changes of alerts. It keeps the latest in a ring that every
+// listener reads at its own pace, so publishing never waits for anyone.
+type Feed struct {
+	name string // Tells this feed's cursors from another machine's, or an earlier run's.
+
+	mu   sync.Mutex
+	ring []*event // Event n is at n % feedSize.
+	next uint64
+	wake chan struct{} // Closed by the next event; nil while nobody waits.
+}
+
+type event struct {
+	kind  string
+	alert Alert
+
+	encode sync.Once // The first listener encodes it for all.
+	json   []byte
+}
+
+// NewFeed returns an empty feed. It starts no goroutine.
+func NewFeed() *Feed { return &Feed{name: rand.Text()[:10]} }
+
+// Publish announces how an alert has changed; before is nil for a new one. A
+// change that no listener can see, such as a new seal, announces nothing. Publish
+// never blocks, and may be called with the node's locks held.
+func (f *Feed) Publish(before *Alert, after Alert) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	add := func(changed bool, kind string) {
+		if !changed {
+			return
+		}
+		if len(f.ring) < feedSize {
+			f.ring = append(f.ring, nil)
+		}
+		f.ring[f.next%feedSize] = &event{kind: kind, alert: after}
+		f.next++
+		if f.wake != nil {
+			close(f.wake)
+			f.wake = nil
+		}
+	}
+	add(before == nil, api.EventRaised)
+	if before == nil {
+		before = &Alert{Alert: after.Alert}
+		before.Cleared = 0
+	}
+	add(before.Snapshot == "" && after.Snapshot != "", api.EventAssigned)
+	add(before.Cleared == 0 && after.Cleared != 0, api.EventCleared)
+	add((before.Ack == nil) != (after.Ack == nil) || before.Unchecked != after.Unchecked || before.Shelved != after.Shelved, api.EventUpdated)
+	add(after.saved() && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
+}
+
+func (a *Alert) saved() bool { return a.state() == api.Partial || a.state() == api.Complete }
+
+// read returns up to limit events from number n on or, if there are none, a
+// channel that closes when there are. It reports false if event n has been overwritten.
+func (f *Feed) read(n uint64, limit int) ([]*event, <-chan struct{}, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.next-n > feedSize {
+		return nil, nil, false
+	}
+	if n == f.next {
+		if f.wake == nil {
+			f.wake = make(chan struct{})
+		}
+		return nil, f.wake, true
+	}
+	events := make([]*event, min(uint64(limit), f.next-n))
+	for i := range events {
+		events[i] = f.ring[(n+uint64(i))%feedSize]
+	}
+	return events, nil, true
+}
+
+func (f *Feed) cursor(n uint64) string { return fmt.Sprintf("%s-%d", f.name, n) }
+
+// seek returns the number of the first event after a cursor. If the feed can't
+// resume there, it returns the number of the next event to come, and false.
+func (f *Feed) seek(cursor string) (uint64, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	number, ours := strings.CutPrefix(cursor, f.name+"-")
+	if n, err := strconv.ParseUint(number, 10, 64); ours && err == nil && n <= f.next && f.next-n <= feedSize {
+		return n, true
+	}
+	return f.next, false
+}

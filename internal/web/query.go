@@ -1,0 +1,84 @@
+package web
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Query selects alerts. A field that is zero selects all.
+type Query struct {
+	Farm, Turbine, Rule    int
+	Snapshot               string
+	Severity               plan.Severity // The lowest.
+	Since, Until           sample.Time   // Since <= Alert.Time <= Until.
+	State                  string        // api.Pending, Collecting, Partial or Complete.
+	Active, Acked, Shelved *bool
+	// Before continues an earlier search: only alerts that sort below it are selected.
+	// Until is then no later than Before.Time.
+	Before Position
+	Limit  int
+}
+
+// Position is an alert's place in the order of searches.
+type Position struct {
+	Time sample.Time
+	ID   report.AlertID
+}
+
+// Compare orders positions by time, and then by id.
+func (p Position) Compare(o Position) int {
+	return cmp.Or(cmp.Compare(p.Time, o.Time), cmp.Compare(p.ID, o.ID))
+}
+
+// Match reports whether the query selects an alert.
+func (q *Query) Match(a *Alert) bool {
+	is := func(want *bool, have bool) bool { return want == nil || *want == have }
+	return (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
+		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
+		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
+		(q.State == "" || q.State == a.state()) &&
+		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) &&
+		(q.Before.Time == 0 || a.Time < q.Before.Time || a.Time == q.Before.Time && a.ID() < q.Before.ID)
+}
+
+// Select returns up to Limit of the matching alerts, by falling Position.
+func (q *Query) Select(all iter.Seq[Alert]) []Alert {
+	type found struct {
+		at    Position
+		index int
+	}
+	var order []found
+	var matches []Alert
+	for a := range all {
+		if q.Match(&a) {
+			order = append(order, found{Position{a.Time, a.ID()}, len(matches)})
+			matches = append(matches, a)
+		}
+	}
+	slices.SortFunc(order, func(a, b found) int { return b.at.Compare(a.at) })
+	if q.Limit > 0 && len(order) > q.Limit {
+		order = order[:q.Limit]
+	}
+	out := make([]Alert, len(order))
+	for i, f := range order {
+		out[i] = matches[f.index]
+	}
+	return out
+}
+
+// state is the state of the alert's snapshot as the API shows it.
+func (a *Alert) state() string {
+	switch {
+	case a.Snapshot == "":
+		return api.Pending
+	case a.State == "":
+		return api.Collecting
+	}
+	return string(a.State)
+}
