@@ -1,0 +1,146 @@
+package memnet
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+// window is how much may be unread before Write waits.
+const window = 1 << 20
+
+type segment struct {
+	data []byte // Nil for the end of the stream.
+	at   time.Time
+	from string // For a packet.
+}
+
+// conn is one end of a stream. The world's mutex guards it.
+type conn struct {
+	host      *Host
+	other     *conn
+	out       *path
+	roundTrip time.Duration
+
+	inbox           []segment
+	unread          int
+	closed          bool
+	reset           bool // The other end knows that this one is closed.
+	readBy, writeBy time.Time
+	readable, room  signal
+}
+
+func (c *conn) Peer() trust.Identity { return c.other.host.id }
+func (c *conn) LocalAddr() net.Addr  { return Addr(c.host.addr) }
+func (c *conn) RemoteAddr() net.Addr { return Addr(c.other.host.addr) }
+
+func (c *conn) Read(p []byte) (int, error) {
+	w := c.host.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for !c.closed {
+		var at time.Time
+		if cut := c.other.out.cut; len(c.inbox) > 0 && !c.host.paused && (cut.IsZero() || !c.inbox[0].at.After(cut)) {
+			if at = c.inbox[0].at; !at.After(time.Now()) {
+				return c.take(p)
+			}
+		}
+		if err := w.await(&c.readable, at, c.readBy); err != nil {
+			return 0, err
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+func (c *conn) take(p []byte) (int, error) {
+	first := &c.inbox[0]
+	if first.data == nil {
+		return 0, io.EOF
+	}
+	n := copy(p, first.data)
+	if first.data = first.data[n:]; len(first.data) == 0 {
+		c.inbox[0] = segment{}
+		c.inbox = c.inbox[1:]
+	}
+	c.unread -= n
+	c.other.room.fire()
+	return n, nil
+}
+
+func (c *conn) Write(p []byte) (done int, err error) {
+	w := c.host.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for done < len(p) {
+		switch {
+		case c.closed:
+			return done, net.ErrClosed
+		case c.refused():
+			return done, syscall.ECONNRESET
+		case c.host.paused || c.other.unread >= window:
+			if err := w.await(&c.room, time.Time{}, c.writeBy); err != nil {
+				return done, err
+			}
+		default:
+			part := p[done:min(len(p), done+window/4)]
+			c.send(bytes.Clone(part))
+			done += len(part)
+		}
+	}
+	return done, nil
+}
+
+// refused reports whether the other end is gone and something there can say so.
+func (c *conn) refused() bool {
+	there := c.other.host
+	return c.other.closed && c.out.cut.IsZero() && c.other.out.cut.IsZero() &&
+		(c.other.reset || c.host.world.hosts[there.addr] != there)
+}
+
+func (c *conn) send(data []byte) {
+	at, _ := c.host.world.transit(c.out, len(data), false)
+	c.other.inbox = append(c.other.inbox, segment{data: data, at: at})
+	c.other.unread += len(data)
+	if len(c.other.inbox) == 1 {
+		c.other.readable.fire()
+	}
+}
+
+func (c *conn) shut(tell bool) {
+	if c.closed {
+		return
+	}
+	c.closed, c.reset, c.inbox = true, tell, nil
+	delete(c.host.conns, c)
+	if tell {
+		c.send(nil)
+	}
+	c.readable.fire()
+	c.room.fire()
+	c.other.room.fire()
+}
+
+func (c *conn) Close() error { return c.locked(func() { c.shut(true) }) }
+
+func (c *conn) SetDeadline(t time.Time) error {
+	return c.locked(func() { c.readBy, c.writeBy = t, t; c.readable.fire(); c.room.fire() })
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	return c.locked(func() { c.readBy = t; c.readable.fire() })
+}
+
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	return c.locked(func() { c.writeBy = t; c.room.fire() })
+}
+
+func (c *conn) locked(change func()) error {
+	c.host.world.mu.Lock()
+	defer c.host.world.mu.Unlock()
+	change()
+	return nil
+}
