@@ -1,0 +1,138 @@
+package story
+
+import (
+	"cmp"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+var stories = map[string]func(*teller){
+	"demo":                demo,
+	"single":              loaded(single),
+	"storm":               loaded(func(t *teller) { t.storm(Storm, 1, t.onset(), Complete) }),
+	"whole-farm":          loaded(func(t *teller) { t.storm(WholeFarm, 1, t.onset(), Complete) }),
+	"busy":                loaded(busy),
+	"slow-marker":         loaded(slowMarker),
+	"slow-marker-no-hold": loaded(func(t *teller) { t.HoldMB = new(int64); slowMarker(t) }),
+	"wide":                loaded(func(t *teller) { t.Farms = size(t, 6, 2); t.wide(t.Farms, t.onset(), Complete) }),
+	"wide-faults":         loaded(wideFaults),
+	"chaos":               loaded(chaos),
+	"ingest":              func(t *teller) { ingest(t, everySensor()) },
+	"ingest-one-rule":     func(t *teller) { ingest(t, hotGearbox()) },
+	"fleet":               loaded(fleet),
+	"soak":                loaded(soak),
+}
+
+// loaded tells a story among the quiet rules of a working farm.
+func loaded(tell func(*teller)) func(*teller) {
+	return func(t *teller) {
+		tell(t)
+		t.quietRules()
+	}
+}
+
+// onset is when a story's one event comes: at no fixed phase of any timer.
+func (t *teller) onset() sample.Time { return between(t.dice(drawPlace), second, 2*second) }
+
+func demo(t *teller) {
+	t.Small, t.Edges, t.Turbines = true, 3, 6
+	t.cause(hotGearbox(), 1, 4, 0, 7*second)
+}
+
+func single(t *teller) { t.singles(size(t, 200, 10), size(t, 240*second, 15*second)) }
+
+// busy has the storm's bytes and the singles' compete, and together they need not fit five minutes.
+func busy(t *teller) {
+	single(t)
+	t.storm(WholeFarm, 1, 0, Complete)
+}
+
+func everySensor() trouble {
+	return trouble{
+		rule:    Rule{Name: "any sensor", Class: Single, Text: "read all sensors | rolling mean 10s | alert if above 2000000"},
+		event:   sim.Event{Type: sim.Step, Kind: "oil particle count", Value: 1e7, For: 5 * second},
+		sensors: 1, after: second, within: 2 * second,
+	}
+}
+
+// ingest has one anomaly, to show that the rule is doing its work.
+func ingest(t *teller, tr trouble) {
+	t.AllFast, t.Turbines, t.Length = true, size(t, 90, 3), size(t, 60*second, 0)
+	t.cause(tr, 1, t.sound(t.dice(drawPlace))[0], tr.sensors, 10*second)
+}
+
+// slowMarker stalls four places for 45 s, against 40 s of history. Each has its own alert and class.
+func slowMarker(t *teller) {
+	const stall, at = 45 * second, 12 * second
+	turbines := t.sound(t.dice(drawPlace))
+	for i, c := range []struct {
+		class       Class
+		kind, saved string
+		fault       Fault
+		lost        Outcome // With no hold.
+	}{
+		{"before-detector", "main bearing temp", "power", Fault{Type: StallChannels, Component: "drivetrain", At: at - second}, Partial},
+		{"at-detector", "brake temp", "power", Fault{Type: StallRule, At: at - second}, Partial},
+		{"after-detector", "transformer temp", "power", Fault{Type: StallRule, At: at + 4*second}, Either},
+		{"related-stream", "slip ring temp", "vibration", Fault{Type: StallChannels, Component: "vibration", At: at - second}, Either},
+	} {
+		tr := trouble{
+			rule: Rule{Name: string(c.class), Class: c.class,
+				Text: "read " + c.kind + " | group by turbine | rolling max 2s | alert if above 150 | snapshot " + c.saved},
+			event: sim.Event{Type: sim.Step, Kind: c.kind, Value: 170, For: 5 * second}, within: 2 * slowestSample,
+		}
+		alert := t.cause(tr, 1, turbines[i], 0, at+sample.Time(i)*300*milli)
+		if t.HoldMB != nil {
+			alert.Outcome = c.lost
+		}
+		c.fault.Farm, c.fault.For = 1, stall
+		if c.fault.Type == StallRule {
+			c.fault.Rule = tr.rule.Name
+		}
+		t.Faults = append(t.Faults, c.fault)
+	}
+}
+
+func wideFaults(t *teller) {
+	t.Farms = size(t, 6, 2)
+	const at = 6 * second
+	dice := t.dice(drawFaults)
+	edge := func() int { return 1 + dice.IntN(t.Edges) }
+	near := func() sample.Time { return between(dice, at-3*second, at+3*second) }
+	t.Faults = []Fault{
+		{Type: Kill, Farm: 1, Machine: edge(), At: near()},
+		{Type: CutOff, Farm: 2, Machine: edge(), At: near(), For: 45 * second},
+		{Type: LinkDown, Farm: size(t, 3, 2), At: at - 3*second, For: size(t, 90*second, 50*second)},
+	}
+	if t.Small {
+		t.wide(t.Farms, at, Complete)
+		return
+	}
+	t.Faults = append(t.Faults,
+		Fault{Type: Pause, Farm: 4, Machine: edge(), At: near(), For: 45 * second},
+		Fault{Type: Kill, Farm: 5, Machine: Leader, At: at + 10*second})
+	// Three edges at once take both copies of some shards with them.
+	for _, i := range dice.Perm(t.Edges)[:3] {
+		t.Faults = append(t.Faults, Fault{Type: Kill, Farm: 6, Machine: i + 1, At: at - second})
+	}
+	t.wide(t.Farms, at, Either)
+}
+
+func fleet(t *teller) {
+	t.HQ, t.Farms = 3, cmp.Or(t.options.Farms, size(t, 14, 2))
+	length := size(t, 240*second, 15*second)
+	t.singles(size(t, 200, 10), length)
+	t.storm(Storm, t.Farms, length/4, Complete)
+	t.wide(min(6, t.Farms), length*5/8, Complete)
+}
+
+// soak has a lone alert every 18 s on average, and a storm every quarter of an hour.
+func soak(t *teller) {
+	length := cmp.Or(t.options.Length, size(t, sample.Hour, sample.Minute))
+	t.singles(max(1, int(length/(18*second))), length)
+	for at := min(length/2, 5*sample.Minute); at < length; at += 15 * sample.Minute {
+		t.storm(Storm, 1, at, Complete)
+	}
+	t.Length = length
+}

@@ -1,0 +1,236 @@
+// Package story holds what happens in each scenario: the fleet's shape, the rules, the
+// anomalies, the faults, and the alerts that must follow.
+//
+// A story is plain data that follows from its name and options alone, and needs no
+// cluster. Its times count from an origin that the player chooses. The full-size stories
+// are frozen: a test holds their checksums.
+package story
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+const (
+	milli  = sample.Millisecond
+	second = sample.Second
+	// Lead is how long before the origin the generators' data starts.
+	Lead = 45 * second
+)
+
+// Options choose one telling of a story.
+type Options struct {
+	Seed uint64
+	// Small gives a size that fits two cores. Its figures are not results.
+	Small bool
+	// Farms sets the size of "fleet", and Length the length of "soak". Zero is the default.
+	Farms  int
+	Length sample.Time
+}
+
+// Story is one scenario for one seed.
+type Story struct {
+	Name  string `json:"name"`
+	Seed  uint64 `json:"seed"`
+	Small bool   `json:"small"`
+
+	HQ       int    `json:"hq"`
+	Farms    int    `json:"farms"`
+	Edges    int    `json:"edges"`    // In each farm.
+	Turbines int    `json:"turbines"` // In each farm.
+	AllFast  bool   `json:"all_fast"` // Every sensor reports at 100 Hz.
+	HoldMB   *int64 `json:"hold_mb,omitempty"`
+
+	// Length runs from the origin to the end of the last window or fault.
+	Length sample.Time `json:"length"`
+	Rules  []Rule      `json:"rules"`
+	Events []sim.Event `json:"-"`
+	Faults []Fault     `json:"faults,omitempty"` // By rising At.
+	// Alerts must all be raised. Unless Open is set, no other may be.
+	Alerts []Alert `json:"-"`
+	Open   bool    `json:"open,omitempty"`
+}
+
+// Class groups the alerts whose times are reported together.
+type Class string
+
+// The classes. The slow-marker story adds one for each place of its stall.
+const (
+	Single    Class = "single"
+	Storm     Class = "storm"
+	WholeFarm Class = "whole-farm"
+	Wide      Class = "wide"
+	Flapper   Class = "flapper"
+	// Failover alerts are due just after an edge stops, all over the farm.
+	Failover Class = "failover"
+	Other    Class = "other"
+)
+
+// Rule is a rule to put in force before the origin.
+type Rule struct {
+	Name  string `json:"name"`
+	Text  string `json:"text"`
+	Class Class  `json:"class"`
+	// Reference rules come from the language's list of examples. They are added once data
+	// flows, since some alert on silence. One that names a farm the fleet lacks is left out.
+	Reference bool `json:"reference,omitempty"`
+}
+
+// Alert is an alert that the story causes, between At and At+Within.
+type Alert struct {
+	Rule          string // Its name.
+	Farm, Turbine int
+	Kind          string // With Sensor, from 1, if the rule judges each sensor alone.
+	Sensor        int
+	At, Within    sample.Time
+	Outcome       Outcome
+}
+
+// Outcome is how an alert's record must end.
+type Outcome int
+
+// The outcomes.
+const (
+	Complete Outcome = iota
+	Partial
+	Either
+)
+
+// FaultType says what a Fault does for its length.
+type FaultType string
+
+// The faults.
+const (
+	Kill     FaultType = "kill"     // The process dies, and starts again on its disk.
+	Wipe     FaultType = "wipe"     // The process dies, and starts again on an empty disk.
+	Pause    FaultType = "pause"    // The process is frozen.
+	CutOff   FaultType = "cut-off"  // The process runs, and reaches no other machine.
+	Blackout FaultType = "blackout" // Every edge of the farm dies, and starts again.
+
+	LinkDown   FaultType = "link-down"
+	LinkOneWay FaultType = "link-one-way" // Nothing passes from headquarters to the farm.
+	LinkFade   FaultType = "link-fade"    // To Value Mbps.
+	LinkLoss   FaultType = "link-loss"    // Of Value percent.
+
+	StallRule     FaultType = "stall-rule"     // Rule's tasks, on every edge of the farm.
+	StallChannels FaultType = "stall-channels" // Those out of Component's shards, on every edge.
+	SlowDisk      FaultType = "slow-disk"      // Each sync of one edge takes Value seconds longer.
+)
+
+// Leader, as a Fault's Machine, stands for whichever machine then leads the farm's ledger.
+const Leader = -1
+
+// Fault is one scheduled failure.
+type Fault struct {
+	Type FaultType   `json:"type"`
+	At   sample.Time `json:"at"`
+	For  sample.Time `json:"for,omitempty"`  // Zero for good.
+	Farm int         `json:"farm,omitempty"` // Zero for headquarters.
+	// Machine counts from 1, among the farm's edges or headquarters' machines.
+	Machine   int     `json:"machine,omitempty"`
+	Rule      string  `json:"rule,omitempty"`
+	Component string  `json:"component,omitempty"`
+	Value     float64 `json:"value,omitempty"`
+}
+
+// Names lists the stories.
+func Names() []string { return slices.Sorted(maps.Keys(stories)) }
+
+// New returns the named story.
+func New(name string, o Options) (*Story, error) {
+	tell, ok := stories[name]
+	switch {
+	case !ok:
+		return nil, fmt.Errorf("there is no scenario called %q: choose one of %s", name, strings.Join(Names(), ", "))
+	case o.Farms != 0 && name != "fleet", o.Length != 0 && name != "soak":
+		return nil, fmt.Errorf("%s has a fixed size: only fleet takes a number of farms, and only soak a length", name)
+	case o.Farms < 0, o.Farms > 100:
+		return nil, fmt.Errorf("a fleet has from 1 to 100 farms, not %d", o.Farms)
+	case o.Length != 0 && (o.Length < 10*second || o.Length > 24*sample.Hour):
+		return nil, fmt.Errorf("a soak lasts from 10 seconds to 24 hours")
+	}
+	t := &teller{Story: &Story{Name: name, Seed: o.Seed, Small: o.Small, HQ: 1, Farms: 1}, options: o}
+	t.Edges, t.Turbines = size(t, 10, 3), size(t, 90, 6)
+	tell(t)
+	slices.SortStableFunc(t.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(t.Alerts, func(a, b Alert) int { return cmp.Compare(a.At, b.At) })
+	for _, a := range t.Alerts {
+		t.Length = max(t.Length, a.At+a.Within+plan.After)
+	}
+	for _, f := range t.Faults {
+		t.Length = max(t.Length, f.At+f.For)
+	}
+	return t.Story, nil
+}
+
+// Catalog returns the story's fleet.
+func (s *Story) Catalog() *catalog.Catalog { return sim.Fleet(s.Seed, s.Farms, s.Turbines, s.AllFast) }
+
+// Script returns the generators' events, for a run with that origin.
+func (s *Story) Script(origin sample.Time) []sim.Event {
+	script := slices.Clone(s.Events)
+	for i := range script {
+		script[i].At += origin
+	}
+	return script
+}
+
+// teller builds a story.
+type teller struct {
+	*Story
+	options Options
+	// spared turbines of farm 1 raise no lone alerts, because their sources fail.
+	spared []int
+}
+
+// Each part of a story draws from its own stream, so that it is the same in every story that has it.
+const (
+	drawQuiet = iota
+	drawSingles
+	drawPlace
+	drawFaults
+	drawSources
+)
+
+func (t *teller) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(t.Seed, stream)) }
+
+func size[T any](t *teller, full, small T) T {
+	if t.Small {
+		return small
+	}
+	return full
+}
+
+func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+// between draws a time from lo up to hi, in whole milliseconds.
+func between(dice *rand.Rand, lo, hi sample.Time) sample.Time {
+	return lo + sample.Time(dice.Int64N(int64((hi-lo)/milli)))*milli
+}
+
+// rule adds a rule, unless the story has it already.
+func (t *teller) rule(r Rule) {
+	if !slices.Contains(t.Rules, r) {
+		t.Rules = append(t.Rules, r)
+	}
+}
+
+// sound returns the turbines whose sources never fail, in random order.
+func (t *teller) sound(dice *rand.Rand) []int {
+	var out []int
+	for _, i := range dice.Perm(t.Turbines) {
+		if !slices.Contains(t.spared, i+1) {
+			out = append(out, i+1)
+		}
+	}
+	return out
+}
