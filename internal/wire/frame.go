@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,6 +13,9 @@ const (
 	// readStep is the most that a frame's header alone can make a reader allocate.
 	readStep = 1 << 20
 )
+
+// ErrTooLarge is wrapped by the error for a frame that is over its reader's limit.
+var ErrTooLarge = errors.New("over the limit")
 
 // AppendFrame appends one frame, made of the parts, to dst.
 func AppendFrame(dst []byte, parts ...[]byte) []byte {
@@ -41,7 +45,7 @@ func ReadFrame(r io.Reader, buf []byte, limit int) ([]byte, error) {
 	}
 	size := int(binary.BigEndian.Uint32(header[:]))
 	if size > limit {
-		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
+		return nil, fmt.Errorf("a frame of %d bytes is %w of %d", size, ErrTooLarge, limit)
 	}
 	for buf = buf[:0]; len(buf) < size; {
 		have := len(buf)
