@@ -92,9 +92,11 @@ type Event struct {
 
 // Batch is one message of the live feed. One with no events is a heartbeat.
 type Batch struct {
-	Cursor string  `json:"cursor,omitempty"` // Resumes the feed after this batch.
-	Now    Time    `json:"now"`
-	Events []Event `json:"events"`
+	Cursor string `json:"cursor,omitempty"` // Resumes the feed after this batch.
+	Now    Time   `json:"now"`
+	// Problem says why this machine may be missing alerts. Another may do better.
+	Problem string  `json:"problem,omitempty"`
+	Events  []Event `json:"events"`
 }
 
 // Shelf quiets a farm's, a rule's or a turbine's alerts until it expires. They are

@@ -14,10 +14,12 @@ type Node struct {
 
 // Fleet is the health of what one machine can see: at a farm, only that farm.
 type Fleet struct {
-	Now    Time      `json:"now"`
-	Config int       `json:"config"`
-	HQ     []Machine `json:"hq,omitempty"`
-	Farms  []Farm    `json:"farms"`
+	Now    Time `json:"now"`
+	Config int  `json:"config"`
+	// Problem says why the machine that answered is not ready for work.
+	Problem string    `json:"problem,omitempty"`
+	HQ      []Machine `json:"hq,omitempty"`
+	Farms   []Farm    `json:"farms"`
 }
 
 // Farm is the health of one farm and its link.

@@ -15,6 +15,10 @@ type Node struct {
 	Join  bool              `toml:"join,omitempty"`
 	// Web is the host:port of the API and pages.
 	Web string `toml:"web"`
+	// WebCert and WebKey are PEM files of the site's own certificate for Web. Without
+	// them, the machine's certificate is used beyond loopback.
+	WebCert string `toml:"web_cert,omitempty"`
+	WebKey  string `toml:"web_key,omitempty"`
 }
 
 // Edge is the settings of an edge machine.

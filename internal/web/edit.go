@@ -1,7 +1,9 @@
 package web
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/report"
@@ -54,4 +56,38 @@ func (e *Edit) Apply(c *report.Config) *report.Config {
 		}
 	}
 	return &next
+}
+
+// edit has fill make an Edit from the current configuration, and commits it. If
+// fill leaves it empty, there is nothing to commit.
+func (s *Server) edit(c *call, fill func(*report.Config, *Edit) error) error {
+	return s.retry(c, func() error {
+		config, err := s.config()
+		if err != nil {
+			return err
+		}
+		e := Edit{Base: config.Version}
+		if err := fill(config, &e); err != nil || e.Catalog == nil && e.Rules == nil && e.Access == nil {
+			return err
+		}
+		return s.hq.Edit(c.Context(), e)
+	})
+}
+
+// retry makes one change at a time, and starts it again if another machine's came first.
+func (s *Server) retry(c *call, change func() error) error {
+	if err := s.editing.enter(c.Context()); err != nil {
+		return err
+	}
+	defer s.editing.leave()
+	for {
+		if err := change(); !errors.Is(err, ErrConflict) {
+			return err
+		}
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-c.Context().Done():
+			return conflict("others kept making changes at the same time: try again")
+		}
+	}
 }

@@ -1,0 +1,67 @@
+package access
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/api"
+)
+
+// SetupName is the name under which the set-up token acts.
+const SetupName = "setup"
+
+const (
+	setupFile   = "setup-token.hash"
+	setupFormat = "v1 sha256 "
+)
+
+// WriteSetup makes token an admin's on the machine that owns a data folder, in
+// place of any earlier set-up token. Only its hash is written. A machine that is
+// running need not restart.
+func WriteSetup(dataDir, token string) error {
+	if err := os.MkdirAll(dataDir, 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(dataDir, setupFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%s%x\n", setupFormat, Digest(token))
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// Setup returns the account of a data folder's set-up token, or nil if it has
+// none or that one is revoked.
+func (s *State) Setup(disk vfs.FS, dataDir string) (*Account, error) {
+	f, err := disk.Open(disk.PathJoin(dataDir, setupFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, 256))
+	if err != nil {
+		return nil, err
+	}
+	digits, known := strings.CutPrefix(strings.TrimSpace(string(text)), setupFormat)
+	digest, err := hex.DecodeString(digits)
+	if !known || err != nil || len(digest) != sha256.Size {
+		return nil, fmt.Errorf("%s is damaged: make another with \"windsnap tokens setup\"", setupFile)
+	}
+	if slices.ContainsFunc(s.RevokedSetup, func(revoked []byte) bool { return bytes.Equal(revoked, digest) }) {
+		return nil, nil
+	}
+	return &Account{Name: SetupName, Role: api.Admin, Token: digest}, nil
+}

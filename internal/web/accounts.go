@@ -1,0 +1,228 @@
+package web
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// editAccess changes the access state, unless that would leave no admin.
+func (s *Server) editAccess(c *call, change func(*access.State) error) error {
+	return s.edit(c, func(config *report.Config, e *Edit) error {
+		state, err := access.Decode(config.Access)
+		if err != nil {
+			return err
+		}
+		if err := change(state); err != nil {
+			return err
+		}
+		if setup, err := state.Setup(s.FS, s.Node.Data); err != nil {
+			return err
+		} else if setup == nil && !state.HasAdmin() {
+			return conflict("that would leave no admin: make another first")
+		}
+		e.Access = state.Encode()
+		return nil
+	})
+}
+
+func (s *Server) addAccount(c *call, account *access.Account) error {
+	account.Name, account.Role = strings.TrimSpace(account.Name), cmp.Or(account.Role, api.Viewer)
+	account.Created, account.By = sample.Now(), c.who.Name
+	return s.editAccess(c, func(state *access.State) error {
+		if err := state.Add(*account); err != nil {
+			return badRequest("%s", err)
+		}
+		return nil
+	})
+}
+
+func (s *Server) hashPassword(c *call, text string) (*access.Password, error) {
+	if err := s.hashing.enter(c.Context()); err != nil {
+		return nil, err
+	}
+	defer s.hashing.leave()
+	password, err := access.NewPassword(text)
+	if err != nil {
+		return nil, badRequest("%s", err)
+	}
+	return password, nil
+}
+
+func userOf(a *access.Account) api.User {
+	return api.User{Name: a.Name, Role: a.Role, Created: api.Time(a.Created)}
+}
+
+func tokenOf(a *access.Account) api.Token {
+	return api.Token{Name: a.Name, Role: a.Role, Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By}
+}
+
+func findUser(state *access.State, name string) (*access.Account, error) {
+	if account := state.Find(name); account != nil && account.Password != nil {
+		return account, nil
+	}
+	return nil, notFound("there is no user %q", name)
+}
+
+func (s *Server) listUsers(*call) (any, error) {
+	state, err := s.accessState()
+	if err != nil {
+		return nil, err
+	}
+	users := []api.User{}
+	for _, a := range state.Accounts {
+		if a.Password != nil {
+			users = append(users, userOf(&a))
+		}
+	}
+	return users, nil
+}
+
+func (s *Server) addUser(c *call) (any, error) {
+	var req api.User
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	password, err := s.hashPassword(c, req.Password)
+	if err != nil {
+		return nil, err
+	}
+	account := &access.Account{Name: req.Name, Role: req.Role, Password: password}
+	if err := s.addAccount(c, account); err != nil {
+		return nil, err
+	}
+	s.audit(c, "added user %s as %s", account.Name, account.Role)
+	return userOf(account), nil
+}
+
+func (s *Server) changeUser(c *call) (any, error) {
+	var req api.User
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	if req.Name != "" && !strings.EqualFold(req.Name, c.PathValue("name")) {
+		return nil, badRequest("a user's name can't change: add a new user instead")
+	}
+	return s.updateUser(c, c.PathValue("name"), req.Role, req.Password)
+}
+
+func (s *Server) changePassword(c *call) (any, error) {
+	var req api.PasswordChange
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	if _, err := s.checkPassword(c, c.who.Name, req.Old); err != nil {
+		return nil, err
+	}
+	return s.updateUser(c, c.who.Name, "", req.New)
+}
+
+// updateUser sets a person's role, password or both.
+func (s *Server) updateUser(c *call, name string, role api.Role, text string) (user api.User, err error) {
+	var password *access.Password
+	var what []string
+	if role != "" {
+		if err := access.CheckRole(role); err != nil {
+			return user, badRequest("%s", err)
+		}
+		what = append(what, "the role "+string(role))
+	}
+	if text != "" {
+		if password, err = s.hashPassword(c, text); err != nil {
+			return user, err
+		}
+		what = append(what, "a new password")
+	}
+	if what == nil {
+		return user, badRequest("give a new role or a new password")
+	}
+	err = s.editAccess(c, func(state *access.State) error {
+		account, err := findUser(state, name)
+		if err == nil {
+			account.Role, account.Password = cmp.Or(role, account.Role), cmp.Or(password, account.Password)
+			user = userOf(account)
+		}
+		return err
+	})
+	if err == nil {
+		s.audit(c, "gave user %s %s", user.Name, strings.Join(what, " and "))
+	}
+	return user, err
+}
+
+func (s *Server) removeUser(c *call) (any, error) {
+	err := s.editAccess(c, func(state *access.State) error {
+		account, err := findUser(state, c.PathValue("name"))
+		if err == nil {
+			state.Remove(account.Name)
+		}
+		return err
+	})
+	if err == nil {
+		s.audit(c, "removed user %s", c.PathValue("name"))
+	}
+	return nil, err
+}
+
+func (s *Server) listTokens(*call) (any, error) {
+	state, err := s.accessState()
+	if err != nil {
+		return nil, err
+	}
+	tokens := []api.Token{}
+	setup, err := state.Setup(s.FS, s.Node.Data)
+	if setup != nil {
+		tokens = append(tokens, tokenOf(setup))
+	}
+	for _, a := range state.Accounts {
+		if a.Token != nil {
+			tokens = append(tokens, tokenOf(&a))
+		}
+	}
+	return tokens, err
+}
+
+func (s *Server) addToken(c *call) (any, error) {
+	var req api.Token
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	secret := access.NewToken()
+	account := &access.Account{Name: req.Name, Role: req.Role, Token: access.Digest(secret), Expires: sample.Time(req.Expires)}
+	if account.Expired(sample.Now()) {
+		return nil, badRequest("expires is in the past")
+	}
+	if err := s.addAccount(c, account); err != nil {
+		return nil, err
+	}
+	s.audit(c, "made token %s as %s", account.Name, account.Role)
+	token := tokenOf(account)
+	token.Secret = secret
+	return token, nil
+}
+
+func (s *Server) revokeToken(c *call) (any, error) {
+	name := c.PathValue("name")
+	err := s.editAccess(c, func(state *access.State) error {
+		account, err := s.findAccount(state, name)
+		switch {
+		case err != nil:
+			return err
+		case account == nil || account.Token == nil:
+			return notFound("there is no token %q", name)
+		case account.Name == access.SetupName:
+			state.RevokedSetup = append(state.RevokedSetup, account.Token)
+		default:
+			state.Remove(account.Name)
+		}
+		return nil
+	})
+	if err == nil {
+		s.audit(c, "revoked token %s", name)
+	}
+	return nil, err
+}

@@ -1,0 +1,226 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	maxPage = 20_000
+	// maxMembers is beyond any snapshot: a farm has some 90,000 sensors.
+	maxMembers = 1 << 20
+	maxNote    = 2000
+)
+
+func keyOf(k plan.Key) api.Key {
+	return api.Key{Feeder: k.Feeder, Turbine: k.Turbine, Kind: int(k.Kind), Sensor: k.Sensor}
+}
+
+// sensorName names a key's sensor, if it has one.
+func sensorName(cat *catalog.Catalog, k plan.Key) string {
+	if cat == nil || k.Sensor == 0 || int(k.Kind) >= len(cat.Kinds) {
+		return ""
+	}
+	if kind := &cat.Kinds[k.Kind]; kind.Count > 1 {
+		return kind.Name + " " + strconv.Itoa(k.Sensor)
+	}
+	return cat.Kinds[k.Kind].Name
+}
+
+func (s *Server) alertOf(a *Alert) api.Alert {
+	out := api.Alert{
+		ID: a.ID().String(), Farm: a.Farm, Key: keyOf(a.Key), Rule: a.Rule, RuleVersion: a.Version,
+		Severity: a.Severity.String(), Value: api.Float(a.Value),
+		Time: api.Time(a.Time), Raised: api.Time(a.Raised), Received: api.Time(a.Received),
+		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: a.Shelved,
+		Snapshot: a.Snapshot, State: a.state(),
+	}
+	if a.saved() {
+		out.Revision, out.Saved = a.Revision, api.Time(a.Saved)
+	}
+	if a.Ack != nil {
+		out.Ack = &api.Ack{By: a.Ack.By, Note: a.Ack.Note, At: api.Time(a.Ack.At)}
+	}
+	rule, cat := s.Backend.Rule(a.Rule, a.Version)
+	if rule != nil {
+		out.RuleName, out.Message, out.Unit = rule.Name, rule.Plan.Message, rule.Plan.Unit
+	} else if config := s.Backend.Config(); config != nil {
+		cat = config.Catalog
+	}
+	out.SensorName = sensorName(cat, a.Key)
+	return out
+}
+
+func (s *Server) alertsOf(alerts []Alert) []api.Alert {
+	out := make([]api.Alert, len(alerts))
+	for i := range alerts {
+		out[i] = s.alertOf(&alerts[i])
+	}
+	return out
+}
+
+func parseAlertID(text string) (report.AlertID, bool) {
+	digits, ok := strings.CutPrefix(text, "a")
+	n, err := strconv.ParseUint(digits, 16, 64)
+	return report.AlertID(n), ok && err == nil && len(digits) == 16
+}
+
+// absent says that something isn't here. A machine that is behind can't know that
+// it doesn't exist, and sends the caller on to another.
+func (s *Server) absent(what, id string) error {
+	if err := s.Backend.Ready(); err != nil {
+		return unavailable("%s doesn't have %s %s, but may be behind: %s", s.Node.Name, what, id, err)
+	}
+	if s.hq == nil {
+		return notFound("farm %d has no %s %s among its recent ones; headquarters keeps them all", s.Farm, what, id)
+	}
+	return notFound("there is no %s %s", what, id)
+}
+
+func (s *Server) findAlert(c *call, text string) (Alert, error) {
+	id, ok := parseAlertID(text)
+	if !ok {
+		return Alert{}, notFound("%q is not an alert's id, which is \"a\" and 16 hexadecimal digits", text)
+	}
+	a, err := s.Backend.Alert(c.Context(), id)
+	if errors.Is(err, ErrNotFound) {
+		err = s.absent("alert", text)
+	}
+	return a, err
+}
+
+// members returns a snapshot's alerts, oldest first.
+func (s *Server) members(c *call, snapshot string) ([]Alert, error) {
+	alerts, err := s.Backend.Alerts(c.Context(), Query{Snapshot: snapshot, Limit: maxMembers})
+	if err == nil && len(alerts) == 0 {
+		err = s.absent("snapshot", snapshot)
+	}
+	alerts = slices.Clone(alerts)
+	slices.Reverse(alerts)
+	return alerts, err
+}
+
+func (s *Server) showAlert(c *call) (any, error) {
+	a, err := s.findAlert(c, c.PathValue("alert"))
+	if err != nil {
+		return nil, err
+	}
+	return s.alertOf(&a), nil
+}
+
+// filter reads the parameters that a search and the feed share.
+func (p *params) filter() Query {
+	severities := []string{plan.Warn.String(), plan.Alert.String(), plan.Critical.String()}
+	return Query{
+		Farm: p.number("farm", math.MaxInt32), Turbine: p.number("turbine", math.MaxInt32), Rule: p.number("rule", math.MaxInt32),
+		Snapshot: p.text("snapshot"),
+		Severity: plan.Severity(1 + slices.Index(severities, p.choice("severity", severities...))),
+	}
+}
+
+func (s *Server) listAlerts(c *call) (any, error) {
+	p := c.params()
+	q := p.filter()
+	q.Since, q.Until = p.time("since"), p.time("until")
+	q.State = p.choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
+	q.Active, q.Acked, q.Shelved = p.flag("active"), p.flag("acked"), p.flag("shelved")
+	limit := cmp.Or(p.number("limit", maxPage), 100)
+	if page := p.text("page"); page != "" {
+		if _, err := fmt.Sscanf(page, "%d.%x", &q.Before.Time, &q.Before.ID); err != nil {
+			p.refuse("page", `the "next" of an earlier answer`)
+		}
+		q.Until = min(cmp.Or(q.Until, q.Before.Time), q.Before.Time)
+	}
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	q.Limit = limit + 1
+	alerts, err := s.Backend.Alerts(c.Context(), q)
+	if err != nil {
+		return nil, err
+	}
+	var page api.AlertPage
+	if len(alerts) > limit {
+		alerts = alerts[:limit]
+		last := &alerts[limit-1]
+		page.Next = fmt.Sprintf("%d.%x", last.Time, uint64(last.ID()))
+	}
+	page.Alerts = s.alertsOf(alerts)
+	return page, nil
+}
+
+func (s *Server) acknowledge(c *call) (any, error) { return s.act(c, false) }
+func (s *Server) clear(c *call) (any, error)       { return s.act(c, true) }
+
+// act acknowledges or clears the alerts that aren't so already.
+func (s *Server) act(c *call, clear bool) (any, error) {
+	var req api.Action
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	alerts, err := s.targets(c, &req)
+	if err != nil {
+		return nil, err
+	}
+	byFarm, count := map[int][]report.Action{}, 0
+	ack := report.Ack{By: c.who.Name, Note: strings.TrimSpace(req.Note), At: sample.Now()}
+	for _, a := range alerts {
+		if clear && a.Cleared == 0 || !clear && a.Ack == nil {
+			byFarm[a.Farm] = append(byFarm[a.Farm], report.Action{Alert: a.ID(), Clear: clear, Ack: ack})
+		}
+	}
+	verb := "acknowledged"
+	if clear {
+		verb = "cleared"
+	}
+	for _, farm := range slices.Sorted(maps.Keys(byFarm)) {
+		actions := byFarm[farm]
+		if err := s.Backend.Act(c.Context(), farm, actions); err != nil {
+			return nil, err
+		}
+		count += len(actions)
+		what := fmt.Sprintf("%s alert %s", verb, actions[0].Alert)
+		if len(actions) > 1 {
+			what += fmt.Sprintf(" and %d more of farm %d", len(actions)-1, farm)
+		}
+		if ack.Note != "" {
+			what += ": " + ack.Note
+		}
+		s.audit(c, "%s", what)
+	}
+	return api.Done{Count: count}, nil
+}
+
+func (s *Server) targets(c *call, req *api.Action) ([]Alert, error) {
+	if err := short("note", req.Note, maxNote); err != nil {
+		return nil, err
+	}
+	if (req.Snapshot == "") == (len(req.Alerts) == 0) {
+		return nil, badRequest("give either alerts or a snapshot")
+	}
+	if req.Snapshot != "" {
+		return s.members(c, req.Snapshot)
+	}
+	slices.Sort(req.Alerts)
+	var alerts []Alert
+	for _, id := range slices.Compact(req.Alerts) {
+		a, err := s.findAlert(c, id)
+		if err != nil {
+			return nil, err
+		}
+		alerts = append(alerts, a)
+	}
+	return alerts, nil
+}

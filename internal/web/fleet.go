@@ -1,0 +1,135 @@
+package web
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func (s *Server) node(c *call) (any, error) {
+	node := api.Node{Role: "edge", Farm: s.Farm, Name: s.Node.Name, Now: api.Time(sample.Now()), Faults: s.Faults, You: c.who}
+	if s.hq != nil {
+		node.Role = "hq"
+	}
+	if config, err := s.config(); err == nil {
+		node.Config, node.Catalog = config.Version, config.Catalog.Version
+	}
+	return node, nil
+}
+
+// farms returns the farms that this machine speaks for.
+func (s *Server) farms(cat *catalog.Catalog) []catalog.Farm {
+	if s.Farm == 0 {
+		return cat.Farms
+	}
+	if own := cat.Farm(s.Farm); own != nil {
+		return []catalog.Farm{*own}
+	}
+	return nil
+}
+
+// farm returns what is known of a farm, which may be nothing.
+func (f *Fleet) farm(id int) Farm {
+	if i := slices.IndexFunc(f.Farms, func(farm Farm) bool { return farm.ID == id }); i >= 0 {
+		return f.Farms[i]
+	}
+	return Farm{ID: id}
+}
+
+func (s *Server) fleet(c *call) (any, error) {
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), Farms: []api.Farm{}}
+	if err := s.Backend.Ready(); err != nil {
+		out.Problem = err.Error()
+	}
+	var farms []catalog.Farm
+	if config, err := s.config(); err == nil {
+		out.Config, farms = config.Version, slices.Clone(s.farms(config.Catalog))
+	}
+	// A farm that the catalogue doesn't have yet is shown too: that is when it is being installed.
+	for _, f := range fleet.Farms {
+		if !slices.ContainsFunc(farms, func(known catalog.Farm) bool { return known.ID == f.ID }) {
+			farms = append(farms, catalog.Farm{ID: f.ID})
+		}
+	}
+	for _, farm := range farms {
+		f := fleet.farm(farm.ID)
+		out.Farms = append(out.Farms, api.Farm{
+			ID: farm.ID, Name: farm.Name, Turbines: len(farm.Turbines),
+			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
+			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
+			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
+		})
+	}
+	return out, nil
+}
+
+func machinesOf(all []report.EdgeHealth) []api.Machine {
+	out := make([]api.Machine, len(all))
+	for i, e := range all {
+		out[i] = api.Machine{
+			Name: e.Name, State: e.State, Leader: e.Leader, Since: api.Time(e.Since),
+			ClockOffset: e.Clock.Seconds(), HorizonLag: e.HorizonLag.Seconds(), MemoryBytes: e.MemoryBytes,
+			HoldBytes: e.HoldBytes, HoldBudget: e.HoldBudget, OutboxBytes: e.OutboxBytes, OutboxBudget: e.OutboxBudget,
+			SensorsSeen: e.SensorsSeen, SensorsDue: e.SensorsDue, Problems: e.Problems,
+		}
+	}
+	return out
+}
+
+func (s *Server) retire(c *call) (any, error) {
+	name := c.PathValue("name")
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	group := fleet.HQ
+	if s.hq == nil {
+		group = fleet.farm(s.Farm).Health.Edges
+	}
+	if !slices.ContainsFunc(group, func(m report.EdgeHealth) bool { return m.Name == name }) {
+		return nil, notFound("%s has no fellow machine %q: an edge is retired at its own farm's address", s.Node.Name, name)
+	}
+	if err := s.Backend.Retire(c.Context(), name); err != nil {
+		return nil, err
+	}
+	s.audit(c, "retired machine %s", name)
+	return nil, nil
+}
+
+func (s *Server) inject(c *call) (any, error) {
+	injector, ok := s.Backend.(Injector)
+	if !ok || !s.Faults {
+		return nil, forbidden("this machine takes no faults: only an edge does, with faults = true in its settings")
+	}
+	var f api.Fault
+	if err := c.read(&f); err != nil {
+		return nil, err
+	}
+	needs := map[string]struct {
+		what  string
+		given bool
+	}{
+		api.FaultStallRule:       {"a rule", f.Rule > 0},
+		api.FaultStallChannels:   {"a component", f.Component != ""},
+		api.FaultSuppressMarkers: {"a turbine and a component", f.Turbine > 0 && f.Component != ""},
+		api.FaultSlowDisk:        {"a delay_s of up to 60", f.DelaySeconds > 0 && f.DelaySeconds <= 60},
+	}
+	switch need, known := needs[f.Type]; {
+	case !known:
+		return nil, badRequest("%q is not a type of fault", f.Type)
+	case !need.given:
+		return nil, badRequest("%s needs %s", f.Type, need.what)
+	case f.Seconds <= 0 || f.Seconds > 3600:
+		return nil, badRequest("a fault lasts for more than 0 and up to 3600 seconds")
+	}
+	// The entry comes first, since a slow disk would hold it up.
+	s.audit(c, "asked for the fault %s for %g s", f.Type, f.Seconds)
+	return nil, injector.Inject(c.Context(), f)
+}

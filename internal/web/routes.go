@@ -1,0 +1,99 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+)
+
+// Public is the Role of a route that needs no signing in.
+const Public api.Role = "public"
+
+// Route is one thing that the server answers. A Role must be given: a route
+// without one is refused to everybody.
+type Route struct {
+	Pattern string // As for http.ServeMux.
+	Role    api.Role
+	Handler http.Handler // CallerOf tells it who is asking.
+}
+
+// routes is the whole API. s.v1 takes a handler that returns a value to send as
+// JSON, and s.stream one that writes its own answer.
+func (s *Server) routes() []Route {
+	return []Route{
+		{"GET /healthz", Public, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })},
+		{"GET /readyz", Public, http.HandlerFunc(s.readyz)},
+		{"GET /signin/{code}", Public, s.stream(s.followLink)},
+		s.v1("POST /session", Public, s.signIn),
+		s.v1("DELETE /session", api.Viewer, s.signOut),
+		s.v1("POST /session/link", api.Viewer, s.makeLink),
+		s.v1("POST /session/password", api.Viewer, s.atHQ(s.changePassword)),
+		s.v1("GET /node", api.Viewer, s.node),
+
+		s.v1("GET /alerts", api.Viewer, s.listAlerts),
+		s.v1("GET /alerts/{alert}", api.Viewer, s.showAlert),
+		s.v1("POST /alerts/ack", api.Operator, s.acknowledge),
+		s.v1("POST /alerts/clear", api.Operator, s.clear),
+		{"GET " + api.Prefix + "/feed", api.Viewer, s.stream(s.feed)},
+		s.v1("GET /shelves", api.Viewer, s.listShelves),
+		s.v1("POST /shelves", api.Operator, s.shelve),
+		s.v1("DELETE /shelves/{id}", api.Operator, s.unshelve),
+
+		s.v1("GET /fleet", api.Viewer, s.fleet),
+		s.v1("DELETE /machines/{name}", api.Admin, s.retire),
+		s.v1("POST /faults", api.Admin, s.inject),
+
+		s.v1("GET /users", api.Admin, s.listUsers),
+		s.v1("POST /users", api.Admin, s.atHQ(s.addUser)),
+		s.v1("PATCH /users/{name}", api.Admin, s.atHQ(s.changeUser)),
+		s.v1("DELETE /users/{name}", api.Admin, s.atHQ(s.removeUser)),
+		s.v1("GET /tokens", api.Admin, s.listTokens),
+		s.v1("POST /tokens", api.Admin, s.atHQ(s.addToken)),
+		s.v1("DELETE /tokens/{name}", api.Admin, s.atHQ(s.revokeToken)),
+		s.v1("GET /audit", api.Admin, s.listAudit),
+
+		s.v1("GET /webhooks", api.Admin, s.atHQ(s.listWebhooks)),
+		s.v1("POST /webhooks", api.Admin, s.atHQ(s.addWebhook)),
+		s.v1("DELETE /webhooks/{id}", api.Admin, s.atHQ(s.removeWebhook)),
+		s.v1("GET /retention", api.Viewer, s.atHQ(s.showRetention)),
+		s.v1("PUT /retention", api.Admin, s.atHQ(s.setRetention)),
+
+		{"GET /api/", Public, s.stream(noRoute)},
+	}
+}
+
+func (s *Server) mux() http.Handler {
+	mux := http.NewServeMux()
+	for _, route := range append(s.routes(), s.Routes...) {
+		mux.Handle(route.Pattern, s.require(route.Role, route.Handler))
+	}
+	return mux
+}
+
+func (s *Server) v1(pattern string, role api.Role, h handler) Route {
+	return Route{strings.Replace(pattern, " ", " "+api.Prefix, 1), role, s.json(h)}
+}
+
+// atHQ refuses a route at a farm.
+func (s *Server) atHQ(h handler) handler {
+	return func(c *call) (any, error) {
+		if s.hq == nil {
+			return nil, refusal(http.StatusMisdirectedRequest, api.CodeHQOnly,
+				"this is farm %d, and only headquarters does that: use headquarters' address", s.Farm)
+		}
+		return h(c)
+	}
+}
+
+func noRoute(c *call) error { return notFound("the API has nothing at %s", c.URL.Path) }
+
+// readyz gives no reason, since anyone may ask. The fleet's health has it.
+func (s *Server) readyz(w http.ResponseWriter, _ *http.Request) {
+	if s.Backend.Ready() != nil {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}

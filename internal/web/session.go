@@ -1,0 +1,259 @@
+package web
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	sessionLife = 16 * sample.Hour // A long shift and its handover.
+	linkLife    = sample.Hour
+	// sessionsEach bounds one account's sessions and links. The oldest goes first.
+	sessionsEach = 20
+	// shareTimeout is how long signing in waits for the other machines.
+	shareTimeout = 3 * time.Second
+)
+
+// session is stored under the digest of its cookie, or of its link's code.
+type session struct {
+	Name    string
+	Stamp   []byte
+	Expires sample.Time
+	Next    string `cbor:",omitempty"` // Of a link.
+}
+
+func sessionKey(secret string) string { return fmt.Sprintf("session/c%x", access.Digest(secret)) }
+func linkKey(code string) string      { return fmt.Sprintf("session/l%x", access.Digest(code)) }
+
+// unsharedSessions are those that began while this machine was cut off from its
+// group. People must be able to see its alerts then, most of all.
+type unsharedSessions struct {
+	mu  sync.Mutex
+	set RecordSet
+}
+
+func (u *unsharedSessions) apply(records []Record) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.set.Apply(records)
+}
+
+// sessions returns the sessions whose keys start with a prefix.
+func (s *Server) sessions(prefix string) (map[string]session, error) {
+	const limit = (access.MaxAccounts + 1) * sessionsEach
+	records, err := s.Backend.Scan(prefix, prefix+"~", limit)
+	if err != nil {
+		return nil, err
+	}
+	s.unshared.mu.Lock()
+	records = slices.Concat(records, s.unshared.set.Scan(prefix, prefix+"~", limit))
+	s.unshared.mu.Unlock()
+	all := map[string]session{}
+	for _, r := range records {
+		var one session
+		if err := report.Unmarshal(r.Value, &one); err != nil {
+			return nil, err
+		}
+		all[r.Key] = one
+	}
+	return all, nil
+}
+
+func (s *Server) sessionAccount(state *access.State, key string) (*access.Account, error) {
+	found, err := s.sessions(key)
+	if err != nil {
+		return nil, err
+	}
+	now := sample.Now()
+	if one, ok := found[key]; ok && now < one.Expires {
+		account, err := s.findAccount(state, one.Name)
+		if err != nil || account != nil && bytes.Equal(account.Stamp(), one.Stamp) && !account.Expired(now) {
+			return account, err
+		}
+	}
+	return nil, mustSignIn("the session has ended: sign in again")
+}
+
+// keep stores a session, and drops those that have expired or are too many.
+func (s *Server) keep(ctx context.Context, key string, fresh session, also ...Record) error {
+	all, err := s.sessions("session/")
+	if err != nil {
+		return err
+	}
+	var own []string
+	var dropped []Record
+	for key, one := range all {
+		if one.Expires <= sample.Now() {
+			dropped = append(dropped, Record{Key: key})
+		} else if one.Name == fresh.Name {
+			own = append(own, key)
+		}
+	}
+	slices.SortFunc(own, func(a, b string) int { return cmp.Compare(all[b].Expires, all[a].Expires) })
+	for _, key := range own[min(len(own), sessionsEach-1):] {
+		dropped = append(dropped, Record{Key: key})
+	}
+	s.unshared.apply(dropped)
+	added := []Record{{key, report.Marshal(fresh)}}
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	if err := s.Backend.Write(ctx, slices.Concat(dropped, added, also)...); err != nil {
+		s.Log.Warn("a session is valid on this machine only", "who", fresh.Name, "err", err)
+		s.unshared.apply(added)
+	}
+	return nil
+}
+
+// forget ends a session or link on every machine.
+func (s *Server) forget(ctx context.Context, key string) error {
+	s.unshared.apply([]Record{{Key: key}})
+	if shared, err := s.Backend.Scan(key, key+"~", 1); err != nil || len(shared) == 0 {
+		return err
+	}
+	return s.Backend.Write(ctx, Record{Key: key})
+}
+
+// cookieName differs by group, since browsers share cookies between the ports of a host.
+func (s *Server) cookieName() string {
+	if s.Farm == 0 {
+		return "windsnap_hq"
+	}
+	return fmt.Sprintf("windsnap_farm%d", s.Farm)
+}
+
+func (s *Server) setCookie(c *call, value string, maxAge int) {
+	http.SetCookie(c.w, &http.Cookie{
+		Name: s.cookieName(), Value: value, Path: "/", MaxAge: maxAge,
+		HttpOnly: true, Secure: c.TLS != nil, SameSite: http.SameSiteLaxMode,
+	})
+}
+
+func (s *Server) startSession(c *call, account *access.Account, how string) error {
+	c.who = api.Caller{Name: account.Name, Role: account.Role}
+	secret := rand.Text()
+	fresh := session{Name: account.Name, Stamp: account.Stamp(), Expires: sample.Now() + sessionLife}
+	if err := s.keep(c.Context(), sessionKey(secret), fresh, s.auditRecords(c, how)...); err != nil {
+		return err
+	}
+	s.setCookie(c, secret, int(sessionLife.Seconds()))
+	return nil
+}
+
+// checkPassword returns the person whom a name and password belong to.
+func (s *Server) checkPassword(c *call, name, password string) (*access.Account, error) {
+	state, err := s.accessState()
+	if err != nil {
+		return nil, err
+	}
+	if wait := s.throttle.Try(name, c.address(), time.Now()); wait > 0 {
+		seconds := int(wait.Seconds()) + 1
+		c.w.Header().Set("Retry-After", fmt.Sprint(seconds))
+		return nil, throttled("too many wrong passwords: try again in %d seconds", seconds)
+	}
+	if err := s.hashing.enter(c.Context()); err != nil {
+		return nil, err
+	}
+	defer s.hashing.leave()
+	account := cmp.Or(state.Find(name), &access.Account{})
+	if !account.Password.Matches(password) {
+		// A name that isn't known stays out of the log: it may be a password in the wrong box.
+		s.Log.Warn("wrong name or password", "who", account.Name, "from", c.address())
+		return nil, mustSignIn("the name or the password is wrong")
+	}
+	s.throttle.Forgive(name, c.address())
+	return account, nil
+}
+
+func (s *Server) signIn(c *call) (any, error) {
+	var req api.SignIn
+	if err := c.readUpTo(4<<10, &req); err != nil {
+		return nil, err
+	}
+	account, err := s.checkPassword(c, req.Name, req.Password)
+	if err != nil {
+		return nil, err
+	}
+	err = s.startSession(c, account, "signed in")
+	return c.who, err
+}
+
+func (s *Server) signOut(c *call) (any, error) {
+	s.setCookie(c, "", -1)
+	cookie, err := c.Cookie(s.cookieName())
+	if err != nil {
+		return nil, badRequest("a token has no session to end: revoke it instead")
+	}
+	return nil, s.forget(c.Context(), sessionKey(cookie.Value))
+}
+
+func (s *Server) makeLink(c *call) (any, error) {
+	var req api.SignInLink
+	if err := c.readUpTo(4<<10, &req); err != nil {
+		return nil, err
+	}
+	// Browsers drop tabs and newlines, and read a backslash as a slash.
+	next := cmp.Or(req.Next, "/")
+	if next[0] != '/' || strings.Contains(next, "//") || strings.ContainsFunc(next, func(r rune) bool { return r <= ' ' || r == '\\' }) {
+		return nil, badRequest("next must be a path on this site, such as /alerts")
+	}
+	// A session that could make links could renew itself for ever.
+	if c.Header.Get("Authorization") == "" {
+		return nil, forbidden("only a token can make a sign-in link")
+	}
+	account, err := s.authenticate(c.Request)
+	if err != nil {
+		return nil, err
+	}
+	code := rand.Text()
+	link := session{Name: account.Name, Stamp: account.Stamp(), Expires: sample.Now() + linkLife, Next: next}
+	err = s.keep(c.Context(), linkKey(code), link, s.auditRecords(c, "made a sign-in link")...)
+	return api.SignInLink{Next: next, Path: "/signin/" + code, Expires: api.Time(link.Expires)}, err
+}
+
+func (s *Server) followLink(c *call) error {
+	state, err := s.accessState()
+	if err != nil {
+		return err
+	}
+	// Taking turns keeps two requests from both using one link.
+	if err := s.hashing.enter(c.Context()); err != nil {
+		return err
+	}
+	defer s.hashing.leave()
+	key := linkKey(c.PathValue("code"))
+	found, err := s.sessions(key)
+	if err != nil {
+		return err
+	}
+	account, err := s.sessionAccount(state, key)
+	if err != nil {
+		if _, err := s.authenticate(c.Request); err != nil {
+			http.Error(c.w, "This sign-in link has been used or has expired. \"windsnap open\" makes a new one.", http.StatusUnauthorized)
+			return nil
+		}
+	} else {
+		ctx, cancel := context.WithTimeout(c.Context(), shareTimeout)
+		defer cancel()
+		if err := s.forget(ctx, key); err != nil {
+			return err
+		}
+		if err := s.startSession(c, account, "signed in by a link"); err != nil {
+			return err
+		}
+	}
+	http.Redirect(c.w, c.Request, cmp.Or(found[key].Next, "/"), http.StatusSeeOther)
+	return nil
+}

@@ -1,0 +1,131 @@
+package web
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// maxShelfDays keeps a slip of the year from silencing a turbine for good.
+	maxShelfDays = 90
+	maxShelves   = 2000
+)
+
+func shelfOf(s report.Shelf) api.Shelf {
+	return api.Shelf{
+		ID: s.ID, Farm: s.Farm, Turbine: s.Turbine, Rule: s.Rule,
+		Reason: s.Reason, By: s.By, From: api.Time(s.From), Until: api.Time(s.Until),
+	}
+}
+
+// shelves returns those that have not expired, the first to expire first.
+func (s *Server) shelves() []report.Shelf {
+	now := sample.Now()
+	live := slices.DeleteFunc(slices.Clone(s.Backend.Shelves()), func(shelf report.Shelf) bool {
+		return shelf.Until <= now || shelf.Until <= shelf.From
+	})
+	slices.SortFunc(live, func(a, b report.Shelf) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.ID, b.ID)) })
+	return live
+}
+
+func (s *Server) listShelves(*call) (any, error) {
+	out := []api.Shelf{}
+	for _, shelf := range s.shelves() {
+		out = append(out, shelfOf(shelf))
+	}
+	return out, nil
+}
+
+func (s *Server) shelve(c *call) (any, error) {
+	var req api.Shelf
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	now := sample.Now()
+	shelf := report.Shelf{
+		ID: newID("h"), Farm: cmp.Or(req.Farm, s.Farm), Turbine: req.Turbine, Rule: req.Rule,
+		Reason: strings.TrimSpace(req.Reason), By: c.who.Name,
+		From: max(now, sample.Time(req.From)), Until: sample.Time(req.Until), Changed: now,
+	}
+	if shelf.Turbine != 0 || shelf.Farm != 0 {
+		if shelf.Farm, err = s.findTurbine(config, shelf.Farm, shelf.Turbine); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case shelf.Turbine == 0 && shelf.Rule == 0:
+		return nil, badRequest("say which rule or turbine to shelve")
+	case shelf.Rule != 0 && ruleIn(config, shelf.Rule) == nil:
+		return nil, notFound("there is no rule %d", shelf.Rule)
+	case shelf.Reason == "":
+		return nil, badRequest("a shelf needs a reason, for whoever has the next shift")
+	case shelf.Until <= shelf.From || shelf.Until > now+maxShelfDays*24*sample.Hour:
+		return nil, badRequest("a shelf needs an expiry (until) after its start, and at most %d days from now", maxShelfDays)
+	case len(s.shelves()) >= maxShelves:
+		return nil, conflict("there are already %d shelves: end one first", maxShelves)
+	}
+	if err := short("reason", shelf.Reason, 500); err != nil {
+		return nil, err
+	}
+	if err := s.Backend.Shelve(c.Context(), shelf); err != nil {
+		return nil, err
+	}
+	out := shelfOf(shelf)
+	s.audit(c, "shelved %s until %s (%s): %s", out.Subject(), shelf.Until.UTC().Format(time.RFC3339), shelf.ID, shelf.Reason)
+	return out, nil
+}
+
+func (s *Server) unshelve(c *call) (any, error) {
+	live := s.shelves()
+	i := slices.IndexFunc(live, func(shelf report.Shelf) bool { return shelf.ID == c.PathValue("id") })
+	if i < 0 {
+		return nil, notFound("there is no shelf %q, or it has expired", c.PathValue("id"))
+	}
+	shelf, now := live[i], sample.Now()
+	if s.Farm != 0 && shelf.Farm != s.Farm {
+		return nil, forbidden("that shelf covers other farms too: end it at headquarters")
+	}
+	// The latest change wins, even if the machine that made the last one has a fast clock.
+	shelf.Until, shelf.Changed = now, max(now, shelf.Changed+1)
+	if err := s.Backend.Shelve(c.Context(), shelf); err != nil {
+		return nil, err
+	}
+	s.audit(c, "ended the shelf of %s (%s)", shelfOf(shelf).Subject(), shelf.ID)
+	return nil, nil
+}
+
+// findTurbine checks a farm and a turbine, which may be zero, and returns the farm.
+// That may be left out where there is only one.
+func (s *Server) findTurbine(config *report.Config, farm, turbine int) (int, error) {
+	if farms := s.farms(config.Catalog); farm == 0 && len(farms) == 1 {
+		farm = farms[0].ID
+	}
+	switch known := config.Catalog.Farm(farm); {
+	case farm == 0:
+		return 0, badRequest("say which farm's turbine %d", turbine)
+	case s.Farm != 0 && farm != s.Farm:
+		return 0, badRequest("this is farm %d: ask headquarters about farm %d", s.Farm, farm)
+	case known == nil:
+		return 0, notFound("there is no farm %d", farm)
+	case turbine != 0 && known.Turbine(turbine) == nil:
+		return 0, notFound("farm %d has no turbine %d", farm, turbine)
+	}
+	return farm, nil
+}
+
+func ruleIn(config *report.Config, id int) *report.Rule {
+	if i := slices.IndexFunc(config.Rules, func(r report.Rule) bool { return r.ID == id }); i >= 0 {
+		return &config.Rules[i]
+	}
+	return nil
+}
