@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 )
 
 // HeaderSize is the size of an encoded run before its times, values and quality.
@@ -134,3 +135,11 @@ func (b *Builder) continuedBy(r *Run) (step Time, ok bool) {
 
 // Bytes returns the encoded runs.
 func (b *Builder) Bytes() []byte { return b.data }
+
+// Expect makes room for the runs to grow to a multiple of their size so far.
+func (b *Builder) Expect(multiple float64) {
+	const most = 16 << 20
+	if size := len(b.data); size > HeaderSize {
+		b.data = slices.Grow(b.data, int(min(float64(size-HeaderSize)*(multiple-1), most)))
+	}
+}

@@ -1,0 +1,162 @@
+package farm
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/cut"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Progress is what one edge's tasks have found since its last committed Progress.
+// Its waivers come after its events, so a waiver can't overtake an alert.
+type Progress struct {
+	Edge    string
+	As      Member   // The edge's standing when its tasks started. Any change fences them.
+	Events  []Event  `cbor:",omitempty"`
+	Seals   []Seals  `cbor:",omitempty"`
+	Waivers []Waiver `cbor:",omitempty"`
+}
+
+// Event is a change of one key's episode.
+type Event struct {
+	_         struct{} `cbor:",toarray"`
+	Watch     int
+	Key       plan.Key
+	Time      sample.Time
+	Raise     plan.Severity // If not zero, an alert.
+	Clear     bool
+	Unchecked bool // With neither Raise nor Clear: whether "only while" is false now.
+	Value     float64
+	Found     sample.Time // When the detector found it.
+	Shown     bool        // It has been announced with its snapshot id pending.
+}
+
+// Seals is all of one alert's seals so far.
+type Seals struct {
+	Alert report.AlertID
+	Seals []report.Seal
+}
+
+// AlertOf returns the alert that an event raises, as yet with no snapshot.
+func AlertOf(farm int, rule *report.Rule, dataFrom sample.Time, e *Event) report.Alert {
+	return report.Alert{
+		Farm: farm, Rule: rule.ID, Version: rule.Version, Key: e.Key, Severity: e.Raise,
+		Time: e.Time, Value: e.Value, Raised: e.Found, DataFrom: dataFrom,
+	}
+}
+
+func (a *applier) progress(p *Progress) {
+	// A fenced edge may have run on partial data. Only what it has shown to people counts.
+	live := p.As.Role == Live && a.View.Edges[p.Edge] == p.As
+	for i := range p.Events {
+		if e := &p.Events[i]; live || e.Shown {
+			a.event(e)
+		}
+	}
+	if live {
+		for _, seals := range p.Seals {
+			a.seal(seals)
+		}
+		a.waive(p.Waivers)
+	}
+	a.prune()
+}
+
+// event applies a compare-and-set on the key's episode: an event counts only if it
+// is later than all that the ledger knows of the key, and follows from its state.
+func (a *applier) event(e *Event) {
+	w := a.Watches[e.Watch]
+	if w == nil {
+		return
+	}
+	line := a.Lines[w.Line]
+	episode := line.Episodes[e.Key]
+	waiver, _ := w.waiverOf(e.Key)
+	fresh := w.Span.Has(e.Time) && e.Time > max(waiver.Through, episode.Time)
+	switch {
+	case fresh && e.Raise > episode.Severity:
+		episode.Severity, episode.Unchecked = e.Raise, false
+		if a.Rules[w.ID].Trial {
+			line.WouldFire++
+		} else {
+			id, _ := a.raise(w, e)
+			episode.Alerts = append(episode.Alerts, id)
+		}
+	case e.Raise != 0:
+		if e.Shown {
+			// An alert that anyone has seen must not disappear, even where another edge,
+			// with other data, opened the episode at another time.
+			if id, isNew := a.raise(w, e); isNew {
+				a.clearAlerts([]report.AlertID{id}, e.Time, "another machine raised the same episode")
+			}
+		}
+		return
+	case !fresh || episode.Severity == 0:
+		return
+	case e.Clear:
+		a.clearAlerts(episode.Alerts, e.Time, "")
+		episode = Episode{}
+	default:
+		episode.Unchecked = e.Unchecked
+		for _, id := range episode.Alerts {
+			a.revise(id, func(alert *Alert) { alert.Unchecked = e.Unchecked })
+		}
+	}
+	episode.Time = e.Time
+	line.Episodes[e.Key] = episode
+}
+
+// raise commits an alert, unless it is known, gives it a snapshot and widens that one's cut.
+func (a *applier) raise(w *Watch, e *Event) (id report.AlertID, isNew bool) {
+	rule, cat := a.RuleOf(w.ID)
+	alert := &Alert{Alert: AlertOf(a.Farm, rule, w.DataFrom, e), Watch: w.ID}
+	id = alert.ID()
+	if a.Alerts[id] != nil {
+		return id, false
+	}
+	alert.Snapshot = a.Open.Join(a.now, e.Time, func() string {
+		a.LastSnapshot++
+		return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
+	})
+	alert.Shelved = slices.ContainsFunc(a.Shelves, func(s report.Shelf) bool { return s.Covers(&alert.Alert) })
+	a.Alerts[id], a.Order, a.Unsent[id] = alert, append(a.Order, id), true
+	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
+	if len(rule.Plan.Steps) > 0 {
+		a.Unsealed[id], a.Changes.Sealing = true, true
+	}
+	parts := rule.Plan.Scope(cat, a.Farm, e.Key, plan.Window(e.Time), w.DataFrom)
+	a.want(alert.Snapshot, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
+	return id, true
+}
+
+func (a *applier) clearAlerts(ids []report.AlertID, at sample.Time, by string) {
+	for _, id := range ids {
+		a.revise(id, func(alert *Alert) { alert.Cleared, alert.ClearedBy, alert.Unchecked = at, by, false })
+	}
+}
+
+func (a *applier) seal(s Seals) {
+	if !a.Unsealed[s.Alert] {
+		return
+	}
+	alert := a.Alerts[s.Alert]
+	// One task's seals are kept together, because they share its skips.
+	later := len(s.Seals) > len(alert.Seals)
+	for step, have := range alert.Seals {
+		if step >= len(s.Seals) || cut.Later(have, s.Seals[step]) {
+			return
+		}
+		later = later || cut.Later(s.Seals[step], have)
+	}
+	if !later {
+		return
+	}
+	a.revise(s.Alert, func(alert *Alert) { alert.Seals = s.Seals })
+	if cut.Sealed(&a.Alerts[s.Alert].Alert, len(a.Rules[alert.Watch].Plan.Steps)) {
+		delete(a.Unsealed, s.Alert)
+		a.Changes.Sealing = true
+	}
+}

@@ -1,0 +1,159 @@
+package farm
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// History is how long every sample stays in memory.
+	History = 40 * sample.Second
+	// HorizonLimit is how far the horizon may trail, for streams that no cut wants yet.
+	HorizonLimit = 15 * sample.Minute
+	// slack is how far a task may lag before it needs more than memory keeps.
+	slack = History - plan.Before - plan.Tick
+	// replayLimit is how long other turbines' streams are held for the alerts that a
+	// silent turbine may yet raise. After it the turbine counts as dead.
+	replayLimit = 150 * sample.Second
+)
+
+// Since gives, for some groups, the time after which their samples are needed.
+type Since map[sample.Group]sample.Time
+
+func (since Since) lower(cat *catalog.Catalog, part *plan.Part, from sample.Time) {
+	for _, g := range part.Groups(cat) {
+		if have, ok := since[g]; !ok || from < have {
+			since[g] = from
+		}
+	}
+}
+
+// Horizon is what must be kept beyond memory because detectors lag.
+type Horizon struct {
+	Unread Since       // The lagging tasks' own input.
+	Held   Since       // What else their alerts could ask for.
+	Lag    sample.Time // Of the slowest task whose source is not silent.
+}
+
+func (w Waiver) dead(now sample.Time) bool { return w.Silent && now-w.Through > replayLimit }
+
+// Horizon works out what the waivers leave open. On a healthy farm, that is nothing.
+func (s *State) Horizon(now sample.Time) Horizon {
+	h := Horizon{Unread: Since{}, Held: Since{}}
+	for id, w := range s.Watches {
+		rule, cat := s.RuleOf(id)
+		var shared []plan.Part // Parts that several of the lagging tasks ask for.
+		for turbine, waiver := range w.Waivers {
+			if waiver.Through >= w.Span.To {
+				continue
+			}
+			if !waiver.Silent {
+				h.Lag = max(h.Lag, now-waiver.Through)
+			}
+			if now-waiver.Through < slack {
+				continue
+			}
+			window := plan.Window(max(waiver.Through, now-HorizonLimit))
+			parts := rule.Plan.Scope(cat, s.Farm, plan.Key{Turbine: turbine}, window, w.DataFrom)
+			h.Unread.lower(cat, &parts[0], waiver.Through-Reach(&rule.Plan.Condition))
+			for _, part := range parts[1:] {
+				if waiver.dead(now) {
+					part.Turbines = []int{turbine}
+				}
+				if part.Farm == s.Farm && !rule.Trial {
+					shared = addLowest(shared, part)
+				}
+			}
+		}
+		for i := range shared {
+			h.Held.lower(cat, &shared[i], shared[i].Span.From)
+		}
+	}
+	s.holdForOtherFarms(now, h.Held)
+	return h
+}
+
+func addLowest(parts []plan.Part, part plan.Part) []plan.Part {
+	for i := range parts {
+		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {
+			parts[i].Span = parts[i].Span.Hull(part.Span)
+			return parts
+		}
+	}
+	return append(parts, part)
+}
+
+func savesOtherFarms(r plan.Related) bool { return r.From == plan.Farms }
+
+func (s *State) holdForOtherFarms(now sample.Time, held Since) {
+	cat := s.Catalog()
+	if cat == nil {
+		return
+	}
+	for i := range s.Config.Rules {
+		rule := &s.Config.Rules[i]
+		through := s.RemoteWaivers[rule.ID]
+		if rule.Trial || now-through < slack || !slices.ContainsFunc(rule.Plan.Related, savesOtherFarms) {
+			continue
+		}
+		origin := slices.IndexFunc(cat.Farms, func(f catalog.Farm) bool {
+			return f.ID != s.Farm && len(rule.Plan.Watched(cat, f.ID)) > 0
+		})
+		if origin < 0 {
+			continue
+		}
+		for _, part := range rule.Plan.Scope(cat, cat.Farms[origin].ID, plan.Key{}, plan.Window(max(through, now-HorizonLimit)), 0) {
+			if part.Farm == s.Farm {
+				held.lower(cat, &part, part.Span.From)
+			}
+		}
+	}
+}
+
+// LookBacks returns how long the groups that stages read must stay in memory, where
+// that is longer than History.
+func (s *State) LookBacks() map[sample.Group]sample.Time {
+	out := map[sample.Group]sample.Time{}
+	for id, w := range s.Watches {
+		rule, cat := s.RuleOf(id)
+		keep := slack + Reach(&rule.Plan.Condition)
+		if keep <= History {
+			continue
+		}
+		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{}, w.Span, w.DataFrom)
+		for _, g := range causes.Groups(cat) {
+			out[g] = max(out[g], keep)
+		}
+	}
+	return out
+}
+
+// Waivers returns, for each rule that saves other farms' streams, the time up to
+// which headquarters has acknowledged all of its alerts from this farm.
+func (s *State) Waivers(now sample.Time) map[int]sample.Time {
+	out := map[int]sample.Time{}
+	lower := func(rule int, t sample.Time) {
+		if have, ok := out[rule]; !ok || t < have {
+			out[rule] = t
+		}
+	}
+	for id, w := range s.Watches {
+		if rule := s.Rules[id]; slices.ContainsFunc(rule.Plan.Related, savesOtherFarms) {
+			lower(rule.ID, now)
+			for _, waiver := range w.Waivers {
+				if waiver.Through < w.Span.To && !waiver.dead(now) {
+					lower(rule.ID, waiver.Through)
+				}
+			}
+		}
+	}
+	for id := range s.Unsent {
+		if alert := s.Alerts[id]; !alert.AtHQ && out[alert.Rule] != 0 {
+			lower(alert.Rule, alert.Time-1)
+		}
+	}
+	return out
+}

@@ -1,0 +1,135 @@
+// Package farm is the state that a farm's ledger replicates: who is up, which rules
+// run, episodes, alerts, cuts and waivers. Applying equal commands to equal states
+// gives equal states. It does no I/O and reads no clock, and callers do the locking.
+package farm
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/cut"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// State is the whole of the ledger's state. report.Marshal encodes it.
+type State struct {
+	Farm int
+	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
+	Incarnation string
+	View        View
+
+	Config    *report.Config
+	Catalogs  map[int]*catalog.Catalog // Every version that Rules refers to.
+	Rules     map[int]*report.Rule     // By watch: those that run, or that Alerts refers to.
+	Watches   map[int]*Watch
+	Lines     map[int]*Line
+	LastWatch int
+
+	Alerts       map[report.AlertID]*Alert
+	Order        []report.AlertID        // Of commitment.
+	Unsent       map[report.AlertID]bool // Headquarters lacks the latest Rev.
+	Unsealed     map[report.AlertID]bool
+	Open         cut.Open
+	LastSnapshot int
+	Cuts         map[string]*cut.Cut
+	Shelves      []report.Shelf
+
+	// Relayed is the revision of each of headquarters' cuts that has been taken in.
+	Relayed       map[string]int
+	RelayAt       sample.Time
+	RemoteWaivers map[int]sample.Time
+}
+
+// New returns the state of a farm to which nothing has happened.
+func New(farm int) *State {
+	return &State{
+		Farm: farm, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*report.Rule{},
+		Watches: map[int]*Watch{}, Lines: map[int]*Line{}, Alerts: map[report.AlertID]*Alert{},
+		Unsent: map[report.AlertID]bool{}, Unsealed: map[report.AlertID]bool{}, Cuts: map[string]*cut.Cut{},
+	}
+}
+
+// Command is one ledger entry. Every command is safe to apply twice.
+type Command struct {
+	Now      sample.Time      // The proposer's clock.
+	View     *ViewChange      `cbor:",omitempty"`
+	Config   *report.Config   `cbor:",omitempty"`
+	Progress *Progress        `cbor:",omitempty"`
+	Sent     []Sent           `cbor:",omitempty"`
+	Verdicts []report.Verdict `cbor:",omitempty"`
+	Settled  []Settled        `cbor:",omitempty"`
+	Relay    *report.Relay    `cbor:",omitempty"`
+	Actions  []report.Action  `cbor:",omitempty"`
+	Shelves  []report.Shelf   `cbor:",omitempty"`
+}
+
+// Changes tells what a command changed.
+type Changes struct {
+	Routing bool // The view, the catalogue or the watches.
+	Cuts    bool
+	Sealing bool // The set of unsealed alerts.
+	Alerts  []AlertChange
+}
+
+// AlertChange is an alert before and after. Before is nil for a new one.
+type AlertChange struct{ Before, After *Alert }
+
+// Apply applies the command at a ledger index.
+func (s *State) Apply(index uint64, c *Command) Changes {
+	a := applier{State: s, index: index, now: c.Now}
+	if c.View != nil {
+		a.changeView(c.View)
+	}
+	if c.Config != nil {
+		a.configure(c.Config)
+	}
+	if c.Progress != nil {
+		a.progress(c.Progress)
+	}
+	if c.Relay != nil {
+		a.relay(c.Relay)
+	}
+	for _, sent := range c.Sent {
+		a.sent(sent)
+	}
+	for _, verdict := range c.Verdicts {
+		a.verdict(verdict)
+	}
+	for _, settled := range c.Settled {
+		a.settle(settled)
+	}
+	for _, action := range c.Actions {
+		a.act(action)
+	}
+	for _, shelf := range c.Shelves {
+		a.shelve(shelf)
+	}
+	return a.Changes
+}
+
+// applier is one command's work on the state.
+type applier struct {
+	*State
+	Changes Changes
+	index   uint64
+	now     sample.Time
+}
+
+// Catalog returns the catalogue in force, or nil.
+func (s *State) Catalog() *catalog.Catalog {
+	if s.Config == nil {
+		return nil
+	}
+	return s.Config.Catalog
+}
+
+// CutList returns the open cuts by id.
+func (s *State) CutList() []*cut.Cut {
+	var out []*cut.Cut
+	for _, id := range slices.Sorted(maps.Keys(s.Cuts)) {
+		out = append(out, s.Cuts[id])
+	}
+	return out
+}
