@@ -14,6 +14,8 @@ const (
 	Tick = 100 * sample.Millisecond
 	// Stale is the age at which a sensor's latest value becomes unknown.
 	Stale = 3 * sample.Second
+	// Recall is the longest gap in the data across which "N times in" sees one excursion.
+	Recall = sample.Minute
 )
 
 // Window is the span saved for an alert at t. It includes both of its ends.
@@ -43,12 +45,7 @@ func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
 }
 
 // Reach is how far before its own time an output of the step reads its inputs.
-func (s *Step) Reach() sample.Time {
-	if s.Op == Rolling {
-		return s.Window + Tick
-	}
-	return s.Window + Stale + Tick
-}
+func (s *Step) Reach() sample.Time { return s.Window + Stale + Tick }
 
 // LookBack is how far before its own time the tested value depends on raw samples.
 func (c *Condition) LookBack() sample.Time {
@@ -64,11 +61,15 @@ func (c *Condition) LookBack() sample.Time {
 
 // WarmUp is how much input must be replayed to rebuild every stage and timer.
 func (c *Condition) WarmUp() sample.Time {
-	timers := c.Clear.For
+	var timers sample.Time
 	for _, t := range c.Tests {
-		timers = max(timers, t.For+t.Within)
+		timers = max(timers, t.For)
+		if t.Times > 0 {
+			timers = max(timers, t.For+t.Within+Recall)
+		}
 	}
-	return c.LookBack() + timers + Stale + Tick
+	// A timer starts up to Stale late and ends up to Stale late, and clearing can wait for a test's.
+	return c.LookBack() + timers + c.Clear.For + 3*Stale + Tick
 }
 
 // AcrossTurbines reports whether any key's value depends on several turbines.

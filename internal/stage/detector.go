@@ -1,0 +1,205 @@
+package stage
+
+import (
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// EventType is what happened to a key's episode.
+type EventType int
+
+// The types of event. After Raised or Cleared the key is checked, with no event to say so.
+const (
+	Raised    EventType = iota + 1 // An episode began, or its severity rose.
+	Cleared                        // The episode ended.
+	Unchecked                      // The episode's "only while" turned false.
+	Checked                        // It turned true again.
+)
+
+// String returns the type as one word.
+func (t EventType) String() string {
+	return [...]string{"none", "raised", "cleared", "unchecked", "checked"}[t]
+}
+
+// Event is a change to a key's episode. A key's events have strictly rising times.
+type Event struct {
+	Key      plan.Key
+	Type     EventType
+	Severity plan.Severity // Of the episode; for Cleared, the one that it had.
+	Time     sample.Time
+	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
+}
+
+// Episode is a key's state after its last event, or a manual clear, at Time.
+type Episode struct {
+	Key       plan.Key
+	Severity  plan.Severity // Zero when clear.
+	Unchecked bool
+	Time      sample.Time
+}
+
+// detector turns verdicts into episodes. It looks at a key when the verdict of one
+// of its members changes, and at ticks while anything could come of it.
+type detector struct {
+	judge
+	silence *silence // Nil without a "silent" test.
+	judging bool     // There is a test other than "silent".
+
+	index    map[plan.Key]int
+	episodes []Episode
+	members  [][]int // By key: columns of the input.
+	keyOf    []int   // By column.
+	gates    []*gate // By key. Nil without "only while".
+
+	changed   []int // Keys with a new verdict at changedAt.
+	changedAt sample.Time
+	isChanged []bool
+	watch     bool // Some key may have an episode or meet a test.
+	events    []Event
+}
+
+func newDetector(t *Task, in *stream) *detector {
+	keys := t.merge(in.keys, testGroup(t.cond))
+	d := &detector{
+		judge: newJudge(t.cond, in), index: map[plan.Key]int{}, members: keys.inputs,
+		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
+	}
+	for i, key := range keys.keys {
+		d.index[key] = i
+		d.episodes = append(d.episodes, Episode{Key: key, Time: never})
+		for _, column := range keys.inputs[i] {
+			d.keyOf[column] = i
+		}
+	}
+	for _, test := range t.cond.Tests {
+		if test.Check != plan.Silent {
+			d.judging, in.sink = true, d
+		} else if d.silence == nil {
+			d.silence = newSilence(t.layout, t.source, d.index, t.from)
+		}
+	}
+	t.source.inOrder = d.judging && len(t.cond.Steps) == 0 && testGroup(t.cond) != ""
+	return d
+}
+
+func (d *detector) add(t sample.Time, column int, values []float64, restated bool) {
+	if t != d.changedAt {
+		d.settle()
+		d.changedAt = t
+	}
+	instances := d.instances[column:][:len(values)]
+	for i, v := range values {
+		m := &instances[i]
+		if m.resting && d.low < v && v < d.high && t-m.at <= plan.Stale && d.in.openSince(column+i, t) <= m.at {
+			m.value, m.at = v, t
+		} else if key := d.keyOf[column+i]; d.note(column+i, t, v, restated) && !d.isChanged[key] {
+			d.isChanged[key], d.changed = true, append(d.changed, key)
+		}
+	}
+}
+
+// settle decides for the keys whose verdicts changed, once all samples of that instant are in.
+func (d *detector) settle() {
+	for _, key := range d.changed {
+		d.isChanged[key] = false
+		var silent verdict
+		if d.silence != nil {
+			silent = d.silence.keys[key].verdict & recovered
+		}
+		d.decide(key, d.changedAt, silent)
+	}
+	d.changed = d.changed[:0]
+}
+
+func (d *detector) tick(t sample.Time) {
+	if d.silence != nil {
+		d.silence.excuse(t)
+	} else if !d.watch {
+		return
+	}
+	d.watch = false
+	for key := range d.episodes {
+		e, opened := &d.episodes[key], never
+		if d.gates != nil {
+			opened = d.gates[key].openSince(t)
+		}
+		var silent verdict
+		if d.silence != nil {
+			silent = d.silence.tick(key, t, opened)
+		}
+		d.decide(key, t, silent)
+		if e.Severity != 0 && t > e.Time && e.Unchecked != (opened > t) {
+			if e.Unchecked {
+				d.emit(e, Checked, t, 0)
+			} else {
+				d.emit(e, Unchecked, t, 0)
+			}
+		}
+	}
+}
+
+// decide raises or clears a key's alert if its verdicts at t call for it.
+func (d *detector) decide(key int, t sample.Time, silent verdict) {
+	some, every := verdict(0), ^verdict(0)
+	if d.judging {
+		for _, column := range d.members[key] {
+			if v := d.current(column, t); v != 0 {
+				some, every = some|v, every&v
+			}
+		}
+	}
+	e := &d.episodes[key]
+	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
+	if t <= e.Time {
+		return
+	}
+	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
+		test, bit := &d.cond.Tests[i], verdict(1)<<i
+		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 {
+			continue
+		}
+		if test.Severity > e.Severity {
+			value := quietFor(test).Seconds()
+			if test.Check != plan.Silent {
+				value = d.valueOf(key, t, bit)
+			}
+			e.Severity = test.Severity
+			d.emit(e, Raised, t, value)
+		}
+		return
+	}
+	if e.Severity != 0 && !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) &&
+		(!d.judging || some&moving != 0 && every&recovered != 0) {
+		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
+		e.Severity = 0
+	}
+}
+
+// valueOf returns the value of the key's first member whose verdict has a bit.
+func (d *detector) valueOf(key int, t sample.Time, bit verdict) float64 {
+	for _, column := range d.members[key] {
+		if d.current(column, t)&bit != 0 {
+			return d.instances[column].value
+		}
+	}
+	return 0
+}
+
+func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {
+	e.Time, e.Unchecked = t, what == Unchecked
+	d.events = append(d.events, Event{Key: e.Key, Type: what, Severity: e.Severity, Time: t, Value: value})
+}
+
+// nextWake returns the first time after t at which a key may change with no input.
+func (d *detector) nextWake(t sample.Time) sample.Time {
+	next := sample.Forever
+	if d.silence != nil {
+		next = d.silence.nextEdge(t)
+	}
+	for i := range d.episodes {
+		if at := d.episodes[i].Time; at > t {
+			next = min(next, at)
+		}
+	}
+	return next
+}
