@@ -53,6 +53,10 @@ type Kind struct {
 	Min       float64       `json:"min"`
 	Max       float64       `json:"max"`
 	Class     Class         `json:"class,omitempty"`
+	// UsualMin and UsualMax, if they differ, bound a healthy turbine's values. They
+	// serve only to question a limit. Equal Min and Max mean that no range is known.
+	UsualMin float64 `json:"usual_min,omitempty"`
+	UsualMax float64 `json:"usual_max,omitempty"`
 	// OnChange sensors report only when their value changes.
 	OnChange bool `json:"on_change,omitempty"`
 	// Aliases are site tags for the whole kind; Tags, if set, has one for each sensor.

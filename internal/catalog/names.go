@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// SensorName names one of the kind's sensors, by its index from 0: "gearbox bearing temp 3".
+func (k *Kind) SensorName(index int) string {
+	if k.Count == 1 {
+		return k.Name
+	}
+	return k.Name + " " + strconv.Itoa(index+1)
+}
+
+// InUse lists, rising, the kinds that some model has.
+func (c *Catalog) InUse() []sample.KindID {
+	var out []sample.KindID
+	for _, m := range c.Models {
+		out = append(out, m.Kinds...)
+	}
+	slices.Sort(out)
+	return slices.Compact(out)
+}
+
+// Sensor is one sensor of a kind or, with Index Whole, all of them.
+type Sensor struct {
+	Kind  sample.KindID
+	Index int // From 0.
+}
+
+// Whole is the Index of a name that stands for several sensors.
+const Whole = -1
+
+// Names finds sensors by name or site tag. It is safe for concurrent use.
+type Names struct {
+	cat    *Catalog
+	byName map[string][]named
+}
+
+type named struct {
+	Sensor
+	spelling string
+}
+
+// Fold is the form in which names are compared: capitals and spacing don't count.
+func Fold(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }
+
+// Names indexes the kinds in use. Build it once for each version.
+func (c *Catalog) Names() *Names {
+	n := &Names{cat: c, byName: map[string][]named{}}
+	add := func(name string, s Sensor) {
+		if key := Fold(name); key != "" {
+			n.byName[key] = append(n.byName[key], named{s, name})
+		}
+	}
+	for _, id := range c.InUse() {
+		k := &c.Kinds[id]
+		all := Sensor{id, Whole}
+		if k.Count == 1 {
+			all.Index = 0
+		}
+		add(k.Name, all)
+		for _, alias := range k.Aliases {
+			add(alias, all)
+		}
+		for i, tag := range k.Tags {
+			add(tag, Sensor{id, i})
+		}
+	}
+	return n
+}
+
+// Find returns what a name or tag stands for, in any model. A kind's name or alias
+// may be followed by a sensor's number: "pitch angle 2", "Gear_Bear_Temp_3".
+// Capitals count only between names that differ in nothing else.
+func (n *Names) Find(name string) []Sensor {
+	if found := n.spelled(name); found != nil {
+		return found
+	}
+	name = strings.TrimSpace(name)
+	stem := strings.TrimRight(name, "0123456789")
+	number, err := strconv.Atoi(name[len(stem):])
+	if err != nil {
+		return nil
+	}
+	var out []Sensor
+	for _, s := range n.spelled(strings.TrimRight(stem, " _")) {
+		if s.Index == Whole && number >= 1 && number <= n.cat.Kinds[s.Kind].Count {
+			out = append(out, Sensor{s.Kind, number - 1})
+		}
+	}
+	return out
+}
+
+func (n *Names) spelled(name string) []Sensor {
+	all := n.byName[Fold(name)]
+	exact := slices.ContainsFunc(all, func(e named) bool { return e.spelling == name })
+	var out []Sensor
+	for _, e := range all {
+		if (!exact || e.spelling == name) && !slices.Contains(out, e.Sensor) {
+			out = append(out, e.Sensor)
+		}
+	}
+	return out
+}
+
+// Lookup returns the one sensor of a turbine that a name or tag stands for.
+func (n *Names) Lookup(t *Turbine, name string) (Sensor, bool) {
+	for _, s := range n.Find(name) {
+		if s.Index != Whole && n.cat.Has(t, s.Kind) {
+			return s, true
+		}
+	}
+	return Sensor{}, false
+}

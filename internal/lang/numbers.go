@@ -1,0 +1,243 @@
+package lang
+
+import (
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const largestNumber = 1e15
+
+var (
+	twoReadings   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
+	commaGroups   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
+	pointGroups   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((\.\d{3})+,\d+|(\.\d{3}){2,})$`)
+	threeDigits   = regexp.MustCompile(`^\d{3}$`)
+	groupingMarks = strings.NewReplacer("'", "", "’", "", "\u00a0", "", "\u202f", "", "\u2009", "")
+)
+
+// number reads a number. v, if not nil, is what it will be compared with.
+func (s *step) number(v *value, what string) float64 {
+	t := s.look(0)
+	if t.kind != number {
+		s.refuseByName()
+		if t.text == "-" && s.look(1).kind == number {
+			s.stop(t.to(s.look(1).span), "-"+s.look(1).text, "Did you mean -%s? Write the sign next to the number.", s.look(1).text)
+		}
+		s.stop(t.span, noFix, "After '%s', write %s in digits.", s.typed(s.since(0)), what)
+	}
+	s.at++
+	if n := s.look(0); n.kind == number && threeDigits.MatchString(n.text) && s.look(1).text != "times" {
+		s.stop(t.to(n.span), t.text+n.text, "Is '%s' one number? Write it without the space: %s.", s.typed(t.to(n.span)), t.text+n.text)
+	}
+	plain := groupingMarks.Replace(t.text)
+	switch {
+	case twoReadings.MatchString(plain):
+		s.questionSeparator(t, v)
+	case commaGroups.MatchString(plain):
+		plain = strings.ReplaceAll(plain, ",", "")
+	case pointGroups.MatchString(plain):
+		plain = strings.ReplaceAll(plain, ".", "")
+	}
+	plain = strings.Replace(plain, ",", ".", 1)
+	x, err := strconv.ParseFloat(plain, 64)
+	if err != nil || math.Abs(x) > largestNumber || x != 0 && math.Abs(x) < 1/largestNumber {
+		s.stop(t.span, noFix, "I can't use '%s' as a number. Write up to 15 digits, with a point for decimals, such as 1900 or 1.5.", s.typed(t.span))
+	}
+	if plain != t.text {
+		s.note("I read %s as %s.", s.typed(t.span), decimal(x))
+	}
+	return x
+}
+
+// questionSeparator deals with 1,900 and 1.900, which mean different things in different countries.
+func (s *step) questionSeparator(t token, v *value) {
+	large, _ := strconv.ParseFloat(strings.NewReplacer(",", "", ".", "").Replace(t.text), 64)
+	small, hint := rounded(large/1000, exactDigits), ""
+	fits := v != nil && v.reach.has(large)
+	if v != nil && v.usual.known() {
+		hint = " " + capital(v.subject) + " is usually " + v.writeRange(v.usual.low, "to", v.usual.high) + "."
+	} else if v != nil && v.reach.known() {
+		hint = " " + capital(v.subject) + " can be " + v.writeRange(v.reach.low, "to", v.reach.high) + "."
+	}
+	if v != nil {
+		if u, _, n := s.peekUnit(v.measure); n > 0 && u.quantity == v.quantity {
+			scale, shift := v.conversion(u)
+			fits = v.reach.has(large*scale + shift)
+		}
+	}
+	likely := small
+	if fits {
+		likely = large
+	}
+	const format = "%s could mean %s or %s.%s Did you mean %s?"
+	if strings.Contains(t.text, ",") {
+		s.stop(t.span, decimal(likely), format, t.text, decimal(large), decimal(small), hint, decimal(likely))
+	}
+	if fits && v.reach.known() && strings.HasSuffix(t.text, "0") {
+		s.ask(t.span, decimal(large), "I read %s as %s.%s Did you mean %s?", t.text, decimal(small), hint, decimal(large))
+	}
+}
+
+func (s *step) timeUnit(n int) sample.Time { return timeUnits[strings.Trim(s.look(n).text, "-.")] }
+
+// duration reads a length of time, such as 10s, "1 min 30 s" or "an hour".
+func (s *step) duration() (sample.Time, span) {
+	s.skip("over", "of", "for", "the", "last", "past", "window")
+	from := s.at
+	var total float64
+	if half := s.accept("half"); s.accept("a", "an", "one") || s.timeUnit(0) != 0 {
+		if total = float64(s.timeUnit(0)); half {
+			total /= 2
+		}
+		if s.next(); total == 0 {
+			s.at = from
+		}
+	}
+	for total == 0 || s.look(0).kind == number && s.timeUnit(1) != 0 {
+		if s.done() {
+			s.stop(s.rest(), " 10s", "'%s' needs a time, such as 10s or 10 min.", s.typed(s.since(0)))
+		}
+		at := s.look(0).span
+		x := s.number(nil, "a time, such as 10s or 10 min,")
+		if s.timeUnit(0) == 0 {
+			if near := nearest(s.look(0).text, slices.Sorted(maps.Keys(timeUnits))); near != "" && !s.sees(stepWords) {
+				s.stop(s.look(0).span, near, "I don't know the time '%s'. Did you mean '%s'?", s.typed(s.look(0).span), near)
+			}
+			s.stop(at, decimal(x)+"s", "%[1]s seconds or %[1]s minutes? Write '%[1]ss' or '%[1]s min'.", decimal(x))
+		}
+		if x <= 0 {
+			s.stop(at, noFix, "A time must be more than zero.")
+		}
+		total += x * float64(s.timeUnit(0))
+		s.at++
+	}
+	if total < float64(sample.Millisecond) {
+		s.stop(s.since(from), "1 ms", "The shortest time is 1 ms.")
+	}
+	return sample.Time(math.Round(min(total, 1e18)/1e3)) * 1e3, s.since(from)
+}
+
+// hold reads the time of a "for", "times in" or "clear after".
+func (s *step) hold() sample.Time {
+	s.skip("at", "least", "more", "longer", "than")
+	t, at := s.duration()
+	if t > MaxHold {
+		s.stop(at, lasting(MaxHold), "A rule can wait %s at most.", lasting(MaxHold))
+	}
+	s.noteTime(t, at)
+	return t
+}
+
+// limit is a number as typed, with its unit if it has one.
+type limit struct {
+	at, digits span
+	x          float64
+	unit       unit
+	per        sample.Time
+	hasUnit    bool
+}
+
+// peekUnit finds the longest unit that stands here, and its length in tokens.
+func (s *step) peekUnit(m measure) (unit, sample.Time, int) {
+	for n := min(5, len(s.tokens)-s.at); n > 0; n-- {
+		if u, per, ok := m.parse(s.typed(s.look(0).to(s.look(n - 1).span))); ok {
+			return u, per, n
+		}
+	}
+	return unit{}, 0, 0
+}
+
+func (s *step) rawLimit(v *value) limit {
+	from := s.at
+	l := limit{digits: s.look(0).span}
+	l.x = s.number(v, "your limit")
+	var n int
+	l.unit, l.per, n = s.peekUnit(v.measure)
+	l.hasUnit, s.at = n > 0, s.at+n
+	if v.symbol == "" {
+		s.accept("turbines", "turbine", "sensors", "sensor", "counts")
+	}
+	if t := s.look(0); n == 0 && t.kind == word && t.start == l.digits.end && !slices.Contains(pipeStandIns, t.text) {
+		s.stop(t.span, noFix, "I don't know the unit '%s'. %s", s.typed(t.span), v.measuredIn()+".")
+	}
+	l.at = s.since(from)
+	return l
+}
+
+// limit reads a limit and returns it in v's unit.
+func (s *step) limit(v *value) (float64, span) {
+	l := s.rawLimit(v)
+	return s.convert(l, v), l.at
+}
+
+func (s *step) convert(l limit, v *value) float64 {
+	own := v.measure
+	switch {
+	case v.mixed && l.hasUnit && l.unit != v.unit:
+		s.stop(l.at, decimal(l.x), "These sensors have different units (%s), so a limit in %s can't apply to them all. Read only the sensors that you mean.",
+			both(firstFew(s.names.unitsOf(s.plan.Read))), l.unit.symbol)
+	case l.hasUnit && l.unit.quantity != v.quantity:
+		fix := own.write(l.x)
+		s.stop(l.at, fix, "%s, and %s is %s. Did you mean '%s'?", v.measuredIn(), l.unit.symbol, l.unit.quantity, fix)
+	case v.per != 0 && l.per == 0:
+		if l.hasUnit {
+			own.unit = l.unit
+		}
+		perSecond, perMinute := own, own
+		perSecond.per, perMinute.per = sample.Second, sample.Minute
+		s.stop(l.at, own.write(l.x), "Each second or each minute? Write '%s' or '%s'.", perSecond.write(l.x), perMinute.write(l.x))
+	case v.per == 0 && l.per != 0:
+		s.stop(l.at, own.write(l.x), "'%s' is a rate. Put 'rate of change over' and a time before the alert, or write '%s'.", s.typed(l.at), own.write(l.x))
+	case !l.hasUnit:
+		return rounded(l.x, 15)
+	}
+	scale, shift := v.conversion(l.unit)
+	if scale == 1 && shift == 0 && l.per == v.per {
+		return rounded(l.x, 15)
+	}
+	if l.per != 0 {
+		scale *= float64(v.per) / float64(l.per)
+	}
+	x := rounded(rounded(l.x*scale, 14)+rounded(shift, 14), exactDigits)
+	if math.Abs(x) > largestNumber || x != 0 && math.Abs(x) < 1/largestNumber {
+		s.stop(l.at, noFix, "'%s' is too far from anything that %s can be.", s.typed(l.at), v.subject)
+	}
+	if l.unit.scale != v.scale || shift != 0 {
+		s.note("%s is %s.", s.typed(l.at), v.write(x))
+	}
+	return x
+}
+
+// limits reads "A to B", "A and B" or "±A". The two may be in falling order.
+func (s *step) limits(v *value) (low, high float64, at span) {
+	s.skip("the", "range", "of")
+	from := s.at
+	if s.accept("±") {
+		high, _ = s.limit(v)
+		return rounded(-high, 15), high, s.since(from)
+	}
+	a := s.rawLimit(v)
+	if t := s.look(0); t.kind == number && t.start == a.at.end && t.text[0] == '-' {
+		s.tokens[s.at].text = t.text[1:]
+	} else if !s.accept("to", "and", "-", "..", "...") {
+		s.stop(s.rest(), noFix, "After '%s', write 'to' and the upper limit.", s.typed(s.since(0)))
+	}
+	b := s.rawLimit(v)
+	if !a.hasUnit {
+		a.unit, a.per, a.hasUnit = b.unit, b.per, b.hasUnit
+	} else if !b.hasUnit {
+		b.unit, b.per, b.hasUnit = a.unit, a.per, true
+	}
+	high = s.convert(b, v)
+	low = s.convert(a, v)
+	if low == high {
+		s.stop(s.since(from), noFix, "The two limits are the same. Write a lower and an upper one.")
+	}
+	return low, high, s.since(from)
+}

@@ -1,0 +1,222 @@
+package lang
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+// places lists turbines, rising, by farm. It has no empty lists.
+type places map[int][]int
+
+var listPattern = regexp.MustCompile(`^-?\d+(,\d+)*$`)
+
+// numberList reads "3, 4 and 10 to 29". Every number written must be one of exist.
+func (s *step) numberList(noun string, exist []int) []int {
+	var out []int
+	for isRange := false; ; {
+		t := s.look(0)
+		if t.kind != number || !listPattern.MatchString(t.text) || t.text[0] == '-' && out == nil {
+			s.stop(t.span, noFix, "After '%s', write the %s's number, such as %d.", s.typed(s.since(0)), noun, exist[0])
+		}
+		isRange = isRange || t.text[0] == '-'
+		for digits := range strings.SplitSeq(strings.TrimPrefix(t.text, "-"), ",") {
+			n, _ := strconv.Atoi(digits)
+			i, ok := slices.BinarySearch(exist, n)
+			if !ok {
+				s.stop(t.span, noFix, "There is no %s %.20s. The choice is %s.", noun, digits, both(firstFew(ranges(exist))))
+			}
+			if !isRange {
+				out = append(out, n)
+				continue
+			}
+			first, _ := slices.BinarySearch(exist, out[len(out)-1])
+			if first > i {
+				s.stop(t.span, noFix, "%d to %d runs backwards. Write the lower number first.", exist[first], n)
+			}
+			out, isRange = append(sortedSet(append(out, exist[first:i]...)), n), false
+		}
+		s.at++
+		from := s.at
+		if isRange = s.accept("to", "-", "through", "thru"); !isRange {
+			s.skip(",", "and", "&")
+		}
+		if !isRange && s.look(0).kind != number {
+			s.at = from
+			return sortedSet(out)
+		}
+	}
+}
+
+func (c *checker) farmIDs() []int {
+	return mapped(c.cat.Farms, func(f catalog.Farm) int { return f.ID })
+}
+
+// namedFarm passes a farm's name and returns its id, or 0.
+func (s *step) namedFarm() int {
+	for n := min(longestPhrase, len(s.tokens)-s.at); n > 0 && s.look(0).kind != number; n-- {
+		for _, f := range s.cat.Farms {
+			if f.Name != "" && catalog.Fold(f.Name) == catalog.Fold(s.nameText(n)) {
+				s.at += n
+				return f.ID
+			}
+		}
+	}
+	return 0
+}
+
+// farms reads "farms 3 and 4" or a farm's name, if one stands here.
+func (s *step) farms() []int {
+	if id := s.namedFarm(); id != 0 {
+		return []int{id}
+	}
+	if what, _ := s.match(placeWords, 0); what != "farms" {
+		return nil
+	}
+	s.pick(placeWords)
+	if id := s.namedFarm(); id != 0 {
+		return []int{id}
+	}
+	return s.numberList("farm", s.farmIDs())
+}
+
+// farmsAfter finds the farms in "turbines 3 and 4 of farm 7", and where they end.
+func (s *step) farmsAfter() (farms []int, end int) {
+	ahead := *s
+	for ahead.look(0).kind == number || slices.Contains([]string{",", "and", "to", "-"}, ahead.look(0).text) {
+		ahead.at++
+	}
+	if ahead.accept("of", "in", "on", "at", "from") {
+		farms = ahead.farms()
+	}
+	return farms, ahead.at
+}
+
+// places reads the farms, feeders and turbines of an "only" or "except".
+func (s *step) places() places {
+	out := places{}
+	var farms []int
+	for {
+		named := s.farms()
+		if named != nil {
+			farms = named
+			if what, _ := s.match(placeWords, 1); s.look(0).text == "," && what != "" && what != "farms" {
+				s.at++
+			}
+		}
+		pick, end := func(*catalog.Turbine) bool { return true }, 0
+		if what, _ := s.match(placeWords, 0); named == nil || what == "turbines" || what == "feeders" {
+			what = s.need(placeWords)
+			if after, to := s.farmsAfter(); named == nil && after != nil {
+				farms, end = after, to
+			} else if farms == nil {
+				if farms = s.farmIDs(); len(farms) > 1 {
+					s.note("With no farm named, '%s' means those on every farm.", s.typed(s.span()))
+				}
+			}
+			pick = s.turbineList(what, farms)
+		}
+		s.at = max(s.at, end)
+		for _, id := range farms {
+			for _, t := range s.cat.Farm(id).Turbines {
+				if pick(&t) {
+					out[id] = append(out[id], t.ID)
+				}
+			}
+			if out[id] != nil {
+				out[id] = sortedSet(out[id])
+			}
+		}
+		from := s.at
+		s.skip(",", ";", "and", "&")
+		if ahead := *s; !s.sees(placeWords) && ahead.namedFarm() == 0 {
+			s.at = from
+			return out
+		}
+	}
+}
+
+func (s *step) turbineList(what string, farms []int) func(*catalog.Turbine) bool {
+	of := func(t *catalog.Turbine) int {
+		if what == "feeders" {
+			return t.Feeder
+		}
+		return t.ID
+	}
+	var exist []int
+	for _, id := range farms {
+		for _, t := range s.cat.Farm(id).Turbines {
+			exist = append(exist, of(&t))
+		}
+	}
+	ids := s.numberList(strings.TrimSuffix(what, "s"), sortedSet(exist))
+	return func(t *catalog.Turbine) bool { return slices.Contains(ids, of(t)) }
+}
+
+func (c *checker) everywhere() places {
+	all := places{}
+	for _, f := range c.cat.Farms {
+		all[f.ID] = mapped(f.Turbines, func(t catalog.Turbine) int { return t.ID })
+	}
+	return all
+}
+
+// filter keeps the turbines that are in other, or those that are not.
+func (p places) filter(other places, in bool) places {
+	out := places{}
+	for farm, turbines := range p {
+		for _, t := range turbines {
+			if _, found := slices.BinarySearch(other[farm], t); found == in {
+				out[farm] = append(out[farm], t)
+			}
+		}
+	}
+	return out
+}
+
+func (s *step) only() {
+	if s.head == "only" && (s.sees(stateWords) || s.look(0).text == "not") {
+		s.while()
+		return
+	}
+	if s.head == "except" && (s.look(0).text == "while" || s.look(0).text == "when") {
+		s.stop(s.tokens[0].to(s.look(0).span), "only while not", "'except' leaves out farms and turbines. For a condition, write 'only while not'.")
+	}
+	if s.plan.Turbines == nil {
+		s.plan.Turbines = s.everywhere()
+	}
+	s.hasOnly = s.hasOnly || s.head == "only"
+	s.plan.Turbines = places(s.plan.Turbines).filter(s.places(), s.head == "only")
+	s.finish(placeWords)
+	if len(s.plan.Turbines) == 0 {
+		s.stop(s.span(), noFix, "After '%s', no turbine is left to watch. To watch several places, list them in one step: 'only farms 3 and 4'.", s.typed(s.span()))
+	}
+}
+
+// placesText is the rule's "only" or "except" step, or "".
+func (c *checker) placesText() string {
+	if c.plan.Turbines == nil {
+		return ""
+	}
+	head, p := "only ", places(c.plan.Turbines)
+	if !c.hasOnly {
+		head, p = "except ", c.everywhere().filter(p, false)
+	}
+	var order []string
+	farmsWith := map[string][]int{}
+	for _, id := range slices.Sorted(maps.Keys(p)) {
+		turbines := ""
+		if len(p[id]) < len(c.cat.Farm(id).Turbines) {
+			turbines = " " + numbered("turbine", p[id])
+		}
+		if farmsWith[turbines] == nil {
+			order = append(order, turbines)
+		}
+		farmsWith[turbines] = append(farmsWith[turbines], id)
+	}
+	return head + strings.Join(mapped(order, func(t string) string { return numbered("farm", farmsWith[t]) + t }), ", ")
+}
