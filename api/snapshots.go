@@ -2,16 +2,14 @@ package api
 
 // Picture is the status of the part of a snapshot that one alert needs.
 type Picture struct {
-	Alert    Alert    `json:"alert"`
-	Headline string   `json:"headline"`
-	Window   Span     `json:"window"`
-	Progress Progress `json:"progress"`
-	// Raw lists the raw streams that the alert needs, and Derived the stages' outputs.
-	Raw        []Part     `json:"raw"`
+	// Alert's State, Revision and Saved are those of the revision that is described.
+	Alert    Alert  `json:"alert"`
+	Headline string `json:"headline"`
+	Contents
 	Derived    []Derived  `json:"derived"`
-	Missing    []Missing  `json:"missing"`
-	Revisions  []Revision `json:"revisions"`
+	Revisions  []Revision `json:"revisions"` // Only at headquarters.
 	Provenance Provenance `json:"provenance"`
+	Review     *Review    `json:"review,omitempty"`
 }
 
 // Snapshot is the status of all the alerts that share a snapshot id.
@@ -19,16 +17,36 @@ type Snapshot struct {
 	ID   string `json:"id"`
 	Farm int    `json:"farm"`
 	// State is Collecting while any member is, else Partial if any member is.
-	State    string         `json:"state"`
-	States   map[string]int `json:"states"` // Members by state.
-	Saved    Time           `json:"saved,omitempty"`
-	Window   Span           `json:"window"`
-	Progress Progress       `json:"progress"` // Of the union of the members' raw streams.
-	Raw      []Part         `json:"raw"`
-	Missing  []Missing      `json:"missing"` // Raw streams only.
-	Members  []Alert        `json:"members"` // Oldest first.
-	Rules    []Rule         `json:"rules"`   // As they ran.
-	Review   *Review        `json:"review,omitempty"`
+	State  string         `json:"state"`
+	States map[string]int `json:"states"` // Members by state.
+	Saved  Time           `json:"saved,omitempty"`
+	// Contents is the union of the members' raw streams, as it stands now.
+	Contents
+	Members []Alert `json:"members"` // Oldest first.
+	Rules   []Rule  `json:"rules"`   // As they ran.
+	Review  *Review `json:"review,omitempty"`
+}
+
+// Contents is what a snapshot should hold, and what it lacks.
+type Contents struct {
+	Window  Span   `json:"window"`
+	Catalog int    `json:"catalog"` // The version that names the kinds.
+	Raw     []Part `json:"raw"`     // For one alert, the first holds the rule's causes.
+	Kinds   []Kind `json:"kinds"`   // Those of Raw.
+	// AtHQ says that a farm no longer holds the samples, and so gives none of the
+	// fields below: ask headquarters.
+	AtHQ     bool      `json:"at_hq,omitempty"`
+	Progress *Progress `json:"progress,omitempty"`
+	Missing  []Missing `json:"missing,omitzero"`
+	Clocks   []Clock   `json:"clocks,omitempty"`
+}
+
+// Clock is a span in which a turbine's source clock was plainly wrong.
+type Clock struct {
+	Farm    int   `json:"farm"`
+	Turbine int   `json:"turbine"`
+	Offset  int64 `json:"offset_ns,string"` // Farm time minus source time.
+	Span
 }
 
 // Progress says how much of the raw data has arrived.
@@ -49,35 +67,36 @@ type Part struct {
 
 // Derived is the output of one step of the rule, for one key.
 type Derived struct {
-	Stream string `json:"stream"`
-	Step   int    `json:"step"` // From 1.
+	Stream Stream `json:"stream"`
 	Text   string `json:"text"` // "rolling mean 10s"
 	Unit   string `json:"unit,omitempty"`
-	Key
+	Span
 }
 
-// Missing is a span of one or more streams that the snapshot lacks.
+// Missing is a span in which some streams have no samples, and why.
 type Missing struct {
-	Farm    int `json:"farm"`
-	Turbine int `json:"turbine,omitempty"`
-	// For raw streams, Kind is a catalogue id, and Sensors counts from 1.
-	Kind    *int  `json:"kind,omitempty"`
-	Sensors []int `json:"sensors,omitempty"`
-	// For derived streams, Step counts from 1.
-	Step int    `json:"step,omitempty"`
-	Name string `json:"name"` // The kind's name or the step's text.
+	// Stream is the first of Count streams. The others are the next sensors of its kind.
+	Stream Stream `json:"stream"`
+	Count  int    `json:"count"`
+	Name   string `json:"name"` // The kind's name or the step's text.
 	Span
 	Reason string `json:"reason"`
 	Detail string `json:"detail"`         // The reason in plain words.
-	Open   bool   `json:"open,omitempty"` // It may yet arrive.
+	Open   bool   `json:"open,omitempty"` // The samples may yet arrive.
+}
+
+// Covers reports whether a stream is among the missing ones.
+func (m *Missing) Covers(s Stream) bool {
+	offset := s.Sensor - m.Stream.Sensor
+	s.Sensor = m.Stream.Sensor
+	return s == m.Stream && offset >= 0 && offset < m.Count
 }
 
 // Revision is one saved version of an alert's record.
 type Revision struct {
-	Revision int       `json:"revision"`
-	State    string    `json:"state"`
-	Saved    Time      `json:"saved"`
-	Missing  []Missing `json:"missing,omitempty"`
+	Revision int    `json:"revision"`
+	State    string `json:"state"`
+	Saved    Time   `json:"saved"`
 }
 
 // Provenance is what made an alert and its derived streams.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"fmt"
+	"math"
+	"strconv"
 	"strings"
 )
 
@@ -24,4 +26,24 @@ func (s Shelf) Subject() string {
 // Place says where an alert is: "farm 3, turbine 41".
 func (a *Alert) Place() string {
 	return list([]string{"farm", "feeder", "turbine"}, a.Farm, a.Feeder, a.Turbine)
+}
+
+// String rounds to six digits, for a person to read.
+func (f Float) String() string {
+	if math.IsNaN(float64(f)) {
+		return "unknown"
+	}
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(float64(f), 'e', 5, 64), 64)
+	if size := math.Abs(rounded); size != 0 && (size < 1e-6 || size > 1e12) {
+		return strconv.FormatFloat(rounded, 'g', -1, 64)
+	}
+	return strconv.FormatFloat(rounded, 'f', -1, 64)
+}
+
+// Reading gives the alert's value with its unit: "96.2 °C".
+func (a *Alert) Reading() string {
+	if a.Unit == "" || math.IsNaN(float64(a.Value)) {
+		return a.Value.String()
+	}
+	return a.Value.String() + " " + a.Unit
 }

@@ -30,8 +30,10 @@ func Load[T Edge | HQ](path string) (T, error) {
 	if err != nil {
 		return s, fmt.Errorf("%s: %w", path, err)
 	}
-	if !filepath.IsAbs(node.Data) {
-		node.Data = filepath.Join(filepath.Dir(path), node.Data)
+	for _, file := range []*string{&node.Data, &node.WebCert, &node.WebKey} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
 	}
 	return s, nil
 }

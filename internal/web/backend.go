@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -49,6 +50,9 @@ type Backend interface {
 	Alerts(ctx context.Context, q Query) ([]Alert, error)
 	// Feed returns the feed to which the node publishes every change of an alert.
 	Feed() *Feed
+	// Survey checks what this node has now of a scope, as picture.Assemble does. The
+	// scope may be a picture.Union. A farm may fail with ErrAtHQ.
+	Survey(ctx context.Context, scope *picture.Scope) (*picture.Picture, error)
 	// Act acknowledges or clears alerts of one farm, which exist.
 	Act(ctx context.Context, farm int, actions []report.Action) error
 	// Shelves returns the shelves. It may include expired ones.
@@ -86,6 +90,11 @@ type Headquarters interface {
 	LastRuleID() int
 	// RuleHistory returns the changes of one rule, or with zero of all, oldest first.
 	RuleHistory(ctx context.Context, id int) ([]RuleChange, error)
+	// Picture returns a saved revision of an alert's record, or ErrNotFound. Zero
+	// asks for the latest, or for the live view while there is none.
+	Picture(ctx context.Context, id report.AlertID, revision int) (*picture.Picture, error)
+	// Revisions lists the saved revisions of an alert's record, oldest first.
+	Revisions(ctx context.Context, id report.AlertID) ([]picture.Revision, error)
 	// Review returns a snapshot's review, which is zero if it has none.
 	Review(ctx context.Context, snapshot string) (Review, error)
 	SetReview(ctx context.Context, snapshot string, r Review) error

@@ -165,7 +165,7 @@ func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	case errors.Is(err, ErrConflict), errors.Is(err, ErrRefused):
 		answer = conflict("%s", err)
 	case errors.Is(err, ErrAtHQ):
-		answer = refusal(http.StatusMisdirectedRequest, api.CodeHQOnly, "%s", err)
+		answer = refusal(http.StatusConflict, api.CodeHQOnly, "%s", err)
 	default:
 		// The pattern is logged and not the path, which may hold a sign-in code.
 		if r.Context().Err() == nil {

@@ -41,6 +41,12 @@ func (s *Server) routes() []Route {
 		s.v1("POST /shelves", api.Operator, s.shelve),
 		s.v1("DELETE /shelves/{id}", api.Operator, s.unshelve),
 
+		s.v1("GET /alerts/{alert}/snapshot", api.Viewer, s.showPicture),
+		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.stream(s.alertSamples)},
+		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.showSnapshot),
+		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.stream(s.snapshotSamples)},
+		s.v1("PATCH /snapshots/{snapshot}/review", api.Operator, s.atHQ(s.review)),
+
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.v1("DELETE /machines/{name}", api.Admin, s.retire),
 		s.v1("POST /faults", api.Admin, s.inject),
@@ -80,11 +86,14 @@ func (s *Server) v1(pattern string, role api.Role, h handler) Route {
 func (s *Server) atHQ(h handler) handler {
 	return func(c *call) (any, error) {
 		if s.hq == nil {
-			return nil, refusal(http.StatusMisdirectedRequest, api.CodeHQOnly,
-				"this is farm %d, and only headquarters does that: use headquarters' address", s.Farm)
+			return nil, s.notHQ()
 		}
 		return h(c)
 	}
+}
+
+func (s *Server) notHQ() error {
+	return refusal(http.StatusConflict, api.CodeHQOnly, "this is farm %d, and only headquarters does that: use headquarters' address", s.Farm)
 }
 
 func noRoute(c *call) error { return notFound("the API has nothing at %s", c.URL.Path) }

@@ -53,7 +53,8 @@ type Server struct {
 	unshared  unsharedSessions
 	lastAudit atomic.Int64
 
-	hashing, editing, reading, listening gate
+	hashing, editing, surveying, downloading, listening gate
+	decoders                                            chan struct{} // Holds a token for each group being decoded.
 }
 
 // Start serves the API until Close. Beyond loopback it serves only TLS.
@@ -65,11 +66,13 @@ func Start(o Options) (*Server, error) {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{
-		Options:   o,
-		hashing:   newGate("sign-ins", 1, 64),
-		editing:   newGate("changes", 1, 1024),
-		reading:   newGate("snapshot reads", 16, 1024),
-		listening: newGate("live feeds", 1024, 0),
+		Options:     o,
+		hashing:     newGate("sign-ins", 1, 64),
+		editing:     newGate("changes", 1, 1024),
+		surveying:   newGate("snapshot checks", 2*decoderCount(), 1024),
+		downloading: newGate("downloads", 32, 1024),
+		decoders:    make(chan struct{}, decoderCount()),
+		listening:   newGate("live feeds", 1024, 0),
 	}
 	s.hq, _ = o.Backend.(Headquarters)
 	s.ctx, s.stop = context.WithCancel(context.Background())

@@ -1,0 +1,268 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+)
+
+// APIOptions says where an API is, and who is calling it.
+type APIOptions struct {
+	// Addresses are machines of one group: headquarters, or one farm. One without
+	// a scheme gets http on loopback, and https elsewhere.
+	Addresses []string
+	Token     string
+	// RootCAs verifies the machines' certificates. Nil takes the system's.
+	RootCAs *x509.CertPool
+	// Transport, if set, carries the requests, and RootCAs is not used.
+	Transport http.RoundTripper
+}
+
+// API calls the HTTP API of headquarters or of a farm. It stays with one machine
+// until that fails, and then tries the others. A refusal is an *api.Error.
+// It is safe for concurrent use.
+type API struct {
+	addresses []string
+	token     string
+	http      *http.Client
+	current   atomic.Int64 // Index into addresses.
+}
+
+// NewAPI checks the options. It connects to nothing yet.
+func NewAPI(o APIOptions) (*API, error) {
+	a := &API{token: strings.TrimSpace(o.Token)}
+	for _, address := range o.Addresses {
+		base, err := apiBase(strings.TrimSpace(address))
+		if err != nil {
+			return nil, err
+		}
+		a.addresses = append(a.addresses, base)
+	}
+	if len(a.addresses) == 0 {
+		return nil, errors.New("no address of headquarters or a farm was given")
+	}
+	if o.Transport == nil {
+		o.Transport = &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			TLSClientConfig:     &tls.Config{RootCAs: o.RootCAs},
+			TLSHandshakeTimeout: 5 * time.Second, ResponseHeaderTimeout: 2 * time.Minute,
+			MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute, ReadBufferSize: 64 << 10,
+		}
+	}
+	a.http = &http.Client{Transport: o.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return a, nil
+}
+
+func apiBase(address string) (string, error) {
+	full, bare := address, !strings.Contains(address, "://")
+	if bare {
+		full = "https://" + address
+	}
+	u, err := url.Parse(full)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return "", fmt.Errorf("%q is not an address such as https://hq1:7401", address)
+	}
+	ip, _ := netip.ParseAddr(u.Hostname())
+	switch loopback := ip.IsLoopback() || u.Hostname() == "localhost"; {
+	case loopback && bare:
+		u.Scheme = "http"
+	case !loopback && u.Scheme == "http":
+		return "", fmt.Errorf("%s would send the token unencrypted: use https://", address)
+	}
+	return u.Scheme + "://" + u.Host, nil
+}
+
+// Address is the machine in use, such as "https://hq1:7401".
+func (a *API) Address() string { return a.addresses[a.current.Load()] }
+
+// Close drops the idle connections.
+func (a *API) Close() { a.http.CloseIdleConnections() }
+
+// apiRequest is one call, whichever machine takes it.
+type apiRequest struct {
+	method, path string
+	query        url.Values
+	body         any
+	// repeatable says that doing it twice is as good as once. Any other request
+	// moves on to another machine only if it has not been sent.
+	repeatable bool
+}
+
+// open returns the body of the first good answer.
+func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
+	var failures []error
+	first := int(a.current.Load())
+	for try := range a.addresses {
+		at := (first + try) % len(a.addresses)
+		var sent atomic.Bool
+		trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }}
+		body, err := a.openAt(httptrace.WithClientTrace(ctx, trace), at, r)
+		refusal, refused := errors.AsType[*api.Error](err)
+		if err == nil || refused && refusal.Status < http.StatusInternalServerError {
+			return body, err
+		}
+		a.leave(at)
+		failures = append(failures, err)
+		if ctx.Err() != nil || (sent.Load() || refused) && !r.repeatable && r.method != http.MethodGet {
+			break
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+// leave moves on from a machine, unless another call has done so already.
+func (a *API) leave(at int) { a.current.CompareAndSwap(int64(at), int64((at+1)%len(a.addresses))) }
+
+// openAt asks one machine. While it waits, it checks that the machine is alive: a
+// frozen one accepts connections, and would look like a slow answer for ever.
+func (a *API) openAt(ctx context.Context, at int, r apiRequest) (io.ReadCloser, error) {
+	var body io.Reader
+	if r.body != nil {
+		data, err := json.Marshal(r.body)
+		if err != nil {
+			return nil, err
+		}
+		body = bytes.NewReader(data)
+	}
+	target := a.addresses[at] + api.Prefix + r.path
+	if len(r.query) > 0 {
+		target += "?" + r.query.Encode()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	req, err := http.NewRequestWithContext(ctx, r.method, target, body)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if a.token != "" {
+		req.Header.Set("Authorization", "Bearer "+a.token)
+	}
+	waiting, answered := context.WithCancel(context.Background())
+	if len(a.addresses) > 1 {
+		go a.watchPulse(waiting, at, cancel)
+	}
+	resp, err := a.http.Do(req)
+	answered()
+	if err != nil {
+		cancel(nil)
+		if cause, ok := errors.AsType[*url.Error](err); ok {
+			err = cause.Err
+		}
+		return nil, fmt.Errorf("no answer from %s: %w", a.addresses[at], err)
+	}
+	answer := apiBody{resp.Body, cancel}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return answer, nil
+	}
+	defer answer.Close()
+	text, _ := io.ReadAll(io.LimitReader(answer, 4<<20)) // What did arrive is reported below.
+	refusal := &api.Error{}
+	if json.Unmarshal(text, refusal) != nil || refusal.Code == "" {
+		refusal.Message = fmt.Sprintf("%s answered %s: %.200q", a.addresses[at], resp.Status, bytes.TrimSpace(text))
+	}
+	refusal.Status = resp.StatusCode
+	return nil, refusal
+}
+
+// apiPatience is how long a machine may give no sign of life. It allows for three
+// missed heartbeats, and for a handshake across a satellite link.
+const apiPatience = 4 * time.Second
+
+var errAPISilent = errors.New("the machine has gone silent")
+
+func (a *API) watchPulse(ctx context.Context, at int, fail context.CancelCauseFunc) {
+	for apiSleep(ctx, time.Second) {
+		if _, err := a.status(ctx, at, "/healthz"); err != nil && ctx.Err() == nil {
+			fail(errAPISilent)
+			return
+		}
+	}
+}
+
+func (a *API) status(ctx context.Context, at int, path string) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, apiPatience)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, a.addresses[at]+path, nil)
+	if err != nil {
+		return 0, err
+	}
+	resp, err := a.http.Do(req)
+	if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	return resp.StatusCode, err
+}
+
+// WaitReady returns once every machine says that it is ready.
+func (a *API) WaitReady(ctx context.Context) error {
+	for at, address := range a.addresses {
+		for {
+			if status, _ := a.status(ctx, at, "/readyz"); status == http.StatusOK {
+				break
+			}
+			if !apiSleep(ctx, 50*time.Millisecond) {
+				return fmt.Errorf("%s is not ready: %w", address, context.Cause(ctx))
+			}
+		}
+	}
+	return nil
+}
+
+func apiSleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+type apiBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b apiBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+// apiCall makes a request and decodes its answer, if it has one.
+func apiCall[T any](ctx context.Context, a *API, r apiRequest) (out T, err error) {
+	body, err := a.open(ctx, r)
+	if err != nil {
+		return out, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	if err == nil && len(data) > 0 {
+		err = json.Unmarshal(data, &out)
+	}
+	if err != nil {
+		return out, fmt.Errorf("read the answer to %s %s: %w", r.method, r.path, err)
+	}
+	return out, nil
+}
+
+// Get returns the body of any route under api.Prefix, such as an export's.
+func (a *API) Get(ctx context.Context, path string, query url.Values) (io.ReadCloser, error) {
+	return a.open(ctx, apiRequest{method: http.MethodGet, path: path, query: query})
+}

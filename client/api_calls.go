@@ -1,0 +1,288 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/windsnap/windsnap/api"
+)
+
+func apiGet[T any](ctx context.Context, a *API, path string, query url.Values) (T, error) {
+	return apiCall[T](ctx, a, apiRequest{method: http.MethodGet, path: path, query: query})
+}
+
+// apiOnce makes a request that must not be made twice, and apiSafe one that may.
+func apiOnce[T any](ctx context.Context, a *API, method, path string, body any) (T, error) {
+	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body})
+}
+
+func apiSafe[T any](ctx context.Context, a *API, method, path string, body any) (T, error) {
+	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body, repeatable: true})
+}
+
+func (a *API) remove(ctx context.Context, path, name string) error {
+	_, err := apiOnce[struct{}](ctx, a, http.MethodDelete, path+url.PathEscape(name), nil)
+	return err
+}
+
+// apiQuery takes names and values in turn, and leaves out the values that are zero.
+func apiQuery(pairs ...any) url.Values {
+	query := url.Values{}
+	for i := 0; i < len(pairs); i += 2 {
+		name := pairs[i].(string)
+		switch v := pairs[i+1].(type) {
+		case *bool:
+			if v != nil {
+				query.Set(name, fmt.Sprint(*v))
+			}
+		case []string:
+			query[name] = v
+		case []int:
+			for _, n := range v {
+				query.Add(name, fmt.Sprint(n))
+			}
+		default:
+			if v != 0 && v != "" && v != api.Time(0) {
+				query.Set(name, fmt.Sprint(v))
+			}
+		}
+	}
+	return query
+}
+
+// Node says which machine answers, and who the caller is.
+func (a *API) Node(ctx context.Context) (api.Node, error) {
+	return apiGet[api.Node](ctx, a, "/node", nil)
+}
+
+// SignInLink returns an address that signs a browser in once, as the caller, and
+// then opens the page at the path next.
+func (a *API) SignInLink(ctx context.Context, next string) (string, error) {
+	link, err := apiSafe[api.SignInLink](ctx, a, http.MethodPost, "/session/link", api.SignInLink{Next: next})
+	return a.Address() + link.Path, err
+}
+
+// Catalog returns the catalogue in force.
+func (a *API) Catalog(ctx context.Context) (*api.Catalog, error) {
+	return apiGet[*api.Catalog](ctx, a, "/catalog", nil)
+}
+
+// SetCatalog replaces the catalogue, and checks every rule against the new one.
+func (a *API) SetCatalog(ctx context.Context, c *api.Catalog) (api.CatalogChange, error) {
+	return apiSafe[api.CatalogChange](ctx, a, http.MethodPut, "/catalog", c)
+}
+
+// ImportCatalog makes the next catalogue from a site's spreadsheets.
+func (a *API) ImportCatalog(ctx context.Context, files api.CatalogImport) (api.CatalogChange, error) {
+	return apiSafe[api.CatalogChange](ctx, a, http.MethodPost, "/catalog/import", files)
+}
+
+// CheckRule says what a rule's text means. A wrong rule is not an error.
+func (a *API) CheckRule(ctx context.Context, req api.CheckRequest) (api.Check, error) {
+	return apiSafe[api.Check](ctx, a, http.MethodPost, "/rules/check", req)
+}
+
+// AddRule adds a rule. Adding one with a Name is safe to repeat.
+func (a *API) AddRule(ctx context.Context, req api.RuleRequest) (api.Rule, error) {
+	return apiCall[api.Rule](ctx, a, apiRequest{method: http.MethodPost, path: "/rules", body: req, repeatable: req.Name != ""})
+}
+
+// Rules lists the rules in force, with their coverage.
+func (a *API) Rules(ctx context.Context) ([]api.Rule, error) {
+	return apiGet[[]api.Rule](ctx, a, "/rules", nil)
+}
+
+// Rule returns one rule, with its read-back and coverage.
+func (a *API) Rule(ctx context.Context, id int) (api.Rule, error) {
+	return apiGet[api.Rule](ctx, a, fmt.Sprint("/rules/", id), nil)
+}
+
+// ChangeRule changes the fields that are set.
+func (a *API) ChangeRule(ctx context.Context, id int, req api.RuleRequest) (api.Rule, error) {
+	return apiSafe[api.Rule](ctx, a, http.MethodPatch, fmt.Sprint("/rules/", id), req)
+}
+
+// RemoveRule takes a rule out of force. UndoRule brings it back.
+func (a *API) RemoveRule(ctx context.Context, id int) error {
+	return a.remove(ctx, "/rules/", fmt.Sprint(id))
+}
+
+// RuleHistory lists the changes of one rule, or with zero of all, oldest first.
+func (a *API) RuleHistory(ctx context.Context, id int) ([]api.RuleChange, error) {
+	return apiGet[[]api.RuleChange](ctx, a, "/rules/history", apiQuery("rule", id))
+}
+
+// UndoRule takes back a rule's last change, and returns the change that does so.
+func (a *API) UndoRule(ctx context.Context, id int) (api.RuleChange, error) {
+	return apiOnce[api.RuleChange](ctx, a, http.MethodPost, fmt.Sprint("/rules/", id, "/undo"), nil)
+}
+
+// Probe returns the current value at each step of a rule on one turbine.
+func (a *API) Probe(ctx context.Context, rule, farm, turbine int) ([]api.Probe, error) {
+	return apiGet[[]api.Probe](ctx, a, fmt.Sprint("/rules/", rule, "/probe"), apiQuery("farm", farm, "turbine", turbine))
+}
+
+// AlertFilter selects alerts. A field that is zero selects all.
+type AlertFilter struct {
+	Farm, Turbine, Rule int
+	Snapshot            string
+	Severity            string // The lowest.
+}
+
+func (f AlertFilter) query(more ...any) url.Values {
+	return apiQuery(append(more, "farm", f.Farm, "turbine", f.Turbine, "rule", f.Rule, "snapshot", f.Snapshot, "severity", f.Severity)...)
+}
+
+// AlertSearch selects alerts by more than a live feed can.
+type AlertSearch struct {
+	AlertFilter
+	Since, Until           api.Time
+	State                  string
+	Active, Acked, Shelved *bool
+	Limit                  int // Zero for all.
+}
+
+// Alerts searches, and returns the newest first.
+func (a *API) Alerts(ctx context.Context, s AlertSearch) ([]api.Alert, error) {
+	alerts := []api.Alert{}
+	for next := ""; ; {
+		size := 10_000
+		if s.Limit > 0 {
+			size = min(size, s.Limit-len(alerts))
+		}
+		page, err := apiGet[api.AlertPage](ctx, a, "/alerts", s.query("since", s.Since, "until", s.Until, "state", s.State,
+			"active", s.Active, "acked", s.Acked, "shelved", s.Shelved, "limit", size, "page", next))
+		if err != nil {
+			return nil, err
+		}
+		if alerts, next = append(alerts, page.Alerts...), page.Next; next == "" || len(alerts) == s.Limit {
+			return alerts, nil
+		}
+	}
+}
+
+// Alert returns one alert.
+func (a *API) Alert(ctx context.Context, id string) (api.Alert, error) {
+	return apiGet[api.Alert](ctx, a, "/alerts/"+url.PathEscape(id), nil)
+}
+
+// Acknowledge acknowledges alerts, and says how many weren't so already.
+func (a *API) Acknowledge(ctx context.Context, action api.Action) (api.Done, error) {
+	return apiSafe[api.Done](ctx, a, http.MethodPost, "/alerts/ack", action)
+}
+
+// Clear clears alerts by hand, and says how many were still active.
+func (a *API) Clear(ctx context.Context, action api.Action) (api.Done, error) {
+	return apiSafe[api.Done](ctx, a, http.MethodPost, "/alerts/clear", action)
+}
+
+// Shelves lists the shelves that have not expired.
+func (a *API) Shelves(ctx context.Context) ([]api.Shelf, error) {
+	return apiGet[[]api.Shelf](ctx, a, "/shelves", nil)
+}
+
+// Shelve adds a shelf.
+func (a *API) Shelve(ctx context.Context, shelf api.Shelf) (api.Shelf, error) {
+	return apiOnce[api.Shelf](ctx, a, http.MethodPost, "/shelves", shelf)
+}
+
+// Unshelve ends a shelf now.
+func (a *API) Unshelve(ctx context.Context, id string) error { return a.remove(ctx, "/shelves/", id) }
+
+// Picture returns the status of one alert's snapshot. Revision zero is the latest.
+func (a *API) Picture(ctx context.Context, alert string, revision int) (api.Picture, error) {
+	return apiGet[api.Picture](ctx, a, "/alerts/"+url.PathEscape(alert)+"/snapshot", apiQuery("revision", revision))
+}
+
+// Snapshot returns the status of a snapshot and all its alerts.
+func (a *API) Snapshot(ctx context.Context, id string) (api.Snapshot, error) {
+	return apiGet[api.Snapshot](ctx, a, "/snapshots/"+url.PathEscape(id), nil)
+}
+
+// Review sets a snapshot's verdict, note or hold.
+func (a *API) Review(ctx context.Context, snapshot string, req api.ReviewRequest) (api.Review, error) {
+	return apiSafe[api.Review](ctx, a, http.MethodPatch, "/snapshots/"+url.PathEscape(snapshot)+"/review", req)
+}
+
+// Fleet returns the health of machines and links.
+func (a *API) Fleet(ctx context.Context) (api.Fleet, error) {
+	return apiGet[api.Fleet](ctx, a, "/fleet", nil)
+}
+
+// Retire removes a machine from this API's group for good.
+func (a *API) Retire(ctx context.Context, name string) error {
+	return a.remove(ctx, "/machines/", name)
+}
+
+// Inject starts a fault on the edge that answers, so use an API with one address.
+func (a *API) Inject(ctx context.Context, fault api.Fault) error {
+	_, err := apiOnce[struct{}](ctx, a, http.MethodPost, "/faults", fault)
+	return err
+}
+
+// Users lists the people who can sign in.
+func (a *API) Users(ctx context.Context) ([]api.User, error) {
+	return apiGet[[]api.User](ctx, a, "/users", nil)
+}
+
+// AddUser adds a person.
+func (a *API) AddUser(ctx context.Context, user api.User) (api.User, error) {
+	return apiOnce[api.User](ctx, a, http.MethodPost, "/users", user)
+}
+
+// ChangeUser sets the role, the password or both of the person with user.Name.
+func (a *API) ChangeUser(ctx context.Context, user api.User) (api.User, error) {
+	return apiSafe[api.User](ctx, a, http.MethodPatch, "/users/"+url.PathEscape(user.Name), user)
+}
+
+// RemoveUser removes a person, and ends their sessions.
+func (a *API) RemoveUser(ctx context.Context, name string) error {
+	return a.remove(ctx, "/users/", name)
+}
+
+// Tokens lists the tokens, without their secrets.
+func (a *API) Tokens(ctx context.Context) ([]api.Token, error) {
+	return apiGet[[]api.Token](ctx, a, "/tokens", nil)
+}
+
+// AddToken makes a token. Only this answer has its Secret.
+func (a *API) AddToken(ctx context.Context, token api.Token) (api.Token, error) {
+	return apiOnce[api.Token](ctx, a, http.MethodPost, "/tokens", token)
+}
+
+// RevokeToken ends a token.
+func (a *API) RevokeToken(ctx context.Context, name string) error {
+	return a.remove(ctx, "/tokens/", name)
+}
+
+// Audit returns part of this group's audit log. The first page is "".
+func (a *API) Audit(ctx context.Context, limit int, page string) (api.AuditPage, error) {
+	return apiGet[api.AuditPage](ctx, a, "/audit", apiQuery("limit", limit, "page", page))
+}
+
+// Webhooks lists the webhooks.
+func (a *API) Webhooks(ctx context.Context) ([]api.Webhook, error) {
+	return apiGet[[]api.Webhook](ctx, a, "/webhooks", nil)
+}
+
+// AddWebhook adds a webhook. Only this answer has its Secret.
+func (a *API) AddWebhook(ctx context.Context, hook api.Webhook) (api.Webhook, error) {
+	return apiOnce[api.Webhook](ctx, a, http.MethodPost, "/webhooks", hook)
+}
+
+// RemoveWebhook removes a webhook.
+func (a *API) RemoveWebhook(ctx context.Context, id string) error {
+	return a.remove(ctx, "/webhooks/", id)
+}
+
+// Retention says how long snapshots are kept.
+func (a *API) Retention(ctx context.Context) (api.Retention, error) {
+	return apiGet[api.Retention](ctx, a, "/retention", nil)
+}
+
+// SetRetention sets how long snapshots are kept.
+func (a *API) SetRetention(ctx context.Context, r api.Retention) (api.Retention, error) {
+	return apiSafe[api.Retention](ctx, a, http.MethodPut, "/retention", r)
+}

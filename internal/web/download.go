@@ -1,0 +1,262 @@
+package web
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+var le = binary.LittleEndian
+
+// download writes the samples of one picture.
+type download struct {
+	*call
+	binary  bool
+	filter  streamFilter
+	pic     *picture.Picture
+	samples int64
+}
+
+func (s *Server) alertSamples(c *call) error {
+	p := c.params()
+	revision := p.number("revision", math.MaxInt32)
+	return s.download(c, p, c.PathValue("alert"), func(m *api.Manifest) (pic *picture.Picture, err error) {
+		m.Picture, pic, err = s.openPicture(c, revision)
+		return pic, err
+	})
+}
+
+func (s *Server) snapshotSamples(c *call) error {
+	return s.download(c, c.params(), c.PathValue("snapshot"), func(m *api.Manifest) (pic *picture.Picture, err error) {
+		m.Snapshot, pic, err = s.openSnapshot(c)
+		return pic, err
+	})
+}
+
+func (s *Server) download(c *call, p *params, name string, open func(*api.Manifest) (*picture.Picture, error)) (err error) {
+	d := download{call: c, binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
+	if err := p.done(); err != nil {
+		return err
+	}
+	if err := s.downloading.enter(c.Context()); err != nil {
+		return err
+	}
+	defer s.downloading.leave()
+	manifest := api.Manifest{Format: 1}
+	if d.pic, err = open(&manifest); err != nil {
+		return err
+	} else if d.pic == nil {
+		return ErrAtHQ
+	}
+	all := d.pic.Streams()
+	streams, err := d.filter.pick(d.pic.Catalog, all)
+	if err != nil {
+		return err
+	}
+	manifest.Filtered = len(streams) < len(all)
+
+	kind, extension := "application/jsonl", "jsonl"
+	if d.binary {
+		kind, extension = "application/octet-stream", "wsnp"
+	}
+	c.w.Header().Set("Content-Type", kind)
+	c.w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name+"."+extension))
+	if d.binary {
+		if _, err := d.Write([]byte(api.Magic)); err != nil {
+			return err
+		}
+	}
+	if err := d.record(api.FrameManifest, "manifest", manifest); err != nil {
+		return err
+	}
+	if err := d.writeStreams(streams, s.decoders); err != nil {
+		return err
+	}
+	return d.record(api.FrameEnd, "end", api.End{Samples: d.samples})
+}
+
+// record writes a frame of JSON, or a line with one field.
+func (d *download) record(frame byte, field string, v any) (err error) {
+	if d.binary {
+		_, err = d.Write(framed(frame, mustJSON(v)))
+	} else {
+		_, err = fmt.Fprintf(d, "{%q:%s}\n", field, mustJSON(v))
+	}
+	return err
+}
+
+func framed(frame byte, parts ...[]byte) []byte {
+	out := slices.Concat(append([][]byte{{frame, 0, 0, 0, 0}}, parts...)...)
+	le.PutUint32(out[1:], uint32(len(out)-5))
+	return out
+}
+
+// chunk is one derived stream or one group, ready to send.
+type chunk struct {
+	data    []byte
+	samples int
+	err     error
+}
+
+// decoderCount is how many cores all downloads together may use. The others are
+// for alerts and acknowledgements.
+func decoderCount() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+
+// writeStreams decodes a few groups ahead, and writes them in order.
+func (d *download) writeStreams(streams []picture.StreamID, decoders chan struct{}) error {
+	ctx, cancel := context.WithCancel(d.Context())
+	var work sync.WaitGroup
+	defer work.Wait()
+	defer cancel()
+	var ahead []chan chunk
+	for len(streams) > 0 || len(ahead) > 0 {
+		for len(streams) > 0 && len(ahead) <= min(8, cap(decoders)) {
+			n := 1
+			for streams[0].Step == 0 && n < len(streams) && streams[n].Step == 0 && streams[n].Place() == streams[0].Place() {
+				n++
+			}
+			group, done := streams[:n], make(chan chunk, 1)
+			streams, ahead = streams[n:], append(ahead, done)
+			work.Go(func() {
+				select {
+				case decoders <- struct{}{}:
+					done <- d.encode(group)
+					<-decoders
+				case <-ctx.Done():
+					done <- chunk{err: ctx.Err()}
+				}
+			})
+		}
+		next := <-ahead[0]
+		if ahead = ahead[1:]; next.err != nil {
+			return next.err
+		}
+		if _, err := d.Write(next.data); err != nil {
+			return err
+		}
+		d.samples += int64(next.samples)
+	}
+	return nil
+}
+
+func (d *download) encode(group []picture.StreamID) (out chunk) {
+	if group[0].Step > 0 {
+		return d.derived(group[0])
+	}
+	place := group[0].Place()
+	runs, err := groupRuns(d.pic, group)
+	if err != nil || len(runs) == 0 {
+		return chunk{err: err}
+	}
+	for r := range sample.Runs(runs) {
+		out.samples += r.Count * r.Sensors
+	}
+	if d.binary {
+		out.data = framed(api.FrameRaw, le.AppendUint32(le.AppendUint32(nil, uint32(place.Farm)), uint32(place.Turbine)), runs)
+		return out
+	}
+	const lineSize = 256
+	out.data = make([]byte, 0, out.samples*lineSize)
+	for _, id := range group {
+		for r := range sample.Runs(runs) {
+			if one, ok := column(r, id.Key.Sensor-1); ok {
+				for s := range api.Samples(place.Farm, place.Turbine, &one) {
+					out.data = append(s.AppendJSON(out.data), '\n')
+				}
+			}
+		}
+	}
+	return out
+}
+
+func (d *download) derived(id picture.StreamID) (out chunk) {
+	points, err := d.pic.Reader().Points(nil, id)
+	if err != nil || len(points) == 0 {
+		return chunk{err: err}
+	}
+	consumed, err := d.pic.Consumed(id)
+	if err != nil {
+		return chunk{err: err}
+	}
+	var ranges []api.Range
+	for i, p := range points {
+		ranges = ranges[:0]
+		for _, r := range consumed[i] {
+			ranges = append(ranges, api.Range{Stream: streamOf(r.Input), Incarnation: r.Incarnation, First: r.First, Last: r.Last})
+		}
+		s := api.Sample{
+			Stream: streamOf(id), Incarnation: p.Incarnation, Seq: p.Seq, Time: api.Time(p.Time), Source: int64(p.Time),
+			Value: api.Float(p.Value), Bits: api.Bits{Value: math.Float64bits(p.Value), Wide: true}, Quality: uint8(p.Quality), Consumed: ranges,
+		}
+		out.data = append(s.AppendJSON(out.data), '\n')
+	}
+	if out.samples = len(points); d.binary {
+		out.data = framed(api.FrameDerived, out.data)
+	}
+	return out
+}
+
+// groupRuns returns some sensors of one group as encoded runs: the samples that
+// picture.Reader gives, with their values' bytes untouched.
+func groupRuns(pic *picture.Picture, group []picture.StreamID) ([]byte, error) {
+	place := group[0].Place()
+	runs, err := pic.Runs(place)
+	if err != nil {
+		return nil, err
+	}
+	restated := false
+	for r := range sample.Runs(runs) {
+		restated = restated || slices.ContainsFunc(r.Quality, func(q byte) bool { return q&api.Restated != 0 })
+	}
+	if !restated && len(group) == pic.Catalog.Kinds[place.Kind].Count {
+		return runs, nil
+	}
+	var out []byte
+	reader := pic.Reader()
+	for _, id := range group {
+		var points []sample.Point
+		if restated {
+			if points, err = reader.Points(nil, id); err != nil {
+				return nil, err
+			}
+		}
+		for r := range sample.Runs(runs) {
+			one, ok := column(r, id.Key.Sensor-1)
+			if ok && !restated {
+				out = one.Append(out)
+			}
+			for row := 0; row < one.Count && len(points) > 0; row++ {
+				if kept := one.Rows(row, row+1); kept.Seq == points[0].Seq && kept.Incarnation == points[0].Incarnation {
+					kept.Times, kept.Start, kept.Offset = nil, points[0].Time, points[0].Offset
+					out, points = kept.Append(out), points[1:]
+				}
+			}
+		}
+	}
+	return out, nil
+}
+
+// column copies one sensor out of a run, if the run has it.
+func column(r *sample.Run, sensor int) (sample.Run, bool) {
+	at, width := sensor-r.First, r.Width()
+	if at < 0 || at >= r.Sensors {
+		return sample.Run{}, false
+	}
+	one := *r
+	one.First, one.Sensors, one.Values, one.Quality = sensor, 1, make([]byte, 0, r.Count*width), nil
+	for i := at; i < r.Count*r.Sensors; i += r.Sensors {
+		one.Values = append(one.Values, r.Values[i*width:(i+1)*width]...)
+		if r.Quality != nil {
+			one.Quality = append(one.Quality, r.Quality[i])
+		}
+	}
+	return one, true
+}

@@ -1,0 +1,307 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func spanOf(s sample.Span) api.Span {
+	return api.Span{After: api.Time(s.From), Through: api.Time(s.To)}
+}
+
+func streamOf(id picture.StreamID) api.Stream {
+	return api.Stream{Step: id.Step, Farm: id.Farm, Key: keyOf(id.Key)}
+}
+
+func ruleOf(r *report.Rule) api.Rule {
+	return api.Rule{ID: r.ID, Version: r.Version, Name: r.Name, Text: r.Text, Trial: r.Trial, Catalog: r.Catalog}
+}
+
+func (s *Server) scope(a *Alert) (*picture.Scope, error) {
+	rule, cat := s.Backend.Rule(a.Rule, a.Version)
+	if rule == nil || cat == nil {
+		return nil, notFound("%s no longer has version %d of rule %d, which raised the alert: ask headquarters", s.Node.Name, a.Version, a.Rule)
+	}
+	return picture.NewScope(&a.Alert, rule, cat), nil
+}
+
+// survey is the Backend's, but gives no picture and no error where only headquarters has it.
+func (s *Server) survey(c *call, scope *picture.Scope) (*picture.Picture, error) {
+	pic, err := s.Backend.Survey(c.Context(), scope)
+	if errors.Is(err, ErrAtHQ) {
+		return nil, nil
+	}
+	return pic, err
+}
+
+// contentsOf describes a scope and its picture, which may be nil.
+func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
+	out := api.Contents{Window: spanOf(scope.Window), Catalog: scope.Catalog.Version, AtHQ: pic == nil}
+	used := map[sample.KindID]bool{}
+	for _, p := range scope.Parts {
+		part := api.Part{Farm: p.Farm, Turbines: append([]int{}, p.Turbines...), Kinds: []int{}, Span: spanOf(p.Span)}
+		for _, kind := range p.Kinds {
+			part.Kinds, used[kind] = append(part.Kinds, int(kind)), true
+		}
+		out.Raw = append(out.Raw, part)
+	}
+	out.Kinds = slices.DeleteFunc(slices.Clone(scope.Catalog.Kinds), func(k catalog.Kind) bool { return !used[k.ID] })
+	if pic == nil {
+		return out
+	}
+	out.Progress, out.Missing = new(api.Progress(pic.Progress())), make([]api.Missing, len(pic.Missing))
+	for i, m := range pic.Missing {
+		out.Missing[i] = api.Missing{
+			Stream: streamOf(m.StreamID), Count: m.Streams, Span: spanOf(m.Span),
+			Reason: string(m.Reason), Detail: cmp.Or(m.Detail, picture.Words(m.Reason)), Open: m.Open,
+		}
+		if m.Step > 0 {
+			out.Missing[i].Name = scope.Rule.Plan.Steps[m.Step-1].Text
+		} else {
+			out.Missing[i].Name = scope.Catalog.Kinds[m.Key.Kind].Name
+		}
+	}
+	for _, clock := range pic.Clocks {
+		out.Clocks = append(out.Clocks, api.Clock{Farm: clock.Farm, Turbine: clock.Turbine, Offset: int64(clock.Offset), Span: spanOf(clock.Span)})
+	}
+	return out
+}
+
+// openPicture returns the status of the alert in the path, and the picture that it
+// describes. The picture is nil at a farm that no longer holds the samples.
+func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Picture, error) {
+	a, err := s.findAlert(c, c.PathValue("alert"))
+	if err != nil {
+		return nil, nil, err
+	}
+	scope, err := s.scope(&a)
+	if err != nil {
+		return nil, nil, err
+	}
+	out := &api.Picture{Derived: []api.Derived{}, Revisions: []api.Revision{}}
+	var pic *picture.Picture
+	switch {
+	case s.hq != nil:
+		pic, err = s.savedPicture(c, &a, revision, out)
+	case revision != 0:
+		return nil, nil, s.notHQ()
+	default:
+		pic, err = s.survey(c, scope)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if pic != nil {
+		scope = pic.Scope
+		for _, stream := range pic.Streams() {
+			if stream.Step > 0 {
+				step := &scope.Rule.Plan.Steps[stream.Step-1]
+				out.Derived = append(out.Derived, api.Derived{Stream: streamOf(stream.StreamID), Text: step.Text, Unit: step.Unit, Span: spanOf(stream.Span)})
+			}
+		}
+	}
+	out.Alert, out.Contents, out.Provenance = s.alertOf(&a), contentsOf(scope, pic), provenanceOf(scope)
+	out.Headline = headline(&out.Alert, scope)
+	out.Review, err = s.reviewOf(c, a.Snapshot)
+	return out, pic, err
+}
+
+// savedPicture opens a revision by its number, and sets the alert's state to that
+// revision's. So a revision that is saved meanwhile can't mix with it.
+func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (*picture.Picture, error) {
+	revisions, err := s.hq.Revisions(c.Context(), a.ID())
+	if err != nil {
+		return nil, err
+	}
+	if number == 0 && len(revisions) > 0 {
+		number = revisions[len(revisions)-1].Number
+	}
+	found := number == 0
+	for _, r := range revisions {
+		out.Revisions = append(out.Revisions, api.Revision{Revision: r.Number, State: string(r.State), Saved: api.Time(r.Saved)})
+		if r.Number == number {
+			a.State, a.Revision, a.Saved, found = r.State, r.Number, r.Saved, true
+		}
+	}
+	if !found {
+		return nil, notFound("the alert's record has no revision %d", number)
+	}
+	return s.hq.Picture(c.Context(), a.ID(), number)
+}
+
+func provenanceOf(scope *picture.Scope) api.Provenance {
+	out := api.Provenance{Rule: ruleOf(scope.Rule), DataFrom: api.Time(scope.Alert.DataFrom)}
+	var skips []report.Skip
+	for i, seal := range scope.Alert.Seals {
+		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended})
+		skips = seal.Skips
+	}
+	for _, skip := range skips {
+		out.Skips = append(out.Skips, api.Skip{Turbine: skip.Group.Turbine, Kind: int(skip.Group.Kind), Span: spanOf(skip.Span), Lost: skip.Lost})
+	}
+	return out
+}
+
+// headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling
+// mean 10s, was 96.2 °C (limit 95)".
+func headline(a *api.Alert, scope *picture.Scope) string {
+	p, subject := &scope.Rule.Plan, a.SensorName
+	if subject == "" {
+		var names []string
+		for _, read := range p.Read {
+			names = append(names, scope.Catalog.Kinds[read.Kind].Name)
+		}
+		if names = slices.Compact(names); len(names) > 2 {
+			names = []string{names[0], fmt.Sprintf("%d more", len(names)-1)}
+		}
+		subject = strings.Join(names, " and ")
+	}
+	for i, step := range p.Steps {
+		if subject += ", " + step.Text; i == len(p.Steps)-1 {
+			subject += ","
+		}
+	}
+	event := "was " + a.Reading()
+	for _, test := range p.Tests {
+		if test.Severity != scope.Alert.Severity {
+			continue
+		}
+		switch test.Check {
+		case plan.Above:
+			event += fmt.Sprintf(" (limit %s)", api.Float(test.High))
+		case plan.Below:
+			event += fmt.Sprintf(" (limit %s)", api.Float(test.Low))
+		case plan.Outside:
+			event += fmt.Sprintf(" (limits %s and %s)", api.Float(test.Low), api.Float(test.High))
+		case plan.Stuck:
+			event = "was stuck at " + a.Reading()
+		case plan.Silent:
+			event = "fell silent"
+		}
+		break
+	}
+	return fmt.Sprintf("F%s: %s %s", a.Place()[1:], subject, event)
+}
+
+// openSnapshot is openPicture for all the alerts of the snapshot in the path.
+func (s *Server) openSnapshot(c *call) (*api.Snapshot, *picture.Picture, error) {
+	id := c.PathValue("snapshot")
+	members, err := s.members(c, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	out := &api.Snapshot{ID: id, Farm: members[0].Farm, State: api.Complete, States: map[string]int{}, Members: s.alertsOf(members)}
+	scopes := make([]*picture.Scope, len(members))
+	for i, member := range out.Members {
+		if scopes[i], err = s.scope(&members[i]); err != nil {
+			return nil, nil, err
+		}
+		if rule := ruleOf(scopes[i].Rule); !slices.Contains(out.Rules, rule) {
+			out.Rules = append(out.Rules, rule)
+		}
+		out.States[member.State]++
+		out.Saved = max(out.Saved, member.Saved)
+	}
+	if out.States[api.Collecting] > 0 {
+		out.State, out.Saved = api.Collecting, 0
+	} else if out.States[api.Partial] > 0 {
+		out.State = api.Partial
+	}
+	union := picture.Union(scopes)
+	pic, err := s.survey(c, union)
+	if err != nil {
+		return nil, nil, err
+	}
+	out.Contents = contentsOf(union, pic)
+	out.Review, err = s.reviewOf(c, id)
+	return out, pic, err
+}
+
+func (s *Server) showPicture(c *call) (any, error) {
+	p := c.params()
+	revision := p.number("revision", math.MaxInt32)
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	if err := s.surveying.enter(c.Context()); err != nil {
+		return nil, err
+	}
+	defer s.surveying.leave()
+	out, _, err := s.openPicture(c, revision)
+	return out, err
+}
+
+func (s *Server) showSnapshot(c *call) (any, error) {
+	if err := s.surveying.enter(c.Context()); err != nil {
+		return nil, err
+	}
+	defer s.surveying.leave()
+	out, _, err := s.openSnapshot(c)
+	return out, err
+}
+
+func (s *Server) reviewOf(c *call, snapshot string) (*api.Review, error) {
+	if s.hq == nil || snapshot == "" {
+		return nil, nil
+	}
+	r, err := s.hq.Review(c.Context(), snapshot)
+	if err != nil || r == (Review{}) {
+		return nil, err
+	}
+	return &api.Review{Verdict: r.Verdict, Note: r.Note, Hold: r.Hold, By: r.By, At: api.Time(r.At)}, nil
+}
+
+func (s *Server) review(c *call) (any, error) {
+	var req api.ReviewRequest
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	id := c.PathValue("snapshot")
+	if _, err := s.members(c, id); err != nil {
+		return nil, err
+	}
+	var what []string
+	err := s.retry(c, func() error {
+		r, err := s.hq.Review(c.Context(), id)
+		if err != nil {
+			return err
+		}
+		what, r.By, r.At = nil, c.who.Name, sample.Now()
+		if req.Verdict != nil {
+			r.Verdict = strings.ToLower(strings.TrimSpace(*req.Verdict))
+			if r.Verdict != "" && !slices.Contains(api.Verdicts(), r.Verdict) {
+				return badRequest("a verdict is one of: %s", strings.Join(api.Verdicts(), ", "))
+			}
+			what = append(what, fmt.Sprintf("verdict %q", r.Verdict))
+		}
+		if req.Note != nil {
+			r.Note, what = *req.Note, append(what, fmt.Sprintf("note %q", *req.Note))
+		}
+		if req.Hold != nil {
+			r.Hold, what = *req.Hold, append(what, fmt.Sprintf("hold %t", *req.Hold))
+		}
+		if what == nil {
+			return badRequest("give a verdict, a note or hold")
+		}
+		if err := short("note", r.Note, maxNote); err != nil {
+			return err
+		}
+		return s.hq.SetReview(c.Context(), id, r)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.audit(c, "reviewed snapshot %s: %s", id, strings.Join(what, ", "))
+	return s.reviewOf(c, id)
+}

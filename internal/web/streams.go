@@ -1,0 +1,85 @@
+package web
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/picture"
+)
+
+// streamFilter narrows a download. It holds the values given for each parameter,
+// and a stream must match one of each.
+type streamFilter map[string][]string
+
+func (p *params) streamFilter() streamFilter {
+	f := streamFilter{}
+	for _, param := range []string{"stream", "farm", "turbine", "kind", "component"} {
+		for _, value := range p.list(param) {
+			f[param] = append(f[param], fold(value))
+		}
+	}
+	if only := p.choice("only", "raw", "derived"); only != "" {
+		f["only"] = []string{only}
+	}
+	return f
+}
+
+// fold drops the differences of case and spacing between two spellings of a name.
+func fold(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }
+
+// spellings lists the values of a parameter that match a stream.
+func spellings(cat *catalog.Catalog, id picture.StreamID, param string) []string {
+	switch {
+	case param == "stream":
+		return []string{streamOf(id).String()}
+	case param == "farm":
+		return []string{strconv.Itoa(id.Farm)}
+	case param == "turbine":
+		return []string{strconv.Itoa(id.Key.Turbine)}
+	case param == "only" && id.Step > 0:
+		return []string{"derived"}
+	case param == "only":
+		return []string{"raw"}
+	case id.Step > 0:
+		return nil
+	case param == "kind":
+		return []string{strconv.Itoa(int(id.Key.Kind)), fold(cat.Kinds[id.Key.Kind].Name)}
+	}
+	return []string{fold(cat.Kinds[id.Key.Kind].Component)}
+}
+
+// pick returns the streams that match. It refuses a value that matches no stream,
+// so that a slip of the pen does not look like missing data.
+func (f streamFilter) pick(cat *catalog.Catalog, streams []picture.Stream) ([]picture.StreamID, error) {
+	dropped := make([]bool, len(streams))
+	for _, param := range slices.Sorted(maps.Keys(f)) {
+		used := map[string]bool{}
+		for _, value := range f[param] {
+			used[value] = param == "only"
+		}
+		for i, stream := range streams {
+			match := false
+			for _, value := range spellings(cat, stream.StreamID, param) {
+				if _, wanted := used[value]; wanted {
+					used[value], match = true, true
+				}
+			}
+			dropped[i] = dropped[i] || !match
+		}
+		for _, value := range f[param] {
+			if !used[value] {
+				return nil, notFound("the snapshot has no %s %q", param, value)
+			}
+		}
+	}
+	var out []picture.StreamID
+	for i, stream := range streams {
+		if !dropped[i] {
+			out = append(out, stream.StreamID)
+		}
+	}
+	return out, nil
+}
