@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -121,6 +123,10 @@ func (e *Event) reach(step sample.Time) sample.Span {
 	return s
 }
 
+func (e *Event) isAnomaly() bool {
+	return slices.Contains([]Type{Overheat, Spike, Step, Flap, GridFault}, e.Type)
+}
+
 // bends reports whether the event changes the values of a kind.
 func (e *Event) bends(kind string) bool {
 	switch e.Type {
@@ -155,6 +161,26 @@ func (e *Event) bend(v float64, sensor int, own uint64, at, step sample.Time) fl
 		}
 	}
 	return e.Value
+}
+
+// ReadScript calls add for each line of a script. Blank lines and # comments are skipped.
+func ReadScript(r io.Reader, add func(Event) error) error {
+	lines := bufio.NewScanner(r)
+	for n := 1; lines.Scan(); n++ {
+		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
+		if len(line) == 0 || line[0] == '#' {
+			continue
+		}
+		var e Event
+		err := json.Unmarshal(line, &e)
+		if err == nil {
+			err = add(e)
+		}
+		if err != nil {
+			return fmt.Errorf("script line %d: %w", n, err)
+		}
+	}
+	return lines.Err()
 }
 
 type eventFields Event

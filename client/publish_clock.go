@@ -1,0 +1,113 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// clockNoise is the least change that counts as a step back.
+	clockNoise = 5 * sample.Millisecond
+	// stepShows is how long a small step back may take to show in the samples.
+	stepShows = 5 * sample.Second
+)
+
+// farmClock ties the edges' clocks to this process's monotonic one.
+type farmClock struct {
+	started time.Time
+	ahead   atomic.Int64 // Farm time minus uptime.
+}
+
+func (c *farmClock) uptime() sample.Time { return sample.Time(time.Since(c.started)) }
+
+// sourceClock turns source time into farm time. The offset comes from clock readings
+// alone, so replayed samples cannot move it. Samples only show where a step falls.
+type sourceClock struct {
+	read func() time.Time
+	farm *farmClock
+
+	now         sample.Time // The last reading.
+	skew        sample.Time // Source time minus uptime, as the samples now being added have it.
+	steppedBack sample.Time // The uptime until which a small step back may still show.
+	target      sample.Time // The offset to use as soon as farm time would still rise.
+	offset      sample.Time // The last batch's.
+
+	flushed, highest sample.Time // Source times since the last step; zero for none.
+	sealed           sample.Time // The farm time at which the last batch ended.
+	silent           bool        // The source had nothing between sealed and flushed.
+}
+
+// measure reads the clock, and returns the skew that it shows.
+func (c *sourceClock) measure() sample.Time {
+	for try := 0; ; try++ {
+		before := c.farm.uptime()
+		c.now = sample.At(c.read())
+		if c.farm.uptime()-before < clockNoise/2 || try == 3 {
+			return c.now - before
+		}
+	}
+}
+
+// start begins a stretch of source time that has no step in it.
+func (c *sourceClock) start() {
+	c.skew, c.steppedBack, c.flushed, c.highest = c.measure(), 0, 0, 0
+}
+
+// aim changes the target only when it is plainly wrong.
+func (c *sourceClock) aim() {
+	needed := sample.Time(c.farm.ahead.Load()) - c.skew
+	switch {
+	case within(needed-c.target, protocol.ClockTolerance):
+	case within(needed, protocol.ClockTolerance):
+		c.target = 0
+	default:
+		c.target = sample.Time(time.Duration(needed).Round(time.Millisecond))
+	}
+}
+
+func within(d, limit sample.Time) bool { return -limit <= d && d <= limit }
+
+// limit is the latest source time that raises no question about the clock.
+func (c *sourceClock) limit() sample.Time { return min(c.highest, c.now) + protocol.ClockTolerance }
+
+// follow takes in drift and small steps, and returns the size of any larger step.
+func (c *sourceClock) follow() sample.Time {
+	change := c.measure() - c.skew
+	if !within(change, protocol.ClockTolerance) {
+		return change
+	}
+	if c.skew += change; change < -clockNoise {
+		c.steppedBack = c.farm.uptime() + stepShows
+	}
+	return 0
+}
+
+// stepped reports whether the clock explains samples that jump back, or else forwards.
+func (c *sourceClock) stepped(back bool) bool {
+	step := c.follow()
+	if back {
+		return step < 0 || c.farm.uptime() < c.steppedBack
+	}
+	return step > 0 || step < 0 && c.highest == 0
+}
+
+// seal ends a batch whose samples lie between two source times, and gives its offset.
+func (c *sourceClock) seal(earliest, through sample.Time) (protocol.Batch, sample.Time) {
+	c.follow()
+	c.aim()
+	c.offset = max(c.target, c.sealed+1-earliest)
+	b := protocol.Batch{Span: sample.Span{From: c.sealed, To: through + c.offset}}
+	if c.silent || c.sealed == 0 {
+		from := earliest - 1
+		if c.flushed != 0 {
+			from = c.flushed
+		}
+		b.Before, b.Span.From = report.SourceSilent, max(c.sealed, from+c.offset)
+	}
+	c.flushed, c.sealed, c.silent = through, b.Span.To, false
+	return b, c.offset
+}

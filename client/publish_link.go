@@ -1,0 +1,231 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/ingest/tags"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// The link counts ticks, not time. A ticker drops the ticks that a paused process
+// misses, so the gateway never blames an edge for its own pause.
+const (
+	watchEvery  = 100 * time.Millisecond
+	silentTicks = 6
+	// Acknowledgements stop for a second or two whenever any holder of the turbine
+	// fails, and moving would not help. The wait doubles after each move in vain.
+	stalledTicks, maxStalledTicks = 30, 300
+	searchTicks                   = 10  // Between searches that found nothing.
+	homesickTicks                 = 600 // Between tries to return to the first choice.
+	pingTicks                     = 50
+
+	maxRetry    = time.Second
+	surveyEvery = sample.Minute
+)
+
+// edgeLink keeps one session going with some edge.
+type edgeLink struct {
+	PublishOptions
+	order []string // By preference.
+	clock farmClock
+	queue batchQueue
+	names atomic.Pointer[tags.Index]
+	edge  atomic.Pointer[string]
+
+	catalogue  int
+	patience   int // Ticks.
+	nextSurvey sample.Time
+}
+
+func newEdgeLink(options PublishOptions) *edgeLink {
+	return &edgeLink{
+		PublishOptions: options, order: spread(options.Edges, options.Turbine), patience: stalledTicks, catalogue: -1,
+		clock: farmClock{started: time.Now()}, queue: batchQueue{budget: options.BufferBytes, pushed: make(chan struct{}, 1)},
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// first makes the first connection, and learns the catalogue and the farm's time.
+func (l *edgeLink) first(ctx context.Context) (*edgeConn, error) {
+	for wait, warned := watchEvery, false; ; wait = min(2*wait, maxRetry) {
+		e, err := l.search(ctx, l.order, false)
+		if e != nil {
+			l.learn(&e.welcome)
+			l.setClock(ctx, e.clock)
+			return e, nil
+		}
+		if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code != protocol.CodeNotReady {
+			return nil, refusal
+		}
+		if !warned && l.clock.uptime() > 10*sample.Second {
+			warned = true
+			l.Log.Warn("no edge machine takes data yet", "error", err)
+		}
+		if !sleep(ctx, wait) {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+func (l *edgeLink) learn(w *protocol.Welcome) {
+	if w.Catalogue != l.catalogue {
+		l.catalogue = w.Catalogue
+		l.names.Store(tags.New(w.Kinds))
+	}
+}
+
+// setClock takes in one edge's clock. A surprise is put to all of them.
+func (l *edgeLink) setClock(ctx context.Context, r clockReading) {
+	if within(r.ahead-sample.Time(l.clock.ahead.Load()), protocol.ClockTolerance) {
+		if r.usable() {
+			l.clock.ahead.Store(int64(r.ahead))
+		}
+	} else if now := l.clock.uptime(); now >= l.nextSurvey {
+		l.nextSurvey = now + surveyEvery
+		l.clock.ahead.Store(int64(l.survey(ctx, r)))
+	}
+}
+
+// others returns the edges by preference, with one moved to the end.
+func (l *edgeLink) others(addr string) []string {
+	return append(slices.DeleteFunc(slices.Clone(l.order), func(a string) bool { return a == addr }), addr)
+}
+
+func (l *edgeLink) run(ctx context.Context, e *edgeConn) {
+	var wait time.Duration
+	for {
+		addr := e.addr
+		l.learn(&e.welcome)
+		l.edge.Store(&addr)
+		s := &edgeSession{link: l, edgeConn: e}
+		var err error
+		e, err = s.run(ctx)
+		l.edge.Store(nil)
+		if ctx.Err() == nil {
+			l.Log.Info("leaving an edge machine", "edge", addr, "why", err)
+		}
+		if s.acked.Load() > 0 {
+			wait = 0
+		}
+		for e == nil {
+			if !sleep(ctx, wait) {
+				return
+			}
+			wait = min(max(2*wait, watchEvery/2), maxRetry)
+			e, _ = l.search(ctx, l.others(addr), false)
+		}
+	}
+}
+
+// Why a session ends, besides an error on its connection.
+var (
+	errEdgeSilent    = errors.New("it has gone silent")
+	errEdgeUnhealthy = errors.New("it is out of touch with its farm")
+	errEdgeStalled   = errors.New("it acknowledges nothing")
+	errEdgeNotHome   = errors.New("the first choice is back")
+)
+
+// watch returns when the session has failed, or with a better edge. The session keeps
+// sending while it searches, and stays if its own edge recovers first.
+func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn, error) {
+	l := s.link
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	found := make(chan *edgeConn, 1)
+	var helpers sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		helpers.Wait()
+		if len(found) > 0 {
+			if e := <-found; e != nil {
+				e.raw.Close()
+			}
+		}
+	}()
+	helpers.Go(func() { s.keepTime(ctx) })
+
+	var ticks, silent, unhealthy, stalled, nextSearch int
+	var heard, acked int64
+	trouble := func() error {
+		switch {
+		case silent >= silentTicks && s.heard.Load() == heard:
+			return errEdgeSilent
+		case unhealthy >= silentTicks:
+			return errEdgeUnhealthy
+		case stalled >= l.patience:
+			return errEdgeStalled
+		}
+		return nil
+	}
+	count := func(n int, bad bool) int {
+		if bad {
+			return n + 1
+		}
+		return 0
+	}
+	for searching, homing := false, false; ; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case err := <-failed:
+			return nil, err
+		case e := <-found:
+			searching, nextSearch = false, ticks+searchTicks
+			why := trouble()
+			if e == nil {
+				continue
+			}
+			if why == nil && !homing {
+				e.raw.Close()
+				continue
+			}
+			if errors.Is(why, errEdgeStalled) {
+				l.patience = min(2*l.patience, maxStalledTicks)
+			}
+			return e, cmp.Or(why, errEdgeNotHome)
+		case <-ticker.C:
+		}
+		ticks++
+		nowHeard, nowAcked := s.heard.Load(), s.acked.Load()
+		if nowAcked != acked {
+			l.patience = stalledTicks
+		}
+		silent, unhealthy = count(silent, nowHeard == heard), count(unhealthy, s.unhealthy.Load())
+		stalled = count(stalled, nowAcked == acked && !s.unhealthy.Load() && !l.queue.drained())
+		heard, acked = nowHeard, nowAcked
+		if ticks%pingTicks == 0 {
+			s.askTime()
+		}
+		if why := trouble(); why != nil && !searching && ticks >= nextSearch {
+			searching, homing = true, false
+			helpers.Go(func() {
+				e, _ := l.search(ctx, l.others(s.addr), !errors.Is(why, errEdgeSilent))
+				found <- e
+			})
+		} else if !searching && ticks%homesickTicks == 0 && s.addr != l.order[0] {
+			searching, homing = true, true
+			helpers.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, settleFor)
+				defer cancel()
+				e, _ := l.search(ctx, l.order[:1], true)
+				found <- e
+			})
+		}
+	}
+}

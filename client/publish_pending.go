@@ -1,0 +1,165 @@
+package client
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/ingest/column"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	maxPending = 64 << 20
+	pointSize  = 40
+)
+
+// pendingSamples numbers samples and holds them, in source time, until a flush.
+type pendingSamples struct {
+	incarnation uint32
+	kinds       []*pendingKind
+	runs        []byte // Encoded. Each sensor's are older than its loose points.
+	size        int
+
+	packer        column.Packer
+	values, spare []byte
+}
+
+type pendingKind struct {
+	id       sample.KindID
+	onChange bool
+	sensors  []pendingSensor
+	points   [][]sample.Point // Loose samples, by sensor.
+	loose    bool
+}
+
+type pendingSensor struct {
+	next   uint64
+	latest sample.Time
+	held   sample.Point // The last sample sent or restated, of a report-on-change sensor.
+}
+
+func (p *pendingSamples) kind(k *catalog.Kind) *pendingKind {
+	i := slices.IndexFunc(p.kinds, func(have *pendingKind) bool { return have.id == k.ID })
+	if i < 0 {
+		i, p.kinds = len(p.kinds), append(p.kinds, &pendingKind{id: k.ID})
+	}
+	have := p.kinds[i]
+	have.onChange = k.OnChange
+	for len(have.sensors) < k.Count {
+		have.sensors, have.points = append(have.sensors, pendingSensor{}), append(have.points, nil)
+	}
+	return have
+}
+
+func (k *pendingKind) latest(first, count int) (t sample.Time) {
+	for i := range count {
+		t = max(t, k.sensors[first+i].latest)
+	}
+	return t
+}
+
+func (p *pendingSamples) forgetTimes() {
+	for _, k := range p.kinds {
+		for i := range k.sensors {
+			k.sensors[i].latest = 0
+		}
+	}
+}
+
+func (p *pendingSamples) addPoint(k *pendingKind, sensor int, at sample.Time, value float64, quality sample.Quality) {
+	s := &k.sensors[sensor]
+	k.points[sensor] = append(k.points[sensor], sample.Point{Time: at, Seq: s.next, Value: value, Incarnation: p.incarnation, Quality: quality})
+	s.next, s.latest, k.loose = s.next+1, at, true
+	p.size += pointSize
+}
+
+func (p *pendingSamples) addTable(k *pendingKind, r *sample.Run, values []float32) {
+	sensors := k.sensors[r.First : r.First+r.Sensors]
+	r.Kind, r.Incarnation, r.Seq = k.id, p.incarnation, sensors[0].next
+	if k.loose || slices.ContainsFunc(sensors, func(s pendingSensor) bool { return s.next != r.Seq }) {
+		for i, v := range values {
+			p.addPoint(k, r.First+i%r.Sensors, r.Time(i/r.Sensors), float64(v), 0)
+		}
+		return
+	}
+	p.values = slices.Grow(p.values[:0], 4*len(values))[:4*len(values)]
+	for i, v := range values {
+		binary.LittleEndian.PutUint32(p.values[4*i:], math.Float32bits(v))
+	}
+	r.Values = p.values
+	p.runs = r.Append(p.runs)
+	p.size += sample.HeaderSize + len(r.Values)
+	next, end := r.Seq+uint64(r.Count), r.End()
+	for i := range sensors {
+		sensors[i].next, sensors[i].latest = next, end
+	}
+}
+
+// earliest packs the loose points, and returns the time of the first sample.
+func (p *pendingSamples) earliest() sample.Time {
+	for _, k := range p.kinds {
+		if k.loose {
+			p.runs = p.packer.Append(p.runs, k.id, k.points)
+			k.clear()
+		}
+	}
+	t := sample.Forever
+	for r := range sample.Runs(p.runs) {
+		t = min(t, r.Start)
+	}
+	return t
+}
+
+func (k *pendingKind) clear() {
+	for i := range k.points {
+		k.points[i] = k.points[i][:0]
+	}
+	k.loose = false
+}
+
+// take removes the packed samples up to a source time, and returns them in farm time,
+// for a batch that ends at end.
+func (p *pendingSamples) take(through, offset, end sample.Time) []byte {
+	out, later := make([]byte, 0, len(p.runs)), p.spare[:0]
+	for r := range sample.Runs(p.runs) {
+		n := r.RowsThrough(through)
+		if rest := r.Rows(n, r.Count); rest.Count > 0 {
+			later = rest.Append(later)
+		}
+		if due := r.Rows(0, n); n > 0 {
+			due.Start, due.Offset = due.Start+offset, offset
+			for i := 0; i < len(due.Times); i += 8 {
+				binary.LittleEndian.PutUint64(due.Times[i:], uint64(due.Time(i/8)+offset))
+			}
+			out = due.Append(out)
+		}
+	}
+	p.runs, p.spare, p.size = later, p.runs, len(later)
+	for _, k := range p.kinds {
+		if k.onChange {
+			out = p.restate(out, k, end)
+		}
+	}
+	return out
+}
+
+// restate adds to a batch the report-on-change sensors that have been quiet for a while.
+func (p *pendingSamples) restate(batch []byte, k *pendingKind, end sample.Time) []byte {
+	for r := range sample.Runs(batch) {
+		if last := r.Rows(r.Count-1, r.Count); r.Kind == k.id {
+			for sensor := r.First; sensor < r.First+r.Sensors; sensor++ {
+				k.sensors[sensor].held = last.AppendPoints(k.points[sensor][:0], sensor)[0]
+			}
+		}
+	}
+	for i := range k.sensors {
+		if s := &k.sensors[i]; s.held.Time != 0 && end-s.held.Time >= column.RestateEvery {
+			s.held = column.Restate(s.held, end)
+			k.points[i] = append(k.points[i], s.held)
+		}
+	}
+	defer k.clear()
+	return p.packer.Append(batch, k.id, k.points)
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// keepFor is how much is kept though acknowledged, since a whole farm may lose power.
+	keepFor = 2 * sample.Minute
+	// batchOverhead is what a batch costs in memory besides its runs.
+	batchOverhead = 64
+)
+
+// batchQueue holds flushed batches. Their spans and runs never change, so a resend is identical.
+type batchQueue struct {
+	budget int
+	pushed chan struct{}
+
+	mu      sync.Mutex
+	batches []protocol.Batch
+	bytes   int
+	end     sample.Time // Of the last batch pushed.
+	acked   sample.Time // The most that was ever acknowledged.
+	safe    sample.Time // What the farm is known to hold now; lower than acked after a blackout.
+	lost    bool        // The last batch pushed was dropped.
+	dropped int
+}
+
+func (q *batchQueue) push(b protocol.Batch) {
+	if len(b.Runs) > protocol.MaxRuns && b.Span.Len() > 1 {
+		middle := b.Span.From + b.Span.Len()/2
+		q.push(clipBatch(b, sample.Span{From: b.Span.From, To: middle}, b.Before))
+		q.push(clipBatch(b, sample.Span{From: middle, To: b.Span.To}, ""))
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.lost {
+		b.Before, q.lost = report.SourceDropped, false
+	}
+	q.batches, q.bytes, q.end = append(q.batches, b), q.bytes+len(b.Runs)+batchOverhead, b.Span.To
+	for {
+		if end := q.batches[0].Span.To; end >= q.end-keepFor || end > q.safe && q.bytes <= q.budget {
+			break
+		}
+		q.remove(0)
+	}
+	offer(q.pushed, struct{}{})
+}
+
+func clipBatch(b protocol.Batch, span sample.Span, before report.Reason) protocol.Batch {
+	part := protocol.Batch{Span: span, Before: before}
+	for r := range sample.Runs(b.Runs) {
+		if clipped := r.Clip(span); clipped.Count > 0 {
+			part.Runs = clipped.Append(part.Runs)
+		}
+	}
+	return part
+}
+
+// remove forgets a batch. If it was never acknowledged, the next one says so.
+func (q *batchQueue) remove(i int) {
+	if q.batches[i].Span.To > q.acked {
+		q.dropped++
+		if q.lost = i+1 == len(q.batches); !q.lost {
+			q.batches[i+1].Before = report.SourceDropped
+		}
+	}
+	q.bytes -= len(q.batches[i].Runs) + batchOverhead
+	copy(q.batches[1:], q.batches[:i])
+	q.batches[0] = protocol.Batch{}
+	q.batches = q.batches[1:]
+}
+
+func (q *batchQueue) indexAfter(t sample.Time) int {
+	return sort.Search(len(q.batches), func(i int) bool { return q.batches[i].Span.To > t })
+}
+
+// discard gives up the batch that ends at a time.
+func (q *batchQueue) discard(end sample.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := q.indexAfter(end - 1); i < len(q.batches) && q.batches[i].Span.To == end {
+		q.remove(i)
+	}
+}
+
+// after returns the first batch that ends after t.
+func (q *batchQueue) after(t sample.Time) (protocol.Batch, bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := q.indexAfter(t); i < len(q.batches) {
+		return q.batches[i], true
+	}
+	return protocol.Batch{}, false
+}
+
+// resume returns where to carry on, given how far the farm says that it has come.
+func (q *batchQueue) resume(through sample.Time) sample.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.safe = min(q.safe, through)
+	return q.safe
+}
+
+func (q *batchQueue) acknowledge(through sample.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.safe, q.acked = max(q.safe, through), max(q.acked, through)
+}
+
+func (q *batchQueue) drained() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.indexAfter(q.safe) == len(q.batches)
+}
+
+func (q *batchQueue) status() PublisherStatus {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	s := PublisherStatus{BufferedBytes: q.bytes, DroppedBatches: q.dropped}
+	if q.end != 0 {
+		s.Flushed = q.end.UTC()
+	}
+	if q.acked != 0 {
+		s.Acknowledged = q.acked.UTC()
+	}
+	return s
+}

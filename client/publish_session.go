@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// sendAtOnce is how much of a resend goes into one write.
+const sendAtOnce = 128 << 10
+
+// edgeSession sends batches over one connection.
+type edgeSession struct {
+	link *edgeLink
+	*edgeConn
+
+	position chan sample.Time
+	ping     chan struct{}
+	readings chan clockReading
+
+	heard, acked atomic.Int64 // Counts of messages and of batches.
+	unhealthy    atomic.Bool
+
+	mu      sync.Mutex
+	unacked []sample.Time // The end of each batch that was sent and is not acknowledged.
+}
+
+// run returns why the session ended, and the edge to move to if it has found one.
+func (s *edgeSession) run(ctx context.Context) (*edgeConn, error) {
+	s.position, s.ping, s.readings = make(chan sample.Time, 1), make(chan struct{}, 1), make(chan clockReading, 1)
+	s.unhealthy.Store(!s.welcome.Healthy)
+	ctx, cancel := context.WithCancel(ctx)
+	failed := make(chan error, 2)
+	var halves sync.WaitGroup
+	defer func() {
+		cancel()
+		s.raw.Close()
+		halves.Wait()
+	}()
+	halves.Go(func() { failed <- s.read() })
+	halves.Go(func() { failed <- s.write(ctx) })
+	return s.watch(ctx, failed)
+}
+
+func offer[T any](c chan T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
+}
+
+func (s *edgeSession) askTime() { offer(s.ping, struct{}{}) }
+
+func (s *edgeSession) keepTime(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-s.readings:
+			s.link.setClock(ctx, r)
+		}
+	}
+}
+
+func (s *edgeSession) write(ctx context.Context) error {
+	if err := s.send(protocol.AppendTimes(nil, protocol.TypeOpen)); err != nil {
+		return err
+	}
+	var sent sample.Time
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case through := <-s.position:
+		sent = s.link.queue.resume(through)
+	}
+	var out []byte
+	for started := false; ; {
+		for out = out[:0]; len(out) < sendAtOnce; {
+			b, ok := s.link.queue.after(sent)
+			if !ok {
+				break
+			}
+			if started && b.Span.From > sent && b.Before == "" {
+				return errors.New("the resend fell behind the two minutes that are kept")
+			}
+			if started && b.Span.From == sent && b.Before == report.SourceDropped {
+				b.Before = "" // What was dropped had already left on this connection.
+			}
+			out, sent, started = b.Append(out), b.Span.To, true
+			s.mu.Lock()
+			s.unacked = append(s.unacked, sent)
+			s.mu.Unlock()
+		}
+		if len(out) == 0 {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-s.link.queue.pushed:
+				continue
+			case <-s.ping:
+				out = protocol.AppendTimes(out, protocol.TypePing, s.link.clock.uptime())
+			}
+		}
+		if err := s.send(out); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *edgeSession) read() error {
+	var lastPing sample.Time
+	for {
+		typ, body, err := s.reader.Next()
+		if err != nil {
+			return err
+		}
+		s.heard.Add(1)
+		switch typ {
+		case protocol.TypeStatus:
+			var status protocol.Status
+			if status, err = protocol.ParseStatus(body); err != nil {
+				return err
+			}
+			if status.Ping != lastPing {
+				lastPing = status.Ping
+				now := s.link.clock.uptime()
+				roundTrip := now - status.Ping - status.Held
+				if r := (clockReading{ahead: status.Clock + roundTrip/2 - now, roundTrip: roundTrip}); r.usable() {
+					offer(s.readings, r)
+				}
+			}
+			s.unhealthy.Store(!status.Healthy)
+			s.acknowledge(status.Acked)
+		case protocol.TypePosition:
+			var through sample.Time
+			err = protocol.ParseTimes(body, &through)
+			offer(s.position, through)
+		case protocol.TypeWelcome:
+			var welcome protocol.Welcome
+			if err = json.Unmarshal(body, &welcome); err == nil {
+				s.link.learn(&welcome)
+			}
+		case protocol.TypeError:
+			err = s.refused(parseRefusal(body))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *edgeSession) acknowledge(batches int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := batches - int(s.acked.Load()); n > 0 && n <= len(s.unacked) {
+		s.link.queue.acknowledge(s.unacked[n-1])
+		s.unacked = s.unacked[n:]
+		s.acked.Store(int64(batches))
+	}
+}
+
+// refused returns the refusal if it ends the session.
+func (s *edgeSession) refused(refusal *protocol.Error) error {
+	if refusal.Code != protocol.CodeNotReady {
+		s.link.Log.Warn("an edge machine refused data", "edge", s.addr, "error", refusal)
+	}
+	switch refusal.Code {
+	case protocol.CodeUnknownSensor:
+		return nil
+	case protocol.CodeMalformed:
+		// No edge would take it, so it must not hold up the batches behind it.
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if i := refusal.Batch - 1 - int(s.acked.Load()); i >= 0 && i < len(s.unacked) {
+			s.link.queue.discard(s.unacked[i])
+		}
+	}
+	return refusal
+}
