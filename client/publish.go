@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/ingest/protocol"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trust"
@@ -113,13 +114,22 @@ type SensorSet struct {
 
 // Sensors looks up a kind ("pitch angle"), one of its sensors ("pitch angle 2") or a site tag.
 func (p *Publisher) Sensors(name string) (SensorSet, error) {
-	t, err := p.link.names.Load().Find(name)
-	if err != nil {
-		return SensorSet{}, err
+	known := p.link.sensors.Load()
+	found := known.names.Find(name)
+	if len(found) == 0 {
+		return SensorSet{}, fmt.Errorf("this source has no sensor with the name or tag %q", name)
+	}
+	k := &known.kinds[found[0].Kind]
+	if len(found) > 1 {
+		return SensorSet{}, fmt.Errorf("%q stands for more than one sensor of the catalogue, such as %s", name, k.Name)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return SensorSet{Name: t.String(), Count: t.Count, Unit: t.Kind.Unit, Hz: t.Kind.Hz, kind: p.pending.kind(t.Kind), first: t.First}, nil
+	s := SensorSet{Name: k.Name, Count: k.Count, Unit: k.Unit, Hz: k.Hz, kind: p.pending.kind(k)}
+	if i := found[0].Index; i != catalog.Whole {
+		s.Name, s.Count, s.first = k.SensorName(i), 1, i
+	}
+	return s, nil
 }
 
 // SampleQuality is what a source says of a sample.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/ingest/protocol"
-	"github.com/windsnap/windsnap/internal/ingest/tags"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -33,20 +33,19 @@ const (
 // edgeLink keeps one session going with some edge.
 type edgeLink struct {
 	PublishOptions
-	order []string // By preference.
-	clock farmClock
-	queue batchQueue
-	names atomic.Pointer[tags.Index]
-	edge  atomic.Pointer[string]
+	order   []string // By preference.
+	clock   farmClock
+	queue   batchQueue
+	sensors atomic.Pointer[knownSensors]
+	edge    atomic.Pointer[string]
 
-	catalogue  int
 	patience   int // Ticks.
 	nextSurvey sample.Time
 }
 
 func newEdgeLink(options PublishOptions) *edgeLink {
 	return &edgeLink{
-		PublishOptions: options, order: spread(options.Edges, options.Turbine), patience: stalledTicks, catalogue: -1,
+		PublishOptions: options, order: spread(options.Edges, options.Turbine), patience: stalledTicks,
 		clock: farmClock{started: time.Now()}, queue: batchQueue{budget: options.BufferBytes, pushed: make(chan struct{}, 1)},
 	}
 }
@@ -82,11 +81,23 @@ func (l *edgeLink) first(ctx context.Context) (*edgeConn, error) {
 	}
 }
 
+// knownSensors is the source's part of one version of the catalogue.
+type knownSensors struct {
+	version int
+	kinds   []catalog.Kind // By id.
+	names   *catalog.Names
+}
+
 func (l *edgeLink) learn(w *protocol.Welcome) {
-	if w.Catalogue != l.catalogue {
-		l.catalogue = w.Catalogue
-		l.names.Store(tags.New(w.Kinds))
+	if known := l.sensors.Load(); known != nil && known.version == w.Catalogue {
+		return
 	}
+	cat := catalog.Catalog{Models: make([]catalog.Model, 1)}
+	for _, k := range w.Kinds {
+		cat.Kinds = append(cat.Kinds, make([]catalog.Kind, max(0, int(k.ID)+1-len(cat.Kinds)))...)
+		cat.Kinds[k.ID], cat.Models[0].Kinds = k, append(cat.Models[0].Kinds, k.ID)
+	}
+	l.sensors.Store(&knownSensors{w.Catalogue, cat.Kinds, cat.Names()})
 }
 
 // setClock takes in one edge's clock. A surprise is put to all of them.
