@@ -86,6 +86,7 @@ type CatalogImport struct {
 
 // CatalogChange is the result of changing the catalogue.
 type CatalogChange struct {
+	Changed  bool     `json:"changed"` // False if the catalogue was so already.
 	Version  int      `json:"version"`
 	Farms    int      `json:"farms"`
 	Turbines int      `json:"turbines"`

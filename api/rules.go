@@ -23,7 +23,8 @@ type Check struct {
 	ReadBack    string       `json:"read_back,omitempty"`
 	Notes       []string     `json:"notes,omitempty"`
 	Spot        *Spot        `json:"spot,omitempty"`
-	Fix         string       `json:"fix,omitempty"` // The whole rule, corrected.
+	Fix         string       `json:"fix,omitempty"`    // The whole rule, corrected.
+	Marked      string       `json:"marked,omitempty"` // The line with Spot, and carets under it.
 	Cost        *Cost        `json:"cost,omitempty"`
 	Completions []Completion `json:"completions,omitempty"`
 }
@@ -36,8 +37,11 @@ type Spot struct {
 
 // Cost is the size of one alert's snapshot.
 type Cost struct {
-	Streams     int     `json:"streams"`
-	Samples     int64   `json:"samples"`
+	Sensors int   `json:"sensors"`
+	Farms   int   `json:"farms"`
+	Samples int64 `json:"samples"`
+	Bytes   int64 `json:"bytes"`
+	// LinkSeconds is how long the farm with most to send needs a 4 Mbps link.
 	LinkSeconds float64 `json:"link_seconds"`
 }
 
@@ -90,6 +94,8 @@ type FarmCoverage struct {
 	Watched   int     `json:"watched"`
 	WouldFire int     `json:"would_fire,omitempty"`
 	Blind     []Blind `json:"blind,omitempty"`
+	// Stale says that the link is down, so this is what the farm last reported.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // Blind lists turbines that a rule is not watching, and why.

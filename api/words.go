@@ -47,3 +47,38 @@ func (a *Alert) Reading() string {
 	}
 	return a.Value.String() + " " + a.Unit
 }
+
+// Count writes a number with its noun: "1 turbine", "1,260 turbines".
+func Count[N int | int64](n N, noun string) string {
+	digits := strconv.FormatInt(int64(n), 10)
+	for i := len(digits) - 3; i > 0 && digits[i-1] != '-'; i -= 3 {
+		digits = digits[:i] + "," + digits[i:]
+	}
+	switch {
+	case noun == "":
+		return digits
+	case n == 1:
+		return digits + " " + noun
+	}
+	return digits + " " + noun + "s"
+}
+
+// Numbered names rising numbers, with runs shortened: "turbine 4", "turbines 1-3, 7".
+func Numbered(noun string, numbers []int) string {
+	var parts []string
+	for i := 0; i < len(numbers); {
+		last := i
+		for last+1 < len(numbers) && numbers[last+1] == numbers[last]+1 {
+			last++
+		}
+		part := strconv.Itoa(numbers[i])
+		if last > i {
+			part += "-" + strconv.Itoa(numbers[last])
+		}
+		parts, i = append(parts, part), last+1
+	}
+	if len(numbers) != 1 {
+		noun += "s"
+	}
+	return noun + " " + strings.Join(parts, ", ")
+}

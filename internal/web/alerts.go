@@ -33,10 +33,7 @@ func sensorName(cat *catalog.Catalog, k plan.Key) string {
 	if cat == nil || k.Sensor == 0 || int(k.Kind) >= len(cat.Kinds) {
 		return ""
 	}
-	if kind := &cat.Kinds[k.Kind]; kind.Count > 1 {
-		return kind.Name + " " + strconv.Itoa(k.Sensor)
-	}
-	return cat.Kinds[k.Kind].Name
+	return cat.Kinds[k.Kind].SensorName(k.Sensor - 1)
 }
 
 func (s *Server) alertOf(a *Alert) api.Alert {

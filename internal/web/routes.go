@@ -32,6 +32,19 @@ func (s *Server) routes() []Route {
 		s.v1("POST /session/password", api.Viewer, s.atHQ(s.changePassword)),
 		s.v1("GET /node", api.Viewer, s.node),
 
+		s.v1("GET /catalog", api.Viewer, s.showCatalog),
+		s.v1("PUT /catalog", api.Admin, s.atHQ(s.putCatalog)),
+
+		s.v1("POST /rules/check", api.Viewer, s.checkRule),
+		s.v1("GET /rules", api.Viewer, s.listRules),
+		s.v1("POST /rules", api.Operator, s.atHQ(s.addRule)),
+		s.v1("GET /rules/history", api.Viewer, s.atHQ(s.ruleHistory)),
+		s.v1("GET /rules/{rule}", api.Viewer, s.showRule),
+		s.v1("PATCH /rules/{rule}", api.Operator, s.atHQ(s.changeRule)),
+		s.v1("DELETE /rules/{rule}", api.Operator, s.atHQ(s.removeRule)),
+		s.v1("POST /rules/{rule}/undo", api.Operator, s.atHQ(s.undoRule)),
+		s.v1("GET /rules/{rule}/probe", api.Viewer, s.probe),
+
 		s.v1("GET /alerts", api.Viewer, s.listAlerts),
 		s.v1("GET /alerts/{alert}", api.Viewer, s.showAlert),
 		s.v1("POST /alerts/ack", api.Operator, s.acknowledge),

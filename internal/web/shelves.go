@@ -122,10 +122,3 @@ func (s *Server) findTurbine(config *report.Config, farm, turbine int) (int, err
 	}
 	return farm, nil
 }
-
-func ruleIn(config *report.Config, id int) *report.Rule {
-	if i := slices.IndexFunc(config.Rules, func(r report.Rule) bool { return r.ID == id }); i >= 0 {
-		return &config.Rules[i]
-	}
-	return nil
-}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/picture"
@@ -18,7 +17,7 @@ func (p *params) streamFilter() streamFilter {
 	f := streamFilter{}
 	for _, param := range []string{"stream", "farm", "turbine", "kind", "component"} {
 		for _, value := range p.list(param) {
-			f[param] = append(f[param], fold(value))
+			f[param] = append(f[param], catalog.Fold(value))
 		}
 	}
 	if only := p.choice("only", "raw", "derived"); only != "" {
@@ -26,9 +25,6 @@ func (p *params) streamFilter() streamFilter {
 	}
 	return f
 }
-
-// fold drops the differences of case and spacing between two spellings of a name.
-func fold(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }
 
 // spellings lists the values of a parameter that match a stream.
 func spellings(cat *catalog.Catalog, id picture.StreamID, param string) []string {
@@ -46,9 +42,9 @@ func spellings(cat *catalog.Catalog, id picture.StreamID, param string) []string
 	case id.Step > 0:
 		return nil
 	case param == "kind":
-		return []string{strconv.Itoa(int(id.Key.Kind)), fold(cat.Kinds[id.Key.Kind].Name)}
+		return []string{strconv.Itoa(int(id.Key.Kind)), catalog.Fold(cat.Kinds[id.Key.Kind].Name)}
 	}
-	return []string{fold(cat.Kinds[id.Key.Kind].Component)}
+	return []string{catalog.Fold(cat.Kinds[id.Key.Kind].Component)}
 }
 
 // pick returns the streams that match. It refuses a value that matches no stream,

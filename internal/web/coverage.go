@@ -1,0 +1,145 @@
+package web
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/report"
+)
+
+// coverage joins the farms' reports with what the rules should be watching.
+type coverage struct {
+	cat      *catalog.Catalog
+	farms    []Farm
+	statuses []map[int]*report.RuleStatus // By rule, for each of farms.
+	atHQ     bool
+}
+
+func (s *Server) coverage(c *call, config *report.Config) (*coverage, error) {
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	cov := &coverage{cat: config.Catalog, atHQ: s.hq != nil}
+	for _, known := range s.farms(config.Catalog) {
+		farm, statuses := fleet.farm(known.ID), map[int]*report.RuleStatus{}
+		for i := range farm.Rules {
+			statuses[farm.Rules[i].Rule] = &farm.Rules[i]
+		}
+		cov.farms, cov.statuses = append(cov.farms, farm), append(cov.statuses, statuses)
+	}
+	return cov, nil
+}
+
+func (cov *coverage) of(rule *report.Rule) *api.Coverage {
+	out := &api.Coverage{Farms: []api.FarmCoverage{}}
+	var behind, unheard []int
+	for i, farm := range cov.farms {
+		turbines := rule.Plan.Watched(cov.cat, farm.ID)
+		if len(turbines) == 0 {
+			continue
+		}
+		one := api.FarmCoverage{Farm: farm.ID, Turbines: len(turbines)}
+		if status := cov.statuses[i][rule.ID]; status == nil {
+			one.Blind = []api.Blind{{Reason: "the farm has not reported running this rule", Turbines: turbines}}
+		} else {
+			one.Version, one.Since, one.WouldFire = status.Version, api.Time(status.Since), status.WouldFire
+			one.Watched = min(status.Watched, len(turbines)) // An older version may watch more.
+			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
+				one.Blind = append(one.Blind, api.Blind{Reason: reason, Turbines: status.Blind[reason]})
+			}
+		}
+		if one.Stale = cov.atHQ && !farm.LinkUp; one.Stale {
+			unheard = append(unheard, farm.ID)
+		} else if one.Version != rule.Version {
+			behind = append(behind, farm.ID)
+		}
+		out.Turbines, out.Watched, out.WouldFire = out.Turbines+one.Turbines, out.Watched+one.Watched, out.WouldFire+one.WouldFire
+		out.Farms = append(out.Farms, one)
+	}
+	out.Summary = fmt.Sprintf("watching %s of %s", api.Count(out.Watched, ""), api.Count(out.Turbines, "turbine"))
+	if behind != nil {
+		out.Summary += fmt.Sprintf("; version %d not yet reported by %s", rule.Version, api.Numbered("farm", behind))
+	}
+	if unheard != nil {
+		out.Summary += "; no link to " + api.Numbered("farm", unheard)
+	}
+	if rule.Trial {
+		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")
+	}
+	return out
+}
+
+func (s *Server) listRules(c *call) (any, error) {
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	cov, err := s.coverage(c, config)
+	if err != nil {
+		return nil, err
+	}
+	out := make([]api.Rule, len(config.Rules))
+	for i := range config.Rules {
+		out[i] = ruleOf(&config.Rules[i])
+		out[i].Coverage = cov.of(&config.Rules[i])
+	}
+	return out, nil
+}
+
+func (s *Server) showRule(c *call) (any, error) {
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	rule, err := s.findRule(c, config)
+	if err != nil {
+		return nil, err
+	}
+	cov, err := s.coverage(c, config)
+	if err != nil {
+		return nil, err
+	}
+	out := ruleOf(rule)
+	out.Check, out.Coverage = checkOf(rule.Text, lang.Check(rule.Text, config.Catalog, nil)), cov.of(rule)
+	return out, nil
+}
+
+func (s *Server) probe(c *call) (any, error) {
+	p := c.params()
+	farm, turbine := p.number("farm", math.MaxInt32), p.number("turbine", math.MaxInt32)
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	rule, err := s.findRule(c, config)
+	if err != nil {
+		return nil, err
+	}
+	if turbine == 0 {
+		return nil, badRequest("say which turbine")
+	}
+	if farm, err = s.findTurbine(config, farm, turbine); err != nil {
+		return nil, err
+	}
+	if !slices.Contains(rule.Plan.Watched(config.Catalog, farm), turbine) {
+		return nil, conflict("rule %d does not watch farm %d, turbine %d: its \"only\" leaves it out, or it lacks the sensors", rule.ID, farm, turbine)
+	}
+	probes, err := s.Backend.Probe(c.Context(), farm, rule.ID, turbine)
+	out := make([]api.Probe, len(probes))
+	for i, p := range probes {
+		out[i] = api.Probe{
+			Step: p.Step, Key: keyOf(p.Key), SensorName: sensorName(config.Catalog, p.Key),
+			Time: api.Time(p.Time), Value: api.Float(p.Value), Note: p.Note,
+		}
+	}
+	return out, err
+}

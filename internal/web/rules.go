@@ -1,0 +1,254 @@
+package web
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	maxRules    = 5000
+	maxRuleName = 100
+)
+
+func ruleIn(config *report.Config, id int) *report.Rule {
+	if i := slices.IndexFunc(config.Rules, func(r report.Rule) bool { return r.ID == id }); i >= 0 {
+		return &config.Rules[i]
+	}
+	return nil
+}
+
+func ruleNamed(config *report.Config, name string) *report.Rule {
+	name = catalog.Fold(name)
+	if i := slices.IndexFunc(config.Rules, func(r report.Rule) bool { return catalog.Fold(r.Name) == name }); i >= 0 {
+		return &config.Rules[i]
+	}
+	return nil
+}
+
+// findRule returns the rule in the path, which must be in force.
+func (s *Server) findRule(c *call, config *report.Config) (*report.Rule, error) {
+	id, _ := strconv.Atoi(c.PathValue("rule")) // No rule has the id zero.
+	if rule := ruleIn(config, id); rule != nil {
+		return rule, nil
+	}
+	return nil, notFound("no rule %s is in force", c.PathValue("rule"))
+}
+
+// compile gives a rule its plan. A rule that is only doubtful passes if confirmed.
+func compile(rule *report.Rule, cat *catalog.Catalog, confirmed bool) (*api.Check, error) {
+	result := lang.Check(rule.Text, cat, nil)
+	check := checkOf(rule.Text, result)
+	if result.Outcome == lang.Stop || result.Outcome == lang.Ask && !confirmed {
+		err := refusal(http.StatusUnprocessableEntity, api.CodeRuleRefused, "%s", check.Message)
+		if err.Check = check; result.Outcome == lang.Ask {
+			err.Code = api.CodeNeedsConfirm
+		}
+		return nil, err
+	}
+	rule.Plan, rule.Catalog = *result.Plan, cat.Version
+	return check, nil
+}
+
+// checkName refuses a name that could be taken for another rule's, or for an id.
+func checkName(config *report.Config, rule *report.Rule) error {
+	if _, err := strconv.Atoi(rule.Name); err == nil || strings.ContainsFunc(rule.Name, unicode.IsControl) {
+		return badRequest("a rule's name is one line of text, and not just a number")
+	}
+	if other := ruleNamed(config, rule.Name); other != nil && other.ID != rule.ID {
+		return conflict("rule %d is already named %q: change that rule, or choose another name", other.ID, other.Name)
+	}
+	return short("name", rule.Name, maxRuleName)
+}
+
+// defaultName is as much of the tidy text as makes a short name that is free.
+func defaultName(config *report.Config, tidy string, id int) string {
+	name := []rune(strings.Join(strings.Fields(strings.TrimPrefix(tidy, "read ")), " "))
+	if len(name) > 80 {
+		name = append(name[:79], '…')
+	}
+	if ruleNamed(config, string(name)) != nil {
+		return fmt.Sprintf("%s (%d)", string(name), id)
+	}
+	return string(name)
+}
+
+func (e *Edit) add(c *call, what string, rule report.Rule) {
+	e.Rules = append(e.Rules, RuleChange{Rule: rule, What: what, By: c.who.Name, At: sample.Now()})
+}
+
+// saveRule commits the one change that fill makes, if it makes any.
+func (s *Server) saveRule(c *call, fill func(*report.Config, *Edit) error) error {
+	var changes []RuleChange
+	err := s.edit(c, func(config *report.Config, e *Edit) error {
+		err := fill(config, e)
+		if changes = e.Rules; err != nil || changes == nil || changes[0].What == RuleRemoved {
+			return err
+		}
+		rule := &changes[0].Rule
+		if len(config.Rules) >= maxRules && ruleIn(config, rule.ID) == nil {
+			return conflict("there are already %d rules: remove one first", maxRules)
+		}
+		return checkName(config, rule)
+	})
+	if err == nil && changes != nil {
+		rule, trial := &changes[0].Rule, ""
+		if rule.Trial {
+			trial = ", on trial"
+		}
+		s.audit(c, "%s rule %d %q (version %d%s)", changes[0].What, rule.ID, rule.Name, rule.Version, trial)
+	}
+	return err
+}
+
+func (s *Server) addRule(c *call) (any, error) {
+	var req api.RuleRequest
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	var out api.Rule
+	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
+		rule := report.Rule{ID: s.hq.LastRuleID() + 1, Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
+		check, err := compile(&rule, config.Catalog, req.Confirm)
+		if err != nil {
+			return err
+		}
+		if rule.Name == "" {
+			rule.Name = defaultName(config, check.Tidy, rule.ID)
+		}
+		// The same request again, as after a failover, finds the rule that it made.
+		if same := ruleNamed(config, rule.Name); same != nil && same.Text == rule.Text && same.Trial == rule.Trial {
+			rule = *same
+		} else {
+			e.add(c, RuleAdded, rule)
+		}
+		out = ruleOf(&rule)
+		out.Check = check
+		return nil
+	})
+	return out, err
+}
+
+func (s *Server) changeRule(c *call) (any, error) {
+	var req api.RuleRequest
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	var out api.Rule
+	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
+		old, err := s.findRule(c, config)
+		if err != nil {
+			return err
+		}
+		rule := *old
+		rule.Name, rule.Text = cmp.Or(strings.TrimSpace(req.Name), old.Name), cmp.Or(req.Text, old.Text)
+		rule.Trial = *cmp.Or(req.Trial, &old.Trial)
+		check, err := compile(&rule, config.Catalog, req.Confirm || rule.Text == old.Text)
+		if err != nil {
+			return err
+		}
+		// A name that was made from the old text would misdescribe the new one.
+		if rule.Text != old.Text && req.Name == "" && hasDefaultName(config, old) {
+			rule.Name = defaultName(without(config, old.ID), check.Tidy, rule.ID)
+		}
+		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial {
+			if req.Version != 0 && req.Version != old.Version {
+				return conflict("rule %d is now at version %d, not %d: look at that change first", old.ID, old.Version, req.Version)
+			}
+			rule.Version++
+			e.add(c, RuleChanged, rule)
+		}
+		out = ruleOf(&rule)
+		out.Check = check
+		return nil
+	})
+	return out, err
+}
+
+func hasDefaultName(config *report.Config, rule *report.Rule) bool {
+	plain := defaultName(&report.Config{}, lang.Check(rule.Text, config.Catalog, nil).Tidy, rule.ID)
+	return rule.Name == plain || rule.Name == fmt.Sprintf("%s (%d)", plain, rule.ID)
+}
+
+func without(config *report.Config, id int) *report.Config {
+	return (&Edit{Rules: []RuleChange{{Rule: report.Rule{ID: id}, What: RuleRemoved}}}).Apply(config)
+}
+
+func (s *Server) removeRule(c *call) (any, error) {
+	return nil, s.saveRule(c, func(config *report.Config, e *Edit) error {
+		old, err := s.findRule(c, config)
+		if err == nil {
+			rule := *old
+			rule.Version++
+			e.add(c, RuleRemoved, rule)
+		}
+		return err
+	})
+}
+
+// undoRule brings back the rule as it was before the last change that a person made
+// to it. That is a change too, so a second undo takes the first back.
+func (s *Server) undoRule(c *call) (any, error) {
+	var out api.RuleChange
+	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
+		id, err := strconv.Atoi(c.PathValue("rule"))
+		if err != nil || id < 1 {
+			return notFound("%q is not a rule's number", c.PathValue("rule"))
+		}
+		history, err := s.history(c, id)
+		if err != nil {
+			return err
+		}
+		latest := history[len(history)-1].Rule
+		history = slices.DeleteFunc(slices.Clone(history), func(change RuleChange) bool { return change.What == RuleRechecked })
+		rule, what := latest, RuleRemoved
+		if n := len(history); n > 1 && history[n-2].What != RuleRemoved {
+			rule, what = history[n-2].Rule, RuleRestored
+			if _, err := compile(&rule, config.Catalog, true); err != nil {
+				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
+			}
+		}
+		rule.Version = latest.Version + 1
+		e.add(c, what, rule)
+		out = changeOf(&e.Rules[0])
+		return nil
+	})
+	return out, err
+}
+
+func changeOf(change *RuleChange) api.RuleChange {
+	return api.RuleChange{Rule: ruleOf(&change.Rule), What: change.What, By: change.By, At: api.Time(change.At)}
+}
+
+func (s *Server) history(c *call, id int) ([]RuleChange, error) {
+	history, err := s.hq.RuleHistory(c.Context(), id)
+	if err == nil && id != 0 && len(history) == 0 {
+		err = notFound("there has never been a rule %d", id)
+	}
+	return history, err
+}
+
+func (s *Server) ruleHistory(c *call) (any, error) {
+	p := c.params()
+	id := p.number("rule", math.MaxInt32)
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	history, err := s.history(c, id)
+	out := make([]api.RuleChange, len(history))
+	for i := range history {
+		out[i] = changeOf(&history[i])
+	}
+	return out, err
+}
