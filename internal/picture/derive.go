@@ -1,17 +1,208 @@
 package picture
 
-import "github.com/windsnap/windsnap/internal/sample"
+import (
+	"slices"
 
-// Derive lists every step of an alert's rule as waiting for its marker.
-func Derive(scope *Scope, _ *Sheet, _ func(Place, sample.Span) ([]byte, error)) (*Derived, error) {
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/stage"
+)
+
+// Derive recomputes the steps of an alert's rule from its causes, and compares them
+// with the farm's seals. It leaves out, and lists, every sample that is not sealed,
+// differs from its seal, or needs a sample that the source sent and the sheet lacks.
+// It returns nil for a rule without steps.
+//
+// read gives a group's encoded runs over at least the causes' span.
+func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Derived, error) {
 	if scope.Rule == nil || len(scope.Rule.Plan.Steps) == 0 {
 		return nil, nil
 	}
-	d := &Derived{}
-	for i := range scope.Rule.Plan.Steps {
-		id := StreamID{scope.Alert.Farm, i + 1, scope.Alert.Key}
-		d.Streams = append(d.Streams, DerivedStream{Stream: Stream{id, scope.Window, true}})
-		d.Missing = append(d.Missing, Missing{id, 1, scope.Window, MarkerMissing, Words(MarkerMissing), true})
+	d := &deriver{
+		Scope: scope, cond: &scope.Rule.Plan.Condition,
+		runs: map[sample.Group][]byte{}, holes: map[sample.Group][]*Hole{}, inputs: map[StreamID]*input{},
 	}
-	return d, nil
+	for i := range causes.Holes {
+		if h := &causes.Holes[i]; h.Test.Spoils(scope.Parts[0].Span) {
+			d.holes[h.Place().Group] = append(d.holes[h.Place().Group], h)
+		}
+	}
+	for _, seal := range scope.Alert.Seals {
+		d.skips = append(d.skips, seal.Skips...)
+	}
+	for _, g := range scope.Parts[0].Groups(scope.Catalog) {
+		runs, err := read(Place{scope.Alert.Farm, g})
+		if err != nil {
+			return nil, err
+		}
+		d.runs[g] = runs
+	}
+	a := scope.Alert
+	runs := func(g sample.Group) []byte { return d.runs[g] }
+	for step, streams := range stage.Recompute(d.cond, scope.Catalog, a.Farm, a.Key, scope.Window, a.DataFrom, runs, d.skips) {
+		d.step(step, streams)
+	}
+	return &d.out, nil
+}
+
+type deriver struct {
+	*Scope
+	cond   *plan.Condition
+	runs   map[sample.Group][]byte
+	holes  map[sample.Group][]*Hole
+	skips  []report.Skip
+	inputs map[StreamID]*input
+	out    Derived
+}
+
+// input is a stream as a later step reads it.
+type input struct {
+	id     StreamID
+	points []sample.Point // Those that are in the picture.
+	lacks  []Missing      // What is left out, apart from the source's own silence.
+}
+
+func (d *deriver) step(step int, streams []stage.Stream) {
+	span := stage.Span(d.cond, step, d.Window)
+	span.From = max(span.From, d.Alert.DataFrom)
+	var seal report.Seal
+	if step < len(d.Alert.Seals) {
+		seal = d.Alert.Seals[step]
+	}
+	sealed := sample.Span{From: span.From, To: min(span.To, max(span.From, seal.Through))}
+
+	consumed, lacks := make([][]stage.Input, len(streams)), make([][]Missing, len(streams))
+	checkable := !sealed.Empty()
+	for i := range streams {
+		streams[i].Points = within(streams[i].Points, sample.Spans{sealed})
+		consumed[i] = stage.Consumed(d.cond, d.Catalog, d.Alert.Farm, step, streams[i].Key)
+		lacks[i] = d.lacking(step, consumed[i], sealed)
+		checkable = checkable && len(lacks[i]) == 0
+	}
+	mismatch := checkable && stage.Sum(streams) != seal.Sum
+
+	for i, s := range streams {
+		id := StreamID{d.Alert.Farm, step + 1, s.Key}
+		missing := lacks[i]
+		if mismatch {
+			missing = []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch)}}
+		}
+		if rest := (sample.Span{From: sealed.To, To: span.To}); !rest.Empty() {
+			missing = append(missing, unsealed(seal, rest))
+		}
+		var gone sample.Spans
+		for j := range missing {
+			missing[j].StreamID, missing[j].Streams, gone = id, 1, gone.Add(missing[j].Span)
+		}
+		kept := &input{id, within(s.Points, gone.Holes(span)), missing}
+		d.out.Streams = append(d.out.Streams, d.encode(Stream{id, span, true}, kept.points, consumed[i]))
+		d.out.Missing, d.inputs[id] = append(d.out.Missing, missing...), kept
+	}
+}
+
+func unsealed(seal report.Seal, span sample.Span) Missing {
+	if seal.Ended {
+		return Missing{Span: span, Reason: report.SourceSilent, Detail: "A source that this step reads fell silent, so it calculated nothing more."}
+	}
+	return Missing{Span: span, Reason: MarkerMissing, Detail: Words(MarkerMissing), Open: true}
+}
+
+// lacking lists the parts of a span in which a stream's samples need something that is missing.
+func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []Missing {
+	var out []Missing
+	var listed sample.Spans
+	for i := range consumed {
+		reach := d.cond.Steps[step].Reach()
+		if consumed[i].Role == stage.While {
+			reach += (&plan.Condition{While: d.cond.While}).LookBack()
+		}
+		for _, m := range d.input(&consumed[i]).lacks {
+			m.Span.To += reach
+			if m.Reason != CauseMissing {
+				m.Reason, m.Detail = CauseMissing, "Samples that this step is calculated from are missing. "+m.Detail
+			}
+			for _, m.Span = range listed.Holes(m.Span.Clip(span)) {
+				listed, out = listed.Add(m.Span), append(out, m)
+			}
+		}
+	}
+	return out
+}
+
+func (d *deriver) input(of *stage.Input) *input {
+	id := StreamID{d.Alert.Farm, of.Step + 1, of.Key}
+	if in := d.inputs[id]; in != nil {
+		return in
+	}
+	in, group := &input{id: id}, id.Place().Group
+	d.inputs[id] = in
+	if of.Step != stage.Raw {
+		return in
+	}
+	var unread sample.Spans
+	for _, h := range d.holes[group] {
+		if h.Unfilled {
+			unread = unread.Add(h.Span)
+		}
+		if h.Covers(id) && h.Reason != report.SourceSilent && h.Reason != SourceRestarted {
+			in.lacks = append(in.lacks, h.Missing)
+		}
+	}
+	for _, skip := range d.skips {
+		if skip.Group == group {
+			unread = unread.Add(skip.Span)
+		}
+	}
+	in.points = within(appendPoints(nil, d.runs[group], id.Key.Sensor-1), unread.Holes(d.Parts[0].Span))
+	return in
+}
+
+// within keeps, in place, the points that lie in spans.
+func within(points []sample.Point, spans sample.Spans) []sample.Point {
+	after := func(t sample.Time) int {
+		i, _ := slices.BinarySearchFunc(points, t+1, func(p sample.Point, t sample.Time) int { return int(p.Time - t) })
+		return i
+	}
+	if len(spans) == 1 {
+		return points[after(spans[0].From):after(max(spans[0].From, spans[0].To))]
+	}
+	return slices.DeleteFunc(points, func(p sample.Point) bool { return !spans.Covers(sample.Span{From: p.Time - 1, To: p.Time}) })
+}
+
+func (d *deriver) encode(stream Stream, points []sample.Point, consumed []stage.Input) DerivedStream {
+	inputs := make([]*input, len(consumed))
+	for i := range consumed {
+		inputs[i] = d.input(&consumed[i])
+	}
+	w := streamWriter{DerivedStream: DerivedStream{Stream: stream}}
+	var ranges []Range
+	for _, p := range points {
+		ranges = ranges[:0]
+		for i, in := range inputs {
+			ranges = appendRanges(ranges, in.id, consumed[i].Range(in.points, p.Time))
+		}
+		w.add(p, ranges)
+	}
+	return w.DerivedStream
+}
+
+// appendRanges appends one range for each run of consecutive sequence numbers.
+func appendRanges(ranges []Range, id StreamID, points []sample.Point) []Range {
+	if len(points) == 0 {
+		return ranges
+	}
+	first, last := &points[0], &points[len(points)-1]
+	if first.Incarnation == last.Incarnation && last.Seq-first.Seq == uint64(len(points)-1) {
+		return append(ranges, Range{id, first.Incarnation, first.Seq, last.Seq})
+	}
+	ranges = append(ranges, Range{id, first.Incarnation, first.Seq, first.Seq})
+	for _, p := range points[1:] {
+		if r := &ranges[len(ranges)-1]; p.Incarnation == r.Incarnation && p.Seq-r.Last <= 1 {
+			r.Last = p.Seq
+		} else {
+			ranges = append(ranges, Range{id, p.Incarnation, p.Seq, p.Seq})
+		}
+	}
+	return ranges
 }

@@ -79,8 +79,8 @@ func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
 		sheet.Explain(explain)
 	}
 	var err error
-	found.Derived, err = Derive(scope, found.Sheets[0], func(place Place, span sample.Span) ([]byte, error) {
-		return ReadRuns(source, place, span)
+	found.Derived, err = Derive(scope, found.Sheets[0], func(place Place) ([]byte, error) {
+		return ReadRuns(source, place, scope.Parts[0].Span)
 	})
 	if err != nil {
 		return nil, err

@@ -80,6 +80,7 @@ type Reader struct {
 	picture *Picture
 	place   Place
 	runs    []byte
+	flagged bool // Some run has quality flags.
 }
 
 // Reader returns a new reader.
@@ -108,17 +109,30 @@ func (r *Reader) Points(dst []sample.Point, id StreamID) ([]sample.Point, error)
 		if err != nil {
 			return nil, err
 		}
-		r.place, r.runs = place, runs
+		r.place, r.runs, r.flagged = place, runs, false
+		for run := range sample.Runs(runs) {
+			r.flagged = r.flagged || run.Quality != nil
+		}
 	}
-	first, flagged := len(dst), false
-	for run := range sample.Runs(r.runs) {
-		dst = run.AppendPoints(dst, id.Key.Sensor-1)
-		flagged = flagged || run.Quality != nil
-	}
-	if flagged {
+	first := len(dst)
+	if dst = appendPoints(dst, r.runs, id.Key.Sensor-1); r.flagged {
 		dst = dst[:first+len(restateOnce(dst[first:], p.groups[i].Span.From))]
 	}
 	return dst, nil
+}
+
+func appendPoints(dst []sample.Point, runs []byte, sensor int) []sample.Point {
+	count := 0
+	for run := range sample.Runs(runs) {
+		if run.First <= sensor && sensor < run.First+run.Sensors {
+			count += run.Count
+		}
+	}
+	dst = slices.Grow(dst, count)
+	for run := range sample.Runs(runs) {
+		dst = run.AppendPoints(dst, sensor)
+	}
+	return dst
 }
 
 // restateOnce drops, in place, rows that repeat the sample before them. A leading
