@@ -87,6 +87,10 @@ type Head struct {
 	Summary      []byte
 	Bytes        int    // The length of Data.
 	Index        uint64 // Of the batch that first stored it.
+
+	key   []byte
+	place place
+	order int // Within that batch.
 }
 
 // Applied tells Config.OnApply of a change.
