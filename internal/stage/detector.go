@@ -54,14 +54,15 @@ type detector struct {
 	changed   []int // Keys with a new verdict at changedAt.
 	changedAt sample.Time
 	isChanged []bool
-	watch     bool // Some key may have an episode or meet a test.
+	watch     bool        // Some key may have an episode or meet a test.
+	cleared   sample.Time // The task's time at its start or at the last manual clear.
 	events    []Event
 }
 
 func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
-		judge: newJudge(t.cond, in), index: map[plan.Key]int{}, members: keys.inputs,
+		judge: newJudge(t.cond, in), cleared: t.from, index: map[plan.Key]int{}, members: keys.inputs,
 		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}
 	for i, key := range keys.keys {
@@ -190,16 +191,19 @@ func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64
 	d.events = append(d.events, Event{Key: e.Key, Type: what, Severity: e.Severity, Time: t, Value: value})
 }
 
-// nextWake returns the first time after t at which a key may change with no input.
-func (d *detector) nextWake(t sample.Time) sample.Time {
-	next := sample.Forever
+// stirs returns the last time up to t, and the first after it, at which something
+// other than a sample bears on an episode.
+func (d *detector) stirs(t sample.Time) (last, next sample.Time) {
+	last, next = d.cleared, sample.Forever
 	if d.silence != nil {
-		next = d.silence.nextEdge(t)
+		last, next = max(last, d.silence.edge), d.silence.nextEdge(t)
 	}
 	for i := range d.episodes {
 		if at := d.episodes[i].Time; at > t {
 			next = min(next, at)
+		} else {
+			last = max(last, at)
 		}
 	}
-	return next
+	return last, next
 }

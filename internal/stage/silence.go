@@ -12,6 +12,7 @@ type silence struct {
 	read    *reader
 	sensors [][]int       // By alert key: columns of read.
 	excused []sample.Time // By column: the task's start, or the end of the last lost span.
+	edge    sample.Time   // The last start or end of a lost span that was passed.
 	keys    []silentKey
 }
 
@@ -32,7 +33,7 @@ func quietFor(test *plan.Test) sample.Time {
 
 func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Time) *silence {
 	s := &silence{
-		cond: l.cond, read: read, sensors: make([][]int, len(index)),
+		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
 		excused: filled(len(read.keys), from), keys: make([]silentKey, len(index)),
 	}
 	for column, key := range read.keys {
@@ -52,10 +53,10 @@ func (s *silence) excuse(t sample.Time) {
 			for i := range in.count {
 				s.excused[in.column+i] = max(s.excused[in.column+i], min(t, in.lost[0].To))
 			}
-			if in.lost[0].To > t {
+			if s.edge = max(s.edge, in.lost[0].From); in.lost[0].To > t {
 				break
 			}
-			in.lost = in.lost[1:]
+			s.edge, in.lost = max(s.edge, in.lost[0].To), in.lost[1:]
 		}
 	}
 }
@@ -102,12 +103,12 @@ func (s *silence) idle(span sample.Span) {
 	}
 }
 
-// nextEdge returns the first start or end of a lost span after t.
+// nextEdge returns the first start or end of a lost span that is yet to be passed at t.
 func (s *silence) nextEdge(t sample.Time) sample.Time {
 	next := sample.Forever
 	for _, in := range s.read.inlets {
 		for _, span := range in.lost {
-			if span.From > t {
+			if span.From >= t {
 				next = min(next, span.From)
 			} else if span.To > t {
 				next = min(next, span.To)

@@ -29,7 +29,6 @@ type Task struct {
 	detector *detector // Nil in a recomputation.
 
 	settling sample.Time // How long after its last input the task can still change.
-	woken    sample.Time // The last time at which something other than input changed it.
 }
 
 // calculator sets a step's outputs for t, which is each multiple of its period in turn.
@@ -59,7 +58,7 @@ func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sa
 
 func newTask(l *layout, from sample.Time) *Task {
 	t := &Task{
-		layout: l, from: from, now: from, woken: from, pace: plan.Tick, keep: sample.Forever,
+		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever,
 		inlets: map[sample.Group][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read),
 		settling: sample.Time(len(l.levels)+1) * (plan.Stale + plan.Tick),
 	}
@@ -172,9 +171,6 @@ func (t *Task) Skip(s report.Skip) {
 	for _, in := range t.inlets[s.Group] {
 		in.skip(s.Span, s.Lost, t.now)
 	}
-	if s.Lost && s.Span.From == t.now {
-		t.woken = t.now
-	}
 }
 
 // Advance works through all input up to a time, which must have been fed, and
@@ -243,19 +239,15 @@ func (t *Task) calculate() {
 // passIdleTime jumps over ticks at which every output is unknown and no episode can
 // change. It reports whether there were any.
 func (t *Task) passIdleTime(to sample.Time) bool {
-	quietSince, wake := t.woken, sample.Forever
-	for _, r := range t.readers {
-		quietSince = max(quietSince, r.heard)
-	}
-	if t.now-quietSince <= t.settling {
-		return false
-	}
+	last, wake := never, sample.Forever
 	if t.detector != nil {
-		// What fell due while the task was settling needs its own time to settle.
-		if wake = t.detector.nextWake(t.woken); wake <= t.now+plan.Tick {
-			t.woken = wake
-			return false
-		}
+		last, wake = t.detector.stirs(t.now)
+	}
+	for _, r := range t.readers {
+		last = max(last, r.heard)
+	}
+	if t.now-last <= t.settling {
+		return false
 	}
 	for _, r := range t.readers {
 		wake = min(wake, r.nextRow())
@@ -303,6 +295,6 @@ func (t *Task) ClearManually(key plan.Key, at sample.Time) {
 	if i, ok := t.detector.index[key]; ok {
 		e := &t.detector.episodes[i]
 		*e = Episode{Key: key, Time: max(e.Time, at)}
-		t.detector.watch, t.woken = true, max(t.woken, t.now)
+		t.detector.watch, t.detector.cleared = true, t.now
 	}
 }
