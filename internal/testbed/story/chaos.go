@@ -19,7 +19,7 @@ func chaos(t *teller) {
 	dice := t.dice(drawFaults)
 	for i := range sample.Time(size(t, 2, 1)) {
 		// Storms save every turbine, those whose sources fail too.
-		t.storm(Storm, 1, i*length/2+between(dice, 5*second, length/2-20*second), Either)
+		t.storm(Storm, 1, i*length/2+between(dice, 5*second, length/3), Either)
 	}
 
 	edge := func(kind FaultType) Fault { return Fault{Type: kind, Farm: 1, Machine: 1 + dice.IntN(t.Edges)} }
@@ -70,7 +70,7 @@ func (t *teller) sourceFaults(length sample.Time) {
 	dice := t.dice(drawSources)
 	faults := []sim.Event{
 		{Type: sim.Reboot}, {Type: sim.Gap}, {Type: sim.Silence}, {Type: sim.Death},
-		{Type: sim.Outage, For: length / 2}, {Type: sim.Clock, Value: 3 * 3600},
+		{Type: sim.Outage, For: length/2 - 10*second}, {Type: sim.Clock, Value: 3 * 3600},
 	}
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	turbines := t.sound(dice)

@@ -37,7 +37,7 @@ func (t *teller) onset() sample.Time { return between(t.dice(drawPlace), second,
 
 func demo(t *teller) {
 	t.Small, t.Edges, t.Turbines = true, 3, 6
-	t.cause(hotGearbox(), 1, 4, 0, 7*second)
+	t.cause(hotGearbox(), 1, 4, 0, 0)
 }
 
 func single(t *teller) { t.singles(size(t, 200, 10), size(t, 240*second, 15*second)) }

@@ -95,6 +95,12 @@ type Alert struct {
 	Outcome       Outcome
 }
 
+// Is reports whether got, an alert that was raised at got.At, is this one.
+func (a Alert) Is(got Alert) bool {
+	return a.Rule == got.Rule && a.Farm == got.Farm && a.Turbine == got.Turbine && a.Kind == got.Kind && a.Sensor == got.Sensor &&
+		a.At <= got.At && got.At <= a.At+a.Within
+}
+
 // Outcome is how an alert's record must end.
 type Outcome int
 

@@ -1,0 +1,127 @@
+package story
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/stage"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+const origin = 1_799_150_400 * second
+
+func tell(t *testing.T, name string, o Options) *Story {
+	t.Helper()
+	s, err := New(name, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func planOf(t *testing.T, r Rule, cat *catalog.Catalog) *plan.Plan {
+	t.Helper()
+	result := lang.Check(r.Text, cat, nil)
+	if result.Plan == nil {
+		t.Fatalf("%s: %s", r.Text, result.Message)
+	}
+	return result.Plan
+}
+
+// raised runs a rule over a story's signals, with no cluster.
+func raised(t *testing.T, s *Story, model *sim.Model, r Rule, farm int) (alerts []Alert) {
+	cat := model.Catalog()
+	c := &planOf(t, r, cat).Condition
+	span := sample.Span{From: origin - 12*second, To: origin + s.Length}
+	for _, p := range stage.Partitions(c, cat, farm) {
+		task := stage.New(c, cat, farm, p, span.From)
+		for _, g := range task.Inputs() {
+			for run := range sample.Runs(model.Turbine(farm, g.Turbine).AppendRuns(nil, g.Kind, span)) {
+				task.Feed(g.Turbine, run)
+			}
+		}
+		for _, e := range task.Advance(span.To, nil) {
+			if e.Type != stage.Raised {
+				continue
+			}
+			a := Alert{Rule: r.Name, Farm: farm, Turbine: e.Key.Turbine, Sensor: e.Key.Sensor, At: e.Time - origin}
+			if a.Sensor > 0 {
+				a.Kind = cat.Kinds[e.Key.Kind].Name
+			}
+			alerts = append(alerts, a)
+		}
+	}
+	return alerts
+}
+
+func checkAlerts(t *testing.T, s *Story) {
+	model, err := sim.New(s.Seed, s.Catalog(), s.Script(origin)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	due := slices.Clone(s.Alerts)
+	for _, r := range s.Rules {
+		if r.Reference || !s.Small && strings.HasPrefix(r.Name, "quiet") {
+			continue
+		}
+		for farm := 1; farm <= s.Farms; farm++ {
+			for _, got := range raised(t, s, model, r, farm) {
+				i := slices.IndexFunc(due, func(a Alert) bool { return a.Is(got) })
+				if i >= 0 {
+					due = slices.Delete(due, i, i+1)
+				} else if !s.Open {
+					t.Fatalf("%q raised %+v, which the story does not have", r.Text, got)
+				}
+			}
+		}
+	}
+	if len(due) > 0 {
+		t.Errorf("%d alerts were not raised, the first of them %+v", len(due), due[0])
+	}
+}
+
+func TestRulesRaiseExactlyTheStorysAlerts(t *testing.T) {
+	for _, name := range Names() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkAlerts(t, tell(t, name, Options{Seed: 7, Small: true}))
+		})
+	}
+	for _, name := range []string{"single", "storm"} {
+		t.Run(name+" at full size", func(t *testing.T) {
+			t.Parallel()
+			checkAlerts(t, tell(t, name, Options{Seed: 8}))
+		})
+	}
+}
+
+func TestFullSizeMeetsTheStatedConditions(t *testing.T) {
+	for name, want := range map[string]struct{ alerts, streams, millions int }{
+		"storm": {6030, 6120, 8}, "whole-farm": {6030, 90000, 107}, "wide": {1, 19980, 89},
+	} {
+		s := tell(t, name, Options{Seed: 3})
+		cat := s.Catalog()
+		for _, r := range s.Rules {
+			planOf(t, r, cat)
+		}
+		streams, samples := 0, 0.0
+		for _, part := range planOf(t, s.Rules[0], cat).Scope(cat, 1, plan.Key{Turbine: 1}, plan.Window(origin), 0)[1:] {
+			for _, g := range part.Groups(cat) {
+				streams += cat.Kinds[g.Kind].Count
+				samples += 60 * float64(cat.Kinds[g.Kind].Count) * cat.Hz(cat.Farm(part.Farm).Turbine(g.Turbine), g.Kind)
+			}
+		}
+		if len(s.Rules) != 500 || len(s.Alerts) != want.alerts || streams != want.streams || int(samples/1e6) != want.millions {
+			t.Errorf("%s has %d rules, %d alerts, %d streams and %.0f samples", name, len(s.Rules), len(s.Alerts), streams, samples)
+		}
+	}
+	single, busy := tell(t, "single", Options{Seed: 3}), tell(t, "busy", Options{Seed: 3})
+	if len(single.Alerts) != 200 || !slices.Equal(single.Events, busy.Events[:200]) {
+		t.Error("busy must have the 200 alerts of single")
+	}
+}
