@@ -38,6 +38,9 @@ type Farm struct {
 	Oldest       Time      `json:"oldest_unsent,omitempty"`
 	LinkBits     float64   `json:"link_bits_per_s"`
 	Edges        []Machine `json:"edges"`
+	// ReceivedBytes is the payload that the answering headquarters machine has had from
+	// the farm since it started.
+	ReceivedBytes int64 `json:"received_bytes,omitempty"`
 }
 
 // Machine is the health of one machine. The figures are for edges only.

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/internal/testbed/launch"
 )
 
 var root = &cobra.Command{
@@ -24,6 +26,7 @@ var root = &cobra.Command{
 var errReported = errors.New("already reported")
 
 func main() {
+	launch.EndWithLauncher()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

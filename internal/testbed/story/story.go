@@ -29,35 +29,35 @@ const (
 
 // Options choose one telling of a story.
 type Options struct {
-	Seed uint64
+	Seed uint64 `json:"seed"`
 	// Small gives a size that fits two cores. Its figures are not results.
-	Small bool
+	Small bool `json:"small"`
 	// Farms sets the size of "fleet", and Length the length of "soak". Zero is the default.
-	Farms  int
-	Length sample.Time
+	Farms  int         `json:"farms,omitempty"`
+	Length sample.Time `json:"length,omitempty"`
 }
 
 // Story is one scenario for one seed.
 type Story struct {
-	Name  string `json:"name"`
-	Seed  uint64 `json:"seed"`
-	Small bool   `json:"small"`
+	Name  string
+	Seed  uint64
+	Small bool
 
-	HQ       int    `json:"hq"`
-	Farms    int    `json:"farms"`
-	Edges    int    `json:"edges"`    // In each farm.
-	Turbines int    `json:"turbines"` // In each farm.
-	AllFast  bool   `json:"all_fast"` // Every sensor reports at 100 Hz.
-	HoldMB   *int64 `json:"hold_mb,omitempty"`
+	HQ       int
+	Farms    int
+	Edges    int  // In each farm.
+	Turbines int  // In each farm.
+	AllFast  bool // Every sensor reports at 100 Hz.
+	HoldMB   *int64
 
 	// Length runs from the origin to the end of the last window or fault.
-	Length sample.Time `json:"length"`
-	Rules  []Rule      `json:"rules"`
-	Events []sim.Event `json:"-"`
-	Faults []Fault     `json:"faults,omitempty"` // By rising At.
+	Length sample.Time
+	Rules  []Rule
+	Events []sim.Event
+	Faults []Fault // By rising At.
 	// Alerts must all be raised. Unless Open is set, no other may be.
-	Alerts []Alert `json:"-"`
-	Open   bool    `json:"open,omitempty"`
+	Alerts []Alert
+	Open   bool
 }
 
 // Class groups the alerts whose times are reported together.
@@ -77,12 +77,12 @@ const (
 
 // Rule is a rule to put in force before the origin.
 type Rule struct {
-	Name  string `json:"name"`
-	Text  string `json:"text"`
-	Class Class  `json:"class"`
+	Name  string
+	Text  string
+	Class Class
 	// Reference rules come from the language's list of examples. They are added once data
 	// flows, since some alert on silence. One that names a farm the fleet lacks is left out.
-	Reference bool `json:"reference,omitempty"`
+	Reference bool
 }
 
 // Alert is an alert that the story causes, between At and At+Within.

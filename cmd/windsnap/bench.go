@@ -1,0 +1,131 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/scenario"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// bench takes a scenario's name, or one of the subcommands that this and other files add.
+var bench = &cobra.Command{
+	Use:     "bench SCENARIO",
+	Short:   "Run a scenario on real processes, check every answer, and give the figures",
+	Long:    "Run a scenario on real processes, check every answer, and give the figures.\nThe status is 1 if any promise was broken. docs/testbed.md has the details.\n\nScenarios: " + strings.Join(story.Names(), ", "),
+	Example: "  windsnap bench storm --seed 7 --json\n  windsnap bench chaos --small",
+	Args:    cobra.ExactArgs(1),
+}
+
+type benchFlags struct {
+	story.Options
+	dir, prepare    string
+	length, startIn time.Duration
+	json            bool
+}
+
+func init() {
+	var f benchFlags
+	bench.RunE = f.run
+	flags := bench.Flags()
+	flags.Uint64Var(&f.Seed, "seed", 1, "picks the signals, the alerts and the faults")
+	flags.BoolVar(&f.Small, "small", false, "a size for two cores, whose figures are not results")
+	flags.IntVar(&f.Farms, "farms", 0, "how many farms the fleet scenario has (14)")
+	flags.DurationVar(&f.length, "length", 0, "how long the soak scenario lasts (1h)")
+	flags.StringVar(&f.dir, "dir", "", "keep the cluster and the run's record in this `folder`")
+	flags.StringVar(&f.prepare, "prepare", "", "start nothing, and write the cluster into --dir for the hosts of this fleet `file`")
+	flags.DurationVar(&f.startIn, "start-in", 5*time.Minute, "with --prepare, the time until the story begins")
+
+	attach := &cobra.Command{
+		Use: "attach FOLDER", Short: "Play a prepared scenario on the hosts that run its nodes", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], true) },
+	}
+	figures := &cobra.Command{
+		Use: "figures FOLDER", Short: "Give the figures of a run that was kept", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], false) },
+	}
+	for _, cmd := range []*cobra.Command{bench, attach, figures} {
+		cmd.Flags().BoolVar(&f.json, "json", false, "print the figures as one line of JSON")
+	}
+	bench.AddCommand(attach, figures)
+	root.AddCommand(bench)
+}
+
+func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
+	f.Length = sample.Time(f.length)
+	rec, err := record.New(args[0], f.Options)
+	if err != nil {
+		return err
+	}
+	if f.prepare != "" {
+		return f.prepareHosts(cmd, rec)
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return inFolder(cmd, f.dir, func(dir string) error {
+		run, err := scenario.Start(cmd.Context(), rec, dir, program)
+		if err != nil {
+			return err
+		}
+		err = run.Bench(cmd.Context(), cmd.ErrOrStderr())
+		if run.Stop(); err != nil {
+			return err
+		}
+		return f.report(cmd, run)
+	})
+}
+
+func (f *benchFlags) prepareHosts(cmd *cobra.Command, rec *record.Run) error {
+	if f.dir == "" {
+		return errors.New("name the cluster's folder with --dir")
+	}
+	fleet, err := launch.LoadFleet(f.prepare)
+	if err != nil {
+		return err
+	}
+	if err := scenario.Prepare(rec, f.dir, fleet, time.Now().Add(f.startIn)); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Prepared %s. The story begins at %s, and %s has the faults to inject.\n", f.dir, rec.Origin.Format(time.RFC3339), scenario.FaultsFile)
+	return nil
+}
+
+func (f *benchFlags) attach(cmd *cobra.Command, dir string, play bool) error {
+	run, err := scenario.Attach(dir)
+	if err != nil {
+		return err
+	}
+	defer run.Stop()
+	switch {
+	case play && !run.Record.Ended.IsZero():
+		return fmt.Errorf("%s has been played already: prepare a new folder", dir)
+	case play:
+		if err := run.Bench(cmd.Context(), cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+	case !run.Record.Checked:
+		return fmt.Errorf("the run in %s did not finish", dir)
+	}
+	return f.report(cmd, run)
+}
+
+func (f *benchFlags) report(cmd *cobra.Command, run *scenario.Run) error {
+	figures, err := run.Figures()
+	if err != nil {
+		return err
+	}
+	if err := figures.Write(cmd.OutOrStdout(), f.json); err != nil || figures.Violations == 0 {
+		return err
+	}
+	return errReported
+}

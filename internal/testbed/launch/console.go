@@ -1,0 +1,47 @@
+package launch
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Commands says what Do takes.
+const Commands = "kill, restart, pause, resume, wipe, cut-off or reconnect, and a node's name;\n" +
+	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number and a turbine's"
+
+// Do carries out a command that a person typed.
+func (c *Cluster) Do(line string) error {
+	words := strings.Fields(line)
+	if len(words) == 0 {
+		return nil
+	}
+	onNode := map[string]func(string) error{
+		"kill": c.Kill, "restart": c.Restart, "pause": c.Pause, "resume": c.Resume,
+		"wipe": c.Wipe, "cut-off": c.CutOff, "reconnect": c.Reconnect,
+	}
+	verb := words[0]
+	if do := onNode[verb]; do != nil && len(words) == 2 {
+		return do(words[1])
+	}
+	var numbers []int
+	for _, word := range words[1:] {
+		if n, err := strconv.Atoi(word); err == nil && n > 0 {
+			numbers = append(numbers, n)
+		}
+	}
+	switch {
+	case len(numbers) != len(words)-1:
+	case verb == "overheat" && len(numbers) == 2:
+		return c.Inject(sim.Event{Type: sim.Overheat, Farm: numbers[0], Turbine: numbers[1]})
+	case verb == "grid-fault" && len(numbers) == 1:
+		return c.Inject(sim.Event{Type: sim.GridFault, Farm: numbers[0]})
+	case (verb == "link-down" || verb == "link-up") && len(numbers) == 1:
+		return c.withRunning(Name(Satellite, numbers[0], 1), func(*process) error {
+			return c.Control(numbers[0]).Cut(c.ctx, verb == "link-down", verb == "link-down")
+		})
+	}
+	return fmt.Errorf("type %s", Commands)
+}

@@ -1,0 +1,181 @@
+package launch
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+// The files of a cluster's folder, and of each node's.
+const (
+	adminDir     = "admin"
+	scriptFile   = "script.jsonl"
+	startFile    = "start"
+	settingsFile = "settings.toml"
+	dataDir      = "data"
+	// LogFile has a node's standard error, and OutputFile its standard output.
+	LogFile    = "log"
+	OutputFile = "output"
+)
+
+// Prepare writes a cluster into an empty folder: settings and credentials for each node,
+// and the first admin's token. The layout holds its loopback ports until it is released.
+func Prepare(dir string, f Fleet) (*Layout, error) {
+	if err := f.validate(); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty: choose a new folder for the cluster", dir)
+	}
+	l := &Layout{Version: layoutVersion, Fleet: f, Dir: dir}
+	if err = l.arrange(); err == nil {
+		err = l.write()
+	}
+	if err != nil {
+		l.Release()
+		return nil, err
+	}
+	return l, nil
+}
+
+// TokenFile returns the path of the first admin's token.
+func (l *Layout) TokenFile() string { return filepath.Join(l.Dir, adminDir, "token") }
+
+// AuthorityFile returns the path of the certificate by which clients know the cluster.
+func (l *Layout) AuthorityFile() string { return trust.AuthorityFile(l.Path(l.Nodes[0], dataDir)) }
+
+func (l *Layout) write() error {
+	var script []byte
+	if l.Fleet.Script != "" {
+		var err error
+		if script, err = os.ReadFile(l.Fleet.Script); err != nil {
+			return err
+		}
+	}
+	authority, err := trust.NewAuthority()
+	if err != nil {
+		return err
+	}
+	if err := authority.Save(filepath.Join(l.Dir, adminDir)); err != nil {
+		return err
+	}
+	token := access.NewToken()
+	for _, n := range l.Nodes {
+		if err := l.writeNode(n, authority, token); err != nil {
+			return fmt.Errorf("prepare %s: %w", n.Name, err)
+		}
+	}
+	text, err := json.MarshalIndent(l, "", " ")
+	return errors.Join(err,
+		os.WriteFile(l.TokenFile(), []byte(token+"\n"), 0o600),
+		os.WriteFile(filepath.Join(l.Dir, scriptFile), script, 0o600),
+		os.WriteFile(filepath.Join(l.Dir, layoutFile), text, 0o600))
+}
+
+func (l *Layout) writeNode(n *Node, authority *trust.Authority, token string) error {
+	data := l.Path(n, dataDir)
+	if err := os.MkdirAll(data, 0o700); err != nil || n.Role == Satellite {
+		return err
+	}
+	id := trust.Identity{Role: trust.Role(n.Role), Farm: n.Farm, Name: n.Name}
+	if n.Role == Generator {
+		id.Role = trust.Gateway
+		for t, last := l.turbines(n); t <= last; t++ {
+			id.Turbines = append(id.Turbines, t)
+		}
+	}
+	credentials, err := authority.Issue(id, cmp.Or(n.Host, loopback), "localhost")
+	if err != nil {
+		return err
+	}
+	if err := credentials.Save(data); err != nil || n.Role == Generator {
+		return err
+	}
+	if err := access.WriteSetup(data, token); err != nil {
+		return err
+	}
+	return settings.Save(l.Path(n, settingsFile), l.settings(n))
+}
+
+func (l *Layout) settings(n *Node) any {
+	node := settings.Node{Name: n.Name, Data: dataDir, Listen: n.Peer.Bind, Web: n.Web.Bind, Peers: map[string]string{}}
+	for _, peer := range l.Find(n.Role, n.Farm) {
+		node.Peers[peer.Name] = peer.Peer.Dial
+	}
+	if n.Role == HQ {
+		return settings.HQ{Node: node}
+	}
+	edge := settings.Edge{Node: node, Farm: n.Farm, Ingest: n.Ingest.Bind, HoldMB: l.Fleet.HoldMB, Faults: l.Fleet.Faults}
+	for i, hq := range l.Find(HQ, 0) {
+		to := hq.Peer
+		if !l.Fleet.Link.Off {
+			to = l.Find(Satellite, n.Farm)[0].ToHQ[i]
+		}
+		edge.HQ = append(edge.HQ, to.Dial)
+	}
+	return edge
+}
+
+// turbines returns the first and last turbine of a generator.
+func (l *Layout) turbines(n *Node) (first, last int) {
+	f := &l.Fleet
+	return (n.Number-1)*f.Turbines/f.Generators + 1, n.Number * f.Turbines / f.Generators
+}
+
+// SetScript says when the generators' data starts, and what happens in it. It comes
+// before they start, and before the folder is copied to other hosts.
+func (l *Layout) SetScript(start time.Time, events []sim.Event) error {
+	var script bytes.Buffer
+	for _, e := range events {
+		if err := json.NewEncoder(&script).Encode(e); err != nil {
+			return err
+		}
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(l.Dir, scriptFile), script.Bytes(), 0o600),
+		os.WriteFile(filepath.Join(l.Dir, startFile), []byte(start.UTC().Format(time.RFC3339Nano)), 0o600))
+}
+
+// arguments returns a node's command line. Its paths are relative to the node's folder.
+func (l *Layout) arguments(n *Node) []string {
+	f := &l.Fleet
+	args := []string{string(n.Role)}
+	switch n.Role {
+	case HQ, Edge:
+		args = append(args, "--settings", settingsFile)
+	case Satellite:
+		args = append(args, "--control", n.Web.Bind, "--seed", fmt.Sprint(f.Seed+uint64(n.Farm)),
+			"--mbps", fmt.Sprint(f.Link.Mbps), "--round-trip", fmt.Sprintf("%dms", f.Link.RoundTripMS),
+			"--loss-percent", fmt.Sprint(f.Link.LossPercent), "--queue-bytes", strconv.Itoa(1000*f.Link.QueueKB))
+		for i, hq := range l.Find(HQ, 0) {
+			args = append(args, "--udp", n.ToHQ[i].Bind+"="+hq.Peer.Dial)
+		}
+	case Generator:
+		first, last := l.turbines(n)
+		args = append(args, "--data", dataDir, "--seed", fmt.Sprint(f.Seed), "--farm", strconv.Itoa(n.Farm),
+			"--turbines", strconv.Itoa(f.Turbines), "--only", fmt.Sprintf("%d-%d", first, last),
+			fmt.Sprintf("--all-100hz=%t", f.AllFast), "--script", filepath.Join("..", scriptFile), "--stdin")
+		for _, edge := range l.Find(Edge, n.Farm) {
+			args = append(args, "--edges", edge.Ingest.Dial)
+		}
+		if start, err := os.ReadFile(filepath.Join(l.Dir, startFile)); err == nil {
+			args = append(args, "--start", string(start))
+		}
+	}
+	return args
+}

@@ -1,0 +1,49 @@
+package record
+
+import (
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// Alert is what the feeds have shown of one alert.
+type Alert struct {
+	// Alert is its latest saved state at headquarters, or else its latest anywhere.
+	api.Alert
+	Class story.Class
+	// The first time that any client saw it at the farm, at headquarters, and there
+	// partial or complete. Zero for never.
+	AtFarm, AtHQ, Partial, Complete time.Time
+}
+
+// Alerts sums up the feeds, in the order in which the alerts were first seen.
+func (r *Run) Alerts() []*Alert {
+	classes := map[int]story.Class{}
+	for _, rule := range r.Rules {
+		classes[rule.ID] = rule.Class
+	}
+	var alerts []*Alert
+	byID := map[string]*Alert{}
+	for i := range r.Feed {
+		s := &r.Feed[i]
+		a := byID[s.Alert.ID]
+		if a == nil {
+			a = &Alert{Class: classes[s.Alert.Rule]}
+			alerts, byID[s.Alert.ID] = append(alerts, a), a
+		}
+		if a.Revision == 0 && a.AtHQ.IsZero() || s.Farm == 0 && s.Alert.Revision >= a.Revision {
+			a.Alert = s.Alert
+		}
+		first := func(at *time.Time, now bool) {
+			if now && at.IsZero() {
+				*at = s.At
+			}
+		}
+		first(&a.AtFarm, s.Farm != 0)
+		first(&a.AtHQ, s.Farm == 0)
+		first(&a.Partial, s.Farm == 0 && s.Alert.State == api.Partial)
+		first(&a.Complete, s.Farm == 0 && s.Alert.State == api.Complete)
+	}
+	return alerts
+}

@@ -1,0 +1,84 @@
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+)
+
+// violationsShown is how many are printed. The record has them all.
+const violationsShown = 20
+
+// Bench plays and checks the run, and tells its progress and its violations on log.
+func (r *Run) Bench(ctx context.Context, log io.Writer) error {
+	began := time.Now()
+	r.Say = func(format string, args ...any) {
+		fmt.Fprintf(log, "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+	}
+	seconds := 0
+	r.Observe = func(_ context.Context, alerts []*record.Alert) {
+		if seconds++; seconds%15 == 0 {
+			states := map[string]int{}
+			for _, a := range alerts {
+				states[a.State]++
+			}
+			r.say("At %.0f s of the story's %.0f: %d alerts, %d complete, %d partial.", time.Since(r.Record.Origin).Seconds(),
+				r.Record.Story.Length.Seconds(), len(alerts), states[api.Complete], states[api.Partial])
+		}
+	}
+	r.say("Playing %s, seed %d, on %d processes in %s", r.Record.Name, r.Record.Story.Seed, len(r.Layout.Nodes), r.Layout.Dir)
+	if err := r.Play(ctx); err != nil {
+		return err
+	}
+	samples, err := r.Check(ctx)
+	if err != nil {
+		return err
+	}
+	violations := r.Record.Violations
+	r.say("Compared %d saved samples with those sent. Violations: %d.", samples, len(violations))
+	for _, v := range violations[:min(violationsShown, len(violations))] {
+		r.say("Violation: %s", v)
+	}
+	return nil
+}
+
+// Write prints the figures as one line of JSON, or as a table.
+func (f *Figures) Write(out io.Writer, asJSON bool) error {
+	if asJSON {
+		return json.NewEncoder(out).Encode(f)
+	}
+	fmt.Fprintf(out, "%s, seed %d: %d violations; %d alerts in %d snapshots, %.1f%% complete\n\n",
+		f.Scenario, f.Seed, f.Violations, f.Alerts, f.Snapshots, 100*f.CompleteShare)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "seconds\talerts\tpicture p50\tp99\tmax\tfloor\talert p50\tp99\tmax\tat HQ p50\tp99\tmax\t")
+	for _, class := range slices.Sorted(maps.Keys(f.Classes)) {
+		c := f.Classes[class]
+		fmt.Fprintf(table, "%s\t%d\t", class, c.Alerts)
+		for _, s := range []float64{c.PictureP50, c.PictureP99, c.PictureMax, c.Floor, c.LatencyP50, c.LatencyP99, c.LatencyMax, c.AtHQP50, c.AtHQP99, c.AtHQMax} {
+			if s == Never {
+				fmt.Fprint(table, "never\t")
+			} else {
+				fmt.Fprintf(table, "%.3f\t", s)
+			}
+		}
+		fmt.Fprintln(table)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "\nLink: %.2f bits for each of %d samples; %.0f%% used while data waited.\n", f.BitsPerSample, f.SamplesSaved, 100*f.Use)
+	fmt.Fprintf(out, "Edges: %.0f samples/s, %.0f a CPU-second; %.0f MB at most; hold %d bytes; gateways %.2f s behind at worst.\n",
+		f.SamplesPerS, f.EdgeSamplesPerCPU, f.EdgePeakRSS, f.HoldBytes, f.GatewayLag)
+	if f.Small {
+		fmt.Fprintln(out, "This is the small size: its figures are not results.")
+	}
+	return nil
+}

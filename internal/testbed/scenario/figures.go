@@ -1,0 +1,232 @@
+package scenario
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// Never stands for an infinite time, for which JSON has no number.
+const Never = 1e9
+
+// Figures are a run's results. docs/testbed.md defines each.
+type Figures struct {
+	Scenario   string `json:"scenario"`
+	Seed       uint64 `json:"seed"`
+	Small      bool   `json:"small"`
+	Farms      int    `json:"farms"`
+	Violations int    `json:"violations"`
+
+	Alerts        int     `json:"alerts"`
+	Snapshots     int     `json:"snapshots"`
+	CompleteShare float64 `json:"complete_share"`
+	// Times are those of the Headline class, never of several pooled.
+	Headline story.Class `json:"headline_class"`
+	Times
+	Classes map[story.Class]*ClassFigures `json:"classes"`
+
+	SamplesSaved int64 `json:"samples_saved"`
+	LinkFigures
+	MachineFigures
+}
+
+// Times sum up some alerts, in seconds.
+type Times struct {
+	PictureP50 float64 `json:"picture_p50_s"`
+	PictureP99 float64 `json:"picture_p99_s"`
+	PictureMax float64 `json:"picture_max_s"`
+	LatencyP50 float64 `json:"alert_latency_p50_s"`
+	LatencyP99 float64 `json:"alert_latency_p99_s"`
+	LatencyMax float64 `json:"alert_latency_max_s"`
+	AtHQP50    float64 `json:"hq_alert_latency_p50_s"`
+	AtHQP99    float64 `json:"hq_alert_latency_p99_s"`
+	AtHQMax    float64 `json:"hq_alert_latency_max_s"`
+}
+
+// ClassFigures are the results of one class of alerts.
+type ClassFigures struct {
+	Alerts        int     `json:"alerts"`
+	Snapshots     int     `json:"snapshots"`
+	CompleteShare float64 `json:"complete_share"`
+	PartialFirst  int     `json:"partial_first"` // Alerts that were partial before they were complete.
+	Times
+	// PictureBytes is the median picture's size on its busiest link. CopyFloor is the time
+	// to send that after the window closes, and Floor if sending starts at the alert.
+	PictureBytes float64 `json:"picture_bytes"`
+	Floor        float64 `json:"floor_s"`
+	CopyFloor    float64 `json:"copy_floor_s"`
+}
+
+// Figures works out the results from the record, and from the files of generators and
+// hosts that are in the cluster's folder.
+func (r *Run) Figures() (*Figures, error) {
+	rec, s := r.Record, r.Record.Story
+	model, err := rec.Model()
+	if err != nil {
+		return nil, err
+	}
+	readings, err := r.Layout.Readings()
+	if err != nil {
+		return nil, err
+	}
+	if err := readGeneratorLogs(rec, r.Layout); err != nil {
+		return nil, err
+	}
+	alerts := rec.Alerts()
+	f := &Figures{
+		Scenario: s.Name, Seed: s.Seed, Small: s.Small, Farms: s.Farms, Violations: len(rec.Violations),
+		Headline: s.Rules[0].Class, Classes: map[story.Class]*ClassFigures{},
+	}
+	var saved []api.Part
+	for _, parts := range rec.Snapshots {
+		saved = append(saved, parts...)
+	}
+	for _, n := range samplesByFarm(model.Catalog(), saved) {
+		f.SamplesSaved += int64(n)
+	}
+	f.LinkFigures = linkFigures(rec, r.Layout, readings, alerts, f.SamplesSaved)
+	f.MachineFigures = machineFigures(rec, r.Layout, readings)
+
+	sent := sendTimes(rec, model)
+	all := classFigures(alerts, sent)
+	f.Alerts, f.Snapshots, f.CompleteShare = all.Alerts, all.Snapshots, all.CompleteShare
+	byClass := map[story.Class][]*record.Alert{}
+	for _, a := range alerts {
+		byClass[a.Class] = append(byClass[a.Class], a)
+	}
+	for class, members := range byClass {
+		c := classFigures(members, sent)
+		c.PictureBytes = math.Round(medianSamples(rec, model.Catalog(), members) * f.BitsPerSample / 8)
+		link := r.Layout.Fleet.Link.Conditions()
+		sending, oneWay := 8*c.PictureBytes/link.Bits, link.RoundTrip.Seconds()/2
+		c.Floor, c.CopyFloor = round(max(0, sending-plan.After.Seconds())+oneWay), round(sending+oneWay)
+		f.Classes[class] = c
+	}
+	if byClass[story.Single] != nil {
+		f.Headline = story.Single
+	}
+	f.Times = classFigures(byClass[f.Headline], sent).Times
+	return f, nil
+}
+
+func classFigures(alerts []*record.Alert, sent func(*record.Alert) time.Time) *ClassFigures {
+	c := &ClassFigures{Alerts: len(alerts)}
+	since := func(from, to time.Time) float64 {
+		if to.IsZero() {
+			return Never
+		}
+		return to.Sub(from).Seconds()
+	}
+	var pictures, atFarm, atHQ []float64
+	snapshots, complete := map[string]bool{}, 0
+	for _, a := range alerts {
+		pictures = append(pictures, since(windowEnd(a), a.Complete))
+		atFarm, atHQ = append(atFarm, since(sent(a), a.AtFarm)), append(atHQ, since(sent(a), a.AtHQ))
+		if a.Snapshot != "" {
+			snapshots[a.Snapshot] = true
+		}
+		if !a.Complete.IsZero() {
+			complete++
+			if !a.Partial.IsZero() {
+				c.PartialFirst++
+			}
+		}
+	}
+	c.Snapshots, c.CompleteShare = len(snapshots), float64(complete)/float64(max(1, len(alerts)))
+	c.PictureP50, c.PictureP99, c.PictureMax = spread(pictures)
+	c.LatencyP50, c.LatencyP99, c.LatencyMax = spread(atFarm)
+	c.AtHQP50, c.AtHQP99, c.AtHQMax = spread(atHQ)
+	return c
+}
+
+func windowEnd(a *record.Alert) time.Time { return a.Time.UTC().Add(time.Duration(plan.After)) }
+
+// spread gives the median, the 99th percentile and the maximum, by nearest rank.
+func spread(values []float64) (p50, p99, most float64) {
+	if len(values) == 0 {
+		return Never, Never, Never
+	}
+	slices.Sort(values)
+	rank := func(percent int) float64 { return round(values[(len(values)*percent+99)/100-1]) }
+	return rank(50), rank(99), rank(100)
+}
+
+func round(v float64) float64 { return math.Round(v*1e4) / 1e4 }
+
+// sendTimes returns when the batch with an alert's triggering sample was sent. Without a
+// generator's word for it, that is when the batch was due, which is no later.
+func sendTimes(rec *record.Run, model *sim.Model) func(*record.Alert) time.Time {
+	type batch struct {
+		farm, turbine int
+		end           sample.Time
+	}
+	logged := map[batch]time.Time{}
+	for _, log := range rec.Generators {
+		for _, line := range log {
+			if line.Type == sim.Sent {
+				logged[batch{line.Farm, line.Turbine, sample.At(line.Through)}] = line.At
+			}
+		}
+	}
+	return func(a *record.Alert) time.Time {
+		turbine := model.Turbine(a.Farm, a.Turbine)
+		if turbine == nil {
+			return a.Time.UTC()
+		}
+		end := turbine.BatchEnd(sample.Time(a.Time))
+		if at, ok := logged[batch{a.Farm, a.Turbine, end}]; ok {
+			return at
+		}
+		return end.UTC()
+	}
+}
+
+// medianSamples returns the median, over some alerts' pictures, of the samples from the farm that gives most.
+func medianSamples(rec *record.Run, cat *catalog.Catalog, alerts []*record.Alert) float64 {
+	wanted := map[string]bool{}
+	for _, a := range alerts {
+		wanted[a.ID] = true
+	}
+	var sizes []float64
+	for _, p := range rec.Pictures {
+		if wanted[p.Alert.ID] {
+			var most float64
+			for _, n := range samplesByFarm(cat, p.Raw) {
+				most = max(most, n)
+			}
+			sizes = append(sizes, most)
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	median, _, _ := spread(sizes)
+	return median
+}
+
+// samplesByFarm counts the samples that are due in the union of some parts.
+func samplesByFarm(cat *catalog.Catalog, parts []api.Part) map[int]float64 {
+	spans := map[[3]int]sample.Spans{}
+	for _, p := range parts {
+		for _, turbine := range p.Turbines {
+			for _, kind := range p.Kinds {
+				group := [3]int{p.Farm, turbine, kind}
+				spans[group] = spans[group].Add(sample.Span{From: sample.Time(p.After), To: sample.Time(p.Through)})
+			}
+		}
+	}
+	counts := map[int]float64{}
+	for group, set := range spans {
+		kind := &cat.Kinds[group[2]]
+		counts[group[0]] += set.Len().Seconds() * float64(kind.Count) * cat.Hz(cat.Farm(group[0]).Turbine(group[1]), kind.ID)
+	}
+	return counts
+}

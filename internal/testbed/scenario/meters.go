@@ -1,0 +1,169 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// LinkFigures are about what crossed from the farms to headquarters.
+type LinkFigures struct {
+	LinkBytes     float64 `json:"link_bytes"`
+	BitsPerSample float64 `json:"link_bits_per_sample"`
+	Use           float64 `json:"link_use"`
+	Busy          float64 `json:"link_busy"`
+	Waiting       float64 `json:"link_waiting_s"`
+}
+
+// MachineFigures are about the load, and what it cost.
+type MachineFigures struct {
+	SamplesPerS       float64 `json:"samples_per_s"`
+	EdgeSamplesPerCPU float64 `json:"edge_samples_per_cpu_s"`
+	EdgePeakRSS       float64 `json:"edge_peak_rss_mb"`
+	GatewayLag        float64 `json:"gateway_lag_max_s"`
+	HoldBytes         int64   `json:"hold_bytes"`
+
+	Roles map[launch.Role]*RoleFigures `json:"roles"`
+}
+
+// RoleFigures are about the processes of one role. A megabyte is 2^20 bytes.
+type RoleFigures struct {
+	Cores        float64 `json:"cores"`
+	BusiestCores float64 `json:"busiest_cores"`
+	PeakRSS      float64 `json:"peak_rss_mb"`
+	// RSS and Disk are the most that one process had in each quarter of the story.
+	RSS  [4]float64 `json:"rss_mb"`
+	Disk [4]float64 `json:"disk_mb"`
+}
+
+// counter is readings of a total that only rises, apart from when its process restarts.
+type counter []point
+
+type point struct {
+	at    sample.Time
+	total float64
+}
+
+// during returns the rise in a span, taking it as even between readings.
+func (c counter) during(span sample.Span) (rise float64) {
+	for i := 1; i < len(c); i++ {
+		step := sample.Span{From: c[i-1].at, To: c[i].at}
+		if shared := step.Clip(span); !shared.Empty() {
+			rise += max(0, c[i].total-c[i-1].total) * float64(shared.Len()) / float64(step.Len())
+		}
+	}
+	return rise
+}
+
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return round(a / b)
+}
+
+func linkFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading, alerts []*record.Alert, samples int64) LinkFigures {
+	type path struct {
+		farm int
+		hq   string
+	}
+	sent, received := map[int]counter{}, map[path]counter{}
+	for _, r := range readings {
+		if r.Link != nil {
+			farm := l.Node(r.Node).Farm
+			sent[farm] = append(sent[farm], point{sample.At(r.At), float64(r.Link.Up.Bytes)})
+		}
+	}
+	for _, h := range rec.Health {
+		for farm, total := range h.Received {
+			received[path{farm, h.Node}] = append(received[path{farm, h.Node}], point{sample.At(h.At), float64(total)})
+		}
+	}
+
+	// From outside, data is known to wait from the end of a window until its picture is
+	// complete. What is sent then arrives half a round trip later.
+	conditions := l.Fleet.Link.Conditions()
+	oneWay := sample.Time(conditions.RoundTrip / 2)
+	waiting, last := map[int]sample.Spans{}, rec.Origin
+	for _, a := range alerts {
+		last = slices.MaxFunc([]time.Time{last, a.Complete, a.Partial}, time.Time.Compare)
+		if a.Complete.IsZero() {
+			continue
+		}
+		for _, part := range rec.Snapshots[a.Snapshot] {
+			waiting[part.Farm] = waiting[part.Farm].Add(sample.Span{From: sample.At(windowEnd(a)), To: sample.At(a.Complete) - oneWay})
+		}
+	}
+
+	var f LinkFigures
+	var payload, busy float64
+	for farm, spans := range waiting {
+		for _, span := range spans {
+			f.Waiting += span.Len().Seconds()
+			busy += sent[farm].during(span)
+			for _, hq := range l.Find(launch.HQ, 0) {
+				payload += received[path{farm, hq.Name}].during(sample.Span{From: span.From + oneWay, To: span.To + oneWay})
+			}
+		}
+	}
+	for _, c := range sent {
+		f.LinkBytes += float64(int64(c.during(sample.Span{From: sample.At(rec.Origin), To: sample.At(last)})))
+	}
+	f.BitsPerSample = ratio(8*f.LinkBytes, float64(samples))
+	f.Use, f.Busy, f.Waiting = ratio(8*payload, conditions.Bits*f.Waiting), ratio(8*busy, conditions.Bits*f.Waiting), round(f.Waiting)
+	return f
+}
+
+// machineFigures covers the story, from its origin to its end.
+func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading) MachineFigures {
+	span := sample.Span{From: sample.At(rec.Origin), To: sample.At(rec.Time(rec.Story.Length))}
+	f := MachineFigures{Roles: map[launch.Role]*RoleFigures{}}
+	megabytes := func(bytes uint64) float64 { return float64(bytes >> 20) }
+
+	roles, cpu := map[string]*RoleFigures{}, map[string]counter{}
+	for _, n := range l.Nodes {
+		if f.Roles[n.Role] == nil {
+			f.Roles[n.Role] = &RoleFigures{}
+		}
+		roles[n.Name] = f.Roles[n.Role]
+	}
+	for _, r := range readings {
+		at, role := sample.At(r.At), roles[r.Node]
+		cpu[r.Node] = append(cpu[r.Node], point{at, r.CPU})
+		if r.At.Before(rec.Ended) {
+			role.PeakRSS = max(role.PeakRSS, megabytes(r.PeakRSS))
+		}
+		if span.Has(at) {
+			quarter := 4 * (at - span.From - 1) / span.Len()
+			role.RSS[quarter] = max(role.RSS[quarter], megabytes(r.RSS))
+			role.Disk[quarter] = max(role.Disk[quarter], megabytes(uint64(r.DiskBytes)))
+		}
+	}
+	for name, c := range cpu {
+		cores := ratio(c.during(span), span.Len().Seconds())
+		roles[name].Cores, roles[name].BusiestCores = round(roles[name].Cores+cores), max(roles[name].BusiestCores, cores)
+	}
+
+	var samples float64
+	for _, log := range rec.Generators {
+		var sent counter
+		for _, line := range log {
+			if line.Type == sim.Progress && line.At.Before(rec.Ended) {
+				sent = append(sent, point{sample.At(line.At), float64(line.Samples)})
+				f.GatewayLag = max(f.GatewayLag, round(line.WorstLag))
+			}
+		}
+		samples += sent.during(span)
+	}
+	for _, h := range rec.Health {
+		f.HoldBytes = max(f.HoldBytes, h.HoldBytes)
+	}
+	edges := f.Roles[launch.Edge]
+	f.SamplesPerS = float64(int64(samples / span.Len().Seconds()))
+	f.EdgeSamplesPerCPU, f.EdgePeakRSS = float64(int64(ratio(f.SamplesPerS, edges.Cores))), edges.PeakRSS
+	return f
+}

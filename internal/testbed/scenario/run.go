@@ -1,0 +1,226 @@
+// Package scenario plays a story on a cluster of real processes, checks every answer, and
+// works out the figures.
+//
+// It acts only as a client and as the machines' owner. Times and answers come from what
+// it sends and gets back, CPU and memory from the operating system, and bytes from the link.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// Run is one playing of a story.
+type Run struct {
+	// Record grows during Play. Read it afterwards, or in Observe.
+	Record *record.Run
+	Layout *launch.Layout
+	HQ     *client.API
+	// Say, if set, is told of each step in plain words.
+	Say func(format string, args ...any)
+	// Observe, if set, is called every second during Play with the alerts so far.
+	Observe func(ctx context.Context, alerts []*record.Alert)
+
+	cluster *launch.Cluster // Nil if the nodes were started by hand, on their hosts.
+	mu      sync.Mutex      // Guards Record during Play.
+}
+
+// fleetOf gives a fleet the shape that a story needs.
+func fleetOf(s *story.Story, f launch.Fleet) launch.Fleet {
+	f.Seed, f.HQ, f.Farms, f.Edges, f.Turbines, f.AllFast, f.HoldMB = s.Seed, s.HQ, s.Farms, s.Edges, s.Turbines, s.AllFast, s.HoldMB
+	for _, fault := range s.Faults {
+		f.Faults = f.Faults || throughAPI(fault.Type)
+		f.Relays = f.Relays || fault.Type == story.CutOff && len(f.Place) == 0
+	}
+	return f
+}
+
+// Start starts a cluster for the record's story on this machine, in an empty folder, from
+// the windsnap program at that path. The caller stops the run.
+func Start(ctx context.Context, rec *record.Run, dir, program string) (*Run, error) {
+	layout, err := launch.Prepare(dir, fleetOf(rec.Story, launch.Default()))
+	if err != nil {
+		return nil, err
+	}
+	r, err := newRun(rec, layout)
+	if err != nil {
+		layout.Release()
+		return nil, err
+	}
+	if r.cluster, err = launch.Start(ctx, layout, program, ""); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func newRun(rec *record.Run, layout *launch.Layout) (*Run, error) {
+	hq, err := layout.API(layout.Find(launch.HQ, 0)...)
+	return &Run{Record: rec, Layout: layout, HQ: hq}, err
+}
+
+// Context returns a context that also ends if one of the run's own nodes stops by itself.
+func (r *Run) Context(ctx context.Context) context.Context {
+	if r.cluster == nil {
+		return ctx
+	}
+	return r.cluster.Context()
+}
+
+// Stop stops the nodes that Start started.
+func (r *Run) Stop() {
+	r.HQ.Close()
+	if r.cluster != nil {
+		r.cluster.Stop()
+	}
+}
+
+func (r *Run) say(format string, args ...any) {
+	if r.Say != nil {
+		r.Say(format, args...)
+	}
+}
+
+// Play puts the rules in force, plays the story, and returns once every alert has ended
+// or its time is up. The record is saved however that went.
+func (r *Run) Play(ctx context.Context) error {
+	ctx = r.Context(ctx)
+	err := r.setUp(ctx)
+	if err == nil {
+		err = r.play(ctx)
+	}
+	if err == nil {
+		err = r.gather(ctx)
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return errors.Join(err, r.Record.Save(r.Layout.Dir))
+}
+
+func (r *Run) setUp(ctx context.Context) error {
+	if err := r.Layout.LoadCatalog(ctx); err != nil {
+		return err
+	}
+	r.say("Headquarters is up, and has the catalogue.")
+	if err := r.addRules(ctx, false); err != nil {
+		return err
+	}
+	r.say("Every edge is up, and has the rules.")
+	if r.cluster == nil {
+		if late := time.Since(r.Record.Origin); late > 0 {
+			return fmt.Errorf("the story should have begun %v ago: prepare it again, with a later start", late.Round(time.Second))
+		}
+		return nil
+	}
+	// At full size the generators run in real time from the start, so that the story meets
+	// a farm in its steady state. A small run sends that much of the past instead.
+	const lead = time.Duration(story.Lead)
+	now := time.Now()
+	if r.Record.Story.Small {
+		r.Record.Schedule(now.Add(-lead), now.Add(2*time.Second))
+	} else {
+		r.Record.Schedule(now, now.Add(lead))
+	}
+	if err := r.Layout.SetScript(r.Record.Start, r.Record.Script); err != nil {
+		return err
+	}
+	return r.cluster.StartGenerators()
+}
+
+// addRules adds the story's reference rules, or its others, and waits until every edge has them.
+func (r *Run) addRules(ctx context.Context, reference bool) error {
+	var added []record.Rule
+	for _, rule := range r.Record.Story.Rules {
+		if rule.Reference != reference {
+			continue
+		}
+		at := time.Now()
+		got, err := r.HQ.AddRule(ctx, api.RuleRequest{Name: rule.Name, Text: rule.Text, Confirm: true})
+		if refusal, ok := errors.AsType[*api.Error](err); ok && reference && refusal.Code == api.CodeRuleRefused {
+			r.say("Left out %q: %s", rule.Text, refusal.Message)
+			continue
+		} else if err != nil {
+			return fmt.Errorf("add the rule %q: %w", rule.Text, err)
+		}
+		added = append(added, record.Rule{Rule: got, Class: rule.Class, Added: at})
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	err := r.Layout.AwaitConfig(ctx)
+	for i := range added {
+		added[i].InForce = time.Now()
+	}
+	r.note(func(rec *record.Run) { rec.Rules = append(rec.Rules, added...) })
+	return err
+}
+
+// note changes or reads the record during Play.
+func (r *Run) note(do func(*record.Run)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do(r.Record)
+}
+
+func (r *Run) play(ctx context.Context) error {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	group, ctx := errgroup.WithContext(ctx)
+	background := func(work func() error) {
+		group.Go(func() error {
+			if err := work(); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	for _, n := range r.watched() {
+		background(func() error { return r.watch(ctx, n) })
+	}
+	for _, n := range r.Layout.Find(launch.HQ, 0) {
+		background(func() error { return r.pollHealth(ctx, n) })
+	}
+	for _, f := range r.Record.Story.Faults {
+		background(func() error { return r.strike(ctx, f) })
+	}
+	background(func() error {
+		if r.cluster != nil {
+			if err := r.cluster.AwaitData(ctx); err != nil {
+				return err
+			}
+			r.say("The generators are sending.")
+		}
+		// A new rule reads some history, and must find no silence there.
+		if err := sleepUntil(ctx, r.Record.Start.Add(38*time.Second)); err != nil {
+			return err
+		}
+		return r.addRules(ctx, true)
+	})
+	group.Go(func() error {
+		defer done()
+		return r.awaitEnd(ctx)
+	})
+	err := group.Wait()
+	r.Record.Ended = time.Now()
+	return err
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-time.After(time.Until(t)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

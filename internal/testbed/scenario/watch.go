@@ -1,0 +1,178 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+const (
+	// overtime is how long after its story's end a run waits for records: the five minutes
+	// that are promised, and as long again for a partial record to fill.
+	overtime = 10 * time.Minute
+	// afterword is how long it waits for an alert that has not come, and for the farm's
+	// feed to show what headquarters has saved.
+	afterword = 2 * time.Second
+	// picturesKept is how many pictures of a class go into the record.
+	picturesKept = 200
+)
+
+// watched returns the machines whose feeds are recorded: headquarters, one edge of each
+// farm, and every edge of a farm whose machines fail.
+func (r *Run) watched() []*launch.Node {
+	nodes := r.Layout.Find(launch.HQ, 0)
+	for farm := 1; farm <= r.Record.Story.Farms; farm++ {
+		edges := r.Layout.Find(launch.Edge, farm)
+		if !slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool {
+			return f.Farm == farm && (f.Machine != 0 || f.Type == story.Blackout)
+		}) {
+			edges = edges[r.Record.Story.Seed%uint64(len(edges)):][:1]
+		}
+		nodes = append(nodes, edges...)
+	}
+	return nodes
+}
+
+func (r *Run) watch(ctx context.Context, n *launch.Node) error {
+	machine, err := r.Layout.API(n)
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	err = machine.Watch(ctx, client.AlertFilter{}, func(b api.Batch) error {
+		at := time.Now()
+		r.note(func(rec *record.Run) {
+			for _, e := range b.Events {
+				rec.Feed = append(rec.Feed, record.Sighting{Node: n.Name, Farm: n.Farm, At: at, Event: e})
+			}
+		})
+		return nil
+	})
+	return fmt.Errorf("watch the feed of %s: %w", n.Name, err)
+}
+
+func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
+	machine, err := r.Layout.API(n)
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	for sleepUntil(ctx, time.Now().Add(time.Second)) == nil {
+		fleet, err := machine.Fleet(ctx)
+		if err != nil {
+			continue // A fault may have it down.
+		}
+		h := record.Health{Node: n.Name, At: time.Now(), Received: map[int]int64{}}
+		for _, farm := range fleet.Farms {
+			h.Received[farm.ID] = farm.ReceivedBytes
+			for _, edge := range farm.Edges {
+				h.HoldBytes += edge.HoldBytes
+			}
+		}
+		r.note(func(rec *record.Run) { rec.Health = append(rec.Health, h) })
+	}
+	return nil
+}
+
+// alerts sums up the feeds so far, without holding up their recording.
+func (r *Run) alerts() []*record.Alert {
+	var sofar record.Run
+	r.note(func(rec *record.Run) { sofar.Rules, sofar.Feed = rec.Rules, rec.Feed })
+	return sofar.Alerts()
+}
+
+// awaitEnd returns when the story is over and its alerts have ended, or when overtime is.
+// An alert of a rule that the story does not script counts only if it came during the story.
+func (r *Run) awaitEnd(ctx context.Context) error {
+	end := r.Record.Time(r.Record.Story.Length)
+	for time.Since(end) < overtime {
+		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			return err
+		}
+		alerts := r.alerts()
+		if r.Observe != nil {
+			r.Observe(ctx, alerts)
+		}
+		if time.Now().After(end) && r.allEnded(ctx, alerts) {
+			return sleepUntil(ctx, time.Now().Add(afterword))
+		}
+	}
+	r.say("Some alerts have not ended %v after the story did.", overtime)
+	return nil
+}
+
+// allEnded reports whether each alert is complete, or partial with nothing more to come.
+func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
+	partial := map[string]bool{}
+	for _, a := range alerts {
+		if a.AtHQ.IsZero() || a.State != api.Complete && a.State != api.Partial {
+			return false
+		}
+		if a.State == api.Partial {
+			partial[a.Snapshot] = true
+		}
+	}
+	// Data that only a machine which is gone for good could have had stays open for ever.
+	if slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool { return f.For == 0 }) {
+		return true
+	}
+	for id := range partial {
+		snapshot, err := r.HQ.Snapshot(ctx, id)
+		if err != nil || slices.ContainsFunc(snapshot.Missing, func(m api.Missing) bool { return m.Open && !r.sourceDied(m) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// sourceDied reports whether the story takes away the source of a missing span for good.
+func (r *Run) sourceDied(m api.Missing) bool {
+	return slices.ContainsFunc(r.Record.Script, func(e sim.Event) bool {
+		return e.Type == sim.Death && e.Farm == m.Stream.Farm && e.Turbine == m.Stream.Turbine
+	})
+}
+
+// gather adds to the record what is only asked for at the end.
+func (r *Run) gather(ctx context.Context) error {
+	rec := r.Record
+	rec.Snapshots = map[string][]api.Part{}
+	kept := map[story.Class]int{}
+	for _, a := range rec.Alerts() {
+		if a.AtHQ.IsZero() || a.Snapshot == "" {
+			continue
+		}
+		if rec.Snapshots[a.Snapshot] == nil {
+			snapshot, err := r.HQ.Snapshot(ctx, a.Snapshot)
+			if err != nil {
+				return fmt.Errorf("ask for snapshot %s: %w", a.Snapshot, err)
+			}
+			rec.Snapshots[a.Snapshot] = snapshot.Raw
+		}
+		if kept[a.Class]++; kept[a.Class] <= picturesKept {
+			picture, err := r.HQ.Picture(ctx, a.ID, 0)
+			if err != nil {
+				return fmt.Errorf("ask for the picture of %s: %w", a.ID, err)
+			}
+			rec.Pictures = append(rec.Pictures, picture)
+		}
+	}
+	return readGeneratorLogs(rec, r.Layout)
+}
+
+func readGeneratorLogs(rec *record.Run, layout *launch.Layout) (err error) {
+	rec.Generators = map[string][]sim.Record{}
+	for _, n := range layout.Find(launch.Generator, 0) {
+		if rec.Generators[n.Name], err = layout.GeneratorLog(n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
