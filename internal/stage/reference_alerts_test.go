@@ -11,7 +11,7 @@ import (
 // finding is what one sample, or one tick of silence, says.
 type finding struct {
 	sample.Point
-	known             bool
+	known, joined     bool
 	met               []bool // By test.
 	recovered, moving bool
 }
@@ -96,7 +96,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 		return !beyond[i]
 	})
 	for i, moving := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !stuck[i] }) {
-		list[i].recovered, list[i].moving = recovered[i], moving
+		list[i].joined, list[i].recovered, list[i].moving = joined[i], recovered[i], moving
 	}
 	return list
 }
@@ -177,7 +177,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		findings[k] = r.judge(k, tested[k])
 		was := finding{}
 		for _, f := range findings[k] {
-			if f.known != was.known || f.known && (f.recovered != was.recovered || f.moving != was.moving || !slices.Equal(f.met, was.met)) {
+			if f.known != was.known || f.known && (!f.joined || f.recovered != was.recovered || f.moving != was.moving || !slices.Equal(f.met, was.met)) {
 				moments = append(moments, moment{f.Time, 0})
 			}
 			was = f
