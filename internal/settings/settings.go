@@ -15,6 +15,9 @@ type Node struct {
 	Join  bool              `toml:"join,omitempty"`
 	// Web is the host:port of the API and pages.
 	Web string `toml:"web"`
+	// Site is the pages' address as people reach it, such as "https://windsnap.example.com",
+	// for links in webhooks. Without it, links name this machine.
+	Site string `toml:"site,omitempty"`
 	// WebCert and WebKey are PEM files of the site's own certificate for Web. Without
 	// them, the machine's certificate is used beyond loopback.
 	WebCert string `toml:"web_cert,omitempty"`

@@ -135,6 +135,8 @@ type Farm struct {
 	Config      int
 	Health      report.Health
 	Rules       []report.RuleStatus // All of them.
+	// ReceivedBytes counts the messages that this headquarters process has had from the farm.
+	ReceivedBytes int64
 }
 
 // Review is an engineer's judgement of a snapshot.

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/internal/hq"
+	"github.com/windsnap/windsnap/internal/settings"
+)
+
+func init() {
+	var file string
+	cmd := &cobra.Command{
+		Use:     "hq",
+		Short:   "Run one headquarters machine",
+		Example: "  windsnap hq --settings /etc/windsnap/hq.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := settings.Load[settings.HQ](file)
+			if err != nil {
+				return err
+			}
+			return hq.Run(cmd.Context(), s)
+		},
+	}
+	cmd.Flags().StringVar(&file, "settings", "hq.toml", "the machine's settings file")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,185 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+var _ interface {
+	web.Backend
+	web.Headquarters
+} = (*HQ)(nil)
+
+// Feed returns the feed of every change to an alert, whichever machine made it.
+func (h *HQ) Feed() *web.Feed { return h.feed }
+
+func (h *HQ) row(id report.AlertID) (*index.Row, error) {
+	row, err := index.GetRow(h.archive, id)
+	if err == nil && row.Value == nil {
+		err = fmt.Errorf("%w: headquarters has no alert %s", web.ErrNotFound, id)
+	}
+	return row.Value, err
+}
+
+// Alert returns one alert.
+func (h *HQ) Alert(_ context.Context, id report.AlertID) (web.Alert, error) {
+	row, err := h.row(id)
+	if err != nil {
+		return web.Alert{}, err
+	}
+	return row.View(), nil
+}
+
+// Alerts searches the alerts.
+func (h *HQ) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
+	return index.Search(ctx, h.archive, q)
+}
+
+// Act records people's handling of a farm's alerts. It shows here at once, and goes to
+// the farm until the farm's own records show it.
+func (h *HQ) Act(ctx context.Context, farm int, actions []report.Action) error {
+	for some := range slices.Chunk(actions, rowsPerBatch) {
+		byAlert := map[report.AlertID][]report.Action{}
+		for _, action := range some {
+			byAlert[action.Alert] = append(byAlert[action.Alert], action)
+		}
+		if err := h.update(ctx, func(b *archive.Batch) error {
+			for id, actions := range byAlert {
+				before, err := index.GetRow(h.archive, id)
+				if err != nil {
+					return err
+				}
+				if before.Value == nil || before.Value.Alert.Farm != farm {
+					continue
+				}
+				after := *before.Value
+				for _, action := range actions {
+					if a := after.View(); action.Clear && a.Cleared == 0 || !action.Clear && a.Ack == nil {
+						after.Actions = append(slices.Clip(after.Actions), action)
+					}
+				}
+				if len(after.Actions) > len(before.Value.Actions) {
+					index.PutRow(b, before, &after)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Shelves returns the shelves, with those that expired lately.
+func (h *HQ) Shelves() []report.Shelf {
+	if v := h.view(); v != nil {
+		return v.shelves
+	}
+	return nil
+}
+
+// Shelve adds a shelf, or replaces the one with its ID.
+func (h *HQ) Shelve(ctx context.Context, shelf report.Shelf) error {
+	return h.update(ctx, func(b *archive.Batch) error {
+		old, err := index.Get[report.Shelf](h.archive, index.Shelves.Named(shelf.ID))
+		if old.Value != nil { // It must win even if the farm's clock is ahead.
+			shelf.Changed = max(shelf.Changed, old.Value.Changed+1)
+		}
+		b.If = append(b.If, old.Unchanged())
+		index.Set(b, old.Key, shelf)
+		return err
+	})
+}
+
+// Review returns a snapshot's review, which is zero if it has none.
+func (h *HQ) Review(_ context.Context, snapshot string) (web.Review, error) {
+	record, err := index.Get[web.Review](h.archive, index.Reviews.Named(snapshot))
+	if record.Value == nil {
+		return web.Review{}, err
+	}
+	return *record.Value, nil
+}
+
+// SetReview replaces a snapshot's review.
+func (h *HQ) SetReview(ctx context.Context, snapshot string, r web.Review) error {
+	var b archive.Batch
+	index.Set(&b, index.Reviews.Named(snapshot), r)
+	return h.write(ctx, &b)
+}
+
+// Picture returns a revision of an alert's snapshot. Zero is the latest or, if there
+// is none yet, what has arrived so far.
+func (h *HQ) Picture(ctx context.Context, id report.AlertID, revision int) (*picture.Picture, error) {
+	row, err := h.row(id)
+	if err != nil {
+		return nil, err
+	}
+	scope, err := h.scope(&row.Alert)
+	if err != nil {
+		return nil, err
+	}
+	if revision == 0 {
+		if revision = len(row.Revisions); revision == 0 {
+			return h.Survey(ctx, scope)
+		}
+	}
+	if revision < 0 || revision > len(row.Revisions) {
+		return nil, fmt.Errorf("%w: alert %s has no revision %d", web.ErrNotFound, id, revision)
+	}
+	found, err := row.Revisions[revision-1].Findings(h.archive, len(scope.Parts))
+	if err != nil {
+		return nil, err
+	}
+	return picture.Open(scope, index.Source(ctx, h.archive), found), nil
+}
+
+// Survey returns what has arrived of a scope.
+func (h *HQ) Survey(ctx context.Context, scope *picture.Scope) (*picture.Picture, error) {
+	return picture.Assemble(scope, index.Source(ctx, h.archive), h.explain)
+}
+
+// Revisions lists an alert's saved records, oldest first.
+func (h *HQ) Revisions(_ context.Context, id report.AlertID) ([]picture.Revision, error) {
+	row, err := h.row(id)
+	if err != nil {
+		return nil, err
+	}
+	out := make([]picture.Revision, len(row.Revisions))
+	for i, r := range row.Revisions {
+		out[i] = picture.Revision{Number: i + 1, State: r.State, Saved: r.Saved}
+	}
+	return out, nil
+}
+
+// Write implements web.Records.
+func (h *HQ) Write(ctx context.Context, records ...web.Record) error {
+	var b archive.Batch
+	for _, r := range records {
+		if key := index.Web.Named(r.Key); len(r.Value) == 0 {
+			b.Delete = append(b.Delete, key)
+		} else {
+			b.Set = append(b.Set, archive.Pair{Key: key, Value: r.Value})
+		}
+	}
+	return h.write(ctx, &b)
+}
+
+// Scan implements web.Records.
+func (h *HQ) Scan(from, to string, limit int) ([]web.Record, error) {
+	if from >= to || limit <= 0 {
+		return nil, nil
+	}
+	var out []web.Record
+	err := h.archive.Scan(archive.Range{From: index.Web.Named(from), To: index.Web.Named(to)}, func(key, value []byte) bool {
+		out = append(out, web.Record{Key: string(key[1:]), Value: slices.Clone(value)})
+		return len(out) < limit
+	})
+	return out, err
+}

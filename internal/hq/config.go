@@ -1,0 +1,210 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/hook"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// The caches of old versions are emptied when they reach these sizes.
+const cachedRules, cachedCatalogs = 8192, 16
+
+// ruleCache holds versions of rules and of the catalogue, which never change.
+type ruleCache struct {
+	mu       sync.RWMutex
+	rules    map[[2]int]*report.Rule
+	catalogs map[int]*catalog.Catalog
+}
+
+// Config returns the configuration, or nil while the machine is catching up.
+func (h *HQ) Config() *report.Config {
+	if v := h.view(); v != nil {
+		return v.config
+	}
+	return nil
+}
+
+func findRule(config *report.Config, id int) *report.Rule {
+	if i, ok := slices.BinarySearchFunc(config.Rules, id, func(r report.Rule, id int) int { return r.ID - id }); ok {
+		return &config.Rules[i]
+	}
+	return nil
+}
+
+// Rule returns any version of a rule with the catalogue of its plan, or nils.
+func (h *HQ) Rule(id, version int) (*report.Rule, *catalog.Catalog) {
+	rule, cat, _ := h.rule(id, version)
+	return rule, cat
+}
+
+func (h *HQ) rule(id, version int) (*report.Rule, *catalog.Catalog, error) {
+	c := &h.rules
+	var cat *catalog.Catalog
+	c.mu.RLock()
+	rule := c.rules[[2]int{id, version}]
+	if rule != nil {
+		cat = c.catalogs[rule.Catalog]
+	}
+	c.mu.RUnlock()
+	if cat != nil {
+		return rule, cat, nil
+	}
+
+	change, err := index.Get[web.RuleChange](h.archive, index.Rules.Key(uint64(id), uint64(version)))
+	if err != nil {
+		return nil, nil, err
+	}
+	if change.Value == nil {
+		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d", web.ErrNotFound, version, id)
+	}
+	rule = &change.Value.Rule
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cat = c.catalogs[rule.Catalog]; cat == nil {
+		if cat, err = h.Catalog(rule.Catalog); err != nil {
+			return nil, nil, err
+		}
+	}
+	if c.rules == nil || len(c.rules) >= cachedRules || len(c.catalogs) >= cachedCatalogs {
+		c.rules, c.catalogs = map[[2]int]*report.Rule{}, map[int]*catalog.Catalog{}
+	}
+	c.rules[[2]int{id, version}], c.catalogs[rule.Catalog] = rule, cat
+	return rule, cat, nil
+}
+
+// Catalog returns any version of the catalogue.
+func (h *HQ) Catalog(version int) (*catalog.Catalog, error) {
+	record, err := index.Get[catalog.Catalog](h.archive, index.Catalogs.Key(uint64(version)))
+	if err == nil && record.Value == nil {
+		err = fmt.Errorf("%w: headquarters has no version %d of the catalogue", web.ErrNotFound, version)
+	}
+	return record.Value, err
+}
+
+// isUnknown tells an alert that makes no sense here from a failure of the archive.
+func isUnknown(err error) bool { return errors.Is(err, web.ErrNotFound) }
+
+// ruleOf returns the rule and catalogue of an alert, once it is sure that they have its key.
+func (h *HQ) ruleOf(a *report.Alert) (*report.Rule, *catalog.Catalog, error) {
+	rule, cat, err := h.rule(a.Rule, a.Version)
+	if err != nil {
+		return nil, nil, err
+	}
+	farm, key := cat.Farm(a.Farm), a.Key
+	turbine := farm.Turbine(key.Turbine)
+	if farm == nil || key.Turbine != 0 && turbine == nil ||
+		key.Sensor != 0 && (!cat.Has(turbine, key.Kind) || key.Sensor < 0 || key.Sensor > cat.Kinds[key.Kind].Count) {
+		return nil, nil, fmt.Errorf("%w: the alert is about a farm, turbine or sensor that its rule's catalogue lacks", web.ErrNotFound)
+	}
+	return rule, cat, nil
+}
+
+func (h *HQ) scope(a *report.Alert) (*picture.Scope, error) {
+	rule, cat, err := h.ruleOf(a)
+	if err != nil {
+		return nil, err
+	}
+	return picture.NewScope(a, rule, cat), nil
+}
+
+// Edit changes the configuration, and keeps the versions that it adds for ever.
+func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
+	config := h.Config()
+	if config == nil {
+		return errCatchingUp
+	}
+	if e.Base != config.Version {
+		return web.ErrConflict
+	}
+	next, version := e.Apply(config), index.ConfigVersion.Key()
+	b := archive.Batch{
+		If:  []archive.Condition{{Key: version, Value: report.Marshal(config.Version)}},
+		Set: []archive.Pair{{Key: index.Config.Key(), Value: report.Pack(next)}},
+	}
+	index.Set(&b, version, next.Version)
+	if first := firstConfig(); config.Version == first.Version {
+		b.If[0] = archive.Condition{Key: version, Absent: true}
+		index.Set(&b, index.Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
+	}
+	if e.Catalog != nil {
+		index.Set(&b, index.Catalogs.Key(uint64(e.Catalog.Version)), e.Catalog)
+	}
+	for _, change := range e.Rules {
+		index.Set(&b, index.Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
+	}
+	return asConflict(h.write(ctx, &b))
+}
+
+func asConflict(err error) error {
+	if errors.Is(err, archive.ErrConflict) {
+		return web.ErrConflict
+	}
+	return err
+}
+
+// LastRuleID is the highest id that any rule has had.
+func (h *HQ) LastRuleID() int {
+	last := 0
+	// If the archive can't be read, the edit that would use the id fails too.
+	_ = h.archive.ScanBack(index.Rules.Range(), func(key, _ []byte) bool {
+		last = int(index.Number(key))
+		return false
+	})
+	return last
+}
+
+// RuleHistory returns the changes of one rule, or with zero of all, oldest first.
+func (h *HQ) RuleHistory(_ context.Context, id int) ([]web.RuleChange, error) {
+	keys := index.Rules.Range()
+	if id != 0 {
+		keys = index.Rules.Range(uint64(id))
+	}
+	records, err := index.All[web.RuleChange](h.archive, keys)
+	out := make([]web.RuleChange, len(records))
+	for i, record := range records {
+		out[i] = *record.Value
+	}
+	if id == 0 {
+		slices.SortStableFunc(out, func(a, b web.RuleChange) int { return int(a.At - b.At) })
+	}
+	return out, err
+}
+
+// Policy returns headquarters' own settings.
+func (h *HQ) Policy() web.Policy {
+	if v := h.view(); v != nil {
+		return v.policy
+	}
+	return web.Policy{}
+}
+
+// SetPolicy replaces the policy that has the version before p's.
+func (h *HQ) SetPolicy(ctx context.Context, p web.Policy) error {
+	return h.update(ctx, func(b *archive.Batch) error {
+		old, err := index.Get[web.Policy](h.archive, index.Policy.Key())
+		if err != nil {
+			return err
+		}
+		var have web.Policy
+		if old.Value != nil {
+			have = *old.Value
+		}
+		if p.Version != have.Version+1 {
+			return web.ErrConflict
+		}
+		b.If = append(b.If, old.Unchanged())
+		index.Set(b, old.Key, p)
+		hook.Forget(b, have, p)
+		return nil
+	})
+}

@@ -1,0 +1,195 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// answerWithin is how long a farm has to answer a question.
+const answerWithin = 10 * time.Second
+
+// machineRecord is a headquarters machine's report on itself.
+type machineRecord struct {
+	Started, At sample.Time
+	Problems    []string `cbor:",omitempty"`
+}
+
+// heartbeat lets every machine tell which of the others are alive.
+func (h *HQ) heartbeat() {
+	record := machineRecord{Started: sample.Now()}
+	for pause := watchEvery; sleep(h.ctx, pause); {
+		if h.Ready() != nil {
+			continue
+		}
+		var b archive.Batch
+		record.At, record.Problems = sample.Now(), h.archive.Status().Problems
+		index.Set(&b, index.Machines.Named(h.opts.Settings.Name), record)
+		if h.write(h.ctx, &b) == nil {
+			pause = time.Duration(recordEvery)
+		}
+	}
+}
+
+// Fleet returns the latest health of headquarters and of every farm.
+func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
+	v, now := h.view(), sample.Now()
+	if v == nil {
+		return web.Fleet{}, errCatchingUp
+	}
+	var fleet web.Fleet
+	for _, member := range h.archive.Members() {
+		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
+		if err != nil {
+			return fleet, err
+		}
+		machine := report.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
+		switch r := record.Value; {
+		case member.Name == h.opts.Settings.Name:
+			machine.State, machine.Problems = "live", h.archive.Status().Problems
+			if r != nil {
+				machine.Since = r.Started
+			}
+		case r != nil && now-r.At >= silentAfter:
+			machine.State, machine.Since = "down", r.At
+		case r != nil && member.Voter:
+			machine.State, machine.Since, machine.Problems = "live", r.Started, r.Problems
+		}
+		fleet.HQ = append(fleet.HQ, machine)
+	}
+	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
+		record := v.farms[id]
+		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), LastContact: record.LastContact, Config: record.Config, Health: record.Health}
+		h.mu.Lock()
+		farm.ReceivedBytes = h.received[id]
+		h.mu.Unlock()
+		coverage, err := index.Get[[]report.RuleStatus](h.archive, index.Coverage.Key(uint64(id)))
+		if err != nil {
+			return fleet, err
+		}
+		if coverage.Value != nil {
+			farm.Rules = slices.DeleteFunc(*coverage.Value, func(r report.RuleStatus) bool {
+				return farm.Config >= v.config.Version && findRule(v.config, r.Rule) == nil
+			})
+		}
+		fleet.Farms = append(fleet.Farms, farm)
+	}
+	return fleet, nil
+}
+
+// Retire removes a headquarters machine for good.
+func (h *HQ) Retire(ctx context.Context, name string) error {
+	for _, member := range h.archive.Members() {
+		if member.Name == name {
+			return h.archive.Remove(ctx, name)
+		}
+	}
+	return fmt.Errorf("%w: headquarters has no machine named %q", web.ErrNotFound, name)
+}
+
+// explain says why a farm has not sent something yet, as far as headquarters knows.
+func (h *HQ) explain(farm int) (report.Reason, string) {
+	var record *farmRecord
+	if v := h.view(); v != nil {
+		record = v.farms[farm]
+	}
+	if record == nil {
+		return picture.FarmUnreachable, fmt.Sprintf("Farm %d has never connected to headquarters.", farm)
+	}
+	if !record.linkUp(sample.Now()) {
+		return picture.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s.", farm, clock(record.LastContact))
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Farm %d has not sent the samples yet.", farm)
+	if backlog := record.Health.BacklogBytes; backlog >= 1e6 {
+		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)
+	}
+	for _, edge := range record.Health.Edges {
+		if edge.State == "down" {
+			fmt.Fprintf(&text, " Its edge machine %s has been down since %s.", edge.Name, clock(edge.Since))
+		}
+	}
+	return picture.NotArrived, text.String()
+}
+
+func clock(t sample.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
+
+// note goes through the archive's log without being stored, so that a question
+// reaches whichever machine has the farm's connection, and the answer comes back.
+type note struct {
+	Farm   int
+	Ask    *report.Ask    `cbor:",omitempty"`
+	Answer *report.Answer `cbor:",omitempty"`
+}
+
+// question is an Ask that this machine awaits the answer to.
+type question struct {
+	farm int
+	n    uint64
+}
+
+func (h *HQ) noted(data []byte) {
+	var n note
+	if err := report.Unmarshal(data, &n); err != nil {
+		h.log.Error("could not read another machine's note", "error", err)
+		return
+	}
+	if s := h.session(n.Farm); s != nil && n.Ask != nil {
+		s.send(&report.Down{Ask: n.Ask})
+	}
+	if n.Answer != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		q := question{n.Farm, n.Answer.N}
+		if answer := h.asks[q]; answer != nil {
+			answer <- n.Answer
+			delete(h.asks, q)
+		}
+	}
+}
+
+// Probe asks a farm for the current value at each step of a rule on one turbine.
+func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]report.Probe, error) {
+	v := h.view()
+	if v == nil {
+		return nil, errCatchingUp
+	}
+	if !v.farms[farm].linkUp(sample.Now()) {
+		return nil, fmt.Errorf("%w: farm %d's link is down, so only the farm's own page can show its values", web.ErrRefused, farm)
+	}
+	q, answer := question{farm, rand.Uint64()}, make(chan *report.Answer, 1)
+	h.mu.Lock()
+	h.asks[q] = answer
+	h.mu.Unlock()
+	defer func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.asks, q)
+	}()
+	ask := note{Farm: farm, Ask: &report.Ask{N: q.n, Rule: rule, Turbine: turbine}}
+	if err := h.write(ctx, &archive.Batch{Note: report.Marshal(ask)}); err != nil {
+		return nil, err
+	}
+	select {
+	case a := <-answer:
+		if a.Error != "" {
+			return nil, fmt.Errorf("%w: %s", web.ErrRefused, a.Error)
+		}
+		return a.Probes, nil
+	case <-time.After(answerWithin):
+		return nil, fmt.Errorf("%w: farm %d did not answer within %s", web.ErrRefused, farm, answerWithin)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,204 @@
+package hook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+const (
+	// A message is made once no event has come for quiet, or gatherLimit after its first.
+	quiet, gatherLimit = sample.Second, 10 * sample.Second
+	// eventsPerMessage bounds the batches of alerts that one message gathers.
+	eventsPerMessage = 4096
+
+	postLimit             = 10 * time.Second
+	firstRetry, lastRetry = time.Second, 5 * time.Minute
+	// giveUp is how long an event is worth delivering.
+	giveUp = 24 * sample.Hour
+)
+
+// Config is what delivery works with.
+type Config struct {
+	Archive   *archive.Archive
+	Policy    func() web.Policy
+	Describe  func(*web.Alert) api.Alert
+	Site      string            // Where people reach the pages, with no final slash.
+	Queued    <-chan struct{}   // Signalled when events are stored.
+	Transport http.RoundTripper // Nil uses the real network.
+	Log       *slog.Logger
+}
+
+// Deliver posts every webhook's messages until ctx ends. A slow one delays no other.
+func Deliver(ctx context.Context, c Config) {
+	if c.Transport == nil {
+		c.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	}
+	var work sync.WaitGroup
+	defer work.Wait()
+	again := map[string]bool{} // By webhook that is being served: whether events have come since.
+	idle := make(chan string)
+	start := func(id string) {
+		again[id] = false
+		work.Go(func() {
+			c.drain(ctx, id)
+			select {
+			case idle <- id:
+			case <-ctx.Done():
+			}
+		})
+	}
+	startAll := func() {
+		for _, hook := range c.Policy().Webhooks {
+			if _, serving := again[hook.ID]; serving {
+				again[hook.ID] = true
+			} else {
+				start(hook.ID)
+			}
+		}
+	}
+	for startAll(); ; {
+		select {
+		case <-c.Queued:
+			startAll()
+		case id := <-idle:
+			if again[id] {
+				start(id)
+			} else {
+				delete(again, id)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// drain returns once a webhook has nothing waiting, or has been removed.
+func (c *Config) drain(ctx context.Context, id string) {
+	retry := firstRetry
+	for {
+		hooks := c.Policy().Webhooks
+		i := slices.IndexFunc(hooks, func(w web.Webhook) bool { return w.ID == id })
+		if i < 0 {
+			return
+		}
+		pause, done, err := c.advance(ctx, hooks[i])
+		switch {
+		case done || ctx.Err() != nil:
+			return
+		case err != nil && !errors.Is(err, archive.ErrConflict):
+			c.Log.Warn("could not deliver a webhook", "webhook", id, "retry", retry, "error", err)
+			pause, retry = retry, min(2*retry, lastRetry)
+		default:
+			retry = firstRetry
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// advance posts the stored message, or else makes the next one.
+func (c *Config) advance(ctx context.Context, hook web.Webhook) (pause time.Duration, done bool, err error) {
+	stored, err := index.Get[post](c.Archive, index.HookPosts.Named(hook.ID))
+	if err != nil {
+		return 0, false, err
+	}
+	b := archive.Batch{If: []archive.Condition{stored.Unchanged()}}
+	if stored.Value == nil {
+		if pause, done, err = c.gather(&b, hook.ID); pause > 0 || done || err != nil {
+			return pause, done, err
+		}
+	} else {
+		if sample.Now()-stored.Value.At > giveUp {
+			c.Log.Error("gave up a webhook's message after a day", "webhook", hook.ID, "message", stored.Value.ID)
+		} else if err := c.send(ctx, hook, stored.Value); err != nil {
+			return 0, false, err
+		}
+		b.Delete = [][]byte{stored.Key}
+	}
+	_, err = c.Archive.Write(ctx, &b)
+	return 0, false, err
+}
+
+// gather moves the waiting events of the oldest one's type into a message.
+func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
+	var first, last event
+	var ids []report.AlertID
+	var failed error
+	err = c.Archive.Scan(archive.Prefix(eventsOf(hookID)), func(key, value []byte) bool {
+		var e event
+		if failed = report.Unmarshal(value, &e); failed != nil {
+			return false
+		}
+		if first.Type == "" {
+			first = e
+			b.If = append(b.If, archive.Condition{Key: slices.Clone(key), Value: slices.Clone(value)})
+		}
+		if e.Type == first.Type {
+			last, ids, b.Delete = e, append(ids, e.Alerts...), append(b.Delete, slices.Clone(key))
+		}
+		return len(b.Delete) < eventsPerMessage
+	})
+	if err = errors.Join(err, failed); err != nil || first.Type == "" {
+		return 0, err == nil, err
+	}
+	if wait := min(last.At+quiet, first.At+gatherLimit) - sample.Now(); wait > 0 {
+		return time.Duration(min(wait, quiet)), false, nil
+	}
+	message, err := c.compose(last, ids)
+	if message != nil {
+		index.Set(b, index.HookPosts.Named(hookID), message)
+	}
+	return 0, false, err
+}
+
+func (c *Config) send(ctx context.Context, hook web.Webhook, message *post) error {
+	ctx, cancel := context.WithTimeout(ctx, postLimit)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.URL, bytes.NewReader(message.Body))
+	if err != nil {
+		return errors.New("the address is not valid") // The error would quote it, and it may be a secret.
+	}
+	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
+	mac := hmac.New(sha256.New, []byte(hook.Secret))
+	mac.Write([]byte(message.ID + "." + timestamp + "."))
+	mac.Write(message.Body)
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Webhook-Id", message.ID)
+	req.Header.Set("Webhook-Timestamp", timestamp)
+	req.Header.Set("Webhook-Signature", "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+
+	// The transport alone follows no redirect, and its errors don't quote the address.
+	if user := req.URL.User; user != nil {
+		password, _ := user.Password()
+		req.SetBasicAuth(user.Username(), password)
+	}
+	resp, err := c.Transport.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered with status %d", resp.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package hq is one headquarters machine. It takes farms' connections, stores what
+// they send, gives them their rules, and serves the API.
+//
+// Every machine does all of that by itself, through the replicated archive, and
+// acknowledges nothing before the archive has it. Machines learn of one another's
+// work only from the archive's batches. The archive's leader also judges snapshots,
+// delivers webhooks and applies retention; it keeps nothing that its successor
+// cannot read back.
+package hq
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/judge"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/wire"
+)
+
+// writeLimit is how long a write may wait for the other machines.
+const writeLimit = 15 * time.Second
+
+// Options is what a machine runs on.
+type Options struct {
+	Settings settings.HQ
+	FS       vfs.FS
+	Net      wire.Network       // Reaches the other headquarters machines.
+	Listener transport.Listener // Accepts farms. The HQ closes it.
+	Log      *slog.Logger
+
+	// Creds and WebListener are as in web.Options, and may be nil.
+	Creds       *trust.Credentials
+	WebListener net.Listener
+	// Hooks carries webhooks. Nil uses the real network.
+	Hooks http.RoundTripper
+}
+
+// HQ is a running machine. It implements web.Backend and web.Headquarters.
+type HQ struct {
+	opts    Options
+	log     *slog.Logger
+	archive *archive.Archive
+	server  *web.Server
+	feed    *web.Feed
+	cpu     *semaphore.Weighted // For decoding and recomputing. It leaves a processor for alerts.
+
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+
+	mirror mirror
+	rules  ruleCache
+	judge  atomic.Pointer[judge.Judge] // Nil unless this machine leads.
+	// hookEvents wakes the delivery of webhooks.
+	hookEvents chan struct{}
+
+	mu       sync.Mutex
+	sessions map[int]*session // By farm.
+	received map[int]int64 // Bytes, by farm.
+	asks     map[question]chan *report.Answer
+}
+
+// Run runs a machine on the real disk and network until ctx ends.
+func Run(ctx context.Context, s settings.HQ) error {
+	creds, err := trust.Load(s.Data)
+	if err != nil {
+		return err
+	}
+	if id := creds.Identity(); id.Role != trust.HQ || id.Name != s.Name {
+		return fmt.Errorf("the credentials in %s are for %s, and not for headquarters machine %s", s.Data, id, s.Name)
+	}
+	network, err := wire.NewTLS(s.Listen, creds)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	listener, err := transport.Listen(s.Listen, creds)
+	if err != nil {
+		return err
+	}
+	h, err := Start(Options{Settings: s, FS: vfs.Default, Net: network, Listener: listener, Creds: creds, Log: slog.Default()})
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return h.Close()
+}
+
+// Start starts a machine, and returns without waiting for the others.
+func Start(o Options) (*HQ, error) {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	h := &HQ{
+		opts: o, log: o.Log, feed: web.NewFeed(), hookEvents: make(chan struct{}, 1),
+		cpu:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		sessions: map[int]*session{}, received: map[int]int64{}, asks: map[question]chan *report.Answer{},
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	node := o.Settings.Node
+	opened := make(chan struct{})
+	var err error
+	h.archive, err = archive.Open(archive.Config{
+		Name: node.Name, Peers: node.Peers, Join: node.Join, Dir: filepath.Join(node.Data, "archive"),
+		FS: o.FS, Net: o.Net, Log: o.Log,
+		OnApply: func(a archive.Applied) { <-opened; h.applied(a) },
+	})
+	close(opened)
+	if err != nil {
+		h.stop()
+		return nil, errors.Join(err, o.Listener.Close())
+	}
+	h.server, err = web.Start(web.Options{Backend: h, Node: node, FS: o.FS, Creds: o.Creds, Listener: o.WebListener, Log: o.Log})
+	if err != nil {
+		h.stop()
+		return nil, errors.Join(err, o.Listener.Close(), h.archive.Close())
+	}
+	h.work.Go(h.watch)
+	h.work.Go(h.accept)
+	h.work.Go(h.heartbeat)
+	return h, nil
+}
+
+// Handler returns the machine's API, for use without a socket.
+func (h *HQ) Handler() http.Handler { return h.server.Handler() }
+
+// Close stops the machine, and returns when all its goroutines have ended.
+func (h *HQ) Close() error {
+	h.stop()
+	err := errors.Join(h.server.Close(), h.opts.Listener.Close())
+	h.work.Wait()
+	return errors.Join(err, h.archive.Close())
+}
+
+// write stores a batch, unless it is empty.
+func (h *HQ) write(ctx context.Context, b *archive.Batch) error {
+	if len(b.Set)+len(b.Delete)+len(b.Clear)+len(b.Drop)+len(b.Pieces)+len(b.Note) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeLimit)
+	defer cancel()
+	_, err := h.archive.Write(ctx, b)
+	return err
+}
+
+// update builds a batch from what it reads, and again each time that has changed
+// before the batch could be stored.
+func (h *HQ) update(ctx context.Context, build func(*archive.Batch) error) error {
+	for {
+		var b archive.Batch
+		if err := build(&b); err != nil {
+			return err
+		}
+		if err := h.write(ctx, &b); !errors.Is(err, archive.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// sleep waits for a time, and reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// signal wakes whoever waits on a channel with room for one, without blocking.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,119 @@
+// Package index is the layout of headquarters' records in the archive: their keys,
+// their encodings, and the lists that make alerts searchable.
+//
+// Any machine may change any record. A change of an alert is conditional on the
+// bytes that were read, so no machine needs a lock or a lease.
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/report"
+)
+
+// Table is the first byte of a key.
+type Table byte
+
+// The tables, and what follows in their keys. They are stored, so never renumber one.
+const (
+	Alerts   Table = 'a' // id: Row.
+	Lists    Table = 'l' // term, time, id: the facts that never change.
+	Sheets   Table = 's' // end of its span, digest: picture.Sheet.
+	Deriveds Table = 'd' // alert id, digest: picture.Derived.
+	Reviews  Table = 'v' // snapshot: web.Review.
+	Cuts     Table = 'x' // farm, cut id: report.Cut.
+	Shelves  Table = 'h' // shelf id: report.Shelf.
+
+	Config        Table = 'c' // report.Config.
+	ConfigVersion Table = 'n' // Its version alone, for conditions.
+	Rules         Table = 'r' // id, version: web.RuleChange.
+	Catalogs      Table = 'k' // version: catalog.Catalog.
+	Policy        Table = 'p' // web.Policy.
+	Web           Table = 'w' // Package web's own key.
+
+	Farms    Table = 'f' // farm: its link and latest status.
+	Coverage Table = 'g' // farm: its rules' status.
+	Machines Table = 'm' // name: a headquarters machine's own report.
+
+	HookEvents Table = 'e' // webhook, time, alert id, event: alert ids.
+	HookPosts  Table = 'o' // webhook: the message being delivered.
+)
+
+// Key builds a key whose numbers sort by value.
+func (t Table) Key(numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 1+8*len(numbers)), byte(t))
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// Named builds a key that ends in a name.
+func (t Table) Named(name string, numbers ...uint64) []byte {
+	return append(t.Key(numbers...), name...)
+}
+
+// Range is the keys that start with the numbers.
+func (t Table) Range(numbers ...uint64) archive.Range { return archive.Prefix(t.Key(numbers...)) }
+
+// Number returns the first number of a key.
+func Number(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// Reader is the reading half of the archive's key-value index.
+type Reader interface {
+	Get(key []byte) ([]byte, bool, error)
+	Scan(r archive.Range, visit func(key, value []byte) bool) error
+	ScanBack(r archive.Range, visit func(key, value []byte) bool) error
+}
+
+// Record is a decoded record with the bytes that it was read from.
+type Record[T any] struct {
+	Key, Raw []byte
+	Value    *T // Nil if there is none.
+}
+
+// Unchanged is the condition that the record is still as it was read.
+func (r Record[T]) Unchanged() archive.Condition {
+	return archive.Condition{Key: r.Key, Value: r.Raw, Absent: r.Value == nil}
+}
+
+// Decode makes a Record of bytes, and keeps them.
+func Decode[T any](key, raw []byte) (Record[T], error) {
+	value := new(T)
+	if err := report.Unmarshal(raw, value); err != nil {
+		return Record[T]{Key: key}, fmt.Errorf("record %q: %w", key, err)
+	}
+	return Record[T]{key, raw, value}, nil
+}
+
+// Get reads one record.
+func Get[T any](from Reader, key []byte) (Record[T], error) {
+	raw, found, err := from.Get(key)
+	if err != nil || !found {
+		return Record[T]{Key: key}, err
+	}
+	return Decode[T](key, raw)
+}
+
+// All reads the records in a range, by rising key.
+func All[T any](from Reader, r archive.Range) ([]Record[T], error) {
+	var out []Record[T]
+	var failed error
+	err := from.Scan(r, func(key, raw []byte) bool {
+		var record Record[T]
+		record, failed = Decode[T](append([]byte(nil), key...), append([]byte(nil), raw...))
+		out = append(out, record)
+		return failed == nil
+	})
+	if failed != nil {
+		return nil, failed
+	}
+	return out, err
+}
+
+// Set adds a record to a batch.
+func Set(b *archive.Batch, key []byte, record any) {
+	b.Set = append(b.Set, archive.Pair{Key: key, Value: report.Marshal(record)})
+}

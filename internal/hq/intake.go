@@ -1,0 +1,233 @@
+package hq
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/hook"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/judge"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	rowsPerBatch       = 256
+	pieceBytesPerBatch = 1 << 20
+	// pieceBytesPerTurn is how much is decoded in one turn on a processor.
+	pieceBytesPerTurn = 32 << 10
+
+	// recordWithin leaves room, inside the five minutes promised, for a failover and
+	// for the verdict to cross the link.
+	recordWithin = 5*sample.Minute - 6*sample.Second
+	// lateDetector is how much of the five minutes a detector's own lag can use up.
+	lateDetector = sample.Minute
+)
+
+// changeRows edits some of the farm's alerts in one batch. edit returns nil to leave
+// a row alone, and finish, if set, adds to the batch last. The farm then hears the
+// verdicts that the rows already had.
+func (s *session) changeRows(ids []report.AlertID,
+	edit func(i int, row index.Record[index.Row], b *archive.Batch) (*index.Row, error), finish func(*archive.Batch, []*index.Row) error,
+) error {
+	var known *verdicts
+	err := s.update(s.ctx, func(b *archive.Batch) error {
+		known = newVerdicts()
+		var added []*index.Row
+		for i, id := range ids {
+			row, err := index.GetRow(s.archive, id)
+			if err != nil {
+				return err
+			}
+			if row.Value != nil && row.Value.Alert.Farm != s.farm {
+				continue
+			}
+			after, err := edit(i, row, b)
+			if err != nil {
+				return err
+			}
+			if known.add(row); after != nil {
+				if index.PutRow(b, row, after); row.Value == nil {
+					added = append(added, after)
+				}
+			}
+		}
+		if finish == nil {
+			return nil
+		}
+		return finish(b, added)
+	})
+	if err == nil && len(known.list) > 0 {
+		s.send(&report.Down{Verdicts: known.list})
+	}
+	return err
+}
+
+func (s *session) storeAlerts(alerts []report.Alert) error {
+	latest := map[report.AlertID]*report.Alert{}
+	var ids []report.AlertID
+	for i := range alerts {
+		a := &alerts[i]
+		if a.Farm != s.farm {
+			return fmt.Errorf("farm %d sent an alert of farm %d", s.farm, a.Farm)
+		}
+		if a.Severity < plan.Warn || a.Severity > plan.Critical || a.Time <= 0 || a.Time >= sample.Forever {
+			return fmt.Errorf("alert %s has an impossible severity or time", a.ID())
+		}
+		id := a.ID()
+		if have := latest[id]; have == nil {
+			ids, latest[id] = append(ids, id), a
+		} else if supersedes(a, have) {
+			latest[id] = a
+		}
+	}
+	var batches errgroup.Group
+	batches.SetLimit(4)
+	for ids := range slices.Chunk(ids, rowsPerBatch) {
+		batches.Go(func() error {
+			return s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
+				if row.Value == nil {
+					return s.newRow(latest[ids[i]])
+				}
+				return revisedRow(row.Value, latest[ids[i]]), nil
+			}, func(b *archive.Batch, added []*index.Row) error {
+				hook.QueueRaised(b, s.Policy(), added)
+				return s.addCuts(b, added)
+			})
+		})
+	}
+	return batches.Wait()
+}
+
+func supersedes(a, old *report.Alert) bool {
+	if (a.Snapshot == "") != (old.Snapshot == "") {
+		return a.Snapshot != ""
+	}
+	return a.Rev > old.Rev
+}
+
+func (s *session) newRow(a *report.Alert) (*index.Row, error) {
+	now := sample.Now()
+	began := min(max(a.Time, a.Raised-lateDetector), now)
+	row := &index.Row{Alert: *a, Received: now, Due: max(began, s.opened) + recordWithin, Open: true}
+	switch _, _, err := s.ruleOf(a); {
+	case isUnknown(err):
+		// Nobody can say what its snapshot should hold, but the alert must not vanish.
+		s.log.Error("stored an alert without a snapshot", "alert", a.ID(), "error", err)
+		row.Open, row.Revisions = false, []index.Revision{{State: report.Partial, Saved: now}}
+	case err != nil:
+		return nil, err
+	}
+	return row, nil
+}
+
+// revisedRow takes in what the farm has since learnt, or returns nil if that is nothing.
+func revisedRow(old *index.Row, a *report.Alert) *index.Row {
+	if !supersedes(a, &old.Alert) {
+		return nil
+	}
+	row := *old
+	have := &row.Alert
+	if have.Snapshot == "" {
+		have.Snapshot, have.Shelved = a.Snapshot, a.Shelved
+	}
+	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked, have.Ack = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked, a.Ack
+	// A complete record keeps the seals that it was checked against.
+	if old.Latest().State != report.Complete && !judge.SameSeals(have.Seals, a.Seals) {
+		have.Seals = a.Seals
+		row.Open = row.Open || old.Latest().Derived != nil
+	}
+	row.Actions = slices.DeleteFunc(slices.Clone(row.Actions), func(action report.Action) bool {
+		return action.Clear && a.Cleared != 0 || !action.Clear && a.Ack != nil
+	})
+	return &row
+}
+
+// storePieces decodes and checks each piece, and stores it with its summary.
+func (s *session) storePieces(pieces []report.Piece) error {
+	pieces = slices.DeleteFunc(pieces, func(p report.Piece) bool { return p.Span.Empty() })
+	var batches errgroup.Group
+	for _, some := range bySize(pieces, pieceBytesPerBatch) {
+		batches.Go(func() error {
+			b := archive.Batch{Pieces: make([]archive.FarmPiece, len(some))}
+			var turns errgroup.Group
+			var unreadable atomic.Pointer[error]
+			next := b.Pieces
+			for _, few := range bySize(some, pieceBytesPerTurn) {
+				out := next[:len(few)]
+				next = next[len(few):]
+				if err := s.cpu.Acquire(s.ctx, 1); err != nil {
+					break
+				}
+				turns.Go(func() error {
+					defer s.cpu.Release(1)
+					for i := range few {
+						summary, err := picture.Summarize(&few[i])
+						if err != nil {
+							unreadable.Store(&err)
+						}
+						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: report.Marshal(summary)}
+					}
+					return nil
+				})
+			}
+			_ = turns.Wait()
+			if err := s.ctx.Err(); err != nil {
+				return err
+			}
+			if err := unreadable.Load(); err != nil {
+				s.log.Error("stored a piece as a gap", "farm", s.farm, "error", *err)
+			}
+			defer s.piecesStored.Store(true)
+			return s.write(s.ctx, &b)
+		})
+	}
+	return batches.Wait()
+}
+
+// bySize divides pieces into slices of about a size.
+func bySize(pieces []report.Piece, size int) [][]report.Piece {
+	const overhead = 256 // Even a piece with no data takes some work and room.
+	var out [][]report.Piece
+	from, bytes := 0, 0
+	for i := range pieces {
+		if bytes += len(pieces[i].Data) + overhead; bytes >= size || i == len(pieces)-1 {
+			out, from, bytes = append(out, pieces[from:i+1]), i+1, 0
+		}
+	}
+	return out
+}
+
+// storeShelves takes in the farm's shelves. It can change only those that are for it alone.
+func (s *session) storeShelves(shelves []report.Shelf) error {
+	if len(shelves) == 0 {
+		return nil
+	}
+	if err := s.update(s.ctx, func(b *archive.Batch) error {
+		for _, shelf := range shelves {
+			old, err := index.Get[report.Shelf](s.archive, index.Shelves.Named(shelf.ID))
+			if err != nil {
+				return err
+			}
+			if shelf.Farm == s.farm && (old.Value == nil || old.Value.Farm == s.farm && old.Value.Changed < shelf.Changed) {
+				b.If = append(b.If, old.Unchanged())
+				index.Set(b, old.Key, shelf)
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return s.tell(func() error {
+		for _, shelf := range shelves {
+			s.steward.shelved[shelf.ID] = delivery{version: int64(shelf.Changed), confirmed: true}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,135 @@
+package judge
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// deriveTogether is how many alerts are recomputed in one turn on a processor.
+const deriveTogether = 16
+
+// derived is an alert's recomputed steps.
+type derived struct {
+	version int  // The job's derivedVersion.
+	whole   bool // Nothing is missing, so it is final.
+	blob         // Without its Value once that is stored.
+}
+
+// blob is a stored record whose key ends in a digest of its value, so that storing
+// it again changes nothing.
+type blob archive.Pair
+
+func newBlob(table index.Table, number uint64, record any) blob {
+	value := report.Pack(record)
+	sum := sha256.Sum256(value)
+	return blob{Key: append(table.Key(number), sum[:16]...), Value: value}
+}
+
+// derive recomputes the steps of jobs. Those with the same causes decode them once.
+func (j *Judge) derive(jobs []*job) {
+	byCauses := map[*block][]*job{}
+	for _, job := range jobs {
+		job.busy = true
+		byCauses[job.blocks[0]] = append(byCauses[job.blocks[0]], job)
+	}
+	for b, like := range byCauses {
+		causes := &causes{source: j.source, span: b.part.Span, runs: map[picture.Place]func() ([]byte, error){}}
+		sheet := j.explained(b)
+		for some := range slices.Chunk(like, deriveTogether) {
+			j.deriveSome(some, sheet, causes)
+		}
+	}
+}
+
+func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
+	scopes, results := make([]picture.Scope, len(jobs)), make([]*derived, len(jobs))
+	early := make([]bool, len(jobs))
+	for i, job := range jobs {
+		scopes[i] = *job.scope
+		scopes[i].Alert = &job.row.Value.Alert
+		results[i], early[i] = &derived{version: job.derivedVersion()}, job.standing > lost
+	}
+	j.start("recompute a rule's steps", func() error {
+		// What must wait for other streams is stored now, so that it takes no memory
+		// meanwhile. The rest saves a write by going with its record.
+		var batch archive.Batch
+		if err := j.compute(func() error {
+			for i, result := range results {
+				d, err := picture.Derive(&scopes[i], sheet, causes.read)
+				if err != nil {
+					return err
+				}
+				result.whole, result.blob = len(d.Missing) == 0, newBlob(index.Deriveds, uint64(jobs[i].id), d)
+				if early[i] {
+					batch.Set, result.Value = append(batch.Set, archive.Pair(result.blob)), nil
+				}
+			}
+			return nil
+		}); err != nil || len(batch.Set) == 0 {
+			return err
+		}
+		_, err := j.Archive.Write(j.ctx, &batch)
+		return err
+	}, func(ok bool) {
+		for i, job := range jobs {
+			if ok {
+				job.derived = results[i]
+			}
+			j.release(job)
+		}
+	})
+}
+
+// explained is a block's sheet with the true reason for what has not arrived.
+func (j *Judge) explained(b *block) *picture.Sheet {
+	if len(b.flaws) == 0 || b.flaws[0].standing < unheard {
+		return b.sheet
+	}
+	sheet := &picture.Sheet{Holes: slices.Clone(b.sheet.Holes), Clocks: b.sheet.Clocks}
+	sheet.Explain(j.Explain)
+	return sheet
+}
+
+// causes decodes each group of a block once, for several goroutines.
+type causes struct {
+	source picture.Source
+	span   sample.Span
+
+	mu   sync.Mutex
+	runs map[picture.Place]func() ([]byte, error)
+}
+
+func (c *causes) read(place picture.Place) ([]byte, error) {
+	c.mu.Lock()
+	read := c.runs[place]
+	if read == nil {
+		read = once(func() ([]byte, error) { return picture.ReadRuns(c.source, place, c.span) })
+		c.runs[place] = read
+	}
+	c.mu.Unlock()
+	return read()
+}
+
+// once is sync.OnceValues for an f that may wait for the network, where a mutex must not be held.
+func once(f func() ([]byte, error)) func() ([]byte, error) {
+	var data []byte
+	var err error
+	first, done := make(chan struct{}, 1), make(chan struct{})
+	first <- struct{}{}
+	return func() ([]byte, error) {
+		select {
+		case <-first:
+			data, err = f()
+			close(done)
+		case <-done:
+		}
+		return data, err
+	}
+}

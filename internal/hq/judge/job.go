@@ -1,0 +1,163 @@
+package judge
+
+import (
+	"reflect"
+
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// openGrace is how long gaps that may yet be filled delay a partial record. A
+	// blip then ends as one complete record.
+	openGrace = 10 * sample.Second
+	// While data trickles in, the time between two revisions doubles from firstPause to longestPause.
+	firstPause, longestPause = 15 * sample.Second, 30 * sample.Minute
+	// giveUp is how long after its last revision an alert stops waiting in memory.
+	giveUp = 30 * 24 * sample.Hour
+)
+
+// job is one alert that may get another revision.
+type job struct {
+	id     report.AlertID
+	row    index.Record[index.Row]
+	scope  *picture.Scope
+	blocks []*block // One for each of scope.Parts.
+	seals  int      // Counts changes to the alert's seals.
+
+	busy bool        // Its steps are being recomputed, or its record written.
+	wake sample.Time // When to consider it again, if nothing else happens.
+
+	standing  standing    // As decide last found it.
+	gapsSince sample.Time // When nothing but gaps was first left.
+	saved     int         // The version at the last attempt that saved, or found nothing new.
+	derived   *derived
+}
+
+// row takes in the latest of an alert.
+func (j *Judge) row(row index.Record[index.Row]) {
+	id := report.AlertID(index.Number(row.Key))
+	old := j.jobs[id]
+	switch {
+	case old != nil && row.Value.Open:
+		if !SameSeals(old.row.Value.Alert.Seals, row.Value.Alert.Seals) {
+			old.seals++
+		}
+		old.row, j.touched[old] = row, struct{}{}
+	case old != nil:
+		delete(j.jobs, id)
+		delete(j.touched, old)
+		for _, b := range old.blocks {
+			j.leave(old, b)
+		}
+	case row.Value.Open:
+		scope, err := j.Scope(&row.Value.Alert)
+		if err != nil {
+			j.stop(err)
+			return
+		}
+		fresh := &job{id: id, row: row, scope: scope, saved: -1}
+		for i := range scope.Parts {
+			fresh.blocks = append(fresh.blocks, j.join(fresh, &scope.Parts[i]))
+		}
+		j.jobs[id], j.touched[fresh] = fresh, struct{}{}
+	}
+}
+
+// SameSeals reports whether two lists of seals say the same.
+func SameSeals(a, b []report.Seal) bool {
+	return len(a) == len(b) && (len(a) == 0 || reflect.DeepEqual(a, b))
+}
+
+// release ends a job's work in the background.
+func (j *Judge) release(done *job) {
+	if done.busy = false; j.jobs[done.id] == done {
+		j.touched[done] = struct{}{}
+	}
+}
+
+type action int
+
+const (
+	wait action = iota
+	deriveSteps
+	saveRecord
+)
+
+// version changes whenever anything that the job's record depends on does.
+func (job *job) version() int {
+	n := job.seals
+	for _, b := range job.blocks {
+		n += b.version
+	}
+	return n
+}
+
+func (job *job) derivedVersion() int { return job.seals + job.blocks[0].version }
+
+// sealed reports whether every step has had its last marker.
+func (job *job) sealed() bool {
+	seals := job.row.Value.Alert.Seals
+	for i := range job.scope.Rule.Plan.Steps {
+		if i >= len(seals) || seals[i].Through < job.scope.Window.To && !seals[i].Ended {
+			return false
+		}
+	}
+	return true
+}
+
+func (job *job) needsDeriving() bool {
+	d := job.derived
+	return len(job.scope.Rule.Plan.Steps) > 0 && (d == nil || !d.whole && d.version != job.derivedVersion())
+}
+
+// decide says what to do with a job now or, to wait, until when.
+func (job *job) decide(now sample.Time) (action, sample.Time) {
+	var causes standing
+	job.standing = whole
+	for i, b := range job.blocks {
+		if !b.ready() {
+			return wait, sample.Forever
+		}
+		if job.standing = max(job.standing, b.standing(job.scope.Parts[i].Span)); i == 0 {
+			causes = job.standing
+		}
+	}
+	sealed := job.sealed()
+	at := job.recordAt(now, sealed)
+	switch {
+	case job.needsDeriving() && (at <= now || sealed && causes <= lost):
+		return deriveSteps, 0
+	case at <= now:
+		return saveRecord, 0
+	}
+	return wait, at
+}
+
+// recordAt is when the job's next record should be written, if nothing changes.
+func (job *job) recordAt(now sample.Time, sealed bool) sample.Time {
+	row := job.row.Value
+	if sealed && job.standing <= lost {
+		return now
+	}
+	at := row.Due
+	if n := len(row.Revisions); n > 0 {
+		if job.saved == job.version() && job.standing > lost {
+			return row.Latest().Saved + giveUp
+		}
+		at = row.Latest().Saved + min(firstPause<<min(n-1, 16), longestPause)
+	}
+	if !sealed || job.standing == unheard {
+		job.gapsSince = 0
+		return at
+	}
+	if job.gapsSince == 0 {
+		job.gapsSince = now
+	}
+	if len(row.Revisions) > 0 {
+		return max(at, job.gapsSince+openGrace)
+	}
+	return min(at, job.gapsSince+openGrace)
+}

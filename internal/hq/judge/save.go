@@ -1,0 +1,127 @@
+package judge
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A batch of records stays small, so that an alert never waits long behind one.
+const (
+	batchRecords = 256
+	batchBytes   = 2 << 20
+)
+
+// record is one job's next revision, apart from the encoding of its sheets.
+type record struct {
+	job      *job
+	version  int
+	row      index.Record[index.Row]
+	revision index.Revision
+	sheets   []func() blob // Nil for an empty sheet.
+	derived  []byte        // Unless it is stored already.
+	givenUp  bool
+}
+
+// save writes the jobs' records, in several batches at once.
+func (j *Judge) save(jobs []*job, now sample.Time) {
+	sheets := map[*block]func() blob{}
+	var records []record
+	size := 0
+	for i, job := range jobs {
+		job.busy = true
+		r := record{job: job, version: job.version(), row: job.row}
+		r.revision = index.Revision{State: report.Partial, Saved: now, Awaits: job.standing > lost}
+		r.givenUp = len(job.row.Value.Revisions) > 0 && now >= job.row.Value.Latest().Saved+giveUp
+		if job.standing == whole && (job.derived == nil || job.derived.whole) {
+			r.revision.State = report.Complete
+		}
+		if job.derived != nil {
+			r.revision.Derived, r.derived = job.derived.Key, job.derived.Value
+		}
+		for part, b := range job.blocks {
+			if len(b.sheet.Clocks) == 0 && b.standing(job.scope.Parts[part].Span) == whole {
+				continue
+			}
+			if sheets[b] == nil {
+				sheet, end := j.explained(b), uint64(b.part.Span.To)
+				sheets[b] = sync.OnceValue(func() blob { return newBlob(index.Sheets, end, sheet) })
+			}
+			if r.sheets == nil {
+				r.sheets = make([]func() blob, len(job.blocks))
+			}
+			r.sheets[part] = sheets[b]
+		}
+		records, size = append(records, r), size+len(r.derived)
+		if len(records) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
+			j.write(records)
+			records, size = nil, 0
+		}
+	}
+}
+
+func (j *Judge) write(records []record) {
+	j.start("save snapshot records", func() error {
+		var batch archive.Batch
+		var revised []*index.Row
+		stored := map[string]bool{}
+		for i := range records {
+			if row := records[i].addTo(&batch, stored); row != nil {
+				revised = append(revised, row)
+			}
+		}
+		if len(batch.If) == 0 {
+			return nil
+		}
+		j.Saving(&batch, revised)
+		_, err := j.Archive.Write(j.ctx, &batch)
+		return err
+	}, func(ok bool) {
+		for _, r := range records {
+			if ok {
+				if r.job.saved = r.version; r.derived != nil {
+					r.job.derived.Value = nil
+				}
+			}
+			j.release(r.job)
+		}
+	})
+}
+
+// addTo adds the record to a batch, and returns the alert's row if it has a new revision.
+func (r *record) addTo(batch *archive.Batch, stored map[string]bool) *index.Row {
+	var blobs []blob
+	for _, encode := range r.sheets {
+		var sheet blob
+		if encode != nil {
+			sheet = encode()
+			blobs = append(blobs, sheet)
+		}
+		r.revision.Sheets = append(r.revision.Sheets, sheet.Key)
+	}
+	row := *r.row.Value
+	row.Open = r.revision.Awaits && !r.givenUp
+	if last := row.Latest(); last.State == r.revision.State && bytes.Equal(last.Derived, r.revision.Derived) &&
+		slices.EqualFunc(last.Sheets, r.revision.Sheets, bytes.Equal) {
+		if !row.Open {
+			index.PutRow(batch, r.row, &row)
+		}
+		return nil
+	}
+	if r.derived != nil {
+		blobs = append(blobs, blob{Key: r.revision.Derived, Value: r.derived})
+	}
+	for _, b := range blobs {
+		if !stored[string(b.Key)] {
+			stored[string(b.Key)], batch.Set = true, append(batch.Set, archive.Pair(b))
+		}
+	}
+	row.Revisions = append(slices.Clip(row.Revisions), r.revision)
+	index.PutRow(batch, r.row, &row)
+	return &row
+}

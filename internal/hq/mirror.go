@@ -1,0 +1,223 @@
+package hq
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// mirror holds the archive's small records that are read all the time, decoded.
+type mirror struct {
+	mu   sync.Mutex // Orders loading and applying.
+	view atomic.Pointer[view]
+}
+
+// view is replaced, never changed.
+type view struct {
+	config  *report.Config
+	policy  web.Policy
+	shelves []report.Shelf
+	farms   map[int]*farmRecord
+}
+
+// firstConfig is in force until the first edit. It has the reference turbine and no farms.
+func firstConfig() *report.Config {
+	return &report.Config{Version: 1, Catalog: catalog.Reference(0, 0)}
+}
+
+// view returns nil until the machine has caught up with the archive.
+func (h *HQ) view() *view { return h.mirror.view.Load() }
+
+// load fills the mirror, if it is empty.
+func (h *HQ) load() error {
+	h.mirror.mu.Lock()
+	defer h.mirror.mu.Unlock()
+	if h.view() != nil {
+		return nil
+	}
+	v := &view{config: firstConfig(), farms: map[int]*farmRecord{}}
+	farms, err := index.All[farmRecord](h.archive, index.Farms.Range())
+	if err != nil {
+		return err
+	}
+	for _, farm := range farms {
+		v.farms[int(index.Number(farm.Key))] = farm.Value
+	}
+	for _, table := range []index.Table{index.Config, index.Policy, index.Shelves} {
+		if err := h.reread(v, table); err != nil {
+			return err
+		}
+	}
+	h.mirror.view.Store(v)
+	return nil
+}
+
+func (h *HQ) reread(v *view, table index.Table) error {
+	switch table {
+	case index.Config:
+		config, err := index.Get[report.Config](h.archive, table.Key())
+		if config.Value != nil {
+			v.config = config.Value
+		}
+		return err
+	case index.Policy:
+		policy, err := index.Get[web.Policy](h.archive, table.Key())
+		if policy.Value != nil {
+			v.policy = *policy.Value
+		}
+		return err
+	}
+	shelves, err := index.All[report.Shelf](h.archive, table.Range())
+	v.shelves = make([]report.Shelf, len(shelves))
+	for i, shelf := range shelves {
+		v.shelves[i] = *shelf.Value
+	}
+	return err
+}
+
+// applied follows one batch of the archive. It runs before the batch's Write returns.
+func (h *HQ) applied(a archive.Applied) {
+	if a.Batch == nil {
+		h.startAfresh()
+		return
+	}
+	var touched [256]bool
+	for _, pair := range a.Batch.Set {
+		touched[pair.Key[0]] = true
+	}
+	for _, key := range a.Batch.Delete {
+		touched[key[0]] = true
+	}
+	changes, err := index.Changes(a.Batch)
+	if err == nil {
+		err = h.updateMirror(a.Batch, &touched)
+	}
+	if err != nil {
+		h.log.Error("could not follow the archive", "error", err)
+		h.startAfresh()
+		return
+	}
+	if j := h.judge.Load(); j != nil {
+		j.Applied(changes, a.Batch.Pieces)
+	}
+	h.announce(changes)
+	if touched[index.Config] || touched[index.Shelves] || touched[index.Cuts] {
+		for _, s := range h.allSessions() {
+			signal(s.wake)
+		}
+	}
+	if touched[index.HookEvents] {
+		signal(h.hookEvents)
+	}
+	if len(a.Batch.Note) > 0 {
+		h.noted(a.Batch.Note)
+	}
+}
+
+func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
+	if !touched[index.Config] && !touched[index.Policy] && !touched[index.Shelves] && !touched[index.Farms] {
+		return nil
+	}
+	h.mirror.mu.Lock()
+	defer h.mirror.mu.Unlock()
+	if h.view() == nil {
+		return nil
+	}
+	v := *h.view()
+	for _, table := range []index.Table{index.Config, index.Policy, index.Shelves} {
+		if touched[table] {
+			if err := h.reread(&v, table); err != nil {
+				return err
+			}
+		}
+	}
+	for _, pair := range b.Set {
+		if index.Table(pair.Key[0]) == index.Farms {
+			farm, err := index.Decode[farmRecord](pair.Key, pair.Value)
+			if err != nil {
+				return err
+			}
+			v.farms = maps.Clone(v.farms)
+			v.farms[int(index.Number(pair.Key))] = farm.Value
+		}
+	}
+	h.mirror.view.Store(&v)
+	return nil
+}
+
+// startAfresh drops all that was built by following the archive.
+func (h *HQ) startAfresh() {
+	h.mirror.mu.Lock()
+	h.mirror.view.Store(nil)
+	h.mirror.mu.Unlock()
+	if j := h.judge.Load(); j != nil {
+		j.Skipped()
+	}
+	h.dropSessions(errCatchingUp)
+}
+
+// announce tells the feed and the farms of changed alerts.
+func (h *HQ) announce(changes []index.Change) {
+	verdicts := map[int]*verdicts{}
+	for _, c := range changes {
+		after := c.After.Value
+		if c.Before == nil {
+			h.feed.Publish(nil, after.View())
+		} else {
+			h.feed.Publish(new(c.Before.View()), after.View())
+		}
+		farm := after.Alert.Farm
+		if len(after.Revisions) > 0 && (c.Before == nil || len(c.Before.Revisions) != len(after.Revisions)) {
+			if verdicts[farm] == nil {
+				verdicts[farm] = newVerdicts()
+			}
+			verdicts[farm].add(c.After)
+		}
+		if len(after.Actions) > 0 {
+			if s := h.session(farm); s != nil {
+				s.actionsChanged.Store(true)
+				signal(s.wake)
+			}
+		}
+	}
+	for farm, v := range verdicts {
+		if s := h.session(farm); s != nil {
+			s.send(&report.Down{Verdicts: v.list})
+		}
+	}
+}
+
+// verdicts gathers alerts whose latest records say the same.
+type verdicts struct {
+	list  []report.Verdict
+	index map[verdictKey]int
+}
+
+type verdictKey struct {
+	state    report.State
+	revision int
+	saved    int64
+}
+
+func newVerdicts() *verdicts { return &verdicts{index: map[verdictKey]int{}} }
+
+// add includes an alert, if it has a record.
+func (v *verdicts) add(row index.Record[index.Row]) {
+	if row.Value == nil || len(row.Value.Revisions) == 0 {
+		return
+	}
+	latest := row.Value.Latest()
+	key := verdictKey{latest.State, len(row.Value.Revisions), int64(latest.Saved)}
+	i, ok := v.index[key]
+	if !ok {
+		i = len(v.list)
+		v.index[key], v.list = i, append(v.list, report.Verdict{State: key.state, Revision: key.revision, Saved: latest.Saved})
+	}
+	v.list[i].Alerts = append(v.list[i].Alerts, report.AlertID(index.Number(row.Key)))
+}

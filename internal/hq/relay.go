@@ -1,0 +1,182 @@
+package hq
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const relayEvery = 2 * sample.Second
+
+// relayState is what a farm was last told of other farms' needs.
+type relayState struct {
+	at      sample.Time
+	cuts    []byte // The ids and revisions that were sent.
+	checked sample.Time
+
+	// origins has, for each rule that saves this farm's streams, the other farms that run it.
+	origins map[int][]int
+	config  int // The version that origins was made for.
+}
+
+func savesOtherFarms(r plan.Related) bool { return r.From == plan.Farms }
+
+// addCuts adds to the batch that stores new alerts what they ask of other farms. A
+// waiver covers only acknowledged alerts, so it can never be stored before their cuts.
+func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
+	type entry struct {
+		index.Record[report.Cut]
+		cut report.Cut
+	}
+	var entries []*entry
+	for _, row := range added {
+		if !row.Open {
+			continue
+		}
+		rule, cat, err := s.ruleOf(&row.Alert)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(rule.Plan.Related, savesOtherFarms) {
+			continue
+		}
+		id := cmp.Or(row.Alert.Snapshot, row.Alert.ID().String())
+		for _, part := range picture.NewScope(&row.Alert, rule, cat).Parts {
+			if part.Farm == s.farm || len(part.Turbines) == 0 {
+				continue
+			}
+			key := index.Cuts.Named(id, uint64(part.Farm))
+			i := slices.IndexFunc(entries, func(e *entry) bool { return bytes.Equal(e.Key, key) })
+			if i < 0 {
+				old, err := index.Get[report.Cut](s.archive, key)
+				if err != nil {
+					return err
+				}
+				e := &entry{old, report.Cut{ID: id}}
+				if old.Value != nil {
+					e.cut = *old.Value
+				}
+				// A cut that was settled and deleted can come back, and must not repeat a Rev.
+				e.cut.Rev = max(e.cut.Rev+1, int(sample.Now()/1000))
+				i, entries = len(entries), append(entries, e)
+			}
+			entries[i].cut.Parts = widen(entries[i].cut.Parts, part)
+		}
+	}
+	for _, e := range entries {
+		b.If = append(b.If, e.Unchanged())
+		index.Set(b, e.Key, e.cut)
+	}
+	return nil
+}
+
+// widen adds a part, or widens the span of one with the same streams.
+func widen(parts []plan.Part, part plan.Part) []plan.Part {
+	for i := range parts {
+		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {
+			parts[i].Span = parts[i].Span.Hull(part.Span)
+			return parts
+		}
+	}
+	return append(parts, part)
+}
+
+// supplyRelay sends the farm its cuts with the waivers of v. The cuts are read after v
+// was, so they include every one that those waivers have passed.
+func (s *session) supplyRelay(v *view, now sample.Time) error {
+	state := &s.steward.relay
+	if state.config != v.config.Version {
+		state.config, state.origins = v.config.Version, origins(v.config, s.farm)
+	}
+	records, err := index.All[report.Cut](s.archive, index.Cuts.Range(uint64(s.farm)))
+	if err != nil {
+		return err
+	}
+	if len(records) > 0 && now-state.checked >= relayEvery && (s.piecesStored.Swap(false) || now-state.checked >= 5*relayEvery) {
+		state.checked = now
+		if records, err = s.dropSettled(v.config.Catalog, records); err != nil {
+			return err
+		}
+	}
+	relay := &report.Relay{At: max(now, state.at+1), Waivers: map[int]sample.Time{}}
+	var listed []byte
+	for _, record := range records {
+		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
+	}
+	if state.at != 0 && bytes.Equal(listed, state.cuts) && (len(state.origins)+len(records) == 0 || now-state.at < relayEvery) {
+		return nil
+	}
+	for rule, farms := range state.origins {
+		lowest := now
+		for _, farm := range farms {
+			if record := v.farms[farm]; record != nil {
+				lowest = min(lowest, record.Waivers[rule])
+			} else {
+				lowest = 0
+			}
+		}
+		relay.Waivers[rule] = lowest
+	}
+	state.at, state.cuts = relay.At, listed
+	s.send(&report.Down{Relay: relay})
+	return nil
+}
+
+func origins(config *report.Config, farm int) map[int][]int {
+	out := map[int][]int{}
+	for i := range config.Rules {
+		rule := &config.Rules[i]
+		if !slices.ContainsFunc(rule.Plan.Related, func(r plan.Related) bool { return savesOtherFarms(r) && slices.Contains(r.Farms, farm) }) {
+			continue
+		}
+		out[rule.ID] = nil
+		for _, other := range config.Catalog.Farms {
+			if other.ID != farm && len(rule.Plan.Watched(config.Catalog, other.ID)) > 0 {
+				out[rule.ID] = append(out[rule.ID], other.ID)
+			}
+		}
+	}
+	return out
+}
+
+// dropSettled deletes the cuts of which the farm has sent everything, and returns the others.
+func (s *session) dropSettled(cat *catalog.Catalog, records []index.Record[report.Cut]) ([]index.Record[report.Cut], error) {
+	var wanted sample.Spans
+	for _, record := range records {
+		for _, part := range record.Value.Parts {
+			wanted = wanted.Add(part.Span)
+		}
+	}
+	haves, err := s.archive.Have(s.farm, wanted)
+	if err != nil {
+		return nil, err
+	}
+	settled := map[sample.Group]sample.Spans{}
+	for _, have := range haves {
+		settled[have.Group] = have.Spans
+	}
+	var b archive.Batch
+	var left []index.Record[report.Cut]
+	for _, record := range records {
+		if slices.ContainsFunc(record.Value.Parts, func(part plan.Part) bool {
+			return slices.ContainsFunc(part.Groups(cat), func(g sample.Group) bool { return !settled[g].Covers(part.Span) })
+		}) {
+			left = append(left, record)
+			continue
+		}
+		b.If, b.Delete = append(b.If, record.Unchanged()), append(b.Delete, record.Key)
+	}
+	if err := s.write(s.ctx, &b); !errors.Is(err, archive.ErrConflict) {
+		return left, err
+	}
+	return records, nil // One of them has just grown.
+}

@@ -1,0 +1,158 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+const (
+	day       = 24 * sample.Hour
+	tidyEvery = time.Hour
+	// nearby is more than an alert's causes can reach back.
+	nearby = 6 * sample.Hour
+	// shelfLife is how long an expired shelf is listed. It outlasts a farm's memory of it.
+	shelfLife = 30 * day
+	// sheetSlack is more than a shared sheet's span can differ from one alert's.
+	sheetSlack = sample.Minute
+	// dropsPerBatch keeps deleting from delaying acknowledgements.
+	dropsPerBatch = 256
+)
+
+// tidy deletes what has expired, for as long as ctx lasts.
+func (h *HQ) tidy(ctx context.Context) {
+	for pause := time.Minute; sleep(ctx, pause); pause = tidyEvery {
+		now := sample.Now()
+		err := h.expireShelves(ctx, now)
+		if days := h.Policy().RetentionDays; days > 0 && sample.Time(days) < now/day {
+			err = errors.Join(err, h.expireAlerts(ctx, now-sample.Time(days)*day))
+		}
+		if err != nil && ctx.Err() == nil {
+			h.log.Warn("could not delete all that has expired", "error", err)
+		}
+	}
+}
+
+func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {
+	return h.update(ctx, func(b *archive.Batch) error {
+		shelves, err := index.All[report.Shelf](h.archive, index.Shelves.Range())
+		for _, shelf := range shelves {
+			if now-shelf.Value.Until > shelfLife {
+				b.If, b.Delete = append(b.If, shelf.Unchanged()), append(b.Delete, shelf.Key)
+			}
+		}
+		return err
+	})
+}
+
+// sweep is one pass of retention. Its spans are by farm.
+type sweep struct {
+	*HQ
+	cutoff        sample.Time
+	kept, deleted map[int]sample.Spans
+}
+
+// expireAlerts deletes the alerts that were saved before cutoff, unless they are on
+// hold, active or still being revised. Then it deletes the samples that no other alert
+// needs. In that order, a crash leaves spare samples, and never a snapshot without them.
+func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
+	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}}
+	if err := index.Each(h.archive, index.Every, cutoff+nearby, func(rows []index.Record[index.Row]) error {
+		return s.rows(ctx, rows)
+	}); err != nil {
+		return err
+	}
+	old := sample.Span{To: cutoff}
+	var sheetsKept sample.Spans
+	for _, spans := range s.kept {
+		for _, span := range spans {
+			sheetsKept = sheetsKept.Add(sample.Span{From: span.From - sheetSlack, To: span.To + sheetSlack})
+		}
+	}
+	var b archive.Batch
+	for farm, deleted := range s.deleted {
+		for _, free := range s.kept[farm].Holes(old) {
+			if !deleted.Meets(free) {
+				continue
+			}
+			if err := s.dropPieces(ctx, farm, free); err != nil {
+				return err
+			}
+			for _, span := range sheetsKept.Holes(free) {
+				b.Clear = append(b.Clear, archive.Range{From: index.Sheets.Key(uint64(span.From + 1)), To: index.Sheets.Key(uint64(span.To + 1))})
+			}
+		}
+	}
+	return h.write(ctx, &b)
+}
+
+func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
+	var b archive.Batch
+	reviews := map[string]index.Record[web.Review]{}
+	var going []*picture.Scope
+	for _, record := range rows {
+		row := record.Value
+		scope, err := s.scope(&row.Alert)
+		if isUnknown(err) {
+			scope = &picture.Scope{}
+		} else if err != nil {
+			return err
+		}
+		review, seen := reviews[row.Alert.Snapshot]
+		if !seen {
+			if review, err = index.Get[web.Review](s.archive, index.Reviews.Named(row.Alert.Snapshot)); err != nil {
+				return err
+			}
+			reviews[row.Alert.Snapshot], b.If = review, append(b.If, review.Unchanged())
+		}
+		if review.Value != nil && review.Value.Hold || row.Open || row.View().Cleared == 0 || max(row.Alert.Time, row.Latest().Saved) > s.cutoff {
+			addSpans(s.kept, scope)
+			continue
+		}
+		index.PutRow(&b, record, nil)
+		going = append(going, scope)
+	}
+	into := s.deleted
+	if err := s.write(ctx, &b); errors.Is(err, archive.ErrConflict) {
+		into = s.kept // Someone has just touched one of them. They wait for the next pass.
+	} else if err != nil {
+		return err
+	}
+	for _, scope := range going {
+		addSpans(into, scope)
+	}
+	return nil
+}
+
+func addSpans(byFarm map[int]sample.Spans, scope *picture.Scope) {
+	for _, part := range scope.Parts {
+		if !byFarm[part.Farm].Covers(part.Span) {
+			byFarm[part.Farm] = byFarm[part.Farm].Add(part.Span)
+		}
+	}
+}
+
+func (s *sweep) dropPieces(ctx context.Context, farm int, span sample.Span) error {
+	groups, err := s.archive.Groups(farm)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(groups, dropsPerBatch) {
+		var b archive.Batch
+		for _, g := range some {
+			b.Drop = append(b.Drop, archive.Drop{Farm: farm, Group: g, Span: span})
+		}
+		if err := s.write(ctx, &b); err != nil {
+			return err
+		}
+	}
+	return nil
+}

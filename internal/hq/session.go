@@ -1,0 +1,225 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+const (
+	// workBudget bounds the bytes of one farm's messages that are being handled. It is
+	// half a minute of a link, so pieces keep alerts waiting only if storing has stalled.
+	workBudget = 16 << 20
+	// messageCost is what a message counts for besides its bytes.
+	messageCost = 4 << 10
+)
+
+var errReplaced = errors.New("the farm has a newer connection")
+
+// session is one farm's connection to this machine.
+type session struct {
+	*HQ
+	farm   int
+	conn   transport.Conn
+	opened sample.Time // When the link returned, as far as this machine knows.
+
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	work sync.WaitGroup
+
+	// The session's own goroutine runs what is sent on told, and owns steward.
+	told    chan func() error
+	wake    chan struct{}
+	steward steward
+
+	heard          atomic.Int64 // The time of the last message.
+	actionsChanged atomic.Bool
+	piecesStored   atomic.Bool
+}
+
+func (h *HQ) accept() {
+	for {
+		conn, err := h.opts.Listener.Accept(h.ctx)
+		if err != nil {
+			return
+		}
+		// The farm is whoever the certificate says, and nothing in a message can change that.
+		if peer := conn.Peer(); peer.Role != trust.Edge || peer.Farm <= 0 || h.Ready() != nil {
+			_ = conn.Close()
+			continue
+		}
+		s := &session{
+			HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
+			told: make(chan func() error), wake: make(chan struct{}, 1),
+		}
+		s.ctx, s.end = context.WithCancelCause(h.ctx)
+		s.heard.Store(int64(s.opened))
+		h.mu.Lock()
+		if old := h.sessions[s.farm]; old != nil {
+			old.end(errReplaced)
+		}
+		h.sessions[s.farm] = s
+		h.mu.Unlock()
+		h.work.Go(s.run)
+	}
+}
+
+func (h *HQ) session(farm int) *session {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.sessions[farm]
+}
+
+func (h *HQ) allSessions() []*session {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Values(h.sessions))
+}
+
+func (h *HQ) dropSessions(why error) {
+	for _, s := range h.allSessions() {
+		s.end(why)
+	}
+}
+
+func (s *session) run() {
+	s.log.Info("farm connected", "farm", s.farm, "edge", s.conn.Peer().Name)
+	s.work.Go(func() { s.end(s.receive()) })
+	s.end(s.serve())
+	_ = s.conn.Close()
+	s.work.Wait()
+	s.mu.Lock()
+	if s.sessions[s.farm] == s {
+		delete(s.sessions, s.farm)
+	}
+	s.mu.Unlock()
+	s.log.Info("farm disconnected", "farm", s.farm, "why", context.Cause(s.ctx))
+	s.recordDown()
+}
+
+// receive gives each message a goroutine, so that none waits for another.
+func (s *session) receive() error {
+	budget := semaphore.NewWeighted(workBudget)
+	for {
+		data, err := s.conn.Receive(s.ctx)
+		if err != nil {
+			return err
+		}
+		s.heard.Store(int64(sample.Now()))
+		s.mu.Lock()
+		s.received[s.farm] += int64(len(data))
+		s.mu.Unlock()
+		cost := min(int64(len(data))+messageCost, workBudget)
+		if err := budget.Acquire(s.ctx, cost); err != nil {
+			return err
+		}
+		s.work.Go(func() {
+			defer budget.Release(cost)
+			if err := s.handle(data); err != nil {
+				s.end(err)
+			}
+		})
+	}
+}
+
+// handle stores one message, and only then acknowledges it. After an error the
+// connection ends, and the farm sends again what was not acknowledged.
+func (s *session) handle(data []byte) error {
+	var up report.Up
+	if err := report.Unmarshal(data, &up); err != nil {
+		return err
+	}
+	if err := s.storeAlerts(up.Alerts); err != nil {
+		return fmt.Errorf("store alerts: %w", err)
+	}
+	if err := s.storePieces(up.Pieces); err != nil {
+		return fmt.Errorf("store pieces: %w", err)
+	}
+	if err := s.storeShelves(up.Shelves); err != nil {
+		return fmt.Errorf("store shelves: %w", err)
+	}
+	if up.Answer != nil {
+		if err := s.write(s.ctx, &archive.Batch{Note: report.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {
+			return fmt.Errorf("pass on an answer: %w", err)
+		}
+	}
+	if up.Hello != nil {
+		if err := s.welcome(up.Hello); err != nil {
+			return fmt.Errorf("answer hello: %w", err)
+		}
+	}
+	if up.Status != nil {
+		if err := s.tell(func() error { return s.status(up.Status, up.N != 0) }); err != nil {
+			return fmt.Errorf("store status: %w", err)
+		}
+	}
+	if up.N != 0 {
+		s.send(&report.Down{Saved: []uint64{up.N}})
+	}
+	return nil
+}
+
+// tell runs f in the session's own goroutine, and waits for it.
+func (s *session) tell(f func() error) error {
+	done := make(chan error, 1)
+	select {
+	case s.told <- func() error { err := f(); done <- err; return err }:
+		return <-done
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+// send never blocks. A connection that can take no more is ended.
+func (s *session) send(down *report.Down) {
+	class := transport.Urgent
+	if down.Config != nil || down.Welcome != nil || down.Relay != nil {
+		class = transport.Tail
+	}
+	if err := s.conn.Send(report.Pack(down), class, 0); err != nil {
+		s.end(err)
+	}
+}
+
+func (s *session) welcome(hello *report.Hello) error {
+	// The session's goroutine listens only once it has claimed the farm. That write
+	// shows that this machine has all that any other one acknowledged before.
+	if err := s.tell(func() error { return s.greeted(hello) }); err != nil {
+		return err
+	}
+	var wanted sample.Spans
+	for _, span := range hello.Wanted {
+		wanted = wanted.Add(span)
+	}
+	have, err := s.archive.Have(s.farm, wanted)
+	if err != nil {
+		return err
+	}
+	s.send(&report.Down{Welcome: &report.Welcome{Have: have}})
+	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
+		if err := s.changeRows(ids, func(_ int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
+			if row.Value == nil || row.Value.Open || !row.Value.Latest().Awaits {
+				return nil, nil
+			}
+			reopened := *row.Value // It had stopped waiting for this farm.
+			reopened.Open = true
+			return &reopened, nil
+		}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,261 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/transport"
+)
+
+const (
+	stewardEvery = 500 * time.Millisecond
+	// recordEvery is how often a link's record is written even if it says nothing new,
+	// and silentAfter how old it can be before the link counts as down.
+	recordEvery, silentAfter = 5 * sample.Second, 12 * sample.Second
+	// What the farm has not confirmed is sent again after a pause that doubles from
+	// firstResend to lastResend.
+	firstResend, lastResend = 4 * sample.Second, 10 * sample.Minute
+	// shelfMemory is how long an expired shelf is still sent, since it may have been ended early.
+	shelfMemory = 3 * 24 * sample.Hour
+)
+
+// farmRecord is the state of a farm's link, and its latest status.
+type farmRecord struct {
+	Session     uint64 // Tells one connection's record from another's.
+	Up          bool
+	LastContact sample.Time
+	Config      int
+	Waivers     map[int]sample.Time `cbor:",omitempty"`
+	Health      report.Health
+}
+
+// linkUp is false too if the machine that held the connection has died.
+func (f *farmRecord) linkUp(now sample.Time) bool {
+	return f != nil && f.Up && now-f.LastContact < silentAfter
+}
+
+// steward is what a session knows of its farm's needs.
+type steward struct {
+	greeted  bool
+	record   farmRecord
+	stored   []byte // The record as last written.
+	storedAt sample.Time
+
+	statusAt, healthAt sample.Time
+	coverage           map[int]report.RuleStatus
+	coverageAt         map[int]sample.Time
+
+	config  delivery
+	actions delivery
+	shelved map[string]delivery
+	relay   relayState
+}
+
+// delivery paces the sending of one thing until the farm shows that it has it.
+type delivery struct {
+	version     int64
+	confirmed   bool
+	next, pause sample.Time
+}
+
+// due reports whether a version should be sent now, and notes that it is.
+func (d *delivery) due(version int64, now sample.Time) bool {
+	if version > d.version {
+		*d = delivery{version: version}
+	}
+	if d.confirmed || now < d.next {
+		return false
+	}
+	d.pause = min(max(2*d.pause, firstResend), lastResend)
+	d.next = now + d.pause
+	return true
+}
+
+// serve claims the farm for this connection, and then keeps it supplied.
+func (s *session) serve() error {
+	if err := s.claim(); err != nil {
+		return err
+	}
+	ticker := time.NewTicker(stewardEvery)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case f := <-s.told:
+			err = f()
+		case <-s.wake:
+			err = s.supply()
+		case <-ticker.C:
+			err = s.supply()
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) claim() error {
+	t := &s.steward
+	*t = steward{coverage: map[int]report.RuleStatus{}, coverageAt: map[int]sample.Time{}, shelved: map[string]delivery{}}
+	if err := s.update(s.ctx, func(b *archive.Batch) error {
+		old, err := index.Get[farmRecord](s.archive, index.Farms.Key(uint64(s.farm)))
+		if old.Value != nil {
+			t.record = *old.Value
+		}
+		t.record.Session, t.record.Up, t.record.LastContact = rand.Uint64(), true, s.opened
+		t.stored, t.storedAt = report.Marshal(t.record), s.opened
+		b.If, b.Set = []archive.Condition{old.Unchanged()}, []archive.Pair{{Key: old.Key, Value: t.stored}}
+		return err
+	}); err != nil {
+		return err
+	}
+	coverage, err := index.Get[[]report.RuleStatus](s.archive, index.Coverage.Key(uint64(s.farm)))
+	if coverage.Value != nil {
+		for _, status := range *coverage.Value {
+			t.coverage[status.Rule] = status
+		}
+	}
+	return err
+}
+
+// record writes the farm's record with a batch, unless another connection has claimed the farm.
+func (s *session) record(ctx context.Context, b *archive.Batch) error {
+	t, key := &s.steward, index.Farms.Key(uint64(s.farm))
+	t.record.LastContact = sample.Time(s.heard.Load())
+	next := report.Marshal(t.record)
+	b.If, b.Set = append(b.If, archive.Condition{Key: key, Value: t.stored}), append(b.Set, archive.Pair{Key: key, Value: next})
+	err := s.write(ctx, b)
+	if err == nil {
+		t.stored, t.storedAt = next, sample.Now()
+	} else if errors.Is(err, archive.ErrConflict) {
+		return errReplaced
+	}
+	return err
+}
+
+func (s *session) recordDown() {
+	if s.steward.stored == nil || errors.Is(context.Cause(s.ctx), errReplaced) {
+		return
+	}
+	s.steward.record.Up = false
+	_ = s.record(s.HQ.ctx, &archive.Batch{}) // If this fails, the record soon grows too old to say "up".
+}
+
+func (s *session) greeted(hello *report.Hello) error {
+	t := &s.steward
+	t.greeted = true
+	if t.statusAt == 0 && t.record.Config != hello.Config {
+		t.record.Config, t.storedAt = hello.Config, 0
+	}
+	signal(s.wake)
+	return nil
+}
+
+// status takes in the farm's report on itself. It is written at once if it must be
+// acknowledged, or if someone could be waiting for it.
+func (s *session) status(status *report.Status, durable bool) error {
+	t := &s.steward
+	var b archive.Batch
+	if status.At >= t.statusAt {
+		durable = durable || status.Config != t.record.Config || len(status.Waivers) > 0
+		t.statusAt, t.record.Config, t.record.Waivers = status.At, status.Config, status.Waivers
+	}
+	if status.Health != nil && status.At >= t.healthAt {
+		t.healthAt, t.record.Health, durable = status.At, *status.Health, true
+	}
+	if config := s.Config(); len(status.Rules) > 0 && config != nil {
+		for _, rule := range status.Rules {
+			if status.At >= t.coverageAt[rule.Rule] {
+				t.coverage[rule.Rule], t.coverageAt[rule.Rule] = rule, status.At
+			}
+		}
+		var list []report.RuleStatus
+		for _, id := range slices.Sorted(maps.Keys(t.coverage)) {
+			if status.Config >= config.Version && findRule(config, id) == nil {
+				delete(t.coverage, id)
+				delete(t.coverageAt, id)
+				continue
+			}
+			list = append(list, t.coverage[id])
+		}
+		b.Set, durable = []archive.Pair{{Key: index.Coverage.Key(uint64(s.farm)), Value: report.Pack(list)}}, true
+	}
+	if !durable {
+		return nil
+	}
+	return s.record(s.ctx, &b)
+}
+
+// supply sends the farm whatever it lacks.
+func (s *session) supply() error {
+	t, v, now := &s.steward, s.view(), sample.Now()
+	if v == nil {
+		return errCatchingUp
+	}
+	if !t.greeted {
+		return nil
+	}
+	// A large configuration may still be crossing when the pause ends.
+	if t.record.Config < v.config.Version && (int64(v.config.Version) > t.config.version || s.conn.Queued(transport.Tail, 0) == 0) &&
+		t.config.due(int64(v.config.Version), now) {
+		s.send(&report.Down{Config: v.config})
+	}
+	s.supplyShelves(v.shelves, now)
+	if err := s.supplyActions(now); err != nil {
+		return err
+	}
+	if err := s.supplyRelay(v, now); err != nil {
+		return err
+	}
+	if now-t.storedAt >= recordEvery {
+		return s.record(s.ctx, &archive.Batch{})
+	}
+	return nil
+}
+
+func (s *session) supplyShelves(shelves []report.Shelf, now sample.Time) {
+	var lacking []report.Shelf
+	current := map[string]delivery{}
+	for _, shelf := range shelves {
+		if (shelf.Farm == 0 || shelf.Farm == s.farm) && now-shelf.Until < shelfMemory {
+			d := s.steward.shelved[shelf.ID]
+			if d.due(int64(shelf.Changed), now) {
+				lacking = append(lacking, shelf)
+			}
+			current[shelf.ID] = d
+		}
+	}
+	if s.steward.shelved = current; len(lacking) > 0 {
+		s.send(&report.Down{Shelves: lacking})
+	}
+}
+
+func (s *session) supplyActions(now sample.Time) error {
+	d := &s.steward.actions
+	if s.actionsChanged.Swap(false) {
+		*d = delivery{}
+	}
+	if !d.due(0, now) {
+		return nil
+	}
+	d.confirmed = true
+	return index.Each(s.archive, index.WithActions(s.farm), sample.Forever, func(rows []index.Record[index.Row]) error {
+		var actions []report.Action
+		for _, row := range rows {
+			actions = append(actions, row.Value.Actions...)
+		}
+		d.confirmed = false
+		s.send(&report.Down{Actions: actions})
+		return nil
+	})
+}
