@@ -73,7 +73,7 @@ type HQ struct {
 
 	mu       sync.Mutex
 	sessions map[int]*session // By farm.
-	received map[int]int64 // Bytes, by farm.
+	received map[int]int64    // Bytes, by farm.
 	asks     map[question]chan *report.Answer
 }
 

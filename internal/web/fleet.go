@@ -65,6 +65,7 @@ func (s *Server) fleet(c *call) (any, error) {
 			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
+			ReceivedBytes: f.ReceivedBytes,
 		})
 	}
 	return out, nil

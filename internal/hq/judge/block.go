@@ -27,7 +27,7 @@ type block struct {
 	reach   sample.Span
 	catalog *catalog.Catalog
 	members map[*job]struct{}
-	tracks  map[sample.Group]*picture.Track 
+	tracks  map[sample.Group]*picture.Track
 
 	unread  []sample.Group // Their tracks must be read from the archive.
 	reading bool
@@ -50,10 +50,10 @@ type arrival struct {
 type standing int
 
 const (
-	whole    standing = iota
-	lost              // Only final gaps and flaws in the samples.
-	mayCome           // A gap that the farm has explained, and may yet fill.
-	unheard           // A span that the farm has said nothing of.
+	whole   standing = iota
+	lost             // Only final gaps and flaws in the samples.
+	mayCome          // A gap that the farm has explained, and may yet fill.
+	unheard          // A span that the farm has said nothing of.
 )
 
 // flaw stands for all of a block's holes that spoil the same windows in the same way.

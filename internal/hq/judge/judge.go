@@ -65,11 +65,11 @@ type Judge struct {
 	source  picture.Source
 
 	jobs      map[report.AlertID]*job
-	blocks    map[string][]*block   // By picture.AppendBlock and catalogue version.
-	byTurbine map[turbine][]*block  // For finding the blocks that want a piece.
-	dirty     map[*block]struct{}   // Those whose tracks have changed.
-	touched   map[*job]struct{}     // Those to consider in this round.
-	next      sample.Time           // The earliest of the jobs' waking times, or before it.
+	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
+	byTurbine map[turbine][]*block // For finding the blocks that want a piece.
+	dirty     map[*block]struct{}  // Those whose tracks have changed.
+	touched   map[*job]struct{}    // Those to consider in this round.
+	next      sample.Time          // The earliest of the jobs' waking times, or before it.
 }
 
 type turbine struct{ farm, id int }
