@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -14,36 +13,45 @@ import (
 
 func init() {
 	var asJSON bool
+	var sensors, layout string
 	cmd := &cobra.Command{
 		Use:   "check FILE",
-		Short: "Check a rule, and say it back in plain words",
+		Short: "Check rules, and say each back in plain words",
+		Long:  "Check the rules in FILE (- is standard input), and say each back in plain words.\nThe status is 0 unless a rule is refused.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			in := cmd.InOrStdin()
-			if args[0] != "-" {
-				f, err := os.Open(args[0])
-				if err != nil {
-					return err
-				}
-				defer f.Close()
-				in = f
-			}
-			text, err := io.ReadAll(io.LimitReader(in, 1<<20))
+			cat, err := catalog.Load(sensors, layout)
 			if err != nil {
 				return err
 			}
-			r := lang.Check(string(text), catalog.Reference(14, 90), nil)
-			if asJSON {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(r)
-			} else {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), r.Message)
+			name, in := "standard input", os.Stdin
+			if args[0] != "-" {
+				if in, err = os.Open(args[0]); err != nil {
+					return err
+				}
+				defer in.Close()
+				name = args[0]
 			}
-			if r.Outcome == lang.Stop {
-				return errReported
+			var refused error
+			for i, rule := range lang.Read(in) {
+				r := rule.Check(cat, nil)
+				if r.Outcome == lang.Stop {
+					refused = errReported
+				}
+				if asJSON {
+					err = json.NewEncoder(os.Stdout).Encode(r)
+				} else {
+					_, err = fmt.Print("\n"[:min(i, 1)], rule.Report(name, r))
+				}
+				if err != nil {
+					return err
+				}
 			}
-			return err
+			return refused
 		},
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each rule: outcome (ok, ask or stop), tidy, message and more")
+	cmd.Flags().StringVar(&sensors, "catalog", "", "a sensor sheet (CSV) or a whole catalogue (JSON); by default the reference turbine")
+	cmd.Flags().StringVar(&layout, "layout", "", "a layout sheet (CSV); by default 14 farms of 90 turbines")
 	root.AddCommand(cmd)
 }

@@ -2,42 +2,39 @@ package catalog
 
 import (
 	_ "embed"
-	"encoding/csv"
-	"strconv"
+	"io"
 	"strings"
-
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// referenceSensors is the reference turbine. Its usual ranges are model-labelled.
+//
 //go:embed reference.csv
 var referenceSensors string
 
 const turbinesPerFeeder = 10
 
-// Reference returns a fleet of reference turbines. They stand in a row, ten to a
-// feeder, and a turbine's neighbours are the two on either side.
+// Reference returns a fleet of reference turbines, laid out as by InRows.
 func Reference(farms, turbines int) *Catalog {
-	rows, err := csv.NewReader(strings.NewReader(referenceSensors)).ReadAll()
+	c, err := InRows(strings.NewReader(referenceSensors), farms, turbines)
 	if err != nil {
 		panic(err)
 	}
-	c := &Catalog{Version: 1, Models: []Model{{Name: "reference"}}}
-	for i, row := range rows[1:] {
-		number := func(column int) float64 {
-			v, _ := strconv.ParseFloat(row[column], 64)
-			return v
-		}
-		c.Kinds = append(c.Kinds, Kind{
-			ID: sample.KindID(i), Name: row[0], Component: row[1], Count: int(number(2)), Unit: row[3],
-			Hz: number(4), Min: number(5), Max: number(6), Class: Class(row[7]),
-			Aliases: strings.FieldsFunc(row[8], func(r rune) bool { return r == ';' }),
-		})
-		c.Models[0].Kinds = append(c.Models[0].Kinds, sample.KindID(i))
+	c.Models[0].Name = "reference"
+	return c
+}
+
+// InRows makes a fleet from a sensor sheet alone. Each farm's turbines stand in a
+// row, ten to a feeder, and take the sheet's models in turn. A turbine's neighbours
+// are the two on either side.
+func InRows(sensors io.Reader, farms, turbines int) (*Catalog, error) {
+	im := &importer{cat: &Catalog{Version: 1}}
+	if im.readSensors(sensors); len(im.cat.Models) == 0 {
+		im.model(defaultModel)
 	}
 	for id := 1; id <= farms; id++ {
 		farm := Farm{ID: id}
 		for t := 1; t <= turbines; t++ {
-			turbine := Turbine{ID: t, Feeder: (t-1)/turbinesPerFeeder + 1}
+			turbine := Turbine{ID: t, Model: (t - 1) % len(im.cat.Models), Feeder: (t-1)/turbinesPerFeeder + 1}
 			for n := max(1, t-2); n <= min(turbines, t+2); n++ {
 				if n != t {
 					turbine.Neighbours = append(turbine.Neighbours, n)
@@ -45,7 +42,7 @@ func Reference(farms, turbines int) *Catalog {
 			}
 			farm.Turbines = append(farm.Turbines, turbine)
 		}
-		c.Farms = append(c.Farms, farm)
+		im.cat.Farms = append(im.cat.Farms, farm)
 	}
-	return c
+	return im.finish(&Catalog{})
 }

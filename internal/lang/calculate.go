@@ -175,7 +175,7 @@ func (s *step) change() {
 		v.per, most, subject = p.Per, most*float64(p.Per)/float64(p.Window), "the rate of change"
 	}
 	v.becomes(subject, interval{-most, most}, true)
-	v.usual = interval{}
+	v.usual, v.wraps = interval{}, p.Wraps && p.Op == plan.Change
 	s.add(p)
 }
 

@@ -2,6 +2,7 @@ package lang
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -143,6 +144,8 @@ func (c *checker) sayClear() string {
 		return "The alert stays until somebody clears it."
 	case clear.Check != "":
 		return "The alert ends when the value is " + strings.TrimPrefix(c.clearText(), "clear ") + "."
+	case slices.ContainsFunc(c.plan.Tests, func(t plan.Test) bool { return t.Times > 0 }):
+		return "The alert ends once the count is under that number and the value is normal, for " + lasting(clear.For) + "."
 	default:
 		return "The alert ends after " + lasting(clear.For) + " back to normal."
 	}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"cmp"
+	"io"
+	"math"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+var sensorForm = form{
+	name: "sensor sheet",
+	columns: []string{
+		"name|sensor|sensor name|plain name|signal|signal name", "component|subsystem", "count|quantity|qty", "unit|units",
+		"hz|rate|rate hz|sample rate|sampling rate", "min|minimum|range min|low", "max|maximum|range max|high", "range",
+		"kind|class", "aliases|alias", "tags|tag|site tag|scada tag", "models|model|turbine model",
+		"on change|report on change", "usual min", "usual max", "turbine|turbines",
+	},
+	required: []string{"name", "unit", "hz"},
+}
+
+const defaultComponent = "general"
+
+// sensorRow is a kind as the sheet gives it.
+type sensorRow struct {
+	Kind
+	models []int // Nil means all.
+	line   int
+}
+
+func (im *importer) readSensors(in io.Reader) {
+	s := sensorForm.open(in, &im.faults)
+	for s != nil && s.next() {
+		before := len(im.faults)
+		k := Kind{
+			Name: s.text("name"), Component: cmp.Or(Fold(s.text("component")), defaultComponent), Unit: s.text("unit"), Hz: s.number("hz", 0),
+			Class: Class(Fold(s.text("kind"))), Aliases: s.list("aliases"), Tags: s.list("tags"),
+			OnChange: Fold(s.text("on change")) == "x" || Fold(s.text("on change")) == "y" || Fold(s.text("on change")) != "n" && s.number("on change", 0) != 0,
+		}
+		if k.Class == "analog" || k.Class == "analogue" {
+			k.Class = Analog
+		}
+		if count := s.number("count", 1); count == math.Trunc(count) && count <= MaxCount {
+			k.Count = int(max(0, count))
+		}
+		k.Min, k.Max = s.bounds("min", "max")
+		k.UsualMin, k.UsualMax = s.bounds("usual min", "usual max")
+		if s.text("range") != "" {
+			k.Min, k.Max = s.writtenRange()
+		}
+		if t := Fold(s.text("turbine")); t != "" && t != "all" {
+			s.fault("turbine", "sensors belong to a model, not to one turbine: name the model here under 'models', and give each turbine its model in the layout")
+		}
+		if len(im.faults) == before {
+			for _, reason := range k.faults() {
+				s.fault("", "%s", reason)
+			}
+		}
+		row := sensorRow{Kind: k, line: s.Line()}
+		for _, name := range s.list("models") {
+			if Fold(name) != "all" {
+				row.models = append(row.models, im.model(name))
+			}
+		}
+		im.rows = append(im.rows, row)
+	}
+	im.rows = joinNumbered(im.rows)
+}
+
+func (s *sheet) bounds(low, high string) (float64, float64) {
+	if (s.text(low) == "") != (s.text(high) == "") {
+		s.fault("", "give both %s and %s, or neither", low, high)
+	}
+	return s.number(low, 0), s.number(high, 0)
+}
+
+// rangePattern leaves out 1,500 and 1.500, which have two readings.
+var rangePattern = regexp.MustCompile(`^([-+]?(?:\d+(?:[.,]\d\d?)?|0[.,]\d+)) ?(?:to|\.\.\.?|…|-|–) ?([-+]?(?:\d+(?:[.,]\d\d?)?|0[.,]\d+))$`)
+
+func (s *sheet) writtenRange() (low, high float64) {
+	m := rangePattern.FindStringSubmatch(strings.ReplaceAll(s.text("range"), "−", "-"))
+	if m == nil {
+		s.fault("range", "write %.40q as two plain numbers, such as -50 to 200", s.text("range"))
+		return 0, 0
+	}
+	low, _ = strconv.ParseFloat(strings.Replace(m[1], ",", ".", 1), 64)
+	high, _ = strconv.ParseFloat(strings.Replace(m[2], ",", ".", 1), 64)
+	return low, high
+}
+
+// joinNumbered makes one kind of like rows named "x 1", "x 2" and so on, in any order.
+func joinNumbered(rows []sensorRow) []sensorRow {
+	byName := map[string][]int{}
+	for i, r := range rows {
+		byName[Fold(r.Name)] = append(byName[Fold(r.Name)], i)
+	}
+	bare := func(r sensorRow) sensorRow {
+		r.Name, r.Tags, r.line = "", make([]string, len(r.Tags)), 0
+		return r
+	}
+	joined := make([]bool, len(rows))
+	for i, first := range rows {
+		stem, ok := strings.CutSuffix(first.Name, " 1")
+		if !ok || first.Count != 1 || first.Aliases != nil || byName[Fold(stem)] != nil {
+			continue
+		}
+		for set := &rows[i]; set.Count < MaxCount; set.Count++ {
+			candidates := byName[Fold(stem+" "+strconv.Itoa(set.Count+1))]
+			at := slices.IndexFunc(candidates, func(j int) bool { return !joined[j] && reflect.DeepEqual(bare(rows[j]), bare(first)) })
+			if at < 0 {
+				break
+			}
+			set.Name, set.Tags, joined[candidates[at]] = stem, append(set.Tags, rows[candidates[at]].Tags...), true
+		}
+	}
+	var out []sensorRow
+	for i, r := range rows {
+		if !joined[i] {
+			out = append(out, r)
+		}
+	}
+	return out
+}

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"errors"
+	"io"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/table"
+)
+
+const (
+	listSeparators = ";,"
+	mostRows       = MaxFarms * MaxTurbines
+)
+
+// form describes one of the two sheets.
+type form struct {
+	name     string
+	columns  []string // Each is the heading that export writes, then its synonyms, parted by |.
+	required []string
+}
+
+var notLetters = regexp.MustCompile(`\(.*\)|\[.*\]|[^\pL]+`)
+
+// column returns the column that a heading stands for, or "".
+func (f *form) column(heading string) string {
+	letters := func(s string) string { return notLetters.ReplaceAllString(strings.ToLower(s), "") }
+	typed := letters(heading)
+	for _, c := range f.columns {
+		if spellings := strings.Split(c, "|"); slices.Contains(strings.Split(strings.ReplaceAll(c, " ", ""), "|"), typed) {
+			return spellings[0]
+		}
+	}
+	return ""
+}
+
+// sheet reads the rows of a form, and gathers their faults.
+type sheet struct {
+	*table.Reader
+	form   *form
+	at     map[string]int
+	faults *Faults
+	rows   int
+}
+
+// open returns nil, having recorded why, if the file has no usable header.
+func (f *form) open(in io.Reader, faults *Faults) *sheet {
+	r, err := table.Open(in, table.Options{IsHeader: func(cells []string) bool {
+		known := 0
+		for _, cell := range cells[:min(len(cells), 100)] {
+			if len(cell) <= MaxName && f.column(cell) != "" {
+				known++
+			}
+		}
+		return known >= 2
+	}})
+	if errors.Is(err, table.ErrNoHeader) {
+		faults.add("%s: %v: it needs a header row with %s", f.name, err, strings.Join(f.required, ", "))
+		return nil
+	} else if err != nil {
+		faults.add("%s: %v", f.name, err)
+		return nil
+	}
+	s, before := &sheet{Reader: r, form: f, at: map[string]int{}, faults: faults}, len(*faults)
+	for i, c := range r.Columns {
+		name := f.column(c.Heading)
+		if other, twice := s.at[name]; twice && name != "" {
+			faults.add("%s: the columns %q and %q both give the %s: remove or rename one", f.name, r.Columns[other].Heading, c.Heading, name)
+		}
+		s.at[name] = i
+	}
+	for _, name := range f.required {
+		if !s.has(name) {
+			faults.add("%s: the header has no column %q", f.name, name)
+		}
+	}
+	if s.has("hz") {
+		if c := &r.Columns[s.at["hz"]]; c.Unit == "" {
+			c.Unit = "Hz"
+		} else if !strings.EqualFold(c.Unit, "Hz") {
+			faults.add("%s: the column %q must be in Hz", f.name, c.Heading)
+		}
+	}
+	if len(*faults) > before {
+		return nil
+	}
+	return s
+}
+
+func (s *sheet) next() bool {
+	more := s.Next()
+	if s.rows++; s.rows > mostRows {
+		s.faults.add("%s: the limit is %d rows", s.form.name, mostRows)
+		return false
+	} else if s.Err() != nil {
+		s.faults.add("%s, %v", s.form.name, s.Err())
+	} else if !more && s.rows == 1 {
+		s.faults.add("%s: there are no rows under the header", s.form.name)
+	}
+	return more
+}
+
+func (s *sheet) has(column string) bool {
+	_, ok := s.at[column]
+	return ok
+}
+
+func (s *sheet) fault(column, format string, args ...any) {
+	at := -1
+	if column != "" && s.has(column) {
+		at = s.at[column]
+	}
+	s.faults.add("%s, %v", s.form.name, s.Errorf(at, format, args...))
+}
+
+func (s *sheet) text(column string) string {
+	if !s.has(column) {
+		return ""
+	}
+	text := strings.Join(strings.Fields(s.Text(s.at[column])), " ")
+	if slices.Contains([]string{"-", "–", "—", "n/a", "na", "#n/a", "null", "none"}, strings.ToLower(text)) {
+		return ""
+	}
+	return text
+}
+
+func (s *sheet) list(column string) []string {
+	var out []string
+	for _, item := range strings.FieldsFunc(s.text(column), func(r rune) bool { return strings.ContainsRune(listSeparators, r) }) {
+		if item = strings.TrimSpace(item); item != "" {
+			out = append(out, item)
+		}
+	}
+	return out
+}
+
+// number returns a cell's number, or absent if it is empty or faulty.
+func (s *sheet) number(column string, absent float64) float64 {
+	if !s.has(column) {
+		return absent
+	}
+	v, err := s.Number(s.at[column])
+	if err != nil {
+		s.faults.add("%s, %v", s.form.name, err)
+		return absent
+	} else if math.IsNaN(v) {
+		return absent
+	}
+	return v
+}
