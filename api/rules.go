@@ -70,6 +70,8 @@ type Rule struct {
 	Text    string `json:"text"`
 	Trial   bool   `json:"trial,omitempty"`
 	Catalog int    `json:"catalog"` // The catalogue version that it was checked against.
+	// Unchanged answers a request to add or change a rule that was so already.
+	Unchanged bool `json:"unchanged,omitempty"`
 	// Check is given when one rule is fetched, added or changed.
 	Check *Check `json:"check,omitempty"`
 	// Coverage is given for a rule that is in force.

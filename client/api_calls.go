@@ -84,9 +84,9 @@ func (a *API) CheckRule(ctx context.Context, req api.CheckRequest) (api.Check, e
 	return apiSafe[api.Check](ctx, a, http.MethodPost, "/rules/check", req)
 }
 
-// AddRule adds a rule. Adding one with a Name is safe to repeat.
+// AddRule adds a rule. If the same one is in force, it returns that.
 func (a *API) AddRule(ctx context.Context, req api.RuleRequest) (api.Rule, error) {
-	return apiCall[api.Rule](ctx, a, apiRequest{method: http.MethodPost, path: "/rules", body: req, repeatable: req.Name != ""})
+	return apiSafe[api.Rule](ctx, a, http.MethodPost, "/rules", req)
 }
 
 // Rules lists the rules in force, with their coverage.

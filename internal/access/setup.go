@@ -33,7 +33,9 @@ func WriteSetup(dataDir, token string) error {
 	if err := os.MkdirAll(dataDir, 0o700); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(filepath.Join(dataDir, setupFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	// The hash gives nothing away, and the folder is private. So the file may be read
+	// by all, and works even if root writes it for a service that runs as another user.
+	f, err := os.OpenFile(filepath.Join(dataDir, setupFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err
 	}

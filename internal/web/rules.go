@@ -124,17 +124,17 @@ func (s *Server) addRule(c *call) (any, error) {
 		if err != nil {
 			return err
 		}
-		if rule.Name == "" {
-			rule.Name = defaultName(config, check.Tidy, rule.ID)
-		}
 		// The same request again, as after a failover, finds the rule that it made.
-		if same := ruleNamed(config, rule.Name); same != nil && same.Text == rule.Text && same.Trial == rule.Trial {
-			rule = *same
+		if same := slices.IndexFunc(config.Rules, func(r report.Rule) bool {
+			return r.Text == rule.Text && r.Trial == rule.Trial && (rule.Name == "" || r.Name == rule.Name)
+		}); same >= 0 {
+			rule = config.Rules[same]
 		} else {
+			rule.Name = cmp.Or(rule.Name, defaultName(config, check.Tidy, rule.ID))
 			e.add(c, RuleAdded, rule)
 		}
 		out = ruleOf(&rule)
-		out.Check = check
+		out.Check, out.Unchanged = check, e.Rules == nil
 		return nil
 	})
 	return out, err
@@ -170,7 +170,7 @@ func (s *Server) changeRule(c *call) (any, error) {
 			e.add(c, RuleChanged, rule)
 		}
 		out = ruleOf(&rule)
-		out.Check = check
+		out.Check, out.Unchanged = check, e.Rules == nil
 		return nil
 	})
 	return out, err

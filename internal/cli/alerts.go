@@ -1,0 +1,280 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+)
+
+// floodSize is the most alerts of one snapshot that get a row each.
+const floodSize = 10
+
+func alertsCommand() *cobra.Command {
+	return group("alerts", "List, watch and handle alerts",
+		alertsList(), alertsWatch(), alertsShelve(),
+		alertsAction("ack", "Acknowledge alerts, or all of a snapshot's", "Acknowledged", (*client.API).Acknowledge),
+		alertsAction("clear", "Clear alerts by hand, or all of a snapshot's", "Cleared", (*client.API).Clear),
+		Command("shelves", "List what is shelved", cobra.NoArgs, listShelves),
+		Command("unshelve SHELF", "End a shelf now", cobra.ExactArgs(1), func(s *Session) error {
+			return s.done(s.Unshelve(s.Ctx, s.Args[0]), "Ended shelf %s.", s.Args[0])
+		}))
+}
+
+// isAlertID tells an alert's id from a snapshot's.
+func isAlertID(text string) bool { return regexp.MustCompile(`^a[0-9a-f]{16}$`).MatchString(text) }
+
+type filterFlags struct {
+	client.AlertFilter
+	rule string
+}
+
+func (f *filterFlags) attach(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&f.Farm, "farm", 0, "only this farm's")
+	cmd.Flags().IntVar(&f.Turbine, "turbine", 0, "only this turbine's")
+	cmd.Flags().StringVar(&f.rule, "rule", "", "only this `rule`'s, by number or name")
+	cmd.Flags().StringVar(&f.Snapshot, "snapshot", "", "only those with this snapshot `id`")
+	cmd.Flags().StringVar(&f.Severity, "severity", "", "only this `level` or higher: warn, alert or critical")
+}
+
+func (f *filterFlags) filter(s *Session) (_ client.AlertFilter, err error) {
+	f.Rule, err = s.ruleID(f.rule)
+	return f.AlertFilter, err
+}
+
+// row is one alert or, in a flood, the first of many.
+type row struct {
+	api.Alert
+	flood []api.Alert
+}
+
+// fold makes one row of the alerts of a flood that share a severity, so that a
+// graver alert among them stays visible. Rows keep the alerts' order.
+func fold(alerts []api.Alert) []row {
+	key := func(a *api.Alert) string { return fmt.Sprint(a.Farm, a.Snapshot, " ", a.Severity) }
+	floods := map[string][]api.Alert{}
+	for _, a := range alerts {
+		floods[key(&a)] = append(floods[key(&a)], a)
+	}
+	var rows []row
+	for _, a := range alerts {
+		switch flood := floods[key(&a)]; {
+		case len(flood) <= floodSize:
+			rows = append(rows, row{Alert: a})
+		case flood[0].ID == a.ID:
+			rows = append(rows, row{slices.MinFunc(flood, func(a, b api.Alert) int { return cmp.Compare(a.Time, b.Time) }), flood})
+		}
+	}
+	return rows
+}
+
+func (r *row) what() string {
+	if r.flood == nil {
+		return r.describe()
+	}
+	turbines := map[int]bool{}
+	for _, a := range r.flood {
+		turbines[a.Turbine] = true
+	}
+	return fmt.Sprintf("%s on %s; first: %s", api.Count(len(r.flood), "alert"), api.Count(len(turbines), "turbine"), r.describe())
+}
+
+func (r *row) describe() string {
+	return strings.TrimSpace(fmt.Sprintf("%s %s (%s)", r.SensorName, r.Reading(), cmp.Or(r.RuleName, fmt.Sprint("rule ", r.Rule))))
+}
+
+// tally says how a row's alerts divide: "cleared", or "12 active; 3 cleared".
+func (r *row) tally(of func(*api.Alert) string) string {
+	counts := map[string]int{}
+	var order []string
+	for _, a := range r.flood {
+		if counts[of(&a)]++; counts[of(&a)] == 1 {
+			order = append(order, of(&a))
+		}
+	}
+	if len(order) <= 1 {
+		return of(&r.Alert)
+	}
+	slices.Sort(order)
+	for i, word := range order {
+		order[i] = api.Count(counts[word], "") + " " + word
+	}
+	return strings.Join(order, "; ")
+}
+
+func status(a *api.Alert) string {
+	words := "cleared"
+	if a.Active {
+		words = "active"
+	}
+	if a.Active && a.Unchecked {
+		words += ", unchecked"
+	}
+	if a.Ack != nil {
+		words += ", acked"
+	}
+	if a.Shelved {
+		words += ", shelved"
+	}
+	return words
+}
+
+func alertsList() *cobra.Command {
+	var f filterFlags
+	var search client.AlertSearch
+	var since, until string
+	var active, unacked, each bool
+	var limit int
+	cmd := Command("list", "List alerts, newest first; a flood is one row", cobra.NoArgs, func(s *Session) (err error) {
+		if search.AlertFilter, err = f.filter(s); err != nil {
+			return err
+		}
+		if search.Since, err = parseTime("since", since, time.Now(), -1); err != nil {
+			return err
+		}
+		if search.Until, err = parseTime("until", until, time.Now(), -1); err != nil {
+			return err
+		}
+		if s.cmd.Flags().Changed("active") {
+			search.Active = &active
+		}
+		if s.cmd.Flags().Changed("unacked") {
+			search.Acked = new(!unacked)
+		}
+		if limit < 1 {
+			return errors.New("--limit must be 1 or more")
+		}
+		each = each || f.Snapshot != ""
+		if search.Limit = limit + 1; !each && !s.asJSON {
+			search.Limit += 20_000 // Room for the floods that will be folded.
+		}
+		alerts, err := s.Alerts(s.Ctx, search)
+		if err != nil {
+			return err
+		}
+		rows := fold(alerts)
+		if each || s.asJSON {
+			rows = rows[:0]
+			for _, a := range alerts {
+				rows = append(rows, row{Alert: a})
+			}
+		}
+		if len(rows) > limit || len(alerts) == search.Limit {
+			defer s.note("There are older alerts: raise --limit, or narrow the search.")
+		}
+		return s.show(alerts[:min(limit, len(alerts))], nil, func() {
+			columns(s, rows[:min(limit, len(rows))], "No alert matches.", "TIME|ID|SEVERITY|WHERE|STATUS|SNAPSHOT|WHAT", func(r *row) []any {
+				id := r.ID
+				if r.flood != nil {
+					id = cmp.Or(r.Snapshot, id)
+				}
+				return []any{exactly(r.Time), id, r.Severity, r.Place(), r.tally(status), r.tally(func(a *api.Alert) string { return a.State }), r.what()}
+			})
+		})
+	})
+	f.attach(cmd)
+	cmd.Flags().StringVar(&since, "since", "", "only after this `time`, or this long ago: 8h, 7d")
+	cmd.Flags().StringVar(&until, "until", "", "only up to this `time`, or this long ago")
+	cmd.Flags().StringVar(&search.State, "state", "", "only those whose snapshot is pending, collecting, partial or complete")
+	cmd.Flags().BoolVar(&active, "active", false, "only those that have not cleared")
+	cmd.Flags().BoolVar(&unacked, "unacked", false, "only those that nobody has acknowledged")
+	cmd.Flags().BoolVar(&each, "each", false, "give each alert of a flood its own row")
+	cmd.Flags().IntVar(&limit, "limit", 50, "the most rows to show")
+	return cmd
+}
+
+func alertsWatch() *cobra.Command {
+	var f filterFlags
+	cmd := Command("watch", "Print alerts and their snapshots' progress as they happen", cobra.NoArgs, func(s *Session) error {
+		filter, err := f.filter(s)
+		if err != nil {
+			return err
+		}
+		w := watcher{Session: s, problem: "not connected"}
+		if err := s.Watch(s.Ctx, filter, w.take); !errors.Is(err, context.Canceled) {
+			return err
+		}
+		w.flush()
+		return nil
+	})
+	f.attach(cmd)
+	return cmd
+}
+
+func alertsAction(use, short, verb string, do func(*client.API, context.Context, api.Action) (api.Done, error)) *cobra.Command {
+	var note string
+	cmd := Command(use+" (ALERT | SNAPSHOT)...", short, cobra.MinimumNArgs(1), func(s *Session) error {
+		var total api.Done
+		for _, id := range s.Args {
+			action := api.Action{Snapshot: id, Note: note}
+			if isAlertID(id) {
+				action = api.Action{Alerts: []string{id}, Note: note}
+			}
+			done, err := do(s.API, s.Ctx, action)
+			if err != nil && total.Count > 0 {
+				return fmt.Errorf("%s %s, but: %w", strings.ToLower(verb), api.Count(total.Count, "alert"), err)
+			} else if err != nil {
+				return err
+			}
+			total.Count += done.Count
+		}
+		return s.show(total, nil, func() {
+			if total.Count == 0 {
+				s.say("%s already.", verb)
+			} else {
+				s.say("%s %s.", verb, api.Count(total.Count, "alert"))
+			}
+		})
+	})
+	cmd.Flags().StringVar(&note, "note", "", "`words` for whoever looks next")
+	return cmd
+}
+
+func alertsShelve() *cobra.Command {
+	var shelf api.Shelf
+	var rule, length, until string
+	cmd := Command("shelve", "Quiet a rule or a turbine for a while; its alerts are still recorded", cobra.NoArgs, func(s *Session) (err error) {
+		if shelf.Rule, err = s.ruleID(rule); err != nil {
+			return err
+		}
+		flag := "for"
+		if (length == "") == (until == "") {
+			return errors.New("say how long, with either --for or --until")
+		} else if until != "" {
+			flag = "until"
+		}
+		if shelf.Until, err = parseTime(flag, length+until, time.Now(), 1); err != nil {
+			return err
+		}
+		made, err := s.Shelve(s.Ctx, shelf)
+		return s.show(made, err, func() {
+			s.say("Shelved %s until %s. \"windsnap alerts unshelve %s\" ends that sooner.", made.Subject(), when(made.Until), made.ID)
+		})
+	})
+	cmd.Example = `  windsnap alerts shelve --farm 3 --turbine 41 --for 6h --reason "crew up the tower"`
+	cmd.Flags().IntVar(&shelf.Farm, "farm", 0, "the farm")
+	cmd.Flags().IntVar(&shelf.Turbine, "turbine", 0, "the turbine")
+	cmd.Flags().StringVar(&rule, "rule", "", "the `rule`, by number or name")
+	cmd.Flags().StringVar(&length, "for", "", "a `length` of time: 30m, 8h, 7d")
+	cmd.Flags().StringVar(&until, "until", "", "a `time` in UTC")
+	cmd.Flags().StringVar(&shelf.Reason, "reason", "", "`words` for the next shift")
+	return cmd
+}
+
+func listShelves(s *Session) error {
+	shelves, err := s.Shelves(s.Ctx)
+	return s.show(shelves, err, func() {
+		columns(s, shelves, "Nothing is shelved.", "SHELF|WHAT|UNTIL|BY|REASON", func(h *api.Shelf) []any {
+			return []any{h.ID, h.Subject(), when(h.Until), h.By, h.Reason}
+		})
+	})
+}

@@ -1,0 +1,132 @@
+// Package cli is the commands that work through the HTTP API. They know nothing
+// that an outside program could not ask, and all print the API's own JSON with --json.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+)
+
+// Commands returns the verbs.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		rulesCommand(), alertsCommand(), snapshotCommand(), catalogCommand(), fleetCommand(), openCommand(),
+		usersCommand(), tokensCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
+	}
+}
+
+// Session is one run of a command.
+type Session struct {
+	*client.API
+	Ctx  context.Context
+	Args []string
+
+	cmd    *cobra.Command
+	asJSON bool
+}
+
+// Command makes a command that calls the API, with the flags that say where it is.
+func Command(use, short string, args cobra.PositionalArgs, run func(*Session) error) *cobra.Command {
+	var given client.Profile
+	s := &Session{}
+	s.cmd = &cobra.Command{Use: use, Short: short, Args: withUsage(args)}
+	s.cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		options, err := connection(given)
+		if err != nil {
+			return err
+		}
+		if s.API, err = client.NewAPI(options); err != nil {
+			return err
+		}
+		defer s.Close()
+		s.Ctx, s.Args = cmd.Context(), args
+		return explain(run(s))
+	}
+	flags := s.cmd.Flags()
+	flags.StringSliceVar(&given.Addresses, "url", nil, "`addresses` of headquarters or of one farm (default $WINDSNAP_URL)")
+	flags.StringVar(&given.TokenFile, "token-file", "", "`file` that holds the token (default $WINDSNAP_TOKEN_FILE, or the token in $WINDSNAP_TOKEN)")
+	flags.StringVar(&given.CAFile, "ca", "", "PEM `file` of the authority behind https addresses (default $WINDSNAP_CA)")
+	flags.BoolVar(&s.asJSON, "json", false, "print JSON")
+	return s.cmd
+}
+
+func withUsage(args cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, given []string) error {
+		err := args(cmd, given)
+		switch {
+		case err == nil:
+			return nil
+		case cmd.HasSubCommands():
+			return fmt.Errorf("%w; \"%s --help\" lists the commands", err, cmd.CommandPath())
+		}
+		return fmt.Errorf("write it as: %s", cmd.UseLine())
+	}
+}
+
+// group makes a verb that has others below it. Alone, it shows their list.
+func group(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: withUsage(cobra.NoArgs), RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// connection takes each setting from a flag, else the environment, else the profile.
+func connection(flags client.Profile) (client.APIOptions, error) {
+	if url := os.Getenv("WINDSNAP_URL"); flags.Addresses == nil && url != "" {
+		flags.Addresses = strings.Split(url, ",")
+	}
+	saved, err := client.LoadProfile(client.ProfileFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return client.APIOptions{}, err
+	}
+	if flags.Addresses == nil {
+		flags.Addresses = saved.Addresses
+	}
+	if flags.Addresses == nil {
+		return client.APIOptions{}, errors.New("say where windsnap is, with --url or WINDSNAP_URL; \"windsnap up\" starts one here")
+	}
+	flags.CAFile = cmp.Or(flags.CAFile, os.Getenv("WINDSNAP_CA"), saved.CAFile)
+	token := os.Getenv("WINDSNAP_TOKEN")
+	if flags.TokenFile == "" && token == "" {
+		flags.TokenFile = cmp.Or(os.Getenv("WINDSNAP_TOKEN_FILE"), saved.TokenFile)
+	}
+	options, err := flags.Options()
+	if options.Token = cmp.Or(options.Token, token); err == nil && options.Token == "" {
+		err = errors.New("give a token, with --token-file, WINDSNAP_TOKEN_FILE or WINDSNAP_TOKEN")
+	}
+	return options, err
+}
+
+// explain adds to a refusal all else that the server said.
+func explain(err error) error {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if !ok {
+		return err
+	}
+	text := err.Error()
+	if check := refusal.Check; check != nil {
+		if check.Marked != "" && !strings.Contains(text, check.Marked) {
+			text += "\n\n" + indent(check.Marked)
+		}
+		if check.Fix != "" && !strings.Contains(text, check.Fix) {
+			text += "\n\nPerhaps:\n" + indent(check.Fix)
+		}
+	}
+	if refusal.Code == api.CodeNeedsConfirm {
+		text += "\n\nIf the rule is right as it is, add --yes."
+	}
+	for _, problem := range refusal.Problems {
+		text += "\n" + indent(problem)
+	}
+	return errors.New(printable(text))
+}

@@ -1,0 +1,292 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+)
+
+func snapshotCommand() *cobra.Command {
+	cmd := group("snapshot", "Show, download and review what was saved with an alert", snapshotStatus(), snapshotDownload(), snapshotReview())
+	cmd.Aliases = []string{"snapshots"}
+	return cmd
+}
+
+// target takes an alert's id, a snapshot's, or "latest" for the newest alert.
+func (s *Session) target(wait bool) (alert, snapshot string, err error) {
+	switch id := s.Args[0]; {
+	case isAlertID(id):
+		alert = id
+	case id != "latest":
+		snapshot = id
+	default:
+		newest, err := s.Alerts(s.Ctx, client.AlertSearch{Limit: 1})
+		if err != nil || len(newest) == 0 {
+			return "", "", cmp.Or(err, errors.New("there has been no alert yet"))
+		}
+		alert = newest[0].ID
+	}
+	for told := false; wait; told = true {
+		if state, err := s.state(alert, snapshot, 0); state == api.Complete || state == api.Partial || err != nil {
+			return alert, snapshot, err
+		}
+		if !told {
+			s.note("Waiting for headquarters to save it...")
+		}
+		select {
+		case <-time.After(250 * time.Millisecond):
+		case <-s.Ctx.Done():
+			return "", "", s.Ctx.Err()
+		}
+	}
+	return alert, snapshot, nil
+}
+
+// state returns the state of an alert's record, or else of a whole snapshot.
+func (s *Session) state(alert, snapshot string, revision int) (string, error) {
+	switch {
+	case revision != 0:
+		p, err := s.Picture(s.Ctx, alert, revision)
+		return p.Alert.State, err
+	case alert != "":
+		a, err := s.Alert(s.Ctx, alert)
+		return a.State, err
+	}
+	for _, state := range []string{api.Collecting, api.Partial} {
+		found, err := s.Alerts(s.Ctx, client.AlertSearch{AlertFilter: client.AlertFilter{Snapshot: snapshot}, State: state, Limit: 1})
+		if err != nil || len(found) > 0 {
+			return state, err
+		}
+	}
+	return api.Complete, nil
+}
+
+var errRevision = errors.New("each alert's record has its own revisions: give an alert's id with --revision")
+
+func snapshotStatus() *cobra.Command {
+	var wait bool
+	var revision int
+	cmd := Command("status (ALERT | SNAPSHOT | latest)", "Say whether it is saved, and exactly what is missing", cobra.ExactArgs(1), func(s *Session) error {
+		alert, snapshot, err := s.target(wait)
+		switch {
+		case err != nil:
+			return err
+		case alert != "":
+			picture, err := s.Picture(s.Ctx, alert, revision)
+			return s.show(picture, err, func() { s.picture(&picture) })
+		case revision != 0:
+			return errRevision
+		}
+		whole, err := s.Snapshot(s.Ctx, snapshot)
+		return s.show(whole, err, func() { s.snapshot(&whole) })
+	})
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is saved")
+	cmd.Flags().IntVar(&revision, "revision", 0, "an earlier revision of the alert's record")
+	return cmd
+}
+
+func (s *Session) field(name, format string, args ...any) {
+	s.say("%-9s %s", name, fmt.Sprintf(format, args...))
+}
+
+func (s *Session) picture(p *api.Picture) {
+	a := &p.Alert
+	s.say("%s\n", p.Headline)
+	s.field("Alert", "%s, %s, at %s; %s", a.ID, a.Severity, exactly(a.Time), status(a))
+	if a.Message != "" {
+		s.field("Message", "%s", a.Message)
+	}
+	if a.Ack != nil {
+		s.field("Acked", "%s", strings.TrimSuffix(fmt.Sprintf("by %s at %s: %s", a.Ack.By, when(a.Ack.At), a.Ack.Note), ": "))
+	}
+	s.field("Rule", "%d, version %d: %s", a.Rule, a.RuleVersion, oneLine(p.Provenance.Rule.Text))
+	state := a.State
+	if a.Saved != 0 {
+		state += fmt.Sprintf(", saved %s after the alert (revision %d)", between(a.Time, a.Saved), a.Revision)
+	}
+	s.field("Snapshot", "%s: %s", cmp.Or(a.Snapshot, "no id yet"), state)
+	s.contents(&p.Contents, p.Review, a.Time)
+}
+
+func (s *Session) snapshot(whole *api.Snapshot) {
+	var states []string
+	for _, state := range slices.Sorted(maps.Keys(whole.States)) {
+		states = append(states, api.Count(whole.States[state], "")+" "+state)
+	}
+	first := row{Alert: whole.Members[0]}
+	s.field("Snapshot", "%s: %s", whole.ID, whole.State)
+	if whole.Saved != 0 {
+		s.field("Saved", "%s after the first alert", between(first.Time, whole.Saved))
+	}
+	s.field("Alerts", "%s", strings.Join(states, ", "))
+	s.field("First", "%s at %s, %s: %s", first.ID, exactly(first.Time), first.Place(), first.describe())
+	s.contents(&whole.Contents, whole.Review, first.Time)
+}
+
+// contents lists what is missing by reason, with times in seconds from the alert.
+func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) {
+	if c.AtHQ {
+		s.field("Streams", "the farm no longer holds them: ask headquarters")
+		return
+	}
+	s.field("Streams", "%s of %s whole; %d%% of their time", api.Count(c.Progress.Whole, ""), api.Count(c.Progress.Streams, ""), int(100*c.Progress.Share))
+	for _, clock := range c.Clocks {
+		s.field("Clock", "farm %d, turbine %d: its times were moved by %s", clock.Farm, clock.Turbine, time.Duration(clock.Offset))
+	}
+	if review != nil {
+		s.field("Review", "%s", reviewWords(review))
+	}
+	byReason := map[string][]api.Missing{}
+	for _, m := range c.Missing {
+		why := m.Detail
+		if m.Open {
+			why += " It may yet arrive."
+		}
+		byReason[why] = append(byReason[why], m)
+	}
+	const shown = 8
+	for _, why := range slices.Sorted(maps.Keys(byReason)) {
+		s.say("\nMissing: %s", why)
+		for i, m := range byReason[why] {
+			if i == shown {
+				s.say("  and %s more, which --json lists", api.Count(len(byReason[why])-shown, ""))
+				break
+			}
+			name := m.Name
+			if m.Count > 1 {
+				name += fmt.Sprintf(" %d-%d", m.Stream.Sensor, m.Stream.Sensor+m.Count-1)
+			} else if m.Stream.Step == 0 && slices.ContainsFunc(c.Kinds, func(k api.Kind) bool { return int(k.ID) == m.Stream.Kind && k.Count > 1 }) {
+				name += fmt.Sprint(" ", m.Stream.Sensor)
+			}
+			place := (&api.Alert{Farm: m.Stream.Farm, Key: m.Stream.Key}).Place()
+			s.say("  %s, %s: %+.3f s to %+.3f s", place, name, time.Duration(m.After-alert).Seconds(), time.Duration(m.Through-alert).Seconds())
+		}
+	}
+}
+
+func reviewWords(r *api.Review) string {
+	words := cmp.Or(r.Verdict, "no verdict")
+	if r.Hold {
+		words += ", on hold"
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%s (%s, %s): %s", words, r.By, when(r.At), r.Note), ": ")
+}
+
+func snapshotDownload() *cobra.Command {
+	var req client.SampleRequest
+	var path, format string
+	var wait bool
+	cmd := Command("download (ALERT | SNAPSHOT | latest)", "Save every sample, with its sequence number, time and causes", cobra.ExactArgs(1), func(s *Session) (err error) {
+		if req.Alert, req.Snapshot, err = s.target(wait); err != nil {
+			return err
+		}
+		if req.Snapshot != "" && req.Revision != 0 {
+			return errRevision
+		}
+		if filepath.Ext(path) == ".wsnp" {
+			format = cmp.Or(format, "binary")
+		}
+		format = cmp.Or(format, "jsonl")
+		path = cmp.Or(path, filepath.Base(req.Alert+req.Snapshot)+map[string]string{"jsonl": ".jsonl", "binary": ".wsnp"}[format])
+		if ext := strings.ToLower(filepath.Ext(path)); slices.Contains([]string{".csv", ".parquet", ".cfg", ".xlsx"}, ext) {
+			return fmt.Errorf("a download is JSON lines or binary, and not %s: name the file .jsonl or .wsnp", ext)
+		}
+		saved, err := s.state(req.Alert, req.Snapshot, req.Revision)
+		if err != nil {
+			return err
+		}
+		body, err := s.OpenSamples(s.Ctx, req, format)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		written, err := s.save(path, body)
+		if err == nil && saved == api.Complete {
+			s.note("Wrote %s to %s. The snapshot is complete.", size(written), path)
+		} else if err == nil {
+			s.note("Wrote %s to %s. The snapshot is %s: the manifest at the start of the file lists what is missing.", size(written), path, saved)
+		}
+		return err
+	})
+	flags := cmd.Flags()
+	flags.StringVarP(&path, "output", "o", "", "the `file` to write, or - for standard output (default: named after the id)")
+	flags.StringVar(&format, "format", "", "jsonl, or binary, which is some 50 times smaller (default jsonl)")
+	flags.BoolVar(&wait, "wait", false, "wait until it is saved")
+	flags.IntVar(&req.Revision, "revision", 0, "an earlier revision of the alert's record")
+	flags.IntSliceVar(&req.Farms, "farm", nil, "only these farms")
+	flags.IntSliceVar(&req.Turbines, "turbine", nil, "only these turbines")
+	flags.StringSliceVar(&req.Kinds, "kind", nil, "only these kinds of sensor, such as \"active power\"")
+	flags.StringSliceVar(&req.Components, "component", nil, "only these components, such as gearbox")
+	flags.StringSliceVar(&req.Streams, "stream", nil, "only these streams, such as farm3.turbine41.kind7.sensor2")
+	flags.StringVar(&req.Only, "only", "", "raw or derived")
+	return cmd
+}
+
+// save writes a file under its name only once it is whole. It writes straight to
+// "-", which is standard output, and to a pipe or device.
+func (s *Session) save(path string, from io.Reader) (int64, error) {
+	if path == "-" {
+		return io.Copy(s.cmd.OutOrStdout(), from)
+	}
+	part := path + ".part"
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		part = path
+	}
+	f, err := os.Create(part)
+	if err != nil {
+		return 0, err
+	}
+	written, err := io.Copy(f, from)
+	switch err = errors.Join(err, f.Close()); {
+	case part == path:
+		return written, err
+	case err != nil:
+		return 0, errors.Join(fmt.Errorf("the download broke off, and nothing was kept: %w", err), os.Remove(part))
+	}
+	return written, os.Rename(part, path)
+}
+
+func snapshotReview() *cobra.Command {
+	var verdict, note string
+	var hold bool
+	cmd := Command("review (ALERT | SNAPSHOT | latest)", "Give a snapshot a verdict and a note, or hold it against deletion", cobra.ExactArgs(1), func(s *Session) error {
+		alert, snapshot, err := s.target(false)
+		if err != nil {
+			return err
+		}
+		if alert != "" {
+			a, err := s.Alert(s.Ctx, alert)
+			if snapshot = a.Snapshot; err != nil || snapshot == "" {
+				return cmp.Or(err, errors.New("the alert has no snapshot id yet"))
+			}
+		}
+		var req api.ReviewRequest
+		if s.cmd.Flags().Changed("verdict") {
+			req.Verdict = &verdict
+		}
+		if s.cmd.Flags().Changed("note") {
+			req.Note = &note
+		}
+		if s.cmd.Flags().Changed("hold") {
+			req.Hold = &hold
+		}
+		review, err := s.Review(s.Ctx, snapshot, req)
+		return s.show(review, err, func() { s.say("Snapshot %s: %s", snapshot, reviewWords(&review)) })
+	})
+	cmd.Flags().StringVar(&verdict, "verdict", "", "one of: "+strings.Join(api.Verdicts(), ", "))
+	cmd.Flags().StringVar(&note, "note", "", "`words` for whoever looks next")
+	cmd.Flags().BoolVar(&hold, "hold", false, "keep it whatever the retention; --hold=false ends that")
+	return cmd
+}
