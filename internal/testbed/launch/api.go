@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -148,10 +149,10 @@ func readLines[T any](path string) ([]T, error) {
 	var lines []T
 	for decoder := json.NewDecoder(file); ; {
 		var line T
-		switch err := decoder.Decode(&line); err {
-		case nil:
+		switch err := decoder.Decode(&line); {
+		case err == nil:
 			lines = append(lines, line)
-		case io.EOF, io.ErrUnexpectedEOF:
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 			return lines, nil
 		default:
 			return nil, fmt.Errorf("read %s: %w", path, err)

@@ -3,7 +3,6 @@ package launch
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,9 +45,15 @@ func (p *process) running() bool {
 // spawn starts a node. If it ends unasked, the cluster fails.
 func (c *Cluster) spawn(n *Node) (*process, error) {
 	const appending = os.O_CREATE | os.O_WRONLY | os.O_APPEND
-	log, err1 := os.OpenFile(c.Path(n, LogFile), appending, 0o600)
+	log, err := os.OpenFile(c.Path(n, LogFile), appending, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	defer log.Close()
-	output, err2 := os.OpenFile(c.Path(n, OutputFile), appending, 0o600)
+	output, err := os.OpenFile(c.Path(n, OutputFile), appending, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	defer output.Close()
 
 	cmd := exec.Command(c.program, c.arguments(n)...)
@@ -59,7 +64,7 @@ func (c *Cluster) spawn(n *Node) (*process, error) {
 	}
 	ownGroup(cmd)
 	stdin, err := cmd.StdinPipe()
-	if err = errors.Join(err, err1, err2); err == nil {
+	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {

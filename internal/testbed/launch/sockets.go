@@ -32,7 +32,7 @@ func socketsOf(pid int) (map[socket]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp, err1 := system.NetTCP()
+	tcp, err1 := system.NetTCP() //nolint:staticcheck // Netlink is quicker, but this runs only while a node is cut off.
 	udp, err2 := system.NetUDP()
 	udp6, err3 := system.NetUDP6() // A socket that is not bound to one address is listed here.
 	if errors.Is(err3, fs.ErrNotExist) {

@@ -54,7 +54,7 @@ func unscripted(rec *record.Run) (wrong []string) {
 			wrong = append(wrong, fmt.Sprintf("alert %s is not in the story: %+v", a.ID, got))
 		}
 		complete, partial := !a.Complete.IsZero(), a.Complete.IsZero() && !a.Partial.IsZero()
-		if !(complete && outcome != story.Partial || partial && outcome != story.Complete) {
+		if right := complete && outcome != story.Partial || partial && outcome != story.Complete; !right {
 			wrong = append(wrong, fmt.Sprintf("alert %s of the rule %q must not end as %s", a.ID, got.Rule, a.State))
 		}
 	}
