@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/testbed/link"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/trust"
 )
 
@@ -196,7 +198,7 @@ func TestBothEndsNoticeACut(t *testing.T) {
 func TestSurvivesLossShortOutagesAndDeepFades(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, standard(0.1), 1).connect(Options{}).record()
-		time.Sleep(30 * time.Minute)
+		time.Sleep(10 * time.Minute)
 		b.flood().change(func(c *link.Conditions) { c.Loss = 0.005 })
 		for _, trouble := range []func(*link.Conditions){
 			func(c *link.Conditions) { c.CutUp, c.CutDown = true, true },
@@ -303,3 +305,40 @@ func BenchmarkLoopback(b *testing.B) {
 		must(hq.Receive(b.Context()))
 	}
 }
+
+func TestFollowsTheFarmToANewAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, f := memnet.New(1), newFleet()
+		hq, nat := world.Host("10.0.0.1:7300", f.hq().Identity()), world.Host("10.0.1.1:1", f.edge(1).Identity())
+		moved := world.Host("10.0.1.1:2", f.edge(1).Identity())
+		listener := ListenOver(hq.ListenPacket(), f.hq())
+		socket := &movingSocket{}
+		socket.moveTo(nat.ListenPacket())
+		farm := must(DialOver(t.Context(), socket, listener.Addr(), f.edge(1), Options{}))
+		accepted := must(listener.Accept(t.Context()))
+		socket.moveTo(moved.ListenPacket())
+		exchange(t, accepted, farm, 1, 20)
+		_, _ = farm.Close(), listener.Close()
+		for _, host := range []*memnet.Host{hq, nat, moved} {
+			host.Close()
+		}
+	})
+}
+
+// movingSocket is a socket behind a NAT that changes its port.
+type movingSocket struct {
+	net.PacketConn
+	now atomic.Pointer[net.PacketConn]
+}
+
+func (s *movingSocket) moveTo(socket net.PacketConn) {
+	if old := s.now.Swap(&socket); old != nil {
+		_ = (*old).Close()
+	}
+}
+
+func (s *movingSocket) ReadFrom(b []byte) (int, net.Addr, error) { return (*s.now.Load()).ReadFrom(b) }
+func (s *movingSocket) WriteTo(b []byte, to net.Addr) (int, error) {
+	return (*s.now.Load()).WriteTo(b, to)
+}
+func (s *movingSocket) Close() error { return (*s.now.Load()).Close() }

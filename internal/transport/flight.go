@@ -2,6 +2,9 @@ package transport
 
 import "time"
 
+// maxFlight bounds our memory of packets, if the peer talks but acknowledges nothing.
+const maxFlight = 1 << 20
+
 // flight remembers the packets that are neither acknowledged nor lost. Every packet
 // has a new number: what a lost one held goes again in another.
 type flight struct {

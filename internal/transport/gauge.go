@@ -25,12 +25,13 @@ const (
 // carried. It falls only when the link carried less than it was offered, which random
 // loss and an idle sender never suggest.
 type gauge struct {
-	rate   float64
-	queue  time.Duration
-	oneWay recentLeast
-	twoWay recentLeast
-	points []point // Of the last half second, and one before.
-	latest point
+	rate    float64
+	highest float64 // That rate has ever been.
+	queue   time.Duration
+	oneWay  recentLeast
+	twoWay  recentLeast
+	points  []point // Of the last half second, and one before.
+	latest  point
 
 	slowSince      time.Duration // Since when the link has looked slower than rate, or never.
 	offered, short float64       // Fading sums of the bytes sent, and of those that did not arrive.
@@ -67,7 +68,10 @@ func (g *gauge) reordering() time.Duration { return max(g.roundTrip()/16, time.M
 
 func (g *gauge) loss() float64 { return max(g.short, 0) / max(g.offered, 100*maxDatagram) }
 
-func (g *gauge) setRate(rate float64) { g.rate = min(max(rate, leastRate), mostRate) }
+func (g *gauge) setRate(rate float64) {
+	g.rate = min(max(rate, leastRate), mostRate)
+	g.highest = max(g.highest, g.rate)
+}
 
 func (g *gauge) measure(now, sentAt time.Duration, sent int64, a *ack) {
 	g.oneWay.add(now, a.arrival-sentAt)

@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
-	"hash"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -52,7 +51,7 @@ func newGCM(secret []byte) (cipher.AEAD, error) {
 
 // expand is HKDF-Expand-Label of RFC 8446, section 7.1, with no context.
 func (k *key) expand(label string, size int) []byte {
-	var h func() hash.Hash = sha256.New
+	h := sha256.New
 	if k.suite == tls.TLS_AES_256_GCM_SHA384 {
 		h = sha512.New384
 	}

@@ -18,6 +18,8 @@ const (
 	longProbe  = 240 * time.Millisecond
 	// probeTime ends a probe that the data does not keep up with.
 	probeTime = 150 * time.Millisecond
+	// overshoot is the most queue that a misled probe should cause.
+	overshoot = 300 * time.Millisecond
 )
 
 // pacer decides when packets may go. It sends at the gauge's rate, a little faster or
@@ -49,7 +51,10 @@ func newPacer(roundTrip time.Duration, limit float64) pacer {
 		limit = mostRate
 	}
 	return pacer{
-		gauge: gauge{rate: startRate, oneWay: recentLeast{never, never, 0}, twoWay: recentLeast{roundTrip, never, 0}, slowSince: never},
+		gauge: gauge{
+			rate: startRate, highest: probeGain * startRate, slowSince: never,
+			oneWay: recentLeast{never, never, 0}, twoWay: recentLeast{roundTrip, never, 0},
+		},
 		limit: max(limit, leastRate), promising: true,
 	}
 }
@@ -174,7 +179,9 @@ func (p *pacer) conclude() {
 		rate = min(rate, 1.1*delivered(b.half, b.last)) // By now any allowance for bursts is spent.
 	}
 	if p.promising && float64(b.last.sent-b.start.sent) >= b.before*longProbe.Seconds()/3 && p.rate >= b.before {
-		p.setRate(max(p.rate, rate))
+		// A rate that is too high fills the queue for a round trip, so new ground is taken in steps.
+		step := p.rate * (1 + overshoot.Seconds()/max(p.roundTrip(), time.Millisecond).Seconds())
+		p.setRate(max(p.rate, min(rate, max(step, p.highest))))
 	}
 	p.promising = rate > 1.2*b.before
 }

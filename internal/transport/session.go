@@ -21,9 +21,10 @@ const (
 )
 
 var (
-	errPeerClosed = errors.New("the other end closed the link")
-	errPeerDeaf   = fmt.Errorf("%w: it has not heard this end for 3 s", ErrSilent)
-	errWornOut    = errors.New("the connection has used up its packet numbers")
+	errPeerClosed     = errors.New("the other end closed the link")
+	errPeerDeaf       = fmt.Errorf("%w: it has not heard this end for 3 s", ErrSilent)
+	errUnacknowledged = errors.New("the other end does not acknowledge what it is sent")
+	errWornOut        = errors.New("the connection has used up its packet numbers")
 )
 
 // session is the protocol of an established connection. It does no I/O and reads no
@@ -240,6 +241,9 @@ func (s *session) emit(now time.Duration, buf []byte, p *packet, parts []part) [
 	}
 	if s.flight.number() >= math.MaxUint32-arrivalWindow {
 		s.fail(errWornOut)
+	}
+	if len(s.flight.packets) > maxFlight {
+		s.fail(errUnacknowledged)
 	}
 	return datagram
 }
