@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/cut"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Settled says that headquarters has acknowledged all that a revision of a cut
@@ -63,4 +64,19 @@ func (a *applier) relay(r *report.Relay) {
 		relayed[c.ID] = c.Rev
 	}
 	a.Relayed, a.RelayAt, a.RemoteWaivers = relayed, r.At, r.Waivers
+}
+
+// Pinned returns all that the open cuts want.
+func (s *State) Pinned() map[sample.Group]sample.Spans {
+	pinned := map[sample.Group]sample.Spans{}
+	for _, c := range s.Cuts {
+		for _, want := range c.Wants {
+			for _, g := range s.Groups(&want.Part) {
+				if !pinned[g].Covers(want.Span) {
+					pinned[g] = pinned[g].Add(want.Span)
+				}
+			}
+		}
+	}
+	return pinned
 }

@@ -4,11 +4,13 @@
 package farm
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/cut"
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -19,6 +21,8 @@ type State struct {
 	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
 	Incarnation string
 	View        View
+	// RoutingAt and CutsAt are the last ledger indexes that made those Changes.
+	RoutingAt, CutsAt uint64
 
 	Config    *report.Config
 	Catalogs  map[int]*catalog.Catalog // Every version that Rules refers to.
@@ -106,6 +110,12 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	for _, shelf := range c.Shelves {
 		a.shelve(shelf)
 	}
+	if a.Changes.Routing {
+		s.RoutingAt = index
+	}
+	if a.Changes.Cuts {
+		s.CutsAt = index
+	}
 	return a.Changes
 }
 
@@ -132,4 +142,40 @@ func (s *State) CutList() []*cut.Cut {
 		out = append(out, s.Cuts[id])
 	}
 	return out
+}
+
+// Groups lists a part's groups in every catalogue that is still in use, so that an
+// edit of the catalogue takes nothing from a cut that is open.
+func (s *State) Groups(part *plan.Part) []sample.Group {
+	var out []sample.Group
+	for _, cat := range s.Catalogs {
+		out = append(out, part.Groups(cat)...)
+	}
+	if len(s.Catalogs) > 1 {
+		slices.SortFunc(out, func(a, b sample.Group) int { return cmp.Or(a.Turbine-b.Turbine, int(a.Kind)-int(b.Kind)) })
+	}
+	return slices.Compact(out)
+}
+
+// AllGroups is Groups of the whole farm.
+func (s *State) AllGroups() []sample.Group {
+	all, turbines := plan.Part{Farm: s.Farm}, map[int]bool{}
+	for _, cat := range s.Catalogs {
+		for _, t := range cmp.Or(cat.Farm(s.Farm), &catalog.Farm{}).Turbines {
+			turbines[t.ID] = true
+		}
+	}
+	for _, kind := range s.Catalog().Kinds {
+		all.Kinds = append(all.Kinds, kind.ID)
+	}
+	all.Turbines = slices.Sorted(maps.Keys(turbines))
+	return s.Groups(&all)
+}
+
+// ConfigVersion returns the version of the configuration in force, or zero.
+func (s *State) ConfigVersion() int {
+	if s.Config == nil {
+		return 0
+	}
+	return s.Config.Version
 }

@@ -66,7 +66,7 @@ type Sighting struct {
 // Next returns the members of the view that should follow v, or nil if v is right.
 // The working edges all hear each other, and are most of the farm.
 func (v View) Next(now sample.Time, leader string, members []string, seen map[string]Sighting) map[string]Member {
-	working := clique(leader, seen)
+	working := v.clique(leader, seen)
 	if 2*len(working) <= len(members) {
 		return nil
 	}
@@ -98,8 +98,9 @@ func (v View) Next(now sample.Time, leader string, members []string, seen map[st
 	return next
 }
 
-// clique drops the edge with the most broken paths until none is left.
-func clique(leader string, seen map[string]Sighting) []string {
+// clique drops the edge with the most broken paths until none is left. Between two
+// that can't hear each other, the one that is not yet live goes.
+func (v View) clique(leader string, seen map[string]Sighting) []string {
 	names := slices.Sorted(maps.Keys(seen))
 	for {
 		worst, most := -1, 0
@@ -109,6 +110,9 @@ func clique(leader string, seen map[string]Sighting) []string {
 				if slices.Contains(seen[name].Deaf, other) || slices.Contains(seen[other].Deaf, name) {
 					broken++
 				}
+			}
+			if broken > 0 && v.Edges[name].Role != Live {
+				broken += len(names)
 			}
 			if name != leader && broken > most {
 				worst, most = i, broken
@@ -124,11 +128,18 @@ func clique(leader string, seen map[string]Sighting) []string {
 // Rank orders edges for a key by rendezvous hashing: when one leaves or joins, only
 // the keys for which it ranks first get a new first.
 func Rank(edges []string, key uint64) []string {
+	return slices.SortedFunc(slices.Values(edges), byScore(key))
+}
+
+// First returns the edge that Rank puts first.
+func First(edges []string, key uint64) string { return slices.MinFunc(edges, byScore(key)) }
+
+func byScore(key uint64) func(a, b string) int {
 	score := func(name string) uint64 {
 		x := xxhash.Sum64String(name) ^ key*0x9e3779b97f4a7c15
 		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 		x = (x ^ x>>27) * 0x94d049bb133111eb
 		return x ^ x>>31
 	}
-	return slices.SortedFunc(slices.Values(edges), func(a, b string) int { return cmp.Compare(score(b), score(a)) })
+	return func(a, b string) int { return cmp.Compare(score(b), score(a)) }
 }

@@ -241,3 +241,28 @@ func (a *applier) forgetRules() {
 	}
 	maps.DeleteFunc(a.Catalogs, func(version int, _ *catalog.Catalog) bool { return !catalogs[version] })
 }
+
+// Slot returns the key in Watch.Waivers of the tasks that judge a turbine.
+func Slot(c *plan.Condition, turbine int) int {
+	if c.AcrossTurbines() {
+		return 0
+	}
+	return turbine
+}
+
+// Rule returns a version of a rule that the farm has run, with its catalogue, or nils.
+func (s *State) Rule(id, version int) (*report.Rule, *catalog.Catalog) {
+	if s.Config == nil {
+		return nil, nil
+	}
+	rules := s.Config.Rules
+	if i, ok := slices.BinarySearchFunc(rules, id, func(r report.Rule, id int) int { return r.ID - id }); ok && rules[i].Version == version {
+		return &rules[i], s.Config.Catalog
+	}
+	for watch, rule := range s.Rules {
+		if rule.ID == id && rule.Version == version {
+			return s.RuleOf(watch)
+		}
+	}
+	return nil, nil
+}

@@ -84,6 +84,7 @@ type batch struct {
 // Facts is what a holder knows of a shard's source, besides its samples.
 type Facts struct {
 	Through sample.Time // The source's progress; zero if it has sent nothing here.
+	Heard   sample.Time // The furthest that other holders have said it came.
 	// Since is when some running machine began to hold the shard, or zero. A span after
 	// it that nobody has was lost, or never sent; of an earlier one, nobody can tell.
 	Since   sample.Time
@@ -152,12 +153,12 @@ func (k *kept) insert(seg *segment) {
 }
 
 // Append takes a shard's part of a batch, and keeps runs. Whatever it has already is
-// ignored. It returns the source's progress before this batch.
-func (s *Store) Append(shard Shard, span sample.Span, before report.Reason, runs []byte) (was sample.Time) {
+// ignored.
+func (s *Store) Append(shard Shard, span sample.Span, before report.Reason, runs []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.ring(shard)
-	was = r.Through
+	was := r.Through
 	if before != "" && span.From > was {
 		r.Gaps = addGap(r.Gaps, report.Gap{Span: sample.Span{From: was, To: span.From}, Reason: before})
 	}
@@ -165,7 +166,7 @@ func (s *Store) Append(shard Shard, span sample.Span, before report.Reason, runs
 		r.covered[n-1].To, r.Through = span.To, span.To // Nobody else sees this set.
 		r.batches = append(r.batches, batch{span, runs})
 		s.memory += int64(len(runs))
-		return was
+		return
 	}
 	for _, hole := range r.covered.Holes(span) {
 		part := batch{hole, runs}
@@ -177,7 +178,6 @@ func (s *Store) Append(shard Shard, span sample.Span, before report.Reason, runs
 		s.memory += int64(len(part.runs))
 	}
 	r.Through = max(was, span.To)
-	return was
 }
 
 // after returns the index of the first batch that ends after t.
@@ -218,7 +218,7 @@ func addGap(gaps []report.Gap, gap report.Gap) []report.Gap {
 
 // Merge adds what another holder knows.
 func (f *Facts) Merge(o Facts) {
-	f.Through, f.Skipped = max(f.Through, o.Through), f.Skipped.Union(o.Skipped)
+	f.Through, f.Heard, f.Skipped = max(f.Through, o.Through), max(f.Heard, o.Heard), f.Skipped.Union(o.Skipped)
 	f.Skipped = f.Skipped[max(0, len(f.Skipped)-maxGaps):]
 	if f.Since == 0 || o.Since != 0 && o.Since < f.Since {
 		f.Since = o.Since
@@ -232,7 +232,7 @@ func (f *Facts) Merge(o Facts) {
 func (s *Store) Learn(shard Shard, facts Facts) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	facts.Through = 0
+	facts.Through, facts.Heard = 0, max(facts.Through, facts.Heard)
 	s.ring(shard).Merge(facts)
 }
 
@@ -241,13 +241,6 @@ func (s *Store) Release(shard Shard) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ring(shard).Since = 0
-}
-
-// Through returns the progress of a shard's source.
-func (s *Store) Through(shard Shard) sample.Time {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ring(shard).Through
 }
 
 // Usage is a store's size, and what has lately cost data.

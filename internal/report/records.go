@@ -3,6 +3,7 @@
 package report
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -65,6 +66,11 @@ func (a *Alert) ID() AlertID {
 	}
 	sum := sha256.Sum256(binary.AppendVarint(text, int64(a.Time)))
 	return AlertID(binary.BigEndian.Uint64(sum[:]))
+}
+
+// CompareAlerts puts like alerts side by side, where they compress best.
+func CompareAlerts(a, b Alert) int {
+	return cmp.Or(a.Rule-b.Rule, a.Key.Turbine-b.Key.Turbine, int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, cmp.Compare(a.Time, b.Time))
 }
 
 // Ack is a person's acknowledgement of an alert.

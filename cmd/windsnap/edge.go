@@ -1,0 +1,36 @@
+package main
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/settings"
+)
+
+// edgeGCPercent keeps an edge's memory near the size of its history. That is mostly
+// samples, which the collector doesn't scan, so frequent collections cost little.
+const edgeGCPercent = 40
+
+func init() {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "edge",
+		Short: "Run one edge machine of a farm",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			set, err := settings.Load[settings.Edge](path)
+			if err != nil {
+				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(edgeGCPercent)
+			}
+			return edge.Run(cmd.Context(), set)
+		},
+	}
+	cmd.Flags().StringVar(&path, "settings", "/etc/windsnap/edge.toml", "the machine's settings `file`")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,153 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// commitPatience is how long a person waits for a farm that has no quorum.
+const commitPatience = 5 * time.Second
+
+// backend is the edge as a web.Backend.
+type backend struct{ *Edge }
+
+func (b backend) Ready() error {
+	routing := b.node.Routing()
+	switch {
+	case !b.led.Load():
+		return errors.New("this machine is out of touch with most of its farm")
+	case routing == nil:
+		return errors.New("the farm has not yet had its catalogue from headquarters")
+	case routing.Member.Role != farm.Live:
+		return errors.New("this machine is still fetching its share of the farm's history")
+	}
+	return nil
+}
+
+func (b backend) Config() *report.Config { return b.replica.config.Load() }
+
+func (b backend) Feed() *web.Feed { return b.replica.feed }
+
+func (b backend) Rule(id, version int) (rule *report.Rule, cat *catalog.Catalog) {
+	b.Read(func(s *farm.State) { rule, cat = s.Rule(id, version) })
+	return rule, cat
+}
+
+func (b backend) Fleet(ctx context.Context) (web.Fleet, error) {
+	return web.Fleet{Farms: []web.Farm{b.survey(ctx)}}, nil
+}
+
+func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]report.Probe, error) {
+	if farmID != b.opts.Settings.Farm {
+		return nil, fmt.Errorf("%w: this is farm %d; ask headquarters about farm %d", web.ErrNotFound, b.opts.Settings.Farm, farmID)
+	}
+	return b.probeRule(ctx, rule, turbine)
+}
+
+func (b backend) Alert(_ context.Context, id report.AlertID) (web.Alert, error) {
+	b.replica.mu.RLock()
+	defer b.replica.mu.RUnlock()
+	if alert := b.replica.State.Alerts[id]; alert != nil {
+		return shown(alert), nil
+	}
+	if alert, ok := b.replica.pending[id]; ok {
+		return alert, nil
+	}
+	return web.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", web.ErrNotFound, id)
+}
+
+func (b backend) Alerts(_ context.Context, q web.Query) ([]web.Alert, error) {
+	b.replica.mu.RLock()
+	committed := make([]*farm.Alert, 0, len(b.replica.State.Alerts))
+	for _, alert := range b.replica.State.Alerts {
+		committed = append(committed, alert)
+	}
+	var pending []web.Alert
+	for _, alert := range b.replica.pending {
+		pending = append(pending, alert)
+	}
+	b.replica.mu.RUnlock()
+	return q.Select(func(yield func(web.Alert) bool) {
+		for _, alert := range committed {
+			if !yield(shown(alert)) {
+				return
+			}
+		}
+		for _, alert := range pending {
+			if !yield(alert) {
+				return
+			}
+		}
+	}), nil
+}
+
+// Survey shows a snapshot from the farm's own machines.
+func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Picture, error) {
+	if scope.Alert != nil {
+		if alert, err := b.Alert(ctx, scope.Alert.ID()); err == nil && alert.State != "" && alert.State != report.Collecting {
+			return nil, web.ErrAtHQ
+		}
+	}
+	if err := b.Ready(); b.node.Routing() == nil {
+		return nil, err
+	}
+	own := b.opts.Settings.Farm
+	pieces := picture.PieceFunc(func(place picture.Place, span sample.Span) ([]report.Piece, error) {
+		if place.Farm != own {
+			return nil, nil
+		}
+		return b.node.Recorded(ctx, place.Group, span)
+	})
+	return picture.Assemble(scope, pieces, func(farmID int) (report.Reason, string) {
+		if farmID != own {
+			return picture.NotArrived, fmt.Sprintf("farm %d sends its streams only to headquarters", farmID)
+		}
+		return picture.NotArrived, "it is still being recorded"
+	})
+}
+
+func (b backend) commit(ctx context.Context, e entry) error {
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	e.Now = sample.Now()
+	return b.ledger.Commit(ctx, report.Marshal(e))
+}
+
+func (b backend) Act(ctx context.Context, _ int, actions []report.Action) error {
+	return b.commit(ctx, entry{Command: farm.Command{Actions: actions}})
+}
+
+func (b backend) Shelves() (shelves []report.Shelf) {
+	b.Read(func(s *farm.State) { shelves = s.Shelves })
+	return shelves
+}
+
+func (b backend) Shelve(ctx context.Context, shelf report.Shelf) error {
+	return b.commit(ctx, entry{Command: farm.Command{Shelves: []report.Shelf{shelf}}})
+}
+
+func (b backend) Retire(ctx context.Context, name string) error {
+	if err := b.ledger.Remove(ctx, name); err != nil {
+		return fmt.Errorf("%w: %w", web.ErrRefused, err)
+	}
+	return nil
+}
+
+func (b backend) Write(ctx context.Context, records ...web.Record) error {
+	return b.commit(ctx, entry{Records: records})
+}
+
+func (b backend) Scan(from, to string, limit int) ([]web.Record, error) {
+	b.replica.mu.RLock()
+	defer b.replica.mu.RUnlock()
+	return b.replica.Records.Scan(from, to, limit), nil
+}

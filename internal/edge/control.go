@@ -1,0 +1,177 @@
+package edge
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/mesh"
+	"github.com/windsnap/windsnap/internal/pubsub"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	waiveEvery = 10 // Beats.
+	// leaderless is how many beats without a leader make an edge place work by what it
+	// can reach, so that alerting goes on without a quorum.
+	leaderless = 8
+)
+
+// control is what the edge's own loops share. Each flag says that the ledger has
+// changed something since the loop that reads it last looked.
+type control struct {
+	led                                atomic.Bool
+	routing, cuts, sealing  atomic.Bool
+	wake, sweep, flush                 chan struct{}
+	horizonLag                         atomic.Int64
+}
+
+func newControl() control {
+	return control{wake: make(chan struct{}, 1), sweep: make(chan struct{}, 1), flush: make(chan struct{}, 1)}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// changed hands the ledger's changes to the loops that act on them.
+func (e *Edge) changed(c farm.Changes) {
+	if c.Routing {
+		e.routing.Store(true)
+	}
+	if c.Sealing {
+		e.sealing.Store(true)
+	}
+	if c.Cuts {
+		e.cuts.Store(true)
+		signal(e.sweep)
+	}
+	if c.Routing || c.Sealing || c.Cuts {
+		signal(e.wake)
+	}
+	if c.Cuts || len(c.Alerts) > 0 {
+		e.uplink.Changed()
+	}
+}
+
+// runControl keeps the routing, the tasks and the markers in step with the ledger.
+func (e *Edge) runControl(ctx context.Context) {
+	ticker := time.NewTicker(mesh.Beat)
+	defer ticker.Stop()
+	var beats, unled int
+	var outOfReach []string
+	var proposed time.Time
+	for {
+		follow := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.wake:
+		case <-e.mesh.Changed():
+		case <-ticker.C:
+			beats, unled = beats+1, unled+1
+			if follow = beats%waiveEvery == 0; follow {
+				e.runner.Waive()
+			}
+		}
+		leader := e.ledger.Leader()
+		e.led.Store(leader != "" && e.ledger.Ready())
+		if leader != "" {
+			unled = 0
+		}
+		if leader == e.name && time.Since(proposed) > mesh.Beat/2 && e.proposeView() {
+			proposed = time.Now()
+		}
+		var unreachable []string
+		if unled > leaderless {
+			unreachable = e.unreachable()
+		}
+		if !slices.Equal(unreachable, outOfReach) {
+			outOfReach = unreachable
+			e.routing.Store(true)
+		}
+		e.follow(outOfReach, follow)
+	}
+}
+
+// unreachable lists the edges that work must move from while there is no quorum. An
+// edge that is alone moves nothing: it could only take on work that it has no data for.
+func (e *Edge) unreachable() (names []string) {
+	reachable := e.mesh.Statuses()
+	if len(reachable) < 2 {
+		return nil
+	}
+	e.Read(func(s *farm.State) {
+		for _, name := range s.View.With(farm.Live, farm.Joining) {
+			if status, ok := reachable[name]; !ok || status.Boot != s.View.Edges[name].Boot {
+				names = append(names, name)
+			}
+		}
+	})
+	return names
+}
+
+func (e *Edge) follow(outOfReach []string, tasks bool) {
+	e.Read(func(s *farm.State) {
+		markers := e.sealing.Swap(false)
+		if e.routing.Swap(false) {
+			routing := pubsub.NewRouting(s, e.name, e.boot, func(edge string) bool { return !slices.Contains(outOfReach, edge) })
+			if routing != nil {
+				if old := e.node.Routing(); old == nil || old.View.Epoch != s.View.Epoch {
+					e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", routing.Member.Role,
+						"joining", s.View.With(farm.Joining), "down", s.View.With(farm.Down))
+				}
+				e.node.SetRouting(routing)
+				e.runner.Place(s, routing)
+				markers = true
+			}
+		}
+		if e.cuts.Swap(false) {
+			e.node.SetCuts(s.CutList())
+		}
+		routing := e.node.Routing()
+		if routing == nil || routing.Catalog.Version != s.Catalog().Version {
+			return
+		}
+		if markers || tasks {
+			e.runner.Follow(s, routing.Layout)
+		}
+		if markers {
+			e.node.SetUnsealed(s)
+		}
+	})
+}
+
+// proposeView is the leader's check of who works. It reports whether it proposed a change.
+func (e *Edge) proposeView() bool {
+	if !e.ledger.Ready() {
+		return false
+	}
+	var view farm.View
+	e.Read(func(s *farm.State) { view = s.View })
+	var members []string
+	statuses, seen := e.mesh.Statuses(), map[string]farm.Sighting{}
+	for _, m := range e.ledger.Members() {
+		members = append(members, m.Name)
+		if status, ok := statuses[m.Name]; ok {
+			seen[m.Name] = farm.Sighting{Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since}
+		}
+	}
+	now := sample.Now()
+	next := view.Next(now, e.name, members, seen)
+	if next == nil {
+		return false
+	}
+	change := &farm.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}
+	e.ledger.Propose(report.Marshal(entry{Command: farm.Command{Now: now, View: change}}))
+	return true
+}
+

@@ -1,0 +1,158 @@
+package edge
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// entry is one command of the farm's ledger.
+type entry struct {
+	farm.Command
+	Records []web.Record `cbor:",omitempty"`
+}
+
+// stored is a snapshot of the farm's ledger.
+type stored struct {
+	State   *farm.State
+	Records web.RecordSet
+}
+
+// replica is this edge's copy of the ledger's state, with the alerts that it shows
+// while the ledger has not committed them. It is a ledger.Machine.
+type replica struct {
+	feed    *web.Feed
+	config  atomic.Pointer[report.Config]
+	changed func(farm.Changes)
+	log     *slog.Logger
+
+	mu sync.RWMutex
+	stored
+	pending map[report.AlertID]web.Alert
+	current bool // The log has been replayed, so that changes are news.
+}
+
+func newReplica(farmID int, changed func(farm.Changes), log *slog.Logger) *replica {
+	return &replica{
+		feed: web.NewFeed(), changed: changed, log: log,
+		stored: stored{State: farm.New(farmID)}, pending: map[report.AlertID]web.Alert{},
+	}
+}
+
+func (r *replica) replayed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.current = true
+}
+
+// Apply implements ledger.Machine.
+func (r *replica) Apply(index uint64, data []byte) {
+	var e entry
+	if err := report.Unmarshal(data, &e); err != nil {
+		r.log.Error("an entry of the ledger is unreadable", "index", index, "error", err)
+		return
+	}
+	r.mu.Lock()
+	changes := r.State.Apply(index, &e.Command)
+	r.Records.Apply(e.Records)
+	r.config.Store(r.State.Config)
+	for _, change := range changes.Alerts {
+		r.announce(change)
+	}
+	r.mu.Unlock()
+	changes.Cuts = changes.Cuts || len(e.Shelves) > 0 // The uplink sends those on.
+	r.changed(changes)
+}
+
+func shown(a *farm.Alert) web.Alert {
+	return web.Alert{Alert: a.Alert, State: a.State, Revision: a.Revision, Saved: a.Saved}
+}
+
+func (r *replica) announce(change farm.AlertChange) {
+	var before *web.Alert
+	if change.Before != nil {
+		before = new(shown(change.Before))
+	} else if len(r.pending) > 0 {
+		id := change.After.ID()
+		if pending, ok := r.pending[id]; ok {
+			before = &pending
+			delete(r.pending, id)
+		}
+	}
+	if r.current {
+		r.feed.Publish(before, shown(change.After))
+	}
+}
+
+// Snapshot implements ledger.Machine.
+func (r *replica) Snapshot() []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return report.Marshal(r.stored)
+}
+
+// Restore implements ledger.Machine.
+func (r *replica) Restore(data []byte) error {
+	var next stored
+	if err := report.Unmarshal(data, &next); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	for _, id := range next.State.Order {
+		r.announce(farm.AlertChange{Before: r.State.Alerts[id], After: next.State.Alerts[id]})
+	}
+	r.stored = next
+	r.config.Store(r.State.Config)
+	r.mu.Unlock()
+	r.changed(farm.Changes{Routing: true, Cuts: true, Sealing: true})
+	return nil
+}
+
+// showPending announces alerts that the ledger has not committed.
+func (r *replica) showPending(alerts []report.Alert) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, alert := range alerts {
+		id := alert.ID()
+		if _, known := r.pending[id]; !known && r.State.Alerts[id] == nil {
+			r.pending[id] = web.Alert{Alert: alert}
+			r.feed.Publish(nil, r.pending[id])
+		}
+	}
+}
+
+// showPending tells every edge in reach, since a person may be watching any of them.
+func (e *Edge) showPending(alerts []report.Alert) {
+	e.replica.showPending(alerts)
+	for name := range e.mesh.Statuses() {
+		if name != e.name {
+			e.mesh.SendRecord(name, kindPending, alerts)
+		}
+	}
+}
+
+func (e *Edge) receivePending(_ string, body []byte) {
+	var alerts []report.Alert
+	if report.Unmarshal(body, &alerts) == nil {
+		e.replica.showPending(alerts)
+	}
+}
+
+// Read calls f with the ledger's state, which f must not keep or change.
+func (e *Edge) Read(f func(*farm.State)) {
+	e.replica.mu.RLock()
+	defer e.replica.mu.RUnlock()
+	f(e.replica.State)
+}
+
+// Commit returns once the ledger has applied a command here.
+func (e *Edge) Commit(ctx context.Context, c farm.Command) error {
+	c.Now = sample.Now()
+	return e.ledger.Commit(ctx, report.Marshal(entry{Command: c}))
+}

@@ -1,0 +1,47 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/wire"
+)
+
+// Run runs an edge on this machine's disk and network until ctx ends.
+func Run(ctx context.Context, set settings.Edge) error {
+	creds, err := trust.Load(set.Data)
+	if err != nil {
+		return err
+	}
+	if id := creds.Identity(); id.Role != trust.Edge || id.Farm != set.Farm || id.Name != set.Name {
+		return fmt.Errorf("the certificate in %s is for %v, but the settings are for edge %s of farm %d", set.Data, id, set.Name, set.Farm)
+	}
+	network, err := wire.NewTLS(set.Listen, creds)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	gateways, err := net.Listen("tcp", set.Ingest)
+	if err != nil {
+		return err
+	}
+	defer gateways.Close()
+	e, err := Start(Options{
+		Settings: set, FS: vfs.Default, Net: network, Ingest: gateways, Creds: creds, Log: slog.Default(),
+		Dial: func(ctx context.Context, addr string) (transport.Conn, error) {
+			return transport.Dial(ctx, addr, creds, transport.Options{MaxBits: set.LinkMbps * 1e6})
+		},
+	})
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return e.Close()
+}

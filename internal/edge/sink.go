@@ -1,0 +1,33 @@
+package edge
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/ingest"
+)
+
+// sink is the edge as an ingest.Sink.
+type sink struct{ *Edge }
+
+func (s sink) Catalog() *catalog.Catalog {
+	if routing := s.node.Routing(); routing != nil {
+		return routing.Catalog
+	}
+	return nil
+}
+
+func (s sink) Healthy() bool { return s.node.Healthy() }
+
+// Home is where the turbine's tasks run.
+func (s sink) Home(turbine int) (name, addr string) {
+	name = s.name
+	if routing := s.node.Routing(); routing != nil {
+		name = routing.Owner(0, turbine)
+	}
+	return name, s.addresses()[name]
+}
+
+func (s sink) Open(ctx context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
+	return s.node.Open(ctx, source, acked)
+}

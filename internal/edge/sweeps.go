@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	sweepEvery = time.Second
+	// sweepPause lets a storm's cut take shape before it is swept again.
+	sweepPause = 100 * time.Millisecond
+)
+
+// runSweeps applies the ledger's cuts and horizon to the store: at once for a new cut,
+// and every second.
+func (e *Edge) runSweeps(ctx context.Context) {
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	var last history.Retention
+	var routingAt, cutsAt uint64
+	// Until the ledger has caught up, its state may lack the cuts for what is on disk.
+	for ready := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-e.sweep:
+		}
+		routing := e.node.Routing()
+		if ready = ready || e.ledger.Ready(); routing == nil || !ready {
+			continue
+		}
+		next := last
+		next.Now, next.History, next.Layout = sample.Now(), farm.History, routing.Layout
+		e.Read(func(s *farm.State) {
+			if s.CutsAt != cutsAt {
+				cutsAt, next.Pinned = s.CutsAt, s.Pinned()
+			}
+			if s.RoutingAt != routingAt {
+				routingAt, next.LookBack = s.RoutingAt, s.LookBacks()
+			}
+			horizon := s.Horizon(next.Now)
+			next.Unread, next.Held = horizon.Unread, horizon.Held
+			e.horizonLag.Store(int64(horizon.Lag))
+		})
+		last = next
+		e.node.SetRetention(&next)
+		e.store.Sweep(&next)
+		signal(e.flush)
+		time.Sleep(sweepPause)
+	}
+}
+
+// runFlushes has a goroutine of its own, so that a slow disk holds up nothing else.
+func (e *Edge) runFlushes(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.flush:
+			e.store.Flush(sample.Now())
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package mesh
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/wire"
+)
+
+// A frame holds any number of messages, each a kind, a little-endian u32 size and a
+// body. An empty frame is a heartbeat.
+const (
+	frameHeader   = 4
+	messageHeader = 5
+	maxQueue      = 128 << 20
+	flushAbove    = 256 << 10
+	keepBuffer    = 1 << 20
+	dialTimeout   = 2 * time.Second
+)
+
+var services = [...]string{"mesh/1", "mesh-calls/1"}
+
+// lane carries messages one way, to one peer.
+type lane struct {
+	mesh    *Mesh
+	peer    *peer
+	service string
+	wake    chan struct{}
+	size    atomic.Int64
+	wrote   atomic.Bool // Since the last beat.
+
+	mu    sync.Mutex
+	queue []byte // Starts with room for the frame's header.
+	conn  net.Conn
+}
+
+func (l *lane) add(kind Kind, hurry bool, write func([]byte) []byte) {
+	l.mu.Lock()
+	l.queue = appendMessage(l.queue, kind, write)
+	size := len(l.queue)
+	l.size.Store(int64(size))
+	l.mu.Unlock()
+	switch {
+	case size > maxQueue:
+		l.mesh.log.Warn("an edge takes messages too slowly; they will be sent again", "edge", l.peer.name)
+		l.drop(nil)
+	case hurry || size > flushAbove:
+		signal(l.wake)
+	}
+}
+
+func appendMessage(frame []byte, kind Kind, write func([]byte) []byte) []byte {
+	if len(frame) == 0 {
+		frame = append(frame, make([]byte, frameHeader)...)
+	}
+	at := len(frame)
+	frame = write(append(frame, byte(kind), 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(frame[at+1:], uint32(len(frame)-at-messageHeader))
+	return frame
+}
+
+// flush sends what waits, or a heartbeat if nothing has gone since the last beat.
+func (l *lane) flush() {
+	if !l.wrote.Swap(false) || l.size.Load() > 0 {
+		signal(l.wake)
+	}
+}
+
+// drop closes the connection, unless only is set and is not it, and empties the queue.
+func (l *lane) drop(only net.Conn) {
+	l.mu.Lock()
+	conn := l.conn
+	if only != nil && only != conn {
+		l.mu.Unlock()
+		return
+	}
+	l.mesh.generation.Add(1)
+	l.conn, l.queue = nil, nil
+	l.size.Store(0)
+	l.mu.Unlock()
+	if conn != nil {
+		_ = conn.SetDeadline(time.Now()) // Its own goroutine closes it, which can take a while.
+	}
+	l.peer.failCalls()
+	signal(l.wake)
+}
+
+// take swaps the queue for an empty buffer. It reports false if conn has been dropped.
+func (l *lane) take(conn net.Conn, spare []byte) ([]byte, bool) {
+	if cap(spare) > keepBuffer {
+		spare = nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn != conn {
+		return nil, false
+	}
+	frame := l.queue
+	l.queue = spare[:0]
+	l.size.Store(0)
+	return frame, true
+}
+
+func (l *lane) run(ctx context.Context) {
+	if l.peer.name == l.mesh.self {
+		l.loopBack(ctx)
+		return
+	}
+	for ctx.Err() == nil {
+		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := l.mesh.net.Dial(dialCtx, l.peer.addr, l.service)
+		cancel()
+		if err == nil {
+			if wire.Peer(conn).Name == l.peer.name {
+				l.write(ctx, conn)
+			}
+			_ = conn.Close()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(Beat):
+		}
+	}
+}
+
+func (l *lane) loopBack(ctx context.Context) {
+	var frame []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		if frame, _ = l.take(nil, frame); len(frame) > 0 {
+			l.mesh.dispatch(ctx, l.peer, bytes.Clone(frame[frameHeader:]))
+		}
+	}
+}
+
+func (l *lane) write(ctx context.Context, conn net.Conn) {
+	l.mu.Lock()
+	l.conn = conn
+	l.mu.Unlock()
+	defer l.drop(conn)
+	defer context.AfterFunc(ctx, func() { l.drop(conn) })()
+	l.mesh.work.Go(func() { // Nothing comes back, so this returns when the peer is gone.
+		_, _ = conn.Read(make([]byte, 1))
+		l.drop(conn)
+	})
+	frame := appendMessage(nil, kindStatus, l.mesh.appendStatus)
+	signal(l.wake)
+	for {
+		if len(frame) == 0 {
+			frame = append(frame, make([]byte, frameHeader)...)
+		} else {
+			l.wrote.Store(true)
+		}
+		binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
+		if _, err := conn.Write(frame); err != nil {
+			return
+		}
+		<-l.wake
+		var ok bool
+		if frame, ok = l.take(conn, frame); !ok {
+			return
+		}
+	}
+}
+
+func (m *Mesh) serve(ctx context.Context, listener net.Listener) {
+	wire.Serve(ctx, listener, func(conn net.Conn) {
+		name, in := wire.Peer(conn).Name, bufio.NewReaderSize(conn, 512)
+		var header [frameHeader]byte
+		for {
+			if _, err := io.ReadFull(in, header[:]); err != nil {
+				return
+			}
+			size := binary.LittleEndian.Uint32(header[:])
+			if size > 2*maxQueue {
+				return
+			}
+			frame := make([]byte, size) // Handlers keep parts of it.
+			_, err := io.ReadFull(in, frame)
+			p := (*m.peers.Load())[name]
+			if err != nil || p == nil || !m.dispatch(ctx, p, frame) {
+				return
+			}
+			p.missed.Store(0)
+		}
+	})
+}
+
+// dispatch reports whether the frame was well formed.
+func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
+	for len(frame) >= messageHeader {
+		kind, end := Kind(frame[0]), messageHeader+int(binary.LittleEndian.Uint32(frame[1:]))
+		if end > len(frame) {
+			return false
+		}
+		body := frame[messageHeader:end:end]
+		frame = frame[end:]
+		switch handle := m.handlers[kind]; {
+		case handle != nil:
+			handle(from.name, body)
+		case kind == kindStatus:
+			var status Status
+			if report.Unmarshal(body, &status) != nil {
+				return false
+			}
+			status.Clock -= sample.Now()
+			from.status.Store(&status)
+		case kind == kindRequest && len(body) > callHeader:
+			m.work.Go(func() { m.answer(ctx, from, body) })
+		case kind == kindReply && len(body) >= callHeader:
+			from.reply(body)
+		}
+	}
+	return len(frame) == 0
+}

@@ -1,0 +1,267 @@
+// Package mesh joins the edges of a farm: ordered messages, calls, and who can hear whom.
+//
+// Messages to one peer arrive in order. Some may be lost, but only when Generation
+// rises. A message that is in no hurry waits for the next heartbeat, so that copies
+// and acknowledgements share their system calls. Calls have connections of their
+// own, and a large answer never delays a message.
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/wire"
+)
+
+const (
+	// Beat is the time between heartbeats.
+	Beat = 100 * time.Millisecond
+	// Silence is counted in beats, so that a machine that was itself paused suspects nobody.
+	deafAfter   = 5
+	statusEvery = 10
+)
+
+// Kind says what a message or call is. The mesh keeps those below FirstKind.
+type Kind byte
+
+const (
+	kindStatus Kind = iota
+	kindRequest
+	kindReply
+	// FirstKind is the lowest kind for the mesh's users.
+	FirstKind
+)
+
+// Status is what an edge says of itself.
+type Status struct {
+	Boot  uint64
+	Clock sample.Time // In a peer's status: its clock minus ours.
+	Deaf  []string    // The peers that it doesn't hear.
+	// Filled is the farm.Member.Since under which it has got all the history it should hold.
+	Filled sample.Time
+}
+
+// Mesh is one edge's end. Register all handlers before Run.
+type Mesh struct {
+	self     string
+	net      wire.Network
+	log      *slog.Logger
+	handlers [256]func(from string, body []byte)
+	methods  [256]func(ctx context.Context, request []byte) []byte
+
+	peers      atomic.Pointer[map[string]*peer] // Itself included.
+	generation atomic.Uint64
+	lastCall   atomic.Uint64
+	work       sync.WaitGroup
+
+	mu      sync.Mutex
+	status  Status
+	steady  time.Time
+	changed chan struct{}
+}
+
+type peer struct {
+	name, addr string
+	lanes      [2]*lane // Messages, and calls.
+	stop       context.CancelFunc
+	missed     atomic.Int32 // Beats since it was last heard.
+	reachable  atomic.Bool
+	status     atomic.Pointer[Status]
+
+	mu    sync.Mutex
+	calls map[uint64]chan []byte
+}
+
+// New returns a mesh that reaches nobody yet.
+func New(self string, boot uint64, net wire.Network, log *slog.Logger) *Mesh {
+	m := &Mesh{self: self, net: net, log: log, status: Status{Boot: boot}, steady: time.Now(), changed: make(chan struct{}, 1)}
+	m.peers.Store(&map[string]*peer{})
+	m.lastCall.Store(boot)
+	return m
+}
+
+// Handle sets the receiver of a kind of message. It may keep body, and must be quick.
+func (m *Mesh) Handle(kind Kind, handle func(from string, body []byte)) { m.handlers[kind] = handle }
+
+// Run serves until ctx ends. members gives every edge's address, this one's included.
+func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
+	defer m.work.Wait()
+	for _, service := range services {
+		listener := m.net.Listen(service)
+		m.work.Go(func() { m.serve(ctx, listener) })
+	}
+	ticker := time.NewTicker(Beat)
+	defer ticker.Stop()
+	last := time.Now()
+	var told Status
+	for beat := 0; ; beat++ {
+		if beat%statusEvery == 0 || len(*m.peers.Load()) < 2 {
+			m.setPeers(ctx, members())
+		}
+		status := m.judge(time.Since(last) > deafAfter*Beat)
+		last = time.Now()
+		tell := beat%statusEvery == 0 || status.Filled != told.Filled || !slices.Equal(status.Deaf, told.Deaf)
+		told = status
+		for _, p := range *m.peers.Load() {
+			if tell && p.name != m.self {
+				p.lanes[0].add(kindStatus, false, m.appendStatus)
+			}
+			if !p.reachable.Load() && p.missed.Load()%statusEvery == deafAfter {
+				p.reset() // TCP may back off for a long time after the path is back.
+			}
+			p.lanes[0].flush()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (m *Mesh) appendStatus(dst []byte) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Clock = sample.Now()
+	return append(dst, report.Marshal(m.status)...)
+}
+
+func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
+	peers := maps.Clone(*m.peers.Load())
+	for name, p := range peers {
+		if name != m.self && addrs[name] != p.addr {
+			p.stop()
+			p.reset()
+			delete(peers, name)
+		}
+	}
+	for _, name := range append(slices.Collect(maps.Keys(addrs)), m.self) {
+		if peers[name] != nil {
+			continue
+		}
+		p := &peer{name: name, addr: addrs[name], calls: map[uint64]chan []byte{}}
+		p.missed.Store(deafAfter + 1)
+		peerCtx, stop := context.WithCancel(ctx)
+		p.stop, peers[name] = stop, p
+		for i := range p.lanes {
+			p.lanes[i] = &lane{mesh: m, peer: p, service: services[i], wake: make(chan struct{}, 1)}
+			m.work.Go(func() { p.lanes[i].run(peerCtx) })
+		}
+	}
+	m.peers.Store(&peers)
+}
+
+// judge counts a beat against every peer, and returns this edge's status.
+func (m *Mesh) judge(paused bool) Status {
+	var deaf []string
+	changed := paused
+	for _, p := range *m.peers.Load() {
+		status := p.status.Load()
+		heard := p.name == m.self || p.missed.Add(1) <= deafAfter && status != nil
+		if !heard {
+			deaf = append(deaf, p.name)
+		}
+		reachable := p.name == m.self || heard && !slices.Contains(status.Deaf, m.self)
+		if p.reachable.Swap(reachable) != reachable {
+			changed = true
+			if !reachable {
+				m.log.Warn("an edge is out of reach", "edge", p.name)
+				p.failCalls()
+			}
+		}
+	}
+	slices.Sort(deaf)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Deaf = deaf
+	if changed {
+		m.steady = time.Now()
+		signal(m.changed)
+	}
+	return m.status
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (p *peer) reset() {
+	for _, l := range p.lanes {
+		l.drop(nil)
+	}
+}
+
+// Send queues a message, which write appends to its argument. It never blocks.
+func (m *Mesh) Send(to string, kind Kind, hurry bool, write func(dst []byte) []byte) {
+	if p := (*m.peers.Load())[to]; p != nil {
+		p.lanes[0].add(kind, hurry, write)
+	}
+}
+
+// SendRecord is Send for a record.
+func (m *Mesh) SendRecord(to string, kind Kind, record any) {
+	body := report.Marshal(record)
+	m.Send(to, kind, true, func(dst []byte) []byte { return append(dst, body...) })
+}
+
+// Generation rises whenever a message may have been lost, before any later one arrives.
+func (m *Mesh) Generation() uint64 { return m.generation.Load() }
+
+// Backlog returns the most bytes that wait for any one reachable peer.
+func (m *Mesh) Backlog() int {
+	most := 0
+	for _, p := range *m.peers.Load() {
+		if p.reachable.Load() {
+			most = max(most, int(p.lanes[0].size.Load()))
+		}
+	}
+	return most
+}
+
+// Reachable reports whether this edge and that one hear each other.
+func (m *Mesh) Reachable(name string) bool {
+	p := (*m.peers.Load())[name]
+	return name == m.self || p != nil && p.reachable.Load()
+}
+
+// Statuses returns the status of every reachable edge, this one's included.
+func (m *Mesh) Statuses() map[string]Status {
+	m.mu.Lock()
+	own := m.status
+	m.mu.Unlock()
+	own.Clock = 0
+	out := map[string]Status{m.self: own}
+	for name, p := range *m.peers.Load() {
+		if status := p.status.Load(); status != nil && p.reachable.Load() {
+			out[name] = *status
+		}
+	}
+	return out
+}
+
+// SetFilled sets that part of this edge's status.
+func (m *Mesh) SetFilled(since sample.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Filled = since
+}
+
+// Steady returns when a peer last came or went, or this machine last stood still.
+func (m *Mesh) Steady() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.steady
+}
+
+// Changed is signalled, for one listener, when a peer comes or goes.
+func (m *Mesh) Changed() <-chan struct{} { return m.changed }

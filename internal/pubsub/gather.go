@@ -1,0 +1,129 @@
+package pubsub
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+var errUnsure = errors.New("too much of the farm is out of reach to tell what is lost")
+
+type readRequest struct {
+	Shard history.Shard
+	Kinds []sample.KindID
+	Spans []sample.Span // One for each kind.
+}
+
+type readReply struct {
+	Found []history.Found
+	Facts history.Facts
+}
+
+func (n *Node) answerRead(_ context.Context, request readRequest) (readReply, error) {
+	// The facts come first: all that they say has been sent is then in what is found.
+	reply := readReply{Facts: n.Store.Facts(request.Shard)}
+	for i, kind := range request.Kinds {
+		reply.Found = append(reply.Found, n.Store.Read(request.Shard, kind, request.Spans[i]))
+	}
+	return reply, nil
+}
+
+// Gathered is all that the farm has of some kinds of a shard in a span.
+type Gathered struct {
+	Found []history.Found // By kind, as asked.
+	Facts history.Facts
+	span  sample.Span
+	down  []string // Members that could not be asked.
+}
+
+// Gather finds a span on whichever edges have it: this one first, then the holders,
+// then the rest. It fails rather than call anything missing while a live edge has not answered.
+func (n *Node) Gather(ctx context.Context, shard history.Shard, kinds []sample.KindID, span sample.Span) (*Gathered, error) {
+	r := n.routing.Load()
+	if r == nil {
+		return nil, errUnsure
+	}
+	g := &Gathered{Found: make([]history.Found, len(kinds)), span: span}
+	order := slices.Concat([]string{n.Self}, farm.Rank(r.Live, shardKey(shard)), r.View.With(farm.Live, farm.Joining, farm.Down))
+	var unsure error
+	heardPrimary := false
+	for i, edge := range order {
+		if slices.Contains(order[:i], edge) {
+			continue
+		}
+		request, missing := readRequest{Shard: shard, Kinds: kinds}, sample.Span{}
+		for k := range kinds {
+			var hull sample.Span
+			for _, hole := range g.Found[k].Covered().Holes(span) {
+				hull = hull.Hull(hole)
+			}
+			request.Spans, missing = append(request.Spans, hull), missing.Hull(hull)
+		}
+		// What a source hasn't sent to its primary, it hasn't sent to anyone.
+		if missing.Empty() || heardPrimary && g.Facts.Through > 0 && missing.From >= max(g.Facts.Through, g.Facts.Since) {
+			return g, nil
+		}
+		reply, err := n.read.Call(ctx, edge, request)
+		if err != nil {
+			g.down = append(g.down, edge)
+			if r.View.Edges[edge].Role == farm.Live {
+				unsure = err
+			}
+			continue
+		}
+		heardPrimary = heardPrimary || edge == order[1]
+		g.Facts.Merge(reply.Facts)
+		for k, found := range reply.Found {
+			g.Found[k].Merge(found)
+		}
+	}
+	for k := range kinds {
+		if !g.Found[k].Covered().Covers(span) && (unsure != nil || !n.Healthy()) {
+			return nil, errors.Join(errUnsure, unsure)
+		}
+	}
+	return g, nil
+}
+
+// Gaps explains what is missing of the k-th kind. A gap is Open if a source or a
+// machine that comes back could still fill it.
+func (g *Gathered) Gaps(k int) []report.Gap {
+	var gaps []report.Gap
+	left := g.Found[k].Covered().Holes(g.span)
+	explain := func(gap report.Gap) {
+		for _, span := range left.Clip(gap.Span) {
+			gaps = append(gaps, report.Gap{Span: span, Reason: gap.Reason, Detail: gap.Detail, Open: gap.Open})
+		}
+		left = left.Minus(sample.Spans{}.Add(gap.Span))
+	}
+	watched := sample.Span{From: g.Facts.Since, To: sample.Forever}
+	unsent := sample.Span{From: max(g.Facts.Through, g.Facts.Heard), To: sample.Forever}
+	for _, budget := range []bool{true, false} {
+		for _, gap := range g.Found[k].Lost {
+			if gap.Open = len(g.down) > 0; budget == (gap.Reason != report.HistoryExpired) {
+				explain(gap)
+			}
+		}
+	}
+	for _, gap := range g.Facts.Gaps {
+		if gap.Reason == report.SourceSilent {
+			gap.Span = gap.Span.Clip(watched)
+		}
+		explain(gap)
+	}
+	explain(report.Gap{Span: unsent.Clip(watched), Reason: report.SourceSilent, Open: true})
+	lost := report.Gap{Span: unsent, Reason: report.CopiesLost, Open: true, Detail: "no edge machine that is running now was recording it"}
+	if len(g.down) > 0 {
+		lost.Detail = "out of reach: edge machine " + strings.Join(slices.Sorted(slices.Values(g.down)), ", ")
+	}
+	explain(lost)
+	lost.Span, lost.Open = g.span, len(g.down) > 0
+	explain(lost)
+	return gaps
+}

@@ -1,0 +1,171 @@
+package pubsub
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// held is the state of a shard that this edge holds, or has been sent. Its samples
+// are in the store.
+type held struct {
+	route   *route    // Nil while the routing says that others hold it.
+	since   time.Time // When this edge became a holder.
+	primary bool
+	through sample.Time
+	writer  uint64
+	notes   []note
+	waiters []waiter
+	alerts  []marked
+	silence
+}
+
+type note struct {
+	body  []byte
+	until sample.Time
+}
+
+// waiter is a pull that waits for the source to reach a time.
+type waiter struct {
+	until   sample.Time
+	reached chan struct{}
+}
+
+func (n *Node) hold(shard history.Shard) *held {
+	h := n.held[shard]
+	if h == nil {
+		h = &held{}
+		n.held[shard] = h
+	}
+	return h
+}
+
+// SetRouting puts a routing in force.
+func (n *Node) SetRouting(r *Routing) {
+	n.mu.Lock()
+	old, now := n.routing.Swap(r), time.Now()
+	if old == nil || !slices.Equal(old.Live, r.Live) {
+		n.routedAt = now
+	}
+	// An edge that was out of the farm may have missed batches, even if it never heard so.
+	wasOut := old != nil && old.Member != r.Member && old.Member.Role != farm.Joining
+	for shard, h := range n.held {
+		if rt := r.routes[shard]; h.route != nil && (wasOut || rt == nil || r.Member.Role == farm.Down || !slices.Contains(rt.holders, n.Self)) {
+			h.route, h.primary = nil, false
+			n.Store.Release(shard)
+		}
+	}
+	for shard, rt := range r.routes {
+		if r.Member.Role == farm.Down || !slices.Contains(rt.holders, n.Self) {
+			continue
+		}
+		h := n.hold(shard)
+		if h.route == nil {
+			h.since = now
+			n.Store.Learn(shard, history.Facts{Since: sample.At(now)})
+		}
+		h.route, h.primary = rt, rt.holders[0] == n.Self
+	}
+	n.mu.Unlock()
+	n.resendAll()
+	signal(n.mend)
+}
+
+// receiveEntry takes one batch's parts for some shards. It stores them even if the
+// routing says that others hold them: the sender's may be the newer.
+func (n *Node) receiveEntry(from string, body []byte) {
+	w := words(body)
+	stream, count, writer, span := w.next(), w.next(), w.next(), w.span()
+	before, newNote := reasons[w.next()], note{until: w.time(), body: w.bytes()}
+	hurry, now := len(newNote.body) > 0, time.Now()
+
+	n.mu.Lock()
+	for len(w) > 0 {
+		shard, runs := w.shard(), w.bytes()
+		h := n.hold(shard)
+		if writer < h.writer {
+			count = 0
+			continue
+		}
+		h.writer = writer
+		if len(newNote.body) > 0 {
+			h.notes, newNote.body = append(h.notes, note{slices.Clone(newNote.body), newNote.until}), nil
+		}
+		if n.Store.Append(shard, span, before, runs); span.To <= h.through {
+			continue
+		}
+		was := h.through
+		h.through = span.To
+		h.arrive(now)
+		h.notes = slices.DeleteFunc(h.notes, func(x note) bool { return x.until < span.To })
+		h.waiters = slices.DeleteFunc(h.waiters, func(x waiter) bool {
+			if x.until <= span.To {
+				close(x.reached)
+			}
+			return x.until <= span.To
+		})
+		if h.primary && !n.faulty(stallChannels, shard) {
+			n.push(h, Push{Shard: shard, Span: span, Through: span.To, Runs: runs})
+			n.markPassed(shard, h, sample.Span{From: was, To: span.To})
+		}
+	}
+	n.mu.Unlock()
+	n.Mesh.Send(from, kindAck, hurry, func(dst []byte) []byte { return appendWords(dst, stream, count) })
+}
+
+func (n *Node) push(h *held, p Push) {
+	for _, sub := range h.route.subs {
+		n.Mesh.Send(sub.edge, kindPush, true, func(dst []byte) []byte {
+			dst = p.appendHeader(dst)
+			for r, encoded := range sample.Runs(p.Runs) {
+				if slices.Contains(sub.kinds, r.Kind) {
+					dst = append(dst, encoded...)
+				}
+			}
+			return dst
+		})
+	}
+}
+
+func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var reply openReply
+	for _, shard := range request.Shards {
+		h := n.hold(shard)
+		h.writer = max(h.writer, request.Writer)
+		var notes [][]byte
+		for _, x := range h.notes {
+			notes = append(notes, x.body)
+		}
+		reply.Through, reply.Notes, reply.Writer = append(reply.Through, h.through), append(reply.Notes, notes), max(reply.Writer, h.writer)
+	}
+	return reply, nil
+}
+
+// Sensors counts the sensors of the shards that this edge is primary of, and those of
+// them whose source is sending.
+func (n *Node) Sensors() (seen, due int) {
+	r := n.routing.Load()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, h := range n.held {
+		if !h.primary {
+			continue
+		}
+		for _, kind := range h.route.kinds {
+			if int(kind) >= len(r.Catalog.Kinds) {
+				continue
+			}
+			due += r.Catalog.Kinds[kind].Count
+			if time.Since(h.arrived) < h.patience() {
+				seen += r.Catalog.Kinds[kind].Count
+			}
+		}
+	}
+	return seen, due
+}

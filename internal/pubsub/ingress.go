@@ -1,0 +1,322 @@
+package pubsub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/cut"
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	maxUnacked = 128 << 20 // Bytes a session.
+	// slowAbove is the backlog to a peer at which a gateway's replay is slowed down.
+	slowAbove = 4 << 20
+)
+
+var errUnacked = errors.New("no second machine has taken this turbine's samples for too long")
+
+// ingress is the sessions of the gateways that are connected to this edge.
+type ingress struct {
+	lastStream atomic.Uint64
+	sessionsMu sync.Mutex
+	sessions   map[uint64]*session // By stream.
+}
+
+// session sends one source's batches to the holders of its shards, and keeps each
+// until they all have it. Whenever the routing changes or a message may have been
+// lost, it starts a new stream, and sends what is unacknowledged again.
+type session struct {
+	node   *Node
+	source ingest.Source
+	writer uint64 // A holder takes batches only from the highest writer that it knows.
+	acked  func(batches int)
+
+	mu         sync.Mutex
+	err        error
+	stream     uint64
+	routing    *Routing
+	generation uint64
+	shards     []history.Shard
+	targets    []target
+	enough     bool // The targets are two machines, or the farm has only one.
+	safe       int  // Batches acknowledged. The rest are in unacked.
+	unacked    []ingest.Batch
+	bytes      int
+	spare      [][]byte
+	parts      [][][]byte // By component: one batch's runs.
+}
+
+// target is one holder of some of a session's shards.
+type target struct {
+	edge   string
+	shards []history.Shard
+	needed bool // It is live, so an acknowledgement waits for it.
+	hurry  bool // Tasks wait for what it gets.
+	has    int
+}
+
+type openRequest struct {
+	Shards []history.Shard
+	Writer uint64
+}
+
+type openReply struct {
+	Through []sample.Time
+	Notes   [][][]byte
+	Writer  uint64 // The highest that it knows.
+}
+
+// Open implements part of ingest.Sink.
+func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batches int)) (ingest.Session, ingest.Position, error) {
+	r := n.routing.Load()
+	if r == nil || r.Member.Role == farm.Down {
+		return nil, ingest.Position{}, ingest.ErrNotReady
+	}
+	s := &session{node: n, source: source, acked: acked, writer: uint64(sample.Now())}
+	s.route(r)
+	if len(s.shards) == 0 {
+		return nil, ingest.Position{}, fmt.Errorf("turbine %d has no such sensors in the catalogue", source.Turbine)
+	}
+	for range 3 {
+		position, highest, err := s.claim(ctx)
+		if err != nil {
+			return nil, position, err
+		}
+		if highest == s.writer {
+			s.routing = nil // The first Append starts a stream.
+			return s, position, nil
+		}
+		s.writer = highest + 1
+	}
+	return nil, ingest.Position{}, ingest.ErrReplaced
+}
+
+// claim fences the source's earlier sessions, and asks how far they came. A holder
+// that doesn't answer is left out: it only makes the source send more again.
+func (s *session) claim(ctx context.Context) (position ingest.Position, highest uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	type answer struct {
+		target *target
+		reply  openReply
+		err    error
+	}
+	answers := make(chan answer, len(s.targets))
+	for i := range s.targets {
+		t, writer := &s.targets[i], s.writer
+		go func() {
+			reply, err := s.node.open.Call(ctx, t.edge, openRequest{t.shards, writer})
+			answers <- answer{t, reply, err}
+		}()
+	}
+	through, highest := map[history.Shard]sample.Time{}, s.writer
+	for range s.targets {
+		a := <-answers
+		if a.err != nil {
+			continue
+		}
+		highest = max(highest, a.reply.Writer)
+		for i, shard := range a.target.shards {
+			have, known := through[shard]
+			t := a.reply.Through[i]
+			if notes := a.reply.Notes[i]; shard == s.shards[0] && (!known || t > have || t == have && len(notes) > len(position.Notes)) {
+				position.Notes = notes
+			}
+			through[shard] = max(have, t)
+		}
+	}
+	if len(through) == 0 {
+		return position, highest, ingest.ErrNotReady
+	}
+	position.Through = slices.Min(slices.Collect(maps.Values(through)))
+	return position, highest, nil
+}
+
+func (s *session) route(r *Routing) {
+	s.routing, s.shards, s.targets = r, nil, nil
+	s.enough = len(r.Live) >= min(copies, len(r.View.Edges))
+	s.parts = make([][][]byte, len(r.Layout))
+	for _, shard := range r.turbines[s.source.Turbine] {
+		if s.source.Components != nil && !slices.Contains(s.source.Components, r.Catalog.Kinds[shard.Component].Component) {
+			continue
+		}
+		s.shards = append(s.shards, shard)
+		rt := r.routes[shard]
+		for rank, edge := range rt.holders {
+			i := slices.IndexFunc(s.targets, func(t target) bool { return t.edge == edge })
+			if i < 0 {
+				i, s.targets = len(s.targets), append(s.targets, target{edge: edge, has: s.safe})
+			}
+			t := &s.targets[i]
+			t.shards = append(t.shards, shard)
+			t.needed = t.needed || rank < rt.live
+			t.hurry = t.hurry || rank == 0 && len(rt.subs) > 0
+		}
+	}
+}
+
+// Append implements ingest.Session.
+func (s *session) Append(b *ingest.Batch) error {
+	for waited := 0; s.node.Mesh.Backlog() > slowAbove && waited < 40; waited++ {
+		time.Sleep(5 * time.Millisecond)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil && s.bytes > maxUnacked {
+		s.err = errUnacked
+	}
+	if s.err != nil {
+		return s.err
+	}
+	s.refresh()
+	kept := *b
+	kept.Runs, kept.Note = nil, slices.Clone(b.Note)
+	if last := len(s.spare) - 1; last >= 0 {
+		kept.Runs, s.spare = s.spare[last], s.spare[:last]
+	}
+	kept.Runs = append(kept.Runs[:0], b.Runs...)
+	s.unacked, s.bytes = append(s.unacked, kept), s.bytes+len(kept.Runs)+len(kept.Note)
+	s.send(len(s.unacked) - 1)
+	return nil
+}
+
+// refresh starts a new stream if the last can't be trusted.
+func (s *session) refresh() {
+	n := s.node
+	r, generation := n.routing.Load(), n.Mesh.Generation()
+	if s.err != nil || r == s.routing && generation == s.generation {
+		return
+	}
+	n.sessionsMu.Lock()
+	delete(n.sessions, s.stream)
+	s.stream, s.generation = n.lastStream.Add(1), generation
+	n.sessions[s.stream] = s
+	n.sessionsMu.Unlock()
+	s.route(r)
+	for i := range s.unacked {
+		s.send(i)
+	}
+}
+
+func (n *Node) resendAll() {
+	n.sessionsMu.Lock()
+	sessions := slices.Collect(maps.Values(n.sessions))
+	n.sessionsMu.Unlock()
+	for _, s := range sessions {
+		s.mu.Lock()
+		s.refresh()
+		s.mu.Unlock()
+	}
+}
+
+// send gives each target its shards' parts of an unacknowledged batch.
+func (s *session) send(index int) {
+	b := &s.unacked[index]
+	for _, shard := range s.shards {
+		s.parts[shard.Component] = s.parts[shard.Component][:0]
+	}
+	for r, encoded := range sample.Runs(b.Runs) {
+		component := s.routing.Layout[r.Kind]
+		s.parts[component] = append(s.parts[component], encoded)
+	}
+	closes := slices.ContainsFunc((*s.node.ends.Load())[s.source.Turbine], b.Span.Has)
+	for i := range s.targets {
+		t := &s.targets[i]
+		s.node.Mesh.Send(t.edge, kindEntry, t.hurry || closes || b.Note != nil, func(dst []byte) []byte {
+			dst = appendWords(dst, s.stream, uint64(s.safe+index+1), s.writer, uint64(b.Span.From), uint64(b.Span.To),
+				uint64(slices.Index(reasons[:], b.Before)), uint64(b.NoteUntil))
+			var note []byte
+			if t.shards[0] == s.shards[0] {
+				note = b.Note
+			}
+			dst = append(appendWords(dst, uint64(len(note))), note...)
+			for _, shard := range t.shards {
+				dst = appendWords(dst, shardKey(shard), 0)
+				at := len(dst)
+				for _, encoded := range s.parts[shard.Component] {
+					dst = append(dst, encoded...)
+				}
+				le.PutUint64(dst[at-8:], uint64(len(dst)-at))
+			}
+			return dst
+		})
+	}
+}
+
+// receiveAck takes a stream and a count of batches, or zero for "you have been replaced".
+func (n *Node) receiveAck(from string, body []byte) {
+	w := words(body)
+	stream, count := w.next(), int(w.next())
+	n.sessionsMu.Lock()
+	s := n.sessions[stream]
+	n.sessionsMu.Unlock()
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stream != stream || s.generation != n.Mesh.Generation() || s.err != nil {
+		return
+	}
+	if count == 0 {
+		s.err = ingest.ErrReplaced
+		return
+	}
+	safe := s.safe + len(s.unacked)
+	for i := range s.targets {
+		t := &s.targets[i]
+		if t.edge == from {
+			t.has = max(t.has, count)
+		}
+		if t.needed {
+			safe = min(safe, t.has)
+		}
+	}
+	if safe == s.safe || !s.enough {
+		return
+	}
+	for _, b := range s.unacked[:safe-s.safe] {
+		s.bytes -= len(b.Runs) + len(b.Note)
+		if len(s.spare) < 8 {
+			s.spare = append(s.spare, b.Runs)
+		}
+	}
+	s.unacked, s.safe = slices.Delete(s.unacked, 0, safe-s.safe), safe
+	s.acked(safe)
+}
+
+// Close implements ingest.Session.
+func (s *session) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = errors.New("the session is closed")
+	s.node.sessionsMu.Lock()
+	defer s.node.sessionsMu.Unlock()
+	delete(s.node.sessions, s.stream)
+}
+
+// SetCuts notes where the wanted windows end. The batch that closes one is sent to
+// its holders at once, since a picture waits for it.
+func (n *Node) SetCuts(cuts []*cut.Cut) {
+	ends, now := map[int][]sample.Time{}, sample.Now()
+	for _, c := range cuts {
+		for _, want := range c.Wants {
+			for _, turbine := range want.Turbines {
+				if want.Span.To > now-sample.Second {
+					ends[turbine] = append(ends[turbine], want.Span.To)
+				}
+			}
+		}
+	}
+	n.ends.Store(&ends)
+}

@@ -1,0 +1,92 @@
+package pubsub
+
+import (
+	"encoding/binary"
+
+	"github.com/windsnap/windsnap/internal/cut"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// The messages on the sample path are little-endian words followed by runs, which
+// are never copied or decoded on arrival. They come from authenticated colleagues
+// that speak the same version, and that checked the runs at ingest.
+
+var le = binary.LittleEndian
+
+func appendWords(dst []byte, words ...uint64) []byte {
+	for _, w := range words {
+		dst = le.AppendUint64(dst, w)
+	}
+	return dst
+}
+
+// words reads what appendWords wrote.
+type words []byte
+
+func (w *words) next() uint64 {
+	v := le.Uint64(*w)
+	*w = (*w)[8:]
+	return v
+}
+
+func (w *words) time() sample.Time { return sample.Time(w.next()) }
+
+func (w *words) span() sample.Span { return sample.Span{From: w.time(), To: w.time()} }
+
+func (w *words) shard() history.Shard {
+	key := w.next()
+	return history.Shard{Turbine: int(key >> 16), Component: sample.KindID(key)}
+}
+
+func (w *words) bytes() []byte {
+	size := w.next()
+	out := (*w)[:size:size]
+	*w = (*w)[size:]
+	return out
+}
+
+// reasons numbers the values of ingest.Batch.Before.
+var reasons = [...]report.Reason{"", report.SourceSilent, report.SourceDropped}
+
+// Push is a shard's next span, or the notice that its source has sent nothing for it.
+type Push struct {
+	Shard history.Shard
+	Span  sample.Span
+	// Through is as far as there is data. It is short of Span.To in a notice of silence.
+	Through sample.Time
+	Runs    []byte // Only the kinds that the receiving edge reads.
+}
+
+// Silent reports whether p is a notice of silence.
+func (p *Push) Silent() bool { return p.Through < p.Span.To }
+
+func (p *Push) appendHeader(dst []byte) []byte {
+	return appendWords(dst, shardKey(p.Shard), uint64(p.Span.From), uint64(p.Span.To), uint64(p.Through))
+}
+
+func (n *Node) receivePush(_ string, body []byte) {
+	w := words(body)
+	p := Push{Shard: w.shard(), Span: w.span(), Through: w.time()}
+	p.Runs = w
+	if p.Silent() {
+		n.noteSilence(p)
+	}
+	n.subscriber.Push(p)
+}
+
+// Marker follows a shard's data on one channel, and carries all the marks that are due.
+type Marker struct {
+	Shard history.Shard
+	Marks []cut.Mark
+}
+
+func (n *Node) receiveMarker(from string, body []byte) {
+	var m Marker
+	if err := report.Unmarshal(body, &m); err != nil {
+		n.Log.Error("unreadable marker", "from", from, "error", err)
+		return
+	}
+	n.subscriber.Marker(m)
+}

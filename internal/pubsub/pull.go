@@ -1,0 +1,133 @@
+package pubsub
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/codec"
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	pullPatience = 400 * time.Millisecond
+	// lostLimit is how long a cut waits for a machine that may have the only copy.
+	lostLimit   = 24 * sample.Hour
+	largeEncode = 64 << 10
+)
+
+// ErrNotYet says that a source that is still sending has not reached the end of a span.
+var ErrNotYet = errors.New("the source has not got that far")
+
+type pullRequest struct {
+	Group sample.Group
+	Span  sample.Span
+}
+
+type pullReply struct {
+	Piece *report.Piece // Nil for not yet.
+}
+
+// Pull returns a span of a group, compressed by its primary. It waits a moment for a
+// span that is about to end.
+func (n *Node) Pull(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error) {
+	r := n.routing.Load()
+	if r == nil || int(g.Kind) >= len(r.Layout) {
+		return report.Piece{}, ErrNotYet
+	}
+	reply, err := n.pull.Call(ctx, r.Primary(r.Layout.Shard(g)), pullRequest{g, span})
+	if err != nil {
+		return report.Piece{}, err
+	}
+	if reply.Piece == nil {
+		return report.Piece{}, ErrNotYet
+	}
+	return *reply.Piece, nil
+}
+
+func (n *Node) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
+	r := n.routing.Load()
+	if r == nil || int(request.Group.Kind) >= len(r.Layout) {
+		return pullReply{}, nil
+	}
+	shard := r.Layout.Shard(request.Group)
+	if !n.await(ctx, shard, request.Span.To) {
+		return pullReply{}, nil
+	}
+	piece, err := n.piece(ctx, request.Group, request.Span)
+	return pullReply{&piece}, err
+}
+
+// Recorded returns what the farm has of a span so far, for its own pages. It says
+// nothing of the last few seconds unless it has them.
+func (n *Node) Recorded(ctx context.Context, g sample.Group, span sample.Span) ([]report.Piece, error) {
+	now := sample.Now()
+	if span.To = min(span.To, now); span.Empty() {
+		return nil, nil
+	}
+	piece, err := n.piece(ctx, g, span)
+	piece.Gaps = slices.DeleteFunc(piece.Gaps, func(gap report.Gap) bool {
+		coming := gap.Open && gap.Span.To == span.To && now-gap.Span.From < sample.Time(endedAfter)
+		if coming {
+			piece.Span.To = gap.Span.From
+		}
+		return coming
+	})
+	if err != nil || piece.Span.Empty() {
+		return nil, err
+	}
+	return []report.Piece{piece}, nil
+}
+
+// piece gathers and compresses what the farm has of a span now.
+func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error) {
+	got, err := n.Gather(ctx, n.routing.Load().Layout.Shard(g), []sample.KindID{g.Kind}, span)
+	if err != nil {
+		return report.Piece{}, err
+	}
+	piece := report.Piece{Group: g, Span: span, Gaps: got.Gaps(0)}
+	for i := range piece.Gaps {
+		gap, limit := &piece.Gaps[i], lostLimit
+		if gap.Reason == report.SourceSilent {
+			limit = farm.HorizonLimit
+		}
+		gap.Open = gap.Open && sample.Now()-gap.Span.To < limit
+	}
+	runs := got.Found[0].Runs()
+	if len(runs) > largeEncode {
+		n.encoding <- struct{}{}
+		defer func() { <-n.encoding }()
+	}
+	if len(runs) > 0 {
+		piece.Data = codec.Encode(runs)
+	}
+	return piece, nil
+}
+
+// await reports whether the source has reached a time, or has ended short of it.
+func (n *Node) await(ctx context.Context, shard history.Shard, until sample.Time) bool {
+	n.mu.Lock()
+	h := n.hold(shard)
+	stalled := h.route == nil || n.faulty(stallChannels, shard)
+	if stalled || h.through >= until || h.ended() && (h.through > 0 || h.quiet > firstPatience) {
+		n.mu.Unlock()
+		return !stalled
+	}
+	w := waiter{until, make(chan struct{})}
+	h.waiters = append(h.waiters, w)
+	n.mu.Unlock()
+	select {
+	case <-w.reached:
+		return true
+	case <-ctx.Done():
+	case <-time.After(pullPatience):
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h.waiters = slices.DeleteFunc(h.waiters, func(x waiter) bool { return x == w })
+	return n.Store.Facts(shard).Heard >= until
+}

@@ -1,0 +1,127 @@
+package pubsub
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const copies = 2
+
+// Routing says where every shard and task is. Each edge works it out from the
+// ledger, so nobody sends subscriptions. It never changes. Correctness doesn't depend
+// on edges agreeing: a task that misses a push fetches the span.
+type Routing struct {
+	View    farm.View
+	Member  farm.Member // This process's own standing.
+	Live    []string
+	Catalog *catalog.Catalog
+	Layout  history.Layout
+
+	farm     *catalog.Farm
+	working  []string // Live and joining.
+	routes   map[history.Shard]*route
+	turbines map[int][]history.Shard
+}
+
+type route struct {
+	// holders has the primary, the standby, and then any joining edge that will become one.
+	holders []string
+	live    int // How many of the holders are live.
+	kinds   []sample.KindID
+	subs    []subscription
+}
+
+// subscription is the kinds of a shard that the tasks on one edge read.
+type subscription struct {
+	edge  string
+	kinds []sample.KindID
+}
+
+// NewRouting places the farm's work on the view's edges that pass usable. It returns
+// nil if there is no catalogue or no live edge.
+func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string) bool) *Routing {
+	unusable := func(edge string) bool { return !usable(edge) }
+	r := &Routing{
+		View: s.View, Member: s.View.Edges[self], Catalog: s.Catalog(),
+		Live:    slices.DeleteFunc(s.View.With(farm.Live), unusable),
+		working: slices.DeleteFunc(s.View.With(farm.Live, farm.Joining), unusable),
+		routes:  map[history.Shard]*route{}, turbines: map[int][]history.Shard{},
+	}
+	if r.Catalog == nil || len(r.Live) == 0 {
+		return nil
+	}
+	if r.Member.Boot != boot {
+		r.Member = farm.Member{Role: farm.Down}
+	}
+	r.Layout, r.farm = history.LayoutOf(r.Catalog), r.Catalog.Farm(s.Farm)
+	for _, g := range s.AllGroups() {
+		shard := r.Layout.Shard(g)
+		if r.routes[shard] == nil {
+			r.routes[shard], r.turbines[g.Turbine] = r.place(shard), append(r.turbines[g.Turbine], shard)
+		}
+		r.routes[shard].kinds = append(r.routes[shard].kinds, g.Kind)
+	}
+	for id, w := range s.Watches {
+		rule, cat := s.RuleOf(id)
+		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{}, w.Span, 0)
+		for _, g := range causes.Groups(cat) {
+			r.routes[r.Layout.Shard(g)].subscribe(r.Owner(rule.ID, farm.Slot(&rule.Plan.Condition, g.Turbine)), g.Kind)
+		}
+	}
+	return r
+}
+
+func shardKey(shard history.Shard) uint64 { return uint64(shard.Turbine)<<16 | uint64(shard.Component) }
+
+func (r *Routing) place(shard history.Shard) *route {
+	top := func(edges []string) []string { return farm.Rank(edges, shardKey(shard))[:min(copies, len(edges))] }
+	placed := &route{holders: top(r.Live)}
+	placed.live = len(placed.holders)
+	if len(r.working) > len(r.Live) {
+		for _, edge := range top(r.working) {
+			if !slices.Contains(placed.holders, edge) {
+				placed.holders = append(placed.holders, edge)
+			}
+		}
+	}
+	return placed
+}
+
+func (rt *route) subscribe(edge string, kind sample.KindID) {
+	i := slices.IndexFunc(rt.subs, func(s subscription) bool { return s.edge == edge })
+	if i < 0 {
+		i, rt.subs = len(rt.subs), append(rt.subs, subscription{edge: edge})
+	}
+	if sub := &rt.subs[i]; !slices.Contains(sub.kinds, kind) {
+		sub.kinds = append(sub.kinds, kind)
+	}
+}
+
+// Owner returns the edge that runs a rule's tasks for a turbine, or with zero for the
+// whole farm. All of a turbine's tasks share an edge, and so share its pushes.
+func (r *Routing) Owner(rule, turbine int) string {
+	if turbine != 0 {
+		return farm.First(r.Live, 1<<48|uint64(turbine))
+	}
+	return farm.First(r.Live, 2<<48|uint64(rule))
+}
+
+// Primary returns the edge that publishes a shard.
+func (r *Routing) Primary(shard history.Shard) string { return farm.First(r.Live, shardKey(shard)) }
+
+// Rate returns the declared samples a second of some kinds of a turbine.
+func (r *Routing) Rate(turbine int, kinds ...sample.KindID) float64 {
+	t, rate := cmp.Or(r.farm.Turbine(turbine), &catalog.Turbine{}), 0.0
+	for _, kind := range kinds {
+		if int(kind) < len(r.Catalog.Kinds) {
+			rate += r.Catalog.Hz(t, kind) * float64(r.Catalog.Kinds[kind].Count)
+		}
+	}
+	return rate
+}

@@ -1,0 +1,135 @@
+package pubsub
+
+import (
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	noticeEvery = 250 * time.Millisecond
+	// leastPatience is how long tasks on the clock wait for a source that has stopped.
+	// It covers a gateway's move to another edge.
+	leastPatience = 2 * time.Second
+	// mostLag is how long they wait for a source that sends, but is behind.
+	mostLag = 20 * time.Second
+	// endedAfter is the silence after which a cut stops waiting for a source.
+	endedAfter = 5 * time.Second
+	// firstPatience lets gateways find a farm that has just started.
+	firstPatience = 10 * time.Second
+	// givenUpAfter is when a source that hasn't come back is no longer expected to
+	// resend what a restarted farm has lost from memory.
+	givenUpAfter = time.Minute
+)
+
+// silence tells a source that has stopped from one that is slow. Only a primary that
+// is in touch with a settled farm declares it, so neither backpressure nor a dead
+// edge is ever taken for a silent source.
+type silence struct {
+	arrived time.Time
+	// rhythm is the pause that a source makes again and again, such as a collector that
+	// flushes every ten seconds.
+	rhythm, lastPause time.Duration
+	pausedAt          time.Time
+	skipped           sample.Time // Tasks on the clock have been told to go on up to here.
+	quiet             time.Duration
+}
+
+func (s *silence) arrive(now time.Time) {
+	switch pause := now.Sub(s.arrived); {
+	case pause > mostLag:
+		s.rhythm, s.lastPause = 0, 0
+	case pause > leastPatience/2:
+		s.rhythm, s.lastPause, s.pausedAt = min(pause, s.lastPause), pause, now
+	case now.Sub(s.pausedAt) > mostLag/2:
+		s.rhythm, s.lastPause = 0, 0
+	}
+	s.arrived, s.quiet = now, 0
+}
+
+func (s *silence) patience() time.Duration { return min(leastPatience+s.rhythm, mostLag) }
+
+func (s *silence) ended() bool { return s.quiet > endedAfter+s.rhythm }
+
+// watchSources tells subscribers of silent sources, and sends the markers that are due again.
+func (n *Node) watchSources() {
+	r, now, steady := n.routing.Load(), time.Now(), n.Mesh.Steady()
+	healthy := n.Healthy()
+	settled := healthy && !slices.ContainsFunc(r.Live, func(edge string) bool { return !n.Mesh.Reachable(edge) })
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// Counting ticks, not time, leaves out any while for which this machine was paused.
+	settled = settled && now.Sub(steady) > 5*mesh.Beat && now.Sub(n.routedAt) > 5*mesh.Beat
+	for shard, h := range n.held {
+		if h.route == nil {
+			continue
+		}
+		switch {
+		case settled || healthy && h.skipped > h.through:
+			h.quiet += noticeEvery
+		case h.skipped <= h.through:
+			h.quiet = 0
+		}
+		if h.primary && !n.faulty(stallChannels, shard) {
+			if healthy {
+				n.declareSilence(shard, h, now, settled)
+			}
+			n.mark(shard, h, func(*marked) bool { return true })
+		}
+	}
+}
+
+func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settled bool) {
+	patience, wait := h.patience(), mostLag
+	if h.through == 0 && h.skipped == 0 {
+		patience = firstPatience
+	}
+	switch {
+	case h.quiet > patience || h.skipped > h.through && now.Sub(h.arrived) > patience:
+		wait = h.patience()
+	case !settled || h.through == 0 || now.Sub(h.since) < mostLag || now.Sub(n.Mesh.Steady()) < mostLag:
+		return
+	}
+	span := sample.Span{From: max(h.through, h.skipped), To: sample.At(now.Add(-wait))}
+	if span.From == 0 {
+		span.From = sample.At(h.since)
+	}
+	if span.Empty() {
+		return
+	}
+	notice := Push{Shard: shard, Span: span, Through: n.head(shard, h)}
+	h.skipped = span.To
+	n.Store.Learn(shard, history.Facts{Skipped: sample.Spans{span}})
+	n.push(h, notice)
+	for _, standby := range h.route.holders[1:] {
+		n.Mesh.Send(standby, kindPush, false, notice.appendHeader)
+	}
+}
+
+// head is the end of a shard's data. If the source has sent nothing since this edge
+// became a holder, that is the end of what the edge was filled with or has on disk.
+func (n *Node) head(shard history.Shard, h *held) sample.Time {
+	if h.arrived.After(h.since) || h.quiet < givenUpAfter {
+		return max(h.through, n.Store.Facts(shard).Heard)
+	}
+	head := h.through
+	for _, kind := range h.route.kinds {
+		if covered := n.Store.Covered(shard, kind, sample.Span{To: sample.Forever}); len(covered) > 0 {
+			head = max(head, covered[len(covered)-1].To)
+		}
+	}
+	return head
+}
+
+// noteSilence lets a standby repeat the primary's skips to a task that replays.
+func (n *Node) noteSilence(p Push) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h := n.held[p.Shard]; h != nil && h.route != nil && p.Span.To > h.skipped {
+		h.skipped = p.Span.To
+		n.Store.Learn(p.Shard, history.Facts{Skipped: sample.Spans{p.Span}})
+	}
+}

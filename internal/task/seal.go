@@ -1,0 +1,106 @@
+package task
+
+import (
+	"maps"
+
+	"github.com/windsnap/windsnap/internal/cut"
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/stage"
+)
+
+// keepLimit bounds the outputs that a task keeps for a marker that never comes.
+const keepLimit = farm.HorizonLimit + 5*sample.Minute
+
+// sealing is one of a task's alerts whose stages are not all sealed.
+type sealing struct {
+	*cut.Sealing[history.Shard]
+	key    plan.Key
+	window sample.Span
+	causes []sample.Group
+}
+
+// Follow matches each task's unsealed alerts, and the outputs that it keeps, to the ledger.
+func (r *Runner) Follow(s *farm.State, layout history.Layout) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id := range s.Unsealed {
+		alert := s.Alerts[id]
+		tasks := r.slots[slot{alert.Watch, alert.Key.Turbine}]
+		if tasks == nil {
+			tasks = r.slots[slot{alert.Watch, 0}]
+		}
+		for _, t := range tasks {
+			if t.sealing[id] == nil && t.judges(alert.Key) {
+				t.sealing[id] = t.newSealing(&alert.Alert, layout)
+			}
+		}
+	}
+	for t := range allTasks(r.slots) {
+		w := s.Watches[t.watch]
+		if w == nil {
+			continue
+		}
+		maps.DeleteFunc(t.sealing, func(id report.AlertID, _ *sealing) bool { return !s.Unsealed[id] })
+		// No waiver passes an alert that is uncommitted, so this keeps those too.
+		from := plan.Window(w.Waivers[t.partition.Turbine].Through).From
+		for _, open := range t.sealing {
+			from = min(from, open.window.From)
+		}
+		from = max(from, t.done-keepLimit)
+		t.stages.Keep(from)
+		needed := sample.Span{From: from - t.rule.Plan.LookBack(), To: sample.Forever}
+		maps.DeleteFunc(t.skips, func(_ sample.Group, skips *skipped) bool {
+			skips.silent, skips.lost = skips.silent.Clip(needed), skips.lost.Clip(needed)
+			return len(skips.silent)+len(skips.lost) == 0
+		})
+	}
+}
+
+func (t *task) newSealing(alert *report.Alert, layout history.Layout) *sealing {
+	condition, window := &t.rule.Plan.Condition, plan.Window(alert.Time)
+	inputs := make([][]history.Shard, len(condition.Steps))
+	var causes []sample.Group
+	for step := range inputs {
+		part := condition.Causes(t.catalog, t.farm, alert.Key, window, t.dataFrom)
+		part.Kinds = condition.InputKinds(alert.Key, step+1)
+		causes = part.Groups(t.catalog)
+		for _, g := range causes {
+			inputs[step] = append(inputs[step], layout.Shard(g))
+		}
+	}
+	return &sealing{cut.NewSealing(alert.Time, inputs, t.clocked), alert.Key, window, causes}
+}
+
+// seal records the windows of the stages that their markers have reached.
+func (t *task) seal() []farm.Seals {
+	var out []farm.Seals
+	condition := &t.rule.Plan.Condition
+	for id, s := range t.sealing {
+		seals := s.Seal(t.done, func(step int, through sample.Time) uint64 {
+			span := stage.Span(condition, step, s.window)
+			span.To = through
+			return stage.Sum(t.stages.Outputs(s.key, step, span))
+		})
+		if seals == nil {
+			continue
+		}
+		span := sample.Span{From: s.window.From - condition.LookBack(), To: seals[0].Through}
+		last := &seals[len(seals)-1]
+		for _, g := range s.causes {
+			if skips := t.skips[g]; skips != nil {
+				for _, part := range skips.silent.Clip(span) {
+					last.Skips = append(last.Skips, report.Skip{Group: g, Span: part})
+				}
+				for _, part := range skips.lost.Clip(span) {
+					last.Skips = append(last.Skips, report.Skip{Group: g, Span: part, Lost: true})
+				}
+			}
+		}
+		out = append(out, farm.Seals{Alert: id, Seals: seals})
+	}
+	return out
+}

@@ -1,0 +1,215 @@
+package task
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/pubsub"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/stage"
+)
+
+// maxLead bounds a task's queues: an input is taken only this far beyond the slowest.
+const maxLead = 25 * sample.Second
+
+// task is one partition of one watch. The runner's mutex guards it.
+type task struct {
+	farm, watch int
+	rule        *report.Rule
+	catalog     *catalog.Catalog
+	partition   stage.Partition
+	dataFrom    sample.Time
+	since       sample.Time // The waiver that it started from.
+	until       sample.Time // The end of its watch.
+	byHand      int
+
+	stages  *stage.Task
+	clocked bool
+	inputs  []*input
+	done    sample.Time // It has consumed all input up to here.
+	found   []stage.Event
+	skips   map[sample.Group]*skipped
+	sealing map[report.AlertID]*sealing
+
+	fetching, stopped, handedOver bool
+}
+
+// input is the channel from one shard.
+type input struct {
+	task   *task
+	shard  history.Shard
+	kinds  []sample.KindID
+	cursor sample.Time // All up to here has been fed, or skipped.
+	head   sample.Time // How far the primary last said that the task could go.
+	silent bool
+}
+
+type skipped struct{ silent, lost sample.Spans }
+
+func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Layout) *task {
+	rule, cat := s.RuleOf(w.ID)
+	condition := &rule.Plan.Condition
+	t := &task{
+		farm: s.Farm, watch: w.ID, rule: rule, catalog: cat, partition: p, dataFrom: w.DataFrom,
+		since: w.Waivers[p.Turbine].Through, byHand: s.Lines[w.Line].ByHand[p.Turbine],
+		skips: map[sample.Group]*skipped{}, sealing: map[report.AlertID]*sealing{},
+	}
+	earliest := t.since
+	for id := range s.Unsealed {
+		if alert := s.Alerts[id]; alert.Watch == w.ID && t.judges(alert.Key) {
+			earliest = min(earliest, alert.Time)
+		}
+	}
+	t.done = max(w.DataFrom, earliest-farm.Reach(condition))
+	t.stages = stage.New(condition, cat, s.Farm, p, t.done)
+	t.stages.Keep(plan.Window(earliest).From)
+	t.clocked = t.stages.Clocked()
+
+	var episodes []stage.Episode
+	for key, e := range s.Lines[w.Line].Episodes {
+		if t.judges(key) {
+			episodes = append(episodes, stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Unchecked, Time: e.Time})
+		}
+	}
+	t.stages.Resume(t.since, episodes)
+
+	for _, g := range t.stages.Inputs() {
+		shard := layout.Shard(g)
+		i := slices.IndexFunc(t.inputs, func(in *input) bool { return in.shard == shard })
+		if i < 0 {
+			i, t.inputs = len(t.inputs), append(t.inputs, &input{task: t, shard: shard, cursor: t.done})
+		}
+		t.inputs[i].kinds = append(t.inputs[i].kinds, g.Kind)
+	}
+	return t
+}
+
+func (t *task) judges(key plan.Key) bool {
+	return (t.partition.Turbine == 0 || t.partition.Turbine == key.Turbine) &&
+		stage.PartitionOf(&t.rule.Plan.Condition, t.catalog, key) == t.partition
+}
+
+// note learns how far the input could go.
+func (in *input) note(p *pubsub.Push) {
+	in.head, in.silent = p.Through, p.Silent()
+	if in.task.clocked {
+		in.head = p.Span.To
+	}
+}
+
+// take feeds a push that carries on from the cursor, if there is room for it.
+func (in *input) take(p *pubsub.Push) {
+	t := in.task
+	if p.Span.From > in.cursor || in.head <= in.cursor || in.cursor > t.done+maxLead {
+		return
+	}
+	span := sample.Span{From: in.cursor, To: in.head}
+	switch {
+	case !p.Silent():
+		in.feed(p.Runs, span)
+	case p.Through > in.cursor:
+		return // There is data before the silence, which must be fetched.
+	default:
+		for _, kind := range in.kinds {
+			in.skip(kind, span, false)
+		}
+	}
+	in.cursor = span.To
+}
+
+func (in *input) feed(runs []byte, span sample.Span) {
+	for r := range sample.Runs(runs) {
+		if !slices.Contains(in.kinds, r.Kind) {
+			continue
+		}
+		if r.Start <= span.From || r.End() > span.To {
+			*r = r.Clip(span)
+		}
+		if r.Count > 0 {
+			in.task.stages.Feed(in.shard.Turbine, r)
+		}
+	}
+}
+
+func (in *input) skip(kind sample.KindID, span sample.Span, lost bool) {
+	t, g := in.task, sample.Group{Turbine: in.shard.Turbine, Kind: kind}
+	t.stages.Skip(report.Skip{Group: g, Span: span, Lost: lost})
+	s := t.skips[g]
+	if s == nil {
+		s = &skipped{}
+		t.skips[g] = s
+	}
+	if lost {
+		s.lost = s.lost.Add(span)
+	} else {
+		s.silent = s.silent.Add(span)
+	}
+}
+
+// behind reports whether the input has more to give that no push will bring.
+func (in *input) behind() bool { return in.cursor < in.head && in.cursor <= in.task.done+maxLead }
+
+// advance runs the stages as far as all inputs have come, and returns what they found.
+func (t *task) advance() (events []pending, moved bool) {
+	to := sample.Forever
+	for _, in := range t.inputs {
+		to = min(to, in.cursor)
+	}
+	if to <= t.done {
+		return nil, false
+	}
+	t.found, t.done = t.stages.Advance(to, t.found[:0]), to
+	for _, e := range t.found {
+		if e.Time > t.until {
+			break
+		}
+		event := pending{Event: farm.Event{
+			Watch: t.watch, Key: e.Key, Time: e.Time, Value: e.Value, Found: sample.Now(),
+			Clear: e.Type == stage.Cleared, Unchecked: e.Type == stage.Unchecked,
+		}}
+		if e.Type == stage.Raised {
+			event.Raise = e.Severity
+			if alert := farm.AlertOf(t.farm, t.rule, t.dataFrom, &event.Event); !t.rule.Trial {
+				event.Alert = &alert
+			}
+		}
+		events = append(events, event)
+	}
+	return events, true
+}
+
+func (t *task) waitsForSource() bool {
+	return slices.ContainsFunc(t.inputs, func(in *input) bool { return in.cursor == t.done && in.silent && in.head <= in.cursor })
+}
+
+// coverage notes, for each of the task's turbines, why it isn't watched. A turbine that
+// any task watches has an empty reason.
+func (t *task) coverage(now sample.Time, reasons map[int]string) {
+	const behindAfter = 30 * sample.Second
+	stuck := ""
+	switch {
+	case t.waitsForSource():
+		stuck = "the turbine is sending no data"
+	case now-t.done > behindAfter:
+		stuck = "the rule is more than 30 s behind its data"
+	}
+	note := func(reason string, turbines []int) {
+		if stuck != "" {
+			reason = stuck
+		}
+		for _, turbine := range turbines {
+			if _, known := reasons[turbine]; !known || reason == "" {
+				reasons[turbine] = reason
+			}
+		}
+	}
+	watched, blind := t.stages.Coverage()
+	note("", watched)
+	for reason, turbines := range blind {
+		note(reason, turbines)
+	}
+}

@@ -1,0 +1,92 @@
+package uplink
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/transport"
+)
+
+func (s *session) receive(ctx context.Context) error {
+	for {
+		message, err := s.conn.Receive(ctx)
+		if err != nil {
+			return err
+		}
+		var down report.Down
+		if err := report.Unmarshal(message, &down); err != nil {
+			return err
+		}
+		s.Uplink.mu.Lock()
+		s.lastContact = sample.Now()
+		s.Uplink.mu.Unlock()
+		if ask := down.Ask; ask != nil {
+			s.work.Go(func() error { return s.answer(ctx, ask) })
+		}
+		s.take(&down)
+	}
+}
+
+func (s *session) take(down *report.Down) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if down.Welcome != nil && s.scheduler == nil {
+		s.scheduler, s.newCuts = newScheduler(down.Welcome.Have, s.Farm.Rate), true
+		signal(s.pump)
+	}
+	if len(s.unsaved) >= maxUnsaved {
+		signal(s.pump)
+	}
+	learnt := &s.learnt
+	for _, n := range down.Saved {
+		meaning := s.unsaved[n]
+		delete(s.unsaved, n)
+		s.lastSaved, learnt.Sent = time.Now(), append(learnt.Sent, meaning.alerts...)
+		if meaning.piece != nil {
+			s.scheduler.saved(meaning.piece)
+		}
+	}
+	if down.Config != nil && (learnt.Config == nil || down.Config.Version > learnt.Config.Version) {
+		learnt.Config = down.Config
+	}
+	if down.Relay != nil && (learnt.Relay == nil || down.Relay.At > learnt.Relay.At) {
+		learnt.Relay = down.Relay
+	}
+	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
+	learnt.Actions = append(learnt.Actions, down.Actions...)
+	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
+	if !reflect.ValueOf(*learnt).IsZero() {
+		signal(s.learn)
+	}
+}
+
+// tellLedger commits what headquarters has said, so that every edge knows it.
+func (s *session) tellLedger(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.learn:
+		}
+		s.mu.Lock()
+		command := s.learnt
+		s.learnt = farm.Command{}
+		s.mu.Unlock()
+		if err := s.Farm.Commit(ctx, command); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) answer(ctx context.Context, ask *report.Ask) error {
+	answer := report.Answer{N: ask.N}
+	var err error
+	if answer.Probes, err = s.Farm.Probe(ctx, ask.Rule, ask.Turbine); err != nil {
+		answer.Error = err.Error()
+	}
+	return s.conn.Send(report.Pack(report.Up{Answer: &answer}), transport.Bulk, 0)
+}
