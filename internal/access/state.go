@@ -76,7 +76,9 @@ func (s *State) FindToken(token string) *Account {
 
 // Add adds an account, or says in plain words why not.
 func (s *State) Add(a Account) error {
-	odd := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(" .-_@'", r) }
+	odd := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(" .-_@'", r)
+	}
 	first, _ := utf8.DecodeRuneInString(a.Name)
 	switch {
 	case !unicode.IsLetter(first) && !unicode.IsDigit(first) || len(a.Name) > 64 || strings.ContainsFunc(a.Name, odd):

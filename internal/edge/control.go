@@ -25,10 +25,10 @@ const (
 // control is what the edge's own loops share. Each flag says that the ledger has
 // changed something since the loop that reads it last looked.
 type control struct {
-	led                                atomic.Bool
-	routing, cuts, sealing  atomic.Bool
-	wake, sweep, flush                 chan struct{}
-	horizonLag                         atomic.Int64
+	led                    atomic.Bool
+	routing, cuts, sealing atomic.Bool
+	wake, sweep, flush     chan struct{}
+	horizonLag             atomic.Int64
 }
 
 func newControl() control {
@@ -174,4 +174,3 @@ func (e *Edge) proposeView() bool {
 	e.ledger.Propose(report.Marshal(entry{Command: farm.Command{Now: now, View: change}}))
 	return true
 }
-

@@ -22,8 +22,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 	defer ticker.Stop()
 	var last history.Retention
 	var routingAt, cutsAt uint64
-	// Until the ledger has caught up, its state may lack the cuts for what is on disk.
-	for ready := false; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -31,8 +30,8 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		case <-e.sweep:
 		}
 		routing := e.node.Routing()
-		if ready = ready || e.ledger.Ready(); routing == nil || !ready {
-			continue
+		if routing == nil || !e.ledger.Ready() {
+			continue // Until the ledger has caught up, it may lack the cuts for what is on disk.
 		}
 		next := last
 		next.Now, next.History, next.Layout = sample.Now(), farm.History, routing.Layout

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -92,10 +93,7 @@ type disk struct {
 // it keeps the record.
 func openDisk(opts Options, found func(sample.Group, sample.Span, location) bool) (*disk, error) {
 	d := &disk{Options: opts}
-	if err := d.FS.MkdirAll(d.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	if err := SyncDir(d.FS, d.FS.PathDir(d.Dir)); err != nil {
+	if err := durable.MakeDir(d.FS, d.Dir); err != nil {
 		return nil, err
 	}
 	names, err := d.FS.List(d.Dir)
@@ -224,7 +222,7 @@ func (d *disk) append(t tier, records []record, now sample.Time) ([]location, er
 	}
 	err := errors.Join(out.Flush(), f.writer.SyncData())
 	if err == nil && f.size == 0 {
-		err = SyncDir(d.FS, d.Dir)
+		err = durable.SyncDir(d.FS, d.Dir)
 	}
 	if err != nil {
 		d.finish(t) // After a failed sync, nothing more in this file can be trusted.
@@ -233,15 +231,6 @@ func (d *disk) append(t tier, records []record, now sample.Time) ([]location, er
 	d.size[t].Add(size - f.size)
 	f.size = size
 	return places, nil
-}
-
-// SyncDir makes a folder's entries durable.
-func SyncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (d *disk) finish(t tier) {

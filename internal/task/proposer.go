@@ -14,8 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -252,17 +252,9 @@ func (p *Proposer) showLate(ctx context.Context, work *sync.WaitGroup) {
 }
 
 func (p *Proposer) save(events []pending) error {
-	fs, path := p.opts.FS, p.opts.FS.PathJoin(p.opts.Dir, pendingFile)
-	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	file, err := durable.Replace(p.opts.FS, p.opts.FS.PathJoin(p.opts.Dir, pendingFile), report.Marshal(events))
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(report.Marshal(events))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fs.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return history.SyncDir(fs, p.opts.Dir)
+	return file.Close()
 }

@@ -49,7 +49,7 @@ type scheduler struct {
 // shipment is one revision of a cut.
 type shipment struct {
 	*cut.Cut
-	jobs    []*job
+	jobs      []*job
 	idleSince sample.Time // Since when all that can be had has been saved.
 }
 
