@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 var layoutForm = form{
@@ -19,18 +21,20 @@ var layoutForm = form{
 }
 
 var (
-	// idPattern is a number, perhaps after letters ("WTG-07") or as a spreadsheet's decimal ("7.0").
-	idPattern       = regexp.MustCompile(`^(?:\pL[\pL ._#-]*|['#])?(\d{1,9})(?:[.,]0{1,2})?$`)
+	// idPattern is a number after letters, such as WTG-07.
+	idPattern       = regexp.MustCompile(`^[\pL#][\pL ._#-]*(\d{1,9})$`)
 	neighbourItem   = regexp.MustCompile(`(\d+)(?: ?(?:-|–|to) ?\pL*(\d+))?`)
 	neighbourAsDate = regexp.MustCompile(`(?i)\d/\d+/\d|\d-\d+-\d|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
 )
 
 // id reads the number of a farm, turbine or feeder.
 func (s *sheet) id(column string) int {
+	n, _ := s.Number(s.at[column])
 	if m := idPattern.FindStringSubmatch(s.text(column)); m != nil {
-		if n, _ := strconv.Atoi(m[1]); n >= 1 && n <= MaxNumber {
-			return n
-		}
+		n, _ = strconv.ParseFloat(m[1], 64)
+	}
+	if n >= 1 && n <= MaxNumber && n == math.Trunc(n) && strings.ContainsAny(s.text(column), "0123456789") {
+		return int(n)
 	}
 	s.fault(column, "%.40q is not a %s's number, from 1 to %d", s.text(column), column, MaxNumber)
 	return 0
@@ -74,6 +78,7 @@ func (im *importer) turbineModel(s *sheet, named bool) int {
 
 func (im *importer) readLayout(in io.Reader) {
 	farms, lines, named := map[int]*Farm{}, map[[2]int]int{}, len(im.cat.Models) > 0
+	before := len(im.faults)
 	s := layoutForm.open(in, &im.faults)
 	for s != nil && s.next() {
 		id := s.id("farm")
@@ -96,11 +101,12 @@ func (im *importer) readLayout(in io.Reader) {
 		}
 		f.Turbines, lines[[2]int{id, t.ID}] = append(f.Turbines, t), s.Line()
 	}
+	complete := len(im.faults) == before // A faulty row would make its neighbours look faulty too.
 	for _, id := range slices.Sorted(maps.Keys(farms)) {
 		f := farms[id]
 		slices.SortFunc(f.Turbines, func(a, b Turbine) int { return cmp.Compare(a.ID, b.ID) })
 		for i := range f.Turbines {
-			if reason := im.cat.turbineFault(f, &f.Turbines[i]); reason != "" {
+			if reason := im.cat.turbineFault(f, &f.Turbines[i]); reason != "" && complete {
 				im.faultAt(&layoutForm, lines[[2]int{id, f.Turbines[i].ID}], reason)
 			}
 		}

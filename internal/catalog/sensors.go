@@ -43,7 +43,7 @@ func (im *importer) readSensors(in io.Reader) {
 		if k.Class == "analog" || k.Class == "analogue" {
 			k.Class = Analog
 		}
-		if count := s.number("count", 1); count == math.Trunc(count) && count <= MaxCount {
+		if count := s.number("count", float64(max(1, len(k.Tags)))); count == math.Trunc(count) && count <= MaxCount {
 			k.Count = int(max(0, count))
 		}
 		k.Min, k.Max = s.bounds("min", "max")

@@ -147,6 +147,9 @@ func (s *sheet) number(column string, absent float64) float64 {
 		s.faults.add("%s, %v", s.form.name, err)
 		return absent
 	} else if math.IsNaN(v) {
+		if cell := s.Text(s.at[column]); s.text(column) != "" || cell != "" && column == "count" {
+			s.fault(column, "%q is not a number", cell)
+		}
 		return absent
 	}
 	return v

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -153,8 +152,6 @@ func rising[T ~int | ~uint16](ids []T) bool {
 // Every other method may assume that it has passed.
 func (c *Catalog) Validate() error {
 	switch {
-	case c.Version < 1:
-		return errors.New("a catalogue's version counts from 1")
 	case len(c.Kinds) == 0 || len(c.Kinds) > MaxKinds:
 		return fmt.Errorf("a catalogue has 1 to %d kinds of sensor", MaxKinds)
 	case len(c.Models) == 0 || len(c.Models) > MaxModels:
@@ -245,7 +242,7 @@ func (f *Faults) add(format string, args ...any) {
 	if text := fmt.Sprintf(format, args...); len(*f) < mostFaults && !slices.Contains(*f, text) {
 		*f = append(*f, text)
 	} else if len(*f) == mostFaults {
-		*f = append(*f, "and more")
+		*f = append(*f, "there are more faults: correct these first")
 	}
 }
 

@@ -21,9 +21,8 @@ var (
 // refuseInclusive stops at ">=" and its like, which would mean something slightly different.
 func (s *step) refuseInclusive() {
 	from := s.at
-	if side := s.pick(inclusiveWords); side != "" && s.tokens[from].text != side || s.at > from+1 {
-		s.stop(s.since(from), side+" "[:max(0, 1-(s.look(0).start-s.since(from).end))],
-			"A rule can say '%s', which leaves out the limit itself. Did you mean that?", side)
+	if side := s.pick(inclusiveWords); s.at > from+1 || side != "" && s.tokens[from].text != side {
+		s.stop(span{s.tokens[from].start, s.look(0).start}, side+" ", "A rule can say '%s', which leaves out the limit itself. Did you mean that?", side)
 	}
 	s.at = from
 }
@@ -166,6 +165,9 @@ func (c *checker) testText(t plan.Test) string {
 }
 
 func (s *step) clear() {
+	if s.tokens[0].text == "reset" && !s.sees(clearWords) && slices.ContainsFunc(s.tokens, func(t token) bool { return t.text == "turbine" }) {
+		s.stop(s.span(), noFix, "%s", commands)
+	}
 	s.accept("if", "when", "once")
 	s.skip(linkingVerbs...)
 	s.refuseInclusive()

@@ -107,7 +107,7 @@ func (x *index) find(name string) match {
 	words := stems(name)
 	kinds, ambiguous := x.byWords(words)
 	for i := len(words) - 1; i >= 0 && kinds == nil; i-- {
-		if n, err := strconv.Atoi(words[i]); err == nil && n > 0 {
+		if n, err := strconv.Atoi(strings.TrimPrefix(words[i], "#")); err == nil && n > 0 {
 			kinds, ambiguous = x.byWords(slices.Delete(slices.Clone(words), i, i+1))
 			m.number = n
 		}
@@ -260,6 +260,9 @@ func (x *index) suggest(typed string) string {
 		}
 	}
 	candidates := []string{strings.Join(words, " "), strings.NewReplacer("_", " ", "-", " ").Replace(typed)}
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, candidates[0]) }); i >= 0 {
+		candidates[0] = names[i]
+	}
 	if fields := strings.Fields(typed); len(fields) > 1 {
 		candidates = append(candidates, fields[0]+strings.Join(fields[1:], " "))
 	}

@@ -42,7 +42,7 @@ func (s *step) sensors() []plan.Sensors {
 		s.stop(s.rest(), noFix, "After '%s', name the sensors, such as '%s'.", s.typed(s.since(0)), s.exampleName())
 	}
 	for n := min(longestName, len(s.tokens)-s.at); n > 0; n-- {
-		if !s.endsName(n) {
+		if !s.endsName(n) && s.look(n).kind != number {
 			continue
 		}
 		if m := s.names.find(s.nameText(n)); len(m.sensors) > 0 {
@@ -75,20 +75,17 @@ func (s *step) accepted(m match, from int) []plan.Sensors {
 		s.stop(at, choices[0], "'%s' could be %s. Which do you mean? To read several, list them with commas.",
 			s.typed(at), either(firstFew(mapped(slices.Compact(choices), quote))))
 	}
-	if m.number == 0 {
-		return m.sensors
-	}
-	numbers, most := []int{m.number}, s.names.perTurbine(whole(kindsOf(m.sensors)))
-	if s.tokens[s.at-1].kind == number && s.look(1).kind == number && slices.Contains([]string{"to", ",", "and"}, s.look(0).text) {
-		s.at--
-		numbers = s.numberList("sensor", upTo(most))
-	}
+	most := s.names.perTurbine(whole(kindsOf(m.sensors)))
 	if m.number > most {
 		s.stop(at, noFix, "There is no '%s': a turbine has %d of them.", s.typed(at), most)
 	}
-	if len(numbers) == 1 {
-		return s.names.merged(m.sensors)
+	more := s.look(0).kind == number || s.look(1).kind == number && slices.Contains([]string{"to", "-", ",", "and"}, s.look(0).text)
+	if most > 1 && m.number > 0 && more && s.tokens[s.at-1].kind == number && s.at-from > 1 {
+		s.at--
+	} else if most == 1 || m.number > 0 || s.look(0).kind != number || len(s.names.kindNames(m.sensors)) > 1 {
+		return m.sensors
 	}
+	numbers := s.numberList("sensor", upTo(most))
 	return s.names.merged(mapped(m.sensors, func(one plan.Sensors) plan.Sensors {
 		return plan.Sensors{Kind: one.Kind, Only: mapped(numbers, func(n int) int { return n - 1 })}
 	}))

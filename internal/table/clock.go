@@ -105,12 +105,26 @@ func (c *Clock) judgeNumbers(first float64) {
 			c.unit, c.Absolute = unit, true
 		}
 	}
-	if c.unit == 0 && first > 30000 && first < 70000 && (strings.Contains(name, "date") || strings.Contains(name, "stamp")) {
+	if c.unit == 0 && first > 30000 && first < 70000 && (strings.Contains(name, "date") || c.stepsInDays()) {
 		c.unit, c.Absolute, c.epoch = day, true, -25569*day // A spreadsheet's days since 1899-12-30.
 	}
 	if c.unit == 0 {
 		c.unit = sample.Second
 	}
+}
+
+// stepsInDays tells a spreadsheet's dates from seconds since midnight, which are of
+// the same size: it is so if the first step is round only as a part of a day.
+func (c *Clock) stepsInDays() bool {
+	data, column := c.r.layout.data, c.Columns[0]
+	if len(data) < 2 {
+		return false
+	}
+	first, _ := parseNumber(cellAt(data[0].cells, column), pointOnlyOr(c.r.marks[column]))
+	second, _ := parseNumber(cellAt(data[1].cells, column), pointOnlyOr(c.r.marks[column]))
+	round := func(v, slack float64) bool { return math.Abs(v-math.Round(v)) < slack }
+	step := second - first
+	return step > 0 && (step < 1e-4 || step < 0.05 && !round(step*1e4, 0.01) && !round(1/step, 0.01) || round(step*144, 1e-3) && step < 0.01)
 }
 
 // Time returns the time of the reader's current row.

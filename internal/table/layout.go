@@ -91,14 +91,14 @@ func findLayout(start []byte, isHeader func([]string) bool) (layout, error) {
 }
 
 var (
-	unitPattern = regexp.MustCompile(`^([(\[].*[)\]]|[kMGmµu]?(W|Wh|V|A|Hz|N|N[-·]?m|Pa|bar|[vV][aA][rR]?|m|g|s)|°.?|[CFK%-]|\pL{1,4}/\pL{1,3}\^?[23²³]?|` +
+	unitPattern = regexp.MustCompile(`^([(\[].*[)\]]|[kMGmµu]?(W|Wh|V|A|Hz|N|N[-·]?m|Pa|bar|[vV][aA][rR]?|m|g|s)|°.?|[CFK%$€£-]|\pL{1,4}/\pL{1,3}\^?[23²³]?|` +
 		`(?i:deg ?[cf]?|degrees|rad|rpm|sec|seconds|min|utc|units?|ts|rn|smp|avg|text|count|yyyy.*|hh:.*))$`)
 	unitInHeading = regexp.MustCompile(`^(.*\S)\s*(?:\(([^()]*)\)|\[([^\[\]]*)\])$`)
 )
 
 func isValue(cell string) bool {
 	_, fault := parseNumber(cell, '.')
-	return fault == "" || cell[0] >= '0' && cell[0] <= '9' && strings.Count(cell, ":") > 0 || isDate(cell)
+	return fault == "" || cell[0] >= '0' && cell[0] <= '9' && strings.Contains(cell, ":") || isDate(cell)
 }
 
 func layoutOf(rows []row, separator rune, isHeader func([]string) bool) (layout, bool) {
@@ -133,6 +133,7 @@ func findRecordingHeader(rows []row) (header, data int) {
 		case values && header >= 0 && len(r.cells) > 1 && !isComment(r.cells):
 			return header, i
 		case values || r.count(filled) < 2 && (len(r.cells) != 2 || r.cells[0] != ""):
+		case header >= 0 && r.cells[0] == "" && timeHeading.MatchString(rows[header].cells[0]):
 		case header < 0 || !r.mostly(unitPattern.MatchString) || len(r.cells) > len(rows[header].cells) || r.count(filled) > rows[header].count(filled)+1:
 			header = i
 		}
@@ -154,6 +155,7 @@ func (l *layout) columns() []Column {
 		if c.Unit == "-" {
 			c.Unit = ""
 		}
+		c.Text = l.holdsText(i, &c)
 		out[i] = c
 	}
 	// Where brackets are all that tells two columns apart, they are part of the name.
@@ -167,6 +169,18 @@ func (l *layout) columns() []Column {
 		}
 	}
 	return out
+}
+
+func (l *layout) holdsText(column int, c *Column) (text bool) {
+	for _, r := range l.data {
+		if cell := cellAt(r.cells, column); !missing[strings.ToLower(cell)] && !isComment(r.cells) {
+			if isValue(c.withoutUnit(cell)) {
+				return false
+			}
+			text = true
+		}
+	}
+	return text
 }
 
 // repeatsHead reports whether cells are the header or its units again, as in files joined end to end.

@@ -17,12 +17,13 @@ var (
 		"-": true, "--": true, "–": true, "—": true, "#n/a": true, "#nv": true, "#div/0!": true, "#value!": true, "#num!": true, `\n`: true}
 	switches = map[string]float64{"true": 1, "on": 1, "yes": 1, "false": 0, "off": 0, "no": 0}
 	// wrapped is a number as NumPy prints it, or as Excel is told to keep it as text.
-	wrapped   = regexp.MustCompile(`^(?:(?:np|numpy)\.\w+\((.*)\)|="(.*)"|'(.*))$`)
-	spaced    = regexp.MustCompile(`^[-+]?\d{1,3}([ '’\x{a0}\x{202f}\x{2009}]\d{3})+([.,]\d*)?$`)
-	spacings  = strings.NewReplacer(" ", "", "'", "", "’", "", "\u00a0", "", "\u202f", "", "\u2009", "")
-	twoWays   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
-	plainForm = regexp.MustCompile(`^[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?$|^(?i:[-+]?inf(inity)?)$`)
-	grouped   = map[string]*regexp.Regexp{
+	wrapped     = regexp.MustCompile(`^(?:(?:np|numpy)\.\w+\((.*)\)|="(.*)"|'(.*))$`)
+	accountants = regexp.MustCompile(`^(?:\((\d.*)\)|(\d.*)-)$`) // (5) and 5- are -5.
+	spaced      = regexp.MustCompile(`^[-+]?\d{1,3}([ '’\x{a0}\x{202f}\x{2009}]\d{3})+([.,]\d*)?$`)
+	spacings    = strings.NewReplacer(" ", "", "'", "", "’", "", "\u00a0", "", "\u202f", "", "\u2009", "")
+	twoWays     = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
+	plainForm   = regexp.MustCompile(`^[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?$|^(?i:[-+]?inf(inity)?)$`)
+	grouped     = map[string]*regexp.Regexp{
 		",": regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d*)?$`),
 		".": regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(\.\d{3})+(,\d*)?$`),
 	}
@@ -31,18 +32,18 @@ var (
 // Number returns a cell of the current row as a number. An empty cell, or one such
 // as "n/a", is NaN. True and false are 1 and 0.
 func (r *Reader) Number(column int) (float64, error) {
-	cell := r.Text(column)
-	if cell == "" {
-		return math.NaN(), nil
-	}
-	if unit := r.Columns[column].Unit; unit != "" && len(cell) > len(unit) {
-		cell = trim(strings.TrimSuffix(cell, unit))
-	}
-	v, fault := parseNumber(cell, r.marks[column])
+	v, fault := parseNumber(r.Columns[column].withoutUnit(r.Text(column)), r.marks[column])
 	if fault != "" {
 		return 0, r.Errorf(column, "%s", fault)
 	}
 	return v, nil
+}
+
+func (c *Column) withoutUnit(cell string) string {
+	if c.Unit != "" && len(cell) > len(c.Unit) {
+		return trim(strings.TrimSuffix(cell, c.Unit))
+	}
+	return cell
 }
 
 // parseNumber reads a number, or says why not. mark settles 1,234 and 1.234.
@@ -60,6 +61,9 @@ func parseNumber(cell string, mark byte) (v float64, fault string) {
 		return math.NaN(), ""
 	}
 	s := strings.Replace(cell, "−", "-", 1)
+	if m := accountants.FindStringSubmatch(s); m != nil {
+		s = "-" + m[1] + m[2]
+	}
 	switch {
 	case spaced.MatchString(s):
 		s = spacings.Replace(s)

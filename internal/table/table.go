@@ -35,6 +35,7 @@ type Column struct {
 	Heading string // As written.
 	Name    string // Without a unit in brackets.
 	Unit    string // From those brackets or from a row of units.
+	Text    bool   // Its first rows hold words, and no number.
 }
 
 // Error is a fault at one place in a file.

@@ -30,7 +30,7 @@ func render(file string, o Options) (string, error) {
 			out += fmt.Sprint(at.Seconds())
 		}
 		for i, c := range r.Columns {
-			if c.Name != "" && !clock.Has(i) {
+			if c.Name != "" && !c.Text && !clock.Has(i) {
 				v, err := r.Number(i)
 				if err != nil {
 					return "", err
@@ -48,7 +48,7 @@ const clean = "time,power,temp\n0,1234.5,-3\n0.05,,20.25\n"
 func gzipped(s string) string {
 	var b bytes.Buffer
 	w := gzip.NewWriter(&b)
-	io.WriteString(w, s)
+	_, _ = io.WriteString(w, s)
 	w.Close()
 	return b.String()
 }
@@ -68,6 +68,7 @@ func savedForms() map[string]string {
 		"titles":          "Export,,\nSite,North,\nMade,2024-01-02,\n,,\n" + clean + ",,\n",
 		"unit row":        "time,power,temp\n(s),kW,\xb0C\n0,1234.5,-3\n0.05,NaN,20.25\n",
 		"units in header": "time [ms],power (kW),temp (°C)\n0,1234.5 kW,-3\n50,,20.25\n",
+		"odd units":       "time,power,temp\n,horses,notches\n0,1234.5,-3\n0.05,,20.25\n",
 		"padding":         "time , power , temp,\n\n 0 , 1234.5 , -3,\n# note\ntime , power , temp,\n0.05,,20.25\n",
 		"index column":    ",time,power,temp\n0,0,1234.5,-3\n1,0.05,,20.25\n",
 		"time last":       "power,temp,time\n1234.5,-3,0\n,20.25,0.05\n",
@@ -90,7 +91,7 @@ func TestDateSpellings(t *testing.T) {
 	for _, stamp := range []string{
 		"2024-03-25T13:05:07.25Z", "2024-03-25 14:05:07.250+01:00", "2024/3/25 13:05:07,25", "25.03.2024 13:05:07.25",
 		"25/03/24 13:05:07.25", "3/25/2024 1:05:07.25 PM", "25-Mar-2024 13:05:07.25 UTC", "Monday, March 25th, 2024 13:05:07.25",
-		"20240325T130507.25Z", "1711371907.25", "1711371907250", "1711371907250000000", "45376.54522280093",
+		"20240325T130507.25Z", "1711371907.25", "1711371907250", "1711371907250000000",
 	} {
 		if got, err := render("timestamp;x\n"+stamp+";1\n", Options{}); got != "2024-03-25T13:05:07.25Z x=1;" {
 			t.Errorf("%s: got %q, %v", stamp, got, err)
@@ -110,6 +111,9 @@ func TestEvidenceSettlesTwoReadings(t *testing.T) {
 		{"time;x\n0.5;1.234\n", Options{}, "0.5 x=1.234;"},
 		{"time,x\n1,1.234\n", Options{}, "1 x=1.234;"},
 		{"time;x\n1;1,234\n", Options{Decimal: "comma"}, "1 x=1.234;"},
+		{"time,x\n45376.5,1\n45376.500011574,2\n", Options{}, "2024-03-25T12:00:00Z x=1;2024-03-25T12:00:01Z x=2;"},
+		{"time,x\n45376.5,1\n45376.533333,2\n", Options{}, "45376.5 x=1;45376.533333 x=2;"},
+		{"time,x,remark\n1,(2),checked\n2,3-,\n", Options{}, "1 x=-2;2 x=-3;"},
 		{"time,x\n23:59:59,1\n00:00:01,2\n", Options{}, "86399 x=1;86401 x=2;"},
 	} {
 		if got, err := render(c.file, c.o); got != c.want {
