@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -95,26 +96,18 @@ func Open(cfg Config) (*Archive, error) {
 	if cfg.logBytes == 0 {
 		cfg.logBytes, cfg.packBytes = 32<<20, 16<<20
 	}
-	packs, err := openPacks(cfg.FS, cfg.Dir)
+	packs, lock, err := claim(cfg.FS, cfg.Dir)
 	if err != nil {
 		return nil, err
-	}
-	lock, err := cfg.FS.Lock(cfg.FS.PathJoin(cfg.Dir, "LOCK"))
-	if err != nil {
-		return nil, fmt.Errorf("%s is in use by another process: %w", cfg.Dir, err)
 	}
 	a := &Archive{
 		cfg: cfg, log: cfg.Log, packs: packs,
 		opened: make(chan struct{}), wake: make(chan struct{}, 1), turn: make(chan struct{}, 1),
 		waiting: map[uint64]*outcome{}, problems: map[string]string{}, suspects: map[packID]bool{},
 	}
-	a.peers = &peers{dial: func(ctx context.Context, addr string) (wire.Conn, error) {
-		conn, err := cfg.Net.Dial(ctx, addr, Service)
-		if err != nil {
-			return nil, err
-		}
-		return conn.(wire.Conn), nil
-	}, addrs: a.others}
+	a.peers = &peers{addrs: a.others, dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		return cfg.Net.Dial(ctx, addr, Service)
+	}}
 	if err := a.start(); err != nil {
 		a.closeIndex()
 		return nil, errors.Join(err, lock.Close())

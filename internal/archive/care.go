@@ -159,10 +159,11 @@ func (c *caretaker) repair() {
 // check mends one pack, and reports whether it is sound.
 func (c *caretaker) check(id packID, row packRow) bool {
 	short := c.packs.size(id) < row.Size
-	n, err := c.mend(id, row, func(ctx context.Context, at place, take func([]byte) bool) {
-		if !short || !c.full() {
-			c.peers.fetch(ctx, at, take)
+	n, err := c.mend(id, row, func(ctx context.Context, at place, take func([]byte) bool) error {
+		if short && c.full() {
+			return ErrFull
 		}
+		return c.peers.fetch(ctx, at, take)
 	})
 	if n > 0 && !short {
 		c.log.Warn("repaired a damaged pack", "pack", id.String(), "bytes", n)

@@ -201,13 +201,12 @@ func (a *Archive) pull(addr string, want state) error {
 		if id < want.Pack {
 			continue
 		}
-		answered := true
-		_, err := a.mend(id, row, func(ctx context.Context, at place, take func([]byte) bool) {
+		_, err := a.mend(id, row, func(ctx context.Context, at place, take func([]byte) bool) error {
 			b, err := a.peers.ask(ctx, addr, at)
-			answered = answered && err == nil
 			take(b)
+			return err
 		})
-		if err != nil && (!answered || !errors.Is(err, ErrDamaged)) {
+		if err != nil && !errors.Is(err, ErrDamaged) {
 			return err
 		}
 	}

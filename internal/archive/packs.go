@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -118,12 +119,17 @@ type packs struct {
 	failed error          // After a failed fsync, a later one proves nothing.
 }
 
-func openPacks(fs vfs.FS, parent string) (*packs, error) {
-	p := &packs{fs: fs, dir: fs.PathJoin(parent, packsDir), dirty: map[packID]int{}}
+// claim makes and locks the folder of an archive or a backup.
+func claim(fs vfs.FS, dir string) (*packs, io.Closer, error) {
+	p := &packs{fs: fs, dir: fs.PathJoin(dir, packsDir), dirty: map[packID]int{}}
 	if err := durable.MakeDir(fs, p.dir); err != nil {
-		return nil, fmt.Errorf("make the archive's folder: %w", err)
+		return nil, nil, fmt.Errorf("make the folder %s: %w", dir, err)
 	}
-	return p, nil
+	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
+	if err != nil {
+		return nil, nil, fmt.Errorf("lock %s, which another process may be using: %w", dir, err)
+	}
+	return p, lock, nil
 }
 
 func (p *packs) path(id packID) string { return p.fs.PathJoin(p.dir, id.String()+packSuffix) }
@@ -204,7 +210,8 @@ func (p *packs) size(id packID) int {
 }
 
 // fetcher offers copies of a place to take, one after another, until take returns true.
-type fetcher func(ctx context.Context, at place, take func([]byte) bool)
+// An error means that there is no point in going on.
+type fetcher func(ctx context.Context, at place, take func([]byte) bool) error
 
 // mend checks a pack up to size, and durably replaces what is bad with good copies.
 // It returns how many bytes it replaced, and ErrDamaged if some are still bad.
@@ -219,7 +226,7 @@ func (p *packs) mend(ctx context.Context, id packID, size int, fetch fetcher) (m
 		return 0, err
 	}
 	for _, hole := range bad {
-		fetch(ctx, hole, func(b []byte) bool {
+		fetchErr := fetch(ctx, hole, func(b []byte) bool {
 			good, rest := sift(b, hole)
 			for _, run := range good {
 				if _, err = f.WriteAt(b[run.Offset-hole.Offset:][:run.Size], int64(run.Offset)); err != nil {
@@ -229,7 +236,7 @@ func (p *packs) mend(ctx context.Context, id packID, size int, fetch fetcher) (m
 			}
 			return len(rest) == 0
 		})
-		if err != nil {
+		if err = errors.Join(err, fetchErr); err != nil {
 			break
 		}
 	}

@@ -80,7 +80,7 @@ func (a *Archive) serveDump(raw net.Conn, r request) {
 	}
 }
 
-func askDump(ctx context.Context, raw wire.Conn, r request, seen *contents, take func(*chunk, []byte) error) error {
+func askDump(ctx context.Context, raw net.Conn, r request, seen *contents, take func(*chunk, []byte) error) error {
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	conn := wire.Impatient(raw, silence)
 	if err := wire.WriteFrame(conn, report.Marshal(r)); err != nil {
@@ -91,17 +91,17 @@ func askDump(ctx context.Context, raw wire.Conn, r request, seen *contents, take
 
 // peers reads packs from other machines.
 type peers struct {
-	dial  func(ctx context.Context, addr string) (wire.Conn, error)
+	dial  Dialer
 	addrs func() []string
 
 	mu     sync.Mutex
-	idle   map[string][]wire.Conn
+	idle   map[string][]net.Conn
 	best   string // The last one that had what was wanted.
 	closed bool
 }
 
-// fetch is a fetcher.
-func (p *peers) fetch(ctx context.Context, at place, take func([]byte) bool) {
+// fetch is a fetcher that passes over machines that don't answer.
+func (p *peers) fetch(ctx context.Context, at place, take func([]byte) bool) error {
 	addrs := p.addrs()
 	p.mu.Lock()
 	if i := slices.Index(addrs, p.best); i > 0 {
@@ -113,9 +113,10 @@ func (p *peers) fetch(ctx context.Context, at place, take func([]byte) bool) {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			p.best = addr
-			return
+			return nil
 		}
 	}
+	return ctx.Err()
 }
 
 // ask returns what one machine has at a place, unchecked.
@@ -132,7 +133,7 @@ func (p *peers) ask(ctx context.Context, addr string, at place) ([]byte, error) 
 	return p.exchange(ctx, conn, addr, at)
 }
 
-func (p *peers) takeIdle(addr string) (conn wire.Conn) {
+func (p *peers) takeIdle(addr string) (conn net.Conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if n := len(p.idle[addr]); n > 0 {
@@ -141,7 +142,7 @@ func (p *peers) takeIdle(addr string) (conn wire.Conn) {
 	return conn
 }
 
-func (p *peers) exchange(ctx context.Context, raw wire.Conn, addr string, at place) (b []byte, err error) {
+func (p *peers) exchange(ctx context.Context, raw net.Conn, addr string, at place) (b []byte, err error) {
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	conn := wire.Impatient(raw, silence/2)
 	if err = wire.WriteFrame(conn, report.Marshal(request{Read: &at})); err == nil {
@@ -154,7 +155,7 @@ func (p *peers) exchange(ctx context.Context, raw wire.Conn, addr string, at pla
 		return b, errors.Join(err, ctx.Err())
 	}
 	if p.idle == nil {
-		p.idle = map[string][]wire.Conn{}
+		p.idle = map[string][]net.Conn{}
 	}
 	p.idle[addr] = append(p.idle[addr], raw)
 	return b, nil

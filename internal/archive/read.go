@@ -151,8 +151,8 @@ func (a *Archive) Load(ctx context.Context, h Head) (report.Piece, error) {
 			continue
 		}
 		a.suspect(at.Pack)
-		if a.peers.fetch(ctx, at, take); h.Data == nil {
-			return report.Piece{}, cmp.Or(ctx.Err(), fmt.Errorf("read pack %s: %w", at.Pack, ErrDamaged))
+		if err := a.peers.fetch(ctx, at, take); h.Data == nil {
+			return report.Piece{}, cmp.Or(err, fmt.Errorf("read pack %s: %w", at.Pack, ErrDamaged))
 		}
 		break
 	}

@@ -119,7 +119,7 @@ func Open(cfg Config) (*Group, error) {
 	}
 	lock, err := cfg.FS.Lock(cfg.FS.PathJoin(cfg.Dir, "LOCK"))
 	if err != nil {
-		return nil, fmt.Errorf("%s is in use by another process: %w", cfg.Dir, err)
+		return nil, fmt.Errorf("lock %s, which another process may be using: %w", cfg.Dir, err)
 	}
 	g := &Group{
 		cfg: cfg, log: cfg.Log, lock: lock, wake: newBell(),

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/wire"
+)
+
+func init() {
+	root.AddCommand(
+		archiveCommand("backup FOLDER", "Copy all that headquarters has saved into a folder, while it runs", backUp),
+		archiveCommand("restore FOLDER", "Fill a stopped, empty headquarters machine from a backup", restore),
+	)
+}
+
+func archiveCommand(use, short string, run func(context.Context, io.Writer, settings.HQ, string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	path := cmd.Flags().String("settings", "", "this headquarters machine's settings file")
+	cobra.CheckErr(cmd.MarkFlagRequired("settings"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, err := settings.Load[settings.HQ](*path)
+		if err != nil {
+			return err
+		}
+		return run(cmd.Context(), cmd.OutOrStdout(), s, args[0])
+	}
+	return cmd
+}
+
+func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) error {
+	creds, err := trust.Load(s.Data)
+	if err != nil {
+		return err
+	}
+	addrs := []string{s.Listen}
+	for _, name := range slices.Sorted(maps.Keys(s.Peers)) {
+		if name != s.Name {
+			addrs = append(addrs, s.Peers[name])
+		}
+	}
+	made, err := archive.Backup(ctx, func(ctx context.Context, addr string) (net.Conn, error) {
+		return wire.DialTLS(ctx, creds, addr, archive.Service)
+	}, addrs, vfs.Default, folder)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	fmt.Fprintf(out, "Backed up every record and %.1f MB of samples to %s (%.1f MB were new).\n", float64(made.PieceBytes)/1e6, folder, float64(made.Copied)/1e6)
+	if made.Behind {
+		fmt.Fprintln(out, "The machine could not reach the others, so the backup may lack the latest changes.")
+	}
+	return err
+}
+
+func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) error {
+	made, err := archive.Restore(ctx, vfs.Default, folder, filepath.Join(s.Data, "archive"))
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	fmt.Fprintf(out, "Restored every record and %.1f MB of samples.\n", float64(made.PieceBytes)/1e6)
+	if len(s.Peers) > 1 {
+		fmt.Fprintln(out, "Stop the other headquarters machines, move their archive folders away, then start them all.")
+	}
+	return err
+}
