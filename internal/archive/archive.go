@@ -236,7 +236,7 @@ func (a *Archive) Members() []ledger.Member { return a.group.Members() }
 func (a *Archive) Remove(ctx context.Context, name string) error { return a.group.Remove(ctx, name) }
 
 // Incarnation is a random number that changes when headquarters is restored from a
-// backup. Indexes of batches start again then.
+// backup, and the indexes of later batches are given out again.
 func (a *Archive) Incarnation() uint64 { return a.group.Incarnation() }
 
 // Status reports on this machine's copy.

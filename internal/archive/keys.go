@@ -39,7 +39,11 @@ type state struct {
 	Applied    uint64 // The last command's index. Zero if the index is empty.
 	Pack       packID // The one being filled.
 	PieceBytes int64
+	Base       uint64 // What earlier incarnations had counted up to.
 }
+
+// index numbers the last batch. Unlike the ledger's index, it goes on rising after a restore.
+func (s state) index() uint64 { return s.Base + s.Applied }
 
 type packRow struct {
 	_          struct{} `cbor:",toarray"`

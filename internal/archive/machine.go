@@ -83,9 +83,9 @@ func (a *Archive) apply(index uint64, c *command) error {
 		a.settle(c, outcome{err: ErrConflict})
 		return nil
 	}
-	a.settle(c, outcome{index: index})
+	a.settle(c, outcome{index: e.state.index()})
 	if c.Batch != nil {
-		a.tell(Applied{Index: index, Batch: c.Batch})
+		a.tell(Applied{Index: e.state.index(), Batch: c.Batch})
 	}
 	return nil
 }
@@ -106,7 +106,7 @@ func (a *Archive) tell(change Applied) {
 
 func (a *Archive) catchUpListener() {
 	if a.skipped {
-		a.tell(Applied{Index: a.state.Applied})
+		a.tell(Applied{Index: a.state.index()})
 	}
 }
 
@@ -134,6 +134,7 @@ func (a *Archive) joinGroup(group uint64) error {
 	if s.Applied == 0 {
 		s.Pack = 0
 	}
+	s.Base += s.Applied
 	s.Group, s.Applied, s.Pack = group, min(s.Applied, 1), s.Pack.next(group)
 	if err := a.index.db.Set(stateKey(), report.Marshal(s), pebble.NoSync); err != nil {
 		return err

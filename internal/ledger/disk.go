@@ -25,6 +25,7 @@ type diskQueue struct {
 	promises []*pb.Message
 	bytes    int
 	rewrite  bool      // Start a new file from the snapshot.
+	sync     bool      // Even if only the commit index has changed.
 	since    time.Time // When the fsync that is under way began.
 	err      error
 }
@@ -130,11 +131,11 @@ func (g *Group) nextWrite(last *record) *write {
 	for _, e := range entries {
 		w.record.Entries = append(w.record.Entries, entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Data: e.Data})
 	}
-	if w.sync = w.rewrite || len(entries) > 0 || w.record.Term != last.Term || w.record.Vote != last.Vote; w.sync {
+	if w.sync = w.rewrite || q.sync || len(entries) > 0 || w.record.Term != last.Term || w.record.Vote != last.Vote; w.sync {
 		w.record.Serial++
 		q.since = time.Now()
 	}
-	q.entries, q.promises, q.bytes, q.rewrite = nil, nil, 0, false
+	q.entries, q.promises, q.bytes, q.rewrite, q.sync = nil, nil, 0, false, false
 	return w
 }
 

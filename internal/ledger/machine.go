@@ -89,6 +89,9 @@ func (g *Group) applyChange(e *pb.Entry) {
 		delete(g.seen, id)
 	}
 	g.changedAt = time.Time{}
+	// A voter that forgot its promotion in a crash would never stand for election.
+	g.disk.sync = true
+	g.disk.wake.ring()
 }
 
 // capture asks the Machine for its state after the jobs that are queued now.
