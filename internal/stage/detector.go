@@ -126,7 +126,7 @@ func (d *detector) tick(t sample.Time) {
 		}
 		var silent verdict
 		if d.silence != nil {
-			silent = d.silence.tick(key, t, opened)
+			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
 		}
 		d.decide(key, t, silent)
 		if e.Severity != 0 && t > e.Time && e.Unchecked != (opened > t) {

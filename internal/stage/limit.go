@@ -24,6 +24,7 @@ type judge struct {
 	cond      *plan.Condition
 	in        *stream
 	low, high float64 // A resting instance stays so strictly between these.
+	tested    bool    // Some sample has been judged.
 	instances []instance
 	holds     []hold  // By instance, then test.
 	tallies   []tally // Like holds. Nil if no test counts.
@@ -76,7 +77,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	}
 	holds := j.holds[column*len(tests):][:len(tests)]
 	if m.verdict == 0 || t-m.at > plan.Stale || opened > m.at {
-		*m = instance{value: unknown}
+		*m, j.tested = instance{value: unknown}, true
 		clear(holds)
 	}
 	if v != m.value {

@@ -78,6 +78,9 @@ func (k *kept) points(column int, span sample.Span) []sample.Point {
 // last Advance began. Each call replaces the one before.
 func (t *Task) Keep(from sample.Time) { t.keep = from }
 
+// KeepNothing spares the memory of a task whose Outputs will never be asked for.
+func (t *Task) KeepNothing() { t.forgetful = true }
+
 func (t *Task) trim() {
 	window := sample.Span{From: min(t.keep, plan.Window(t.now-sample.Second).From)}
 	for i := range t.steps {

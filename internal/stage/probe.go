@@ -46,6 +46,9 @@ func (t *Task) Coverage() (watched []int, blind map[string][]int) {
 	return watched, blind
 }
 
+// Tested reports whether the task's tests have had anything to judge since it started.
+func (t *Task) Tested() bool { return t.detector.tested }
+
 // whyClosed says why a key's gate is closed, or nothing if it is open.
 func (t *Task) whyClosed(key plan.Key) string {
 	g := t.gates[t.widen(key, plan.Turbine)]

@@ -17,6 +17,7 @@ type Task struct {
 	from, now sample.Time
 	pace      sample.Time // The shortest period of any step.
 	keep      sample.Time
+	forgetful bool
 
 	inlets   map[sample.Group][]*inlet
 	readers  []*reader // All of them, those of gates included.
@@ -229,7 +230,9 @@ func (t *Task) calculate() {
 		for column, v := range s.out.value {
 			s.out.value[column] = finite(v)
 		}
-		s.kept.add(t.now, s.out.value)
+		if !t.forgetful {
+			s.kept.add(t.now, s.out.value)
+		}
 		if s.out.sink != nil {
 			s.out.sink.add(t.now, 0, s.out.value, false)
 		}

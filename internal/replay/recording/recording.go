@@ -1,0 +1,181 @@
+// Package recording reads a wide CSV file as one turbine's runs of samples: a column
+// of times, and a column for each sensor.
+//
+// An empty cell is no sample, and one such as "nan" is a sample with no value.
+// Memory does not grow with the file.
+package recording
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/table"
+)
+
+// Farm and Turbine are the ids of the recording's turbine in its catalogue.
+const Farm, Turbine = 1, 1
+
+// A batch has about batchCells cells, and at least fewestRows rows.
+const batchCells, fewestRows = 1 << 16, 64
+
+// Recording is an open file.
+type Recording struct {
+	// Catalog has the kinds of the fleet's catalogue under the same ids, and then one
+	// for each other column. Its only turbine has those that the file has, at the
+	// rates of the file's first rows.
+	Catalog *catalog.Catalog
+	// Start is the time of the first row.
+	Start sample.Time
+	// Absolute says that times count from the Unix epoch, not from the file's own zero.
+	Absolute bool
+	// Text names the columns that hold no numbers, and so are not sensors.
+	Text []string
+
+	table   *table.Reader
+	clock   *table.Clock
+	columns []*column
+	batch   Batch
+	ahead   bool // batch has been read, and not yet returned.
+	last    Row
+}
+
+// Row is the place of one row of data.
+type Row struct {
+	Time   sample.Time
+	Number int // Among the rows of data, from 1.
+	Line   int // In the file, from 1.
+}
+
+// Batch is some consecutive rows. Its runs' bytes never change; the rest is reused.
+type Batch struct {
+	Rows []Row
+	Runs []sample.Run // At most one for each sensor, in float64.
+}
+
+type column struct {
+	table.Column
+	index  int // In the file.
+	sensor catalog.Sensor
+	fault  error // From the first batch. It matters only if the column is read.
+
+	seq           uint64
+	times, values []byte
+}
+
+// Open reads the first rows, to learn the columns and their rates. A column that is
+// named as one of fleet's sensors, or by its tag, becomes that sensor.
+func Open(in io.Reader, fleet *catalog.Catalog, o table.Options) (*Recording, error) {
+	t, err := table.Open(in, o)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recording{table: t, clock: t.Clock(), ahead: true}
+	for i, c := range t.Columns {
+		if c.Name != "" && !r.clock.Has(i) {
+			r.columns = append(r.columns, &column{Column: c, index: i})
+		}
+	}
+	if len(r.columns)+len(fleet.Kinds) > math.MaxUint16 {
+		return nil, errors.New("the recording has too many columns")
+	}
+	if err := r.read(); err != nil {
+		return nil, err
+	}
+	r.columns = slices.DeleteFunc(r.columns, func(c *column) bool {
+		text := c.fault != nil && !c.hasNumber()
+		if text {
+			r.Text = append(r.Text, c.Heading)
+		}
+		return text
+	})
+	if len(r.batch.Rows) == 0 || len(r.columns) == 0 {
+		return nil, errors.New("the recording has no samples: it needs a column of times, and a column of numbers for each sensor")
+	}
+	r.Start, r.Absolute, r.Catalog = r.batch.Rows[0].Time, r.clock.Absolute, describe(r.columns, fleet)
+	return r, nil
+}
+
+// Select leaves out every kind for which wanted is false, so that its cells cost
+// little and may hold anything. Call it before Next.
+func (r *Recording) Select(wanted func(sample.KindID) bool) {
+	r.columns = slices.DeleteFunc(r.columns, func(c *column) bool { return !wanted(c.sensor.Kind) })
+}
+
+// Next returns the next rows, or io.EOF.
+func (r *Recording) Next() (*Batch, error) {
+	if !r.ahead {
+		if err := r.read(); err != nil {
+			return nil, err
+		}
+	}
+	r.ahead, r.batch.Runs = false, r.batch.Runs[:0]
+	if len(r.batch.Rows) == 0 {
+		return nil, io.EOF
+	}
+	for _, c := range r.columns {
+		if c.fault != nil {
+			return nil, c.fault
+		}
+		if run := c.run(); run.Count > 0 {
+			r.batch.Runs, c.seq = append(r.batch.Runs, run), c.seq+uint64(run.Count)
+		}
+	}
+	return &r.batch, nil
+}
+
+func (r *Recording) read() error {
+	rows := max(fewestRows, batchCells/len(r.table.Columns))
+	for _, c := range r.columns {
+		c.times, c.values = make([]byte, 0, 8*rows), make([]byte, 0, 8*rows)
+	}
+	for r.batch.Rows = r.batch.Rows[:0]; len(r.batch.Rows) < rows && r.table.Next(); {
+		t, err := r.clock.Time()
+		switch {
+		case err != nil:
+			return err
+		case r.last.Number > 0 && t == r.last.Time:
+			return r.table.Errorf(r.clock.Columns[0], "the time is the same as on line %d: each row needs a time of its own, so save the times with all their digits", r.last.Line)
+		case r.last.Number > 0 && t < r.last.Time:
+			return r.table.Errorf(r.clock.Columns[0], "the time is earlier than on line %d: sort the rows from oldest to newest", r.last.Line)
+		}
+		r.last = Row{t, r.last.Number + 1, r.table.Line()}
+		r.batch.Rows = append(r.batch.Rows, r.last)
+		for _, c := range r.columns {
+			v, err := r.table.Number(c.index)
+			switch {
+			case err != nil && c.fault == nil:
+				c.fault = err
+			case err == nil && (!math.IsNaN(v) || r.table.Text(c.index) != ""):
+				c.times = binary.LittleEndian.AppendUint64(c.times, uint64(t))
+				c.values = binary.LittleEndian.AppendUint64(c.values, math.Float64bits(v))
+			}
+		}
+	}
+	return r.table.Err()
+}
+
+func (c *column) run() sample.Run {
+	run := sample.Run{
+		Kind: c.sensor.Kind, First: c.sensor.Index, Sensors: 1, Count: len(c.values) / 8,
+		Seq: c.seq, Times: c.times, Wide: true, Values: c.values,
+	}
+	if run.Count > 0 {
+		run.Start = run.Time(0)
+	}
+	return run
+}
+
+func (c *column) hasNumber() bool {
+	run := c.run()
+	for row := range run.Count {
+		if !math.IsNaN(run.Value(row, 0)) {
+			return true
+		}
+	}
+	return false
+}
