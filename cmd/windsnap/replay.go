@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/replay"
+)
+
+func init() {
+	job := replay.Job{Out: os.Stdout, Notes: os.Stderr}
+	var sensors string
+	cmd := &cobra.Command{
+		Use:   "replay RULEFILE RECORDING",
+		Short: "Run rules over a recorded CSV file, and list the alerts",
+		Long: "Run the rules in RULEFILE over RECORDING with the engine's own stages, and list the alerts.\n" +
+			"A recording is a CSV file, gzipped or not, with a column of times and a column for each sensor.\n" +
+			"Its headers are the sensors' names. Either file may be -, for standard input.",
+		Example: "  echo 'read GenPwr | alert if below 1000' | windsnap replay - grid_loss.csv",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if args[0] == "-" && args[1] == "-" {
+				return errors.New("only one of the two files can be standard input")
+			}
+			if job.Fleet, err = catalog.Load(sensors, ""); err != nil {
+				return err
+			}
+			for i, file := range []*replay.File{&job.Rules, &job.Samples} {
+				if *file = (replay.File{Reader: os.Stdin, Name: "standard input"}); args[i] == "-" {
+					continue
+				}
+				f, err := os.Open(args[i])
+				if err != nil {
+					return err
+				}
+				defer f.Close()
+				info, err := f.Stat()
+				if err != nil {
+					return err
+				}
+				*file = replay.File{Reader: f, Name: args[i], Size: info.Size()}
+			}
+			if err = job.Run(cmd.Context()); errors.Is(err, replay.ErrRefused) {
+				return errReported
+			}
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&job.JSON, "json", false, "print a line of JSON for each event, and a last one with the totals")
+	cmd.Flags().StringVar(&sensors, "catalog", "", "a sensor sheet (CSV) or catalogue (JSON) whose names and tags the headers may use; by default the reference turbine")
+	cmd.Flags().StringVar(&job.Table.Decimal, "decimal", "", "the decimal mark, point or comma, if the file leaves it in doubt")
+	cmd.Flags().StringVar(&job.Table.Dates, "dates", "", "day-first or month-first, if the file leaves it in doubt")
+	root.AddCommand(cmd)
+}
