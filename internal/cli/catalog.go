@@ -16,6 +16,7 @@ import (
 func catalogCommand() *cobra.Command {
 	cmd := group("catalog", "Show or replace the list of farms, turbines and sensors", catalogImport(),
 		Command("show [WORD]...", "List the farms, and the sensors or those that match some words", cobra.ArbitraryArgs, showCatalog),
+		Command("sheet (sensors | layout)", "Print the CSV that \"import\" reads, to start from", cobra.ExactArgs(1), printSheet),
 		Command("set FILE", "Replace the catalogue with JSON, as \"show --json\" prints it", cobra.ExactArgs(1), setCatalog))
 	cmd.Aliases = []string{"catalogue"}
 	return cmd
@@ -44,6 +45,19 @@ func showCatalog(s *Session) error {
 			return []any{k.ID, k.Name, k.Component, k.Count, k.Unit, k.Hz, fmt.Sprint(api.Float(k.Min), " to ", api.Float(k.Max)), strings.Join(k.Aliases, ", ")}
 		})
 	})
+}
+
+func printSheet(s *Session) error {
+	if s.Args[0] != "sensors" && s.Args[0] != "layout" {
+		return errors.New("the sheets are sensors and layout")
+	}
+	body, err := s.Get(s.Ctx, "/catalog/"+s.Args[0]+".csv", nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(s.cmd.OutOrStdout(), body)
+	return err
 }
 
 func setCatalog(s *Session) error {

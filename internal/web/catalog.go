@@ -2,8 +2,11 @@ package web
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -38,9 +41,40 @@ func (s *Server) putCatalog(c *call) (any, error) {
 	}
 	return s.changeCatalog(c, false, func(old *catalog.Catalog) (*catalog.Catalog, error) {
 		if err := next.Follows(old); err != nil {
-			return nil, badRequest("%s", err)
+			return nil, err
 		}
 		return &next, nil
+	})
+}
+
+func (s *Server) importCatalog(c *call) (any, error) {
+	var req api.CatalogImport
+	if err := c.readUpTo(maxCatalogBody, &req); err != nil {
+		return nil, err
+	}
+	if len(req.Sensors) == 0 && len(req.Layout) == 0 {
+		return nil, badRequest("give the sensors, the layout or both")
+	}
+	sheet := func(data []byte) io.Reader {
+		if len(data) == 0 {
+			return nil
+		}
+		return bytes.NewReader(data)
+	}
+	return s.changeCatalog(c, req.DryRun, func(old *catalog.Catalog) (*catalog.Catalog, error) {
+		return catalog.Import(old, sheet(req.Sensors), sheet(req.Layout))
+	})
+}
+
+// catalogSheet serves half of the catalogue as the CSV that importing reads.
+func (s *Server) catalogSheet(write func(*catalog.Catalog) []byte) http.Handler {
+	return s.stream(func(c *call) error {
+		config, err := s.config()
+		if err == nil {
+			c.w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+			_, err = c.Write(write(config.Catalog))
+		}
+		return err
 	})
 }
 
@@ -51,8 +85,12 @@ func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Cat
 	changed := false
 	err := s.edit(c, func(config *report.Config, e *Edit) error {
 		built, err := build(config.Catalog)
-		if err != nil {
+		if faults, ok := errors.AsType[catalog.Faults](err); ok {
+			err := badRequest("the catalogue can't be used as it is")
+			err.Problems = faults
 			return err
+		} else if err != nil {
+			return badRequest("%s", err)
 		}
 		next := *built
 		next.Version = config.Catalog.Version

@@ -16,7 +16,15 @@ func (s *Server) checkRule(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return checkOf(req.Text, lang.Check(req.Text, config.Catalog, nil)), nil
+	check := checkOf(req.Text, lang.Check(req.Text, config.Catalog, nil))
+	if req.Cursor != nil {
+		offer := lang.Complete(req.Text, bytesBefore(req.Text, *req.Cursor), config.Catalog)
+		spot := spotOf(req.Text, offer.Start, offer.End)
+		for _, item := range offer.Items {
+			check.Completions = append(check.Completions, api.Completion{Spot: spot, Text: item.Text, Detail: item.Detail})
+		}
+	}
+	return check, nil
 }
 
 func checkOf(text string, r lang.Result) *api.Check {
@@ -34,4 +42,14 @@ func checkOf(text string, r lang.Result) *api.Check {
 func spotOf(text string, start, end int) api.Spot {
 	units := func(bytes int) int { return len(utf16.Encode([]rune(text[:bytes]))) }
 	return api.Spot{Start: units(start), End: units(end)}
+}
+
+// bytesBefore converts a position in UTF-16 code units to bytes.
+func bytesBefore(text string, units int) int {
+	for i, r := range text {
+		if units -= utf16.RuneLen(r); units < 0 {
+			return i
+		}
+	}
+	return len(text)
 }

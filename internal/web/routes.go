@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 )
 
 // Public is the Role of a route that needs no signing in.
@@ -34,6 +35,9 @@ func (s *Server) routes() []Route {
 
 		s.v1("GET /catalog", api.Viewer, s.showCatalog),
 		s.v1("PUT /catalog", api.Admin, s.atHQ(s.putCatalog)),
+		s.v1("POST /catalog/import", api.Admin, s.atHQ(s.importCatalog)),
+		{"GET " + api.Prefix + "/catalog/sensors.csv", api.Viewer, s.catalogSheet((*catalog.Catalog).SensorSheet)},
+		{"GET " + api.Prefix + "/catalog/layout.csv", api.Viewer, s.catalogSheet((*catalog.Catalog).LayoutSheet)},
 
 		s.v1("POST /rules/check", api.Viewer, s.checkRule),
 		s.v1("GET /rules", api.Viewer, s.listRules),

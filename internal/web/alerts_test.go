@@ -1,0 +1,205 @@
+package web_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/webtest"
+)
+
+func stormAt(t testing.TB, site *webtest.Site, count int) []web.Alert {
+	return webtest.Storm(must(site.AddRule(t.Context(), api.RuleRequest{Text: hot})), "s1", count)
+}
+
+// watch follows the feed, and returns once it has begun.
+func watch(t testing.TB, c *client.API, filter client.AlertFilter) (next func(count int) []api.Event) {
+	batches := make(chan api.Batch)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(stop)
+	go func() {
+		defer close(batches)
+		_ = c.Watch(ctx, filter, func(b api.Batch) error {
+			select {
+			case batches <- b:
+			case <-ctx.Done():
+			}
+			return nil
+		})
+	}()
+	<-batches
+	var held []api.Event
+	return func(count int) (events []api.Event) {
+		for len(held) < count {
+			b, ok := <-batches
+			if !ok {
+				t.Fatalf("the feed ended after %d of %d events", len(held), count)
+			}
+			held = append(held, b.Events...)
+		}
+		events, held = held[:count], held[count:]
+		return events
+	}
+}
+
+func TestFeedTellsAnAlertsStory(t *testing.T) {
+	backend, site := headquarters(t)
+	storm := stormAt(t, site, 2)
+	next := watch(t, site.API, client.AlertFilter{Turbine: 1})
+	a := storm[0]
+	a.Snapshot, a.Value = "", math.Inf(1)
+	backend.Put(storm[1], a)
+	for _, change := range []func(){
+		func() { a.Snapshot = "s1" },
+		func() { a.Seals = []report.Seal{{}} },
+		func() { a.Ack = &report.Ack{By: "ann"} },
+		func() { a.State, a.Revision = report.Partial, 1 },
+		func() { a.State, a.Revision, a.Cleared = report.Complete, 2, a.Time+1 },
+	} {
+		change()
+		backend.Put(a)
+	}
+	var story []string
+	for _, e := range next(6) {
+		story = append(story, e.Type+" "+e.Alert.State)
+		equal(t, "time", int64(e.Alert.Time), int64(webtest.Epoch))
+		equal(t, "value", float64(e.Alert.Value), math.Inf(1))
+	}
+	equal(t, "story", strings.Join(story, ", "),
+		"raised pending, assigned collecting, updated collecting, snapshot partial, cleared complete, snapshot complete")
+}
+
+func TestFeedMissesNothingAcrossAFailover(t *testing.T) {
+	for _, sameFeed := range []bool{true, false} {
+		first, hq1 := headquarters(t)
+		second, hq2 := headquarters(t)
+		want := api.EventCurrent
+		if sameFeed {
+			second, hq2, want = first, webtest.Serve(t, first, web.Options{}), api.EventRaised
+		}
+		storm := stormAt(t, hq1, 1000)
+		next := watch(t, webtest.Client(t, webtest.Token, hq1.URL, hq2.URL), client.AlertFilter{})
+		first.Put(storm[:10]...)
+		seen := map[string]int{}
+		for _, e := range next(10) {
+			seen[e.Alert.ID]++
+		}
+		second.With(func(s *webtest.State) { // Held, so that the client arrives after all of them.
+			hq1.Server.Close()
+			for _, a := range storm[10:] {
+				s.Alerts[a.ID()] = a
+				second.Feed().Publish(nil, a)
+			}
+		})
+		for _, e := range next(990) {
+			seen[e.Alert.ID]++
+			equal(t, "type", e.Type, want)
+		}
+		equal(t, "alerts seen", len(seen), 1000)
+	}
+}
+
+func TestFeedEndsWithItsToken(t *testing.T) {
+	_, site := headquarters(t)
+	c := webtest.Client(t, must(site.AddToken(t.Context(), api.Token{Name: "wall"})).Secret, site.URL)
+	revoked := false
+	refused(t, c.Watch(t.Context(), client.AlertFilter{}, func(api.Batch) error {
+		if revoked = !revoked; revoked {
+			_ = site.RevokeToken(t.Context(), "wall") // Only the first call finds it.
+		}
+		return nil
+	}), api.CodeSignIn, "revoked")
+}
+
+func TestClientLeavesDeadFrozenAndLaggingMachines(t *testing.T) {
+	t.Parallel()
+	backend, good := headquarters(t)
+	a := stormAt(t, good, 1)[0]
+	backend.Put(a)
+	behind, lagging := headquarters(t)
+	behind.With(func(s *webtest.State) { s.CutOff = errors.New("catching up") })
+	_, dead := headquarters(t)
+	dead.Server.Close()
+	frozen := must(net.Listen("tcp", "127.0.0.1:0")) // The kernel accepts, and nobody answers.
+	defer frozen.Close()
+
+	c := webtest.Client(t, webtest.Token, dead.URL, frozen.Addr().String(), lagging.URL, good.URL)
+	equal(t, "alert", must(c.Alert(t.Context(), a.ID().String())).Snapshot, "s1")
+	equal(t, "stays with", c.Address(), good.URL)
+	must(webtest.Client(t, webtest.Token, dead.URL, good.URL).AddToken(t.Context(), api.Token{Name: "never sent to the dead one"}))
+}
+
+func TestPagesHoldEachAlertOnce(t *testing.T) {
+	backend, site := headquarters(t)
+	storm := stormAt(t, site, 250)
+	for i := range storm {
+		storm[i].Time = storm[i/100*100].Time // Pages must also end within one instant.
+	}
+	backend.Put(storm...)
+	seen, last := map[string]bool{}, api.Time(math.MaxInt64)
+	for page := ""; ; {
+		got := decode[api.AlertPage](asAdmin(t, site, "GET", "/alerts?limit=70&page="+page, "").body)
+		for _, a := range got.Alerts {
+			equal(t, "new and no later", !seen[a.ID] && a.Time <= last, true)
+			seen[a.ID], last = true, a.Time
+		}
+		if page = got.Next; page == "" {
+			break
+		}
+	}
+	equal(t, "alerts", len(seen), 250)
+}
+
+func TestAcknowledgeAndClear(t *testing.T) {
+	backend, site := headquarters(t)
+	ctx, storm := t.Context(), stormAt(t, site, 100)
+	backend.Put(storm...)
+	one := api.Action{Alerts: []string{storm[0].ID().String()}, Note: "crew sent"}
+	equal(t, "one", must(site.Acknowledge(ctx, one)).Count, 1)
+	equal(t, "the rest", must(site.Acknowledge(ctx, api.Action{Snapshot: "s1"})).Count, 99)
+	a := must(site.Alert(ctx, one.Alerts[0]))
+	equal(t, "the first note stays, and the alert is active", fmt.Sprint(a.Ack.By, " ", a.Ack.Note, " ", a.Active), "setup crew sent true")
+	must(site.Clear(ctx, one))
+	equal(t, "active", len(must(site.Alerts(ctx, client.AlertSearch{Active: new(true)}))), 99)
+	refused(t, errOf(site.Clear(ctx, api.Action{})), api.CodeBadRequest, "either alerts or a snapshot")
+}
+
+func TestShelves(t *testing.T) {
+	backend, hq := headquarters(t)
+	ctx, farm, until := t.Context(), webtest.Serve(t, backend, web.Options{Farm: 2}), api.At(time.Now().Add(time.Hour))
+	for words, shelf := range map[string]api.Shelf{
+		"which rule or turbine": {Farm: 1, Reason: "x", Until: until},
+		"which farm":            {Turbine: 4, Reason: "x", Until: until},
+		"needs a reason":        {Farm: 1, Turbine: 4, Until: until},
+		"needs an expiry":       {Farm: 1, Turbine: 4, Reason: "x"},
+		"at most 90 days":       {Farm: 1, Turbine: 4, Reason: "x", Until: api.At(time.Now().AddDate(1, 0, 0))},
+	} {
+		refused(t, errOf(hq.Shelve(ctx, shelf)), api.CodeBadRequest, words)
+	}
+	shelf := must(farm.Shelve(ctx, api.Shelf{Turbine: 4, Reason: "crew", Until: until}))
+	equal(t, "subject", must(hq.Shelves(ctx))[0].Subject(), "farm 2, turbine 4")
+	equal(t, "unshelve", farm.Unshelve(ctx, shelf.ID), nil)
+	equal(t, "shelves", len(must(hq.Shelves(ctx))), 0)
+}
+
+// BenchmarkStormFeed times 6,030 events from being published until a client has decoded them.
+func BenchmarkStormFeed(b *testing.B) {
+	backend, site := headquarters(b)
+	storm := stormAt(b, site, 6030)
+	next := watch(b, site.API, client.AlertFilter{})
+	for b.Loop() {
+		for _, a := range storm {
+			backend.Feed().Publish(nil, a)
+		}
+		next(len(storm))
+	}
+}

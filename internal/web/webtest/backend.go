@@ -1,0 +1,235 @@
+// Package webtest runs the real API over a Backend that lives in memory, for the
+// tests of whatever sits on top of it.
+package webtest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// Backend is a web.Backend and web.Headquarters. Several servers may share one.
+type Backend struct {
+	feed *web.Feed
+
+	mu    sync.Mutex
+	state State
+}
+
+// State is all that a Backend holds.
+type State struct {
+	Config   *report.Config
+	Catalogs map[int]*catalog.Catalog
+	History  []web.RuleChange
+	Alerts   map[report.AlertID]web.Alert
+	Pieces   picture.PieceFunc
+	Shelves  []report.Shelf
+	Records  web.RecordSet
+	Reviews  map[string]web.Review
+	Policy   web.Policy
+	Fleet    web.Fleet
+	Faults   []api.Fault
+	Retired  []string
+	// CutOff, if set, is what Ready says, and how Write fails.
+	CutOff error
+}
+
+// NewBackend returns a Backend with no rule and no alert.
+func NewBackend(cat *catalog.Catalog) *Backend {
+	return &Backend{feed: web.NewFeed(), state: State{
+		Config: &report.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
+		Alerts: map[report.AlertID]web.Alert{}, Reviews: map[string]web.Review{},
+		Pieces: func(picture.Place, sample.Span) ([]report.Piece, error) { return nil, nil },
+	}}
+}
+
+// With gives a test the state, to read or change.
+func (b *Backend) With(use func(*State)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	use(&b.state)
+}
+
+func read[T any](b *Backend, get func(*State) T) (out T) {
+	b.With(func(s *State) { out = get(s) })
+	return out
+}
+
+// Put adds or replaces alerts, and publishes the changes.
+func (b *Backend) Put(alerts ...web.Alert) {
+	b.With(func(s *State) {
+		for _, a := range alerts {
+			if before, ok := s.Alerts[a.ID()]; ok {
+				b.feed.Publish(&before, a)
+			} else {
+				b.feed.Publish(nil, a)
+			}
+			s.Alerts[a.ID()] = a
+		}
+	})
+}
+
+// The methods below are those of web.Backend, web.Headquarters and web.Injector.
+
+func (b *Backend) Feed() *web.Feed { return b.feed }
+func (b *Backend) Ready() error    { return read(b, func(s *State) error { return s.CutOff }) }
+
+func (b *Backend) Config() *report.Config {
+	return read(b, func(s *State) *report.Config { return s.Config })
+}
+
+func (b *Backend) Rule(id, version int) (rule *report.Rule, cat *catalog.Catalog) {
+	b.With(func(s *State) {
+		for i := range s.History {
+			if r := &s.History[i].Rule; r.ID == id && r.Version == version {
+				rule, cat = r, s.Catalogs[r.Catalog]
+			}
+		}
+	})
+	return rule, cat
+}
+
+func (b *Backend) Fleet(context.Context) (web.Fleet, error) {
+	return read(b, func(s *State) web.Fleet { return s.Fleet }), nil
+}
+
+func (b *Backend) Probe(context.Context, int, int, int) ([]report.Probe, error) {
+	return []report.Probe{{Step: "read", Time: sample.Now(), Value: 71.5}}, nil
+}
+
+func (b *Backend) Alert(_ context.Context, id report.AlertID) (web.Alert, error) {
+	if a := read(b, func(s *State) web.Alert { return s.Alerts[id] }); a.Time != 0 {
+		return a, nil
+	}
+	return web.Alert{}, web.ErrNotFound
+}
+
+func (b *Backend) Alerts(_ context.Context, q web.Query) ([]web.Alert, error) {
+	return read(b, func(s *State) []web.Alert { return q.Select(maps.Values(s.Alerts)) }), nil
+}
+
+func (b *Backend) Survey(_ context.Context, scope *picture.Scope) (*picture.Picture, error) {
+	return picture.Assemble(scope, read(b, func(s *State) picture.Source { return s.Pieces }),
+		func(int) (report.Reason, string) { return picture.NotArrived, picture.Words(picture.NotArrived) })
+}
+
+func (b *Backend) Picture(ctx context.Context, id report.AlertID, _ int) (*picture.Picture, error) {
+	a, err := b.Alert(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	rule, cat := b.Rule(a.Rule, a.Version)
+	return b.Survey(ctx, picture.NewScope(&a.Alert, rule, cat))
+}
+
+func (b *Backend) Revisions(ctx context.Context, id report.AlertID) ([]picture.Revision, error) {
+	a, err := b.Alert(ctx, id)
+	if a.Revision == 0 {
+		return nil, err
+	}
+	return []picture.Revision{{Number: a.Revision, State: a.State, Saved: a.Saved}}, nil
+}
+
+func (b *Backend) Act(ctx context.Context, _ int, actions []report.Action) error {
+	for _, action := range actions {
+		a, err := b.Alert(ctx, action.Alert)
+		if err != nil {
+			return err
+		}
+		if action.Clear {
+			a.Cleared, a.ClearedBy = action.At, action.By
+		} else {
+			a.Ack = &action.Ack
+		}
+		b.Put(a)
+	}
+	return nil
+}
+
+func (b *Backend) Shelves() []report.Shelf {
+	return read(b, func(s *State) []report.Shelf { return slices.Clone(s.Shelves) })
+}
+
+func (b *Backend) Shelve(_ context.Context, shelf report.Shelf) error {
+	b.With(func(s *State) {
+		s.Shelves = append(slices.DeleteFunc(s.Shelves, func(old report.Shelf) bool { return old.ID == shelf.ID }), shelf)
+	})
+	return nil
+}
+
+func (b *Backend) Retire(_ context.Context, name string) error {
+	b.With(func(s *State) { s.Retired = append(s.Retired, name) })
+	return nil
+}
+
+func (b *Backend) Inject(_ context.Context, fault api.Fault) error {
+	b.With(func(s *State) { s.Faults = append(s.Faults, fault) })
+	return nil
+}
+
+func (b *Backend) Write(_ context.Context, records ...web.Record) error {
+	return read(b, func(s *State) error {
+		if s.CutOff == nil {
+			s.Records.Apply(records)
+		}
+		return s.CutOff
+	})
+}
+
+func (b *Backend) Scan(from, to string, limit int) ([]web.Record, error) {
+	return read(b, func(s *State) []web.Record { return s.Records.Scan(from, to, limit) }), nil
+}
+
+func (b *Backend) Edit(_ context.Context, e web.Edit) error {
+	return read(b, func(s *State) error {
+		if e.Base != s.Config.Version {
+			return web.ErrConflict
+		}
+		s.Config, s.History = e.Apply(s.Config), append(s.History, e.Rules...)
+		s.Catalogs[s.Config.Catalog.Version] = s.Config.Catalog
+		return nil
+	})
+}
+
+func (b *Backend) LastRuleID() (last int) {
+	b.With(func(s *State) {
+		for _, change := range s.History {
+			last = max(last, change.Rule.ID)
+		}
+	})
+	return last
+}
+
+func (b *Backend) RuleHistory(_ context.Context, id int) ([]web.RuleChange, error) {
+	all := read(b, func(s *State) []web.RuleChange { return slices.Clone(s.History) })
+	return slices.DeleteFunc(all, func(c web.RuleChange) bool { return id != 0 && c.Rule.ID != id }), nil
+}
+
+func (b *Backend) Review(_ context.Context, snapshot string) (web.Review, error) {
+	return read(b, func(s *State) web.Review { return s.Reviews[snapshot] }), nil
+}
+
+func (b *Backend) SetReview(_ context.Context, snapshot string, r web.Review) error {
+	b.With(func(s *State) { s.Reviews[snapshot] = r })
+	return nil
+}
+
+func (b *Backend) Policy() web.Policy { return read(b, func(s *State) web.Policy { return s.Policy }) }
+
+func (b *Backend) SetPolicy(_ context.Context, p web.Policy) error {
+	return read(b, func(s *State) error {
+		if p.Version != s.Policy.Version+1 {
+			return web.ErrConflict
+		}
+		s.Policy = p
+		return nil
+	})
+}
