@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -79,7 +80,7 @@ func fill(backend *webtest.Backend, spoil func(*report.Piece) error) {
 }
 
 // sealed adds a rule and one alert of it, whose steps have been sealed.
-func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text string) web.Alert {
+func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text string) *web.Alert {
 	a := webtest.Storm(must(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
 	rule, cat := backend.Rule(a.Rule, a.Version)
 	window := plan.Window(a.Time)
@@ -88,7 +89,7 @@ func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text str
 		a.Seals = append(a.Seals, report.Seal{Through: window.To, Sum: stage.Sum(streams)})
 	}
 	backend.Put(a)
-	return a
+	return &a
 }
 
 // download fetches both formats, and checks that they hold the same samples.
@@ -123,10 +124,13 @@ func TestDownloadIsWhatWasSentWithItsCauses(t *testing.T) {
 	backend, site := headquarters(t)
 	fill(backend, nil)
 	a := sealed(t, backend, site, "read gearbox bearing temp | rolling mean 10s | alert if above 95 | snapshot gearbox oil temp")
-	manifest, streams := download(t, site.API, client.SampleRequest{Alert: a.ID().String()})
+	manifest, streams := download(t, site.API, client.SampleRequest{Alert: a.ID().String(), Kinds: []string{"0", "gearbox oil temp"}})
+	equal(t, "raw streams", len(streams), 7)
+	_, derived := download(t, site.API, client.SampleRequest{Alert: a.ID().String(), Only: "derived"})
+	equal(t, "derived streams", len(derived), 1)
+	maps.Copy(streams, derived)
 	equal(t, "missing", len(manifest.Picture.Missing), 0)
 	equal(t, "headline", manifest.Picture.Headline, "Farm 1, turbine 1: gearbox bearing temp 1, rolling mean 10s, was 96.2 °C (limit 95)")
-	equal(t, "streams", len(streams), manifest.Picture.Progress.Streams+1)
 	equal(t, "clock", manifest.Picture.Clocks[0].Offset, int64(clockOffset))
 
 	nans := 0
@@ -210,11 +214,11 @@ func TestSnapshotIsItsMembersUnion(t *testing.T) {
 	storm[2].State = report.Complete
 	backend.Put(storm...)
 
-	manifest, streams := download(t, site.API, client.SampleRequest{Snapshot: "s1"})
+	manifest, streams := download(t, site.API, client.SampleRequest{Snapshot: "s1", Kinds: []string{"0"}})
 	whole := manifest.Snapshot
 	equal(t, "state", whole.State, api.Partial)
 	equal(t, "first member", whole.Members[0].ID, storm[0].ID().String())
-	equal(t, "streams", [3]int{len(streams), whole.Progress.Streams, whole.Progress.Whole}, [3]int{21, 21, 15})
+	equal(t, "streams", [2]int{len(streams), whole.Progress.Streams - whole.Progress.Whole}, [2]int{18, 6})
 	m := whole.Missing[0]
 	equal(t, "missing", fmt.Sprint(len(whole.Missing), " ", m.Stream, " ", m.Count, " ", m.Reason, " ", m.Detail), "1 farm1.turbine2.kind0.sensor1 6 copies_lost e1 and e2 are down.")
 	last := streams[m.Stream][len(streams[m.Stream])-1]
