@@ -136,7 +136,9 @@ func (c *checker) checkLimits() {
 		}
 		fastest = max(fastest, rates[farm])
 	})
-	if need := fastest * memoryBytesPerSample * c.plan.WarmUp().Seconds(); need > MaxMemory {
+	// Edges keep 40 s of every sensor anyway, so a rule is charged only for what it adds.
+	added := max(c.plan.LookBack(), c.plan.WarmUp()-40*sample.Second)
+	if need := fastest * memoryBytesPerSample * added.Seconds(); need > MaxMemory {
 		c.stop(c.longestAt, noFix, "This rule needs its inputs of the last %s kept in memory: %.1f GB on one farm, where a rule may use 1 GB. Shorten its times, or read fewer sensors or turbines.",
 			lasting(c.plan.WarmUp()/sample.Second*sample.Second), need/MaxMemory)
 	}
