@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 )
 
@@ -25,8 +27,8 @@ type switchboard struct {
 
 // flow is one connection, or one sender's datagrams.
 type flow struct {
-	socket   socket // The dialler's.
-	from, to string // Nodes. From is looked up only when one is cut off.
+	dialler, relay net.Addr
+	from, to       string // Nodes. From is looked up only when one is cut off.
 }
 
 func newSwitchboard() *switchboard {
@@ -96,39 +98,46 @@ func (s *switchboard) follow(node string, pid int) {
 
 func (s *switchboard) setCut(node string, cut bool) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	defer s.changed.Broadcast()
-	if !cut {
-		delete(s.cut, node)
-		return nil
+	if delete(s.cut, node); cut {
+		s.cut[node] = true
 	}
-	s.cut[node] = true
-	return s.claimFlows(node)
+	flows := slices.Collect(maps.Keys(s.flows))
+	s.changed.Broadcast()
+	s.mu.Unlock()
+	return s.trace(flows...)
 }
 
-// claimFlows marks the flows that a node has dialled. The caller holds mu.
-func (s *switchboard) claimFlows(node string) error {
-	own, err := socketsOf(s.pids[node])
-	if err != nil {
-		return fmt.Errorf("list the sockets of %s: %w", node, err)
-	}
-	for f := range s.flows {
-		if own[f.socket] {
-			f.from = node
+// trace marks those of some flows that a node which is cut off has dialled. It asks the
+// system without holding mu, so that other flows go on meanwhile.
+func (s *switchboard) trace(flows ...*flow) error {
+	s.mu.Lock()
+	pids := maps.Clone(s.pids)
+	maps.DeleteFunc(pids, func(node string, _ int) bool { return !s.cut[node] })
+	s.mu.Unlock()
+	for node, pid := range pids {
+		own := socketsOf(pid)
+		for _, f := range flows {
+			inode, err := socketInode(f.dialler, f.relay)
+			if err != nil {
+				return fmt.Errorf("find out who is at %v: %w", f.dialler, err)
+			}
+			if own[inode] {
+				s.mu.Lock()
+				f.from = node
+				s.mu.Unlock()
+			}
 		}
 	}
 	return nil
 }
 
 // begin starts a flow, and returns what ends it.
-func (s *switchboard) begin(from socket, to string) (*flow, func()) {
+func (s *switchboard) begin(dialler, relay net.Addr, to string) (*flow, func()) {
+	f := &flow{dialler: dialler, relay: relay, to: to}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := &flow{socket: from, to: to}
 	s.flows[f] = true
-	for node := range s.cut {
-		_ = s.claimFlows(node) // It fails for a node that has died, and so dials nothing.
-	}
+	s.mu.Unlock()
+	_ = s.trace(f) // On a system that can't tell, setCut has said so.
 	return f, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -150,7 +159,7 @@ func (s *switchboard) passes(f *flow, wait bool) bool {
 }
 
 func (s *switchboard) relayStream(near net.Conn, node, target string) {
-	f, end := s.begin(socket{local: near.RemoteAddr().(*net.TCPAddr).Port, remote: near.LocalAddr().(*net.TCPAddr).Port}, node)
+	f, end := s.begin(near.RemoteAddr(), near.LocalAddr(), node)
 	defer end()
 	s.passes(f, true)
 	far, err := net.Dial("tcp", target)
@@ -190,7 +199,7 @@ func (s *switchboard) relayPackets(near net.PacketConn, node, target string) {
 			if p.far, err = net.Dial("udp", target); err != nil {
 				continue
 			}
-			p.flow, _ = s.begin(socket{local: port}, node)
+			p.flow, _ = s.begin(sender, near.LocalAddr(), node)
 			paths[port] = p
 			s.serve(p.far, func() { s.relayAnswers(p.flow, p.far, near, sender) })
 		}

@@ -49,7 +49,8 @@ func unscripted(rec *record.Run) (wrong []string) {
 		}
 		outcome := story.Either
 		if i := slices.IndexFunc(due, func(d story.Alert) bool { return d.Is(got) }); i >= 0 {
-			outcome, due = due[i].Outcome, slices.Delete(due, i, i+1)
+			outcome = due[i].Outcome
+			due = slices.Delete(due, i, i+1)
 		} else if !rec.Story.Open {
 			wrong = append(wrong, fmt.Sprintf("alert %s is not in the story: %+v", a.ID, got))
 		}
