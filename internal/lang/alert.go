@@ -37,6 +37,9 @@ func (s *step) test() {
 	s.skip(linkingVerbs...)
 	s.refuseInclusive()
 	s.refuseNameInTest()
+	if side := map[string]string{"on": "above", "off": "below"}[s.look(0).text]; side != "" && v.symbol == "" {
+		s.stop(s.look(0).span, side+" 0.5", "A switch is 1 when it is on and 0 when it is off. Did you mean '%s 0.5'?", side)
+	}
 	from := s.at
 	t.Check = plan.Check(s.need(checkWords))
 	checkAt, limitAt := s.since(from), span{}
@@ -72,19 +75,19 @@ func (s *step) test() {
 }
 
 func (s *step) refuseNameInTest() {
-	if s.look(0).kind == word && !s.sees(checkWords) && s.seesName() {
-		from := s.at
-		list := s.names.merged(s.sensors())
-		if _, afterSide := sideWords.meanings[s.tokens[from-1].text]; afterSide || s.tokens[from-1].text == "than" {
-			s.stop(s.since(from), noFix, "A limit is a number. To compare two sensors, put '| minus %s' before the alert.", s.spelled(list))
-		}
-		fix := noFix
-		if !slices.ContainsFunc(s.plan.Read, func(r plan.Sensors) bool { return !slices.Contains(kindsOf(list), r.Kind) }) {
-			fix = ""
-		}
-		s.stop(span{s.tokens[from].start, s.look(0).start}, fix,
-			"The alert tests what the rule reads, so it names no sensor. For a condition on another sensor, use '| only while'.")
+	n := s.nameLength()
+	if s.look(0).kind != word || s.sees(checkWords) || n == 0 {
+		return
 	}
+	at, named := s.look(0).to(s.look(n-1).span), kindsOf(s.names.find(s.nameText(n)).sensors)
+	if before := s.tokens[s.at-1].text; sideWords.has(before) || before == "than" {
+		s.stop(at, noFix, "A limit is a number. To compare two sensors, put '| minus %s' before the alert.", s.typed(at))
+	}
+	p := s.problem(span{at.start, s.look(n).start}, "", "The alert tests what the rule reads, so it names no sensor. For a condition on another sensor, use '| only while'.")
+	if p.End = at.end; slices.ContainsFunc(s.plan.Read, func(r plan.Sensors) bool { return !slices.Contains(named, r.Kind) }) {
+		p.Fix = ""
+	}
+	panic(p)
 }
 
 func setLimit(t *plan.Test, x float64) {
@@ -206,9 +209,14 @@ func (s *step) checkClearLevel(sideAt, limitAt span) {
 		}
 		limited = true
 		if side := map[plan.Check]string{plan.Above: "less", plan.Below: "more"}[t.Check]; c.Limit != x && (c.Limit > x) == (t.Check == plan.Above) {
-			better := v.write(rounded(2*x-c.Limit, 10))
+			gap := math.Abs(c.Limit - x)
+			if x != 0 {
+				gap = min(gap, rounded(math.Abs(x)/10, 1))
+			}
+			gap = math.Copysign(gap, c.Limit-x)
+			better := v.write(rounded(x-gap, 10))
 			s.stop(limitAt, better, "At %s this would be both alerting and clear. Choose a clearing level of %s or %s, such as 'clear %s %s'.",
-				v.write(rounded((x+c.Limit)/2, 10)), v.write(x), side, c.Check, better)
+				v.write(rounded(x+gap/2, 10)), v.write(x), side, c.Check, better)
 		}
 	}
 	if !limited {

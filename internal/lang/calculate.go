@@ -152,7 +152,11 @@ func (s *step) rolling() {
 	}
 	switch p.Func {
 	case plan.RMS, plan.Peak:
+		usual := interval{0, v.usual.size()}
 		v.becomes("the "+name, interval{0, v.reach.size()}, false)
+		if usual.high > 0 {
+			v.usual = usual
+		}
 	case plan.StdDev:
 		v.becomes("the standard deviation", interval{0, v.reach.width()}, true)
 	}

@@ -51,13 +51,13 @@ func (c *checker) split() []*step {
 			n = len(tokens)
 		}
 		s := &step{checker: c, tokens: tokens[:n:n]}
-		s.skip("then")
+		s.skip("then", ">")
 		s.head = s.pick(stepWords)
 		if near, _ := s.misspelt(stepWords); !afterPipe && s.head == "" && near == "" && refusalFor(s.look(0).text) == "" {
 			last := steps[len(steps)-1]
 			last.tokens = append(last.tokens, s.tokens...)
 			last.at = 0
-			last.skip("then")
+			last.skip("then", ">")
 			last.head = last.pick(stepWords)
 		} else {
 			steps = append(steps, s)
@@ -85,6 +85,9 @@ func (c *checker) compile() {
 	}
 	for i, s := range steps {
 		if s.head == "" {
+			if i > 0 && (s.look(0).text == "for" || s.look(1).text == "times") {
+				c.stop(span{steps[i-1].span().end, s.span().start}, " ", "'%s' belongs to the step before it. Take out the | between them.", c.typed(s.span()))
+			}
 			s.unknownStep(i == 0)
 		}
 	}

@@ -129,6 +129,13 @@ func (s *step) need(v vocabulary) string {
 
 // misspelt finds the phrase that the next words are a slip for.
 func (s *step) misspelt(v vocabulary) (string, span) {
+	if t := s.look(0); t.kind == word && !v.has(t.text) {
+		for i := len(t.text) - 1; i > 1; i-- { // A space left out.
+			if rest := t.text[i:]; v.has(t.text[:i]) && (numberPattern.MatchString(rest) || rest == "if" || rollingWords.has(rest) || takeWords.has(rest)) {
+				return t.text[:i] + " " + rest, t.span
+			}
+		}
+	}
 	for n := min(longestPhrase, len(s.tokens)-s.at); n > 0; n-- {
 		words := s.tokens[s.at : s.at+n]
 		if slices.ContainsFunc(words, func(t token) bool { return t.kind != word }) {

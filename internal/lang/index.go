@@ -2,7 +2,6 @@ package lang
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -13,17 +12,18 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// index finds a catalogue's sensors by the words that operators use.
+// index finds a catalogue's sensors by the words that operators use. It serves one check.
 type index struct {
 	cat   *catalog.Catalog
 	exact *catalog.Names
 	inUse []sample.KindID
 	// The stems of each kind's name and component, by kind.
 	name, component [][]string
+	found           map[string]match
 }
 
 func newIndex(cat *catalog.Catalog) *index {
-	x := &index{cat: cat, exact: cat.Names(), inUse: cat.InUse()}
+	x := &index{cat: cat, exact: cat.Names(), inUse: cat.InUse(), found: map[string]match{}}
 	for i := range cat.Kinds {
 		x.name = append(x.name, stems(cat.Kinds[i].Name))
 		x.component = append(x.component, stems(cat.Kinds[i].Component))
@@ -66,14 +66,14 @@ func (x *index) where(keep func(sample.KindID) bool) []sample.KindID {
 // byWords selects the kinds of that name, or else the component of that name, or
 // else the kinds whose names hold all the words. The last may be a guess between components.
 func (x *index) byWords(words []string) (kinds []sample.KindID, ambiguous bool) {
-	holdsAll := func(have []string) bool {
-		return !slices.ContainsFunc(words, func(w string) bool { return !slices.Contains(have, w) })
+	holdsAll := func(have, also []string) bool {
+		return !slices.ContainsFunc(words, func(w string) bool { return !slices.Contains(have, w) && !slices.Contains(also, w) })
 	}
 	for i, keep := range []func(sample.KindID) bool{
 		func(k sample.KindID) bool { return slices.Equal(x.name[k], words) },
 		func(k sample.KindID) bool { return slices.Equal(x.component[k], words) },
-		func(k sample.KindID) bool { return holdsAll(x.name[k]) },
-		func(k sample.KindID) bool { return holdsAll(slices.Concat(x.name[k], x.component[k])) },
+		func(k sample.KindID) bool { return holdsAll(x.name[k], nil) },
+		func(k sample.KindID) bool { return holdsAll(x.name[k], x.component[k]) },
 	} {
 		if kinds = x.where(keep); len(kinds) > 0 && len(words) > 0 {
 			return kinds, i >= 2 && slices.ContainsFunc(kinds, func(k sample.KindID) bool {
@@ -93,6 +93,16 @@ type match struct {
 
 // find resolves a name, tag or component, with or without a sensor's number.
 func (x *index) find(name string) match {
+	m, ok := x.found[name]
+	if !ok {
+		m = x.search(name)
+		m.sensors = slices.Clip(m.sensors)
+		x.found[name] = m
+	}
+	return m
+}
+
+func (x *index) search(name string) match {
 	var m match
 	for _, s := range x.exact.Find(name) {
 		if s.Index == catalog.Whole {
@@ -189,57 +199,6 @@ func (x *index) kindNames(list []plan.Sensors) []string {
 
 func (x *index) unitsOf(list []plan.Sensors) []string {
 	return x.distinct(list, func(k *catalog.Kind) string { return cmp.Or(k.Unit, "no unit") })
-}
-
-// spell names a merged selection in the one way that tidy text does.
-func (x *index) spell(list []plan.Sensors) []string {
-	left := map[sample.KindID]bool{}
-	for _, s := range list {
-		left[s.Kind] = s.Only == nil
-	}
-	var out []string
-	// try uses a name if it stands for so many kinds, all of them still to be named.
-	try := func(name string, of sample.KindID, least int) bool {
-		m := x.find(name)
-		found := x.merged(m.sensors)
-		if m.ambiguous || !slices.Contains(kindsOf(found), of) || len(x.kindNames(found)) < least ||
-			slices.ContainsFunc(found, func(s plan.Sensors) bool { return s.Only != nil || !left[s.Kind] }) {
-			return false
-		}
-		for _, s := range found {
-			left[s.Kind] = false
-		}
-		out = append(out, written(name))
-		return true
-	}
-	if len(x.kindNames(list)) > 1 && len(list) == len(x.inUse) && !slices.Contains(slices.Collect(maps.Values(left)), false) {
-		return []string{"all sensors"}
-	}
-	for _, s := range list {
-		k := &x.cat.Kinds[s.Kind]
-		for _, numbers := range ranges(mapped(s.Only, func(i int) int { return i + 1 })) {
-			if name := fmt.Sprint(written(k.Name), " ", numbers); !slices.Contains(out, name) {
-				out = append(out, name)
-			}
-		}
-		last := k.Name[strings.LastIndexByte(k.Name, ' ')+1:]
-		if left[s.Kind] && !try(k.Component, s.Kind, 2) && !try(k.Component+" "+last+"s", s.Kind, 2) &&
-			(k.Count == 1 || last == "vibration" || !try(k.Name+"s", s.Kind, 1)) && !try(k.Name, s.Kind, 1) {
-			out = append(out, written(k.Name))
-		}
-	}
-	return out
-}
-
-// written puts a name in quotes if it could be taken for part of the language.
-func written(name string) string {
-	first, _, _ := strings.Cut(strings.ToLower(name), " ")
-	if strings.ContainsAny(name, pipes+marks+singleQuotes+"#") || strings.HasSuffix(name, ".") || slices.Contains(nameFillers, first) ||
-		slices.ContainsFunc([]vocabulary{allWords, stateWords, peerWords}, func(v vocabulary) bool { return v.has(strings.ToLower(name)) }) ||
-		first == "not" || first == "only" {
-		return `"` + name + `"`
-	}
-	return name
 }
 
 // suggest returns a name that typed is probably a slip for, or "".

@@ -222,7 +222,7 @@ func TestColumnHeadingsAreNames(t *testing.T) {
 
 func TestSiteCatalogue(t *testing.T) {
 	cat, err := catalog.Import(nil,
-		strings.NewReader("name,component,count,unit,hz,models\noil temp,gearbox,1,°F,1,old\noil temp,gearbox,2,°F,1,new\nair temp,weather,1,°C,1,\nice,weather,1,mm,1,new\n"),
+		strings.NewReader("name,component,count,unit,hz,models,tags\noil temp,gearbox,2,°F,1,old,A;B\noil temp,gearbox,4,°F,1,new\nair temp,weather,1,°C,1,\nice,weather,1,mm,1,new\n"),
 		strings.NewReader("farm,farm name,turbine,model\n1,North Hill,1,old\n2,Bay,1,new\n2,Bay,5,new\n"))
 	if err != nil {
 		t.Fatal(err)
@@ -233,6 +233,11 @@ func TestSiteCatalogue(t *testing.T) {
 	}
 	if r := checked(t, "read ice | alert if above 1 cm", cat); !strings.Contains(r.ReadBack, "2 of 3 turbines") || r.Plan.Tests[0].High != 10 {
 		t.Error(r.Message)
+	}
+	for names, sensors := range map[string]int{"B": 1, "A, B": 2, "oil temp 1 to 3": 8, "oil temp 4, A": 3, "oil temps 1 and 2": 6} {
+		if r := checked(t, "read "+names+" | alert if above 200 | snapshot B", cat); !strings.Contains(r.Message, ": "+counted(sensors, "sensor")+" in all") {
+			t.Errorf("%s: %s", names, r.Message)
+		}
 	}
 	if r := checked(t, "read ice | only farm 1 | alert if above 1", cat); r.Outcome != Stop {
 		t.Error("a rule that matches no sensor was accepted")

@@ -195,6 +195,9 @@ func (s *step) convert(l limit, v *value) float64 {
 	case v.per == 0 && l.per != 0:
 		s.stop(l.at, own.write(l.x), "'%s' is a rate. Put 'rate of change over' and a time before the alert, or write '%s'.", s.typed(l.at), own.write(l.x))
 	case !l.hasUnit:
+		if earlier := (measure{unit: v.typedIn}); earlier.symbol != "" {
+			s.ask(l.at, earlier.write(l.x), "With no unit, this is %s, but an earlier limit is in %s. Did you mean %s?", own.write(l.x), earlier, earlier.write(l.x))
+		}
 		return rounded(l.x, 15)
 	}
 	scale, shift := v.conversion(l.unit)
@@ -210,6 +213,7 @@ func (s *step) convert(l limit, v *value) float64 {
 	}
 	if l.unit.scale != v.scale || shift != 0 {
 		s.note("%s is %s.", s.typed(l.at), v.write(x))
+		v.typedIn = l.unit
 	}
 	return x
 }

@@ -45,6 +45,9 @@ func (s *step) questionLimit(t plan.Test, checkAt, limitAt span) {
 	if t.Check != plan.Outside {
 		fix, question = flipped, "Did you mean '"+flipped+" "+v.write(x)+"'?"
 	}
+	if tenfold := rounded(10*x, exactDigits); t.Check == plan.Above && x < v.usual.low && tenfold > v.usual.high && v.reach.has(tenfold) {
+		at, fix, question = limitAt, v.write(tenfold), "Did you mean 'above "+v.write(tenfold)+"', or 'below "+v.write(x)+"'?"
+	}
 	alerting, known := s.alertingNow(t)
 	switch {
 	case known > 0 && alerting*2 > known && alerting > 1:
@@ -75,8 +78,8 @@ func (v *value) reachText() string {
 
 // withoutExtraZeros finds a limit in range that differs from x by its sign or a few zeros.
 func (v *value) withoutExtraZeros(x float64) (float64, bool) {
-	for _, factor := range []float64{0.1, 0.01, 0.001, -1, 10} {
-		if near := rounded(x*factor, exactDigits); v.reach.low < near && near < v.reach.high {
+	for _, factor := range []float64{-1, 0.1, 0.01, 0.001, 10} {
+		if near := rounded(x*factor, exactDigits); (factor > 0 || x < 0) && v.reach.low < near && near < v.reach.high {
 			return near, true
 		}
 	}

@@ -51,18 +51,7 @@ func (c *checker) sayRead() string {
 	for _, f := range c.cat.Farms {
 		fleet += len(f.Turbines)
 	}
-	var parts []string
-	for _, s := range c.plan.Read {
-		k := &c.cat.Kinds[s.Kind]
-		part := k.Name
-		if s.Only != nil {
-			part += " " + both(ranges(mapped(s.Only, func(i int) int { return i + 1 })))
-		} else if k.Count > 1 {
-			part = fmt.Sprintf("%d %s sensors", k.Count, k.Name)
-		}
-		parts = append(parts, part)
-	}
-	what := both(firstFew(parts))
+	what := both(firstFew(c.sayKinds()))
 	if c.spelled(c.plan.Read) == "all sensors" {
 		what = "all sensors"
 	}
@@ -79,6 +68,24 @@ func (c *checker) sayRead() string {
 		where += " (" + text + ")"
 	}
 	return fmt.Sprintf("This rule reads %s on %s: %s in all.", what, where, counted(sensors, "sensor"))
+}
+
+// sayKinds lists what the rule reads by name, with the counts of the models that have it.
+func (c *checker) sayKinds() []string {
+	counts, numbers := map[string][]int{}, map[string][]int{}
+	for _, s := range c.plan.Read {
+		k := &c.cat.Kinds[s.Kind]
+		counts[k.Name] = sortedSet(append(counts[k.Name], c.names.size(s)))
+		numbers[k.Name] = sortedSet(append(numbers[k.Name], mapped(s.Only, func(i int) int { return i + 1 })...))
+	}
+	return mapped(c.names.kindNames(c.plan.Read), func(name string) string {
+		if len(numbers[name]) > 0 {
+			return name + " " + both(ranges(numbers[name]))
+		} else if slices.Max(counts[name]) > 1 {
+			return either(mapped(counts[name], thousands)) + " " + name + " sensors"
+		}
+		return name
+	})
 }
 
 func (c *checker) sayStep(s plan.Step) string {

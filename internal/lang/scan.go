@@ -110,7 +110,7 @@ func (c *checker) scan() []token {
 		t := token{span{at, at + size}, kind, lookAlikes.Replace(strings.ToLower(rest[:size]))}
 		at = t.end
 		if kind == word && endOfStep.MatchString(rest[size:]) {
-			bare := strings.TrimRight(t.text, ".,;")
+			bare := strings.TrimRight(t.text, ".,;!")
 			t.end, t.text = t.end-(len(t.text)-len(bare)), bare
 		}
 		if kind == word && messageWords.has(strings.TrimSuffix(t.text, ":")) {

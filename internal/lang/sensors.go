@@ -18,7 +18,7 @@ var (
 // endsName reports whether a name may end before the token n places ahead.
 func (s *step) endsName(n int) bool {
 	return s.look(n).kind == nothing ||
-		slices.ContainsFunc([]vocabulary{nameEnders, gateWords, inclusiveWords, stepWords}, func(v vocabulary) bool {
+		slices.ContainsFunc([]vocabulary{nameEnders, gateWords, checkWords, inclusiveWords, stepWords}, func(v vocabulary) bool {
 			_, length := s.match(v, n)
 			return length > 0
 		}) || slices.Contains(pipeStandIns, s.look(n).text) || slices.Contains(linkingVerbs, s.look(n).text)
@@ -41,18 +41,13 @@ func (s *step) sensors() []plan.Sensors {
 	if s.done() {
 		s.stop(s.rest(), noFix, "After '%s', name the sensors, such as '%s'.", s.typed(s.since(0)), s.exampleName())
 	}
-	for n := min(longestName, len(s.tokens)-s.at); n > 0; n-- {
-		if !s.endsName(n) && s.look(n).kind != number {
-			continue
-		}
-		if m := s.names.find(s.nameText(n)); len(m.sensors) > 0 {
-			from := s.at
-			s.at += n
-			return s.accepted(m, from)
-		}
+	from, n := s.at, s.nameLength()
+	if n == 0 {
+		s.unknownName()
 	}
-	s.unknownName()
-	return nil
+	m := s.names.find(s.nameText(n))
+	s.at += n
+	return s.accepted(m, from)
 }
 
 func (c *checker) exampleName() string {
@@ -141,14 +136,15 @@ func (s *step) sensorList() []plan.Sensors {
 	}
 }
 
-// seesName reports whether a sensor's name stands here.
-func (s *step) seesName() bool {
-	for n := min(longestName, len(s.tokens)-s.at); n > 0; n-- {
-		if s.endsName(n) && len(s.names.find(s.nameText(n)).sensors) > 0 {
-			return true
-		}
+// nameLength is the number of tokens in the longest name that stands here, or 0.
+func (s *step) nameLength() int {
+	n := min(longestName, len(s.tokens)-s.at)
+	for n > 0 && (!s.endsName(n) && s.look(n).kind != number || len(s.names.find(s.nameText(n)).sensors) == 0) {
+		n--
 	}
-	return false
+	return n
 }
+
+func (s *step) seesName() bool { return s.nameLength() > 0 }
 
 func (c *checker) spelled(list []plan.Sensors) string { return strings.Join(c.names.spell(list), ", ") }

@@ -28,7 +28,11 @@ func (s *step) snapshot() {
 	}
 	from := s.at
 	list := s.sensorList()
-	sv.Kinds, sv.namesAt = kindsOf(list), s.since(from)
+	sv.namesAt = s.since(from)
+	for _, name := range s.names.kindNames(list) { // A tag of one model stands for the same sensors on all.
+		sv.Kinds = append(sv.Kinds, kindsOf(s.names.find(name).sensors)...)
+	}
+	sv.Kinds = sortedSet(sv.Kinds)
 	if slices.ContainsFunc(list, func(one plan.Sensors) bool { return one.Only != nil }) {
 		s.note("A snapshot saves all the sensors of a numbered set.")
 	}

@@ -3,6 +3,7 @@ package lang
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/plan"
@@ -39,6 +40,7 @@ type value struct {
 	wraps   bool       // It is a direction.
 	level   plan.Level // What has been merged into one value; "" for single sensors.
 	derived bool       // It is no longer on the scale of the sensors' own readings.
+	typedIn unit       // Another unit that an earlier limit on it was typed in.
 }
 
 // valueOf describes the readings of some sensors.
@@ -63,15 +65,19 @@ func (c *checker) valueOf(list []plan.Sensors) value {
 
 // becomes turns the value into something calculated from it.
 func (v *value) becomes(subject string, reach interval, difference bool) {
-	v.subject, v.reach, v.usual = subject, reach, anything
+	v.subject, v.reach, v.usual, v.typedIn = subject, reach, anything, unit{}
 	v.difference, v.wraps, v.derived = v.difference || difference, false, true
 }
 
 func (v *value) measuredIn() string {
-	if v.String() == "" {
-		return capital(v.subject) + " has no unit"
+	has, is := " has", " is"
+	if strings.HasSuffix(v.subject, "s") || strings.Contains(v.subject, " and ") {
+		has, is = " have", " are"
 	}
-	return capital(v.subject) + " is measured in " + v.String()
+	if v.String() == "" {
+		return capital(v.subject) + has + " no unit"
+	}
+	return capital(v.subject) + is + " measured in " + v.String()
 }
 
 // levels is the order in which values can be merged.

@@ -21,7 +21,11 @@ var states = map[string][]float64{
 func (s *step) while() {
 	var gates []plan.Gate
 	for waiting := 0; ; {
-		gates = append(gates, s.gate())
+		if last := len(gates) - 1; last >= 0 && gates[last].In == nil && s.sees(sideWords) && !s.seesName() { // "above 5 and below 20"
+			gates = append(gates, s.sensorGate(gates[last].Sensors, s.since(0), false))
+		} else {
+			gates = append(gates, s.gate())
+		}
 		if s.accept("for") {
 			for hold := s.hold(); waiting < len(gates); waiting++ {
 				gates[waiting].For = hold
@@ -96,7 +100,9 @@ func (s *step) gate() plan.Gate {
 	}
 	s.at = from
 	not = s.accept("not")
-	return s.sensorGate(not)
+	from = s.at
+	list := s.names.merged(s.sensors())
+	return s.sensorGate(list, s.since(from), not)
 }
 
 // stateKinds is the sensors that say whether a turbine is producing.
@@ -109,10 +115,8 @@ func (c *checker) stateKinds() []sample.KindID {
 	return all
 }
 
-func (s *step) sensorGate(not bool) plan.Gate {
-	from := s.at
-	g := plan.Gate{Sensors: s.names.merged(s.sensors()), Low: math.Inf(-1), High: math.Inf(1)}
-	nameAt := s.since(from)
+func (s *step) sensorGate(list []plan.Sensors, nameAt span, not bool) plan.Gate {
+	g := plan.Gate{Sensors: list, Low: math.Inf(-1), High: math.Inf(1)}
 	v, name := s.valueOf(g.Sensors), s.oneName(g.Sensors, nameAt)
 	s.skip(linkingVerbs...)
 	g.Not = s.accept("not") != not
@@ -122,7 +126,7 @@ func (s *step) sensorGate(not bool) plan.Gate {
 	switch how {
 	case "on", "off":
 		if v.symbol != "" {
-			s.stop(s.since(from), noFix, "%s, so it is not on or off. Write 'above' or 'below' and a limit.", v.measuredIn())
+			s.stop(nameAt, noFix, "%s, so it is not on or off. Write 'above' or 'below' and a limit.", v.measuredIn())
 		}
 		if (how == "on") != g.Not {
 			return plan.Gate{Sensors: g.Sensors, In: []float64{0}, Not: true, Text: name + " is on"}
