@@ -60,7 +60,9 @@ func openDB(disk vfs.FS, dir string, log *slog.Logger, beforeTable func() error,
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) {
-				ix.damaged.Store(true)
+				if ix.damaged.Swap(true) {
+					time.Sleep(retryAfter / 10) // Pebble rereads a bad table without a pause.
+				}
 				onDamage()
 			},
 			BackgroundError: func(err error) { ix.failure.Store(&failure{err, time.Now()}) },
