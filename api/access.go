@@ -10,6 +10,9 @@ const (
 	Admin    Role = "admin"    // Manages the catalogue, people, machines and storage.
 )
 
+// Gateway is the role of a token that may send samples, and use none of this API.
+const Gateway Role = "gateway"
+
 // Caller is who a request came from.
 type Caller struct {
 	Name string `json:"name"`
@@ -45,12 +48,15 @@ type PasswordChange struct {
 
 // Token lets a script use the API.
 type Token struct {
-	Name    string `json:"name"`
-	Role    Role   `json:"role"`
-	Expires Time   `json:"expires,omitempty"`
-	Created Time   `json:"created,omitempty"`
-	By      string `json:"by,omitempty"`
-	Secret  string `json:"secret,omitempty"` // Shown once, when the token is made.
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// Farm and Turbines limit a Gateway. With no Turbines, it may send for the whole farm.
+	Farm     int    `json:"farm,omitempty"`
+	Turbines []int  `json:"turbines,omitempty"`
+	Expires  Time   `json:"expires,omitempty"`
+	Created  Time   `json:"created,omitempty"`
+	By       string `json:"by,omitempty"`
+	Secret   string `json:"secret,omitempty"` // Shown once, when the token is made.
 }
 
 // AuditEntry is one change, or one sign-in.

@@ -157,7 +157,7 @@ func (a *API) openAt(ctx context.Context, at int, r apiRequest) (io.ReadCloser, 
 	if len(a.addresses) > 1 {
 		go a.watchPulse(waiting, at, cancel)
 	}
-	resp, err := a.http.Do(req)
+	resp, err := a.http.Do(req) //nolint:bodyclose // apiBody closes it.
 	answered()
 	if err != nil {
 		cancel(nil)

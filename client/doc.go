@@ -1,5 +1,5 @@
 // Package client is windsnap's public Go client. A Publisher sends a turbine's samples
-// to its farm, and a Client uses the HTTP API of a farm or of headquarters.
+// to its farm, and an API calls the HTTP API of a farm or of headquarters.
 //
 // A gateway connects once, looks its sensors up, and then adds samples and flushes
 // them about ten times a second:

@@ -38,6 +38,9 @@ type Account struct {
 	Created  sample.Time
 	Expires  sample.Time `cbor:",omitempty"`
 	By       string
+	// Farm and Turbines limit an api.Gateway. No Turbines means the whole farm.
+	Farm     int   `cbor:",omitempty"`
+	Turbines []int `cbor:",omitempty"`
 }
 
 // Decode reads report.Config.Access, which is empty until someone is added.
@@ -88,11 +91,23 @@ func (s *State) Add(a Account) error {
 	case len(s.Accounts) >= MaxAccounts:
 		return fmt.Errorf("there are already %d people and tokens; remove one first", MaxAccounts)
 	}
-	if err := CheckRole(a.Role); err != nil {
+	if err := a.checkRole(); err != nil {
 		return err
 	}
 	s.Accounts = append(s.Accounts, a)
 	return nil
+}
+
+func (a *Account) checkRole() error {
+	switch gateway := a.Role == api.Gateway && a.Token != nil; {
+	case gateway && a.Farm < 1:
+		return errors.New("a gateway's token needs its farm")
+	case gateway:
+		return nil
+	case a.Farm != 0 || len(a.Turbines) > 0:
+		return errors.New("only a gateway's token can be limited to a farm or to turbines")
+	}
+	return CheckRole(a.Role)
 }
 
 // Remove removes the account of that name.

@@ -15,31 +15,27 @@ import (
 	"github.com/windsnap/windsnap/internal/trust"
 )
 
-func roleFlag(cmd *cobra.Command, role *api.Role) *cobra.Command {
-	cmd.Flags().StringVar((*string)(role), "role", string(api.Viewer), "viewer, operator or admin")
-	return cmd
-}
-
 func usersCommand() *cobra.Command {
 	var role api.Role
-	return group("users", "Manage the people who can sign in",
+	add := Command("add NAME", "Add a person; the password is asked for, or read from standard input", cobra.ExactArgs(1), func(s *Session) error {
+		if err := access.CheckRole(role); err != nil {
+			return err
+		}
+		password, err := s.newPassword()
+		if err != nil {
+			return err
+		}
+		user, err := s.AddUser(s.Ctx, api.User{Name: s.Args[0], Role: role, Password: password})
+		return s.show(user, err, func() { s.say("Added %s as %s.", user.Name, user.Role) })
+	})
+	add.Flags().StringVar((*string)(&role), "role", string(api.Viewer), "viewer, operator or admin")
+	return group("users", "Manage the people who can sign in", add,
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
 			users, err := s.Users(s.Ctx)
 			return s.show(users, err, func() {
 				columns(s, users, "Nobody has been added yet.", "NAME|ROLE|ADDED", func(u *api.User) []any { return []any{u.Name, u.Role, when(u.Created)} })
 			})
 		}),
-		roleFlag(Command("add NAME", "Add a person; the password is asked for, or read from standard input", cobra.ExactArgs(1), func(s *Session) error {
-			if err := access.CheckRole(role); err != nil {
-				return err
-			}
-			password, err := s.newPassword()
-			if err != nil {
-				return err
-			}
-			user, err := s.AddUser(s.Ctx, api.User{Name: s.Args[0], Role: role, Password: password})
-			return s.show(user, err, func() { s.say("Added %s as %s.", user.Name, user.Role) })
-		}), &role),
 		Command("role NAME ROLE", "Make a person a viewer, operator or admin", cobra.ExactArgs(2), func(s *Session) error {
 			user, err := s.ChangeUser(s.Ctx, api.User{Name: s.Args[0], Role: api.Role(s.Args[1])})
 			return s.show(user, err, func() { s.say("%s is now %s.", user.Name, user.Role) })
@@ -58,26 +54,37 @@ func usersCommand() *cobra.Command {
 }
 
 func tokensCommand() *cobra.Command {
-	var role api.Role
+	var req api.Token
 	var expires string
 	add := Command("add NAME", "Make a token, and print it this once", cobra.ExactArgs(1), func(s *Session) error {
 		until, err := parseTime("expires", expires, time.Now(), 1)
 		if err != nil {
 			return err
 		}
-		token, err := s.AddToken(s.Ctx, api.Token{Name: s.Args[0], Role: role, Expires: until})
+		req.Name, req.Expires = s.Args[0], until
+		token, err := s.AddToken(s.Ctx, req)
 		return s.show(token, err, func() {
 			s.note("Made the %s token %s. Keep it safe: it is not shown again.", token.Role, token.Name)
 			s.say("%s", token.Secret)
 		})
 	})
 	add.Flags().StringVar(&expires, "expires", "", "a `time` in UTC, or a length such as 90d (default: never)")
-	return group("tokens", "Manage the tokens that scripts use", roleFlag(add, &role), tokensSetup(),
+	add.Flags().StringVar((*string)(&req.Role), "role", string(api.Viewer), "viewer, operator, admin, or gateway to send samples")
+	add.Flags().IntVar(&req.Farm, "farm", 0, "a gateway's farm")
+	add.Flags().IntSliceVar(&req.Turbines, "turbines", nil, "a gateway's turbines (default: the whole farm)")
+	return group("tokens", "Manage the tokens that scripts and gateways use", add, tokensSetup(),
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
 			tokens, err := s.Tokens(s.Ctx)
 			return s.show(tokens, err, func() {
 				columns(s, tokens, "There is no token.", "NAME|ROLE|EXPIRES|MADE|BY", func(t *api.Token) []any {
-					return []any{t.Name, t.Role, cmp.Or(when(t.Expires), "never"), when(t.Created), t.By}
+					role := string(t.Role)
+					if t.Farm != 0 {
+						role += fmt.Sprint(" of farm ", t.Farm)
+					}
+					if t.Turbines != nil {
+						role += ", " + api.Numbered("turbine", t.Turbines)
+					}
+					return []any{t.Name, role, cmp.Or(when(t.Expires), "never"), when(t.Created), t.By}
 				})
 			})
 		}),

@@ -69,7 +69,7 @@ func TestRules(t *testing.T) {
 	sh := newShell(t)
 	sh.run("rules,add,read gearbox bearing temp | rolling mean 10 | alert if above 95", "error:", "^^", "rolling mean 10s")
 	sh.run("rules,add,read gearbox bearing temp | alert if above 950", "error:", "--yes")
-	sh.run("rules,add,--name,Hot bearing,"+hot, "Added rule 1, version 1: Hot bearing", "95 °C")
+	sh.run("rules,add,--name,Hot bearing,"+hot, "Added rule 1, version 1: Hot bearing", "This rule reads 6")
 	sh.run("rules,change,hot BEARING,--trial", "Changed rule 1, version 2: Hot bearing (on trial)")
 	sh.run("rules,show,1", hot, "Watching 0 of 90 turbines", "turbines 1-90")
 	sh.run("rules,why,1,--turbine,4", "71.5")

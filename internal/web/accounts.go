@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
@@ -58,7 +59,10 @@ func userOf(a *access.Account) api.User {
 }
 
 func tokenOf(a *access.Account) api.Token {
-	return api.Token{Name: a.Name, Role: a.Role, Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By}
+	return api.Token{
+		Name: a.Name, Role: a.Role, Farm: a.Farm, Turbines: a.Turbines,
+		Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By,
+	}
 }
 
 func findUser(state *access.State, name string) (*access.Account, error) {
@@ -193,6 +197,10 @@ func (s *Server) addToken(c *call) (any, error) {
 	}
 	secret := access.NewToken()
 	account := &access.Account{Name: req.Name, Role: req.Role, Token: access.Digest(secret), Expires: sample.Time(req.Expires)}
+	account.Farm, account.Turbines = req.Farm, slices.Compact(slices.Sorted(slices.Values(req.Turbines)))
+	if err := s.checkGateway(account); err != nil {
+		return nil, err
+	}
 	if account.Expired(sample.Now()) {
 		return nil, badRequest("expires is in the past")
 	}
@@ -203,6 +211,20 @@ func (s *Server) addToken(c *call) (any, error) {
 	token := tokenOf(account)
 	token.Secret = secret
 	return token, nil
+}
+
+// checkGateway refuses a limit to a farm or turbine that the catalogue lacks.
+func (s *Server) checkGateway(account *access.Account) error {
+	config, err := s.config()
+	if err != nil || account.Farm == 0 {
+		return err
+	}
+	for _, turbine := range append([]int{0}, account.Turbines...) {
+		if _, err := s.findTurbine(config, account.Farm, turbine); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Server) revokeToken(c *call) (any, error) {

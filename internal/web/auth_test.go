@@ -37,6 +37,9 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 	for _, role := range []api.Role{api.Viewer, api.Operator} {
 		tokens[role] = must(site.AddToken(t.Context(), api.Token{Name: string(role), Role: role})).Secret
 	}
+	refused(t, errOf(site.AddToken(t.Context(), api.Token{Name: "g", Role: api.Gateway})), api.CodeBadRequest, "needs its farm")
+	refused(t, errOf(site.AddToken(t.Context(), api.Token{Name: "g", Farm: 1})), api.CodeBadRequest, "only a gateway's")
+	tokens[api.Gateway] = must(site.AddToken(t.Context(), api.Token{Name: "g", Role: api.Gateway, Farm: 1, Turbines: []int{17}})).Secret
 	b := newBrowser(t)
 	for _, route := range site.Server.AllRoutes() {
 		method, path, _ := strings.Cut(regexp.MustCompile(`\{[^}]*}`).ReplaceAllString(route.Pattern, "1"), " ")

@@ -23,6 +23,7 @@ type download struct {
 	filter  streamFilter
 	pic     *picture.Picture
 	samples int64
+	buffer  []byte
 }
 
 func (s *Server) alertSamples(c *call) error {
@@ -99,9 +100,12 @@ func framed(frame byte, parts ...[]byte) []byte {
 	return out
 }
 
-// chunk is one derived stream or one group, ready to send.
+// chunk is one derived stream or one group.
 type chunk struct {
-	data    []byte
+	data []byte // Ready to send, unless lines is set.
+	// lines lists the sensors to send as JSON lines, of the runs in data. Lines are 60
+	// times larger than runs, so they are made one sensor at a time.
+	lines   []picture.StreamID
 	samples int
 	err     error
 }
@@ -139,12 +143,36 @@ func (d *download) writeStreams(streams []picture.StreamID, decoders chan struct
 		if ahead = ahead[1:]; next.err != nil {
 			return next.err
 		}
-		if _, err := d.Write(next.data); err != nil {
+		if err := d.writeChunk(next, decoders); err != nil {
 			return err
 		}
 		d.samples += int64(next.samples)
 	}
 	return nil
+}
+
+func (d *download) writeChunk(c chunk, decoders chan struct{}) (err error) {
+	if c.lines == nil {
+		_, err = d.Write(c.data)
+	}
+	for i := 0; i < len(c.lines) && err == nil; i++ {
+		decoders <- struct{}{}
+		d.buffer = appendLines(d.buffer[:0], c.lines[i], c.data)
+		<-decoders
+		_, err = d.Write(d.buffer)
+	}
+	return err
+}
+
+func appendLines(dst []byte, id picture.StreamID, runs []byte) []byte {
+	for r := range sample.Runs(runs) {
+		if one, ok := column(r, id.Key.Sensor-1); ok {
+			for s := range api.Samples(id.Farm, id.Key.Turbine, &one) {
+				dst = append(s.AppendJSON(dst), '\n')
+			}
+		}
+	}
+	return dst
 }
 
 func (d *download) encode(group []picture.StreamID) (out chunk) {
@@ -161,18 +189,8 @@ func (d *download) encode(group []picture.StreamID) (out chunk) {
 	}
 	if d.binary {
 		out.data = framed(api.FrameRaw, le.AppendUint32(le.AppendUint32(nil, uint32(place.Farm)), uint32(place.Turbine)), runs)
-		return out
-	}
-	const lineSize = 256
-	out.data = make([]byte, 0, out.samples*lineSize)
-	for _, id := range group {
-		for r := range sample.Runs(runs) {
-			if one, ok := column(r, id.Key.Sensor-1); ok {
-				for s := range api.Samples(place.Farm, place.Turbine, &one) {
-					out.data = append(s.AppendJSON(out.data), '\n')
-				}
-			}
-		}
+	} else {
+		out.data, out.lines = runs, group
 	}
 	return out
 }

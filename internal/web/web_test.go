@@ -38,13 +38,13 @@ func equal[T comparable](t testing.TB, what string, got, want T) {
 	}
 }
 
-func refused(t testing.TB, err error, code, words string) *api.Error {
+func refused(t testing.TB, err error, code, words string) api.Error {
 	t.Helper()
 	refusal, ok := errors.AsType[*api.Error](err)
 	if !ok || refusal.Code != code || !strings.Contains(refusal.Message, words) {
 		t.Fatalf("got %#v, want %s with %q", err, code, words)
 	}
-	return refusal
+	return *refusal
 }
 
 // browser keeps cookies, and follows no redirect.
