@@ -1,0 +1,443 @@
+package hq_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/picture/picturetest"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
+	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// rig is headquarters' machines, on a network in memory.
+type rig struct {
+	testing.TB
+	world    *memnet.World
+	peers    map[string]string
+	machines []*machine
+	cat      *catalog.Catalog
+	hooks    http.RoundTripper
+	realDisk bool
+}
+
+type machine struct {
+	*hq.HQ
+	name string
+	disk *vfs.MemFS
+	host *memnet.Host
+	door *door
+}
+
+// inBubble runs a test in virtual time, with a fleet of farms of three turbines.
+func inBubble(t *testing.T, machines, farms int, test func(*rig)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{TB: t}
+		r.start(machines, catalog.Reference(farms, 3))
+		test(r)
+	})
+}
+
+func (r *rig) start(machines int, cat *catalog.Catalog) {
+	r.world, r.peers = memnet.New(1), map[string]string{}
+	for i := range machines {
+		m := &machine{name: fmt.Sprint("hq", i), disk: vfs.NewCrashableMem()}
+		r.machines, r.peers[m.name] = append(r.machines, m), m.name+":1"
+	}
+	for _, m := range r.machines {
+		r.boot(m)
+	}
+	r.Cleanup(func() {
+		for _, m := range r.live() {
+			r.check(m.Close())
+			m.host.Close()
+		}
+	})
+	r.settle()
+	cat.Version, r.cat = 2, cat
+	r.edit(web.Edit{Catalog: cat})
+}
+
+func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) { return r.hooks.RoundTrip(req) }
+
+func (r *rig) boot(m *machine) {
+	m.host = r.world.Host(r.peers[m.name], trust.Identity{Role: trust.HQ, Name: m.name})
+	m.door = &door{conns: make(chan *pipe), closed: make(chan struct{})}
+	o := hq.Options{
+		Settings: settings.HQ{Node: settings.Node{Name: m.name, Data: "/data", Peers: r.peers, Site: "https://hq.example/"}},
+		FS:       m.disk, Net: m.host, Listener: m.door, Hooks: r,
+	}
+	if r.realDisk {
+		o.FS, o.Settings.Data = vfs.Default, r.TempDir()
+	}
+	if os.Getenv("LOG") != "" {
+		o.Log = slog.Default().With("hq", m.name)
+	}
+	var err error
+	m.HQ, err = hq.Start(o)
+	r.check(err)
+}
+
+// powerOff loses all that a machine had not synced.
+func (r *rig) powerOff(machines ...*machine) {
+	for _, m := range machines {
+		m.host.PowerOff()
+		_ = m.door.Close()
+		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	for _, m := range machines {
+		_ = m.Close()
+		m.HQ = nil
+	}
+}
+
+func (r *rig) live() []*machine {
+	return slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.HQ == nil })
+}
+
+// any is a live machine.
+func (r *rig) any() *machine { return r.live()[0] }
+
+func (r *rig) settle() {
+	r.Helper()
+	r.await("every machine to be ready", time.Minute, func() bool {
+		return !slices.ContainsFunc(r.live(), func(m *machine) bool { return m.Ready() != nil })
+	})
+}
+
+// roles returns the leader, and another machine if there is one.
+func (r *rig) roles() (leader, other *machine) {
+	fleet, err := r.any().Fleet(r.Context())
+	r.check(err)
+	for _, m := range r.live() {
+		if slices.ContainsFunc(fleet.HQ, func(h report.EdgeHealth) bool { return h.Leader && h.Name == m.name }) {
+			leader = m
+		} else {
+			other = m
+		}
+	}
+	return leader, other
+}
+
+func (r *rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) await(what string, limit time.Duration, done func() bool) {
+	r.Helper()
+	for start := time.Now(); !done(); time.Sleep(max(time.Millisecond, time.Since(start)/500)) {
+		if time.Since(start) > limit {
+			r.Fatalf("waited %v for %s", limit, what)
+		}
+	}
+}
+
+func (r *rig) edit(e web.Edit) {
+	r.Helper()
+	e.Base = r.any().Config().Version
+	r.check(r.any().Edit(r.Context(), e))
+	r.await("the edit to spread", time.Minute, func() bool {
+		return !slices.ContainsFunc(r.live(), func(m *machine) bool { return m.Config().Version <= e.Base })
+	})
+}
+
+func (r *rig) rule(text string) *report.Rule {
+	r.Helper()
+	rule := picturetest.Rule(r, r.cat, r.any().LastRuleID()+1, text)
+	r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *rule, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
+	return rule
+}
+
+// alert makes an alert of a turbine, on the first sensor that the rule reads unless it merges them.
+func (r *rig) alert(rule *report.Rule, farm, turbine int, at sample.Time) *picture.Scope {
+	a := &report.Alert{
+		Farm: farm, Rule: rule.ID, Version: rule.Version, Key: plan.Key{Turbine: turbine},
+		Severity: plan.Alert, Time: at, Raised: at, Snapshot: fmt.Sprintf("s%d-%d", farm, at/(10*sample.Second)),
+	}
+	if !slices.ContainsFunc(rule.Plan.Steps, func(s plan.Step) bool { return s.Group != "" }) {
+		a.Key.Kind, a.Key.Sensor = rule.Plan.Read[0].Kind, 1
+	}
+	return picture.NewScope(a, rule, r.cat)
+}
+
+// pieces is all of one farm's raw data for a scope, in a span.
+func (r *rig) pieces(scope *picture.Scope, farm int, span sample.Span) []report.Piece {
+	var out []report.Piece
+	for _, g := range scope.Groups() {
+		if g.Farm == farm {
+			out = append(out, picturetest.Whole(r.cat, g.Place, g.Span.Clip(span)))
+		}
+	}
+	return out
+}
+
+func (r *rig) picture(m *machine, scope *picture.Scope, revision int) *picture.Picture {
+	r.Helper()
+	p, err := m.Picture(r.Context(), scope.Alert.ID(), revision)
+	r.check(err)
+	return p
+}
+
+// served counts a picture's samples, and fails if a raw one is not what was sent or any is listed as missing.
+func (r *rig) served(p *picture.Picture) int {
+	r.Helper()
+	total, reader := 0, p.Reader()
+	for _, s := range p.Streams() {
+		points, err := reader.Points(nil, s.StreamID)
+		r.check(err)
+		missing := slices.DeleteFunc(slices.Clone(p.Missing), func(m picture.Missing) bool { return !m.Covers(s.StreamID) })
+		for _, point := range points {
+			if s.Step == 0 && point.Value != picturetest.Value(s.Place(), s.Key.Sensor-1, point.Seq) ||
+				slices.ContainsFunc(missing, func(m picture.Missing) bool { return m.Span.Has(point.Time) }) {
+				r.Fatalf("stream %+v serves %+v, with %+v missing", s, point, missing)
+			}
+		}
+		total += len(points)
+	}
+	return total
+}
+
+// door is a transport.Listener for pipes.
+type door struct {
+	conns  chan *pipe
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (d *door) Accept(ctx context.Context) (transport.Conn, error) {
+	select {
+	case p := <-d.conns:
+		return p, nil
+	case <-d.closed:
+		return nil, transport.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (d *door) Addr() net.Addr { return memnet.Addr("10.0.0.1:1") }
+
+func (d *door) Close() error {
+	d.once.Do(func() { close(d.closed) })
+	return nil
+}
+
+// pipe is headquarters' end of a link with no delay.
+type pipe struct {
+	farm   *farm
+	door   *door
+	up     chan []byte
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (p *pipe) Send(msg []byte, _ transport.Class, _ int64) error {
+	if p.isClosed() {
+		return transport.ErrClosed
+	}
+	var down report.Down
+	if err := report.Unmarshal(msg, &down); err != nil {
+		return err
+	}
+	p.farm.hear(&down)
+	return nil
+}
+
+func (p *pipe) Receive(ctx context.Context) ([]byte, error) {
+	select {
+	case msg := <-p.up:
+		return msg, nil
+	case <-p.closed:
+		return nil, transport.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (p *pipe) Queued(transport.Class, int64) int { return 0 }
+func (p *pipe) Rate() float64                     { return 4e6 }
+func (p *pipe) Peer() trust.Identity              { return p.farm.identity }
+
+func (p *pipe) Close() error {
+	p.once.Do(func() { close(p.closed) })
+	return nil
+}
+
+func (p *pipe) isClosed() bool {
+	select {
+	case <-p.closed:
+		return true
+	case <-p.door.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// farm is a farm that does only what its test tells it to.
+type farm struct {
+	r        *rig
+	identity trust.Identity
+	pipe     *pipe
+	sent     uint64
+
+	mu       sync.Mutex
+	saved    map[uint64]bool
+	verdicts map[report.AlertID]report.Verdict
+	heardAt  time.Time // Of the last verdict.
+	heard    []*report.Down
+}
+
+func (r *rig) farm(id int) *farm {
+	return &farm{
+		r: r, identity: trust.Identity{Role: trust.Edge, Farm: id, Name: "e1"},
+		saved: map[uint64]bool{}, verdicts: map[report.AlertID]report.Verdict{},
+	}
+}
+
+func (f *farm) hear(down *report.Down) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range down.Saved {
+		f.saved[n] = true
+	}
+	for _, v := range down.Verdicts {
+		ids := v.Alerts
+		v.Alerts, f.heardAt = nil, time.Now()
+		for _, id := range ids {
+			if old := f.verdicts[id]; old.Revision == v.Revision && (old.State != v.State || old.Saved != v.Saved) ||
+				old.State == report.Complete && v.Revision > old.Revision {
+				f.r.Errorf("alert %s was %+v, and now is %+v", id, old, v)
+			} else if v.Revision > old.Revision {
+				f.verdicts[id] = v
+			}
+		}
+	}
+	if down.Saved == nil && down.Verdicts == nil {
+		f.heard = append(f.heard, down)
+	}
+}
+
+func (f *farm) dial(m *machine) {
+	f.pipe = &pipe{farm: f, door: m.door, up: make(chan []byte, 1<<16), closed: make(chan struct{})}
+	m.door.conns <- f.pipe
+}
+
+func (f *farm) connect(m *machine, hello report.Hello) *report.Welcome {
+	f.r.Helper()
+	f.forget()
+	f.dial(m)
+	f.post(report.Up{Hello: &hello})
+	return f.awaitDown("a welcome", func(d *report.Down) bool { return d.Welcome != nil }).Welcome
+}
+
+func (f *farm) post(up report.Up) uint64 {
+	f.sent++
+	up.N = f.sent
+	f.pipe.up <- report.Pack(up)
+	return up.N
+}
+
+func (f *farm) isSaved(n uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.saved[n]
+}
+
+// send waits for the acknowledgement.
+func (f *farm) send(up report.Up) {
+	f.r.Helper()
+	n := f.post(up)
+	f.r.await("an acknowledgement", time.Minute, func() bool { return f.isSaved(n) })
+}
+
+func (f *farm) raise(scopes ...*picture.Scope) {
+	f.r.Helper()
+	var up report.Up
+	for _, scope := range scopes {
+		up.Alerts = append(up.Alerts, *scope.Alert)
+	}
+	f.send(up)
+}
+
+func (f *farm) seal(scope *picture.Scope, through sample.Time) {
+	f.r.Helper()
+	scope.Alert.Seals = picturetest.Seals(scope, picturetest.Always, through)
+	scope.Alert.Rev++
+	f.raise(scope)
+}
+
+// wait lets time pass, with a status every two seconds.
+func (f *farm) wait(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(min(2*time.Second, time.Until(end))) {
+		f.pipe.up <- report.Pack(report.Up{Status: &report.Status{At: sample.Now(), Config: 1 << 20}})
+	}
+}
+
+func (f *farm) verdict(scope *picture.Scope) report.Verdict {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.verdicts[scope.Alert.ID()]
+}
+
+func (f *farm) awaitVerdict(scope *picture.Scope, state report.State, revision int, limit time.Duration) report.Verdict {
+	f.r.Helper()
+	f.r.await(fmt.Sprint("revision ", revision), limit, func() bool { return f.verdict(scope).Revision >= revision })
+	v := f.verdict(scope)
+	if v.State != state || v.Revision != revision {
+		f.r.Fatalf("the verdict is %+v, want revision %d, %s; missing %+v", v, revision, state, f.r.picture(f.r.any(), scope, 0).Missing)
+	}
+	return v
+}
+
+func (f *farm) noVerdict(scope *picture.Scope) {
+	f.r.Helper()
+	if a, err := f.r.any().Alert(f.r.Context(), scope.Alert.ID()); err != nil || a.Revision != 0 || f.verdict(scope).Revision != 0 {
+		f.r.Fatalf("the alert is %+v (%v), and should have no record yet", a, err)
+	}
+}
+
+func (f *farm) forget() []*report.Down {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	heard := f.heard
+	f.heard = nil
+	return heard
+}
+
+// awaitDown takes the first message that matches.
+func (f *farm) awaitDown(what string, match func(*report.Down) bool) (found *report.Down) {
+	f.r.Helper()
+	f.r.await(what, 30*time.Second, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if i := slices.IndexFunc(f.heard, match); i >= 0 {
+			found, f.heard = f.heard[i], slices.Delete(f.heard, i, i+1)
+		}
+		return found != nil
+	})
+	return found
+}
