@@ -26,18 +26,21 @@ type machineRecord struct {
 	Problems    []string `cbor:",omitempty"`
 }
 
-// heartbeat lets every machine tell which of the others are alive.
+// heartbeat lets every machine tell which of the others are alive. It also opens this
+// one for work: only after a write, because the first batch that the archive reports
+// says to start afresh, and would end the first connections.
 func (h *HQ) heartbeat() {
 	record := machineRecord{Started: sample.Now()}
 	for pause := watchEvery; sleep(h.ctx, pause); {
-		if h.Ready() != nil {
+		if !h.archive.Ready() {
 			continue
 		}
 		var b archive.Batch
 		record.At, record.Problems = sample.Now(), h.archive.Status().Problems
 		index.Set(&b, index.Machines.Named(h.opts.Settings.Name), record)
-		if h.write(h.ctx, &b) == nil {
-			pause = time.Duration(recordEvery)
+		_ = h.write(h.ctx, &b) // The others see the failure by this record's age.
+		if pause = time.Duration(recordEvery); h.view() == nil {
+			h.load()
 		}
 	}
 }

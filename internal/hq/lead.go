@@ -36,16 +36,11 @@ func (h *HQ) Ready() error {
 	return nil
 }
 
-// watch keeps the mirror loaded, and does the leader's work while this machine leads.
+// watch does the leader's work while this machine leads.
 func (h *HQ) watch() {
 	var resign func()
 	led := time.Now()
 	for ok := true; ok; ok = sleep(h.ctx, watchEvery) {
-		if h.view() == nil && h.archive.Ready() {
-			if err := h.load(); err != nil {
-				h.log.Error("could not read the archive", "error", err)
-			}
-		}
 		leader := h.archive.Leader()
 		if leader != "" {
 			led = time.Now()

@@ -34,28 +34,31 @@ func firstConfig() *report.Config {
 // view returns nil until the machine has caught up with the archive.
 func (h *HQ) view() *view { return h.mirror.view.Load() }
 
-// load fills the mirror, if it is empty.
-func (h *HQ) load() error {
+// load fills the mirror afresh, or leaves it empty if the archive can't be read.
+func (h *HQ) load() {
 	h.mirror.mu.Lock()
 	defer h.mirror.mu.Unlock()
-	if h.view() != nil {
-		return nil
+	v, err := h.readView()
+	if h.mirror.view.Store(v); err != nil {
+		h.log.Error("could not read the archive", "error", err)
 	}
+}
+
+func (h *HQ) readView() (*view, error) {
 	v := &view{config: firstConfig(), farms: map[int]*farmRecord{}}
 	farms, err := index.All[farmRecord](h.archive, index.Farms.Range())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
 	}
 	for _, table := range []index.Table{index.Config, index.Policy, index.Shelves} {
 		if err := h.reread(v, table); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	h.mirror.view.Store(v)
-	return nil
+	return v, nil
 }
 
 func (h *HQ) reread(v *view, table index.Table) error {
@@ -153,9 +156,7 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 
 // startAfresh drops all that was built by following the archive.
 func (h *HQ) startAfresh() {
-	h.mirror.mu.Lock()
-	h.mirror.view.Store(nil)
-	h.mirror.mu.Unlock()
+	h.load()
 	if j := h.judge.Load(); j != nil {
 		j.Skipped()
 	}

@@ -435,7 +435,8 @@ func (f *farm) awaitDown(what string, match func(*report.Down) bool) (found *rep
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if i := slices.IndexFunc(f.heard, match); i >= 0 {
-			found, f.heard = f.heard[i], slices.Delete(f.heard, i, i+1)
+			found = f.heard[i]
+			f.heard = slices.Delete(f.heard, i, i+1)
 		}
 		return found != nil
 	})

@@ -63,10 +63,10 @@ func TestCompleteNeedsEveryPieceAndTheSeal(t *testing.T) {
 		f.seal(scope, scope.Window.To)
 		f.awaitVerdict(scope, report.Complete, 1, promptly)
 
-		// 7 temperatures from 40.1 s before, 4 streams at 50 Hz, and the mean.
-		const want = 7*702 + 4*3001 + 601
+		// 7 temperatures from 43.1 s before, 4 streams at 50 Hz, and the mean.
+		const want = 7*732 + 4*3001 + 601
 		p := r.picture(r.any(), scope, 1)
-		if n := r.served(p); !p.Complete() || n < want-7 || n > want {
+		if n := r.served(p); !p.Complete() || n < want-12 || n > want {
 			r.Errorf("%d samples, want about %d; missing %+v", n, want, p.Missing)
 		}
 

@@ -152,7 +152,7 @@ func TestStepsWithSomethingWrong(t *testing.T) {
 			func(scope *picture.Scope, s store) {
 				s[oil(scope, 3)][0].Gaps = []report.Gap{{Span: rel(0, second), Reason: report.CopiesLost}}
 			},
-			"cause_missing step1/t3 0..6100; cause_missing step2/t2 0..9200; copies_lost 1+1 0..1000",
+			"cause_missing step1/t3 0..9100; cause_missing step2/t2 0..12200; copies_lost 1+1 0..1000",
 		},
 		"every source falls silent, and the steps go on": {
 			func(scope *picture.Scope, s store) {

@@ -4,7 +4,8 @@ import (
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/klauspost/compress/zstd"
+
+	"github.com/windsnap/windsnap/internal/squeeze"
 )
 
 // The first byte of an encoded record is its format version, plus packed if the
@@ -38,7 +39,7 @@ func Pack(record any) []byte {
 	if len(plain) <= packAbove {
 		return plain
 	}
-	if small := zstd.EncodeTo([]byte{version | packed}, plain[1:]); len(small) < len(plain) {
+	if small := squeeze.Encode([]byte{version | packed}, plain[1:]); len(small) < len(plain) {
 		return small
 	}
 	return plain
@@ -52,7 +53,7 @@ func Unmarshal(data []byte, record any) error {
 	body := data[1:]
 	if data[0]&packed != 0 {
 		var err error
-		if body, err = zstd.DecodeTo(nil, body); err != nil {
+		if body, err = squeeze.Decode(nil, body); err != nil {
 			return fmt.Errorf("unpack %T: %w", record, err)
 		}
 	}
