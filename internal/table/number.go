@@ -93,6 +93,9 @@ func parseQuickly(cell string, mark byte) (float64, bool) {
 	if mark == pointOnly {
 		mark = '.'
 	}
+	if v, ok := parseShort(cell, mark); ok {
+		return v, true
+	}
 	var buffer [32]byte
 	if len(cell) > len(buffer) {
 		return 0, false
@@ -109,4 +112,28 @@ func parseQuickly(cell string, mark byte) (float64, bool) {
 	}
 	v, err := strconv.ParseFloat(string(buffer[:len(cell)]), 64)
 	return v, err == nil
+}
+
+// parseShort reads up to 15 digits with no exponent. Those digits and their power of
+// ten are both exact in a float64, so one division gives the correctly rounded value.
+func parseShort(cell string, mark byte) (float64, bool) {
+	digits := strings.TrimPrefix(cell, "-")
+	if len(digits) == 0 || len(digits) > 15 || len(digits) == 1 && digits[0] == mark {
+		return 0, false
+	}
+	whole, decimals := uint64(0), -1
+	for i := range len(digits) {
+		if d := digits[i] - '0'; d <= 9 {
+			whole = whole*10 + uint64(d)
+		} else if digits[i] == mark && mark != 0 && decimals < 0 {
+			decimals = len(digits) - 1 - i
+		} else {
+			return 0, false
+		}
+	}
+	v := float64(whole) / math.Pow10(max(0, decimals))
+	if len(digits) < len(cell) {
+		v = -v
+	}
+	return v, true
 }

@@ -5,6 +5,8 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -155,6 +157,18 @@ func FuzzRead(f *testing.F) {
 		}
 		if again, errAgain := render(gzipped(file), Options{}); again != plain || (err == nil) != (errAgain == nil) {
 			t.Fatalf("plain gives %q, %v; gzipped gives %q, %v", plain, err, again, errAgain)
+		}
+	})
+}
+
+func FuzzNumber(f *testing.F) {
+	for _, cell := range []string{"-0", "0.1", "-.5", "5.", "999999999999999", "0.0000000000003", "1.5e3", ".", "-", "1.2.3"} {
+		f.Add(cell)
+	}
+	f.Fuzz(func(t *testing.T, cell string) {
+		want, err := strconv.ParseFloat(cell, 64)
+		if got, ok := parseQuickly(cell, '.'); ok && (err != nil || math.Float64bits(got) != math.Float64bits(want)) {
+			t.Fatalf("%q: got %v, want %v, %v", cell, got, want, err)
 		}
 	})
 }
