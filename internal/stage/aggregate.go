@@ -10,16 +10,18 @@ import (
 // on the aggregate's form.
 type partial struct{ n, a, b float64 }
 
+func (p partial) plus(q partial) partial { return partial{p.n + q.n, p.a + q.a, p.b + q.b} }
+
 type form int
 
 const (
 	sums    form = iota // a is the sum.
 	squares             // a is the sum of squares.
+	vectors             // a and b are the sums of sines and cosines. The forms up to here join by adding.
 	highest             // a is the highest value.
 	lowest              // a is the lowest value.
 	largest             // a is the highest absolute value.
 	moments             // a is the mean, and b the sum of squared distances from it.
-	vectors             // a and b are the sums of sines and cosines.
 )
 
 // aggregate is a function of many samples that can be worked out in parts.
@@ -45,8 +47,12 @@ func newAggregate(l *layout, step int) aggregate {
 func (g *aggregate) add(p *partial, v float64) {
 	one := partial{n: 1, a: v}
 	switch g.form {
+	case sums:
+		p.n, p.a = p.n+1, p.a+v
+		return
 	case squares:
-		one.a = float64(v * v)
+		p.n, p.a = p.n+1, p.a+float64(v*v)
+		return
 	case largest:
 		one.a = math.Abs(v)
 	case vectors:
@@ -57,15 +63,10 @@ func (g *aggregate) add(p *partial, v float64) {
 
 // join returns the partial of p's samples followed by q's.
 func (g *aggregate) join(p, q partial) partial {
-	if g.form == sums || g.form == squares || g.form == vectors {
-		return partial{p.n + q.n, p.a + q.a, p.b + q.b}
-	}
-	return g.joinUnsummed(p, q)
-}
-
-func (g *aggregate) joinUnsummed(p, q partial) partial {
 	n := p.n + q.n
 	switch {
+	case g.form <= vectors:
+		return p.plus(q)
 	case p.n == 0:
 		return q
 	case q.n == 0:
@@ -79,6 +80,20 @@ func (g *aggregate) joinUnsummed(p, q partial) partial {
 		return partial{n, p.a + shift, p.b + q.b + float64(float64(apart*shift)*p.n)}
 	}
 	return partial{n: n, a: max(p.a, q.a)}
+}
+
+// joinAll joins each of qs to the same place in ps.
+func (g *aggregate) joinAll(ps, qs []partial) {
+	qs = qs[:len(ps)]
+	if g.form <= vectors {
+		for i := range ps {
+			ps[i] = ps[i].plus(qs[i])
+		}
+		return
+	}
+	for i := range ps {
+		ps[i] = g.join(ps[i], qs[i])
+	}
 }
 
 // value finishes the function. It is unknown for no samples.

@@ -16,6 +16,7 @@ type reader struct {
 	inlets []*inlet
 	heard  sample.Time // The time of the latest row.
 	row    []float64
+	summer *rolling // The sink, if it can sum whole runs of good float32 values.
 
 	// inOrder makes rows reach the sink in rising time across all columns.
 	inOrder bool
@@ -40,6 +41,18 @@ type inlet struct {
 type queued struct {
 	sample.Run
 	next int // The first row not yet read.
+}
+
+// rowsThrough counts the rows at or before t. Few are ever due, so it looks on from next.
+func (q *queued) rowsThrough(t sample.Time) int {
+	if q.End() <= t {
+		return q.Count
+	}
+	end := q.next
+	for q.Time(end) <= t {
+		end++
+	}
+	return end
 }
 
 type dueRow struct {
@@ -137,7 +150,7 @@ func (r *reader) drain(to sample.Time) {
 	for _, in := range r.inlets {
 		for i := in.head; i < len(in.queue) && in.queue[i].Start <= to; i++ {
 			q := &in.queue[i]
-			if end := q.RowsThrough(to); end > q.next {
+			if end := q.rowsThrough(to); end > q.next {
 				r.read(in, &q.Run, q.next, end)
 				q.next = end
 			}
@@ -151,7 +164,7 @@ func (r *reader) drainInOrder(to sample.Time) {
 	for _, in := range r.inlets {
 		for i := in.head; i < len(in.queue) && in.queue[i].Start <= to; i++ {
 			q := &in.queue[i]
-			for end := q.RowsThrough(to); q.next < end; q.next++ {
+			for end := q.rowsThrough(to); q.next < end; q.next++ {
 				r.due = append(r.due, dueRow{q.Time(q.next), in, &q.Run, q.next})
 			}
 		}
@@ -190,8 +203,13 @@ func (r *reader) read(in *inlet, run *sample.Run, lo, hi int) {
 	first := max(in.first, run.First)
 	values := r.row[:min(in.first+in.count, run.First+run.Sensors)-first]
 	column := in.column + first - in.first
-	if r.sink == nil {
-		lo = hi - 1
+	sink := r.sink
+	if r.summer != nil && !run.Wide && run.Quality == nil {
+		r.summer.sumRows(run, lo, hi, first-run.First, column, len(values))
+		sink = nil
+	}
+	if sink == nil {
+		lo = hi - 1 // Only the latest values are left to note.
 	}
 	var t sample.Time
 	for row := lo; row < hi; row++ {
@@ -201,8 +219,8 @@ func (r *reader) read(in *inlet, run *sample.Run, lo, hi int) {
 		switch {
 		case run.Quality != nil:
 			r.addFlagged(t, column, values, run.Quality[cell:])
-		case r.sink != nil:
-			r.sink.add(t, column, values, false)
+		case sink != nil:
+			sink.add(t, column, values, false)
 		}
 	}
 	copy(r.value[column:], values)

@@ -1,6 +1,9 @@
 package stage
 
 import (
+	"encoding/binary"
+	"math"
+
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -17,6 +20,7 @@ type rolling struct {
 	inputs  [][]int
 	window  sample.Time
 	panes   int
+	merges  bool
 
 	pane []partial     // By input: the tick under way.
 	good []sample.Time // By input: its last known sample.
@@ -31,7 +35,8 @@ func newRolling(l *layout, step int, in, out *stream) *rolling {
 	panes, keys := int(window/plan.Tick), len(out.keys)
 	r := &rolling{
 		aggregate: newAggregate(l, step), in: in, out: out, inputs: l.levels[step].inputs, window: window, panes: panes,
-		pane: make([]partial, len(in.keys)), good: filled(len(in.keys), never),
+		merges: l.cond.Steps[step].Group != "",
+		pane:   make([]partial, len(in.keys)), good: filled(len(in.keys), never),
 		head: make([]partial, keys), ring: make([]partial, panes*keys), live: make([]bool, panes*keys),
 	}
 	in.sink = r
@@ -40,16 +45,6 @@ func newRolling(l *layout, step int, in, out *stream) *rolling {
 
 func (r *rolling) add(t sample.Time, column int, values []float64, restated bool) {
 	pane, good := r.pane[column:][:len(values)], r.good[column:][:len(values)]
-	if r.form == sums && r.in.gates == nil && !restated {
-		for i, v := range values {
-			if known(v) {
-				pane[i].n++
-				pane[i].a += v
-				good[i] = t
-			}
-		}
-		return
-	}
 	for i, v := range values {
 		if known(v) && r.in.openSince(column+i, t) <= t {
 			if good[i] = t; !restated {
@@ -59,30 +54,62 @@ func (r *rolling) add(t sample.Time, column int, values []float64, restated bool
 	}
 }
 
+// sumRows does what add would for rows lo up to hi of a float32 run with no flags,
+// for n sensors from one in the run. Each sum stays in a register, and is checked once.
+func (r *rolling) sumRows(run *sample.Run, lo, hi, sensor, column, n int) {
+	pane, good := r.pane[column:][:n], r.good[column:][:n]
+	stride, last := 4*run.Sensors, run.Time(hi-1)
+	data := run.Values[lo*stride : hi*stride]
+	for i := range pane {
+		sum := pane[i].a
+		for at := 4 * (sensor + i); at+4 <= len(data); at += stride {
+			sum += float64(math.Float32frombits(binary.LittleEndian.Uint32(data[at : at+4])))
+		}
+		if known(finite(sum)) {
+			pane[i].n, pane[i].a, good[i] = pane[i].n+float64(hi-lo), sum, last
+			continue
+		}
+		for row := lo; row < hi; row++ {
+			r.add(run.Time(row), column+i, []float64{finite(run.Value(row, sensor+i))}, false)
+		}
+	}
+}
+
 func (r *rolling) calculate(t sample.Time) {
 	at, keys := slot(t, r.panes), len(r.head)
-	ring, wasLive := r.ring[at*keys:], r.live[at*keys:]
+	panes, wasLive := r.ring[at*keys:][:keys], r.live[at*keys:][:keys]
+	if !r.merges {
+		copy(panes, r.pane)
+	} else {
+		for key, inputs := range r.inputs {
+			panes[key] = partial{}
+			for _, i := range inputs {
+				panes[key] = r.join(panes[key], r.pane[i])
+			}
+		}
+	}
+	clear(r.pane)
+	r.joinAll(r.head, panes)
+	windows := r.head
+	if at+1 < r.panes {
+		// The next slot's tail is needed no more, and its pane will overwrite it.
+		windows = r.ring[(at+1)*keys:][:keys]
+		r.joinAll(windows, r.head)
+	}
 	for key, inputs := range r.inputs {
-		var pane partial
 		live := false
 		for _, i := range inputs {
-			pane, r.pane[i] = r.join(pane, r.pane[i]), partial{}
 			live = live || t-r.good[i] < plan.Stale && r.in.openSince(i, t) <= r.good[i]
-		}
-		ring[key], r.head[key] = pane, r.join(r.head[key], pane)
-		window := r.head[key]
-		if at+1 < r.panes {
-			window = r.join(ring[keys+key], window)
 		}
 		full := live && wasLive[key] && r.out.openSince(key, t) <= t-r.window
 		wasLive[key] = live
 		switch {
 		case !full:
 			r.out.value[key] = unknown
-		case window.n == 0:
+		case windows[key].n == 0:
 			r.out.value[key] = r.held(inputs, t)
 		default:
-			r.out.value[key] = r.value(window)
+			r.out.value[key] = r.value(windows[key])
 		}
 	}
 	if at+1 == r.panes {
@@ -103,8 +130,9 @@ func (r *rolling) held(inputs []int, t sample.Time) float64 {
 
 func (r *rolling) endBlock() {
 	keys := len(r.head)
-	for i := len(r.ring) - keys - 1; i >= keys; i-- {
-		r.ring[i] = r.join(r.ring[i], r.ring[i+keys])
+	for at := r.panes - 2; at > 0; at-- {
+		tails := r.ring[at*keys:][:keys]
+		r.joinAll(tails, r.ring[(at+1)*keys:])
 	}
 	clear(r.head)
 }

@@ -18,7 +18,7 @@ func known(v float64) bool { return !math.IsNaN(v) }
 
 // finite returns v, or unknown if it is NaN or infinite.
 func finite(v float64) float64 {
-	if math.Abs(v) <= math.MaxFloat64 {
+	if v*0 == 0 {
 		return v
 	}
 	return unknown

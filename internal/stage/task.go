@@ -78,7 +78,11 @@ func (t *Task) newCalculator(i int, in, out *stream) calculator {
 	case s.Op == plan.Take:
 		return newTake(t.layout, i, in, out)
 	case s.Op == plan.Rolling:
-		return newRolling(t.layout, i, in, out)
+		r := newRolling(t.layout, i, in, out)
+		if i == 0 && r.form == sums && in.gates == nil {
+			t.source.summer = r
+		}
+		return r
 	case s.Op == plan.Change || s.Op == plan.Rate:
 		var before calculator
 		if i > 0 {

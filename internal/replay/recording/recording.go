@@ -76,7 +76,11 @@ func Open(in io.Reader, fleet *catalog.Catalog, o table.Options) (*Recording, er
 	}
 	r := &Recording{table: t, clock: t.Clock(), ahead: true}
 	for i, c := range t.Columns {
-		if c.Name != "" && !r.clock.Has(i) {
+		switch {
+		case c.Name == "" || r.clock.Has(i):
+		case c.Text:
+			r.Text = append(r.Text, c.Heading)
+		default:
 			r.columns = append(r.columns, &column{Column: c, index: i})
 		}
 	}
@@ -86,13 +90,6 @@ func Open(in io.Reader, fleet *catalog.Catalog, o table.Options) (*Recording, er
 	if err := r.read(); err != nil {
 		return nil, err
 	}
-	r.columns = slices.DeleteFunc(r.columns, func(c *column) bool {
-		text := c.fault != nil && !c.hasNumber()
-		if text {
-			r.Text = append(r.Text, c.Heading)
-		}
-		return text
-	})
 	if len(r.batch.Rows) == 0 || len(r.columns) == 0 {
 		return nil, errors.New("the recording has no samples: it needs a column of times, and a column of numbers for each sensor")
 	}
@@ -168,14 +165,4 @@ func (c *column) run() sample.Run {
 		run.Start = run.Time(0)
 	}
 	return run
-}
-
-func (c *column) hasNumber() bool {
-	run := c.run()
-	for row := range run.Count {
-		if !math.IsNaN(run.Value(row, 0)) {
-			return true
-		}
-	}
-	return false
 }
