@@ -1,0 +1,173 @@
+package field
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// flushEvery bounds the flushes that a flood of small messages can cause.
+	flushEvery = 10 * time.Millisecond
+	idleTick   = 250 * time.Millisecond
+	// ackWithin outlasts the replacement of a dead holder.
+	ackWithin = 4 * sample.Second
+)
+
+var (
+	errNotHome = errors.New("another edge machine now numbers this turbine's samples")
+	errNoAck   = errors.New("the farm could not make a second copy")
+)
+
+// home runs one turbine's sequencer, while this machine is its home.
+type home struct {
+	*Inputs
+	turbine int
+	writes  chan *write
+	ended   chan struct{}
+	err     error // Why it ended.
+
+	version int // Of the catalogue.
+	waiting []*write
+	sent    int
+	acked   atomic.Int64
+}
+
+type write struct {
+	*message
+	verdicts []verdict
+	needs    int // Batches acknowledged; -1 until flushed.
+	since    sample.Time
+	done     chan struct{}
+}
+
+// writeHere sequences a message on this machine, and waits until it is safe.
+func (in *Inputs) writeHere(ctx context.Context, m *message) ([]verdict, error) {
+	in.mu.Lock()
+	h := in.homes[m.turbine]
+	if h == nil && in.ctx.Err() == nil {
+		h = &home{Inputs: in, turbine: m.turbine, writes: make(chan *write), ended: make(chan struct{})}
+		in.homes[m.turbine] = h
+		in.running.Go(func() {
+			h.err = h.run(in.ctx)
+			in.mu.Lock()
+			delete(in.homes, h.turbine)
+			in.mu.Unlock()
+			close(h.ended)
+		})
+	}
+	in.mu.Unlock()
+	if h == nil {
+		return nil, ingest.ErrNotReady
+	}
+	w := &write{message: m, needs: -1, done: make(chan struct{})}
+	select {
+	case h.writes <- w:
+	case <-h.ended:
+		return nil, h.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case <-w.done:
+		return w.verdicts, nil
+	case <-h.ended:
+		return nil, h.err
+	}
+}
+
+// run ends at the first error. The next home, here or elsewhere, starts from the farm's notes.
+func (h *home) run(ctx context.Context) error {
+	q := &sequencer{lateness: sample.Time(h.Lateness), incarnation: 1 + rand.Uint32N(math.MaxUint32)}
+	if err := h.refresh(q); err != nil {
+		return err
+	}
+	progress := make(chan struct{}, 1)
+	session, position, err := h.Sink.Open(ctx, h.source(h.turbine), func(n int) {
+		h.acked.Store(int64(n))
+		select {
+		case progress <- struct{}{}:
+		default:
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err := q.resume(position, sample.Now()); err != nil {
+		return err
+	}
+	send := func(b *ingest.Batch) error {
+		h.sent++
+		return session.Append(b)
+	}
+	timer := time.NewTimer(idleTick)
+	defer timer.Stop()
+	for flushed := (time.Time{}); ; {
+		select {
+		case <-ctx.Done():
+			return ingest.ErrNotReady
+		case <-progress:
+		case w := <-h.writes:
+			if err := h.refresh(q); err != nil {
+				return err
+			}
+			w.since = sample.Now()
+			w.verdicts, h.waiting = q.take(w.message, w.since), append(h.waiting, w)
+			timer.Reset(flushEvery - time.Since(flushed))
+		case flushed = <-timer.C:
+			timer.Reset(idleTick)
+			if err := h.refresh(q); err != nil {
+				return err
+			}
+			if err := q.flush(sample.Now(), send); err != nil {
+				return err
+			}
+			for _, w := range h.waiting {
+				if w.needs < 0 {
+					w.needs = h.sent
+				}
+			}
+		}
+		if err := h.answer(); err != nil {
+			return err
+		}
+	}
+}
+
+func (h *home) refresh(q *sequencer) error {
+	if name, _ := h.Sink.Home(h.turbine); name != h.Name {
+		return errNotHome
+	}
+	cat := h.Sink.Catalog()
+	if cat != nil && cat.Version == h.version && q.kinds != nil {
+		return nil
+	}
+	kinds, err := h.source(h.turbine).Kinds(cat, h.Farm)
+	if err == nil {
+		h.version = cat.Version
+		q.setKinds(kinds)
+	}
+	return err
+}
+
+func (h *home) answer() error {
+	for len(h.waiting) > 0 {
+		w := h.waiting[0]
+		if w.needs < 0 || int64(w.needs) > h.acked.Load() {
+			if sample.Now()-w.since > ackWithin {
+				return errNoAck
+			}
+			break
+		}
+		close(w.done)
+		h.waiting[0], h.waiting = nil, h.waiting[1:]
+	}
+	return nil
+}

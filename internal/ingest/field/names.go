@@ -1,0 +1,104 @@
+package field
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// maxSpellings bounds the names that are remembered for one model of turbine.
+const maxSpellings = 1 << 16
+
+// index finds sensors in one version of the catalogue.
+type index struct {
+	cat    *catalog.Catalog
+	names  *catalog.Names
+	models []spellings
+}
+
+type spellings struct {
+	mu    sync.RWMutex
+	found map[string]catalog.Sensor
+}
+
+// currentIndex is nil until the farm has a catalogue.
+func (in *Inputs) currentIndex() *index {
+	cat, x := in.Sink.Catalog(), in.index.Load()
+	if cat != nil && (x == nil || x.cat.Version != cat.Version) {
+		x = &index{cat: cat, names: cat.Names(), models: make([]spellings, len(cat.Models))}
+		in.index.Store(x)
+	}
+	return x
+}
+
+func (x *index) find(t *catalog.Turbine, name []byte) (catalog.Sensor, bool) {
+	known := &x.models[t.Model]
+	known.mu.RLock()
+	s, ok := known.found[string(name)]
+	known.mu.RUnlock()
+	if ok {
+		return s, true
+	}
+	if s, ok = x.names.Lookup(t, string(name)); !ok {
+		s, ok = x.names.Lookup(t, strings.ReplaceAll(string(name), "_", " "))
+	}
+	if ok {
+		known.mu.Lock()
+		defer known.mu.Unlock()
+		if known.found == nil || len(known.found) >= maxSpellings {
+			known.found = map[string]catalog.Sensor{}
+		}
+		known.found[string(name)] = s
+	}
+	return s, ok
+}
+
+// whyUnknown explains a name that find did not know.
+func (x *index) whyUnknown(t *catalog.Turbine, name string) string {
+	for _, s := range x.names.Find(strings.ReplaceAll(name, "_", " ")) {
+		if k := &x.cat.Kinds[s.Kind]; x.cat.Has(t, s.Kind) {
+			return fmt.Sprintf("%.80q is %d sensors: add a number from 1 to %d", name, k.Count, k.Count)
+		}
+	}
+	return fmt.Sprintf("turbine %d has no sensor with the name or tag %.80q", t.ID, name)
+}
+
+// TurbineNumber reads a name such as "17", "T17" or "WTG-017". It refuses other
+// prefixes, since "A1" and "B1" would be different turbines.
+func TurbineNumber(name string) (int, bool) {
+	stem := strings.TrimRight(name, "0123456789")
+	n, err := strconv.Atoi(name[len(stem):])
+	return n, err == nil && slices.Contains([]string{"", "t", "wt", "wtg", "turbine"}, strings.ToLower(strings.TrimRight(stem, " _-")))
+}
+
+// ParseQuality reads "good", "uncertain" or "bad", or text that ends in an OPC UA status
+// code, such as "OK (0x0)". The code's top two bits are its severity.
+func ParseQuality(text []byte) (q sample.Quality, ok bool) {
+	s := string(text)
+	if i := strings.LastIndex(s, "(0x"); i >= 0 {
+		code, err := strconv.ParseUint(strings.TrimRight(s[i+3:], ") "), 16, 32)
+		return [...]sample.Quality{0, sample.Uncertain, sample.Bad, sample.Bad}[code>>30], err == nil
+	}
+	switch strings.ToLower(s) {
+	case "good", "ok":
+		return 0, true
+	case "uncertain":
+		return sample.Uncertain, true
+	case "bad":
+		return sample.Bad, true
+	}
+	return 0, false
+}
+
+// Exact converts a whole number, unless that would change it.
+func Exact[T int64 | uint64](n T) (float64, error) {
+	if v := float64(n); max(v, -v) < 1<<53 {
+		return v, nil
+	}
+	return 0, fmt.Errorf("%d is too large to keep exactly", n)
+}

@@ -1,0 +1,195 @@
+package field
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/ingest/column"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// noteMargin keeps a note past its use. When a home dies, some shards may lack its
+// last batches, and the next home starts from the one that is furthest behind.
+const noteMargin = 3 * sample.Second
+
+// note is what another home needs in order to carry on.
+type note struct {
+	Incarnation uint32
+	Offset      sample.Time
+	// A sealed batch's note has its end, and each sensor's last point as runs.
+	Sealed  sample.Time `cbor:",omitempty"`
+	Last    []byte      `cbor:",omitempty"`
+	Doubted [][2]int    `cbor:",omitempty"` // Kind and sensor.
+	// Any other note has samples that are not sealed yet, as runs.
+	Pending []byte `cbor:",omitempty"`
+}
+
+// flush seals what it can and notes the rest, so that the batches hold all that was taken.
+func (q *sequencer) flush(now sample.Time, send func(*ingest.Batch) error) error {
+	for through := q.sealable(now); q.pending > 0 && q.sealed < through; {
+		b, ok := q.nextSpan(through)
+		if !ok {
+			break
+		}
+		b.Runs = q.pack(func(s *sensor, points []sample.Point) []sample.Point { return q.sealSensor(s, points, b.Span.To) })
+		q.sealed = b.Span.To
+		b.Runs = slices.Clone(b.Runs) // The note is packed in the same buffer.
+		b.Note, b.NoteUntil = q.numberingNote(), q.sealed+noteMargin
+		if err := send(&b); err != nil {
+			return err
+		}
+	}
+	runs := q.pack(func(s *sensor, points []sample.Point) []sample.Point {
+		for i := len(s.pending) - 1; s.unnoted != 0 && i >= 0 && s.pending[i].Time >= s.unnoted; i-- {
+			points = append(points, s.pending[i])
+		}
+		s.unnoted = 0
+		slices.Reverse(points)
+		for i := range points {
+			points[i].Seq = uint64(i) // So that they make one run.
+		}
+		return points
+	})
+	if len(runs) == 0 {
+		return nil
+	}
+	return send(&ingest.Batch{
+		Span: sample.Span{From: q.sealed, To: q.sealed},
+		Note: report.Marshal(note{Incarnation: q.incarnation, Offset: q.clock.offset, Pending: runs}), NoteUntil: q.high + noteMargin,
+	})
+}
+
+// nextSpan picks at most a second, and steps over a time in which the source was silent.
+func (q *sequencer) nextSpan(through sample.Time) (b ingest.Batch, ok bool) {
+	earliest, step := sample.Forever, sample.Time(0)
+	for s := range q.sensors {
+		if len(s.pending) > 0 && s.pending[0].Time < earliest {
+			earliest, step = s.pending[0].Time, s.step
+		}
+	}
+	b.Span.From = q.sealed
+	if earliest-q.sealed > max(silentAfter, 2*step) {
+		b.Span.From, b.Before = earliest-1, report.SourceSilent
+	}
+	b.Span.To = min(through, b.Span.From+column.RestateEvery)
+	return b, !b.Span.Empty()
+}
+
+// pack returns runs of the points that pick appends for each sensor, until its next call.
+func (q *sequencer) pack(pick func(*sensor, []sample.Point) []sample.Point) []byte {
+	q.runs = q.runs[:0]
+	for kind, sensors := range q.kinds {
+		for len(q.columns) < len(sensors) {
+			q.columns = append(q.columns, nil)
+		}
+		for i := range sensors {
+			q.columns[i] = pick(&sensors[i], q.columns[i][:0])
+		}
+		q.runs = q.packer.Append(q.runs, sample.KindID(kind), q.columns[:len(sensors)])
+	}
+	return q.runs
+}
+
+func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.Time) []sample.Point {
+	for _, p := range s.pending {
+		if p.Time > through {
+			break
+		}
+		points = append(points, p)
+		s.number(&points[len(points)-1], q.incarnation)
+	}
+	if q.pending -= len(points); len(s.pending) > 2*len(points) {
+		s.pending = s.pending[len(points):]
+	} else {
+		s.pending = slices.Delete(s.pending, 0, len(points))
+	}
+	lost := s.doubted || len(s.pending) > 0 && s.pending[0].Incarnation == afterLoss
+	if s.step == 0 && s.last.Time != 0 && !lost && through-s.last.Time >= column.RestateEvery {
+		s.last = column.Restate(s.last, through)
+		points = append(points, s.last)
+	}
+	return points
+}
+
+func (q *sequencer) numberingNote() []byte {
+	n := note{Incarnation: q.incarnation, Offset: q.clock.offset, Sealed: q.sealed}
+	n.Last = q.pack(func(s *sensor, points []sample.Point) []sample.Point {
+		p := s.last
+		if p.Time == 0 {
+			return points
+		}
+		if s.step > 0 {
+			p.Value, p.Quality = 0, 0
+		}
+		return append(points, p)
+	})
+	for kind, sensors := range q.kinds {
+		for i := range sensors {
+			if sensors[i].doubted {
+				n.Doubted = append(n.Doubted, [2]int{kind, i})
+			}
+		}
+	}
+	return report.Marshal(n)
+}
+
+// resume carries on from an earlier home's notes. Without the numbering at the farm's
+// position, it keeps its own new incarnation.
+func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
+	q.sealed, q.high = position.Through, position.Through
+	q.watermark.hear(now, q.lateness)
+	notes := make([]note, len(position.Notes))
+	var numbering *note
+	for i, data := range position.Notes {
+		n := &notes[i]
+		if err := report.Unmarshal(data, n); err != nil {
+			return fmt.Errorf("read the last home's note: %w", err)
+		}
+		q.clock.offset = n.Offset
+		if n.Sealed != 0 && n.Sealed >= q.sealed && (numbering == nil || n.Sealed <= numbering.Sealed) {
+			numbering = n
+		}
+	}
+	if numbering != nil {
+		q.incarnation = numbering.Incarnation
+		q.unpack(numbering.Last, func(s *sensor, p sample.Point) {
+			s.last, s.grid, s.vouched = p, p.Time, p.Time-p.Offset
+			s.expect(p.Time, q.watermark.active)
+		})
+		for _, id := range numbering.Doubted {
+			if s := q.sensor(sample.KindID(id[0]), id[1]); s != nil {
+				s.doubted = true
+			}
+		}
+	}
+	for _, n := range notes {
+		q.unpack(n.Pending, func(s *sensor, p sample.Point) {
+			at, found := slices.BinarySearchFunc(s.pending, p.Time, func(have sample.Point, t sample.Time) int { return int(have.Time - t) })
+			if !found && p.Time > max(q.sealed, s.last.Time) {
+				q.insert(s, at, p)
+				s.expect(p.Time, q.watermark.active)
+				s.doubted = false
+			}
+		})
+	}
+	if numbering != nil {
+		q.watermark.returned -= q.lateness // The note has said which sensors report.
+	}
+	return nil
+}
+
+func (q *sequencer) unpack(runs []byte, take func(*sensor, sample.Point)) {
+	var points []sample.Point
+	for r := range sample.Runs(runs) {
+		for i := r.First; i < r.First+r.Sensors; i++ {
+			if s := q.sensor(r.Kind, i); s != nil {
+				points = r.AppendPoints(points[:0], i)
+				for _, p := range points {
+					take(s, p)
+				}
+			}
+		}
+	}
+}

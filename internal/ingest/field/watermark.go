@@ -1,0 +1,70 @@
+package field
+
+import "github.com/windsnap/windsnap/internal/sample"
+
+const (
+	// silentAfter is when a source that has stopped gets its last samples sealed.
+	silentAfter = 3 * sample.Second
+	// replayFor is how long a returning source's backlog may hold up its live samples.
+	replayFor = 30 * sample.Second
+	// maxPending bounds one turbine's unsealed samples.
+	maxPending = 1 << 20
+)
+
+// watermark bounds the wait for a sensor that lags. Its clock, active, runs only while
+// the source is sending, so an outage makes nothing late.
+type watermark struct {
+	heard, active sample.Time
+	returned      sample.Time // On the active clock: when the source last started.
+	marks         []mark
+	overdue       sample.Time // What the source had reached, a lateness ago.
+	replay        mark        // Where the last replayed message began.
+}
+
+type mark struct{ active, high sample.Time }
+
+func (w *watermark) hear(now, lateness sample.Time) {
+	quiet := max(0, now-w.heard)
+	w.heard, w.active = now, w.active+min(quiet, lateness)
+	if quiet >= max(silentAfter, lateness) {
+		w.returned = w.active
+	}
+	for len(w.marks) > 0 && w.marks[0].active <= w.active-lateness {
+		w.overdue, w.marks = w.marks[0].high, w.marks[1:]
+	}
+}
+
+func (w *watermark) mark(high, replayedFrom sample.Time) {
+	if n := len(w.marks); n == 0 || w.marks[n-1].high < high {
+		w.marks = append(w.marks, mark{w.active, high})
+	}
+	if replayedFrom != sample.Forever {
+		w.replay = mark{w.active, replayedFrom - 1}
+	}
+}
+
+// sealable returns the time through which no more samples are awaited.
+func (q *sequencer) sealable(now sample.Time) sample.Time {
+	w := &q.watermark
+	switch {
+	case now-w.heard >= max(silentAfter, q.lateness) || q.pending > maxPending:
+		return q.high
+	case w.active-w.returned < q.lateness:
+		return 0 // It is not yet known which sensors report, or whether a backlog follows.
+	}
+	through := q.high
+	for s := range q.sensors {
+		if s.step > 0 && q.live(s) {
+			through = min(through, s.promised)
+		}
+	}
+	through = max(through, w.overdue)
+	if w.replay.active > w.active-q.lateness && w.active-w.returned < replayFor {
+		through = min(through, w.replay.high)
+	}
+	return through
+}
+
+func (q *sequencer) live(s *sensor) bool {
+	return s.heard != 0 && q.watermark.active-s.heard <= 2*(q.lateness+s.step)
+}
