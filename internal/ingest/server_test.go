@@ -123,3 +123,31 @@ func TestAGatewaySendsOnlyForItsOwnTurbines(t *testing.T) {
 		t.Errorf("the farm has %v", points)
 	}
 }
+
+// BenchmarkServe sends a reference turbine's batches through the Go client and TLS.
+func BenchmarkServe(b *testing.B) {
+	cat := catalog.Reference(1, 1)
+	farm := ingesttest.NewFarm(b, cat)
+	farm.Discard = true
+	p, err := serveTLS(b, farm)(b.Context(), ingesttest.Gateway, 1)
+	must(b, err)
+	var sets []client.SensorSet
+	for _, k := range cat.Kinds {
+		s, err := p.Sensors(k.Name)
+		must(b, err)
+		sets = append(sets, s)
+	}
+	values, at := make([]float32, 1000), time.Now().Add(-24*time.Hour)
+	ingesttest.Cost(b, func() (samples int) {
+		for _, s := range sets {
+			n := s.Count * int(s.Hz/10)
+			must(b, p.AddTable(s, at.Add(1), time.Second/time.Duration(s.Hz), values[:n]))
+			samples += n
+		}
+		at = at.Add(100 * time.Millisecond)
+		must(b, p.Flush(at))
+		time.Sleep(100 * time.Microsecond) // So that each batch wakes the edge, as in real use.
+		return samples
+	})
+	must(b, p.Close(b.Context()))
+}

@@ -202,6 +202,9 @@ func (s *sensor) number(p *sample.Point, incarnation uint32) {
 	case s.last.Time == 0:
 		s.grid = p.Time
 	case s.step > 0:
+		if change := p.Offset - s.last.Offset; change > 0 && p.Time-change > s.last.Time {
+			s.grid += change // Farm time has jumped, but the source's own went on.
+		}
 		steps = max(1, (p.Time-s.grid+s.step/2)/s.step)
 		// Following slowly, the grid tracks the source's rate but not one sample's jitter.
 		s.grid += steps * s.step

@@ -36,9 +36,9 @@ func (f *Farm) Serve(edges int) *Site {
 		name := fmt.Sprint("edge-", i+1)
 		edge, host := &Edge{Farm: f}, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})
 		s.Addrs, s.Edges[name], s.Hosts[name] = append(s.Addrs, name), edge, host
-		l := host.Listen(service, anyone)
+		ctx, l := f.t.Context(), host.Listen(service, anyone)
 		servers.Go(func() {
-			ingest.Serve(f.t.Context(), l, edge, ingest.Options{Farm: 1, Counters: &s.Counters, Log: slog.New(slog.DiscardHandler)})
+			ingest.Serve(ctx, l, edge, ingest.Options{Farm: 1, Counters: &s.Counters, Log: slog.New(slog.DiscardHandler)})
 		})
 	}
 	f.t.Cleanup(func() {

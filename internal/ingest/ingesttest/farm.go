@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/ingest"
@@ -96,6 +97,18 @@ func (f *Farm) Points(turbine int, kind sample.KindID, sensor int) []sample.Poin
 	}
 	slices.SortFunc(points, func(a, b sample.Point) int { return cmp.Compare(a.Time, b.Time) })
 	return points
+}
+
+// Await returns Points once there are at least n. It fails the test after 30 s.
+func (f *Farm) Await(turbine int, kind sample.KindID, sensor, n int) []sample.Point {
+	f.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		if points := f.Points(turbine, kind, sensor); len(points) >= n {
+			return points
+		} else if time.Now().After(deadline) {
+			f.t.Fatalf("kind %d has %+v, not %d samples", kind, points, n)
+		}
+	}
 }
 
 // Edge is one machine's ingest.Sink.
