@@ -85,7 +85,7 @@ func TestTheBitsOfOutputsAreFixed(t *testing.T) {
 	w := &world{cat: cat, span: sample.Span{From: epoch, To: epoch + 5*second}, points: map[plan.Key][]sample.Point{}}
 	var all []stage.Stream
 	for _, rule := range []string{
-		"read pitch angles | group by turbine | rolling mean 1s | rate of change over 700 ms | alert if above 1",
+		"read pitch angles | group by turbine | rolling mean 1s | rate of change over 700 ms | alert if above 1 degrees/s",
 		"read power | compare with expected power in % | rolling std dev 1s | rolling rms 1s | compare with farm | alert if above 1",
 		"read nacelle direction | rolling mean 1s | compare with farm | rolling std dev 1s | alert if above 1",
 	} {
@@ -113,7 +113,7 @@ func TestTheBitsOfOutputsAreFixed(t *testing.T) {
 			t.Errorf("%s ends unknown", rule)
 		}
 	}
-	if sum := stage.Sum(all); sum !=  {
+	if sum := stage.Sum(all); sum != 0xda80693cbc48b54a {
 		t.Errorf("the sum is %#x", sum)
 	}
 }
