@@ -128,7 +128,8 @@ func findRecordingHeader(rows []row) (header, data int) {
 	header = -1
 	for i, r := range rows[:min(len(rows), headRows)] {
 		first := r.cells[slices.IndexFunc(r.cells, filled)]
-		values := isValue(first) && !missing[strings.ToLower(first)] || 2*r.count(isValue) > r.count(filled)
+		given := func(cell string) bool { return !missing[strings.ToLower(cell)] }
+		values := isValue(first) && given(first) || r.mostly(isValue) && r.count(func(cell string) bool { return given(cell) && isValue(cell) }) > 0
 		switch {
 		case values && header >= 0 && len(r.cells) > 1 && !isComment(r.cells):
 			return header, i

@@ -32,11 +32,17 @@ var (
 // Number returns a cell of the current row as a number. An empty cell, or one such
 // as "n/a", is NaN. True and false are 1 and 0.
 func (r *Reader) Number(column int) (float64, error) {
-	v, fault := parseNumber(r.Columns[column].withoutUnit(r.Text(column)), r.marks[column])
+	v, fault := r.Parse(column, r.Text(column))
 	if fault != "" {
 		return 0, r.Errorf(column, "%s", fault)
 	}
 	return v, nil
+}
+
+// Parse is Number for a cell that Text gave earlier. It returns the reason if the cell
+// is not a number. It is safe for concurrent use, also while Next runs.
+func (r *Reader) Parse(column int, cell string) (v float64, fault string) {
+	return parseNumber(r.Columns[column].withoutUnit(cell), r.marks[column])
 }
 
 func (c *Column) withoutUnit(cell string) string {
@@ -96,21 +102,17 @@ func parseQuickly(cell string, mark byte) (float64, bool) {
 	if v, ok := parseShort(cell, mark); ok {
 		return v, true
 	}
-	var buffer [32]byte
-	if len(cell) > len(buffer) {
-		return 0, false
-	}
 	for i := range len(cell) {
-		switch c := cell[i]; {
-		case c-'0' <= 9 || c == '-' || c == '+' || c|0x20 == 'e':
-			buffer[i] = c
-		case c == mark && mark != 0:
-			buffer[i] = '.'
-		default:
+		if c := cell[i]; c-'0' > 9 && c != '-' && c != '+' && c|0x20 != 'e' && (c != mark || mark == 0) {
 			return 0, false
 		}
 	}
-	v, err := strconv.ParseFloat(string(buffer[:len(cell)]), 64)
+	if cell == "" {
+		return math.NaN(), true
+	} else if mark == ',' {
+		cell = strings.Replace(cell, ",", ".", 1)
+	}
+	v, err := strconv.ParseFloat(cell, 64)
 	return v, err == nil
 }
 

@@ -71,6 +71,7 @@ func savedForms() map[string]string {
 		"unit row":        "time,power,temp\n(s),kW,\xb0C\n0,1234.5,-3\n0.05,NaN,20.25\n",
 		"units in header": "time [ms],power (kW),temp (°C)\n0,1234.5 kW,-3\n50,,20.25\n",
 		"odd units":       "time,power,temp\n,horses,notches\n0,1234.5,-3\n0.05,,20.25\n",
+		"no units":        "time,power,temp\n,-,-\n-,,\n0,1234.5,-3\n0.05,,20.25\n",
 		"padding":         "time , power , temp,\n\n 0 , 1234.5 , -3,\n# note\ntime , power , temp,\n0.05,,20.25\n",
 		"index column":    ",time,power,temp\n0,0,1234.5,-3\n1,0.05,,20.25\n",
 		"time last":       "power,temp,time\n1234.5,-3,0\n,20.25,0.05\n",
@@ -167,7 +168,7 @@ func FuzzNumber(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, cell string) {
 		want, err := strconv.ParseFloat(cell, 64)
-		if got, ok := parseQuickly(cell, '.'); ok && (err != nil || math.Float64bits(got) != math.Float64bits(want)) {
+		if got, ok := parseQuickly(cell, '.'); ok && cell != "" && (err != nil || math.Float64bits(got) != math.Float64bits(want)) {
 			t.Fatalf("%q: got %v, want %v, %v", cell, got, want, err)
 		}
 	})
