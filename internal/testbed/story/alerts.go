@@ -105,21 +105,25 @@ func (t *teller) singles(count int, length sample.Time) {
 }
 
 // storm adds a grid fault that trips a detector on every grid and converter module voltage of a farm.
-func (t *teller) storm(class Class, farm int, at sample.Time, outcome Outcome) {
-	saved := "grid voltages, converter module voltages, power"
+// Each alert saves the whole farm, unless some sources fail: that would make them all partial.
+func (t *teller) storm(class Class, farm int, at sample.Time) {
+	saved, from := "grid voltages, converter module voltages, power", "whole farm"
 	if class == WholeFarm {
 		saved = "everything"
+	}
+	if len(t.spared) > 0 {
+		from = "this turbine"
 	}
 	t.Events = append(t.Events, sim.Event{Type: sim.GridFault, Farm: farm, At: at})
 	for i, kind := range []string{"grid voltage", "converter module voltage"} {
 		name := "low " + kind
-		t.rule(Rule{Name: name, Class: class, Text: fmt.Sprintf("read %ss | critical if below 620 V | snapshot only %s from whole farm", kind, saved)})
+		t.rule(Rule{Name: name, Class: class, Text: fmt.Sprintf("read %ss | critical if below 620 V | snapshot only %s from %s", kind, saved, from)})
 		for turbine := 1; turbine <= t.Turbines; turbine++ {
 			if slices.Contains(t.spared, turbine) {
 				continue
 			}
 			for sensor := range []int{3, 64}[i] {
-				t.Alerts = append(t.Alerts, Alert{name, farm, turbine, kind, sensor + 1, at, 300 * milli, outcome})
+				t.Alerts = append(t.Alerts, Alert{name, farm, turbine, kind, sensor + 1, at, 300 * milli, Complete})
 			}
 		}
 	}

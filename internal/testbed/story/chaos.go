@@ -18,8 +18,7 @@ func chaos(t *teller) {
 	t.flapper(2*second, length)
 	dice := t.dice(drawFaults)
 	for i := range sample.Time(size(t, 2, 1)) {
-		// Storms save every turbine, those whose sources fail too.
-		t.storm(Storm, 1, i*length/2+between(dice, 5*second, length/3), Either)
+		t.storm(Storm, 1, i*length/2+between(dice, 5*second, length/3))
 	}
 
 	edge := func(kind FaultType) Fault { return Fault{Type: kind, Farm: 1, Machine: 1 + dice.IntN(t.Edges)} }

@@ -10,8 +10,8 @@ import (
 var stories = map[string]func(*teller){
 	"demo":                demo,
 	"single":              loaded(single),
-	"storm":               loaded(func(t *teller) { t.storm(Storm, 1, t.onset(), Complete) }),
-	"whole-farm":          loaded(func(t *teller) { t.storm(WholeFarm, 1, t.onset(), Complete) }),
+	"storm":               loaded(func(t *teller) { t.storm(Storm, 1, t.onset()) }),
+	"whole-farm":          loaded(func(t *teller) { t.storm(WholeFarm, 1, t.onset()) }),
 	"busy":                loaded(busy),
 	"slow-marker":         loaded(slowMarker),
 	"slow-marker-no-hold": loaded(func(t *teller) { t.HoldMB = new(int64); slowMarker(t) }),
@@ -42,10 +42,10 @@ func demo(t *teller) {
 
 func single(t *teller) { t.singles(size(t, 200, 10), size(t, 240*second, 15*second)) }
 
-// busy has the storm's bytes and the singles' compete, and together they need not fit five minutes.
+// busy has the alerts of single, and a storm just before the first.
 func busy(t *teller) {
 	single(t)
-	t.storm(WholeFarm, 1, 0, Complete)
+	t.storm(WholeFarm, 1, 0)
 }
 
 func everySensor() trouble {
@@ -123,7 +123,7 @@ func fleet(t *teller) {
 	t.HQ, t.Farms = 3, cmp.Or(t.options.Farms, size(t, 14, 2))
 	length := size(t, 240*second, 15*second)
 	t.singles(size(t, 200, 10), length)
-	t.storm(Storm, t.Farms, length/4, Complete)
+	t.storm(Storm, t.Farms, length/4)
 	t.wide(min(6, t.Farms), length*5/8, Complete)
 }
 
@@ -132,7 +132,7 @@ func soak(t *teller) {
 	length := cmp.Or(t.options.Length, size(t, sample.Hour, sample.Minute))
 	t.singles(max(1, int(length/(18*second))), length)
 	for at := min(length/2, 5*sample.Minute); at < length; at += 15 * sample.Minute {
-		t.storm(Storm, 1, at, Complete)
+		t.storm(Storm, 1, at)
 	}
 	t.Length = length
 }

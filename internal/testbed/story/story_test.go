@@ -1,6 +1,9 @@
 package story
 
 import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -123,5 +126,19 @@ func TestFullSizeMeetsTheStatedConditions(t *testing.T) {
 	single, busy := tell(t, "single", Options{Seed: 3}), tell(t, "busy", Options{Seed: 3})
 	if len(single.Alerts) != 200 || !slices.Equal(single.Events, busy.Events[:200]) {
 		t.Error("busy must have the 200 alerts of single")
+	}
+}
+
+// Figures can be compared between versions only while the work stays the same. Chaos is
+// left out: its example rules grow with the language.
+func TestFullSizeStoriesAreFrozen(t *testing.T) {
+	for name, want := range map[string]string{
+		"single": "e57f9759", "storm": "fb660c1c", "whole-farm": "bcd3b9fe", "busy": "aa23f5ef", "wide": "4bdf8546", "wide-faults": "bbdfd4e0",
+		"slow-marker": "44425c17", "ingest": "829d7f29", "ingest-one-rule": "951e22d0", "fleet": "551423f2",
+	} {
+		text, err := json.Marshal(tell(t, name, Options{Seed: 1}))
+		if got := fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)); err != nil || got != want {
+			t.Errorf("%s has the checksum %s, want %s (%v)", name, got, want, err)
+		}
 	}
 }
