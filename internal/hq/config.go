@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -126,12 +127,12 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 	if e.Base != config.Version {
 		return web.ErrConflict
 	}
-	next, version := e.Apply(config), index.ConfigVersion.Key()
-	b := archive.Batch{
-		If:  []archive.Condition{{Key: version, Value: report.Marshal(config.Version)}},
-		Set: []archive.Pair{{Key: index.Config.Key(), Value: report.Pack(next)}},
+	version := index.ConfigVersion.Key()
+	b := archive.Batch{If: []archive.Condition{{Key: version, Value: report.Marshal(config.Version)}}}
+	index.Set(&b, version, config.Version+1)
+	if e.Access != nil {
+		index.Set(&b, index.Access.Key(), e.Access)
 	}
-	index.Set(&b, version, next.Version)
 	if first := firstConfig(); config.Version == first.Version {
 		b.If[0] = archive.Condition{Key: version, Absent: true}
 		index.Set(&b, index.Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
@@ -142,14 +143,59 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 	for _, change := range e.Rules {
 		index.Set(&b, index.Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
 	}
-	return asConflict(h.write(ctx, &b))
-}
-
-func asConflict(err error) error {
+	err := h.write(ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {
 		return web.ErrConflict
 	}
 	return err
+}
+
+// advance returns the configuration after some of the records that Edit writes. They may
+// be one batch, or all that were ever written; a configuration that has them stays as it is.
+func advance(config *report.Config, records []archive.Pair) (*report.Config, error) {
+	var e web.Edit
+	version := config.Version
+	for _, pair := range records {
+		var err error
+		switch index.Table(pair.Key[0]) {
+		case index.ConfigVersion:
+			err = report.Unmarshal(pair.Value, &version)
+		case index.Access:
+			err = report.Unmarshal(pair.Value, &e.Access)
+		case index.Catalogs:
+			e.Catalog = &catalog.Catalog{}
+			err = report.Unmarshal(pair.Value, e.Catalog)
+		case index.Rules:
+			e.Rules = append(e.Rules, web.RuleChange{})
+			err = report.Unmarshal(pair.Value, &e.Rules[len(e.Rules)-1])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if version <= config.Version {
+		return config, nil
+	}
+	next := e.Apply(config)
+	next.Version = version
+	return next, nil
+}
+
+// readConfig puts the configuration together from the latest version of each record.
+// The version is read first, so an edit that comes meanwhile is applied again, whole.
+func (h *HQ) readConfig() (*report.Config, error) {
+	var latest []archive.Pair
+	for _, table := range []index.Table{index.ConfigVersion, index.Access, index.Catalogs, index.Rules} {
+		if err := h.archive.ScanBack(table.Range(), func(key, value []byte) bool {
+			if table != index.Rules || len(latest) == 0 || !bytes.HasPrefix(latest[len(latest)-1].Key, table.Key(index.Number(key))) {
+				latest = append(latest, archive.Pair{Key: slices.Clone(key), Value: slices.Clone(value)})
+			}
+			return table == index.Rules
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return advance(firstConfig(), latest)
 }
 
 // LastRuleID is the highest id that any rule has had.

@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"errors"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -45,38 +46,31 @@ func (h *HQ) load() {
 }
 
 func (h *HQ) readView() (*view, error) {
-	v := &view{config: firstConfig(), farms: map[int]*farmRecord{}}
-	farms, err := index.All[farmRecord](h.archive, index.Farms.Range())
+	config, err := h.readConfig()
 	if err != nil {
 		return nil, err
 	}
+	v := &view{config: config, farms: map[int]*farmRecord{}}
+	farms, err := index.All[farmRecord](h.archive, index.Farms.Range())
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
 	}
-	for _, table := range []index.Table{index.Config, index.Policy, index.Shelves} {
-		if err := h.reread(v, table); err != nil {
-			return nil, err
-		}
+	if err := errors.Join(err, h.readPolicy(v), h.readShelves(v)); err != nil {
+		return nil, err
 	}
 	return v, nil
 }
 
-func (h *HQ) reread(v *view, table index.Table) error {
-	switch table {
-	case index.Config:
-		config, err := index.Get[report.Config](h.archive, table.Key())
-		if config.Value != nil {
-			v.config = config.Value
-		}
-		return err
-	case index.Policy:
-		policy, err := index.Get[web.Policy](h.archive, table.Key())
-		if policy.Value != nil {
-			v.policy = *policy.Value
-		}
-		return err
+func (h *HQ) readPolicy(v *view) error {
+	policy, err := index.Get[web.Policy](h.archive, index.Policy.Key())
+	if policy.Value != nil {
+		v.policy = *policy.Value
 	}
-	shelves, err := index.All[report.Shelf](h.archive, table.Range())
+	return err
+}
+
+func (h *HQ) readShelves(v *view) error {
+	shelves, err := index.All[report.Shelf](h.archive, index.Shelves.Range())
 	v.shelves = make([]report.Shelf, len(shelves))
 	for i, shelf := range shelves {
 		v.shelves[i] = *shelf.Value
@@ -110,7 +104,7 @@ func (h *HQ) applied(a archive.Applied) {
 		j.Applied(changes, a.Batch.Pieces)
 	}
 	h.announce(changes)
-	if touched[index.Config] || touched[index.Shelves] || touched[index.Cuts] {
+	if touched[index.ConfigVersion] || touched[index.Shelves] || touched[index.Cuts] {
 		for _, s := range h.allSessions() {
 			signal(s.wake)
 		}
@@ -124,7 +118,7 @@ func (h *HQ) applied(a archive.Applied) {
 }
 
 func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
-	if !touched[index.Config] && !touched[index.Policy] && !touched[index.Shelves] && !touched[index.Farms] {
+	if !touched[index.ConfigVersion] && !touched[index.Policy] && !touched[index.Shelves] && !touched[index.Farms] {
 		return nil
 	}
 	h.mirror.mu.Lock()
@@ -133,12 +127,15 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 		return nil
 	}
 	v := *h.view()
-	for _, table := range []index.Table{index.Config, index.Policy, index.Shelves} {
-		if touched[table] {
-			if err := h.reread(&v, table); err != nil {
-				return err
-			}
-		}
+	var err error
+	if v.config, err = advance(v.config, b.Set); err == nil && touched[index.Policy] {
+		err = h.readPolicy(&v)
+	}
+	if err == nil && touched[index.Shelves] {
+		err = h.readShelves(&v)
+	}
+	if err != nil {
+		return err
 	}
 	for _, pair := range b.Set {
 		if index.Table(pair.Key[0]) == index.Farms {

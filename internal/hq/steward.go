@@ -17,6 +17,8 @@ import (
 
 const (
 	stewardEvery = 500 * time.Millisecond
+	// configEvery is the least time between two configurations.
+	configEvery = sample.Second
 	// recordEvery is how often a link's record is written even if it says nothing new,
 	// and silentAfter how old it can be before the link counts as down.
 	recordEvery, silentAfter = 5 * sample.Second, 12 * sample.Second
@@ -52,6 +54,8 @@ type steward struct {
 	statusAt, healthAt sample.Time
 	coverage           map[int]report.RuleStatus
 	coverageAt         map[int]sample.Time
+
+	configSent sample.Time
 
 	config  delivery
 	actions delivery
@@ -205,9 +209,10 @@ func (s *session) supply() error {
 	if !t.greeted {
 		return nil
 	}
-	// A large configuration may still be crossing when the pause ends.
-	if t.record.Config < v.config.Version && (int64(v.config.Version) > t.config.version || s.conn.Queued(transport.Tail, 0) == 0) &&
+	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
+	if t.record.Config < v.config.Version && now-t.configSent >= configEvery && s.conn.Queued(transport.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
+		t.configSent = now
 		s.send(&report.Down{Config: v.config})
 	}
 	s.supplyShelves(v.shelves, now)

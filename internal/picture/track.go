@@ -143,13 +143,13 @@ func (t *Track) split(sensor int) int {
 	return i
 }
 
-// Settled is every span that the farm will not send again.
-func (t *Track) Settled() sample.Spans {
+// Awaits reports whether the farm has said nothing yet of some of a span.
+func (t *Track) Awaits(span sample.Span) bool { return !t.known().Covers(span) }
+
+func (t *Track) known() sample.Spans {
 	set := t.filled
 	for _, g := range t.gaps {
-		if !g.Open {
-			set = set.Add(g.Span)
-		}
+		set = set.Add(g.Span)
 	}
 	return set
 }
@@ -182,14 +182,12 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		missing := Missing{sensorID(place, 0), want.sensors, g.Span, g.Reason, g.Detail, g.Open}
 		sheet.Holes = append(sheet.Holes, Hole{missing, meets(g.Span), true})
 	}
-	known := t.filled
 	for _, g := range t.gaps {
 		if g.Span = g.Span.Clip(span); !g.Span.Empty() {
-			known = known.Add(g.Span)
 			unfilled(g)
 		}
 	}
-	for _, s := range known.Holes(span) {
+	for _, s := range t.known().Holes(span) {
 		unfilled(report.Gap{Span: s, Reason: NotArrived, Open: true})
 	}
 }

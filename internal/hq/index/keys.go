@@ -26,8 +26,8 @@ const (
 	Cuts     Table = 'x' // farm, cut id: report.Cut.
 	Shelves  Table = 'h' // shelf id: report.Shelf.
 
-	Config        Table = 'c' // report.Config.
-	ConfigVersion Table = 'n' // Its version alone, for conditions.
+	ConfigVersion Table = 'n' // The version of the next three together.
+	Access        Table = 'u' // report.Config.Access.
 	Rules         Table = 'r' // id, version: web.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
 	Policy        Table = 'p' // web.Policy.

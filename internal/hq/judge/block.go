@@ -17,14 +17,19 @@ const (
 	shareWithin = 10 * sample.Second
 	// loadTogether is how many groups are read in one turn on a processor.
 	loadTogether = 64
+	// stalledEvery is how often a block is checked while it can complete none of its members.
+	stalledEvery = sample.Second
 )
 
 // block is the groups of one part, checked once for all the alerts that need them
 // at about the same time.
 type block struct {
 	key     string
-	part    plan.Part // Its Span is the hull of the members' spans.
-	reach   sample.Span
+	part    plan.Part   // Its Span is the hull of the members' spans.
+	common  sample.Span // What all of the members' spans hold.
+	reach   sample.Span // What the tracks cover.
+	groups  []sample.Group
+	heard   int // How many of groups, from the first, the farm has spoken of over common.
 	catalog *catalog.Catalog
 	members map[*job]struct{}
 	tracks  map[sample.Group]*picture.Track
@@ -34,9 +39,11 @@ type block struct {
 	queued  []arrival // Came while reading.
 
 	// What refresh found. The sheet is replaced, never changed.
-	sheet   *picture.Sheet
-	flaws   []flaw
-	version int // Counts changes to the tracks.
+	sheet      *picture.Sheet
+	flaws      []flaw
+	version    int // Counts the refreshes that followed a change to the tracks.
+	changed    bool
+	freshUntil sample.Time // While it is stalled, the next refresh can wait until then.
 }
 
 // arrival is a piece that has been stored.
@@ -81,8 +88,9 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 	like := j.blocks[key]
 	i := slices.IndexFunc(like, func(b *block) bool { return part.Span.Clip(b.reach) == part.Span })
 	if i < 0 {
+		groups := part.Groups(cat)
 		b := &block{
-			key: key, part: *part, catalog: cat, unread: part.Groups(cat),
+			key: key, part: *part, catalog: cat, groups: groups, unread: groups, common: part.Span,
 			reach:   sample.Span{From: part.Span.From - shareWithin, To: part.Span.To + shareWithin},
 			members: map[*job]struct{}{}, tracks: map[sample.Group]*picture.Track{},
 		}
@@ -95,8 +103,9 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 	}
 	b := like[i]
 	if hull := b.part.Span.Hull(part.Span); hull != b.part.Span {
-		b.part.Span, j.dirty[b] = hull, struct{}{}
+		b.part.Span, b.freshUntil, j.dirty[b] = hull, 0, struct{}{}
 	}
+	b.common = b.common.Clip(part.Span)
 	b.members[member] = struct{}{}
 	return b
 }
@@ -156,33 +165,41 @@ func (j *Judge) add(b *block, a arrival, summary *picture.Summary) {
 		b.unread = append(b.unread, a.place.Group)
 	}
 	if len(b.unread) > 0 || !a.span.Clip(b.part.Span).Empty() {
-		b.version++
-		j.dirty[b] = struct{}{}
+		b.changed, j.dirty[b] = true, struct{}{}
 	}
 }
 
-// refresh finds a block's flaws again, or first has its tracks read.
-func (j *Judge) refresh(b *block) {
+// stalled reports whether every member still waits for the farm. Over a block's life it
+// looks at each group about once.
+func (b *block) stalled() bool {
+	for b.heard < len(b.groups) && !b.tracks[b.groups[b.heard]].Awaits(b.common) {
+		b.heard++
+	}
+	return b.heard < len(b.groups)
+}
+
+// refresh finds a block's flaws again, or first has its tracks read. It returns when it
+// should be called again, if it has put that off.
+func (j *Judge) refresh(b *block, now sample.Time) sample.Time {
 	if !b.ready() {
 		j.read(b)
-		return
+		return sample.Forever
+	}
+	if now < b.freshUntil && b.stalled() {
+		return b.freshUntil
 	}
 	sheet := &picture.Sheet{}
-	if b.sheet != nil {
-		sheet.Holes = make([]picture.Hole, 0, len(b.sheet.Holes))
+	for _, g := range b.groups {
+		b.tracks[g].Survey(sheet, b.catalog, picture.Place{Farm: b.part.Farm, Group: g}, b.part.Span)
 	}
-	for _, id := range b.part.Turbines {
-		for _, kind := range b.part.Kinds {
-			group := sample.Group{Turbine: id, Kind: kind}
-			if track := b.tracks[group]; track != nil {
-				track.Survey(sheet, b.catalog, picture.Place{Farm: b.part.Farm, Group: group}, b.part.Span)
-			}
-		}
+	if b.freshUntil = now + stalledEvery; b.changed {
+		b.version, b.changed = b.version+1, false
 	}
 	b.sheet, b.flaws = sheet, distinctFlaws(sheet)
 	for member := range b.members {
 		j.touched[member] = struct{}{}
 	}
+	return sample.Forever
 }
 
 // distinctFlaws lists a sheet's flaws, worst first.

@@ -144,9 +144,9 @@ func (j *Judge) Run() error {
 		for _, f := range inbox {
 			f()
 		}
-		j.round(sample.Now())
+		next := j.round(sample.Now())
 		// Waking at least once a minute bounds the harm of a step in the wall clock.
-		timer.Reset(time.Duration(min(j.next-sample.Now(), sample.Minute)))
+		timer.Reset(time.Duration(min(next-sample.Now(), sample.Minute)))
 		select {
 		case <-j.wake:
 		case <-timer.C:
@@ -156,12 +156,16 @@ func (j *Judge) Run() error {
 	return context.Cause(j.ctx)
 }
 
-// round acts on all that has changed since the last one.
-func (j *Judge) round(now sample.Time) {
+// round acts on all that has changed since the last one, and returns when the next is due.
+func (j *Judge) round(now sample.Time) sample.Time {
+	putOff := sample.Forever
 	for b := range j.dirty {
-		j.refresh(b)
+		if again := j.refresh(b, now); again < sample.Forever {
+			putOff = min(putOff, again)
+		} else {
+			delete(j.dirty, b)
+		}
 	}
-	clear(j.dirty)
 	if now >= j.next {
 		j.next = sample.Forever
 		for _, job := range j.jobs {
@@ -192,6 +196,7 @@ func (j *Judge) round(now sample.Time) {
 	}
 	j.derive(derive)
 	j.save(save, now)
+	return min(j.next, putOff)
 }
 
 // start runs work beside the judge, and then done in it. After a failure it pauses first.
