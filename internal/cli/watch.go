@@ -16,9 +16,10 @@ type watcher struct {
 	*Session
 	problem string
 	heard   api.Time // The server's time at the last good batch.
-	// In a flood, lines are held back for up to a second, so that it takes a few rows.
-	flooded api.Time
-	held    []api.Event
+	// After floodSize lines in one second, events wait for the next and are folded.
+	second api.Time
+	lines  int
+	held   []api.Event
 }
 
 func (w *watcher) take(batch api.Batch) error {
@@ -46,10 +47,10 @@ func (w *watcher) take(batch api.Batch) error {
 	if batch.Cursor != "" && batch.Problem == "" {
 		w.heard = batch.Now
 	}
-	if len(batch.Events) <= floodSize || batch.Now-w.flooded > api.Time(time.Second) {
-		if len(batch.Events) > floodSize {
-			w.flooded = batch.Now
-		}
+	if batch.Now-w.second >= api.Time(time.Second) || len(batch.Events) == 0 {
+		w.second, w.lines = batch.Now, 0
+	}
+	if w.lines < floodSize {
 		w.flush()
 	}
 	return nil
@@ -77,6 +78,7 @@ func (w *watcher) flush() {
 				}
 			}
 			w.say("%s", line)
+			w.lines++
 		}
 	}
 }

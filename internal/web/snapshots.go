@@ -45,6 +45,16 @@ func (s *Server) survey(c *call, scope *picture.Scope) (*picture.Picture, error)
 	return pic, err
 }
 
+// sentence ends a farm's plain words with a full stop. It starts them with a capital
+// unless the first word could be a machine's name.
+func sentence(words string) string {
+	first, _, _ := strings.Cut(words, " ")
+	if first != "" && !strings.ContainsFunc(first, func(r rune) bool { return r < 'a' || r > 'z' }) {
+		words = strings.ToUpper(words[:1]) + words[1:]
+	}
+	return strings.TrimSuffix(words, ".") + "."
+}
+
 // contentsOf describes a scope and its picture, which may be nil.
 func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
 	out := api.Contents{Window: spanOf(scope.Window), Catalog: scope.Catalog.Version, AtHQ: pic == nil}
@@ -64,7 +74,7 @@ func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
 	for i, m := range pic.Missing {
 		out.Missing[i] = api.Missing{
 			Stream: streamOf(m.StreamID), Count: m.Streams, Span: spanOf(m.Span),
-			Reason: string(m.Reason), Detail: cmp.Or(m.Detail, picture.Words(m.Reason)), Open: m.Open,
+			Reason: string(m.Reason), Detail: sentence(cmp.Or(m.Detail, picture.Words(m.Reason))), Open: m.Open,
 		}
 		if m.Step > 0 {
 			out.Missing[i].Name = scope.Rule.Plan.Steps[m.Step-1].Text
