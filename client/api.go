@@ -106,6 +106,10 @@ type apiRequest struct {
 // open returns the body of the first good answer.
 func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
 	var failures []error
+	once := !r.repeatable && r.method != http.MethodGet
+	if once {
+		a.findReady(ctx)
+	}
 	first := int(a.current.Load())
 	for try := range a.addresses {
 		at := (first + try) % len(a.addresses)
@@ -117,12 +121,25 @@ func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
 			return body, err
 		}
 		a.leave(at)
-		failures = append(failures, err)
-		if ctx.Err() != nil || (sent.Load() || refused) && !r.repeatable && r.method != http.MethodGet {
+		if once && sent.Load() && !refused {
+			err = fmt.Errorf("%w; the change may still take effect", err)
+		}
+		if failures = append(failures, err); ctx.Err() != nil || once && (sent.Load() || refused) {
 			break
 		}
 	}
 	return nil, errors.Join(failures...)
+}
+
+// findReady moves to a machine that is ready, for a request that gets only one try.
+func (a *API) findReady(ctx context.Context) {
+	for range len(a.addresses) - 1 {
+		at := int(a.current.Load())
+		if status, _ := a.status(ctx, at, "/readyz"); status == http.StatusOK || ctx.Err() != nil {
+			return
+		}
+		a.leave(at)
+	}
 }
 
 // leave moves on from a machine, unless another call has done so already.

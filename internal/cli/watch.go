@@ -68,7 +68,19 @@ func (w *watcher) flush() {
 	w.held = nil
 	for _, word := range words {
 		for _, r := range fold(byWord[word]) {
-			line := fmt.Sprintf("%s  %-8s  %s  %-8s  %s: %s", exactly(r.Time), word, r.ID, r.Severity, r.Place(), r.what())
+			at, id := w.heard, r.ID
+			switch word {
+			case "RAISED", "shelved":
+				at = r.Time
+			case api.EventCleared:
+				at = r.Cleared
+			case api.Partial, api.Complete:
+				at = r.Saved
+			}
+			if r.flood != nil && r.Snapshot != "" {
+				id = r.Snapshot
+			}
+			line := fmt.Sprintf("%s  %-8s  %-17s  %-8s  %s: %s", exactly(at), word, id, r.Severity, r.Place(), r.what())
 			if word == "RAISED" {
 				if w.heard-r.Time > lateAfter {
 					line += fmt.Sprintf(" [late by %s]", between(r.Time, w.heard))

@@ -135,7 +135,9 @@ func TestClientLeavesDeadFrozenAndLaggingMachines(t *testing.T) {
 	c := webtest.Client(t, webtest.Token, dead.URL, frozen.Addr().String(), lagging.URL, good.URL)
 	equal(t, "alert", must(c.Alert(t.Context(), a.ID().String())).Snapshot, "s1")
 	equal(t, "stays with", c.Address(), good.URL)
-	must(webtest.Client(t, webtest.Token, dead.URL, good.URL).AddToken(t.Context(), api.Token{Name: "never sent to the dead one"}))
+	c = webtest.Client(t, webtest.Token, dead.URL, lagging.URL, good.URL)
+	must(c.AddToken(t.Context(), api.Token{Name: "once"}))
+	equal(t, "a change that gets one try goes to", c.Address(), good.URL)
 }
 
 func TestPagesHoldEachAlertOnce(t *testing.T) {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -190,4 +192,31 @@ func TestBeyondLoopbackIsTLSOnly(t *testing.T) {
 	if _, err := client.NewAPI(client.APIOptions{Addresses: []string{"http://example.invalid"}}); err == nil {
 		t.Error("the client would send its token unencrypted")
 	}
+}
+
+func TestSessionsAndTokensExpire(t *testing.T) {
+	data := t.TempDir()
+	equal(t, "write", access.WriteSetup(data, webtest.Token), nil)
+	synctest.Test(t, func(t *testing.T) {
+		server := must(web.Start(web.Options{Backend: webtest.NewBackend(catalog.Reference(1, 1)), Node: settings.Node{Data: data}}))
+		defer server.Close()
+		do := func(method, path, body, header, value string) *httptest.ResponseRecorder {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(method, path, strings.NewReader(body))
+			r.Header.Set(header, value)
+			server.Handler().ServeHTTP(w, r)
+			return w
+		}
+		post := func(path, body string) string {
+			return do("POST", api.Prefix+path, body, "Authorization", "Bearer "+webtest.Token).Body.String()
+		}
+		token := decode[api.Token](post("/tokens", fmt.Sprintf(`{"name":"brief","expires":%q}`, api.At(time.Now().Add(20*time.Hour))))).Secret
+		used, unused := decode[api.SignInLink](post("/session/link", "{}")), decode[api.SignInLink](post("/session/link", "{}"))
+		cookie, _, _ := strings.Cut(do("GET", used.Path, "", "Accept", "*/*").Header().Get("Set-Cookie"), ";")
+		for _, want := range [][2]int{{200, 200}, {401, 200}, {401, 401}} { // After 9, 18 and 27 hours.
+			time.Sleep(9 * time.Hour)
+			got := [2]int{do("GET", "/api/v1/node", "", "Cookie", cookie).Code, do("GET", "/api/v1/node", "", "Authorization", "Bearer "+token).Code}
+			equal(t, "session and token", got, want)
+		}
+		equal(t, "an old link", do("GET", unused.Path, "", "Accept", "*/*").Code, 401)
+	})
 }

@@ -163,7 +163,7 @@ func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	case errors.Is(err, ErrNotFound):
 		answer = notFound("%s", err)
 	case errors.Is(err, ErrConflict), errors.Is(err, ErrRefused):
-		answer = conflict("%s", err)
+		answer = conflict("%s", strings.TrimPrefix(err.Error(), ErrRefused.Error()+": "))
 	case errors.Is(err, ErrAtHQ):
 		answer = refusal(http.StatusConflict, api.CodeHQOnly, "%s", err)
 	default:

@@ -224,6 +224,9 @@ func TestSnapshotIsItsMembersUnion(t *testing.T) {
 	last := streams[m.Stream][len(streams[m.Stream])-1]
 	equal(t, "samples end where the gap begins", last.Time, m.After)
 
+	atFarm := must(webtest.Serve(t, backend, web.Options{Farm: 1}).Snapshot(t.Context(), "s1"))
+	equal(t, "the farm leaves a saved snapshot to headquarters", atFarm.AtHQ, true)
+
 	must(site.Review(t.Context(), "s1", api.ReviewRequest{Hold: new(true)}))
 	review := must(site.Review(t.Context(), "s1", api.ReviewRequest{Verdict: new("Real fault")}))
 	equal(t, "review", fmt.Sprint(review.Verdict, " ", review.Hold), "real fault true")

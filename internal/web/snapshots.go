@@ -229,9 +229,12 @@ func (s *Server) openSnapshot(c *call) (*api.Snapshot, *picture.Picture, error) 
 		out.State = api.Partial
 	}
 	union := picture.Union(scopes)
-	pic, err := s.survey(c, union)
-	if err != nil {
-		return nil, nil, err
+	var pic *picture.Picture
+	// A farm lets go of what headquarters has saved, and would list that as missing.
+	if s.hq != nil || out.States[api.Collecting] == len(members) {
+		if pic, err = s.survey(c, union); err != nil {
+			return nil, nil, err
+		}
 	}
 	out.Contents = contentsOf(union, pic)
 	out.Review, err = s.reviewOf(c, id)
