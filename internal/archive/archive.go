@@ -160,8 +160,8 @@ func (a *Archive) Close() error {
 }
 
 // Write applies a batch once, and returns its index when it is durable and can be read
-// here. ErrConflict and ErrFull mean that it was not applied. After any other error,
-// it may have been.
+// here. ErrConflict, ErrFull and ledger.ErrBusy mean that it was not applied. After
+// any other error, it may have been.
 func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 	for _, p := range b.Pieces {
 		if p.Piece.Span.Empty() {

@@ -190,7 +190,7 @@ func (c *caretaker) scrub() {
 		}
 		ids := slices.Collect(maps.Keys(rows))
 		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-		c.scrubPacks, c.scrubFrom = ids, []byte{}
+		c.scrubPacks, c.scrubFrom = ids, stateKey()
 	}
 	if len(c.scrubPacks) > 0 {
 		if row, err := c.row(c.scrubPacks[0]); err == nil {

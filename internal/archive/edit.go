@@ -29,6 +29,7 @@ type edit struct {
 	batch     *pebble.Batch // Indexed, so that it sees its own changes.
 	state     state
 	packBytes int
+	sizeHint  int // About how many bytes of records there will be.
 	rows      map[packID]*packRow
 	writes    []packWrite
 	freed     bool
@@ -137,7 +138,7 @@ func (e *edit) store(key, data []byte) place {
 	row := e.row(e.state.Pack)
 	at := place{Pack: e.state.Pack, Offset: row.Size, Size: recordOverhead + len(key) + len(data)}
 	if n := len(e.writes); n == 0 || e.writes[n-1].at.Pack != at.Pack {
-		e.writes = append(e.writes, packWrite{at: at})
+		e.writes = append(e.writes, packWrite{at: at, records: make([]byte, 0, e.sizeHint)})
 	}
 	w := &e.writes[len(e.writes)-1]
 	w.records = appendRecord(w.records, at.Pack, at.Offset, key, data)

@@ -45,12 +45,12 @@ func (m machine) Apply(index uint64, cmd []byte) {
 		if err := report.Unmarshal(cmd, &c); err != nil {
 			return err
 		}
-		return m.apply(index, &c)
+		return m.apply(index, &c, len(cmd))
 	})
 }
 
-func (a *Archive) apply(index uint64, c *command) error {
-	e := &edit{batch: a.index.db.NewIndexedBatch(), state: a.state, packBytes: a.cfg.packBytes, rows: map[packID]*packRow{}}
+func (a *Archive) apply(index uint64, c *command, size int) error {
+	e := &edit{batch: a.index.db.NewIndexedBatch(), state: a.state, packBytes: a.cfg.packBytes, sizeHint: size + size/8, rows: map[packID]*packRow{}}
 	defer e.batch.Close()
 	if e.run(index, c); e.err != nil {
 		a.index.damaged.Store(true)

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	cardEvery = time.Second
+	cardEvery   = time.Second
+	reviewEvery = cardEvery / 2
 	// silence is how long a connection may be quiet before it counts as dead.
 	silence = 3 * time.Second
 	// introduceWithin is how long a starting member waits for those who might know
@@ -24,6 +25,7 @@ type card struct {
 	Boot, BootSerial uint64
 	Fresh            bool // It has never belonged to a group, and may help to found one.
 	Join, Seeded     bool
+	Retired          bool
 	Ready, Slow      bool
 
 	YourBoot uint64 // The life that Verdict is about.
@@ -72,7 +74,7 @@ func (g *Group) cardFor(name string) card {
 	mine := card{
 		Name: g.cfg.Name, Addr: g.cfg.Peers[g.cfg.Name], Group: g.self.Group, ID: g.self.ID,
 		Boot: g.boot, BootSerial: g.bootSerial, Fresh: g.fresh(), Join: g.cfg.Join, Seeded: g.cfg.Seeded,
-		Ready: g.ready, Slow: !g.ready || time.Since(g.slowAt) < 5*time.Second,
+		Retired: g.removed, Ready: g.ready, Slow: !g.ready || time.Since(g.slowAt) < 5*time.Second,
 	}
 	if c := g.contacts[name]; c != nil {
 		mine.YourBoot, mine.Verdict, mine.Hearing = c.card.Boot, g.judge(c), c.recent()
@@ -91,6 +93,7 @@ func (g *Group) meet(theirs card, referred map[string]string) {
 		c = &contact{outdated: seen.Boot != theirs.Boot && seen.Serial > theirs.BootSerial}
 		g.contacts[theirs.Name] = c
 	}
+	news := c.card != theirs || !c.recent()
 	c.card, c.referred, c.heard = theirs, referred, time.Now()
 	if theirs.YourBoot == g.boot && !g.foreign(theirs) {
 		if l := g.links[theirs.Name]; l != nil && theirs.Hearing {
@@ -105,7 +108,9 @@ func (g *Group) meet(theirs card, referred map[string]string) {
 			g.removed = true
 		}
 	}
-	g.review()
+	if news {
+		g.review()
+	}
 }
 
 func (g *Group) rejoin(why string) {
@@ -132,11 +137,12 @@ func (g *Group) hear(from card, serial uint64, m *pb.Message) {
 	}
 }
 
-// review does what follows from the contacts. It runs on each tick and each card.
+// review does what follows from the contacts. It runs twice a second, and when a card has news.
 func (g *Group) review() {
 	if !g.saved {
 		return
 	}
+	g.reviewedAt = time.Now()
 	g.removed = g.removed || g.roster.Gone[g.self.ID] == retired
 	g.maybeFound()
 	g.maybeIntroduce()
@@ -148,7 +154,8 @@ func (g *Group) review() {
 
 // maybeIntroduce lets this member into Raft once the others have had their say.
 func (g *Group) maybeIntroduce() {
-	if g.introduced {
+	// An old log may be from before the group grew. Members that it doesn't list will call.
+	if g.introduced || g.bootSerial > 0 && g.roster.voters() == 1 && time.Since(g.began) < cardEvery+2*redialAfter {
 		return
 	}
 	for _, s := range g.roster.Seats {

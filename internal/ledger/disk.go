@@ -185,6 +185,7 @@ type logFile struct {
 	salt         uint32
 	size, synced int
 	last         record
+	buffer       []byte
 }
 
 func (f *logFile) write(w *write) error {
@@ -203,7 +204,10 @@ func (f *logFile) write(w *write) error {
 		f.file, err = durable.Replace(f.fs, f.path, data)
 		f.size = len(data)
 	} else {
-		data := appendFrame(nil, f.salt, f.synced, &r)
+		data := appendFrame(f.buffer[:0], f.salt, f.synced, &r)
+		if len(data) <= maxBatch {
+			f.buffer = data
+		}
 		if _, err = f.file.Write(data); err == nil && w.sync {
 			err = f.file.SyncData()
 		}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -48,7 +49,7 @@ func storm(c *cluster, rng *rand.Rand) {
 		if leader, _ := c.roles(); rng.IntN(3) == 0 && leader != nil {
 			n = leader
 		}
-		fault := rng.IntN(16)
+		fault := rng.IntN(17)
 		c.Logf("%v: fault %d on %s", time.Now().Format("04:05.000"), fault, n.name)
 		switch fault {
 		case 0:
@@ -82,6 +83,12 @@ func storm(c *cluster, rng *rand.Rand) {
 			old[n] = n.disk.Crash(nil)
 		case 11, 12:
 			c.heal()
+		case 13:
+			if other.group != nil {
+				ctx, cancel := context.WithTimeout(ctx, time.Duration(rng.IntN(1000))*time.Millisecond)
+				c.Logf("remove: %v", other.group.Remove(ctx, n.name))
+				cancel()
+			}
 		default:
 			if len(c.nodes) > 1 {
 				c.loseDisk(n, old[n], rng)
@@ -90,6 +97,7 @@ func storm(c *cluster, rng *rand.Rand) {
 		}
 	}
 	c.heal()
+	c.regroup()
 	stop()
 	clients.Wait()
 	c.settle()
@@ -113,10 +121,25 @@ func (c *cluster) heal() {
 	c.startAll()
 }
 
+// regroup waits until the group is whole, and adds retired machines again as their problem says to.
+func (c *cluster) regroup() {
+	time.Sleep(time.Second) // For a removal that is still on its way.
+	c.eventually(time.Minute, "the group is whole", func() bool {
+		for _, n := range c.nodes {
+			if strings.Contains(n.group.Problem(), "set join = true") {
+				n.crash(nil)
+				n.disk, n.join = memdisk.New(), true
+				n.start()
+			}
+		}
+		return c.whole()
+	})
+}
+
 // loseDisk empties, rewinds or damages one disk of a whole group: the limit of what is promised.
 func (c *cluster) loseDisk(n *node, old *memdisk.Disk, rng *rand.Rand) {
 	c.heal()
-	c.eventually(30*time.Second, "the group is whole", c.whole)
+	c.regroup()
 	n.crash(rng)
 	switch {
 	case old != nil:
@@ -134,7 +157,7 @@ func (c *cluster) loseDisk(n *node, old *memdisk.Disk, rng *rand.Rand) {
 		return
 	}
 	n.start()
-	time.Sleep(introduceWithin) // An old log is caught only by a member that saw the newer one.
+	time.Sleep(2 * introduceWithin) // An old log is caught only by a member that saw the newer one.
 }
 
 // use commits, proposes and reads. After a barrier, a member must have all that any had before.

@@ -175,6 +175,25 @@ func TestForgetfulMemberHasNoVote(t *testing.T) {
 	}
 }
 
+func TestOldLogFromBeforeTheGroupGrew(t *testing.T) {
+	running(t, 1, func(c *cluster) {
+		first := c.nodes[0]
+		old := first.disk.Crash(nil)
+		for range 2 {
+			n := c.add(maps.Clone(first.peers))
+			n.peers[n.name], n.join = n.addr, true
+			n.start()
+		}
+		c.settle()
+		first.commit(time.Second, "a")
+		first.crash(nil)
+		first.disk = old
+		first.start()
+		first.commit(5*time.Second, "b")
+		c.settle()
+	})
+}
+
 func TestOneOfTwoIsReplaced(t *testing.T) {
 	running(t, 2, func(c *cluster) {
 		for _, n := range c.nodes {

@@ -88,7 +88,7 @@ func (g *Group) applyChange(e *pb.Entry) {
 	for id := range g.roster.Gone {
 		delete(g.seen, id)
 	}
-	g.changedAt = time.Time{}
+	g.changedAt, g.reviewedAt = time.Time{}, time.Time{}
 	// A voter that forgot its promotion in a crash would never stand for election.
 	g.disk.sync = true
 	g.disk.wake.ring()

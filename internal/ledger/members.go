@@ -101,20 +101,20 @@ func (g *Group) proposeChange(c change) {
 }
 
 // standIn answers for the other of exactly two voters, once that one has come back
-// with a new identity. Otherwise the pair could never commit its replacement. It is
-// safe because every majority of two includes this member, which so has every entry.
+// with a new identity, or knows that it is retired. Otherwise the pair could never
+// record that. It is safe because every majority of two includes this member, which so has every entry.
 func (g *Group) standIn(m *pb.Message) bool {
 	s := g.roster.byID(m.GetTo())
 	if s == nil || !s.Voter || g.roster.voters() != 2 {
 		return false
 	}
 	c := g.contacts[s.Name]
-	if !c.recent() || c.card.ID == s.ID || g.foreign(c.card) || g.judge(c) != accepted {
+	if !c.recent() || c.card.ID == s.ID && !c.card.Retired || g.foreign(c.card) || g.judge(c) != accepted {
 		return false
 	}
 	for _, e := range g.entriesAfter(g.node.BasicStatus().Applied) {
 		if e.GetType() == pb.EntryConfChange {
-			if next := parseChange(e); next.Op == promote || next.Op == retire {
+			if next := parseChange(e); next.Op == promote || next.Op == retire && next.ID != s.ID {
 				return false // The voters may no longer be these two.
 			}
 		}

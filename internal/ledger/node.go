@@ -55,7 +55,7 @@ type life struct {
 	snapshotting  bool
 	snapshotDue   bool
 
-	changedAt, slowAt, yieldedAt time.Time
+	reviewedAt, changedAt, slowAt, yieldedAt time.Time
 }
 
 func random() uint64 { return rand.Uint64()>>1 | 1 }
@@ -223,7 +223,9 @@ func (g *Group) tick() {
 	if g.leads() && behind >= stuckAfter && time.Since(g.yieldedAt) > stuckAfter {
 		g.yield()
 	}
-	g.review()
+	if !g.ready || time.Since(g.reviewedAt) > reviewEvery-tick/2 {
+		g.review()
+	}
 }
 
 // yield hands the lead to the healthy voter that has the most.

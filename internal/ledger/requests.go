@@ -252,7 +252,9 @@ func (g *Group) release() {
 		if b.index == 0 || b.index > g.applied {
 			return false
 		}
-		g.ready = true
+		if !g.ready {
+			g.ready, g.reviewedAt = true, time.Time{} // The next tick tells the others.
+		}
 		b.done <- nil
 		return true
 	})

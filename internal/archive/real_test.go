@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -57,6 +58,18 @@ func TestBackupWithRealFilesAndSockets(t *testing.T) {
 		if err := holds(t.Context(), a, 1, 0, 2); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// testdata/v1 was written by format version 1: pieces 0 to 2 of turbine 1 in the index
+// and a pack, and 3 and 4 only in the ledger's log. Every later release must open it.
+func TestOpensFormatVersion1(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/v1")); err != nil {
+		t.Fatal(err)
+	}
+	if err := holds(t.Context(), realMachines(t, dir)[0], 1, 0, 5); err != nil {
+		t.Error(err)
 	}
 }
 
