@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -17,12 +18,12 @@ import (
 )
 
 type simFlags struct {
-	data, only, script, start string
-	edges                     []string
-	seed                      uint64
-	farm, turbines            int
-	allFast, stdin            bool
-	history, length           time.Duration
+	data, only, script, start, recording string
+	edges                                []string
+	seed                                 uint64
+	farm, turbines                       int
+	allFast, stdin                       bool
+	history, length                      time.Duration
 }
 
 func init() {
@@ -47,7 +48,10 @@ func init() {
 	flags.DurationVar(&f.history, "history", 0, "start this far in the past, such as 45s")
 	flags.StringVar(&f.start, "start", "", "start at this time, such as 2027-01-05T12:00:00Z")
 	flags.DurationVar(&f.length, "for", 0, "stop after this long")
+	flags.StringVar(&f.recording, "recording", "", "play this wide CSV file as the one turbine that --only names")
 	cmd.MarkFlagsMutuallyExclusive("history", "start")
+	cmd.MarkFlagsMutuallyExclusive("recording", "script")
+	cmd.MarkFlagsMutuallyExclusive("recording", "stdin")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cobra.CheckErr(cmd.MarkFlagRequired("edges"))
 	root.AddCommand(cmd)
@@ -83,6 +87,9 @@ func (f *simFlags) run(cmd *cobra.Command) error {
 	if options.Turbines, err = sim.ParseTurbines(f.only, f.turbines); err != nil {
 		return err
 	}
+	if f.recording != "" {
+		return f.play(ctx, options, out)
+	}
 	if options.Model, err = f.model(); err != nil {
 		return err
 	}
@@ -104,15 +111,41 @@ func (f *simFlags) run(cmd *cobra.Command) error {
 	if err := gateways.Run(ctx); err != nil {
 		return err
 	}
-	if cause := context.Cause(ctx); cmd.Context().Err() == nil && cause != ctx.Err() { //nolint:errorlint // Only a bare cancel is a clean end.
+	if cause := context.Cause(ctx); cmd.Context().Err() == nil && !errors.Is(cause, context.Canceled) {
 		return cause
 	}
 	return nil
 }
 
+func (f *simFlags) play(ctx context.Context, options sim.Options, out *json.Encoder) error {
+	if len(options.Turbines) != 1 {
+		return errors.New("--recording needs one turbine, such as --only 17")
+	}
+	file, err := os.Open(f.recording)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	options.Publish.Turbine = options.Turbines[0]
+	p, err := client.Publish(ctx, options.Publish)
+	if err != nil {
+		return err
+	}
+	played, err := sim.Play(ctx, p, file, options.Start)
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	if err := errors.Join(err, p.Close(ctx)); err != nil {
+		return fmt.Errorf("%s: %w", f.recording, err)
+	}
+	return out.Encode(played)
+}
+
 func (f *simFlags) model() (*sim.Model, error) {
 	if f.farm < 1 || f.turbines < 1 {
-		return nil, fmt.Errorf("--farm and --turbines count from 1")
+		return nil, errors.New("--farm and --turbines count from 1")
 	}
 	model, err := sim.New(f.seed, sim.Fleet(f.seed, f.farm, f.turbines, f.allFast))
 	if err != nil || f.script == "" {

@@ -142,6 +142,9 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(func() {
 		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log})
 	})
+	if err := e.startField(ctx); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
 	e.web, err = web.Start(web.Options{
 		Backend: backend{e}, Node: set.Node, Farm: set.Farm, Faults: set.Faults, FS: fs, Creds: opts.Creds, Listener: opts.Web, Log: opts.Log,
 	})

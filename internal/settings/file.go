@@ -97,9 +97,22 @@ func (e *Edge) validate() error {
 	case e.LinkMbps < 0, e.HoldMB != nil && *e.HoldMB < 0, e.OutboxMB != nil && *e.OutboxMB < 0:
 		return errors.New("link_mbps, hold_mb and outbox_mb cannot be below zero")
 	}
-	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest))
+	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest), e.validateField())
 	for _, addr := range e.HQ {
 		err = errors.Join(err, address("hq", addr))
+	}
+	return err
+}
+
+func (e *Edge) validateField() (err error) {
+	if e.LateMs < 0 || e.LateMs > 10_000 {
+		err = errors.New("late_ms must be from 0 to 10000")
+	}
+	if e.Influx != "" {
+		err = errors.Join(err, address("influx", e.Influx))
+	}
+	if e.MQTT != "" {
+		err = errors.Join(err, address("mqtt", e.MQTT))
 	}
 	return err
 }

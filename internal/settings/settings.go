@@ -32,6 +32,15 @@ type Edge struct {
 	HQ []string `toml:"hq"`
 	// Ingest is the host:port for gateways that speak the batch protocol.
 	Ingest string `toml:"ingest"`
+	// Influx and MQTT are the host:port for gateways that speak InfluxDB's line protocol
+	// and MQTT. Each is off unless set.
+	Influx string `toml:"influx,omitempty"`
+	MQTT   string `toml:"mqtt,omitempty"`
+	// FieldComponents are the components that those two protocols send, where the batch
+	// protocol sends the rest of the same turbines. It must be the same on every edge.
+	FieldComponents []string `toml:"field_components,omitempty"`
+	// LateMs is how long they wait for a sensor that lags its turbine. Zero takes 1000.
+	LateMs int `toml:"late_ms,omitempty"`
 	// LinkMbps caps the farm's use of its link. Zero takes what the link gives.
 	LinkMbps float64 `toml:"link_mbps,omitempty"`
 	// HoldMB and OutboxMB are disk budgets. Nil takes the default.

@@ -85,8 +85,9 @@ func (s *site) keep(readings ...reading) {
 
 // every calls tick ten times a second, with the time and a count.
 func every(d time.Duration, tick func(now sample.Time, n int)) {
+	next := sample.Now() / (100 * ms) * 100 * ms
 	for n := range int(d / (100 * time.Millisecond)) {
-		next := (sample.Now()/(100*ms) + 1) * 100 * ms
+		next += 100 * ms
 		time.Sleep(time.Duration(next - sample.Now()))
 		tick(next, n)
 	}
@@ -199,12 +200,11 @@ func TestANewHomeCarriesOnWithAcknowledgedSamplesAndTheSameNumbers(t *testing.T)
 				s.Hosts["edge-1"].Pause(true)
 				time.AfterFunc(50*time.Millisecond, func() { s.SetHome("edge-2") })
 				s.keep(at(oil, now-100*ms, 19), at(pressure, now, 3))
-				s.keep(at(oil, now+100*ms, 20.5), at(pressure, now+100*ms, 3))
 				return
 			}
 			s.keep(at(pressure, now, 3))
 		})
-		s.expect(oil, 41, 0)
+		s.expect(oil, 40, 0)
 		s.expect(inlet, 1, 0)
 		if rows := s.Points(1, inlet, 0); len(rows) != 5 || rows[4].Value != 4 {
 			s.Errorf("the last value was restated as %+v", rows)
@@ -219,6 +219,10 @@ func TestNoAcknowledgementWithoutASecondCopy(t *testing.T) {
 		r := at(oil, s.sealed()+100*ms, 61)
 		if _, err := s.try(s.Context(), r); err == nil {
 			s.Fatal("acknowledged")
+		}
+		s.SetHome("edge-2")
+		if _, err := s.try(s.Context(), r); err == nil {
+			s.Fatal("a new home acknowledged the resend")
 		}
 		s.HoldAcks(false)
 		s.keep(r)

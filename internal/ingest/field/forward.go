@@ -49,11 +49,18 @@ func (in *Inputs) write(ctx context.Context, m *message) (verdicts []verdict, er
 		if err == nil {
 			return verdicts, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !pause(ctx) {
 			return nil, err
-		case <-time.After(retryEvery):
 		}
+	}
+}
+
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryEvery):
+		return true
 	}
 }
 
@@ -61,17 +68,12 @@ func (in *Inputs) forward(ctx context.Context, name, addr string, m *message) ([
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A home that is paused or cut off never answers, but the farm soon names another.
-	go func() {
-		for ctx.Err() == nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(retryEvery):
-				if now, _ := in.Sink.Home(m.turbine); now != name {
-					cancel()
-				}
-			}
+	defer time.AfterFunc(retryEvery, func() {
+		defer cancel()
+		for now, _ := in.Sink.Home(m.turbine); now == name && pause(ctx); {
+			now, _ = in.Sink.Home(m.turbine)
 		}
-	}()
+	}).Stop()
 	conn, err := in.connTo(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -119,9 +121,10 @@ func (in *Inputs) release(addr string, conn net.Conn, works bool) {
 }
 
 func (in *Inputs) serveForwarded(conn net.Conn) {
+	var data []byte
 	for {
-		data, err := wire.ReadFrame(conn, nil, maxFrame)
-		if err != nil || len(data) < headerSize {
+		var err error
+		if data, err = wire.ReadFrame(conn, data, maxFrame); err != nil || len(data) < headerSize {
 			return
 		}
 		var answer reply

@@ -42,6 +42,7 @@ type home struct {
 type write struct {
 	*message
 	verdicts []verdict
+	err      error
 	needs    int // Batches acknowledged; -1 until flushed.
 	since    sample.Time
 	done     chan struct{}
@@ -76,7 +77,7 @@ func (in *Inputs) writeHere(ctx context.Context, m *message) ([]verdict, error) 
 	}
 	select {
 	case <-w.done:
-		return w.verdicts, nil
+		return w.verdicts, w.err
 	case <-h.ended:
 		return nil, h.err
 	}
@@ -107,9 +108,15 @@ func (h *home) run(ctx context.Context) error {
 		h.sent++
 		return session.Append(b)
 	}
+	// A resend adds no batch, and the last home may never have heard of a second copy. So
+	// nothing is acknowledged until the holders have answered this home once.
+	if err := send(&ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}, Note: q.numberingNote(), NoteUntil: q.sealed + noteMargin}); err != nil {
+		return err
+	}
 	timer := time.NewTimer(idleTick)
 	defer timer.Stop()
 	for flushed := (time.Time{}); ; {
+		due := false
 		select {
 		case <-ctx.Done():
 			return ingest.ErrNotReady
@@ -120,12 +127,19 @@ func (h *home) run(ctx context.Context) error {
 			}
 			w.since = sample.Now()
 			w.verdicts, h.waiting = q.take(w.message, w.since), append(h.waiting, w)
-			timer.Reset(flushEvery - time.Since(flushed))
-		case flushed = <-timer.C:
-			timer.Reset(idleTick)
+			wait := flushEvery - time.Since(flushed)
+			if due = wait <= 0; !due {
+				timer.Reset(wait)
+			}
+		case <-timer.C:
 			if err := h.refresh(q); err != nil {
 				return err
 			}
+			due = true
+		}
+		if due {
+			flushed = time.Now()
+			timer.Reset(idleTick)
 			if err := q.flush(sample.Now(), send); err != nil {
 				return err
 			}
@@ -135,9 +149,7 @@ func (h *home) run(ctx context.Context) error {
 				}
 			}
 		}
-		if err := h.answer(); err != nil {
-			return err
-		}
+		h.answer()
 	}
 }
 
@@ -157,17 +169,16 @@ func (h *home) refresh(q *sequencer) error {
 	return err
 }
 
-func (h *home) answer() error {
+func (h *home) answer() {
 	for len(h.waiting) > 0 {
 		w := h.waiting[0]
 		if w.needs < 0 || int64(w.needs) > h.acked.Load() {
-			if sample.Now()-w.since > ackWithin {
-				return errNoAck
+			if sample.Now()-w.since < ackWithin {
+				return
 			}
-			break
+			w.err = errNoAck
 		}
 		close(w.done)
 		h.waiting[0], h.waiting = nil, h.waiting[1:]
 	}
-	return nil
 }

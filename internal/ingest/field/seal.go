@@ -148,7 +148,7 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 			return fmt.Errorf("read the last home's note: %w", err)
 		}
 		q.clock.offset = n.Offset
-		if n.Sealed != 0 && n.Sealed >= q.sealed && (numbering == nil || n.Sealed <= numbering.Sealed) {
+		if n.Last != nil && n.Sealed >= q.sealed && (numbering == nil || n.Sealed <= numbering.Sealed) {
 			numbering = n
 		}
 	}

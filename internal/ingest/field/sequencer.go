@@ -146,7 +146,13 @@ func (q *sequencer) place(r *Reading, arrived sample.Time) verdict {
 			p.Time, p.Offset = floor+1, floor+1-r.Time
 		default:
 			at = sort.Search(at, func(i int) bool { return s.pending[i].Time >= p.Time })
-			if p.Time <= max(q.sealed, s.last.Time) || s.pending[at].Time == p.Time {
+			switch {
+			case p.Time <= max(q.sealed, s.last.Time):
+				return tooLate
+			case s.pending[at].Time != p.Time:
+			case math.Float64bits(s.pending[at].Value) == math.Float64bits(p.Value):
+				return resent
+			default:
 				return tooLate
 			}
 		}

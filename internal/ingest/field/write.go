@@ -145,6 +145,9 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	case w.count >= MaxReadings:
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
+		if n := len(p.readings); n == cap(p.readings) {
+			p.readings, p.places = slices.Grow(p.readings, 3*n+128), slices.Grow(p.places, 3*n+128)
+		}
 		r.Kind, r.Sensor = s.Kind, uint16(s.Index)
 		p.readings, p.places, w.count = append(p.readings, r), append(p.places, int32(place)), w.count+1
 	}
@@ -156,8 +159,12 @@ func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, er
 	verdicts := make([][]verdict, len(w.parts))
 	var writes sync.WaitGroup
 	for i, p := range w.parts {
-		if len(p.readings) > 0 {
-			writes.Go(func() { verdicts[i], p.failure = w.in.write(ctx, &p.message) })
+		switch write := func() { verdicts[i], p.failure = w.in.write(ctx, &p.message) }; {
+		case len(p.readings) == 0:
+		case i == len(w.parts)-1:
+			write()
+		default:
+			writes.Go(write)
 		}
 	}
 	writes.Wait()

@@ -61,10 +61,11 @@ func (m *jsonMessage) record(record []byte) error {
 	var values, value []byte
 	valueKind := jsonparser.NotExist
 	err := jsonparser.ObjectEach(record, func(key, text []byte, kind jsonparser.ValueType, _ int) (err error) {
-		switch ok := true; {
+		switch {
 		case string(key) == "time":
 			r.Time, err = parseTime(text, kind)
 		case string(key) == "quality":
+			var ok bool
 			if r.Quality, ok = field.ParseQuality(text); !ok {
 				err = fmt.Errorf("the quality must be good, uncertain or bad, not %.40q", text)
 			}

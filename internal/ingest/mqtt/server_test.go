@@ -136,8 +136,9 @@ func TestVersion3HearsOfErrorsOnATopic(t *testing.T) {
 
 func TestMosquittoPub(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("mosquitto_pub"); err != nil {
-		t.Skip("needs mosquitto_pub, from Debian's mosquitto-clients")
+	const program = "mosquitto_pub" //nolint:misspell // That is its name.
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skip("needs", program)
 	}
 	port, dir := start(t), t.TempDir()
 	must(t, port.Credentials.Save(dir))
@@ -149,7 +150,7 @@ func TestMosquittoPub(t *testing.T) {
 		{"-V", "mqttv311", "-q", "0", "--cert", trust.NodeFile(dir), "--key", trust.NodeFile(dir), "--tls-version", "tlsv1.2"},
 	} {
 		args = append(args, "-h", host, "-p", number, "--cafile", trust.AuthorityFile(dir), "-t", "windsnap/1/power", "-m", fmt.Sprint(i))
-		if out, err := exec.CommandContext(t.Context(), "mosquitto_pub", args...).CombinedOutput(); err != nil || len(out) > 0 {
+		if out, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); err != nil || len(out) > 0 {
 			t.Fatalf("%v: %v %s", args, err, out)
 		}
 	}

@@ -1,0 +1,75 @@
+package edge
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/ingest/field"
+	"github.com/windsnap/windsnap/internal/ingest/influx"
+	"github.com/windsnap/windsnap/internal/ingest/mqtt"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+// startField starts the sequencer, which any edge may be asked to run, and the servers
+// for line protocol and MQTT that the settings name.
+func (e *Edge) startField(ctx context.Context) error {
+	set := e.opts.Settings
+	inputs := field.Start(field.Options{
+		Name: e.name, Farm: set.Farm, Sink: sink{e}, Net: e.opts.Net, Token: e.gatewayTokens(),
+		Components: set.FieldComponents, Lateness: time.Duration(set.LateMs) * time.Millisecond, Counters: &e.counters, Log: e.opts.Log,
+	})
+	e.work.Go(func() {
+		<-ctx.Done()
+		inputs.Close()
+	})
+	for _, server := range []struct {
+		setting, addr string
+		serve         func(context.Context, net.Listener, *tls.Config, *field.Inputs)
+	}{{"influx", set.Influx, influx.Serve}, {"mqtt", set.MQTT, mqtt.Serve}} {
+		if server.addr == "" {
+			continue
+		}
+		l, err := net.Listen("tcp", server.addr)
+		if err != nil {
+			return fmt.Errorf("%s: %w", server.setting, err)
+		}
+		e.work.Go(func() { server.serve(ctx, l, field.TLS(e.opts.Creds), inputs) })
+	}
+	return nil
+}
+
+// gatewayTokens returns a look-up in the accounts that headquarters last sent.
+func (e *Edge) gatewayTokens() func(token string) (trust.Identity, bool) {
+	type decoded struct {
+		from  *report.Config
+		state *access.State
+	}
+	var latest atomic.Pointer[decoded]
+	return func(token string) (trust.Identity, bool) {
+		config, d := e.replica.config.Load(), latest.Load()
+		if config == nil {
+			return trust.Identity{}, false
+		}
+		if d == nil || d.from != config {
+			state, err := access.Decode(config.Access)
+			if err != nil {
+				return trust.Identity{}, false
+			}
+			d = &decoded{config, state}
+			latest.Store(d)
+		}
+		a := d.state.FindToken(token)
+		if a == nil || a.Role != api.Gateway || a.Expired(sample.Now()) {
+			return trust.Identity{}, false
+		}
+		return trust.Identity{Role: trust.Gateway, Farm: a.Farm, Name: a.Name, Turbines: a.Turbines}, true
+	}
+}
