@@ -18,8 +18,7 @@ const (
 	// overtime is how long after its story's end a run waits for records: the five minutes
 	// that are promised, and as long again for a partial record to fill.
 	overtime = 10 * time.Minute
-	// afterword is how long it waits for an alert that has not come, and for the farm's
-	// feed to show what headquarters has saved.
+	// afterword is how long it waits for the farm's feed to show what headquarters has saved.
 	afterword = 2 * time.Second
 	// picturesKept is how many pictures of a class go into the record.
 	picturesKept = 200
@@ -90,7 +89,6 @@ func (r *Run) alerts() []*record.Alert {
 }
 
 // awaitEnd returns when the story is over and its alerts have ended, or when overtime is.
-// An alert of a rule that the story does not script counts only if it came during the story.
 func (r *Run) awaitEnd(ctx context.Context) error {
 	end := r.Record.Time(r.Record.Story.Length)
 	for time.Since(end) < overtime {
@@ -101,7 +99,7 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 		if r.Observe != nil {
 			r.Observe(ctx, alerts)
 		}
-		if time.Now().After(end) && r.allEnded(ctx, alerts) {
+		if time.Now().After(end) && len(alerts) >= len(r.Record.Story.Alerts) && r.allEnded(ctx, alerts) {
 			return sleepUntil(ctx, time.Now().Add(afterword))
 		}
 	}
