@@ -10,7 +10,9 @@ import (
 	"errors"
 	"io"
 	"math"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -22,6 +24,8 @@ const Farm, Turbine = 1, 1
 
 // A batch has about batchCells cells, and at least fewestRows rows.
 const batchCells, fewestRows = 1 << 16, 64
+
+const mostWorkers = 8
 
 // Recording is an open file.
 type Recording struct {
@@ -40,7 +44,8 @@ type Recording struct {
 	clock   *table.Clock
 	columns []*column
 	batch   Batch
-	ahead   bool // batch has been read, and not yet returned.
+	cells   []string // The batch's text, by row and then column.
+	ahead   bool     // batch has been read, and not yet returned.
 	last    Row
 }
 
@@ -61,7 +66,7 @@ type column struct {
 	table.Column
 	index  int // In the file.
 	sensor catalog.Sensor
-	fault  error // From the first batch. It matters only if the column is read.
+	fault  error // It matters only if the column is read.
 
 	seq           uint64
 	times, values []byte
@@ -127,9 +132,7 @@ func (r *Recording) Next() (*Batch, error) {
 
 func (r *Recording) read() error {
 	rows := max(fewestRows, batchCells/len(r.table.Columns))
-	for _, c := range r.columns {
-		c.times, c.values = make([]byte, 0, 8*rows), make([]byte, 0, 8*rows)
-	}
+	r.cells = r.cells[:0]
 	for r.batch.Rows = r.batch.Rows[:0]; len(r.batch.Rows) < rows && r.table.Next(); {
 		t, err := r.clock.Time()
 		switch {
@@ -143,17 +146,41 @@ func (r *Recording) read() error {
 		r.last = Row{t, r.last.Number + 1, r.table.Line()}
 		r.batch.Rows = append(r.batch.Rows, r.last)
 		for _, c := range r.columns {
-			v, err := r.table.Number(c.index)
-			switch {
-			case err != nil && c.fault == nil:
-				c.fault = err
-			case err == nil && (!math.IsNaN(v) || r.table.Text(c.index) != ""):
-				c.times = binary.LittleEndian.AppendUint64(c.times, uint64(t))
-				c.values = binary.LittleEndian.AppendUint64(c.values, math.Float64bits(v))
-			}
+			r.cells = append(r.cells, r.table.Text(c.index))
 		}
 	}
+	// Turning text into numbers is most of the work, and columns don't depend on each other.
+	var workers sync.WaitGroup
+	n := min(len(r.columns), runtime.GOMAXPROCS(0), mostWorkers)
+	for worker := range n {
+		workers.Go(func() {
+			for i := worker * len(r.columns) / n; i < (worker+1)*len(r.columns)/n; i++ {
+				r.parse(i)
+			}
+		})
+	}
+	workers.Wait()
 	return r.table.Err()
+}
+
+// parse reads one column of the batch's cells.
+func (r *Recording) parse(i int) {
+	c, rows := r.columns[i], r.batch.Rows
+	times, values := make([]byte, 0, 8*len(rows)), make([]byte, 0, 8*len(rows))
+	for row := range rows {
+		cell := r.cells[row*len(r.columns)+i]
+		if cell == "" {
+			continue
+		}
+		v, fault := r.table.Parse(c.index, cell)
+		if fault != "" {
+			c.fault = &table.Error{Line: rows[row].Line, Column: c.Heading, Reason: fault}
+			break
+		}
+		times = binary.LittleEndian.AppendUint64(times, uint64(rows[row].Time))
+		values = binary.LittleEndian.AppendUint64(values, math.Float64bits(v))
+	}
+	c.times, c.values = times, values
 }
 
 func (c *column) run() sample.Run {

@@ -1,0 +1,3 @@
+module github.com/windsnap/windsnap/experiments/running-sum
+
+go 1.26
