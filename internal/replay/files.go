@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -74,7 +75,7 @@ func (j *Job) Run(ctx context.Context) error {
 			}
 		}
 		if time.Since(shown) >= progressEvery {
-			j.progress(in.n, sum)
+			j.progress(in.n.Load(), sum)
 			shown = time.Now()
 		}
 		return out.Flush()
@@ -109,11 +110,11 @@ func (j *Job) progress(read int64, sum Summary) {
 
 type counter struct {
 	io.Reader
-	n int64
+	n atomic.Int64
 }
 
 func (c *counter) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
-	c.n += int64(n)
+	c.n.Add(int64(n))
 	return n, err
 }

@@ -6,6 +6,7 @@
 package recording
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -43,9 +44,9 @@ type Recording struct {
 	table   *table.Reader
 	clock   *table.Clock
 	columns []*column
-	batch   Batch
-	cells   []string // The batch's text, by row and then column.
-	ahead   bool     // batch has been read, and not yet returned.
+	rows    []Row      // Of the batch that Next will return.
+	cells   []string   // The batch's text, by row and then column.
+	ready   chan error // Says that this batch has been read.
 	last    Row
 }
 
@@ -56,7 +57,7 @@ type Row struct {
 	Line   int // In the file, from 1.
 }
 
-// Batch is some consecutive rows. Its runs' bytes never change; the rest is reused.
+// Batch is some consecutive rows. It never changes.
 type Batch struct {
 	Rows []Row
 	Runs []sample.Run // At most one for each sensor, in float64.
@@ -79,7 +80,7 @@ func Open(in io.Reader, fleet *catalog.Catalog, o table.Options) (*Recording, er
 	if err != nil {
 		return nil, err
 	}
-	r := &Recording{table: t, clock: t.Clock(), ahead: true}
+	r := &Recording{table: t, clock: t.Clock(), ready: make(chan error, 1)}
 	for i, c := range t.Columns {
 		switch {
 		case c.Name == "" || r.clock.Has(i):
@@ -95,10 +96,11 @@ func Open(in io.Reader, fleet *catalog.Catalog, o table.Options) (*Recording, er
 	if err := r.read(); err != nil {
 		return nil, err
 	}
-	if len(r.batch.Rows) == 0 || len(r.columns) == 0 {
+	if len(r.rows) == 0 || len(r.columns) == 0 {
 		return nil, errors.New("the recording has no samples: it needs a column of times, and a column of numbers for each sensor")
 	}
-	r.Start, r.Absolute, r.Catalog = r.batch.Rows[0].Time, r.clock.Absolute, describe(r.columns, fleet)
+	r.Start, r.Absolute, r.Catalog = r.rows[0].Time, r.clock.Absolute, describe(r.columns, fleet)
+	r.ready <- nil
 	return r, nil
 }
 
@@ -108,32 +110,32 @@ func (r *Recording) Select(wanted func(sample.KindID) bool) {
 	r.columns = slices.DeleteFunc(r.columns, func(c *column) bool { return !wanted(c.sensor.Kind) })
 }
 
-// Next returns the next rows, or io.EOF.
+// Next returns the next rows, or io.EOF. It then reads one batch ahead in the
+// background.
 func (r *Recording) Next() (*Batch, error) {
-	if !r.ahead {
-		if err := r.read(); err != nil {
-			return nil, err
-		}
+	err := <-r.ready
+	if err == nil && len(r.rows) == 0 {
+		err = io.EOF
 	}
-	r.ahead, r.batch.Runs = false, r.batch.Runs[:0]
-	if len(r.batch.Rows) == 0 {
-		return nil, io.EOF
-	}
+	b := &Batch{Rows: r.rows}
 	for _, c := range r.columns {
-		if c.fault != nil {
-			return nil, c.fault
-		}
 		if run := c.run(); run.Count > 0 {
-			r.batch.Runs, c.seq = append(r.batch.Runs, run), c.seq+uint64(run.Count)
+			b.Runs, c.seq = append(b.Runs, run), c.seq+uint64(run.Count)
 		}
+		err = cmp.Or(err, c.fault)
 	}
-	return &r.batch, nil
+	if err != nil {
+		r.ready <- err
+		return nil, err
+	}
+	go func() { r.ready <- r.read() }()
+	return b, nil
 }
 
 func (r *Recording) read() error {
 	rows := max(fewestRows, batchCells/len(r.table.Columns))
 	r.cells = r.cells[:0]
-	for r.batch.Rows = r.batch.Rows[:0]; len(r.batch.Rows) < rows && r.table.Next(); {
+	for r.rows = make([]Row, 0, rows); len(r.rows) < rows && r.table.Next(); {
 		t, err := r.clock.Time()
 		switch {
 		case err != nil:
@@ -144,7 +146,7 @@ func (r *Recording) read() error {
 			return r.table.Errorf(r.clock.Columns[0], "the time is earlier than on line %d: sort the rows from oldest to newest", r.last.Line)
 		}
 		r.last = Row{t, r.last.Number + 1, r.table.Line()}
-		r.batch.Rows = append(r.batch.Rows, r.last)
+		r.rows = append(r.rows, r.last)
 		for _, c := range r.columns {
 			r.cells = append(r.cells, r.table.Text(c.index))
 		}
@@ -165,7 +167,7 @@ func (r *Recording) read() error {
 
 // parse reads one column of the batch's cells.
 func (r *Recording) parse(i int) {
-	c, rows := r.columns[i], r.batch.Rows
+	c, rows := r.columns[i], r.rows
 	times, values := make([]byte, 0, 8*len(rows)), make([]byte, 0, 8*len(rows))
 	for row := range rows {
 		cell := r.cells[row*len(r.columns)+i]
