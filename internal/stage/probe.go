@@ -197,9 +197,9 @@ func (t *Task) probeTest(out []report.Probe, i, turbine int) []report.Probe {
 		case test.Check == plan.Stuck:
 			p.Value, p.Note = m.value, "unchanged for "+spell(m.at-m.changed)
 		case d.holds[timer].on:
-			p.Value, p.Note = m.value, "true for "+spell(m.at-d.holds[timer].since)
+			p.Value, p.Note = m.value, "beyond the limit for "+spell(m.at-d.holds[timer].since)
 		default:
-			p.Value, p.Note = m.value, "false"
+			p.Value, p.Note = m.value, "not met"
 		}
 		out = append(out, p)
 	}
