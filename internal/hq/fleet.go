@@ -114,7 +114,7 @@ func (h *HQ) explain(farm int) (report.Reason, string) {
 		return picture.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s.", farm, clock(record.LastContact))
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Farm %d has not sent the samples yet.", farm)
+	fmt.Fprintf(&text, "The samples have not come from farm %d yet.", farm)
 	if backlog := record.Health.BacklogBytes; backlog >= 1e6 {
 		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)
 	}
@@ -122,6 +122,9 @@ func (h *HQ) explain(farm int) (report.Reason, string) {
 		if edge.State == "down" {
 			fmt.Fprintf(&text, " Its edge machine %s has been down since %s.", edge.Name, clock(edge.Since))
 		}
+	}
+	for _, problem := range h.archive.Status().Problems {
+		fmt.Fprintf(&text, " At headquarters, %s.", problem)
 	}
 	return picture.NotArrived, text.String()
 }

@@ -154,6 +154,7 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 // startAfresh drops all that was built by following the archive.
 func (h *HQ) startAfresh() {
 	h.load()
+	h.feed.Break()
 	if j := h.judge.Load(); j != nil {
 		j.Skipped()
 	}

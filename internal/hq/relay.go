@@ -150,33 +150,36 @@ func origins(config *report.Config, farm int) map[int][]int {
 
 // dropSettled deletes the cuts of which the farm has sent everything, and returns the others.
 func (s *session) dropSettled(cat *catalog.Catalog, records []index.Record[report.Cut]) ([]index.Record[report.Cut], error) {
-	var wanted sample.Spans
-	for _, record := range records {
-		for _, part := range record.Value.Parts {
-			wanted = wanted.Add(part.Span)
-		}
-	}
-	haves, err := s.archive.Have(s.farm, wanted)
-	if err != nil {
-		return nil, err
-	}
-	settled := map[sample.Group]sample.Spans{}
-	for _, have := range haves {
-		settled[have.Group] = have.Spans
-	}
 	var b archive.Batch
 	var left []index.Record[report.Cut]
 	for _, record := range records {
-		if slices.ContainsFunc(record.Value.Parts, func(part plan.Part) bool {
-			return slices.ContainsFunc(part.Groups(cat), func(g sample.Group) bool { return !settled[g].Covers(part.Span) })
-		}) {
+		switch settled, err := s.settled(cat, record.Value); {
+		case err != nil:
+			return nil, err
+		case settled:
+			b.If, b.Delete = append(b.If, record.Unchanged()), append(b.Delete, record.Key)
+		default:
 			left = append(left, record)
-			continue
 		}
-		b.If, b.Delete = append(b.If, record.Unchanged()), append(b.Delete, record.Key)
 	}
 	if err := s.write(s.ctx, &b); !errors.Is(err, archive.ErrConflict) {
 		return left, err
 	}
 	return records, nil // One of them has just grown.
+}
+
+func (s *session) settled(cat *catalog.Catalog, cut *report.Cut) (bool, error) {
+	for _, part := range cut.Parts {
+		for _, g := range part.Groups(cat) {
+			heads, err := s.archive.Heads(s.farm, g, part.Span)
+			var have sample.Spans
+			for i := range heads {
+				have = have.Union(heads[i].Settled())
+			}
+			if !have.Covers(part.Span) {
+				return false, err
+			}
+		}
+	}
+	return true, nil
 }

@@ -70,7 +70,6 @@ func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
 	}); err != nil {
 		return err
 	}
-	old := sample.Span{To: cutoff}
 	var sheetsKept sample.Spans
 	for _, spans := range s.kept {
 		for _, span := range spans {
@@ -79,6 +78,8 @@ func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
 	}
 	var b archive.Batch
 	for farm, deleted := range s.deleted {
+		// Later samples may be a backlog whose alerts are only now arriving.
+		old := sample.Span{To: min(cutoff, deleted[len(deleted)-1].To+sheetSlack)}
 		for _, free := range s.kept[farm].Holes(old) {
 			if !deleted.Meets(free) {
 				continue

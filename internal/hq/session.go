@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,6 +26,9 @@ const (
 	workBudget = 16 << 20
 	// messageCost is what a message counts for besides its bytes.
 	messageCost = 4 << 10
+	// fullPatience is how long a connection stays after the disk had no room for its
+	// pieces. Alerts, which have room kept for them, get through meanwhile.
+	fullPatience = 30 * time.Second
 )
 
 var errReplaced = errors.New("the farm has a newer connection")
@@ -127,8 +131,11 @@ func (s *session) receive() error {
 			return err
 		}
 		s.work.Go(func() {
-			defer budget.Release(cost)
-			if err := s.handle(data); err != nil {
+			err := s.handle(data)
+			if budget.Release(cost); errors.Is(err, archive.ErrFull) {
+				sleep(s.ctx, fullPatience)
+			}
+			if err != nil {
 				s.end(err)
 			}
 		})

@@ -21,6 +21,7 @@ type Feed struct {
 	mu   sync.Mutex
 	ring []*event // Event n is at n % feedSize.
 	next uint64
+	from uint64        // The first event after the last Break.
 	wake chan struct{} // Closed by the next event; nil while nobody waits.
 }
 
@@ -42,17 +43,8 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	add := func(changed bool, kind string) {
-		if !changed {
-			return
-		}
-		if len(f.ring) < feedSize {
-			f.ring = append(f.ring, nil)
-		}
-		f.ring[f.next%feedSize] = &event{kind: kind, alert: after}
-		f.next++
-		if f.wake != nil {
-			close(f.wake)
-			f.wake = nil
+		if changed {
+			f.push(&event{kind: kind, alert: after})
 		}
 	}
 	add(before == nil, api.EventRaised)
@@ -66,6 +58,27 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	add(after.saved() && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 
+// Break says that changes have been missed. Every listener has to start again, and
+// then has the alerts restated.
+func (f *Feed) Break() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.push(nil)
+	f.from = f.next
+}
+
+func (f *Feed) push(e *event) {
+	if len(f.ring) < feedSize {
+		f.ring = append(f.ring, nil)
+	}
+	f.ring[f.next%feedSize] = e
+	f.next++
+	if f.wake != nil {
+		close(f.wake)
+		f.wake = nil
+	}
+}
+
 func (a *Alert) saved() bool { return a.state() == api.Partial || a.state() == api.Complete }
 
 // read returns up to limit events from number n on or, if there are none, a
@@ -73,7 +86,7 @@ func (a *Alert) saved() bool { return a.state() == api.Partial || a.state() == a
 func (f *Feed) read(n uint64, limit int) ([]*event, <-chan struct{}, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.next-n > feedSize {
+	if n < f.from || f.next-n > feedSize {
 		return nil, nil, false
 	}
 	if n == f.next {
@@ -97,7 +110,7 @@ func (f *Feed) seek(cursor string) (uint64, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	number, ours := strings.CutPrefix(cursor, f.name+"-")
-	if n, err := strconv.ParseUint(number, 10, 64); ours && err == nil && n <= f.next && f.next-n <= feedSize {
+	if n, err := strconv.ParseUint(number, 10, 64); ours && err == nil && f.from <= n && n <= f.next && f.next-n <= feedSize {
 		return n, true
 	}
 	return f.next, false

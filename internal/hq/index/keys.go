@@ -20,8 +20,8 @@ type Table byte
 const (
 	Alerts   Table = 'a' // id: Row.
 	Lists    Table = 'l' // term, time, id: the facts that never change.
-	Sheets   Table = 's' // end of its span, digest: picture.Sheet.
-	Deriveds Table = 'd' // alert id, digest: picture.Derived.
+	Sheets   Table = 's' // end of its span, digest: a Blob of a picture.Sheet.
+	Deriveds Table = 'd' // alert id, digest: a Blob of a picture.Derived.
 	Reviews  Table = 'v' // snapshot: web.Review.
 	Cuts     Table = 'x' // farm, cut id: report.Cut.
 	Shelves  Table = 'h' // shelf id: report.Shelf.

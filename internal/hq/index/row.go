@@ -2,12 +2,13 @@ package index
 
 import (
 	"bytes"
-	"encoding/binary"
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
@@ -66,23 +67,15 @@ func (v *Revision) Findings(from Reader, parts int) (picture.Findings, error) {
 	for i := range found.Sheets {
 		found.Sheets[i] = &picture.Sheet{}
 		if i < len(v.Sheets) && len(v.Sheets[i]) > 0 {
-			if found.Sheets[i], err = need[picture.Sheet](from, v.Sheets[i]); err != nil {
+			if found.Sheets[i], err = getBlob[picture.Sheet](from, v.Sheets[i]); err != nil {
 				return found, err
 			}
 		}
 	}
 	if v.Derived != nil {
-		found.Derived, err = need[picture.Derived](from, v.Derived)
+		found.Derived, err = getBlob[picture.Derived](from, v.Derived)
 	}
 	return found, err
-}
-
-func need[T any](from Reader, key []byte) (*T, error) {
-	record, err := Get[T](from, key)
-	if err == nil && record.Value == nil {
-		err = archive.ErrDamaged
-	}
-	return record.Value, err
 }
 
 // GetRow reads an alert's row.
@@ -126,115 +119,32 @@ type Change struct {
 	After  Record[Row]
 }
 
-// Changes finds the rows that PutRow set in a batch.
+// Changes finds the rows that PutRow set in a batch. Every later batch waits for
+// this, so it decodes many rows on several processors.
 func Changes(b *archive.Batch) ([]Change, error) {
+	const rowsPerProcessor = 32
 	var out []Change
+	var befores [][]byte
 	conditions := b.If // In the same order as the rows.
 	for _, pair := range b.Set {
-		if Table(pair.Key[0]) != Alerts {
-			continue
+		if Table(pair.Key[0]) == Alerts {
+			conditions = conditions[slices.IndexFunc(conditions, func(c archive.Condition) bool { return bytes.Equal(c.Key, pair.Key) }):]
+			out, befores = append(out, Change{After: Record[Row]{Key: pair.Key, Raw: pair.Value}}), append(befores, conditions[0].Value)
 		}
-		after, err := Decode[Row](pair.Key, pair.Value)
-		if err != nil {
-			return nil, err
-		}
-		var before Record[Row]
-		conditions = conditions[slices.IndexFunc(conditions, func(c archive.Condition) bool { return bytes.Equal(c.Key, pair.Key) }):]
-		if !conditions[0].Absent {
-			if before, err = Decode[Row](pair.Key, conditions[0].Value); err != nil {
-				return nil, err
+	}
+	decode := func(from int) (err error) {
+		for i := from; err == nil && i < min(from+rowsPerProcessor, len(out)); i++ {
+			c := &out[i]
+			if c.After, err = Decode[Row](c.After.Key, c.After.Raw); err == nil && len(befores[i]) > 0 {
+				c.Before = &Row{}
+				err = report.Unmarshal(befores[i], c.Before)
 			}
 		}
-		out = append(out, Change{before.Value, after})
+		return err
 	}
-	return out, nil
-}
-
-// Term names a list of alerts in order of time.
-type Term struct {
-	kind byte
-	a, b int
-	name string
-}
-
-// The lists that take no argument.
-var (
-	Every = Term{kind: '*'}
-	// Open lists the rows that are Open, which includes all that have no record yet.
-	Open     = Term{kind: 'o'}
-	partial  = Term{kind: 'p'}
-	active   = Term{kind: 'a'}
-	acked    = Term{kind: 'k'}
-	unacked  = Term{kind: 'u'}
-	shelved  = Term{kind: 'h'}
-	severe   = Term{kind: '2'}
-	critical = Term{kind: '3'}
-)
-
-// WithActions lists a farm's rows that have Actions.
-func WithActions(farm int) Term { return Term{kind: 'x', a: farm} }
-
-func ofFarm(farm int) Term           { return Term{kind: 'f', a: farm} }
-func ofTurbine(turbine int) Term     { return Term{kind: 't', a: turbine} }
-func ofRule(rule int) Term           { return Term{kind: 'r', a: rule} }
-func ofFarmRule(farm, rule int) Term { return Term{kind: 'b', a: farm, b: rule} }
-func ofSnapshot(id string) Term      { return Term{kind: 's', a: len(id), name: id} }
-
-func (t Term) prefix() []byte {
-	key := append(make([]byte, 0, 24+len(t.name)), byte(Lists), t.kind)
-	return append(binary.AppendUvarint(binary.AppendUvarint(key, uint64(t.a)), uint64(t.b)), t.name...)
-}
-
-func (t Term) key(at web.Position) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(t.prefix(), uint64(at.Time)), uint64(at.ID))
-}
-
-func positionOf(key []byte) web.Position {
-	tail := key[len(key)-16:]
-	return web.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: report.AlertID(binary.BigEndian.Uint64(tail[8:]))}
-}
-
-// terms names the lists that hold a row.
-func terms(r *Row) []Term {
-	if r == nil {
-		return nil
+	var others errgroup.Group
+	for from := rowsPerProcessor; from < len(out); from += rowsPerProcessor {
+		others.Go(func() error { return decode(from) })
 	}
-	a := r.View()
-	out := append(make([]Term, 0, 12), Every, ofFarm(a.Farm), ofTurbine(a.Key.Turbine), ofRule(a.Rule), ofFarmRule(a.Farm, a.Rule), ofSnapshot(a.Snapshot))
-	add := func(in bool, t Term) {
-		if in {
-			out = append(out, t)
-		}
-	}
-	add(r.Open, Open)
-	add(a.State == report.Partial, partial)
-	add(a.Cleared == 0, active)
-	add(a.Ack != nil, acked)
-	add(a.Ack == nil, unacked)
-	add(a.Shelved, shelved)
-	add(a.Severity >= plan.Alert, severe)
-	add(a.Severity >= plan.Critical, critical)
-	add(len(r.Actions) > 0, WithActions(a.Farm))
-	return out
-}
-
-// facts is the value of a list's entry: farm, turbine, rule and severity.
-type facts [4]int
-
-func factsOf(a *report.Alert) facts { return facts{a.Farm, a.Key.Turbine, a.Rule, int(a.Severity)} }
-
-func (f facts) encode() []byte {
-	out := make([]byte, 0, 8)
-	for _, n := range f {
-		out = binary.AppendUvarint(out, uint64(n))
-	}
-	return out
-}
-
-func decodeFacts(data []byte) (f facts) {
-	for i := range f {
-		n, size := binary.Uvarint(data)
-		f[i], data = int(n), data[max(size, 0):]
-	}
-	return f
+	return out, errors.Join(decode(0), others.Wait())
 }

@@ -1,14 +1,12 @@
 package judge
 
 import (
-	"crypto/sha256"
 	"slices"
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -17,19 +15,9 @@ const deriveTogether = 16
 
 // derived is an alert's recomputed steps.
 type derived struct {
-	version int  // The job's derivedVersion.
-	whole   bool // Nothing is missing, so it is final.
-	blob         // Without its Value once that is stored.
-}
-
-// blob is a stored record whose key ends in a digest of its value, so that storing
-// it again changes nothing.
-type blob archive.Pair
-
-func newBlob(table index.Table, number uint64, record any) blob {
-	value := report.Pack(record)
-	sum := sha256.Sum256(value)
-	return blob{Key: append(table.Key(number), sum[:16]...), Value: value}
+	version    int  // The job's derivedVersion.
+	whole      bool // Nothing is missing, so it is final.
+	index.Blob      // Without its Value once that is stored.
 }
 
 // derive recomputes the steps of jobs. Those with the same causes decode them once.
@@ -59,24 +47,23 @@ func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
 	j.start("recompute a rule's steps", func() error {
 		// What must wait for other streams is stored now, so that it takes no memory
 		// meanwhile. The rest saves a write by going with its record.
-		var batch archive.Batch
+		var ahead []index.Blob
 		if err := j.compute(func() error {
 			for i, result := range results {
 				d, err := picture.Derive(&scopes[i], sheet, causes.read)
 				if err != nil {
 					return err
 				}
-				result.whole, result.blob = len(d.Missing) == 0, newBlob(index.Deriveds, uint64(jobs[i].id), d)
+				result.whole, result.Blob = len(d.Missing) == 0, index.NewBlob(index.Deriveds, uint64(jobs[i].id), d)
 				if early[i] {
-					batch.Set, result.Value = append(batch.Set, archive.Pair(result.blob)), nil
+					ahead, result.Value = append(ahead, result.Blob), nil
 				}
 			}
 			return nil
-		}); err != nil || len(batch.Set) == 0 {
+		}); err != nil {
 			return err
 		}
-		_, err := j.Archive.Write(j.ctx, &batch)
-		return err
+		return j.store(&archive.Batch{}, ahead)
 	}, func(ok bool) {
 		for i, job := range jobs {
 			if ok {

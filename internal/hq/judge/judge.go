@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,8 +30,8 @@ import (
 const (
 	// maxBehind is how many rows and pieces may wait. A judge that is further behind starts afresh.
 	maxBehind = 1 << 20
-	// retryAfter is the pause after the archive fails.
-	retryAfter = 250 * time.Millisecond
+	// The pause after the archive fails grows by retryAfter with each failure in a row, up to longestRetry.
+	retryAfter, longestRetry = 100 * time.Millisecond, 5 * time.Second
 	// grain is what waking times are rounded up to, which bounds how often all alerts are scanned.
 	grain = 250 * sample.Millisecond
 )
@@ -59,10 +60,11 @@ type Judge struct {
 	behind int
 	wake   chan struct{}
 
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	workers sync.WaitGroup
-	source  picture.Source
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	workers  sync.WaitGroup
+	failures atomic.Int64
+	source   picture.Source
 
 	jobs      map[report.AlertID]*job
 	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
@@ -203,10 +205,12 @@ func (j *Judge) round(now sample.Time) sample.Time {
 func (j *Judge) start(what string, work func() error, done func(ok bool)) {
 	j.workers.Go(func() {
 		err := work()
-		if err != nil && !errors.Is(err, archive.ErrConflict) && j.ctx.Err() == nil {
+		if err == nil {
+			j.failures.Store(0)
+		} else if !errors.Is(err, archive.ErrConflict) && j.ctx.Err() == nil {
 			j.Log.Warn("could not "+what+"; trying again", "error", err)
 			select {
-			case <-time.After(retryAfter):
+			case <-time.After(min(time.Duration(j.failures.Add(1))*retryAfter, longestRetry)):
 			case <-j.ctx.Done():
 			}
 		}

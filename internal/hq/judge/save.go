@@ -2,6 +2,7 @@ package judge
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 
@@ -23,14 +24,14 @@ type record struct {
 	version  int
 	row      index.Record[index.Row]
 	revision index.Revision
-	sheets   []func() blob // Nil for an empty sheet.
-	derived  []byte        // Unless it is stored already.
+	sheets   []func() index.Blob // Nil for an empty sheet.
+	derived  []byte              // Unless it is stored already.
 	givenUp  bool
 }
 
 // save writes the jobs' records, in several batches at once.
 func (j *Judge) save(jobs []*job, now sample.Time) {
-	sheets := map[*block]func() blob{}
+	sheets := map[*block]func() index.Blob{}
 	var records []record
 	size := 0
 	for i, job := range jobs {
@@ -50,10 +51,10 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 			}
 			if sheets[b] == nil {
 				sheet, end := j.explained(b), uint64(b.part.Span.To)
-				sheets[b] = sync.OnceValue(func() blob { return newBlob(index.Sheets, end, sheet) })
+				sheets[b] = sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, sheet) })
 			}
 			if r.sheets == nil {
-				r.sheets = make([]func() blob, len(job.blocks))
+				r.sheets = make([]func() index.Blob, len(job.blocks))
 			}
 			r.sheets[part] = sheets[b]
 		}
@@ -69,9 +70,9 @@ func (j *Judge) write(records []record) {
 	j.start("save snapshot records", func() error {
 		var batch archive.Batch
 		var revised []*index.Row
-		stored := map[string]bool{}
+		blobs := map[string]index.Blob{}
 		for i := range records {
-			if row := records[i].addTo(&batch, stored); row != nil {
+			if row := records[i].addTo(&batch, blobs); row != nil {
 				revised = append(revised, row)
 			}
 		}
@@ -79,8 +80,7 @@ func (j *Judge) write(records []record) {
 			return nil
 		}
 		j.Saving(&batch, revised)
-		_, err := j.Archive.Write(j.ctx, &batch)
-		return err
+		return j.store(&batch, slices.Collect(maps.Values(blobs)))
 	}, func(ok bool) {
 		for _, r := range records {
 			if ok {
@@ -93,11 +93,33 @@ func (j *Judge) write(records []record) {
 	})
 }
 
-// addTo adds the record to a batch, and returns the alert's row if it has a new revision.
-func (r *record) addTo(batch *archive.Batch, stored map[string]bool) *index.Row {
-	var blobs []blob
+// store writes blobs and then a batch that may refer to them. Those that fit go in the batch itself.
+func (j *Judge) store(batch *archive.Batch, blobs []index.Blob) error {
+	var parts []archive.Pair
+	size := 0
+	for _, b := range blobs {
+		for _, part := range b.Parts() {
+			if size > batchBytes {
+				if _, err := j.Archive.Write(j.ctx, &archive.Batch{Set: parts}); err != nil {
+					return err
+				}
+				parts, size = nil, 0
+			}
+			parts, size = append(parts, part), size+len(part.Value)
+		}
+	}
+	if batch.Set = append(batch.Set, parts...); len(batch.Set) == 0 {
+		return nil
+	}
+	_, err := j.Archive.Write(j.ctx, batch)
+	return err
+}
+
+// addTo adds the record to a batch and its blobs to needed, and returns the alert's row if it has a new revision.
+func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob) *index.Row {
+	var blobs []index.Blob
 	for _, encode := range r.sheets {
-		var sheet blob
+		var sheet index.Blob
 		if encode != nil {
 			sheet = encode()
 			blobs = append(blobs, sheet)
@@ -114,12 +136,10 @@ func (r *record) addTo(batch *archive.Batch, stored map[string]bool) *index.Row 
 		return nil
 	}
 	if r.derived != nil {
-		blobs = append(blobs, blob{Key: r.revision.Derived, Value: r.derived})
+		blobs = append(blobs, index.Blob{Key: r.revision.Derived, Value: r.derived})
 	}
 	for _, b := range blobs {
-		if !stored[string(b.Key)] {
-			stored[string(b.Key)], batch.Set = true, append(batch.Set, archive.Pair(b))
-		}
+		needed[string(b.Key)] = b
 	}
 	row.Revisions = append(slices.Clip(row.Revisions), r.revision)
 	index.PutRow(batch, r.row, &row)

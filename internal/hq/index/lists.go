@@ -1,0 +1,99 @@
+package index
+
+import (
+	"encoding/binary"
+
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// Term names a list of alerts in order of time.
+type Term struct {
+	kind byte
+	a, b int
+	name string
+}
+
+// The lists that take no argument.
+var (
+	Every = Term{kind: '*'}
+	// Open lists the rows that are Open, which includes all that have no record yet.
+	Open     = Term{kind: 'o'}
+	partial  = Term{kind: 'p'}
+	active   = Term{kind: 'a'}
+	acked    = Term{kind: 'k'}
+	unacked  = Term{kind: 'u'}
+	shelved  = Term{kind: 'h'}
+	severe   = Term{kind: '2'}
+	critical = Term{kind: '3'}
+)
+
+// WithActions lists a farm's rows that have Actions.
+func WithActions(farm int) Term { return Term{kind: 'x', a: farm} }
+
+func ofFarm(farm int) Term           { return Term{kind: 'f', a: farm} }
+func ofTurbine(turbine int) Term     { return Term{kind: 't', a: turbine} }
+func ofRule(rule int) Term           { return Term{kind: 'r', a: rule} }
+func ofFarmRule(farm, rule int) Term { return Term{kind: 'b', a: farm, b: rule} }
+func ofSnapshot(id string) Term      { return Term{kind: 's', a: len(id), name: id} }
+
+func (t Term) prefix() []byte {
+	key := append(make([]byte, 0, 24+len(t.name)), byte(Lists), t.kind)
+	return append(binary.AppendUvarint(binary.AppendUvarint(key, uint64(t.a)), uint64(t.b)), t.name...)
+}
+
+func (t Term) key(at web.Position) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(t.prefix(), uint64(at.Time)), uint64(at.ID))
+}
+
+func positionOf(key []byte) web.Position {
+	tail := key[len(key)-16:]
+	return web.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: report.AlertID(binary.BigEndian.Uint64(tail[8:]))}
+}
+
+// terms names the lists that hold a row.
+func terms(r *Row) []Term {
+	if r == nil {
+		return nil
+	}
+	a := r.View()
+	out := append(make([]Term, 0, 12), Every, ofFarm(a.Farm), ofTurbine(a.Key.Turbine), ofRule(a.Rule), ofFarmRule(a.Farm, a.Rule), ofSnapshot(a.Snapshot))
+	add := func(in bool, t Term) {
+		if in {
+			out = append(out, t)
+		}
+	}
+	add(r.Open, Open)
+	add(a.State == report.Partial, partial)
+	add(a.Cleared == 0, active)
+	add(a.Ack != nil, acked)
+	add(a.Ack == nil, unacked)
+	add(a.Shelved, shelved)
+	add(a.Severity >= plan.Alert, severe)
+	add(a.Severity >= plan.Critical, critical)
+	add(len(r.Actions) > 0, WithActions(a.Farm))
+	return out
+}
+
+// facts is the value of a list's entry: farm, turbine, rule and severity.
+type facts [4]int
+
+func factsOf(a *report.Alert) facts { return facts{a.Farm, a.Key.Turbine, a.Rule, int(a.Severity)} }
+
+func (f facts) encode() []byte {
+	out := make([]byte, 0, 8)
+	for _, n := range f {
+		out = binary.AppendUvarint(out, uint64(n))
+	}
+	return out
+}
+
+func decodeFacts(data []byte) (f facts) {
+	for i := range f {
+		n, size := binary.Uvarint(data)
+		f[i], data = int(n), data[max(size, 0):]
+	}
+	return f
+}
