@@ -21,9 +21,6 @@ const Prefix = "/api/v1"
 // Time is an instant in nanoseconds since the Unix epoch. Zero means "not yet".
 type Time int64
 
-// timeLayout has a fixed width, so that instants sort as text.
-const timeLayout = "2006-01-02T15:04:05.000000000Z"
-
 // At converts a clock reading.
 func At(t time.Time) Time { return Time(t.UnixNano()) }
 
@@ -31,12 +28,21 @@ func At(t time.Time) Time { return Time(t.UnixNano()) }
 func (t Time) UTC() time.Time { return time.Unix(0, int64(t)).UTC() }
 
 // String gives the instant as JSON has it.
-func (t Time) String() string { return t.UTC().Format(timeLayout) }
+func (t Time) String() string { return string(t.append(nil)) }
+
+// append always writes nine decimals, so that instants sort as text. It adds them
+// itself because package time is quick only for its own RFC 3339 layouts.
+func (t Time) append(dst []byte) []byte {
+	utc := t.UTC()
+	dst = utc.AppendFormat(dst, time.RFC3339)
+	dot := len(dst) - 1
+	dst = strconv.AppendInt(dst[:dot], 1e9+int64(utc.Nanosecond()), 10)
+	dst[dot] = '.'
+	return append(dst, 'Z')
+}
 
 // MarshalText writes RFC 3339 in UTC, to the nanosecond.
-func (t Time) MarshalText() ([]byte, error) {
-	return t.UTC().AppendFormat(make([]byte, 0, len(timeLayout)), timeLayout), nil
-}
+func (t Time) MarshalText() ([]byte, error) { return t.append(make([]byte, 0, 32)), nil }
 
 // UnmarshalText reads RFC 3339 with any zone and any number of decimals.
 func (t *Time) UnmarshalText(text []byte) error {

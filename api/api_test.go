@@ -45,12 +45,14 @@ func TestTimeBeyondInt64IsRefused(t *testing.T) {
 
 func TestWords(t *testing.T) {
 	for got, want := range map[string]string{
-		Count(1, "turbine"):                    "1 turbine",
-		Count(1260, "turbine"):                 "1,260 turbines",
-		Count(-107000000, ""):                  "-107,000,000",
-		Numbered("turbine", []int{1, 2, 3, 7}): "turbines 1-3, 7",
-		Float(float32(96.2)).String():          "96.2",
-		Float(2500000).String():                "2500000",
+		Count(1, "turbine"):                      "1 turbine",
+		Count(1260, "turbine"):                   "1,260 turbines",
+		Count(-107000000, ""):                    "-107,000,000",
+		Numbered("turbine", []int{1, 2, 3, 7}):   "turbines 1-3, 7",
+		Float(float32(96.2)).String():            "96.2",
+		Time(1_800_000_000_000_000_100).String(): "2027-01-15T08:00:00.000000100Z",
+		Time(-1).String():                        "1969-12-31T23:59:59.999999999Z",
+		Float(2500000).String():                  "2500000",
 	} {
 		if got != want {
 			t.Errorf("got %q, want %q", got, want)

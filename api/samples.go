@@ -99,7 +99,7 @@ func (s *Sample) AppendJSON(b []byte) []byte {
 	b = s.Stream.append(append(b, `{"stream":"`...))
 	b = strconv.AppendUint(append(b, `","incarnation":`...), uint64(s.Incarnation), 10)
 	b = strconv.AppendUint(append(b, `,"seq":"`...), s.Seq, 10)
-	b = s.Time.UTC().AppendFormat(append(b, `","time":"`...), timeLayout)
+	b = s.Time.append(append(b, `","time":"`...))
 	b = strconv.AppendInt(append(b, `","source_ns":"`...), s.Source, 10)
 	b = strconv.AppendInt(append(b, `","offset_ns":"`...), s.Offset, 10)
 	b = s.Value.AppendJSON(append(b, `","value":`...))
