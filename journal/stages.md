@@ -1,0 +1,90 @@
+# Stages that can be recomputed
+
+All figures come from one 32-thread AMD EPYC machine that was busy with other work (load average 35 to 210).
+Repeats of one benchmark differ by up to 2x, so old and new builds were run alternately.
+
+## The problem
+
+Derived samples don't cross the link. An edge sends a checksum, and headquarters recomputes the window from its causes.
+A failover also rebuilds a task from replayed input. So an output's bits and sequence number may depend only on a bounded
+stretch of input: not on where the task started, how input was batched, or the architecture.
+
+## Summing a window
+
+`experiments/running-sum` sums noisy 100 ms panes, restarts half way, and compares bits.
+
+| Method | Outputs that differ after a restart | ns an output, 10 s window | 10 min window |
+|---|---:|---:|---:|
+| Running sum: add the new pane, subtract the old | 100% | 3.2 | 1.5 |
+| Sum every pane afresh | 0 | 97 | 5,100 |
+| Blocks aligned to absolute time: the last block's tail plus this one's head | 0 | 14 | 6.7 |
+
+We use blocks. They also serve `max` and `min`, which can't be subtracted. `std dev` joins (count, mean, squared distances)
+and not sums of squares; a script checks a spread of 0.001 on 900,000.
+
+Go may fuse a multiply and an add, and package math's sine would then differ too. Every product has an explicit conversion, and
+directions use our own short series. The package's arm64 assembly has 33 multiplies and no fused one, and a pinned checksum passes with
+`GOAMD64=v3`, which fuses. It has not been run on arm64.
+
+## When a step gives an output
+
+These were weighed on paper; only the last was built.
+
+- *At each input sample's time.* Exact, but a merged stream's sequence number would be a count since the task's start. For `minus`, borrowing the input's numbers
+  leaves a gap wherever the task skipped input that the snapshot has.
+- *Every 100 ms.* Numbers follow from time, but `take lowest | ... for 100 ms` would be off by up to its whole hold.
+- *On a grid that suits the rule.* A tested `take` or `minus` gives an output every 10 ms or faster. If two samples still fall between outputs, the more extreme stands for its sensor.
+
+The price is that `take` on 10 Hz data repeats each value ten times, and that an alert's time is rounded up to the grid.
+
+## What unknown does
+
+- **A full window** needs input at both ends. Needing it throughout would blind a one-hour mean for an hour after a 4 s dropout.
+  The cost is an echo: the output is unknown again while the window's start crosses a gap. The check reads 3 s before the window, so `Reach` grew by that much.
+- **A merge goes on without a silent member**, or one broken probe would blind a farm for good. That would make a stalled gateway look like a loss of
+  20 MW, so `change` straight after a total is unknown unless the same members were missing at both ends.
+  A limit on a total, and a change with a `rolling` between, have no such guard. `take highest` can clear because its hot probe died.
+- **`N times in`** ends when the count falls below N. Ending 10 s after the last excursion would raise a new alert for each later start of the same pump.
+
+Timers depend on samples alone, and episodes sit on top. That is what lets a restarted task take episodes from the ledger and warm only its timers.
+
+## Speed
+
+`go test ./internal/stage -run xxx -bench Tick`, on one thread. No case allocates once running.
+
+| Rule | M samples/s | Each 100 ms `Advance` | MB a turbine |
+|---|---:|---:|---:|
+| `all sensors`, `rolling mean 10s`, 100 Hz, decoding and adding a row at a time | 76 to 105 | | 5.9 |
+| The same, summing each float32 column in a register and joining panes in bulk | 105 to 201 (median 145) | | 5.9 |
+| `all sensors`, a raw limit, 100 Hz | 156 to 194 | | 0.4 |
+| The gearbox rule | | 0.38 to 0.48 µs | 0.016 |
+| A limit on one 10 Hz sensor | | 0.12 to 0.15 µs | 0.004 |
+| `take lowest` of three 100 Hz sensors | | 1.6 to 2.0 µs | 0.04 |
+| `take total` of 90 turbines, then `change` | | 23 to 30 µs | 0.002 |
+
+The guess before measuring was 300 M samples/s for the first row. It left out the work for each key and tick, which the profile put at a third of the time.
+
+Replay, with a 10 s mean on every column, on three public recordings repeated to 9 to 26 M samples, in M samples/s of wall time:
+
+| | 72 columns, 4 digits | 8 columns, 17 digits | 112 columns, 17 digits |
+|---|---:|---:|---:|
+| One thread | 4.3 to 5.3 | 2.3 to 2.7 | 2.6 to 2.8 |
+| Columns parsed in parallel | 6.3 | 3.9 | 4.1 |
+| And the next batch read while the stages run | 10 to 12 | 5.5 to 5.6 | 5.9 to 7.7 |
+
+Parsing numbers was about half of the time, and the stages a fifth. The process stays near 60 MB. The files were not gzipped.
+
+## What the tests found
+
+The reference evaluator recomputes each step and event from whole lists of samples. It shares an author, a model, with the stages, so it
+catches slips and not a misreading of the language. Of 4,000 random rules, 4 disagreed, and the reference was at fault: it did not look at a group
+again when one member came back from a gap.
+
+To see whether the tests can fail, we broke the code on purpose:
+
+| Fault | Of the 60 default seeds, failing |
+|---|---:|
+| A gate that closes 100 ms late | 22 |
+| `Reach` without its 3 s | 10 |
+| `WarmUp` without the timers | 4 |
+| A window that stays "full" across an idle jump | 0; a script catches it |
