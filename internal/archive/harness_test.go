@@ -70,6 +70,7 @@ func (c *cluster) must(err error) {
 }
 
 func (n *node) open() (err error) {
+	n.disk.Slow(0) // Open would wait for a stuck disk.
 	n.host = n.c.world.Host(n.addr, trust.Identity{Role: trust.HQ, Name: n.name})
 	n.Archive, err = Open(Config{
 		Name: n.name, Peers: n.c.peers, Dir: testDir, FS: n.disk, Net: n.host, logBytes: 16 << 10, packBytes: 8 << 10,

@@ -128,6 +128,7 @@ func (c *cluster) startAll() {
 }
 
 func (n *node) open() error {
+	n.disk.Slow(0) // Open would wait for a stuck disk.
 	n.host = n.c.world.Host(n.addr, trust.Identity{Role: trust.Edge, Farm: 1, Name: n.name})
 	machine := &list{c: n.c}
 	level := slog.LevelInfo

@@ -132,7 +132,6 @@ func TestOpenReplaysAndLogStaysFlat(t *testing.T) {
 		}
 		n.group.mu.Unlock()
 		n.group.Close()
-		n.disk.Slow(time.Hour)
 		if n.start(); len(n.applied()) != 1000 {
 			c.Errorf("Open replayed %d commands", len(n.applied()))
 		}
