@@ -254,6 +254,9 @@ func (a *Archive) Status() Status {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s.PieceBytes, s.MissingBytes, s.Repaired = a.state.PieceBytes, a.missing, a.repaired
+	if a.missing > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d MB of samples are yet to be copied from the other machines; keep those running", (a.missing+1<<20-1)>>20))
+	}
 	for _, topic := range slices.Sorted(maps.Keys(a.problems)) {
 		s.Problems = append(s.Problems, a.problems[topic])
 	}
