@@ -1,11 +1,83 @@
-// Package codec turns the runs of one group into few bytes and back, bit for bit.
+// Package codec turns the runs of one group into few bytes and back, bit for bit,
+// whatever the values: NaNs, infinities and negative zeros too.
+//
+// It finds the grid that a sensor's values lie on (decimal places, significant digits
+// or a converter's steps), predicts each value from the sensor's past and from its
+// neighbours, and range-codes the error. A block needs nothing else to be decoded.
+// Equal input gives equal bytes on every architecture: the package uses only exactly
+// rounded arithmetic, and converts every product before adding it, so that none is fused.
 package codec
 
-import "github.com/windsnap/windsnap/internal/squeeze"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/squeeze"
+)
+
+// A block's first byte is its format.
+const (
+	formatZstd    = 1 // The runs as they are, for what defeats the model.
+	formatModeled = 2
+
+	maxValues = 1 << 25
+)
+
+var errMalformed = errors.New("malformed block of samples")
 
 // Encode compresses encoded runs of one kind, in which each sensor's times rise.
-func Encode(runs []byte) []byte { return squeeze.Encode(nil, runs) }
+func Encode(runs []byte) []byte {
+	plain := squeeze.Encode([]byte{formatZstd}, runs)
+	kind, tables := tabulate(runs)
+	c, models := newWriter([]byte{formatModeled}), &tableModels{room: maxValues}
+	c.once(int64(kind))
+	c.once(int64(len(tables)))
+	for _, t := range tables {
+		if !c.table(models, t) {
+			return plain
+		}
+	}
+	if modeled := c.finish(); len(modeled) < len(plain) {
+		return modeled
+	}
+	return plain
+}
 
-// Decode returns encoded runs that hold the same samples as were encoded. They may
-// be divided into runs differently.
-func Decode(data []byte) ([]byte, error) { return squeeze.Decode(nil, data) }
+// Decode returns encoded runs that hold the same samples as were encoded. They may be
+// divided into runs differently.
+func Decode(data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return nil, errMalformed
+	}
+	switch data[0] {
+	case formatZstd:
+		return decodeZstd(data[1:])
+	case formatModeled:
+		return decodeModeled(data[1:])
+	}
+	return nil, fmt.Errorf("a block of samples has format %d, which is from a later release or damaged", data[0])
+}
+
+func decodeZstd(data []byte) ([]byte, error) {
+	runs, err := squeeze.Decode(nil, data)
+	var r sample.Run
+	for size, rest := 0, runs; err == nil && len(rest) > 0; rest = rest[size:] {
+		size, err = r.Parse(rest)
+	}
+	return runs, err
+}
+
+func decodeModeled(data []byte) ([]byte, error) {
+	c, models := newReader(data), &tableModels{room: maxValues}
+	kind, tables := sample.KindID(c.once(0)), c.once(0)
+	var runs []byte
+	for range tables {
+		var t table
+		if !c.table(models, &t) {
+			return nil, errMalformed
+		}
+		runs = t.appendRuns(runs, kind)
+	}
+	return runs, nil
+}

@@ -1,0 +1,229 @@
+package codec
+
+import (
+	"math"
+	"slices"
+)
+
+// chooser picks the style of each column of a table. Only the encoder has one, so
+// nothing here is part of the format.
+type chooser struct {
+	*columns
+	all       [][]int64
+	done      int
+	pooled    moments // Of the columns so far.
+	positions []float64
+	terms     [termLags][]float64
+}
+
+func (ch *chooser) choose(index int) style {
+	column, s := ch.all[index], ch.style
+	ch.done++
+	ch.chooseGrid(&s, index)
+	typical, repeats := ch.typicalChange(column)
+	// A size that is nearly right isn't worth correcting in a short column.
+	size := min(max(int(math.Round(4*log2(typical))), -1400), 1400)
+	if off := float64(size-s.size) / 4; ch.done == 1 || float64(off*off*float64(min(len(column), 12))) > 6 {
+		s.size = size
+	}
+	refitted := ch.choosePredictor(&s, len(column)*(len(ch.all)-index))
+	if refitted || ch.done&(ch.done-1) == 0 || s.grid != ch.style.grid || s.repeats || repeats > 0.6 {
+		ch.chooseErrors(&s, column, repeats)
+	}
+	return s
+}
+
+// chooseGrid keeps the last column's grid if it fits, and fills positions.
+func (ch *chooser) chooseGrid(s *style, index int) {
+	column := ch.all[index]
+	if ch.done > 1 && s.grid.even() && ch.place(s, column) {
+		return
+	}
+	// Like sensors share a grid, which a short column can't show alone.
+	values := slices.Clone(column)
+	for _, next := range ch.all[index+1:] {
+		if len(values) >= surveyed/4 {
+			break
+		}
+		values = append(values, next...)
+	}
+	s.grid = newSurvey(values, ch.wide).findGrid(s.grid, len(values))
+	ch.place(s, column)
+}
+
+// place fills positions. It reports whether the column is exactly on the grid, and
+// shows no sign of a coarser one.
+func (ch *chooser) place(s *style, column []int64) bool {
+	g := &s.grid
+	ch.positions, s.inexact = ch.positions[:0], false
+	var last float64
+	neighbours := len(column) < 50
+	for _, stored := range column {
+		v, ok := valueOf(stored, ch.wide)
+		position := last
+		switch {
+		case !ok:
+			s.inexact = true
+		case g.even():
+			point := g.point(v)
+			position, s.inexact = float64(point), s.inexact || g.stored(g.indexAt(point), ch.wide) != stored
+			neighbours = neighbours || math.Abs(position-last) == 1
+		default:
+			position, s.inexact = v, s.inexact || g.stored(g.index(v), ch.wide) != stored
+		}
+		ch.positions, last = append(ch.positions, position), position
+	}
+	return !s.inexact && neighbours
+}
+
+// typicalChange returns the mean size of a change, leaving out jumps, and the share of
+// rows that repeat the last.
+func (ch *chooser) typicalChange(column []int64) (typical, repeats float64) {
+	typical = math.Inf(1)
+	for range 3 {
+		var sum, count float64
+		limit := float64(6 * typical)
+		for i, x := range ch.positions[1:] {
+			if change := math.Abs(x - ch.positions[i]); change <= limit && change > 0 {
+				sum, count = sum+change, count+1
+			}
+		}
+		if count == 0 {
+			typical = 1
+			break
+		}
+		typical = sum / count
+	}
+	for i, v := range column[1:] {
+		if v == column[i] {
+			repeats++
+		}
+	}
+	return max(typical, 1e-100), repeats / float64(len(column)-1)
+}
+
+// choosePredictor keeps the last column's predictor, or sends one fitted to this column
+// or to all so far, whichever is cheapest. left is the number of values still to code.
+func (ch *chooser) choosePredictor(s *style, left int) (refitted bool) {
+	rows := len(ch.positions)
+	changes, size := make([]float64, maxLags+rows), quarters(s.size)
+	if ch.terms[termSlow] == nil {
+		ch.terms[termSlow], ch.terms[termFast] = make([]float64, rows), make([]float64, rows)
+	}
+	at := newLevel(ch.positions[0])
+	for i, x := range ch.positions {
+		ch.terms[termSlow][i], ch.terms[termFast][i] = (at.slow-at.last)/size, (at.fast-at.last)/size
+		if change := (x - at.last) / size; math.Abs(change) > jump {
+			at, ch.terms[termSlow][i], ch.terms[termFast][i] = newLevel(x), 0, 0
+		} else if i > 0 {
+			changes[maxLags+i] = change
+			at.add(x)
+		}
+	}
+	lags := min(maxLags, max(rows/40, 2))
+	terms := ch.terms
+	if len(ch.surprises) > 0 {
+		terms[termCommon], terms[termEarlier] = ch.common[1:], ch.common[:rows]
+	}
+	s.partners = [2]int{}
+	if rows >= 200 && len(ch.surprises) > 0 {
+		alone := measure(changes, &[termLags][]float64{terms[termSlow], terms[termFast]}, min(lags, 4)).fit()
+		s.partners = ch.findPartners(&alone, changes)
+		for i, back := range s.partners {
+			terms[termPartner+i] = ch.partner(back)
+		}
+	}
+	own := measure(changes, &terms, lags)
+	ch.pooled.add(own)
+
+	cost := func(p *predictor) float64 {
+		c := &coder{mode: counting, width: math.MaxUint64}
+		c.predictor(*p)
+		return c.bits + 3
+	}
+	partnerCost := func(p *predictor) float64 {
+		return float64(log2(float64(min(len(ch.surprises), maxPartner)+1)) * float64(min(max(p.weights[termPartner], -p.weights[termPartner]), 1)))
+	}
+	kept := s.predictor
+	if ch.done&(ch.done-1) == 0 {
+		if p := ch.pooled.fit(); ch.pooled.bits(&p, float64(left))+cost(&p) < ch.pooled.bits(&kept, float64(left)) && ch.pooled.rows >= 20 {
+			s.predictor = p
+		}
+	}
+	if rows >= 40 {
+		p := own.fit()
+		if own.bits(&p, own.rows)+float64(1.3*cost(&p))+partnerCost(&p) < own.bits(&s.predictor, own.rows)+partnerCost(&s.predictor) {
+			s.predictor = p
+		}
+	}
+	return s.predictor != kept
+}
+
+// findPartners returns the two earlier columns whose surprises best explain what a
+// column's own past does not.
+func (ch *chooser) findPartners(alone *predictor, changes []float64) (partners [2]int) {
+	weights := alone.floats()
+	errs := make([]float64, min(len(ch.positions), 1200))
+	for i := range errs {
+		errs[i] = changes[maxLags+i] - float64(weights[termSlow]*ch.terms[termSlow][i]) - float64(weights[termFast]*ch.terms[termFast][i])
+		for lag := 1; lag <= alone.terms-termLags; lag++ {
+			errs[i] -= float64(weights[termLags+lag-1] * changes[maxLags+i-lag])
+		}
+	}
+	reach := min(len(ch.surprises), maxPartner)
+	if len(ch.all) > maxPartner {
+		reach = min(reach, 8) // So many sensors are alike, and the common term serves them.
+	}
+	for n := range partners {
+		var best, slope float64
+		for back := 1; back <= reach; back++ {
+			other := ch.partner(back)[:len(errs)]
+			both, alone := dot(errs, other), dot(other, other)+1e-9
+			if explained := both * both / alone; explained > best && back != partners[0] {
+				best, slope, partners[n] = explained, both/alone, back
+			}
+		}
+		for i, v := range ch.partner(partners[n])[:len(errs)] {
+			errs[i] -= float64(slope * v)
+		}
+	}
+	return partners
+}
+
+// chooseErrors tries the ways to code errors on the start of the column, one choice at a time.
+func (ch *chooser) chooseErrors(s *style, column []int64, repeats float64) {
+	trial := slices.Clone(column[:min(len(column), 1200)])
+	surprise := make([]float64, len(trial))
+	cost := func(candidate style) float64 {
+		copied := *ch.columns
+		copied.style, copied.cache = candidate, nil
+		c := &coder{mode: counting, width: math.MaxUint64}
+		copied.codeRows(c, trial, surprise)
+		return c.bits
+	}
+	least := cost(*s) - 6
+	try := func(change func(*style)) bool {
+		candidate := *s
+		if change(&candidate); candidate.bell < 0 || candidate.bell >= len(bells) || candidate.memory < 0 || candidate.memory >= len(memories) {
+			return false
+		}
+		bits := cost(candidate)
+		if !(bits < least) {
+			return false
+		}
+		*s, least = candidate, bits
+		return true
+	}
+	if repeats > 0.05 || s.repeats {
+		try(func(s *style) { s.repeats = !s.repeats })
+	}
+	if len(trial) < 30 {
+		return
+	}
+	for _, step := range []int{1, -1} {
+		for try(func(s *style) { s.bell += step }) {
+		}
+		for try(func(s *style) { s.memory += step }) {
+		}
+	}
+}

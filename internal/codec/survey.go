@@ -1,0 +1,225 @@
+package codec
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+)
+
+const surveyed = 600 // Distinct values that a search for the grid looks at.
+
+// survey is some of a sensor's values, from which the encoder finds its grid.
+type survey struct {
+	wide   bool
+	stored []int64 // Distinct and rising.
+	values []float64
+}
+
+func newSurvey(stored []int64, wide bool) *survey {
+	s := &survey{wide: wide}
+	distinct := slices.Compact(slices.Sorted(slices.Values(stored[:min(len(stored), 8*surveyed)])))
+	// Thinning keeps neighbours together: the smallest differences show the step.
+	const together = 20
+	for i, b := range distinct {
+		if v, ok := valueOf(b, wide); ok && i/together%(len(distinct)/surveyed+1) == 0 {
+			s.stored, s.values = append(s.stored, b), append(s.values, v)
+		}
+	}
+	return s
+}
+
+// cost estimates the bits that the surveyed values take on a grid, up to a constant.
+func (s *survey) cost(g grid) float64 {
+	c := &coder{mode: counting, width: math.MaxUint64}
+	var slips, flaws sizes
+	for i, v := range s.values {
+		index, spacing := g.index(v), g.spacing(max(math.Abs(v), (s.values[len(s.values)-1]-s.values[0])/64))
+		if g.even() {
+			c.number(&slips, index-g.indexAt(g.point(v)))
+			if g.whole {
+				spacing = float64(spacing * g.step)
+			} else {
+				spacing = g.step
+			}
+		}
+		c.number(&flaws, s.stored[i]-g.stored(index, s.wide))
+		c.bits -= log2(spacing)
+	}
+	return c.bits
+}
+
+func gridCost(g grid) float64 {
+	c := &coder{mode: counting, width: math.MaxUint64}
+	c.grid(g)
+	return c.bits
+}
+
+// findGrid returns the cheapest grid that it can find for rows values, starting from
+// one that costs nothing to name.
+func (s *survey) findGrid(known grid, rows int) grid {
+	if len(s.values) == 0 {
+		return known
+	}
+	weight := float64(rows) / float64(len(s.values))
+	best, least := known, float64(s.cost(known)*weight)
+	try := func(g grid) {
+		if cost := float64(s.cost(g)*weight) + gridCost(g); cost < least {
+			best, least = g, cost
+		}
+	}
+	lattices := s.lattices()
+	for _, l := range lattices {
+		if l.notation == places {
+			try(s.multiples(l))
+		} else {
+			try(grid{lattice: l})
+		}
+	}
+	for _, l := range []lattice{best.lattice, lattices[0]} {
+		if step, origin, through0, ok := s.converter(l); ok {
+			for _, bits := range []int{3, 8, 12, 16, 20, 23, 27, 32, 40, 52} {
+				try(grid{lattice: l, step: trimmed(through0, bits)})
+				short := trimmed(step, bits)
+				at := s.values[len(s.values)/2] // The origin makes up for the step's error around here.
+				origin := origin + float64(math.Round((at-origin)/step)*(step-short))
+				unit := float64(trimmed(l.spacing(math.Abs(at)), 0) / 64)
+				try(grid{lattice: l, step: short, origin: float64(math.Round(math.Remainder(origin, short)/unit) * unit)})
+			}
+		}
+		if best.lattice == lattices[0] {
+			break
+		}
+	}
+	return best
+}
+
+// trimmed rounds v to some bits after its first.
+func trimmed(v float64, bits int) float64 {
+	drop := uint64(1) << (52 - bits)
+	return math.Float64frombits((math.Float64bits(v) + drop/2) &^ (drop - 1))
+}
+
+// lattices returns the notations that the values may have been written in, a binary one first.
+func (s *survey) lattices() []lattice {
+	var exact, near int
+	for _, v := range s.values {
+		switch single := float64(float32(v)); {
+		case single == v:
+			exact++
+		case math.Abs(single-v) < float64(math.Abs(v)*1e-14):
+			near++
+		}
+	}
+	base := lattice{}
+	if 10*(exact+near) >= 9*len(s.values) {
+		base = lattice{notation: binary32, single: s.wide, printed: near > 0}
+	}
+	var placeCounts, digitCounts []int
+	var text []byte
+	for i := 0; i < len(s.values); i += len(s.values)/100 + 1 {
+		if base.notation == binary32 {
+			text = strconv.AppendFloat(text[:0], math.Abs(float64(float32(s.values[i]))), 'e', -1, 32)
+		} else {
+			text = strconv.AppendFloat(text[:0], math.Abs(s.values[i]), 'e', 12, 64) // Short of any last-digit noise.
+		}
+		mantissa, power, _ := bytes.Cut(text, []byte("e"))
+		exponent, _ := strconv.Atoi(string(power))
+		count := max(len(bytes.TrimRight(mantissa, "0"))-1, 1)
+		placeCounts, digitCounts = append(placeCounts, min(max(count-1-exponent, 0), maxPower)), append(digitCounts, count)
+	}
+	out := []lattice{base}
+	for n, counts := range [][]int{placeCounts, digitCounts} {
+		slices.Sort(counts)
+		for _, count := range slices.Compact([]int{counts[len(counts)*3/4], counts[len(counts)*19/20], counts[len(counts)-1]}) {
+			out = append(out, lattice{places + notation(n), count, base.single, base.printed})
+		}
+	}
+	return out
+}
+
+// multiples returns the coarsest whole grid that holds all the values.
+func (s *survey) multiples(l lattice) grid {
+	var step int64
+	first := l.index(s.values[0])
+	for _, v := range s.values {
+		for rest := l.index(v) - first; rest != 0; {
+			step, rest = rest, step%rest
+		}
+	}
+	step = min(max(step, 1), 1<<30)
+	return grid{lattice: l, whole: true, step: float64(step), origin: float64((first%step + step) % step)}
+}
+
+// converter looks for even steps that are well above the lattice's own. It returns the
+// best line through them, and the step of the best one through zero.
+func (s *survey) converter(l lattice) (step, origin, through0 float64, ok bool) {
+	if len(s.values) < 4 {
+		return 0, 0, 0, false
+	}
+	gaps := make([]float64, len(s.values)-1)
+	for i := range gaps {
+		gaps[i] = s.values[i+1] - s.values[i]
+	}
+	slices.Sort(gaps)
+	blur := 1.5 * l.spacing(max(-s.values[0], s.values[len(s.values)-1]))
+	if l.notation == binary64 {
+		blur *= 4 // A float64 has usually been through a few roundings.
+	}
+	for _, guess := range []float64{gaps[len(gaps)/10], gaps[0], gaps[0] / 2, gaps[0] / 3, gaps[0] / 4, gaps[0] / 5} {
+		if step, ok = refine(gaps, guess, float64(blur)); ok {
+			break
+		}
+	}
+	if !ok {
+		return 0, 0, 0, false
+	}
+	// The line is fitted outwards from the middle, so that its step is right before it is trusted far.
+	middle := len(s.values) / 2
+	anchor, reach := s.values[middle], 4.0
+	for {
+		var count, sumN, sumV, sumNN, sumNV float64
+		for _, v := range s.values {
+			n := math.Round((v - anchor - origin) / step)
+			if miss := math.Abs(v - anchor - origin - float64(n*step)); math.Abs(n) <= reach && miss < min(step/3, float64(blur*4)+float64(step*1e-3)) {
+				count, sumN, sumV, sumNN, sumNV = count+1, sumN+n, sumV+(v-anchor), sumNN+float64(n*n), sumNV+float64(n*(v-anchor))
+			}
+		}
+		if spread := float64(count*sumNN) - float64(sumN*sumN); count >= 4 && spread > 0 && reach > 16 {
+			step = (float64(count*sumNV) - float64(sumN*sumV)) / spread
+			origin = (sumV - float64(step*sumN)) / count
+		}
+		if !(step > 0) || reach > 64 && reach*step > s.values[len(s.values)-1]-s.values[0] {
+			break
+		}
+		reach *= 4
+	}
+	origin += anchor
+	var sumNN, sumNV float64
+	for _, v := range s.values {
+		n := math.Round((v-origin)/step) + math.Round(origin/step)
+		sumNN, sumNV = sumNN+float64(n*n), sumNV+float64(n*v)
+	}
+	return step, origin, sumNV / sumNN, step > 1e-90 && sumNV > 0 && sumNN > 0
+}
+
+// refine improves a step from the gaps that are multiples of it, smallest first, and
+// reports whether nearly all are.
+func refine(gaps []float64, step, blur float64) (float64, bool) {
+	if step < 2*blur {
+		return 0, false
+	}
+	var sum, steps float64
+	misfits, doubt := 0, blur
+	for _, gap := range gaps {
+		n := math.Round(gap / step)
+		switch allowed := blur + float64(n*doubt); {
+		case n > 0 && math.Abs(gap-float64(n*step)) <= min(allowed, step/3):
+			sum, steps = sum+gap, steps+n
+			step, doubt = sum/steps, min(doubt, 2*blur/math.Sqrt(steps))
+		case allowed < step/3 || n < 8:
+			misfits++
+		}
+	}
+	return step, 10*misfits <= len(gaps)
+}

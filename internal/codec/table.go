@@ -1,0 +1,261 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+var le = binary.LittleEndian
+
+// table is adjacent sensors that share all their times and sequence numbers.
+type table struct {
+	first   int
+	wide    bool
+	stretch []stretch
+	times   []int64
+	columns [][]int64 // Each value's ordered bits.
+	quality [][]byte  // Nil when all are good.
+}
+
+// stretch is rows whose sequence numbers follow each other.
+type stretch struct {
+	rows        int
+	incarnation uint32
+	seq         uint64
+	offset      sample.Time
+}
+
+// add appends a run's rows, for the table's sensors.
+func (t *table) add(r *sample.Run) {
+	if n := len(t.stretch) - 1; n >= 0 && t.stretch[n].incarnation == r.Incarnation && t.stretch[n].offset == r.Offset &&
+		t.stretch[n].seq+uint64(t.stretch[n].rows) == r.Seq {
+		t.stretch[n].rows += r.Count
+	} else {
+		t.stretch = append(t.stretch, stretch{r.Count, r.Incarnation, r.Seq, r.Offset})
+	}
+	had := len(t.times)
+	for row := range r.Count {
+		t.times = append(t.times, int64(r.Time(row)))
+	}
+	if t.quality == nil && slices.ContainsFunc(r.Quality, func(q byte) bool { return q != 0 }) {
+		t.quality = make([][]byte, len(t.columns))
+		for i := range t.quality {
+			t.quality[i] = make([]byte, had)
+		}
+	}
+	for i := range t.columns {
+		at, column := t.first+i-r.First, slices.Grow(t.columns[i], r.Count)
+		for row := range r.Count {
+			if cell := row*r.Sensors + at; t.wide {
+				column = append(column, ordered(int64(le.Uint64(r.Values[8*cell:]))))
+			} else {
+				column = append(column, int64(ordered32(int32(le.Uint32(r.Values[4*cell:])))))
+			}
+			if t.quality != nil {
+				t.quality[i] = append(t.quality[i], byte(r.QualityAt(row, at)))
+			}
+		}
+		t.columns[i] = column
+	}
+}
+
+// tabulate turns runs into as few tables as it can. A sensor's tables are in time order.
+func tabulate(runs []byte) (kind sample.KindID, tables []*table) {
+	type shape struct {
+		first, sensors int
+		wide           bool
+	}
+	shapes := map[shape]bool{}
+	for r := range sample.Runs(runs) {
+		kind, shapes[shape{r.First, r.Sensors, r.Wide}] = r.Kind, true
+	}
+	open := map[int]*table{}
+	for r := range sample.Runs(runs) {
+		width := 1
+		if len(shapes) == 1 {
+			width = r.Sensors
+		}
+		for first := r.First; first < r.First+r.Sensors; first += width {
+			if t := open[first]; t == nil || t.wide != r.Wide {
+				open[first] = &table{first: first, wide: r.Wide, columns: make([][]int64, width)}
+				tables = append(tables, open[first])
+			}
+			open[first].add(r)
+		}
+	}
+	slices.SortStableFunc(tables, func(a, b *table) int { return a.first - b.first })
+	joined := tables[:0]
+	for _, t := range tables {
+		if n := len(joined) - 1; n >= 0 && joined[n].first+len(joined[n].columns) == t.first && joined[n].wide == t.wide &&
+			(joined[n].quality == nil) == (t.quality == nil) && slices.Equal(joined[n].stretch, t.stretch) && slices.Equal(joined[n].times, t.times) {
+			joined[n].columns, joined[n].quality = append(joined[n].columns, t.columns...), append(joined[n].quality, t.quality...)
+		} else {
+			joined = append(joined, t)
+		}
+	}
+	return kind, joined
+}
+
+// appendRuns appends one run for each stretch.
+func (t *table) appendRuns(dst []byte, kind sample.KindID) []byte {
+	lo := 0
+	for _, s := range t.stretch {
+		times := t.times[lo : lo+s.rows]
+		r := sample.Run{
+			Kind: kind, First: t.first, Sensors: len(t.columns), Count: s.rows, Wide: t.wide,
+			Incarnation: s.incarnation, Seq: s.seq, Offset: s.offset, Start: sample.Time(times[0]),
+		}
+		if step, even := evenStep(times); even {
+			r.Step = sample.Time(step)
+		} else {
+			r.Times, _ = binary.Append(nil, le, times) // It fails only for a type without a size.
+		}
+		r.Values = make([]byte, s.rows*r.Sensors*r.Width())
+		if t.quality != nil {
+			r.Quality = make([]byte, s.rows*r.Sensors)
+		}
+		for i, column := range t.columns {
+			for row, v := range column[lo : lo+s.rows] {
+				cell := row*r.Sensors + i
+				if t.wide {
+					le.PutUint64(r.Values[8*cell:], uint64(ordered(v)))
+				} else {
+					le.PutUint32(r.Values[4*cell:], uint32(ordered32(int32(v))))
+				}
+				if t.quality != nil {
+					r.Quality[cell] = t.quality[i][lo+row]
+				}
+			}
+		}
+		dst, lo = r.Append(dst), lo+s.rows
+	}
+	return dst
+}
+
+func evenStep(times []int64) (step int64, even bool) {
+	if len(times) > 1 {
+		step = times[1] - times[0]
+	}
+	for i, t := range times[1:] {
+		if t-times[i] != step || step <= 0 {
+			return 0, false
+		}
+	}
+	return step, true
+}
+
+// tableModels is what the tables of one block learn from each other.
+type tableModels struct {
+	firsts, sensors, stretches, rows, incarnations, seqs, offsets, starts, steps, jitter, qualities sizes
+	wide, even, flagged, far                                                                        chance
+	sameQuality                                                                                     [2]chance
+	last                                                                                            stretch
+	next                                                                                            int
+	start, step                                                                                     int64
+	room                                                                                            int // Values that the block may still hold.
+	values                                                                                          *columns
+}
+
+// table codes t, which is empty when reading. It reports false if the bytes can't be a table.
+func (c *coder) table(m *tableModels, t *table) bool {
+	t.first = m.next + int(c.number(&m.firsts, int64(t.first-m.next)))
+	sensors, stretches := 1+c.number(&m.sensors, int64(len(t.columns)-1)), 1+c.number(&m.stretches, int64(len(t.stretch)-1))
+	t.wide = c.flag(&m.wide, t.wide)
+	if t.first < 0 || t.first > math.MaxUint16 || sensors < 1 || sensors > math.MaxUint16 || stretches < 1 || stretches > int64(m.room) {
+		return false
+	}
+	m.next = t.first + int(sensors)
+	rows := 0
+	for i := range int(stretches) {
+		if c.mode == reading {
+			t.stretch = append(t.stretch, stretch{})
+		}
+		s, expected := &t.stretch[i], m.last.seq
+		if i > 0 {
+			expected += uint64(m.last.rows)
+		}
+		s.rows = m.last.rows + int(c.number(&m.rows, int64(s.rows-m.last.rows)))
+		s.incarnation = m.last.incarnation + uint32(c.number(&m.incarnations, int64(int32(s.incarnation-m.last.incarnation))))
+		s.seq = expected + uint64(c.number(&m.seqs, int64(s.seq-expected)))
+		s.offset = m.last.offset + sample.Time(c.number(&m.offsets, int64(s.offset-m.last.offset)))
+		if s.rows < 1 || s.rows > m.room/int(sensors) {
+			return false
+		}
+		m.last, rows, m.room = *s, rows+s.rows, m.room-s.rows*int(sensors)
+	}
+	flagged := c.flag(&m.flagged, t.quality != nil)
+	if c.mode == reading {
+		t.times, t.columns = make([]int64, rows), make([][]int64, sensors)
+		for i := range t.columns {
+			t.columns[i] = make([]int64, rows)
+			if flagged {
+				t.quality = append(t.quality, make([]byte, rows))
+			}
+		}
+	}
+	c.times(m, t.times)
+
+	// Sensors with times of their own still share their style.
+	values := newColumns(rows, t.wide)
+	if m.values != nil && m.values.wide == t.wide {
+		values.style, values.learnt = m.values.style, m.values.learnt
+	}
+	m.values = values
+	chooser := &chooser{columns: values, all: t.columns}
+	for i, column := range t.columns {
+		values.code(c, column, func() style { return chooser.choose(i) })
+	}
+	for _, column := range t.quality {
+		var last byte
+		for i := range column {
+			if !c.flag(&m.sameQuality[min(last, 1)], column[i] == last) {
+				last = byte(c.number(&m.qualities, int64(column[i])))
+			}
+			column[i] = last
+		}
+	}
+	return true
+}
+
+// times codes rising times in their largest common unit: as one step if they are even,
+// or else as a column of their distances from an even line.
+func (c *coder) times(m *tableModels, times []int64) {
+	power := 9
+	for _, t := range times {
+		for ; t%int64(tens[power]) != 0; power-- {
+		}
+	}
+	unit := int64(tens[c.below(uint64(power), 10)])
+	start := m.start/unit + c.number(&m.starts, times[0]/unit-m.start/unit)
+	step, even := evenStep(times)
+	if even = c.flag(&m.even, even); !even && len(times) > 1 {
+		step = (times[len(times)-1] - times[0]) / int64(len(times)-1)
+	}
+	step = m.step/unit + c.number(&m.steps, step/unit-m.step/unit)
+	m.start, m.step = start*unit, step*unit
+	whole, off := lattice{notation: places}, make([]int64, len(times))
+	if !even {
+		for i, t := range times {
+			off[i] = whole.stored(bounded64(t/unit-start-int64(i)*step), true)
+		}
+		distances := newColumns(len(times), true)
+		chooser := &chooser{columns: distances, all: [][]int64{off}}
+		distances.code(c, off, func() style { return chooser.choose(0) })
+	}
+	far := !even && c.flag(&m.far, c.mode != reading && slices.ContainsFunc(times, func(t int64) bool {
+		return max(t-times[0], times[0]-t) > maxIndex/2 || t < times[0]
+	}))
+	for i := range times {
+		v, _ := valueOf(off[i], true)
+		t := start + int64(i)*step + whole.index(v)
+		if far { // A float64 can't hold the distance.
+			t += c.number(&m.jitter, times[i]/unit-t)
+		}
+		times[i] = t * unit
+	}
+}
+
+func bounded64(n int64) int64 { return min(max(n, -maxIndex), maxIndex) }
