@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 func set(keys ...string) (pairs []Pair) {
@@ -96,6 +97,26 @@ func TestEachMachineInTurnIsLostForGood(t *testing.T) {
 			}
 			n.has(0, 100*i+100)
 			c.settle()
+		}
+	})
+}
+
+func TestReplacementSaysWhatItLacks(t *testing.T) {
+	running(t, 3, func(c *cluster) {
+		n := c.nodes[0]
+		n.fill(0, 200)
+		n.destroy()
+		for _, other := range c.nodes[1:] {
+			c.world.Set(other.addr, n.addr, memnet.Conditions{Bits: 200e3})
+		}
+		c.startAll()
+		c.must(n.Barrier(c.Context()))
+		if s := n.Status(); s.MissingBytes == 0 || len(s.Problems) == 0 {
+			c.Errorf("as soon as it answers: %+v", s)
+		}
+		c.eventually(time.Minute, "nothing is missing", func() bool { return len(n.Status().Problems) == 0 })
+		if !n.sound() {
+			c.Error("it reports no problem, and lacks a pack")
 		}
 	})
 }

@@ -73,6 +73,7 @@ func (a *Archive) takeCare() {
 		}
 		sound := a.group.Ready() && c.checkIndex()
 		if a.group.Strain(a.full() || !sound && a.group.Ready()); !sound {
+			wait = retryAfter / 4
 			continue
 		}
 		c.repair()
@@ -133,15 +134,15 @@ func (c *caretaker) row(id packID) (row packRow, err error) {
 func (c *caretaker) repair() {
 	var ids []packID
 	c.locked(func() { ids = slices.Sorted(maps.Keys(c.suspects)) })
-	rows, missing := map[packID]packRow{}, int64(0)
+	rows := map[packID]packRow{}
 	for _, id := range ids {
 		row, err := c.row(id)
 		if err != nil {
 			return
 		}
 		rows[id] = row
-		missing += int64(max(0, row.Size-c.packs.size(id)))
 	}
+	missing := c.packs.missing(rows)
 	c.locked(func() { c.missing = missing })
 	for _, id := range slices.Backward(ids) {
 		if time.Since(c.lacking[id]) < mendAgain {

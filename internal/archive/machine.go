@@ -211,6 +211,8 @@ func (a *Archive) pull(addr string, want state) error {
 			return err
 		}
 	}
+	missing := a.packs.missing(seen.packs)
+	a.locked(func() { a.missing = missing })
 	a.closeIndex()
 	if err := adoptDraft(a.cfg.FS, a.cfg.Dir); err != nil {
 		return err

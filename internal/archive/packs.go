@@ -209,6 +209,14 @@ func (p *packs) size(id packID) int {
 	return int(info.Size())
 }
 
+// missing counts the bytes by which packs are shorter than their rows.
+func (p *packs) missing(rows map[packID]packRow) (bytes int64) {
+	for id, row := range rows {
+		bytes += int64(max(0, row.Size-p.size(id)))
+	}
+	return bytes
+}
+
 // fetcher offers copies of a place to take, one after another, until take returns true.
 // An error means that there is no point in going on.
 type fetcher func(ctx context.Context, at place, take func([]byte) bool) error
