@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/ingest"
 	"github.com/windsnap/windsnap/internal/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -287,4 +288,30 @@ func TestTurbinesSpreadOverTheEdges(t *testing.T) {
 	if len(firsts) != 10 || firsts[edges[3]] != 9 || len(seconds) < 4 {
 		t.Errorf("first choices %v; one edge's turbines fall back on %v", firsts, seconds)
 	}
+}
+
+func TestOneEdgesWrongClockMisleadsNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := ingesttest.NewFarm(t, catalog.Reference(1, 3)).Serve(2)
+		edges := append([]string{"a-wrong-one"}, site.Addrs...) // Turbine 3's first choice.
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != edges[0] {
+				return site.Dial(ctx, addr)
+			}
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				_, _, _ = (&protocol.Reader{From: far}).Next()
+				_, _ = far.Write(protocol.AppendJSON(nil, protocol.TypeWelcome, protocol.Welcome{Clock: sample.Now() - sample.Hour, Healthy: true}))
+			}()
+			return near, nil
+		}
+		fast := func() time.Time { return time.Now().Add(time.Minute) }
+		p, err := Publish(t.Context(), PublishOptions{Edges: edges, Dial: dial, Turbine: 3, Clock: fast, Log: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		must(t, errors.Join(p.Flush(fast()), p.Close(t.Context())))
+		if offset := p.Status().Offset; offset != -time.Minute {
+			t.Errorf("the offset is %v", offset)
+		}
+	})
 }

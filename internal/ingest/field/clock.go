@@ -86,6 +86,7 @@ func (q *sequencer) adopt(offset, source sample.Time) {
 		offset = 0
 	}
 	q.clock = sourceClock{offset: max(offset, q.high+1-source)}
+	q.memory = memory{}
 	for s := range q.sensors {
 		s.ahead, s.vouched = false, 0
 	}

@@ -212,6 +212,17 @@ func TestANewHomeCarriesOnWithAcknowledgedSamplesAndTheSameNumbers(t *testing.T)
 	})
 }
 
+func TestTheLastSamplesSurviveASourceAndItsHomeDyingTogether(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(2 * time.Second)
+		s.keep(at(oil, s.sealed()+100*ms, 99))
+		s.edges[0].Close()
+		s.SetHome("edge-2")
+		time.Sleep(3 * time.Second)
+		s.expect(oil, 21, 0)
+	})
+}
+
 func TestNoAcknowledgementWithoutASecondCopy(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.steady(2 * time.Second)

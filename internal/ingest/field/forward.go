@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/ingest"
@@ -47,12 +48,33 @@ func (in *Inputs) write(ctx context.Context, m *message) (verdicts []verdict, er
 			verdicts, err = in.forward(ctx, name, addr, m)
 		}
 		if err == nil {
+			if len(m.readings) > 0 {
+				in.followUp(m.turbine)
+			}
 			return verdicts, nil
 		}
 		if !pause(ctx) {
 			return nil, err
 		}
 	}
+}
+
+// followUp sends an empty message once a turbine has gone quiet. If its home has died
+// too, that starts the next, which seals what was acknowledged.
+func (in *Inputs) followUp(turbine int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if timer := in.quiet[turbine]; timer != nil {
+		timer.Reset(time.Duration(silentAfter))
+		return
+	}
+	in.quiet[turbine] = time.AfterFunc(time.Duration(silentAfter), func() {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		if in.ctx.Err() == nil {
+			in.running.Go(func() { _, _ = in.write(in.ctx, &message{turbine: turbine}) })
+		}
+	})
 }
 
 func pause(ctx context.Context) bool {
@@ -68,10 +90,11 @@ func (in *Inputs) forward(ctx context.Context, name, addr string, m *message) ([
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A home that is paused or cut off never answers, but the farm soon names another.
+	turbine := m.turbine // The message may be reused while this still runs.
 	defer time.AfterFunc(retryEvery, func() {
 		defer cancel()
-		for now, _ := in.Sink.Home(m.turbine); now == name && pause(ctx); {
-			now, _ = in.Sink.Home(m.turbine)
+		for now, _ := in.Sink.Home(turbine); now == name && pause(ctx); {
+			now, _ = in.Sink.Home(turbine)
 		}
 	}).Stop()
 	conn, err := in.connTo(ctx, addr)
@@ -122,13 +145,15 @@ func (in *Inputs) release(addr string, conn net.Conn, works bool) {
 
 func (in *Inputs) serveForwarded(conn net.Conn) {
 	var data []byte
+	var m message
 	for {
 		var err error
 		if data, err = wire.ReadFrame(conn, data, maxFrame); err != nil || len(data) < headerSize {
 			return
 		}
 		var answer reply
-		if answer.Verdicts, err = in.writeHere(in.ctx, decodeMessage(data)); err != nil {
+		m.decode(data)
+		if answer.Verdicts, err = in.writeHere(in.ctx, &m); err != nil {
 			answer.Error = err.Error()
 		}
 		if wire.WriteFrame(conn, report.Marshal(answer)) != nil {
@@ -138,18 +163,19 @@ func (in *Inputs) serveForwarded(conn net.Conn) {
 }
 
 func (m *message) encode() []byte {
-	out := make([]byte, 0, headerSize+readingSize*len(m.readings))
+	out := m.encoded[:0]
 	out = le.AppendUint64(le.AppendUint32(out, uint32(m.turbine)), uint64(m.arrived))
 	for _, r := range m.readings {
 		out = le.AppendUint64(le.AppendUint64(out, uint64(r.Time)), math.Float64bits(r.Value))
 		out = append(le.AppendUint16(le.AppendUint16(out, uint16(r.Kind)), r.Sensor), byte(r.Quality), byte(r.Mode))
 	}
+	m.encoded = out
 	return out
 }
 
-func decodeMessage(data []byte) *message {
-	m := &message{turbine: int(le.Uint32(data)), arrived: sample.Time(le.Uint64(data[4:]))}
-	m.readings = make([]Reading, (len(data)-headerSize)/readingSize)
+func (m *message) decode(data []byte) {
+	n := (len(data) - headerSize) / readingSize
+	m.turbine, m.arrived, m.readings = int(le.Uint32(data)), sample.Time(le.Uint64(data[4:])), slices.Grow(m.readings[:0], n)[:n]
 	for i := range m.readings {
 		b := data[headerSize+i*readingSize:]
 		m.readings[i] = Reading{
@@ -157,5 +183,4 @@ func decodeMessage(data []byte) *message {
 			Kind: sample.KindID(le.Uint16(b[16:])), Sensor: le.Uint16(b[18:]), Quality: sample.Quality(b[20]), Mode: Mode(b[21]),
 		}
 	}
-	return m
 }

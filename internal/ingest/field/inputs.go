@@ -42,10 +42,12 @@ type Inputs struct {
 	running sync.WaitGroup
 	index   atomic.Pointer[index]
 	warned  atomic.Int64
+	parts   sync.Pool
 
 	mu    sync.Mutex
 	homes map[int]*home
 	idle  map[string][]net.Conn
+	quiet map[int]*time.Timer
 }
 
 // Start starts to take messages that other edges forward.
@@ -54,7 +56,8 @@ func Start(options Options) *Inputs {
 	if len(options.Components) == 0 {
 		options.Components = nil
 	}
-	in := &Inputs{Options: options, homes: map[int]*home{}, idle: map[string][]net.Conn{}}
+	in := &Inputs{Options: options, homes: map[int]*home{}, idle: map[string][]net.Conn{}, quiet: map[int]*time.Timer{}}
+	in.parts.New = func() any { return new(Part) }
 	in.ctx, in.stop = context.WithCancel(context.Background())
 	l := in.Net.Listen(service)
 	in.running.Go(func() { wire.Serve(in.ctx, l, in.serveForwarded) })

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -22,8 +23,14 @@ type index struct {
 }
 
 type spellings struct {
-	mu    sync.RWMutex
-	found map[string]catalog.Sensor
+	mu    sync.Mutex
+	found map[string]*spelling
+}
+
+type spelling struct {
+	name   string
+	sensor catalog.Sensor
+	next   atomic.Pointer[spelling]
 }
 
 // currentIndex is nil until the farm has a catalogue.
@@ -36,26 +43,44 @@ func (in *Inputs) currentIndex() *index {
 	return x
 }
 
-func (x *index) find(t *catalog.Turbine, name []byte) (catalog.Sensor, bool) {
-	known := &x.models[t.Model]
-	known.mu.RLock()
-	s, ok := known.found[string(name)]
-	known.mu.RUnlock()
-	if ok {
-		return s, true
+// find tries first the name that followed the part's last one before. Gateways repeat
+// their order, and a message ten times a second finds the map out of the CPU's cache.
+func (x *index) find(p *Part, name []byte) (catalog.Sensor, bool) {
+	var s *spelling
+	if p.last != nil {
+		s = p.last.next.Load()
 	}
-	if s, ok = x.names.Lookup(t, string(name)); !ok {
-		s, ok = x.names.Lookup(t, strings.ReplaceAll(string(name), "_", " "))
-	}
-	if ok {
-		known.mu.Lock()
-		defer known.mu.Unlock()
-		if known.found == nil || len(known.found) >= maxSpellings {
-			known.found = map[string]catalog.Sensor{}
+	if s == nil || s.name != string(name) {
+		if s = x.search(p.entry, name); s == nil {
+			return catalog.Sensor{}, false
 		}
-		known.found[string(name)] = s
+		if p.last != nil {
+			p.last.next.Store(s)
+		}
 	}
-	return s, ok
+	p.last = s
+	return s.sensor, true
+}
+
+func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
+	known := &x.models[t.Model]
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if s := known.found[string(name)]; s != nil {
+		return s
+	}
+	sensor, ok := x.names.Lookup(t, string(name))
+	if !ok {
+		if sensor, ok = x.names.Lookup(t, strings.ReplaceAll(string(name), "_", " ")); !ok {
+			return nil
+		}
+	}
+	if known.found == nil || len(known.found) >= maxSpellings {
+		known.found = map[string]*spelling{}
+	}
+	s := &spelling{name: string(name), sensor: sensor}
+	known.found[s.name] = s
+	return s
 }
 
 // whyUnknown explains a name that find did not know.

@@ -35,7 +35,7 @@ func (q *sequencer) flush(now sample.Time, send func(*ingest.Batch) error) error
 		}
 		b.Runs = q.pack(func(s *sensor, points []sample.Point) []sample.Point { return q.sealSensor(s, points, b.Span.To) })
 		q.sealed = b.Span.To
-		b.Runs = slices.Clone(b.Runs) // The note is packed in the same buffer.
+		q.runs, q.spare = q.spare, q.runs // The note must not be packed over the batch.
 		b.Note, b.NoteUntil = q.numberingNote(), q.sealed+noteMargin
 		if err := send(&b); err != nil {
 			return err
@@ -100,10 +100,9 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 		points = append(points, p)
 		s.number(&points[len(points)-1], q.incarnation)
 	}
-	if q.pending -= len(points); len(s.pending) > 2*len(points) {
-		s.pending = s.pending[len(points):]
-	} else {
-		s.pending = slices.Delete(s.pending, 0, len(points))
+	q.pending -= len(points)
+	if s.pending = s.pending[len(points):]; len(s.pending) <= cap(s.room) {
+		s.pending = append(s.room, s.pending...)
 	}
 	lost := s.doubted || len(s.pending) > 0 && s.pending[0].Incarnation == afterLoss
 	if s.step == 0 && s.last.Time != 0 && !lost && through-s.last.Time >= column.RestateEvery {
@@ -154,7 +153,7 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 	}
 	if numbering != nil {
 		q.incarnation = numbering.Incarnation
-		q.unpack(numbering.Last, func(s *sensor, p sample.Point) {
+		q.unpack(numbering.Last, func(s *sensor, _ Reading, p sample.Point) {
 			s.last, s.grid, s.vouched = p, p.Time, p.Time-p.Offset
 			s.expect(p.Time, q.watermark.active)
 		})
@@ -165,10 +164,11 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 		}
 	}
 	for _, n := range notes {
-		q.unpack(n.Pending, func(s *sensor, p sample.Point) {
+		q.unpack(n.Pending, func(s *sensor, r Reading, p sample.Point) {
 			at, found := slices.BinarySearchFunc(s.pending, p.Time, func(have sample.Point, t sample.Time) int { return int(have.Time - t) })
 			if !found && p.Time > max(q.sealed, s.last.Time) {
 				q.insert(s, at, p)
+				q.memory.add(&r)
 				s.expect(p.Time, q.watermark.active)
 				s.doubted = false
 			}
@@ -180,14 +180,14 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 	return nil
 }
 
-func (q *sequencer) unpack(runs []byte, take func(*sensor, sample.Point)) {
+func (q *sequencer) unpack(runs []byte, take func(*sensor, Reading, sample.Point)) {
 	var points []sample.Point
 	for r := range sample.Runs(runs) {
 		for i := r.First; i < r.First+r.Sensors; i++ {
 			if s := q.sensor(r.Kind, i); s != nil {
 				points = r.AppendPoints(points[:0], i)
 				for _, p := range points {
-					take(s, p)
+					take(s, Reading{Time: p.Time - p.Offset, Value: p.Value, Kind: r.Kind, Sensor: uint16(i)}, p)
 				}
 			}
 		}

@@ -2,7 +2,6 @@ package field
 
 import (
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -11,12 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-const (
-	// rememberFor is how long a sample can be told from a different one with the same time.
-	rememberFor = 16 * sample.Second
-	// afterLoss, in the Incarnation of a point that has no number yet, asks for a gap before it.
-	afterLoss = 1
-)
+// afterLoss, in the Incarnation of a point that has no number yet, asks for a gap before it.
+const afterLoss = 1
 
 // sequencer numbers and seals one turbine's samples. It does no I/O and reads no clock.
 type sequencer struct {
@@ -28,10 +23,11 @@ type sequencer struct {
 	pending      int
 	clock        sourceClock
 	watermark    watermark
+	memory       memory
 
-	packer  column.Packer
-	columns [][]sample.Point
-	runs    []byte
+	packer      column.Packer
+	columns     [][]sample.Point
+	runs, spare []byte
 }
 
 type sensor struct {
@@ -48,9 +44,8 @@ type sensor struct {
 	latest, promised sample.Time
 	heard            sample.Time // On the watermark's clock. Zero for never.
 
-	recent  []uint32 // A ring of the fingerprints of its samples.
-	oldest  int
-	vouched sample.Time // The source time of the last sample that an earlier home sealed.
+	room    []sample.Point // Where pending lives when it is short, next to the neighbours'.
+	vouched sample.Time    // The source time of the last sample that an earlier home sealed.
 }
 
 // setKinds follows the catalogue, and keeps what it knows of sensors that are still in it.
@@ -62,7 +57,10 @@ func (q *sequencer) setKinds(kinds []catalog.Kind) {
 		if int(k.ID) < len(old) {
 			copy(sensors, old[k.ID])
 		}
+		rows := int(min(k.Hz/6, 32)) + 1
+		room := make([]sample.Point, rows*k.Count)
 		for i := range sensors {
+			sensors[i].room = room[i*rows : i*rows : (i+1)*rows]
 			if sensors[i].step = 0; !k.OnChange && k.Hz > 0 {
 				sensors[i].step = sample.Time(math.Round(float64(sample.Second) / k.Hz))
 			}
@@ -91,6 +89,9 @@ func (q *sequencer) sensors(yield func(*sensor) bool) {
 
 // take accepts a message. It returns a verdict for each reading, or nil if all were kept.
 func (q *sequencer) take(m *message, now sample.Time) []verdict {
+	if len(m.readings) == 0 {
+		return nil
+	}
 	q.watermark.hear(now, q.lateness)
 	q.followClock(m)
 	var verdicts []verdict
@@ -134,10 +135,10 @@ func (q *sequencer) place(r *Reading, arrived sample.Time) verdict {
 	if floor := max(q.sealed, newest.Time); future || p.Time <= floor {
 		source := newest.Time - newest.Offset
 		switch {
-		case s.remembers(r):
-			if r.Time == source { // It still holds, so nothing was lost.
-				s.doubted, s.reported = false, arrived
-			}
+		case r.Time == source && s.step == 0 && math.Float64bits(r.Value) == math.Float64bits(newest.Value):
+			s.doubted, s.reported = false, arrived // It still holds, so nothing was lost.
+			return resent
+		case r.Time <= s.vouched && r.Time > s.vouched-rememberFor || q.memory.has(r):
 			return resent
 		case future:
 			return tooEarly
@@ -162,25 +163,19 @@ func (q *sequencer) place(r *Reading, arrived sample.Time) verdict {
 	}
 	s.reported = arrived
 	q.insert(s, at, p)
+	q.memory.add(r)
 	return kept
 }
 
 func (q *sequencer) insert(s *sensor, at int, p sample.Point) {
-	s.pending = slices.Insert(s.pending, at, p)
+	if s.pending = append(s.pending, p); at < len(s.pending)-1 {
+		copy(s.pending[at+1:], s.pending[at:])
+		s.pending[at] = p
+	}
 	if s.unnoted == 0 || p.Time < s.unnoted {
 		s.unnoted = p.Time
 	}
 	q.pending, q.high = q.pending+1, max(q.high, p.Time)
-
-	mark := fingerprint(p.Time-p.Offset, p.Value)
-	if len(s.recent) < 64 || s.step > 0 && len(s.recent) < int(min(4096, rememberFor/s.step)) {
-		s.recent = append(s.recent, mark)
-		return
-	}
-	s.recent[s.oldest] = mark
-	if s.oldest++; s.oldest == len(s.recent) {
-		s.oldest = 0
-	}
 }
 
 // expect notes that the sensor has reported a time. Its next sample comes at least half
@@ -189,15 +184,6 @@ func (s *sensor) expect(t, active sample.Time) {
 	if s.heard = active; t > s.latest {
 		s.latest, s.promised = t, t+min(s.step, t-s.latest)/2
 	}
-}
-
-func fingerprint(source sample.Time, value float64) uint32 {
-	x := (uint64(source)*0x9e3779b97f4a7c15 ^ math.Float64bits(value)) * 0xbf58476d1ce4e5b9
-	return uint32((x ^ x>>32) * 0x94d049bb133111eb >> 32)
-}
-
-func (s *sensor) remembers(r *Reading) bool {
-	return r.Time <= s.vouched && r.Time > s.vouched-rememberFor || slices.Contains(s.recent, fingerprint(r.Time, r.Value))
 }
 
 // number gives a point the sensor's next sequence number. It skips one for each sample

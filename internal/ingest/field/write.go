@@ -48,6 +48,7 @@ type Part struct {
 	message
 	name    string
 	entry   *catalog.Turbine
+	last    *spelling
 	places  []int32
 	failure error
 }
@@ -117,7 +118,9 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 	default:
 		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
 		if i < 0 {
-			i, w.parts = len(w.parts), append(w.parts, &Part{message: message{turbine: id, arrived: w.Arrived}, entry: entry})
+			p := w.in.parts.Get().(*Part)
+			*p = Part{message: message{id, w.Arrived, p.readings[:0], p.encoded}, entry: entry, places: p.places[:0]}
+			i, w.parts = len(w.parts), append(w.parts, p)
 		}
 		w.parts[i].name = string(name)
 		return w.parts[i]
@@ -127,13 +130,13 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 
 // Knows reports whether a name or tag is one of a turbine's sensors.
 func (w *Write) Knows(p *Part, name []byte) bool {
-	_, ok := w.index.find(p.entry, name)
+	_, ok := w.index.find(p, name)
 	return ok
 }
 
 // Add adds a reading of the sensor with a name or tag. It fills in Kind and Sensor.
 func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
-	s, ok := w.index.find(p.entry, name)
+	s, ok := w.index.find(p, name)
 	switch {
 	case r.Mode == Doubt && (!ok || !w.index.cat.Kinds[s.Kind].OnChange):
 	case !ok:
@@ -145,9 +148,6 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	case w.count >= MaxReadings:
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
-		if n := len(p.readings); n == cap(p.readings) {
-			p.readings, p.places = slices.Grow(p.readings, 3*n+128), slices.Grow(p.places, 3*n+128)
-		}
 		r.Kind, r.Sensor = s.Kind, uint16(s.Index)
 		p.readings, p.places, w.count = append(p.readings, r), append(p.places, int32(place)), w.count+1
 	}
@@ -177,7 +177,9 @@ func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, er
 				w.explain(p, j, v)
 			}
 		}
+		w.in.parts.Put(p)
 	}
+	w.parts = nil
 	if err != nil {
 		w.in.Refused(w.protocol, w.who.Name, NotReady, 1, err.Error())
 		return nil, 0, err

@@ -123,11 +123,11 @@ func FuzzDecode(f *testing.F) {
 
 // BenchmarkWrite covers TLS, HTTP, decoding, forwarding to the home and sequencing.
 func BenchmarkWrite(b *testing.B) {
-	for _, shape := range []string{"a-line-a-row", "a-line-a-sample"} {
-		b.Run(shape, func(b *testing.B) {
+	run := func(shape string, rows int) {
+		b.Run(fmt.Sprintf("%s/%dms", shape, 10*rows), func(b *testing.B) {
 			port := start(b)
 			port.Discard = true
-			post, batch := poster(b, port, port.Client), port.Batch()
+			post, batch := poster(b, port, port.Client), port.Batch(rows)
 			var template []byte
 			for row, names := range batch.Rows {
 				for i, name := range names {
@@ -136,18 +136,22 @@ func BenchmarkWrite(b *testing.B) {
 					}
 					template = fmt.Appendf(template, "%s=%.2f,", strings.ReplaceAll(name, " ", "_"), 50+float64(i)/7)
 					if i == len(names)-1 || shape == "a-line-a-sample" {
-						template = fmt.Appendf(template[:len(template)-1], " @%d0000000\n", row)
+						template = fmt.Appendf(template[:len(template)-1], " @%s0000000\n", fmt.Sprint(rows + row)[1:])
 					}
 				}
 			}
-			tenth := (sample.Now() - sample.Hour) / (100 * sample.Millisecond)
+			number := (sample.Now() - 24*sample.Hour) / (sample.Time(rows) * 10 * sample.Millisecond)
 			ingesttest.Cost(b, func() int {
-				tenth++
-				if status, text := post("/write?p="+ingesttest.Token, bytes.ReplaceAll(template, []byte("@"), fmt.Append(nil, tenth))); status != 204 {
+				number++
+				if status, text := post("/write?p="+ingesttest.Token, bytes.ReplaceAll(template, []byte("@"), fmt.Append(nil, number))); status != 204 {
 					b.Fatal(text)
 				}
 				return batch.Samples
 			})
 		})
+	}
+	for _, rows := range ingesttest.BatchLengths {
+		run("a-line-a-row", rows)
+		run("a-line-a-sample", rows)
 	}
 }

@@ -23,15 +23,20 @@ func Cost(b *testing.B, step func() (samples int)) {
 	b.ReportMetric(float64(samples)/(cpu()-before).Seconds(), "samples/cpu-s")
 }
 
-// Batch is what a reference turbine sends in 100 ms.
+// Batch is what a reference turbine sends at once.
 type Batch struct {
 	// Rows has the sensors that report at each multiple of 10 ms.
-	Rows    [10][]string
+	Rows    [][]string
 	Samples int
 }
 
-// Batch lays out one batch of turbine 1.
-func (f *Farm) Batch() (b Batch) {
+// BatchLengths are a tenth of a second and a second, in rows. Both are powers of ten, so
+// that a row's time can be written as its batch's number and then its own.
+var BatchLengths = []int{10, 100}
+
+// Batch lays out one batch.
+func (f *Farm) Batch(rows int) (b Batch) {
+	b.Rows = make([][]string, rows)
 	for _, k := range f.catalog.Load().Kinds {
 		for row := 0; row < len(b.Rows); row += int(100 / k.Hz) {
 			for i := range k.Count {

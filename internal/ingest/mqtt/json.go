@@ -31,29 +31,39 @@ func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 		return
 	}
 	payload = bytes.TrimSpace(bytes.TrimPrefix(payload, []byte("\ufeff")))
-	text, kind, end, err := jsonparser.Get(payload)
-	switch {
-	case err != nil:
-	case end < len(payload):
-		err = errors.New("there is more after its end")
-	case kind == jsonparser.Array:
-		_, err = jsonparser.ArrayEach(text, func(text []byte, kind jsonparser.ValueType, _ int, _ error) {
-			if kind != jsonparser.Object {
-				w.Malformed(place, errors.New("an array must hold only objects"))
-			} else if err := m.record(text); err != nil {
-				w.Malformed(place, err)
-			}
-		})
-	case kind == jsonparser.Object:
-		if err := m.record(text); err != nil {
-			w.Malformed(place, err)
-		}
-	default:
-		m.add(m.tag, text, kind, field.Reading{Time: w.Arrived})
-	}
-	if err != nil {
+	if err := m.payload(payload); err != nil {
 		w.Malformed(place, fmt.Errorf("the payload is not JSON: %w", err))
 	}
+}
+
+var errTrailing = errors.New("there is more after its end")
+
+func (m *jsonMessage) payload(payload []byte) error {
+	element := func(text []byte, kind jsonparser.ValueType, _ int, _ error) {
+		if kind != jsonparser.Object {
+			m.write.Malformed(m.place, errors.New("an array must hold only objects"))
+		} else if err := m.record(text); err != nil {
+			m.write.Malformed(m.place, err)
+		}
+	}
+	if bytes.HasPrefix(payload, []byte("[")) {
+		last, err := jsonparser.ArrayEach(payload, element)
+		if err == nil && last+1 < len(payload) {
+			return errTrailing
+		}
+		return err
+	}
+	switch text, kind, end, err := jsonparser.Get(payload); {
+	case err != nil:
+		return err
+	case end < len(payload):
+		return errTrailing
+	case kind == jsonparser.Object:
+		element(text, kind, 0, nil)
+	default:
+		m.add(m.tag, text, kind, field.Reading{Time: m.write.Arrived})
+	}
+	return nil
 }
 
 func (m *jsonMessage) record(record []byte) error {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,9 @@ func TestJSON(t *testing.T) {
 		{"windsnap/1", `{"time":1799150400,"values":{"power":3}}`, "check its unit"},
 		{"windsnap/1", `{"values":{"power":"3"}}`, "needs a number"},
 		{"windsnap/1", `{"values":{"power":3}`, "not JSON"},
+		{"windsnap/1", "[ ]", ""},
+		{"windsnap/2", `[{"values":{"power":3}} ]`, ""},
+		{"windsnap/2", `[{"values":{"power":3}}][`, "more after"},
 		{"windsnap/1/power", "3,5", "not JSON"},
 		{"windsnap/1", "3", "tag in the topic"},
 		{"windsnap/3/power", "3", "may not send"},
@@ -196,7 +200,7 @@ func appendNumber(dst []byte, id protowire.Number, v int64) []byte {
 }
 
 func appendMetric(dst []byte, name string, alias int, millis int64, value float32) []byte {
-	m := appendNumber(appendNumber(nil, metricAlias, int64(alias)), metricTimestamp, millis)
+	m := appendNumber(appendNumber(make([]byte, 0, 64), metricAlias, int64(alias)), metricTimestamp, millis)
 	if name != "" {
 		m = protowire.AppendString(protowire.AppendTag(m, metricName, protowire.BytesType), name)
 	}
@@ -275,46 +279,54 @@ func FuzzPackets(f *testing.F) {
 
 // BenchmarkPublish covers TLS, MQTT, decoding, forwarding to the home and sequencing.
 func BenchmarkPublish(b *testing.B) {
-	run := func(name string, prepare func(client5, ingesttest.Batch) (topic string, payload func(tenth int64) []byte)) {
-		b.Run(name, func(b *testing.B) {
-			port := start(b)
-			port.Discard = true
-			c, batch, tenth := connect5(b, port, errorsTopic), port.Batch(), time.Now().Add(-time.Hour).UnixMilli()/100
-			topic, payload := prepare(c, batch)
-			ingesttest.Cost(b, func() int {
-				tenth++
-				if reason := c.send(topic, payload(tenth)); reason != "" {
-					b.Fatal(reason)
-				}
-				return batch.Samples
+	run := func(name string, prepare func(client5, ingesttest.Batch) (topic string, payload func(number int64) []byte)) {
+		for _, rows := range ingesttest.BatchLengths {
+			b.Run(fmt.Sprintf("%s/%dms", name, 10*rows), func(b *testing.B) {
+				port := start(b)
+				port.Discard = true
+				c, batch, number := connect5(b, port, errorsTopic), port.Batch(rows), time.Now().Add(-24*time.Hour).UnixMilli()/int64(10*rows)
+				topic, payload := prepare(c, batch)
+				ingesttest.Cost(b, func() int {
+					number++
+					if reason := c.send(topic, payload(number)); reason != "" {
+						b.Fatal(reason)
+					}
+					return batch.Samples
+				})
 			})
-		})
+		}
 	}
 	run("json", func(_ client5, batch ingesttest.Batch) (string, func(int64) []byte) {
 		template := []byte("[")
 		for row, names := range batch.Rows {
-			template = fmt.Appendf(template, `{"time":@%d0,"values":{`, row)
+			template = fmt.Appendf(template, `{"time":@%s0,"values":{`, fmt.Sprint(len(batch.Rows) + row)[1:])
 			for i, name := range names {
 				template = fmt.Appendf(template, "%q:%.2f,", name, 50+float64(i)/7)
 			}
 			template = append(template[:len(template)-1], "}},"...)
 		}
 		template[len(template)-1] = ']'
-		return "windsnap/1", func(tenth int64) []byte { return bytes.ReplaceAll(template, []byte("@"), fmt.Append(nil, tenth)) }
+		return "windsnap/1", func(number int64) []byte { return bytes.ReplaceAll(template, []byte("@"), fmt.Append(nil, number)) }
 	})
 	run("sparkplug", func(c client5, batch ingesttest.Batch) (string, func(int64) []byte) {
 		var payload []byte
-		aliases, seq := map[string]int{}, int64(0)
+		aliases := make([][]int, len(batch.Rows))
+		var seq int64
 		for i, name := range batch.Rows[0] {
-			aliases[name], payload = i, appendMetric(payload, name, i, time.Now().Add(-time.Hour-time.Second).UnixMilli(), 1)
+			payload = appendMetric(payload, name, i, time.Now().Add(-25*time.Hour).UnixMilli(), 1)
+			for row, names := range batch.Rows {
+				if slices.Contains(names, name) {
+					aliases[row] = append(aliases[row], i)
+				}
+			}
 		}
 		c.send("spBv1.0/farm/NBIRTH/T1", payload)
-		return "spBv1.0/farm/NDATA/T1", func(tenth int64) []byte {
+		return "spBv1.0/farm/NDATA/T1", func(number int64) []byte {
 			seq++
 			payload = appendNumber(payload[:0], payloadSeq, seq%256)
-			for row, names := range batch.Rows {
-				for i, name := range names {
-					payload = appendMetric(payload, "", aliases[name], 100*tenth+10*int64(row), float32(i))
+			for row := range aliases {
+				for _, alias := range aliases[row] {
+					payload = appendMetric(payload, "", alias, 10*(number*int64(len(aliases))+int64(row)), float32(alias))
 				}
 			}
 			return payload

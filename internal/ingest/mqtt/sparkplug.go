@@ -40,11 +40,13 @@ type device struct {
 	turbine []byte
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
+	last    *declared // The last that was found by its alias.
 }
 
 type declared struct {
-	name     []byte
-	datatype uint64
+	name            []byte
+	alias, datatype uint64
+	next            *declared // What came after it last time, which is cheaper to try than the map.
 }
 
 // decode takes a message whose topic, after the namespace, is GROUP/TYPE/NODE[/DEVICE].
@@ -168,7 +170,7 @@ func (sp *sparkplug) declare(d *device, m *metric) error {
 	if d.byName[string(m.name)] != nil {
 		return nil // A birth may carry history for a metric, after declaring it.
 	}
-	entry := &declared{bytes.Clone(m.name), m.datatype}
+	entry := &declared{name: bytes.Clone(m.name), alias: m.alias, datatype: m.datatype}
 	if d.byName[string(m.name)], sp.metrics = entry, sp.metrics+1; m.hasAlias {
 		d.byAlias[m.alias] = entry
 	}
@@ -177,9 +179,18 @@ func (sp *sparkplug) declare(d *device, m *metric) error {
 
 // identify fills in what a data message leaves out.
 func (d *device) identify(m *metric) bool {
-	entry := d.byAlias[m.alias]
-	if len(m.name) > 0 || !m.hasAlias {
+	var entry *declared
+	switch {
+	case len(m.name) > 0 || !m.hasAlias:
 		entry = d.byName[string(m.name)]
+	case d.last == nil:
+		entry = d.byAlias[m.alias]
+		d.last = entry
+	default:
+		if next := d.last.next; next == nil || next.alias != m.alias {
+			d.last.next = d.byAlias[m.alias]
+		}
+		entry, d.last = d.last.next, d.last.next
 	}
 	if entry != nil {
 		m.name, m.datatype = entry.name, entry.datatype

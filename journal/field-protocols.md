@@ -1,0 +1,64 @@
+# MQTT and line protocol
+
+**Problem.** Neither numbers a sensor's samples or says when a span is complete. The farm needs both, and an acknowledgement must still mean two copies.
+
+## One sequencer a turbine, which numbers when it seals
+
+Samples wait unnumbered, in time order, until the watermark passes. So reordering between messages costs nothing, and numbers are nearly a function of time.
+Loss is judged against a smoothed grid rather than the last sample. Judged by single gaps, jitter of 30% gives 1.6 steps, which rounds to a loss.
+
+The wait for a laggard runs on a clock that stops while the source is silent. A bound in sample time was rejected on paper: a backlog sent one sensor at
+a time would make every sensor but the first late. After 3 s of silence the last samples are sealed anyway, since a turbine that dies at the anomaly
+is the case that matters most.
+
+A late change of a report-on-change sensor is never refused, because the old value would then be restated for ever. It gets the next free farm time,
+and its offset keeps its source time.
+
+## Acknowledging before sealing
+
+Telegraf sends one request at a time. If an answer waited for the seal, and the seal for the next request, each request would take the whole lateness.
+So unsealed samples go to the holders as notes, and each sealed batch carries every sensor's last number. Both are runs, so there is no new format.
+Notes outlive their use by 3 s, since a dying home may leave some shards a few batches behind.
+
+On real processes (3 edges, 4 turbines, line protocol and Eclipse Tahu's JavaScript client), one edge was killed and later another paused within an
+alert's window. All 8 streams had 601 of 601 samples, in one incarnation. The slowest request took 0.71 s, and none failed.
+
+A new home starts only when a message comes. So the edge that took a source's last message sends an empty one 3 s later.
+**Known hole:** if that edge was itself the home, and dies within 3 s of the source, the samples that were acknowledged but not sealed
+stay in the notes until the source returns.
+
+## A clock that is behind looks like a backlog
+
+There is no round trip to measure. A clock that is ahead is plain at once, if most sensors agree. One that is behind is believed only when the samples'
+age holds for 3 s, since a backlog shrinks. A backlog replayed at exactly its own pace would still fool this. After a step back, those 3 s are refused,
+and the gap declared. To tell them from resends, which are acknowledged, the sequencer keeps 16 s of fingerprints.
+
+## Libraries
+
+A broker library would bring routing, sessions and retained messages, none of which an edge wants, and the PUBACK must wait for the second copy. So the server
+is a small loop over Eclipse Paho's two packet codecs. Sparkplug is read with `protowire`: eleven fields of a metric, and no object for each.
+Neither Debian nor conda-forge has Telegraf, so line protocol is tested with InfluxDB's Go client, and the shipped configuration has not been run.
+
+## Bugs that tests found
+
+- When no second copy came, the home closed its session. The gateway's resend then reached a new home, was dropped as a duplicate, needed no batch, and was
+  acknowledged. Now a home keeps its session, and a new one acknowledges nothing until the holders have answered it once.
+- Correcting a clock 3 hours behind declared 108,000 lost samples, because loss was judged in farm time.
+- A long backlog pushed a birth's sample out of the fingerprints, and its repeat was refused as late.
+
+## Cost
+
+The goal is 1 M samples a CPU-second. These are millions, for one reference turbine, from `go test -bench . -cpu 2 ./internal/ingest/influx ./internal/ingest/mqtt`.
+The process is the client, the receiving edge and the home together, with a stand-in for the engine. The machine (AMD EPYC, 32 cores) had a load average
+of 110 to 170 from other work, so every wake-up found cold caches. Two runs:
+
+| | 100 ms a message (1,990 samples) | 1 s a message |
+|---|---|---|
+| Line protocol, a line a row | 0.54 to 0.68 | 1.48 to 1.75 |
+| Line protocol, a line a sample | 0.46 to 0.52 | 0.87 to 0.89 |
+| MQTT, JSON | 0.57 to 0.63 | 1.29 to 1.44 |
+| Sparkplug B | 0.59 to 0.64 | 1.44 to 1.56 |
+
+So under that load the goal is met only with the larger batches, and not with a line a sample. The first version gave 0.40 to 0.54 on 100 ms messages.
+We expected parsing to dominate, but the profile was flat and led by cache misses. Predicting the next name from the last, pooling buffers and
+keeping fingerprints by time instead of by sensor gained about a quarter together, which is not far above the noise of these runs.
