@@ -10,23 +10,24 @@ import (
 type chooser struct {
 	*columns
 	all       [][]int64
+	index     int // Of the column in hand.
 	done      int
 	pooled    moments // Of the columns so far.
 	positions []float64
 	terms     [termLags][]float64
 }
 
-func (ch *chooser) choose(index int) style {
-	column, s := ch.all[index], ch.style
+func (ch *chooser) choose(column []int64) style {
+	s := ch.style
 	ch.done++
-	ch.chooseGrid(&s, index)
+	ch.chooseGrid(&s, column)
 	typical, repeats := ch.typicalChange(column)
 	// A size that is nearly right isn't worth correcting in a short column.
 	size := min(max(int(math.Round(4*log2(typical))), -1400), 1400)
 	if off := float64(size-s.size) / 4; ch.done == 1 || float64(off*off*float64(min(len(column), 12))) > 6 {
 		s.size = size
 	}
-	refitted := ch.choosePredictor(&s, len(column)*(len(ch.all)-index))
+	refitted := ch.choosePredictor(&s, len(column)*(len(ch.all)-ch.index))
 	if refitted || ch.done&(ch.done-1) == 0 || s.grid != ch.style.grid || s.repeats || repeats > 0.6 {
 		ch.chooseErrors(&s, column, repeats)
 	}
@@ -34,14 +35,13 @@ func (ch *chooser) choose(index int) style {
 }
 
 // chooseGrid keeps the last column's grid if it fits, and fills positions.
-func (ch *chooser) chooseGrid(s *style, index int) {
-	column := ch.all[index]
+func (ch *chooser) chooseGrid(s *style, column []int64) {
 	if ch.done > 1 && s.grid.even() && ch.place(s, column) {
 		return
 	}
 	// Like sensors share a grid, which a short column can't show alone.
 	values := slices.Clone(column)
-	for _, next := range ch.all[index+1:] {
+	for _, next := range ch.all[ch.index+1:] {
 		if len(values) >= surveyed/4 {
 			break
 		}

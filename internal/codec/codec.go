@@ -11,6 +11,7 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/squeeze"
@@ -21,7 +22,7 @@ const (
 	formatZstd    = 1 // The runs as they are, for what defeats the model.
 	formatModeled = 2
 
-	maxValues = 1 << 25
+	maxValues, maxTables = 1 << 22, 1 << 16
 )
 
 var errMalformed = errors.New("malformed block of samples")
@@ -38,10 +39,16 @@ func Encode(runs []byte) []byte {
 			return plain
 		}
 	}
-	if modeled := c.finish(); len(modeled) < len(plain) {
-		return modeled
+	modeled := c.finish()
+	if len(modeled) >= len(plain) {
+		return plain
 	}
-	return plain
+	// The samples are gone for good once this block is saved, so it is proved first.
+	_, tables = tabulate(runs) // Coding writes its results over its input.
+	if _, back, err := decodeTables(modeled[1:]); err != nil || !reflect.DeepEqual(back, tables) {
+		return plain
+	}
+	return modeled
 }
 
 // Decode returns encoded runs that hold the same samples as were encoded. They may be
@@ -69,15 +76,24 @@ func decodeZstd(data []byte) ([]byte, error) {
 }
 
 func decodeModeled(data []byte) ([]byte, error) {
-	c, models := newReader(data), &tableModels{room: maxValues}
-	kind, tables := sample.KindID(c.once(0)), c.once(0)
+	kind, tables, err := decodeTables(data)
 	var runs []byte
-	for range tables {
-		var t table
-		if !c.table(models, &t) {
-			return nil, errMalformed
-		}
+	for _, t := range tables {
 		runs = t.appendRuns(runs, kind)
 	}
-	return runs, nil
+	return runs, err
+}
+
+func decodeTables(data []byte) (sample.KindID, []*table, error) {
+	c, models := newReader(data), &tableModels{room: maxValues}
+	kind, count := sample.KindID(c.once(0)), c.once(0)
+	var tables []*table
+	for range count {
+		t := &table{}
+		if count > maxTables || !c.table(models, t) {
+			return 0, nil, errMalformed
+		}
+		tables = append(tables, t)
+	}
+	return kind, tables, nil
 }

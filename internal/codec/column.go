@@ -41,7 +41,7 @@ type columns struct {
 
 // learnt is what coding adapts, apart from the cache.
 type learnt struct {
-	constant, isWhole                                       chance
+	listed, constant, isWhole                               chance
 	newGrid, newPredictor, newErrors, inexact, repeated     chance
 	cached, inCell                                          chance
 	repeat                                                  [8]chance
@@ -59,8 +59,8 @@ func newColumns(rows int, wide bool) *columns {
 	return cs
 }
 
-// code codes one column. When writing, choose gives its style.
-func (cs *columns) code(c *coder, column []int64, choose func() style) {
+// codeValues codes a column as it is. When writing, choose gives its style.
+func (cs *columns) codeValues(c *coder, column []int64, choose func([]int64) style) {
 	constant := true
 	for _, v := range column {
 		constant = constant && v == column[0]
@@ -74,7 +74,7 @@ func (cs *columns) code(c *coder, column []int64, choose func() style) {
 	}
 	next := cs.style
 	if c.mode == writing {
-		next = choose()
+		next = choose(column)
 	}
 	cs.codeStyle(c, next)
 	surprise := make([]float64, len(column))
@@ -93,9 +93,8 @@ func (cs *columns) code(c *coder, column []int64, choose func() style) {
 // codeConstant is cheap for the small whole numbers of switches and states.
 func (cs *columns) codeConstant(c *coder, stored int64) int64 {
 	v, ok := valueOf(stored, cs.wide)
-	whole := lattice{notation: places}
-	if c.flag(&cs.isWhole, ok && whole.stored(whole.index(v), cs.wide) == stored) {
-		return whole.stored(c.number(&cs.wholes, whole.index(v)), cs.wide)
+	if c.flag(&cs.isWhole, ok && wholeNumbers.stored(wholeNumbers.index(v), cs.wide) == stored) {
+		return wholeNumbers.stored(c.number(&cs.wholes, wholeNumbers.index(v)), cs.wide)
 	}
 	return cs.lastConstant + c.number(&cs.constants, stored-cs.lastConstant)
 }

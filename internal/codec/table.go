@@ -206,7 +206,8 @@ func (c *coder) table(m *tableModels, t *table) bool {
 	m.values = values
 	chooser := &chooser{columns: values, all: t.columns}
 	for i, column := range t.columns {
-		values.code(c, column, func() style { return chooser.choose(i) })
+		chooser.index = i
+		values.code(c, column, chooser)
 	}
 	for _, column := range t.quality {
 		var last byte
@@ -236,21 +237,19 @@ func (c *coder) times(m *tableModels, times []int64) {
 	}
 	step = m.step/unit + c.number(&m.steps, step/unit-m.step/unit)
 	m.start, m.step = start*unit, step*unit
-	whole, off := lattice{notation: places}, make([]int64, len(times))
+	off := make([]int64, len(times))
 	if !even {
 		for i, t := range times {
-			off[i] = whole.stored(bounded64(t/unit-start-int64(i)*step), true)
+			off[i] = wholeNumbers.stored(bounded64(t/unit-start-int64(i)*step), true)
 		}
-		distances := newColumns(len(times), true)
-		chooser := &chooser{columns: distances, all: [][]int64{off}}
-		distances.code(c, off, func() style { return chooser.choose(0) })
+		c.alone(off, true)
 	}
 	far := !even && c.flag(&m.far, c.mode != reading && slices.ContainsFunc(times, func(t int64) bool {
 		return max(t-times[0], times[0]-t) > maxIndex/2 || t < times[0]
 	}))
 	for i := range times {
 		v, _ := valueOf(off[i], true)
-		t := start + int64(i)*step + whole.index(v)
+		t := start + int64(i)*step + wholeNumbers.index(v)
 		if far { // A float64 can't hold the distance.
 			t += c.number(&m.jitter, times[i]/unit-t)
 		}
