@@ -19,7 +19,8 @@ const (
 	waiveEvery = 10 // Beats.
 	// leaderless is how many beats without a leader make an edge place work by what it
 	// can reach, so that alerting goes on without a quorum.
-	leaderless = 8
+	leaderless   = 8
+	manyPatience = 700 * time.Millisecond
 )
 
 // control is what the edge's own loops share. Each flag says that the ledger has
@@ -29,6 +30,7 @@ type control struct {
 	routing, cuts, sealing atomic.Bool
 	wake, sweep, flush     chan struct{}
 	horizonLag             atomic.Int64
+	manySilent             time.Time // Since when the leader has missed several edges.
 }
 
 func newControl() control {
@@ -167,7 +169,15 @@ func (e *Edge) proposeView() bool {
 	}
 	now := sample.Now()
 	next := view.Next(now, e.name, members, seen)
-	if next == nil {
+	// Several edges seldom die at once. More often the machines or the network are
+	// overloaded, and moving their work would make that worse.
+	evicted := slices.DeleteFunc(view.With(farm.Live), func(name string) bool { return next == nil || next[name].Role != farm.Down })
+	if len(evicted) < 2 {
+		e.manySilent = time.Time{}
+	} else if e.manySilent.IsZero() {
+		e.manySilent = time.Now()
+	}
+	if next == nil || len(evicted) >= 2 && time.Since(e.manySilent) < manyPatience {
 		return false
 	}
 	change := &farm.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}

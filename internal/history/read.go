@@ -112,15 +112,21 @@ func (s *Store) Facts(shard Shard) Facts {
 	return s.ring(shard).Facts
 }
 
-// Covered returns the part of span in which the store has a group's samples.
-func (s *Store) Covered(shard Shard, kind sample.KindID, span sample.Span) sample.Spans {
+// Lacks returns the part of spans in which the store has no samples of a group. With
+// wanting, it leaves out what the store has had to drop for want of room.
+func (s *Store) Lacks(shard Shard, kind sample.KindID, spans sample.Spans, wanting bool) sample.Spans {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	covered := s.ring(shard).covered.Clip(span)
-	if k := s.groups[sample.Group{Turbine: shard.Turbine, Kind: kind}]; k != nil {
-		covered = covered.Union(k.covered.Clip(span))
+	spans = spans.Minus(s.ring(shard).covered)
+	if k := s.groups[sample.Group{Turbine: shard.Turbine, Kind: kind}]; k != nil && len(spans) > 0 {
+		spans = spans.Minus(k.covered)
+		for _, gap := range k.lost {
+			if wanting {
+				spans = spans.Minus(sample.Spans{gap.Span})
+			}
+		}
 	}
-	return covered
+	return spans
 }
 
 // Read returns what the store has of a group in span. It may read the disk.

@@ -201,6 +201,8 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener) {
 
 // dispatch reports whether the frame was well formed.
 func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
+	from.handling.Add(1)
+	defer from.handling.Add(-1)
 	for len(frame) >= messageHeader {
 		kind, end := Kind(frame[0]), messageHeader+int(binary.LittleEndian.Uint32(frame[1:]))
 		if end > len(frame) {

@@ -24,7 +24,9 @@ const (
 	// Beat is the time between heartbeats.
 	Beat = 100 * time.Millisecond
 	// Silence is counted in beats, so that a machine that was itself paused suspects nobody.
-	deafAfter   = 5
+	deafAfter = 5
+	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
+	deafAtMost  = 15
 	statusEvery = 10
 )
 
@@ -72,6 +74,7 @@ type peer struct {
 	lanes      [2]*lane // Messages, and calls.
 	stop       context.CancelFunc
 	missed     atomic.Int32 // Beats since it was last heard.
+	handling   atomic.Int32 // Its frames that are being dispatched.
 	reachable  atomic.Bool
 	status     atomic.Pointer[Status]
 
@@ -101,11 +104,16 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 	defer ticker.Stop()
 	last := time.Now()
 	var told Status
+	var strain float64 // Rises with each late beat, and fades.
 	for beat := 0; ; beat++ {
 		if beat%statusEvery == 0 || len(*m.peers.Load()) < 2 {
 			m.setPeers(ctx, members())
 		}
-		status := m.judge(time.Since(last) > deafAfter*Beat)
+		strain *= 0.995
+		if time.Since(last) > Beat*3/2 {
+			strain++
+		}
+		status := m.judge(time.Since(last) > deafAfter*Beat, min(deafAfter+int32(strain/2), deafAtMost))
 		last = time.Now()
 		tell := beat%statusEvery == 0 || status.Filled != told.Filled || !slices.Equal(status.Deaf, told.Deaf)
 		told = status
@@ -159,12 +167,16 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 }
 
 // judge counts a beat against every peer, and returns this edge's status.
-func (m *Mesh) judge(paused bool) Status {
+func (m *Mesh) judge(paused bool, patience int32) Status {
 	var deaf []string
 	changed := paused
 	for _, p := range *m.peers.Load() {
 		status := p.status.Load()
-		heard := p.name == m.self || p.missed.Add(1) <= deafAfter && status != nil
+		if p.handling.Load() > 0 {
+			p.missed.Store(0) // The delay is this edge's own.
+		}
+		missed := p.missed.Add(1)
+		heard := p.name == m.self || status != nil && (missed <= deafAfter || missed <= patience && p.reachable.Load())
 		if !heard {
 			deaf = append(deaf, p.name)
 		}

@@ -29,6 +29,7 @@ const (
 	kindOpen
 	kindRead
 	kindPull
+	kindLacks
 	// NextKind is the first kind that this package leaves to others.
 	NextKind
 )
@@ -59,9 +60,10 @@ type Node struct {
 	mend       chan struct{}
 	encoding   chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
 
-	open *mesh.Method[openRequest, openReply]
-	read *mesh.Method[readRequest, readReply]
-	pull *mesh.Method[pullRequest, pullReply]
+	open   *mesh.Method[openRequest, openReply]
+	read   *mesh.Method[readRequest, readReply]
+	pull   *mesh.Method[pullRequest, pullReply]
+	offers *mesh.Method[[]lack, []offer]
 
 	mu       sync.Mutex // Guards what follows, and orders a shard's pushes and markers.
 	held     map[history.Shard]*held
@@ -84,6 +86,7 @@ func New(opts Options) *Node {
 	n.open = mesh.NewMethod(n.Mesh, kindOpen, n.answerOpen)
 	n.read = mesh.NewMethod(n.Mesh, kindRead, n.answerRead)
 	n.pull = mesh.NewMethod(n.Mesh, kindPull, n.answerPull)
+	n.offers = mesh.NewMethod(n.Mesh, kindLacks, n.answerLacks)
 	return n
 }
 

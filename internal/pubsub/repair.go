@@ -2,8 +2,11 @@ package pubsub
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
@@ -12,89 +15,129 @@ import (
 )
 
 const (
-	repairEvery  = 2 * time.Second
+	repairEvery = 2 * time.Second
+	// repairSoon lets the gateways' edges learn of new holders first.
+	repairSoon   = 3 * mesh.Beat
 	chunkSamples = 250_000
 )
 
-// Chunk returns how long a span of some kinds of a turbine makes one answer of a
-// modest size.
-func (r *Routing) Chunk(turbine int, kinds []sample.KindID) sample.Time {
-	return sample.Time(min(max(chunkSamples/r.Rate(turbine, kinds...), 1), 600) * float64(sample.Second))
+// lack is what this edge should have of a shard and doesn't.
+type lack struct {
+	Shard history.Shard
+	Kinds []sample.KindID
+	Spans []sample.Spans
+}
+
+// offer is what another edge has of a lack.
+type offer struct {
+	Facts history.Facts
+	Spans []sample.Spans
+}
+
+func (n *Node) answerLacks(_ context.Context, lacks []lack) ([]offer, error) {
+	offers := make([]offer, len(lacks))
+	for i, l := range lacks {
+		offers[i].Facts = n.Store.Facts(l.Shard)
+		for k, kind := range l.Kinds {
+			offers[i].Spans = append(offers[i].Spans, l.Spans[k].Minus(n.Store.Lacks(l.Shard, kind, l.Spans[k], false)))
+		}
+	}
+	return offers, nil
 }
 
 // runRepairs fills this edge's shards with whatever they should have and don't: a new
 // holder's history, and the batches missed around a failover.
 func (n *Node) runRepairs(ctx context.Context) {
-	var epoch uint64
-	var tried map[sample.Group]sample.Spans // Asked for in this view, with no luck.
 	for wait := repairEvery; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(wait):
 		case <-n.mend:
-			wait = 3 * mesh.Beat // For the gateways' edges to learn of the new holders.
+			time.Sleep(repairSoon)
+		case <-time.After(wait):
+		}
+		r := n.routing.Load()
+		if wait = repairSoon; n.retention.Load() == nil || !n.Healthy() || n.repair(ctx, r) != nil {
 			continue
 		}
-		wait = repairEvery
-		r, retention := n.routing.Load(), n.retention.Load()
-		if retention == nil || !n.Healthy() {
-			wait = 3 * mesh.Beat
-			continue
-		}
-		if r.View.Epoch != epoch {
-			epoch, tried = r.View.Epoch, map[sample.Group]sample.Spans{}
-		}
-		filled := true
-		for shard, rt := range r.routes {
-			if slices.Contains(rt.holders, n.Self) && n.repair(ctx, r, shard, tried) != nil {
-				filled, wait = false, 5*mesh.Beat
-			}
-		}
-		if filled && r.Member.Role == farm.Joining {
+		if wait = repairEvery; r.Member.Role == farm.Joining {
 			n.Mesh.SetFilled(r.Member.Since)
 		}
 	}
 }
 
-func (n *Node) repair(ctx context.Context, r *Routing, shard history.Shard, tried map[sample.Group]sample.Spans) error {
-	n.mu.Lock()
-	h := n.hold(shard)
-	through, isNew := max(h.through, sample.At(h.since)), time.Since(h.since) < endedAfter
-	n.mu.Unlock()
+func (n *Node) lacks(r *Routing) []lack {
+	var lacks []lack
 	retention := n.retention.Load()
-	for _, kind := range r.routes[shard].kinds {
-		g := sample.Group{Turbine: shard.Turbine, Kind: kind}
-		needed := retention.Needed(g, through)
-		if len(needed) == 0 {
+	for shard, rt := range r.routes {
+		if !slices.Contains(rt.holders, n.Self) {
 			continue
 		}
-		all := sample.Span{From: needed[0].From, To: through}
-		holes := needed.Minus(n.Store.Covered(shard, kind, all))
-		if len(holes) == 0 {
-			delete(tried, g)
-			continue
-		}
-		tried[g] = tried[g].Clip(all)
-		chunk := r.Chunk(shard.Turbine, []sample.KindID{kind})
-		for _, hole := range slices.Backward(holes.Minus(tried[g])) {
-			for size := chunk; !hole.Empty(); {
-				span := sample.Span{From: max(hole.From, hole.To-size), To: hole.To}
-				got, err := n.Gather(ctx, shard, []sample.KindID{kind}, span)
-				if err != nil {
-					return err
-				}
-				n.Store.Put(g, got.Found[0].Extracts)
-				n.Store.Learn(shard, got.Facts)
-				hole.To, size = span.From, chunk
-				if len(got.Found[0].Extracts) == 0 {
-					size = min(2*span.Len(), 64*chunk)
-				}
-				if isNew && got.Facts.Through > 0 {
-					span.To = min(span.To, got.Facts.Through) // The rest may be on its way to the other holder.
-				}
-				tried[g] = tried[g].Add(span)
+		n.mu.Lock()
+		h := n.hold(shard)
+		// Up to a second after it became a holder, batches may have gone only to the others.
+		through := max(h.through, sample.At(h.since)+sample.Second)
+		n.mu.Unlock()
+		l := lack{Shard: shard}
+		for _, kind := range rt.kinds {
+			needed := retention.Needed(sample.Group{Turbine: shard.Turbine, Kind: kind}, through)
+			if holes := n.Store.Lacks(shard, kind, needed, true); len(holes) > 0 {
+				l.Kinds, l.Spans = append(l.Kinds, kind), append(l.Spans, holes)
 			}
+		}
+		if l.Kinds != nil {
+			lacks = append(lacks, l)
+		}
+	}
+	return lacks
+}
+
+// repair asks each other edge in turn what it has of this one's lacks, and copies that.
+// It fails if a live edge doesn't answer.
+func (n *Node) repair(ctx context.Context, r *Routing) error {
+	lacks := n.lacks(r)
+	var errs []error
+	for _, edge := range r.View.With(farm.Live, farm.Joining, farm.Down) {
+		if edge == n.Self || len(lacks) == 0 {
+			continue
+		}
+		offers, err := n.offers.Call(ctx, edge, lacks)
+		if err == nil {
+			err = n.copyOffers(ctx, r, edge, lacks, offers)
+		}
+		if r.View.Edges[edge].Role == farm.Live {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (n *Node) copyOffers(ctx context.Context, r *Routing, edge string, lacks []lack, offers []offer) error {
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(2)
+	for i, o := range offers {
+		l := &lacks[i]
+		n.Store.Learn(l.Shard, o.Facts)
+		for k, spans := range o.Spans {
+			if len(spans) > 0 {
+				l.Spans[k] = l.Spans[k].Minus(spans)
+				copies.Go(func() error { return n.copySpans(ctx, r, edge, l.Shard, l.Kinds[k], spans) })
+			}
+		}
+	}
+	return copies.Wait()
+}
+
+func (n *Node) copySpans(ctx context.Context, r *Routing, edge string, shard history.Shard, kind sample.KindID, spans sample.Spans) error {
+	chunk := sample.Time(min(max(chunkSamples/r.Rate(shard.Turbine, kind), 1), 60) * float64(sample.Second))
+	for _, span := range spans {
+		for ; !span.Empty(); span.From += chunk {
+			part := span.Clip(sample.Span{From: span.From, To: span.From + chunk})
+			reply, err := n.read.Call(ctx, edge, readRequest{shard, []sample.KindID{kind}, []sample.Span{part}})
+			if err != nil {
+				return err
+			}
+			n.Store.Put(sample.Group{Turbine: shard.Turbine, Kind: kind}, reply.Found[0].Extracts)
 		}
 	}
 	return nil

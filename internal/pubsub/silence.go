@@ -117,9 +117,8 @@ func (n *Node) head(shard history.Shard, h *held) sample.Time {
 	}
 	head := h.through
 	for _, kind := range h.route.kinds {
-		if covered := n.Store.Covered(shard, kind, sample.Span{To: sample.Forever}); len(covered) > 0 {
-			head = max(head, covered[len(covered)-1].To)
-		}
+		holes := n.Store.Lacks(shard, kind, sample.Spans{{To: sample.Forever}}, false)
+		head = max(head, holes[len(holes)-1].From)
 	}
 	return head
 }

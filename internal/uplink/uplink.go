@@ -72,12 +72,21 @@ func signal(c chan struct{}) {
 
 // Run keeps a connection whenever this edge leads, until ctx ends.
 func (u *Uplink) Run(ctx context.Context) {
+	const soon, atMost = 100 * time.Millisecond, 20 * time.Second
+	refused := soon // A handshake costs the link tens of kilobytes, so refusals are spaced out.
 	for failing := false; ; {
+		wait := soon
 		if u.Farm.Leader() == u.Self {
+			began := time.Now()
 			conn, err := u.dial(ctx)
 			if err == nil {
 				u.Log.Info("connected to headquarters", "machine", conn.Peer().Name)
 				failing, err = false, u.serve(ctx, conn)
+			}
+			if errors.Is(err, transport.ErrSilent) || errors.Is(err, errDeposed) || time.Since(began) > 10*time.Second {
+				refused = soon
+			} else {
+				wait, refused = refused, min(2*refused, atMost)
 			}
 			if !failing && ctx.Err() == nil {
 				u.Log.Warn("no connection to headquarters", "error", err)
@@ -87,7 +96,7 @@ func (u *Uplink) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(100 * time.Millisecond):
+		case <-time.After(wait):
 		}
 	}
 }
