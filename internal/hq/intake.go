@@ -58,7 +58,7 @@ func (s *session) changeRows(ids []report.AlertID,
 				}
 			}
 		}
-		if finish == nil {
+		if index.SortLists(b); finish == nil {
 			return nil
 		}
 		return finish(b, added)

@@ -113,6 +113,17 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 	}
 }
 
+// SortLists puts a batch's list entries in order, which the index takes faster. Other
+// records keep their order.
+func SortLists(b *archive.Batch) {
+	slices.SortStableFunc(b.Set, func(x, y archive.Pair) int {
+		if Table(x.Key[0]) == Lists && Table(y.Key[0]) == Lists {
+			return bytes.Compare(x.Key, y.Key)
+		}
+		return int(x.Key[0]) - int(y.Key[0])
+	})
+}
+
 // Change is what a batch did to one alert.
 type Change struct {
 	Before *Row // Nil for a new alert.

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -31,6 +32,8 @@ type record struct {
 
 // save writes the jobs' records, in several batches at once.
 func (j *Judge) save(jobs []*job, now sample.Time) {
+	// The index takes neighbouring keys faster than scattered ones.
+	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(a.id, b.id) })
 	sheets := map[*block]func() index.Blob{}
 	var records []record
 	size := 0
