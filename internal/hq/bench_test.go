@@ -1,6 +1,7 @@
 package hq_test
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -148,4 +149,48 @@ func sealStorm(scopes []*picture.Scope) {
 		})
 	}
 	work.Wait()
+}
+
+func heap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+// BenchmarkBacklog has 100 farms return at once, each with a day's 900 alerts and none
+// of their samples yet. It reports the time to acknowledge them all, and the memory that
+// each takes while it waits.
+func BenchmarkBacklog(b *testing.B) {
+	const farms, alerts = 100, 900
+	r := &rig{TB: b, realDisk: true}
+	r.start(1, catalog.Reference(farms, 90))
+	rule := r.rule("read gearbox temps | group by turbine | rolling mean 10s | alert if above 95")
+	var fleet []*farm
+	for id := 1; id <= farms; id++ {
+		fleet = append(fleet, r.connected(id))
+	}
+	for b.Loop() {
+		before, start := heap(), time.Now()
+		for _, f := range fleet {
+			var up report.Up
+			for i := range alerts {
+				up.Alerts = append(up.Alerts, *r.alert(rule, f.identity.Farm, 1+i%90, sample.Now()-sample.Time(i)*96*sample.Second).Alert)
+			}
+			f.post(up)
+		}
+		for _, f := range fleet {
+			r.await("an acknowledgement", 5*time.Minute, func() bool { return f.isSaved(f.sent) })
+		}
+		b.ReportMetric(time.Since(start).Seconds(), "acknowledged-s")
+
+		// The judge is through the backlog when it gives a later alert its verdict.
+		last := r.alert(rule, 1, 1, sample.Now()+sample.Hour)
+		fleet[0].seal(last, last.Window.To)
+		fleet[0].post(report.Up{Pieces: r.pieces(last, 1, always)})
+		fleet[0].awaitVerdict(last, report.Complete, 1, 5*time.Minute)
+		b.ReportMetric(time.Since(start).Seconds(), "judging-s")
+		b.ReportMetric((heap()-before)/farms/alerts, "B/alert")
+	}
 }

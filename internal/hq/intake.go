@@ -184,8 +184,11 @@ func (s *session) storePieces(pieces []report.Piece) error {
 			if err := unreadable.Load(); err != nil {
 				s.log.Error("stored a piece as a gap", "farm", s.farm, "error", *err)
 			}
-			defer s.piecesStored.Store(true)
-			return s.write(s.ctx, &b)
+			if err := s.write(s.ctx, &b); err != nil {
+				return err
+			}
+			s.piecesStored.Store(true)
+			return s.reopenRefilled(some)
 		})
 	}
 	return batches.Wait()

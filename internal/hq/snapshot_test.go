@@ -176,6 +176,9 @@ func TestGapsEndTheWait(t *testing.T) {
 			r.Errorf("missing %+v", m)
 		}
 
+		f.send(report.Up{Pieces: r.pieces(final, 1, after(final.Alert.Time))}) // A copy turned up after all.
+		f.awaitVerdict(final, report.Complete, 2, promptly)
+
 		blip, slow := withGap(2, true), withGap(3, true)
 		f.wait(5 * time.Second)
 		f.send(report.Up{Pieces: r.pieces(blip, 1, after(blip.Alert.Time))})

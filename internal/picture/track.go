@@ -143,6 +143,9 @@ func (t *Track) split(sensor int) int {
 	return i
 }
 
+// Empty reports whether the track has no pieces.
+func (t *Track) Empty() bool { return len(t.filled)+len(t.gaps) == 0 }
+
 // Awaits reports whether the farm has said nothing yet of some of a span.
 func (t *Track) Awaits(span sample.Span) bool { return !t.known().Covers(span) }
 

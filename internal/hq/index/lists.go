@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
@@ -38,6 +39,9 @@ func ofTurbine(turbine int) Term     { return Term{kind: 't', a: turbine} }
 func ofRule(rule int) Term           { return Term{kind: 'r', a: rule} }
 func ofFarmRule(farm, rule int) Term { return Term{kind: 'b', a: farm, b: rule} }
 func ofSnapshot(id string) Term      { return Term{kind: 's', a: len(id), name: id} }
+
+// inFacts reports whether any entry's facts tell if its alert is in the list.
+func (t Term) inFacts() bool { return strings.IndexByte("*ftrb23", t.kind) >= 0 }
 
 func (t Term) prefix() []byte {
 	key := append(make([]byte, 0, 24+len(t.name)), byte(Lists), t.kind)

@@ -25,6 +25,9 @@ type Row struct {
 	Revisions []Revision `cbor:"5,keyasint,omitempty"`
 	// Actions were taken at headquarters, and the farm's record does not show them yet.
 	Actions []report.Action `cbor:"6,keyasint,omitempty"`
+	// Reopened counts the times that a final gap was filled. It changes the row, so that a
+	// record which was made before then fails its condition.
+	Reopened int `cbor:"7,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.

@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/archive"
@@ -11,43 +13,31 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// A list's turn ends after this much work, counted in entries passed over.
 const (
-	turnWork = 1024
-	rowWork  = 64 // Reading one row.
+	// Each round passes over this many entries of each list, more as the search goes on.
+	firstRound, longestRound = 128, 4096
+	// rowCost is about how many entries can be passed over in the time that one row takes to read.
+	rowCost = 64
 )
 
 // Search returns what q.Select would, given every alert.
 //
-// Each of the query's conditions names a list that holds all the answers. The lists
-// take turns to move one cursor back in time, so the search costs a small multiple
-// of the sparsest list's length, and needs no statistics to find it.
+// Each of the query's conditions names a list that holds all the answers. In each
+// round, the list that gets furthest back in time supplies the candidates. So a search
+// costs a small multiple of the sparsest list's length, and needs no statistics to find it.
 func Search(ctx context.Context, from Reader, q web.Query) ([]web.Alert, error) {
-	lists := listsFor(&q)
-	cursor := web.Position{Time: math.MaxInt64}
+	s := search{from: from, query: &q, lists: listsFor(&q), cursor: web.Position{Time: math.MaxInt64}}
 	if q.Until != 0 {
-		cursor.Time = min(max(q.Until, 0), sample.Forever) + 1
+		s.cursor.Time = min(max(q.Until, 0), sample.Forever) + 1
 	}
-	if q.Before.Time > 0 && q.Before.Compare(cursor) < 0 {
-		cursor = q.Before
+	if q.Before.Time > 0 && q.Before.Compare(s.cursor) < 0 {
+		s.cursor = q.Before
 	}
 	var out []web.Alert
-	for turn := 0; ctx.Err() == nil; turn++ {
-		list := lists[turn%len(lists)]
-		var candidates []web.Position
-		work := 0
-		keys := archive.Range{From: list.key(web.Position{Time: max(q.Since, 0)}), To: list.key(cursor)}
-		if string(keys.From) >= string(keys.To) {
-			return out, nil
-		}
-		err := from.ScanBack(keys, func(key, value []byte) bool {
-			cursor = positionOf(key)
-			if work++; decodeFacts(value).match(&q) {
-				candidates, work = append(candidates, cursor), work+rowWork
-			}
-			return work < turnWork
-		})
-		if err != nil {
+	oldest := web.Position{Time: max(q.Since, 0)}
+	for size := firstRound; s.cursor.Compare(oldest) > 0; size = min(2*size, longestRound) {
+		candidates, err := s.round(oldest, size)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
 		for _, at := range candidates {
@@ -64,11 +54,67 @@ func Search(ctx context.Context, from Reader, q web.Query) ([]web.Alert, error) 
 				}
 			}
 		}
-		if work < turnWork {
-			return out, nil
+	}
+	return out, nil
+}
+
+type search struct {
+	from   Reader
+	query  *web.Query
+	lists  []Term
+	cursor web.Position // All that is left to search sorts below it.
+}
+
+// stretch is a list's entries that pass the query's facts, from the cursor back to reached.
+type stretch struct {
+	list    Term
+	entries []web.Position
+	reached web.Position
+}
+
+// scan passes over up to size entries, from the cursor back to oldest.
+func (s *search) scan(list Term, oldest web.Position, size int) (stretch, error) {
+	out := stretch{list: list, reached: oldest}
+	err := s.from.ScanBack(archive.Range{From: list.key(oldest), To: list.key(s.cursor)}, func(key, value []byte) bool {
+		if decodeFacts(value).match(s.query) {
+			out.entries = append(out.entries, positionOf(key))
+		}
+		if size--; size == 0 {
+			out.reached = positionOf(key)
+		}
+		return size > 0
+	})
+	return out, err
+}
+
+// round moves the cursor back, and returns the alerts on the way whose rows are worth reading.
+func (s *search) round(oldest web.Position, size int) ([]web.Position, error) {
+	best := stretch{reached: s.cursor}
+	for i := 0; i < len(s.lists) && best.reached != oldest; i++ {
+		next, err := s.scan(s.lists[i], oldest, size)
+		if err != nil {
+			return nil, err
+		}
+		if next.reached.Compare(best.reached) < 0 {
+			best = next
 		}
 	}
-	return nil, ctx.Err()
+	candidates := best.entries
+	for _, list := range s.lists {
+		if list == best.list || list.inFacts() || len(candidates) == 0 {
+			continue
+		}
+		other, err := s.scan(list, candidates[len(candidates)-1], rowCost*len(candidates))
+		if err != nil {
+			return nil, err
+		}
+		candidates = slices.DeleteFunc(candidates, func(at web.Position) bool {
+			_, listed := slices.BinarySearchFunc(other.entries, at, func(a, b web.Position) int { return b.Compare(a) })
+			return !listed && at.Compare(other.reached) >= 0
+		})
+	}
+	s.cursor = best.reached
+	return candidates, nil
 }
 
 func (f facts) match(q *web.Query) bool {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -28,22 +29,24 @@ type block struct {
 	part    plan.Part   // Its Span is the hull of the members' spans.
 	common  sample.Span // What all of the members' spans hold.
 	reach   sample.Span // What the tracks cover.
-	groups  []sample.Group
-	heard   int // How many of groups, from the first, the farm has spoken of over common.
 	catalog *catalog.Catalog
 	members map[*job]struct{}
-	tracks  map[sample.Group]*picture.Track
 
-	unread  []sample.Group // Their tracks must be read from the archive.
+	groups []sample.Group
+	tracks []*picture.Track // One for each of groups; nil for one with no pieces.
+	heard  int              // How many of groups, from the first, the farm has spoken of over common.
+
+	unread  []int // The tracks that must be read from the archive.
 	reading bool
 	queued  []arrival // Came while reading.
 
-	// What refresh found. The sheet is replaced, never changed.
-	sheet      *picture.Sheet
-	flaws      []flaw
-	version    int // Counts the refreshes that followed a change to the tracks.
 	changed    bool
-	freshUntil sample.Time // While it is stalled, the next refresh can wait until then.
+	version    int         // Counts the refreshes that followed a change to the tracks.
+	freshUntil sample.Time // While the block is stalled, the next refresh can wait until then.
+	// flaws is what refresh found, and sheet its holes, which are replaced and never
+	// changed. A stalled block has a sheet only while a record needs one.
+	flaws []flaw
+	sheet *picture.Sheet
 }
 
 // arrival is a piece that has been stored.
@@ -89,10 +92,14 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 	i := slices.IndexFunc(like, func(b *block) bool { return part.Span.Clip(b.reach) == part.Span })
 	if i < 0 {
 		groups := part.Groups(cat)
+		slices.SortFunc(groups, compareGroups)
 		b := &block{
-			key: key, part: *part, catalog: cat, groups: groups, unread: groups, common: part.Span,
+			key: key, part: *part, catalog: cat, groups: groups, common: part.Span,
 			reach:   sample.Span{From: part.Span.From - shareWithin, To: part.Span.To + shareWithin},
-			members: map[*job]struct{}{}, tracks: map[sample.Group]*picture.Track{},
+			members: map[*job]struct{}{}, tracks: make([]*picture.Track, len(groups)),
+		}
+		for i := range groups {
+			b.unread = append(b.unread, i)
 		}
 		i, like = len(like), append(like, b)
 		j.blocks[key], j.dirty[b] = like, struct{}{}
@@ -102,10 +109,9 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 		}
 	}
 	b := like[i]
-	if hull := b.part.Span.Hull(part.Span); hull != b.part.Span {
-		b.part.Span, b.freshUntil, j.dirty[b] = hull, 0, struct{}{}
+	if hull, common := b.part.Span.Hull(part.Span), b.common.Clip(part.Span); hull != b.part.Span || common != b.common {
+		b.part.Span, b.common, b.freshUntil, j.dirty[b] = hull, common, 0, struct{}{}
 	}
-	b.common = b.common.Clip(part.Span)
 	b.members[member] = struct{}{}
 	return b
 }
@@ -131,10 +137,7 @@ func remove[K comparable](lists map[K][]*block, key K, b *block) {
 func (j *Judge) piece(a arrival) {
 	var summary *picture.Summary
 	for _, b := range j.byTurbine[turbine{a.place.Farm, a.place.Turbine}] {
-		if a.span.Clip(b.reach).Empty() {
-			continue
-		}
-		if _, wanted := slices.BinarySearch(b.part.Kinds, a.place.Kind); !wanted {
+		if a.span.Clip(b.reach).Empty() || b.index(a.place.Group) < 0 {
 			continue
 		}
 		if b.reading {
@@ -156,13 +159,25 @@ func (j *Judge) summary(a arrival) *picture.Summary {
 	return summary
 }
 
-func (j *Judge) add(b *block, a arrival, summary *picture.Summary) {
-	track, has := b.tracks[a.place.Group]
-	if !has { // The turbine lacks the kind, or the block is yet to be read.
-		return
+func compareGroups(x, y sample.Group) int {
+	return cmp.Or(x.Turbine-y.Turbine, int(x.Kind)-int(y.Kind))
+}
+
+// index finds a group, or returns -1.
+func (b *block) index(g sample.Group) int {
+	if i, ok := slices.BinarySearchFunc(b.groups, g, compareGroups); ok {
+		return i
 	}
-	if !track.Add(summary) && !slices.Contains(b.unread, a.place.Group) {
-		b.unread = append(b.unread, a.place.Group)
+	return -1
+}
+
+func (j *Judge) add(b *block, a arrival, summary *picture.Summary) {
+	i := b.index(a.place.Group)
+	if b.tracks[i] == nil {
+		b.tracks[i] = &picture.Track{}
+	}
+	if !b.tracks[i].Add(summary) && !slices.Contains(b.unread, i) {
+		b.unread = append(b.unread, i)
 	}
 	if len(b.unread) > 0 || !a.span.Clip(b.part.Span).Empty() {
 		b.changed, j.dirty[b] = true, struct{}{}
@@ -172,7 +187,7 @@ func (j *Judge) add(b *block, a arrival, summary *picture.Summary) {
 // stalled reports whether every member still waits for the farm. Over a block's life it
 // looks at each group about once.
 func (b *block) stalled() bool {
-	for b.heard < len(b.groups) && !b.tracks[b.groups[b.heard]].Awaits(b.common) {
+	for b.heard < len(b.groups) && b.tracks[b.heard] != nil && !b.tracks[b.heard].Awaits(b.common) {
 		b.heard++
 	}
 	return b.heard < len(b.groups)
@@ -185,21 +200,43 @@ func (j *Judge) refresh(b *block, now sample.Time) sample.Time {
 		j.read(b)
 		return sample.Forever
 	}
-	if now < b.freshUntil && b.stalled() {
+	switch {
+	case !b.stalled():
+		b.sheet = b.survey()
+		b.flaws = distinctFlaws(b.sheet)
+	case now < b.freshUntil:
 		return b.freshUntil
-	}
-	sheet := &picture.Sheet{}
-	for _, g := range b.groups {
-		b.tracks[g].Survey(sheet, b.catalog, picture.Place{Farm: b.part.Farm, Group: g}, b.part.Span)
+	default:
+		b.sheet, b.flaws = nil, []flaw{{picture.Test{After: -sample.Forever, Before: sample.Forever, Since: -sample.Forever}, unheard}}
 	}
 	if b.freshUntil = now + stalledEvery; b.changed {
 		b.version, b.changed = b.version+1, false
 	}
-	b.sheet, b.flaws = sheet, distinctFlaws(sheet)
 	for member := range b.members {
 		j.touched[member] = struct{}{}
 	}
 	return sample.Forever
+}
+
+func (b *block) survey() *picture.Sheet {
+	sheet := &picture.Sheet{}
+	for i, g := range b.groups {
+		cmp.Or(b.tracks[i], &picture.Track{}).Survey(sheet, b.catalog, picture.Place{Farm: b.part.Farm, Group: g}, b.part.Span)
+	}
+	return sheet
+}
+
+// explained is a block's sheet with the true reason for what has not arrived.
+func (j *Judge) explained(b *block) *picture.Sheet {
+	if b.sheet == nil {
+		b.sheet = b.survey()
+	}
+	if len(b.flaws) == 0 || b.flaws[0].standing < unheard {
+		return b.sheet
+	}
+	sheet := &picture.Sheet{Holes: slices.Clone(b.sheet.Holes), Clocks: b.sheet.Clocks}
+	sheet.Explain(j.Explain)
+	return sheet
 }
 
 // distinctFlaws lists a sheet's flaws, worst first.
@@ -226,16 +263,19 @@ func (j *Judge) read(b *block) {
 	if b.reading {
 		return
 	}
-	groups, farm := b.unread, b.part.Farm
-	tracks := make([]*picture.Track, 0, len(groups))
+	unread, farm := b.unread, b.part.Farm
+	var tracks []*picture.Track
 	b.reading = true
 	j.start("read a snapshot's pieces", func() error {
-		for some := range slices.Chunk(groups, loadTogether) {
+		for some := range slices.Chunk(unread, loadTogether) {
 			if err := j.compute(func() error {
-				for _, g := range some {
-					track, err := picture.LoadTrack(j.source, picture.Place{Farm: farm, Group: g}, b.reach)
+				for _, i := range some {
+					track, err := picture.LoadTrack(j.source, picture.Place{Farm: farm, Group: b.groups[i]}, b.reach)
 					if err != nil {
 						return err
+					}
+					if track.Empty() {
+						track = nil
 					}
 					tracks = append(tracks, track)
 				}
@@ -250,10 +290,10 @@ func (j *Judge) read(b *block) {
 			return
 		}
 		for i, track := range tracks {
-			b.tracks[groups[i]] = track
+			b.tracks[unread[i]] = track
 		}
 		queued := b.queued
-		b.reading, b.unread, b.queued, j.dirty[b] = false, slices.Clone(groups[len(tracks):]), nil, struct{}{}
+		b.reading, b.unread, b.queued, j.dirty[b] = false, append([]int(nil), unread[len(tracks):]...), nil, struct{}{}
 		for _, a := range queued {
 			j.add(b, a, j.summary(a))
 		}

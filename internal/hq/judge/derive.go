@@ -74,16 +74,6 @@ func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
 	})
 }
 
-// explained is a block's sheet with the true reason for what has not arrived.
-func (j *Judge) explained(b *block) *picture.Sheet {
-	if len(b.flaws) == 0 || b.flaws[0].standing < unheard {
-		return b.sheet
-	}
-	sheet := &picture.Sheet{Holes: slices.Clone(b.sheet.Holes), Clocks: b.sheet.Clocks}
-	sheet.Explain(j.Explain)
-	return sheet
-}
-
 // causes decodes each group of a block once, for several goroutines.
 type causes struct {
 	source picture.Source

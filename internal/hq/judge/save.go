@@ -49,7 +49,7 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 			r.revision.Derived, r.derived = job.derived.Key, job.derived.Value
 		}
 		for part, b := range job.blocks {
-			if len(b.sheet.Clocks) == 0 && b.standing(job.scope.Parts[part].Span) == whole {
+			if b.standing(job.scope.Parts[part].Span) == whole && len(b.sheet.Clocks) == 0 {
 				continue
 			}
 			if sheets[b] == nil {
@@ -65,6 +65,11 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 		if len(records) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
 			j.write(records)
 			records, size = nil, 0
+		}
+	}
+	for b := range sheets {
+		if b.stalled() {
+			b.sheet = nil
 		}
 	}
 }
