@@ -40,6 +40,6 @@ sample after the last batch. A fast clock's correction is then paid off from the
 
 One edge with a wrong clock would have moved all of its gateways. So a reading that surprises the client is put to every edge, and the median counts.
 
-## Not tested
+## Checked once, without a test
 
-The client's own pause: virtual time can't freeze one side's timers.
+Virtual time can't freeze one side's timers, so no test covers the client's own pause. On real processes, three gateways frozen for 2 s all stayed on their edges.
