@@ -18,19 +18,30 @@ type Alert struct {
 }
 
 // Alerts sums up the feeds, in the order in which the alerts were first seen.
-func (r *Run) Alerts() []*Alert {
+func (r *Run) Alerts() []*Alert { return new(Tally).Update(r) }
+
+// Tally sums up the feeds of a record that is still growing.
+type Tally struct {
+	read   int
+	alerts []*Alert
+	byID   map[string]*Alert
+}
+
+// Update reads what the record's feed has gained, and returns all the alerts so far.
+func (t *Tally) Update(r *Run) []*Alert {
 	classes := map[int]story.Class{}
 	for _, rule := range r.Rules {
 		classes[rule.ID] = rule.Class
 	}
-	var alerts []*Alert
-	byID := map[string]*Alert{}
-	for i := range r.Feed {
-		s := &r.Feed[i]
-		a := byID[s.Alert.ID]
+	if t.byID == nil {
+		t.byID = map[string]*Alert{}
+	}
+	for ; t.read < len(r.Feed); t.read++ {
+		s := &r.Feed[t.read]
+		a := t.byID[s.Alert.ID]
 		if a == nil {
 			a = &Alert{Class: classes[s.Alert.Rule]}
-			alerts, byID[s.Alert.ID] = append(alerts, a), a
+			t.alerts, t.byID[s.Alert.ID] = append(t.alerts, a), a
 		}
 		if a.Revision == 0 && a.AtHQ.IsZero() || s.Farm == 0 && s.Alert.Revision >= a.Revision {
 			a.Alert = s.Alert
@@ -45,5 +56,5 @@ func (r *Run) Alerts() []*Alert {
 		first(&a.Partial, s.Farm == 0 && s.Alert.State == api.Partial)
 		first(&a.Complete, s.Farm == 0 && s.Alert.State == api.Complete)
 	}
-	return alerts
+	return t.alerts
 }

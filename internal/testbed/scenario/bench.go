@@ -23,9 +23,10 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	r.Say = func(format string, args ...any) {
 		fmt.Fprintf(log, "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
-	seconds := 0
+	told := began
 	r.Observe = func(_ context.Context, alerts []*record.Alert) {
-		if seconds++; seconds%15 == 0 {
+		if time.Since(told) >= 15*time.Second {
+			told = time.Now()
 			states := map[string]int{}
 			for _, a := range alerts {
 				states[a.State]++

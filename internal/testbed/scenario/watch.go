@@ -81,21 +81,18 @@ func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
 	return nil
 }
 
-// alerts sums up the feeds so far, without holding up their recording.
-func (r *Run) alerts() []*record.Alert {
-	var sofar record.Run
-	r.note(func(rec *record.Run) { sofar.Rules, sofar.Feed = rec.Rules, rec.Feed })
-	return sofar.Alerts()
-}
-
 // awaitEnd returns when the story is over and its alerts have ended, or when overtime is.
 func (r *Run) awaitEnd(ctx context.Context) error {
 	end := r.Record.Time(r.Record.Story.Length)
+	var tally record.Tally
 	for time.Since(end) < overtime {
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return err
 		}
-		alerts := r.alerts()
+		// A copy, so that summing up does not delay the times at which events are recorded.
+		var sofar record.Run
+		r.note(func(rec *record.Run) { sofar.Rules, sofar.Feed = rec.Rules, rec.Feed })
+		alerts := tally.Update(&sofar)
 		if r.Observe != nil {
 			r.Observe(ctx, alerts)
 		}
@@ -125,6 +122,7 @@ func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 	for id := range partial {
 		snapshot, err := r.HQ.Snapshot(ctx, id)
 		if err != nil || slices.ContainsFunc(snapshot.Missing, func(m api.Missing) bool { return m.Open && !r.sourceDied(m) }) {
+			_ = sleepUntil(ctx, time.Now().Add(3*time.Second)) // A storm's status is costly, so it is asked for less often.
 			return false
 		}
 	}
