@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/stage"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// expectation is an alert that the data causes.
+type expectation struct {
+	stage.Event
+	farm, rule int
+	// clocked rules go on without a source that is late, so their alerts can move.
+	clocked bool
+}
+
+// expect works out the alerts from the sources' signals, with each rule in one task
+// that never stops and misses nothing.
+func (r *run) expect() {
+	cat, end := r.model.Catalog(), r.origin+minute
+	for _, e := range r.events {
+		end = max(end, r.origin+e.At+min(e.For, 2*sample.Hour)+minute)
+	}
+	for i, rule := range r.rules {
+		condition := &lang.Check(rule.text, cat, nil).Plan.Condition
+		for farm := 1; farm <= r.farms; farm++ {
+			for _, p := range stage.Partitions(condition, cat, farm) {
+				task := stage.New(condition, cat, farm, p, r.dataFrom)
+				task.Keep(sample.Forever)
+				for _, g := range task.Inputs() {
+					for run := range sample.Runs(r.model.Turbine(farm, g.Turbine).AppendRuns(nil, g.Kind, sample.Span{From: r.dataFrom, To: end})) {
+						task.Feed(g.Turbine, run)
+					}
+				}
+				for _, e := range task.Advance(end, nil) {
+					if e.Type == stage.Raised && (task.Clocked() || !r.sourceIs(farm, e.Key.Turbine, e.Time, 0, sim.Death)) {
+						r.expected = append(r.expected, expectation{e, farm, i + 1, task.Clocked()})
+					}
+				}
+			}
+		}
+	}
+}
+
+// sourceSpans returns when a turbine, or with zero any of a farm's, has one of some
+// faults. Each span is widened by a margin.
+func (r *run) sourceSpans(farm, turbine int, margin sample.Time, types ...sim.Type) (spans sample.Spans) {
+	for id := 1; id <= r.turbines; id++ {
+		for _, e := range r.model.Turbine(farm, id).Events() {
+			if (turbine == 0 || turbine == id) && slices.Contains(types, e.Type) {
+				spans = spans.Add(sample.Span{From: e.At - 1 - margin, To: e.At + e.For + margin})
+			}
+		}
+	}
+	return spans
+}
+
+func (r *run) sourceIs(farm, turbine int, at, margin sample.Time, types ...sim.Type) bool {
+	return r.sourceSpans(farm, turbine, margin, types...).Meets(instant(at))
+}
+
+func instant(at sample.Time) sample.Span { return sample.Span{From: at - 1, To: at} }
+
+// recovery is how long a farm gets to make two copies of everything again.
+const recovery = 15 * second
+
+var (
+	// forgets are the faults that cost a machine its memory.
+	forgets = []faultKind{kill, powerOff, wipe, oldDisk, blackout, retire}
+	// hurts are all the faults that a machine of a group suffers.
+	hurts = append([]faultKind{pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge}, forgets...)
+)
+
+// trouble is some faults of a group's machines, from which it had no time to recover.
+type trouble struct {
+	sample.Span
+	faults []fault
+}
+
+func (r *run) troubles(farm int) (all []trouble) {
+	faults := slices.SortedFunc(slices.Values(r.faults), func(a, b fault) int { return int(a.at - b.at) })
+	for _, f := range faults {
+		if f.farm != farm || !f.is(hurts...) {
+			continue
+		}
+		span := sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + recovery}
+		if last := len(all) - 1; last >= 0 && span.From < all[last].To {
+			all[last] = trouble{all[last].Hull(span), append(all[last].faults, f)}
+		} else {
+			all = append(all, trouble{span, []fault{f}})
+		}
+	}
+	return all
+}
+
+func (t trouble) count(kinds ...faultKind) (n int) {
+	for _, f := range t.faults {
+		if f.is(kinds...) {
+			n++
+		}
+	}
+	return n
+}
+
+// faultSpans returns when a farm has faults of some kinds, and for a while after each.
+func (r *run) faultSpans(farm int, after sample.Time, kinds ...faultKind) (spans sample.Spans) {
+	for _, f := range r.faults {
+		if f.farm == farm && f.is(kinds...) {
+			spans = spans.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + after})
+		}
+	}
+	return spans
+}
+
+// mayLose returns the times of which every copy of a turbine's samples may be gone.
+func (r *run) mayLose(farmID, turbine int) (spans sample.Spans) {
+	for _, t := range r.troubles(farmID) {
+		var last sample.Time
+		for _, f := range t.faults {
+			if f.is(forgets...) {
+				last = r.origin + f.at
+			}
+		}
+		// What was only in memory. The disks have what was wanted before that.
+		inMemory := sample.Span{From: t.From - farm.History - 5*second, To: last + second}
+		disks := t.count(wipe, oldDisk, retire, fullDisk, slowDisk) > 0 || slices.ContainsFunc(t.faults, func(f fault) bool { return f.length == never })
+		switch n := t.count(forgets...); {
+		case disks && (n > 1 || t.count(blackout) > 0):
+			spans = spans.Add(sample.Span{To: inMemory.To})
+		case n > 1:
+			spans = spans.Add(inMemory)
+		case t.count(blackout) > 0:
+			// Gateways send their last two minutes again, if they still have them.
+			spans = spans.Add(inMemory.Clip(sample.Span{To: t.To - 2*minute}))
+			if r.sourceSpans(farmID, turbine, 0, sim.Reboot, sim.Death, sim.Outage).Meets(inMemory.Hull(t.Span)) {
+				spans = spans.Add(inMemory)
+			}
+		}
+	}
+	return spans
+}
+
+// unsent returns the times of a turbine's samples that its gateway may have taken with
+// it, when it went down while its farm could acknowledge nothing.
+func (r *run) unsent(farm, turbine int) (spans sample.Spans) {
+	for _, t := range r.troubles(farm) {
+		for _, down := range r.sourceSpans(farm, turbine, 0, sim.Reboot, sim.Death) {
+			if t.Has(down.From+2*second) || t.Has(down.From) {
+				spans = spans.Add(sample.Span{From: t.From - second, To: down.From})
+			}
+		}
+	}
+	return spans
+}
+
+// overBudget reports whether a budget of zero is a true reason.
+func (r *run) overBudget(reason report.Reason) bool {
+	budget := map[report.Reason]*int64{report.HoldFull: r.holdMB, report.OutboxFull: r.outboxMB}[reason]
+	return budget != nil && *budget == 0
+}
+
+// blind returns the times at which a rule may have had no copy of a turbine's samples to read.
+func (r *run) blind(farm, turbine int) sample.Spans {
+	spans := r.mayLose(farm, turbine).Union(r.unsent(farm, turbine))
+	if r.overBudget(report.OutboxFull) {
+		spans = spans.Union(r.faultSpans(farm, 0, stallRule, stallChannels)).Union(r.sourceSpans(farm, turbine, 0, sim.Outage))
+		for _, t := range r.troubles(farm) {
+			spans = spans.Add(t.Span)
+		}
+	}
+	return spans
+}

@@ -1,0 +1,205 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
+)
+
+type faultKind string
+
+// Faults of a machine, at a farm or at headquarters.
+const (
+	kill     faultKind = "kill"
+	powerOff faultKind = "power off"
+	wipe     faultKind = "empty disk"
+	oldDisk  faultKind = "old disk"
+	pause    faultKind = "pause"    // It neither sends nor receives. Its timers go on.
+	isolate  faultKind = "isolate"  // From its colleagues. Gateways and the link still reach it.
+	deaf     faultKind = "deaf"     // It hears no colleague.
+	mute     faultKind = "mute"     // No colleague hears it.
+	cutPair  faultKind = "cut pair" // Between it and the next machine.
+	slowDisk faultKind = "slow disk"
+	fullDisk faultKind = "full disk"
+	retire   faultKind = "retire"
+)
+
+// Faults of a whole group, or of a farm's link.
+const (
+	blackout faultKind = "blackout"
+	addEdge  faultKind = "add an edge"
+
+	linkDown faultKind = "link down"
+	linkDeaf faultKind = "nothing from headquarters"
+	linkMute faultKind = "nothing to headquarters"
+	linkFade faultKind = "link fade"
+	linkLoss faultKind = "link loss"
+
+	stallRule       faultKind = api.FaultStallRule
+	stallChannels   faultKind = api.FaultStallChannels
+	suppressMarkers faultKind = api.FaultSuppressMarkers
+
+	editRule    faultKind = "edit a rule"
+	editCatalog faultKind = "edit the catalogue"
+)
+
+// leader, as a fault's machine, is whichever edge then leads its farm.
+const leader = -1
+
+type fault struct {
+	kind       faultKind
+	at, length sample.Time
+	farm       int     // Zero for headquarters.
+	machine    int     // From 1.
+	value      float64 // Bits a second, a share of packets, or seconds a sync.
+
+	rule, turbine int
+	component     string
+}
+
+func (f fault) span() sample.Span { return sample.Span{From: f.at, To: f.at + f.length} }
+
+func (f fault) String() string {
+	return fmt.Sprintf("%7.3f s for %.1f s: %s, farm %d machine %d (value %g, rule %d, turbine %d, component %q)",
+		f.at.Seconds(), f.length.Seconds(), f.kind, f.farm, f.machine, f.value, f.rule, f.turbine, f.component)
+}
+
+func (f fault) is(kinds ...faultKind) bool { return slices.Contains(kinds, f.kind) }
+
+// strike starts a fault, and returns what ends it.
+func (w *world) strike(f *fault) (undo []func()) {
+	g := w.groups[f.farm]
+	if f.machine == leader {
+		f.machine = 1 + slices.Index(g.machines, g.leader.Load())
+	}
+	w.log.of("script").Info(f.String())
+	switch f.kind {
+	case blackout:
+		for _, m := range g.machines {
+			undo = append(undo, w.stop(m, powerOff))
+		}
+	case addEdge:
+		m := w.addMachine(g)
+		m.joins = true
+		w.shapeLink(g)
+		w.boot(m)
+	case linkDown, linkDeaf, linkMute, linkFade, linkLoss:
+		g.link = append(g.link, f)
+		w.shapeLink(g)
+		undo = append(undo, func() {
+			g.link = slices.DeleteFunc(g.link, func(o *fault) bool { return o == f })
+			w.shapeLink(g)
+		})
+	case stallRule, stallChannels, suppressMarkers:
+		request := api.Fault{Type: string(f.kind), Seconds: f.length.Seconds(), Rule: f.rule, Turbine: f.turbine, Component: f.component}
+		for _, m := range g.machines {
+			w.work.Go(func() {
+				ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+				defer cancel()
+				_ = m.api.Inject(ctx, request) // A machine that is down misses it.
+			})
+		}
+	case editRule:
+		text := fmt.Sprintf("%s | message \"edited at %d\"", w.rules[f.rule-1].text, f.at/milli)
+		w.insist(func() error {
+			_, err := w.groups[0].api.ChangeRule(w.ctx, f.rule, api.RuleRequest{Text: text, Confirm: true})
+			return err
+		})
+	case editCatalog:
+		w.insist(w.addKind)
+	default:
+		return w.strikeMachine(f, g.machines[f.machine-1])
+	}
+	return undo
+}
+
+func (w *world) strikeMachine(f *fault, m *machine) (undo []func()) {
+	disk := m.disk
+	switch f.kind {
+	case kill, powerOff, wipe, oldDisk:
+		undo = append(undo, w.stop(m, f.kind))
+	case pause:
+		count := func(n int) {
+			if m.paused += n; m.process != nil {
+				m.process.pause(m.paused > 0)
+			}
+		}
+		count(1)
+		undo = append(undo, func() { count(-1) })
+	case isolate, deaf, mute, cutPair:
+		for i, other := range m.machines {
+			if other == m || f.kind == cutPair && i != f.machine%len(m.machines) {
+				continue
+			}
+			if f.kind != deaf {
+				undo = append(undo, w.cut(m.addr(), other.addr()))
+			}
+			if f.kind != mute {
+				undo = append(undo, w.cut(other.addr(), m.addr()))
+			}
+		}
+	case slowDisk, fullDisk:
+		if m.process == nil {
+			break
+		}
+		if f.kind == slowDisk {
+			disk.Slow(time.Duration(f.value * float64(time.Second)))
+			return []func(){func() { disk.Slow(0) }}
+		}
+		disk.SetFree(0)
+		return []func(){func() { disk.SetFree(memdisk.Capacity) }}
+	case retire:
+		m.retiring = true
+		others := w.client(slices.DeleteFunc(slices.Clone(m.machines), func(o *machine) bool { return o == m })...)
+		w.insist(func() error { return others.Retire(w.ctx, m.name) })
+	default:
+		w.Fatalf("no fault is called %q", f.kind)
+	}
+	return undo
+}
+
+// stop halts a machine, and returns the function that lets it start again.
+func (w *world) stop(m *machine, how faultKind) func() {
+	m.off++
+	w.halt(m, how != kill)
+	switch {
+	case how == wipe:
+		m.disk = w.emptyDisk()
+	case how == oldDisk:
+		m.disk = m.oldDisk.Crash(nil)
+	}
+	return func() {
+		if m.off--; m.off == 0 {
+			w.boot(m)
+		}
+	}
+}
+
+// insist does what an operator would: it tries until the request is taken.
+func (w *world) insist(request func() error) {
+	w.work.Go(func() {
+		for tries := 0; w.ctx.Err() == nil && tries < 20 && request() != nil; tries++ {
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+// addKind gives every turbine a new component, for which no gateway sends anything.
+func (w *world) addKind() error {
+	cat, err := w.groups[0].api.Catalog(w.ctx)
+	if err != nil {
+		return err
+	}
+	id := sample.KindID(len(cat.Kinds))
+	name := "spare " + string(rune('a'+id))
+	cat.Kinds = append(cat.Kinds, catalog.Kind{ID: id, Name: name + " load", Component: name, Count: 1, Unit: "kN", Hz: 10, Max: 100})
+	cat.Models[0].Kinds = append(cat.Models[0].Kinds, id)
+	_, err = w.groups[0].api.SetCatalog(w.ctx, cat)
+	return err
+}

@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/transport"
+)
+
+// logbook is every machine's log, in one order.
+type logbook struct {
+	origin time.Time
+
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *logbook) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fmt.Fprintf(&l.text, "%8.3f ", time.Since(l.origin).Seconds())
+	return l.text.Write(p)
+}
+
+func (l *logbook) of(name string) *slog.Logger {
+	return slog.New(slog.NewTextHandler(l, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return a
+	}})).With("at", name)
+}
+
+// history is what the live feeds have shown of one alert.
+type history struct {
+	first api.Alert
+	// When it was first seen at its farm and at headquarters, and there as saved.
+	atFarm, atHQ, saved sample.Time
+	snapshot            string
+	revision            int // The highest that any machine has shown.
+	complete, partial   bool
+}
+
+// feeds follows the live feed of every machine.
+type feeds struct {
+	mu         sync.Mutex
+	alerts     map[string]*history
+	violations []string
+}
+
+func (r *run) follow(m *machine) {
+	log := r.log.of(m.name)
+	r.work.Go(func() {
+		_ = m.api.Watch(r.ctx, client.AlertFilter{}, func(b api.Batch) error { // It ends with the run.
+			for _, e := range b.Events {
+				if a := e.Alert; e.Type != api.EventCurrent {
+					log.Info("feed", "event", e.Type, "alert", r.describe(a), "state", a.State, "revision", a.Revision)
+				}
+				r.feeds.see(m.farm == 0, e.Alert)
+			}
+			return nil
+		})
+	})
+}
+
+func (f *feeds) see(atHQ bool, a api.Alert) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.alerts[a.ID]
+	if h == nil {
+		h = &history{first: a}
+		f.alerts[a.ID] = h
+	}
+	note := func(at *sample.Time, now bool) {
+		if now && *at == 0 {
+			*at = sample.Now()
+		}
+	}
+	note(&h.atFarm, !atHQ)
+	note(&h.atHQ, atHQ)
+	note(&h.saved, atHQ && a.Revision > 0)
+	if h.snapshot == "" {
+		h.snapshot = a.Snapshot
+	} else if a.Snapshot != "" && a.Snapshot != h.snapshot {
+		f.violations = append(f.violations, fmt.Sprintf("promise 1: alert %s was shown in snapshots %s and %s", a.ID, h.snapshot, a.Snapshot))
+	}
+	h.revision = max(h.revision, a.Revision)
+	h.complete, h.partial = h.complete || a.State == api.Complete, h.partial || a.State == api.Partial
+}
+
+// traffic watches the links for samples that are sent again after their acknowledgement.
+type traffic struct {
+	mu     sync.Mutex
+	saved  map[place][]savedSpans
+	resent []string
+}
+
+type place struct {
+	farm int
+	sample.Group
+}
+
+type savedSpans struct {
+	spans sample.Spans
+	at    sample.Time
+}
+
+type tappedConn struct {
+	transport.Conn
+	*traffic
+	farm    int
+	began   sample.Time
+	unsaved map[uint64][]report.Piece
+}
+
+func (t *traffic) tap(farm int, conn transport.Conn) transport.Conn {
+	return &tappedConn{conn, t, farm, sample.Now(), map[uint64][]report.Piece{}}
+}
+
+func withSamples(p report.Piece) sample.Spans {
+	var gaps sample.Spans
+	for _, gap := range p.Gaps {
+		gaps = gaps.Add(gap.Span)
+	}
+	return gaps.Holes(p.Span)
+}
+
+func (c *tappedConn) Send(msg []byte, class transport.Class, rank int64) error {
+	var up report.Up
+	if err := report.Unmarshal(msg, &up); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	for _, p := range up.Pieces {
+		c.unsaved[up.N] = append(c.unsaved[up.N], p)
+		for _, saved := range c.saved[place{c.farm, p.Group}] {
+			// An old leader and a new one may both be connected for a moment.
+			known := saved.at < c.began || saved.at > c.began+5*second && sample.Now()-saved.at > 5*second
+			for _, span := range withSamples(p) {
+				if again := saved.spans.Clip(span); known && len(again) > 0 {
+					c.resent = append(c.resent, fmt.Sprintf("promise 9: farm %d sent %.3f s of %v again, %.3f s after its acknowledgement",
+						c.farm, again.Len().Seconds(), p.Group, (sample.Now()-saved.at).Seconds()))
+				}
+			}
+		}
+	}
+	c.mu.Unlock()
+	return c.Conn.Send(msg, class, rank)
+}
+
+func (c *tappedConn) Receive(ctx context.Context) ([]byte, error) {
+	msg, err := c.Conn.Receive(ctx)
+	var down report.Down
+	if err == nil {
+		err = report.Unmarshal(msg, &down)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range down.Saved {
+		for _, p := range c.unsaved[n] {
+			at := place{c.farm, p.Group}
+			c.saved[at] = append(c.saved[at], savedSpans{withSamples(p), sample.Now()})
+		}
+		delete(c.unsaved, n)
+	}
+	return msg, err
+}

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+const (
+	milli  = sample.Millisecond
+	second = sample.Second
+	minute = sample.Minute
+	// never is the length of a fault that doesn't end.
+	never = sample.Forever / 4
+)
+
+// script is all that happens in one run. Its times count from the origin, which comes
+// once the rules are in force.
+type script struct {
+	seed                       uint64
+	hq, farms, edges, turbines int
+	holdMB, outboxMB           *int64
+	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
+	fresh  bool
+	rules  []rule
+	events []sim.Event
+	faults []fault
+}
+
+// small is the least that can lose a machine.
+func small(rules ...rule) *script {
+	return &script{seed: 1, hq: 1, farms: 1, edges: 3, turbines: 3, rules: rules}
+}
+
+// catalog has turbines with 14 of the reference sensors, in 5 components.
+func (s *script) catalog() *catalog.Catalog {
+	names := []string{"gearbox bearing temp", "gearbox oil temp", "slip ring temp", "grid voltage", "power", "wind speed", "nacelle temp"}
+	cat := catalog.Reference(s.farms, s.turbines)
+	cat.Models[0].Kinds = slices.DeleteFunc(cat.Models[0].Kinds, func(id sample.KindID) bool { return !slices.Contains(names, cat.Kinds[id].Name) })
+	for _, farm := range cat.Farms {
+		for i := range farm.Turbines {
+			farm.Turbines[i].Hz = 10
+		}
+	}
+	return cat
+}
+
+// rule is a rule, and an anomaly that trips it.
+type rule struct {
+	name, text string
+	anomaly    sim.Event
+}
+
+var (
+	rawLimit = rule{"raw", "read nacelle temp | alert if above 70 | snapshot power",
+		sim.Event{Type: sim.Step, Kind: "nacelle temp", Value: 85, For: second}}
+	rolling = rule{"rolling", "read gearbox temps | group by turbine | rolling mean 10s | alert if above 95",
+		sim.Event{Type: sim.Overheat, For: 12 * second}}
+	twoInputs = rule{"two inputs", "read slip ring temp | minus gearbox oil temp | rolling mean 1s | alert if below -90",
+		sim.Event{Type: sim.Step, Kind: "slip ring temp", Value: -45, For: 4 * second}}
+	acrossTurbines = rule{"across", "read gearbox oil temp | rolling mean 1s | compare with farm | alert if below -45",
+		sim.Event{Type: sim.Step, Kind: "gearbox oil temp", Value: -40, For: 6 * second}}
+	silent = rule{"silent", "read wind speed | group by turbine | alert if silent for 10s",
+		sim.Event{Type: sim.Gap, Kind: "wind speed", For: 14 * second}}
+	otherFarms = rule{"other farms", "read wind speed | critical if above 50 m/s | snapshot only power from all farms",
+		sim.Event{Type: sim.Step, Kind: "wind speed", Value: 60, For: second}}
+	storm = rule{"storm", "read grid voltages | critical if below 620 V | snapshot only grid voltages, power from whole farm",
+		sim.Event{Type: sim.GridFault, For: 2 * second}}
+	flapper = rule{"flapper", "read slip ring temp | warn if above 150 | clear below 100",
+		sim.Event{Type: sim.Flap, Kind: "slip ring temp", Value: 170, For: 20 * second, Period: 2 * second}}
+)
+
+// trip causes a rule's anomaly on a turbine, or with zero on all of a farm.
+func (s *script) trip(r rule, farm, turbine int, at sample.Time) {
+	e := r.anomaly
+	e.Farm, e.Turbine, e.At = farm, turbine, at
+	s.events = append(s.events, e)
+}
+
+func (s *script) add(faults ...fault) { s.faults = append(s.faults, faults...) }
+
+// String lists the script, for the report of a failure.
+func (s *script) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d headquarters machines; %d farms of %d edges and %d turbines", s.hq, s.farms, s.edges, s.turbines)
+	if s.holdMB != nil {
+		fmt.Fprintf(&b, "; hold %d MB", *s.holdMB)
+	}
+	if s.outboxMB != nil {
+		fmt.Fprintf(&b, "; outbox %d MB", *s.outboxMB)
+	}
+	for i, r := range s.rules {
+		fmt.Fprintf(&b, "\nrule %d: %s", i+1, r.text)
+	}
+	for _, e := range s.events {
+		fmt.Fprintf(&b, "\n%7.3f s for %.1f s: %s %s on farm %d turbine %d", e.At.Seconds(), e.For.Seconds(), e.Type, e.Kind, e.Farm, e.Turbine)
+	}
+	for _, f := range s.faults {
+		fmt.Fprintf(&b, "\n%v", f)
+	}
+	return b.String()
+}

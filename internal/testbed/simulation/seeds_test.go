@@ -1,0 +1,25 @@
+package simulation
+
+import (
+	"cmp"
+	"flag"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var seeds = flag.String("seeds", "1-12", "the seeds to run, such as 17,40-50")
+
+func TestSeeds(t *testing.T) {
+	for part := range strings.SplitSeq(*seeds, ",") {
+		from, to, _ := strings.Cut(part, "-")
+		first, err1 := strconv.ParseUint(from, 10, 64)
+		last, err2 := strconv.ParseUint(cmp.Or(to, from), 10, 64)
+		if err1 != nil || err2 != nil {
+			t.Fatalf("-seeds has %q, which is not a seed or a range of them", part)
+		}
+		for seed := first; seed <= last; seed++ {
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed), nil, nil) })
+		}
+	}
+}

@@ -1,0 +1,316 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/durable"
+	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/hq"
+	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
+	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+const (
+	dataDir       = "/data"
+	ingestService = "ingest/1"
+	webService    = "web/1"
+	// linkPorts is how many sockets an edge uses in turn for each headquarters machine.
+	linkPorts = 2
+)
+
+var satellite = memnet.Conditions{Delay: 300 * time.Millisecond, Loss: 0.005, Bits: 4e6, Queue: 500 * time.Millisecond}
+
+func anyone(trust.Identity) bool { return true }
+
+// world is the machines of one run. Only the goroutine that plays the script changes them.
+type world struct {
+	*testing.T
+	*script
+	ctx  context.Context // Ends with the run.
+	work sync.WaitGroup
+	rng  *rand.Rand
+	log  *logbook
+
+	net       *memnet.World
+	cuts      map[[2]string]int
+	authority *trust.Authority
+	token     string
+	setupDir  string // What the installer puts in every data folder.
+	operator  *memnet.Host
+	groups    []*group // Headquarters, and then each farm.
+	traffic   traffic
+}
+
+// group is headquarters or a farm.
+type group struct {
+	farm     int
+	founders map[string]string
+	machines []*machine
+	api      *client.API
+	leader   atomic.Pointer[machine] // The edge that last dialled headquarters.
+	link     []*fault                // Those in force.
+}
+
+type machine struct {
+	*group
+	name, ip string
+	creds    *trust.Credentials
+	api      *client.API
+	disk     *memdisk.Disk
+	oldDisk  *memdisk.Disk // As it was at the origin.
+	// off counts the faults that keep it from running.
+	off, paused     int
+	joins, retiring bool
+	process         *process
+}
+
+// process is one run of a machine.
+type process struct {
+	close func() error
+
+	mu      sync.Mutex
+	hosts   map[string]*memnet.Host // Its own, and one for each socket on the link.
+	dials   map[string]int
+	paused  bool
+	stopped bool
+}
+
+func (m *machine) addr() string { return m.ip + ":7000" }
+
+func (w *world) check(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) build() {
+	var err error
+	w.net, w.cuts, w.token, w.setupDir = memnet.New(w.seed), map[[2]string]int{}, access.NewToken(), w.TempDir()
+	w.authority, err = trust.NewAuthority()
+	w.check(err)
+	w.check(access.WriteSetup(w.setupDir, w.token))
+	w.operator = w.net.Host("operator", trust.Identity{Name: "operator"})
+	for farm := range w.farms + 1 {
+		g, size := &group{farm: farm, founders: map[string]string{}}, w.edges
+		if farm == 0 {
+			size = w.hq
+		}
+		w.groups = append(w.groups, g)
+		for range size {
+			m := w.addMachine(g)
+			g.founders[m.name] = m.addr()
+		}
+		g.api = w.client(g.machines...)
+	}
+	for _, g := range w.groups {
+		w.shapeLink(g)
+		for _, m := range g.machines {
+			w.boot(m)
+		}
+	}
+}
+
+func (w *world) addMachine(g *group) *machine {
+	n := len(g.machines) + 1
+	m := &machine{group: g, name: fmt.Sprintf("f%d-edge-%d", g.farm, n), ip: fmt.Sprintf("10.0.%d.%d", g.farm, n), disk: w.emptyDisk()}
+	id := trust.Identity{Role: trust.Edge, Farm: g.farm, Name: m.name}
+	if g.farm == 0 {
+		m.name = fmt.Sprint("hq-", n)
+		id = trust.Identity{Role: trust.HQ, Name: m.name}
+	}
+	var err error
+	m.creds, err = w.authority.Issue(id, m.ip)
+	w.check(err)
+	m.api, g.machines = w.client(m), append(g.machines, m)
+	return m
+}
+
+func (w *world) emptyDisk() *memdisk.Disk {
+	disk := memdisk.New()
+	w.check(durable.MakeDir(disk, dataDir))
+	names, err := vfs.Default.List(w.setupDir)
+	w.check(err)
+	for _, name := range names {
+		data, err := os.ReadFile(filepath.Join(w.setupDir, name))
+		w.check(err)
+		file, err := durable.Replace(disk, disk.PathJoin(dataDir, name), data)
+		w.check(err)
+		w.check(file.Close())
+	}
+	return disk
+}
+
+// client returns the API of some machines of one group, as an operator reaches it.
+func (w *world) client(machines ...*machine) *client.API {
+	options := client.APIOptions{Token: w.token, Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return w.operator.Dial(ctx, addr, webService, anyone)
+		},
+		DisableKeepAlives: true, ResponseHeaderTimeout: 20 * time.Second,
+	}}
+	for _, m := range machines {
+		options.Addresses = append(options.Addresses, m.addr())
+	}
+	api, err := client.NewAPI(options)
+	w.check(err)
+	return api
+}
+
+func (w *world) boot(m *machine) {
+	host := w.net.Host(m.addr(), m.creds.Identity())
+	p := &process{hosts: map[string]*memnet.Host{m.addr(): host}, dials: map[string]int{}}
+	node := settings.Node{Name: m.name, Data: dataDir, Peers: map[string]string{m.name: m.addr()}, Join: m.joins}
+	for name, addr := range m.founders {
+		node.Peers[name] = addr
+	}
+	server := &http.Server{ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
+	if m.farm == 0 {
+		h, err := hq.Start(hq.Options{
+			Settings: settings.HQ{Node: node}, FS: m.disk, Net: host, Log: w.log.of(m.name),
+			Listener: transport.ListenOver(host.ListenPacket(), m.creds),
+		})
+		w.check(err)
+		server.Handler, p.close = h.Handler(), h.Close
+	} else {
+		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Faults: true}
+		for _, h := range w.groups[0].machines {
+			set.HQ = append(set.HQ, h.addr())
+		}
+		e, err := edge.Start(edge.Options{
+			Settings: set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
+			Dial: func(ctx context.Context, addr string) (transport.Conn, error) { return w.dialHQ(ctx, m, p, addr) },
+		})
+		w.check(err)
+		server.Handler, p.close = e.Web().Handler(), e.Close
+	}
+	listener := host.Listen(webService, anyone)
+	w.work.Go(func() { _ = server.Serve(listener) }) // It ends with the host.
+	m.process = p
+	p.pause(m.paused > 0)
+}
+
+// halt ends a machine's process. Its peers hear of that unless the power is cut.
+func (w *world) halt(m *machine, power bool) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	p.stopped = true
+	for _, host := range p.hosts {
+		if power {
+			host.PowerOff()
+		} else {
+			host.Close()
+		}
+	}
+	p.mu.Unlock()
+	left := m.disk
+	m.process, m.disk = nil, left.Crash(w.rng)
+	left.Slow(0)
+	w.work.Go(func() { _ = p.close() }) // What it does from here on reaches nobody.
+}
+
+func (p *process) pause(paused bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paused = paused
+	for _, host := range p.hosts {
+		host.Pause(paused)
+	}
+}
+
+// linkAddrs lists the sockets from which a machine reaches headquarters, by machine there.
+func (w *world) linkAddrs(m *machine) (addrs []string) {
+	for port := range w.hq * linkPorts {
+		addrs = append(addrs, fmt.Sprintf("%s:%d", m.ip, 8000+port))
+	}
+	return addrs
+}
+
+func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string) (transport.Conn, error) {
+	p.mu.Lock()
+	if p.stopped {
+		p.mu.Unlock()
+		return nil, net.ErrClosed
+	}
+	m.leader.Store(m)
+	p.dials[addr]++
+	var from string
+	for i, h := range w.groups[0].machines {
+		if h.addr() == addr {
+			from = w.linkAddrs(m)[i*linkPorts+p.dials[addr]%linkPorts]
+		}
+	}
+	host := w.net.Host(from, m.creds.Identity())
+	host.Pause(p.paused)
+	p.hosts[from] = host
+	p.mu.Unlock()
+	conn, err := transport.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), m.creds, transport.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return w.traffic.tap(m.farm, conn), nil
+}
+
+// shapeLink puts a farm's link under the faults that are in force.
+func (w *world) shapeLink(g *group) {
+	if g.farm == 0 {
+		return
+	}
+	up, down := satellite, satellite
+	for _, f := range g.link {
+		switch f.kind {
+		case linkFade:
+			up.Bits, down.Bits = f.value, f.value
+		case linkLoss:
+			up.Loss, down.Loss = max(up.Loss, f.value), max(down.Loss, f.value)
+		case linkDown:
+			up.Loss, down.Loss = 1, 1
+		case linkDeaf:
+			down.Loss = 1
+		case linkMute:
+			up.Loss = 1
+		}
+	}
+	var near, far []string
+	for _, m := range g.machines {
+		near = append(near, w.linkAddrs(m)...)
+	}
+	for _, h := range w.groups[0].machines {
+		far = append(far, h.addr())
+	}
+	w.net.Share(near, far, up)
+	w.net.Share(far, near, down)
+}
+
+// cut stops one direction, and returns the function that ends this cut of it.
+func (w *world) cut(from, to string) (mend func()) {
+	key := [2]string{from, to}
+	w.cuts[key]++
+	w.net.Cut(from, to)
+	return func() {
+		if w.cuts[key]--; w.cuts[key] == 0 {
+			w.net.Mend(from, to)
+		}
+	}
+}
