@@ -66,7 +66,7 @@ func (e *Edge) changed(c farm.Changes) {
 
 // runControl keeps the routing, the tasks and the markers in step with the ledger.
 func (e *Edge) runControl(ctx context.Context) {
-	ticker := time.NewTicker(mesh.Beat)
+	ticker := mesh.NewBeats()
 	defer ticker.Stop()
 	var beats, unled int
 	var outOfReach []string

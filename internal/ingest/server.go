@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -93,14 +92,6 @@ type gateway struct {
 
 type ping struct{ number, came sample.Time }
 
-// bufferedConn lets one read take all of a batch's TLS records.
-type bufferedConn struct {
-	net.Conn
-	reader *bufio.Reader
-}
-
-func (c bufferedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
-
 func (g *gateway) uptime() sample.Time { return sample.Time(time.Since(g.started)) }
 
 func (g *gateway) authenticate(ctx context.Context, config *tls.Config) (err error) {
@@ -112,7 +103,7 @@ func (g *gateway) authenticate(ctx context.Context, config *tls.Config) (err err
 		g.peer = wire.Peer(g.conn)
 		return nil
 	}
-	conn := tls.Server(bufferedConn{g.conn, bufio.NewReaderSize(g.conn, 64<<10)}, config)
+	conn := tls.Server(wire.NewSocket(g.conn), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}

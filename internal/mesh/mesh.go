@@ -100,7 +100,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		listener := m.net.Listen(service)
 		m.work.Go(func() { m.serve(ctx, listener) })
 	}
-	ticker := time.NewTicker(Beat)
+	ticker := NewBeats()
 	defer ticker.Stop()
 	last := time.Now()
 	var told Status
@@ -132,6 +132,13 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		case <-ticker.C:
 		}
 	}
+}
+
+// NewBeats returns a ticker that is in step with the clock. When all of a farm's timed
+// work and heartbeats fall together, each machine wakes up less often.
+func NewBeats() *time.Ticker {
+	time.Sleep(time.Until(time.Now().Truncate(Beat).Add(Beat)))
+	return time.NewTicker(Beat)
 }
 
 func (m *Mesh) appendStatus(dst []byte) []byte {

@@ -82,7 +82,7 @@ func (t *TLS) accept(ctx context.Context) {
 func (t *TLS) greet(ctx context.Context, raw net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
-	conn, err := handshake(ctx, tls.Server(raw, &tls.Config{
+	conn, err := handshake(ctx, tls.Server(NewSocket(raw), &tls.Config{
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			config := t.creds.ServerConfig()
 			config.NextProtos, config.SessionTicketsDisabled = hello.SupportedProtos, true
@@ -132,7 +132,7 @@ func DialTLS(ctx context.Context, creds *trust.Credentials, addr, service string
 func introduce(ctx context.Context, creds *trust.Credentials, raw net.Conn, service string, also []Filter) (*tlsConn, error) {
 	config := creds.ClientConfig()
 	config.NextProtos = []string{service}
-	conn, err := handshake(ctx, tls.Client(raw, config))
+	conn, err := handshake(ctx, tls.Client(NewSocket(raw), config))
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +160,10 @@ func handshake(ctx context.Context, conn *tls.Conn) (*tlsConn, error) {
 type tlsConn struct {
 	*tls.Conn
 	peer trust.Identity
+}
+
+func (c *tlsConn) Write(p []byte) (int, error) {
+	return c.NetConn().(*Socket).together(func() (int, error) { return c.Conn.Write(p) })
 }
 
 func (c *tlsConn) Peer() trust.Identity { return c.peer }
