@@ -22,7 +22,7 @@ type Retention struct {
 	Pinned map[sample.Group]sample.Spans
 	// Unread and Held give the time after which a group goes to the hold when it leaves
 	// memory. Unread is lagging tasks' own input, which they need to raise their alerts,
-	// so it may also use a quarter of the outbox's budget.
+	// so when the hold is full it goes to the outbox, until that is half full.
 	Unread, Held map[sample.Group]sample.Time
 }
 
@@ -165,7 +165,7 @@ func (s *Store) place(g sample.Group, n need, now sample.Time) {
 // route starts a segment's move, if it needs one. It reports whether the segment
 // stays in the store, and which budget kept it from where it should be.
 func (s *Store) route(g sample.Group, seg *segment, n need) (keep bool, why report.Reason) {
-	end := seg.span.To
+	end, size := seg.span.To, int64(max(len(seg.runs), seg.at.size))
 	to, room, full := hold, s.opts.HoldBudget, report.HoldFull
 	switch {
 	case n.pinned.Meets(seg.span):
@@ -173,14 +173,15 @@ func (s *Store) route(g sample.Group, seg *segment, n need) (keep bool, why repo
 	case end > n.memory:
 		return true, ""
 	case end > n.unread:
-		room += s.opts.OutboxBudget / 4
+		if seg.tier < hold && s.used(hold)+size > room {
+			to, room = outbox, s.opts.OutboxBudget/2
+		}
 	case end <= n.held:
 		return false, ""
 	}
 	if seg.tier >= to || seg.moving {
 		return true, ""
 	}
-	size := int64(max(len(seg.runs), seg.at.size))
 	switch {
 	case s.used(to)+size > room:
 		why = full

@@ -2,8 +2,8 @@ package link
 
 // The addresses at the two ends of a tunnel.
 const (
-	FarmIP = "10.77.0.1"
-	HQIP   = "10.77.0.2"
+	FarmIP = "192.0.2.1"
+	HQIP   = "192.0.2.2"
 )
 
 // Namespace runs a function inside a network namespace. Sockets that it opens stay
