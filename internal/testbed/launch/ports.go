@@ -13,7 +13,7 @@ import (
 const (
 	firstBlock = 10240
 	blockSize  = 64
-	blocks     = 340
+	blocks     = 96 // Some systems hand out ports from 16384.
 	loopback   = "127.0.0.1"
 )
 
