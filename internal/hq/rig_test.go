@@ -23,6 +23,7 @@ import (
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/transport"
 	"github.com/windsnap/windsnap/internal/trust"
@@ -43,7 +44,7 @@ type rig struct {
 type machine struct {
 	*hq.HQ
 	name string
-	disk *vfs.MemFS
+	disk *memdisk.Disk
 	host *memnet.Host
 	door *door
 }
@@ -61,7 +62,7 @@ func inBubble(t *testing.T, machines, farms int, test func(*rig)) {
 func (r *rig) start(machines int, cat *catalog.Catalog) {
 	r.world, r.peers = memnet.New(1), map[string]string{}
 	for i := range machines {
-		m := &machine{name: fmt.Sprint("hq", i), disk: vfs.NewCrashableMem()}
+		m := &machine{name: fmt.Sprint("hq", i), disk: memdisk.New()}
 		r.machines, r.peers[m.name] = append(r.machines, m), m.name+":1"
 	}
 	for _, m := range r.machines {
@@ -103,7 +104,7 @@ func (r *rig) powerOff(machines ...*machine) {
 	for _, m := range machines {
 		m.host.PowerOff()
 		_ = m.door.Close()
-		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{})
+		m.disk = m.disk.Crash(nil)
 	}
 	for _, m := range machines {
 		_ = m.Close()

@@ -322,6 +322,42 @@ func TestAMachineThatIsCutOffAcknowledgesNothing(t *testing.T) {
 	})
 }
 
+func TestAFullDiskStillTakesAlertsAndSaysSo(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f := r.rule(oilRule), r.connected(1)
+		r.any().disk.SetFree(400 << 20)
+		scope := r.alert(rule, 1, 1, sample.Now()-280*sample.Second)
+		n := f.post(report.Up{Pieces: r.pieces(scope, 1, always)})
+		f.wait(10 * time.Second)
+		f.raise(scope)
+		for f.verdict(scope).Revision == 0 {
+			if f.wait(2 * time.Second); f.pipe.isClosed() {
+				f.connect(r.any(), report.Hello{})
+			}
+		}
+		if missing := r.picture(r.any(), scope, 1).Missing; f.isSaved(n) || !strings.Contains(missing[0].Detail, "At headquarters, the disk is full") {
+			r.Errorf("pieces were acknowledged, or the record lacks %+v", missing)
+		}
+		r.any().disk.SetFree(1 << 40)
+		f.send(report.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, report.Complete, 2, promptly)
+	})
+}
+
+func TestStepsThatLookBackAnHourAreSaved(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule := r.rule("read gearbox bearing temps | rolling mean 1s | group by farm | take highest | change over 59 min | warn if above 5 | snapshot only power")
+		scope, f := r.alert(rule, 1, 0, sample.Now()), r.connected(1)
+		f.seal(scope, scope.Window.To)
+		f.send(report.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, report.Complete, 1, promptly)
+		// Far more than fits in one part of a blob: 18 sensors and their means, for an hour.
+		if n := r.served(r.picture(r.any(), scope, 1)); n < 2*18*36_000 {
+			r.Errorf("%d samples", n)
+		}
+	})
+}
+
 func TestAHundredFarmsReturnAtOnce(t *testing.T) {
 	inBubble(t, 3, 100, func(r *rig) {
 		rule := r.rule(oilRule)
