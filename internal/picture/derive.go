@@ -3,6 +3,8 @@ package picture
 import (
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -14,7 +16,8 @@ import (
 // differs from its seal, or needs a sample that the source sent and the sheet lacks.
 // It returns nil for a rule without steps.
 //
-// read gives a group's encoded runs over at least the causes' span.
+// read gives a group's encoded runs over at least the causes' span. It is called from
+// several goroutines at once.
 func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Derived, error) {
 	if scope.Rule == nil || len(scope.Rule.Plan.Steps) == 0 {
 		return nil, nil
@@ -31,12 +34,8 @@ func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Der
 	for _, seal := range scope.Alert.Seals {
 		d.skips = append(d.skips, seal.Skips...)
 	}
-	for _, g := range scope.Parts[0].Groups(scope.Catalog) {
-		runs, err := read(Place{scope.Alert.Farm, g})
-		if err != nil {
-			return nil, err
-		}
-		d.runs[g] = runs
+	if err := d.readCauses(read); err != nil {
+		return nil, err
 	}
 	a := scope.Alert
 	runs := func(g sample.Group) []byte { return d.runs[g] }
@@ -61,6 +60,26 @@ type input struct {
 	id     StreamID
 	points []sample.Point // Those that are in the picture.
 	lacks  []Missing      // What is left out, apart from the source's own silence.
+}
+
+// readCauses decodes several groups at once, because a verdict is waiting for it.
+func (d *deriver) readCauses(read func(Place) ([]byte, error)) error {
+	const readers = 8
+	groups := d.Parts[0].Groups(d.Catalog)
+	runs := make([][]byte, len(groups))
+	var reads errgroup.Group
+	reads.SetLimit(readers)
+	for i, g := range groups {
+		reads.Go(func() (err error) {
+			runs[i], err = read(Place{d.Alert.Farm, g})
+			return err
+		})
+	}
+	err := reads.Wait()
+	for i, g := range groups {
+		d.runs[g] = runs[i]
+	}
+	return err
 }
 
 func (d *deriver) step(step int, streams []stage.Stream) {
