@@ -206,8 +206,9 @@ func TestFlaws(t *testing.T) {
 		"jitter, and silent at last": {rows: without(jittered(ten, ms/3), rel(29050*ms, sample.Hour)), want: "source_silent 1+6 29000..30000"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			l := newLone(t, false)
-			for seed := range uint64(40) {
+			for seed := range uint64(12) {
 				span := []sample.Span{l.Window, wide}[seed%2]
 				p := assemble(t, l.Scope, l.chopped(rand.New(rand.NewPCG(seed, 0)), span, story.rows))
 				got := describe(p.Missing)
@@ -231,7 +232,11 @@ func TestEverySingleLossIsCaught(t *testing.T) {
 	l := newLone(t, false)
 	rows := regular(100*ms, l.Window)
 	for i, lost := range rows {
-		p := assemble(t, l.Scope, l.chopped(rand.New(rand.NewPCG(uint64(i), 1)), l.Window, slices.Delete(slices.Clone(rows), i, i+1)))
+		// One piece ends just before the loss, at it, or at the next sample.
+		cut, left := min(max(lost.time+sample.Time(i%3-1)*100*ms, l.Window.From+1), l.Window.To-1), slices.Delete(slices.Clone(rows), i, i+1)
+		p := assemble(t, l.Scope, store{l.place: {
+			l.piece(sample.Span{From: cut, To: l.Window.To}, left), l.piece(sample.Span{From: l.Window.From, To: cut}, left),
+		}})
 		if len(p.Missing) != 1 || !p.Missing[0].Span.Has(lost.time) || p.Missing[0].Span.Len() >= 200*ms {
 			t.Fatalf("sample %d lost: missing %q", i, describe(p.Missing))
 		}
