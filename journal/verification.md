@@ -45,10 +45,11 @@ The price is one read of the index for each row in the serial apply step. In a p
 | Case | One machine | Three | Runs |
 |---|---:|---:|---|
 | Lone alert with a rolling mean | 6.7, 11.7, 8.1 | 9.0, 11.4, 10.5 | Three sets of 200 to 300 alerts |
-| Storm, 6,000 streams | 137 to 212 | 180 to 249 | Seven and three sets of 2 to 10 storms |
+| Storm, 6,000 streams | 137 to 212 | 180 to 249 | Eight and three sets of 2 to 10 storms |
 | Storm, 90,000 streams | 177 | 137 | One set of 2 |
 | Storm, a rolling mean on each of 6,030 sensors | 367, 957 | | Two sets |
 
+The sets were run as the code changed, and the 90,000-stream one while the codec was still plain zstd.
 The number of streams does not show, which was the aim. What is left is the cost of 6,030 rows in the archive's one apply goroutine.
 
 | Change | Before | After |
