@@ -7,7 +7,7 @@ also the last step of time to picture. A storm has 6,030 alerts whose windows di
 to 90,000 streams, so checking each alert by itself is 540 M stream checks after the last byte has landed.
 
 Every figure here comes from a 32-core machine that was running other builds and benchmarks, with a load average
-between 80 and 300. Wall times are therefore upper bounds, and only runs made side by side can be compared.
+between 60 and 300. Wall times are therefore upper bounds, and only runs made side by side can be compared.
 
 ## A flaw is found once, and tested against each window
 
@@ -45,7 +45,7 @@ The price is one read of the index for each row in the serial apply step. In a p
 | Case | One machine | Three | Runs |
 |---|---:|---:|---|
 | Lone alert with a rolling mean | 6.7, 11.7, 8.1 | 9.0, 11.4, 10.5 | Three sets of 200 to 300 alerts |
-| Storm, 6,000 streams | 137 to 212 | 180 to 249 | Eight and three sets of 2 to 10 storms |
+| Storm, 6,000 streams | 100 to 212 | 180 to 249 | Nine and three sets of 2 to 10 storms; the 100 at the lowest load |
 | Storm, 90,000 streams | 177 | 137 | One set of 2 |
 | Storm, a rolling mean on each of 6,030 sensors | 367, 957 | | Two sets |
 
