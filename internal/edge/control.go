@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	waiveEvery = 10 // Beats.
 	// leaderless is how many beats without a leader make an edge place work by what it
 	// can reach, so that alerting goes on without a quorum.
 	leaderless   = 8
@@ -68,7 +67,8 @@ func (e *Edge) changed(c farm.Changes) {
 func (e *Edge) runControl(ctx context.Context) {
 	ticker := mesh.NewBeats()
 	defer ticker.Stop()
-	var beats, unled int
+	var unled int
+	var waived int64
 	var outOfReach []string
 	var proposed time.Time
 	for {
@@ -79,8 +79,10 @@ func (e *Edge) runControl(ctx context.Context) {
 		case <-e.wake:
 		case <-e.mesh.Changed():
 		case <-ticker.C:
-			beats, unled = beats+1, unled+1
-			if follow = beats%waiveEvery == 0; follow {
+			unled++
+			// Every edge waives on the same beat, so that the ledger syncs them together.
+			if second := time.Now().Unix(); second != waived {
+				waived, follow = second, true
 				e.runner.Waive()
 			}
 		}
