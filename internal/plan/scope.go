@@ -135,8 +135,9 @@ func widen(farm *catalog.Farm, turbines []int, level Level) []int {
 	if level == Turbine || farm == nil {
 		return turbines
 	}
-	var out []int
-	for _, t := range farm.Turbines {
+	out := make([]int, 0, len(farm.Turbines))
+	for i := range farm.Turbines {
+		t := &farm.Turbines[i]
 		if level == Farm || slices.ContainsFunc(turbines, func(id int) bool {
 			own := farm.Turbine(id)
 			return id == t.ID || level == Feeder && own.Feeder == t.Feeder ||

@@ -24,6 +24,8 @@ const (
 	rescanEvery   = 500 * sample.Millisecond
 	// askEarly has a pull waiting at the holder when the span's last batch comes.
 	askEarly = 40 * sample.Millisecond
+	// stormPause leaves the machines and the link to a storm's alerts until it has stopped growing.
+	stormPause = 600 * sample.Millisecond
 	// remembered is how long the scheduler knows what headquarters has, beyond the cuts.
 	remembered = 20 * sample.Minute
 )
@@ -96,7 +98,7 @@ func (s *scheduler) group(g sample.Group) *shipped {
 	return s.groups[g]
 }
 
-func (s *scheduler) setCuts(cuts []*cut.Cut, groups func(*plan.Part) []sample.Group) {
+func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.Part) []sample.Group) {
 	old := s.cuts
 	s.cuts, s.jobs = make(map[string]*shipment, len(cuts)), s.jobs[:0]
 	for _, c := range cuts {
@@ -104,7 +106,11 @@ func (s *scheduler) setCuts(cuts []*cut.Cut, groups func(*plan.Part) []sample.Gr
 		if sh == nil || sh.Rev != c.Rev {
 			sh = &shipment{Cut: c}
 			for _, want := range c.Wants {
-				sh.jobs = append(sh.jobs, &job{Want: want, groups: groups(&want.Part), rank: int64(want.Span.To) + want.Weight*rankPerSample})
+				j := &job{Want: want, groups: groups(&want.Part), rank: int64(want.Span.To) + want.Weight*rankPerSample}
+				if want.Weight >= cut.Heavy && want.Span.To-now > plan.After/2 {
+					j.wakeAt = now + stormPause
+				}
+				sh.jobs = append(sh.jobs, j)
 			}
 		}
 		s.cuts[c.ID], s.jobs = sh, append(s.jobs, sh.jobs...)

@@ -192,7 +192,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 		if newCuts {
 			cuts, groups := s.cuts()
 			s.mu.Lock()
-			s.scheduler.setCuts(cuts, groups)
+			s.scheduler.setCuts(sample.Now(), cuts, groups)
 			s.mu.Unlock()
 		}
 		now := sample.Now()
