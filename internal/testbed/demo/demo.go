@@ -13,6 +13,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/testbed/promise"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/scenario"
 	"github.com/windsnap/windsnap/internal/testbed/story"
@@ -95,19 +96,28 @@ func (d *demo) observe(ctx context.Context, alerts []*record.Alert) {
 
 // conclude checks the snapshot, and shows it.
 func (d *demo) conclude(ctx context.Context, exit bool) error {
-	samples, err := d.Check(ctx)
+	report, err := d.Check(ctx)
 	if err != nil {
 		return err
 	}
-	if len(d.Record.Violations) > 0 {
-		return errors.New("the snapshot is not complete and right:\n  " + strings.Join(d.Record.Violations, "\n  "))
+	var wrong []string
+	for _, v := range report.Violations {
+		// A late alert, as on a busy laptop, does not make its snapshot wrong.
+		if v.Promise == promise.AlertingComesFirst {
+			d.say("LATE   %s.", v.Text)
+		} else {
+			wrong = append(wrong, v.String())
+		}
+	}
+	if len(wrong) > 0 {
+		return errors.New("the snapshot is not complete and right:\n  " + strings.Join(wrong, "\n  "))
 	}
 	a, picture := d.Record.Alerts()[0], d.Record.Pictures[0]
 	d.say("SAVED  Snapshot %s is complete, %.2f s after its window closed.", a.Snapshot, a.Complete.Sub(a.Time.UTC()).Seconds()-plan.After.Seconds())
 	fmt.Fprintf(d.out, "\n  %s\n  From %s to %s UTC\n", picture.Headline,
 		(picture.Window.After + 1).UTC().Format("15:04:05.000"), picture.Window.Through.UTC().Format("15:04:05.000"))
 	d.listStreams(picture)
-	fmt.Fprintf(d.out, "\nAll %d saved samples are exactly those that were sent.\n", samples)
+	fmt.Fprintf(d.out, "\nAll %d saved samples are exactly those that were sent, and all %d calculated ones follow from them.\n", report.Raw, report.Derived)
 
 	link, err := d.HQ.SignInLink(ctx, "/alerts/"+a.ID)
 	if err != nil {

@@ -47,10 +47,20 @@ type Run struct {
 	// streams of every snapshot, both as headquarters gave them at the end.
 	Pictures  []api.Picture         `json:"pictures,omitempty"`
 	Snapshots map[string][]api.Part `json:"snapshots,omitempty"`
+	// LinkBytes is, by farm, all that it put on its link from Origin to Ended, if that was counted.
+	LinkBytes map[int]int64 `json:"link_bytes,omitempty"`
 
-	Checked    bool     `json:"checked"`
-	Violations []string `json:"violations,omitempty"`
+	Checked    bool        `json:"checked"`
+	Violations []Violation `json:"violations,omitempty"`
 }
+
+// Violation is a broken promise.
+type Violation struct {
+	Promise int    `json:"promise"` // Its number in docs/promises.md.
+	Text    string `json:"text"`
+}
+
+func (v Violation) String() string { return fmt.Sprintf("promise %d: %s", v.Promise, v.Text) }
 
 // Rule is a rule as headquarters accepted it. It is never changed or removed.
 type Rule struct {

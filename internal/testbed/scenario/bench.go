@@ -39,14 +39,16 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	if err := r.Play(ctx); err != nil {
 		return err
 	}
-	samples, err := r.Check(ctx)
+	r.say("The story is over. Checking the promises.")
+	report, err := r.Check(ctx)
 	if err != nil {
 		return err
 	}
 	violations := r.Record.Violations
-	r.say("Compared %d saved samples with those sent. Violations: %d.", samples, len(violations))
+	r.say("Compared %d saved samples with those sent, recomputed %d derived ones, and expected %d alerts. Violations: %d.",
+		report.Raw, report.Derived, report.Expected, len(violations))
 	for _, v := range violations[:min(violationsShown, len(violations))] {
-		r.say("Violation: %s", v)
+		r.say("Broke %s", v)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"
@@ -24,6 +25,8 @@ type Figures struct {
 	Small      bool   `json:"small"`
 	Farms      int    `json:"farms"`
 	Violations int    `json:"violations"`
+	// Late counts the violations that are only late alerts, which an overloaded machine causes too.
+	Late int `json:"late_alerts"`
 
 	Alerts        int     `json:"alerts"`
 	Snapshots     int     `json:"snapshots"`
@@ -84,6 +87,11 @@ func (r *Run) Figures() (*Figures, error) {
 	f := &Figures{
 		Scenario: s.Name, Seed: s.Seed, Small: s.Small, Farms: s.Farms, Violations: len(rec.Violations),
 		Headline: s.Rules[0].Class, Classes: map[story.Class]*ClassFigures{},
+	}
+	for _, v := range rec.Violations {
+		if v.Promise == promise.AlertingComesFirst {
+			f.Late++
+		}
 	}
 	var saved []api.Part
 	for _, parts := range rec.Snapshots {

@@ -66,18 +66,24 @@ func ratio(a, b float64) float64 {
 	return round(a / b)
 }
 
-func linkFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading, alerts []*record.Alert, samples int64) LinkFigures {
-	type path struct {
-		farm int
-		hq   string
-	}
-	sent, received := map[int]counter{}, map[path]counter{}
+// linkBytes counts what each farm put on its link.
+func linkBytes(l *launch.Layout, readings []launch.Reading) map[int]counter {
+	sent := map[int]counter{}
 	for _, r := range readings {
 		if r.Link != nil {
 			farm := l.Node(r.Node).Farm
 			sent[farm] = append(sent[farm], point{sample.At(r.At), float64(r.Link.Up.Bytes)})
 		}
 	}
+	return sent
+}
+
+func linkFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading, alerts []*record.Alert, samples int64) LinkFigures {
+	type path struct {
+		farm int
+		hq   string
+	}
+	sent, received := linkBytes(l, readings), map[path]counter{}
 	for _, h := range rec.Health {
 		for farm, total := range h.Received {
 			received[path{farm, h.Node}] = append(received[path{farm, h.Node}], point{sample.At(h.At), float64(total)})

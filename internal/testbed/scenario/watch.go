@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -159,6 +160,14 @@ func (r *Run) gather(ctx context.Context) error {
 			}
 			rec.Pictures = append(rec.Pictures, picture)
 		}
+	}
+	readings, err := r.Layout.Readings()
+	if err != nil {
+		return err
+	}
+	rec.LinkBytes = map[int]int64{}
+	for farm, sent := range linkBytes(r.Layout, readings) {
+		rec.LinkBytes[farm] = int64(sent.during(sample.Span{From: sample.At(rec.Origin), To: sample.At(rec.Ended)}))
 	}
 	return readGeneratorLogs(rec, r.Layout)
 }

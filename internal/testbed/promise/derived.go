@@ -1,0 +1,76 @@
+package promise
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+)
+
+// checkDerived checks that an alert's download has each stage's outputs or lists them as
+// missing, and recomputes each output from the samples of the step before in that download.
+func (c *checker) checkDerived(subject any, a *alert, d *download) {
+	p, stages := d.Picture, c.stages(a)
+	for _, stream := range stages {
+		due := sample.Spans{a.window()}
+		for _, listed := range p.Derived {
+			if listed.Stream == stream {
+				due = due.Add(spanOf(listed.Span))
+			}
+		}
+		spacing := c.on(a.rule, a.Farm).Spacing(stream.Step, stream.Key)
+		c.checkStream(subject, p, p.Missing, stream, due, d.tracks[stream], func(after sample.Time) sample.Time { return (after/spacing + 1) * spacing })
+	}
+	for stream, ranges := range d.consumed {
+		for _, r := range ranges {
+			if !d.tracks[stream].hasRange(r) {
+				c.broken(NoMissingCause, subject, "has outputs calculated from samples %d to %d of %v, and lacks some of them", r.First, r.Last, stream)
+			}
+		}
+	}
+
+	run := &oracle.Run{Rule: c.on(a.rule, a.Farm), Span: a.window()}
+	for _, part := range p.Raw {
+		run.Span = run.Span.Hull(spanOf(part.Span))
+	}
+	run.Read = func(step int, key api.Key) []oracle.Point {
+		t := d.tracks[api.Stream{Step: step, Farm: a.Farm, Key: key}]
+		if t == nil {
+			return nil
+		} else if step > 0 {
+			return t.points
+		}
+		unread := sample.Spans{{From: 0, To: sample.Time(p.Provenance.DataFrom)}}
+		for _, skip := range p.Provenance.Skips {
+			if skip.Turbine == key.Turbine && skip.Kind == key.Kind {
+				unread = unread.Add(spanOf(skip.Span))
+			}
+		}
+		return slices.DeleteFunc(slices.Clone(t.points), func(p oracle.Point) bool { return unread.Meets(sample.Span{From: p.Time - 1, To: p.Time}) })
+	}
+	for stream, t := range d.tracks {
+		if stream.Step == 0 || len(t.points) == 0 {
+			continue
+		}
+		if !slices.Contains(stages, stream) {
+			c.broken(NoMissingCause, subject, "has samples of %v, which its value does not come from", stream)
+			continue
+		}
+		first := t.points[0].Time
+		want := run.Outputs(stream.Step, stream.Key, sample.Span{From: first - 1, To: t.points[len(t.points)-1].Time})
+		for _, got := range t.points {
+			if v := want[(got.Time-first)/t.step].Value; !run.Agree(stream.Step, v, got.Value) {
+				c.broken(NoMissingCause, subject, "has %v for %v at %s, and its causes there give %v", got.Value, stream, clock(got.Time), v)
+			}
+		}
+		c.derived.Add(int64(len(t.points)))
+		if stream.Step == len(run.Steps) && stream.Key == a.Key && !run.Silent() {
+			i := sort.Search(len(t.points), func(i int) bool { return t.points[i].Time >= a.time() })
+			if i < len(t.points) && t.points[i].Time == a.time() && t.points[i].Value != float64(a.Value) {
+				c.broken(NoMissingCause, subject, "has the value %v, and its last step has %v then", float64(a.Value), t.points[i].Value)
+			}
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package promise
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// clocked reports whether a rule goes on without a source that is late.
+func clocked(r *oracle.Rule) bool { return r.AcrossTurbines() || r.Silent() }
+
+// checkStory checks that each alert of the story was raised, and ended as the story says it must.
+func (c *checker) checkStory() {
+	place := func(a story.Alert) story.Alert {
+		a.At, a.Within, a.Outcome = 0, 0, 0
+		return a
+	}
+	due := map[story.Alert][]story.Alert{}
+	for _, a := range c.rec.Story.Alerts {
+		due[place(a)] = append(due[place(a)], a)
+	}
+	for _, a := range c.alerts {
+		got := story.Alert{Rule: a.rule.Name, Farm: a.Farm, Turbine: a.Turbine, Sensor: a.Sensor, At: a.time() - sample.At(c.rec.Origin)}
+		if a.Sensor > 0 {
+			got.Kind = c.cat.Kinds[a.Kind].Name
+		}
+		here := due[place(got)]
+		i := slices.IndexFunc(here, func(d story.Alert) bool { return d.Is(got) })
+		switch {
+		case i < 0:
+			if !c.rec.Story.Open {
+				c.broken(AlertsAreRight, a, "is not in the story")
+			}
+			continue
+		case !saved(&a.Alert.Alert):
+			c.broken(EveryAlertEnds, a, "was still %s when the run ended", a.State)
+		case here[i].Outcome == story.Complete && a.State != api.Complete, here[i].Outcome == story.Partial && a.State != api.Partial:
+			c.broken(PartialIsTrue, a, "ended %s, which its story does not allow", a.State)
+		}
+		due[place(got)] = slices.Delete(here, i, i+1)
+	}
+	for _, missed := range due {
+		for _, a := range missed {
+			c.broken(AlertsAreRight, fmt.Sprintf("the story's alert %+v", a), "was not raised")
+		}
+	}
+}
+
+// partition is the keys of one rule that share their data: a turbine's, or with turbine 0 a farm's.
+type partition struct {
+	rule          *rule
+	farm, turbine int
+}
+
+// checkEpisodes evaluates each rule over what was sent, and compares the alerts one by one.
+// Normal signals keep every rule quiet, so it looks only where there is an event or an alert.
+func (c *checker) checkEpisodes() {
+	of := func(r *rule, farm, turbine int) partition {
+		if r.plan.AcrossTurbines() {
+			turbine = 0
+		}
+		return partition{r, farm, turbine}
+	}
+	raised := map[partition][]*alert{}
+	var all []partition
+	for _, r := range c.rules {
+		for _, farm := range c.cat.Farms {
+			on := c.on(r, farm.ID)
+			for _, id := range on.Turbines(api.Key{}) {
+				if p := of(r, farm.ID, id); raised[p] == nil && c.disturbed(on, id) {
+					all, raised[p] = append(all, p), []*alert{}
+				}
+			}
+		}
+	}
+	// Where a rule starts reading is the farm's choice, which only an alert's record tells.
+	starts := map[partition]sample.Time{}
+	for _, a := range c.alerts {
+		p := of(a.rule, a.Farm, a.Turbine)
+		if raised[p] == nil {
+			all = append(all, p)
+		}
+		if raised[p] = append(raised[p], a); a.picture != nil {
+			starts[partition{a.rule, a.Farm, 0}] = sample.Time(a.picture.Provenance.DataFrom)
+		}
+	}
+	_ = each(all, func(_ int, p partition) error {
+		start, ok := starts[partition{p.rule, p.farm, 0}]
+		if latest := sample.At(p.rule.InForce); !ok || start > latest {
+			start = latest
+		}
+		c.compareEpisodes(p, c.evaluate(p, start), raised[p])
+		return nil
+	})
+}
+
+// disturbed reports whether the script has an event that could change what a rule reads on a turbine.
+func (c *checker) disturbed(r *oracle.Rule, turbine int) bool {
+	bent := map[sim.Type][]string{
+		sim.Overheat:  {"gearbox bearing temp", "gearbox oil temp"},
+		sim.GridFault: {"grid voltage", "converter module voltage", "power"},
+		sim.Spike:     nil, sim.Step: nil, sim.Flap: nil,
+	}
+	return slices.ContainsFunc(c.model.Turbine(r.Farm.ID, turbine).Events(), func(e sim.Event) bool {
+		names, anomaly := bent[e.Type]
+		return !anomaly || !r.OnlySilent() && slices.ContainsFunc(inputKinds(r, api.Key{}), func(kind int) bool {
+			return c.cat.Kinds[kind].Name == e.Kind || slices.Contains(names, c.cat.Kinds[kind].Name)
+		})
+	})
+}
+
+// evaluate returns the alerts that a rule should raise, if it reads what was sent after start.
+func (c *checker) evaluate(p partition, start sample.Time) []oracle.Alert {
+	run := &oracle.Run{Rule: c.on(p.rule, p.farm), Span: sample.Span{From: start, To: sample.At(c.rec.Ended)}}
+	outputs := map[api.Stream][]oracle.Point{}
+	run.Read = func(step int, key api.Key) []oracle.Point {
+		if step == 0 {
+			return c.sentPoints(run, key)
+		}
+		stream := api.Stream{Step: step, Key: key}
+		if outputs[stream] == nil {
+			outputs[stream] = run.Outputs(step, key, run.Span)
+		}
+		return outputs[stream]
+	}
+	return run.Alerts(api.Key{Turbine: p.turbine})
+}
+
+// sentPoints regenerates what a rule could read of one sensor.
+func (c *checker) sentPoints(run *oracle.Run, key api.Key) (points []oracle.Point) {
+	if key.Sensor == 0 {
+		return nil
+	}
+	t, kind := c.model.Turbine(run.Farm.ID, key.Turbine), sample.KindID(key.Kind)
+	var late sample.Spans
+	if clocked(run.Rule) {
+		late = c.scripted(group{t.Farm, t.ID, key.Kind}, sim.Outage)
+	}
+	for _, span := range late.Holes(sample.Span{From: max(run.Span.From, sample.At(c.rec.Start)), To: run.Span.To}) {
+		if !run.OnlySilent() {
+			for _, p := range t.Points(kind, key.Sensor-1, span) {
+				points = append(points, oracle.Point{Time: p.Time, Value: p.Value})
+			}
+			continue
+		}
+		for r := range t.Layout(kind, span) {
+			for row := range r.Count {
+				points = append(points, oracle.Point{Time: r.Time(row)})
+			}
+		}
+	}
+	return points
+}
+
+func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised []*alert) {
+	c.expected.Add(int64(len(expected)))
+	r, inForce := c.on(p.rule, p.farm), sample.At(p.rule.InForce)
+	for _, a := range raised {
+		leeway := c.leeway(r, p, a)
+		i := slices.IndexFunc(expected, func(e oracle.Alert) bool {
+			// What was true before the rule came into force is raised when it does.
+			return e.Key == a.Key && e.Severity.String() == a.Severity &&
+				(max(e.Time-a.time(), a.time()-e.Time) <= leeway || e.Time <= a.time() && a.time() <= inForce+second)
+		})
+		if i < 0 {
+			c.broken(AlertsAreRight, a, "is invented or repeated: no episode of severity %q starts then", a.Severity)
+			continue
+		}
+		if e := expected[i]; leeway == 0 && e.Time == a.time() && !math.IsNaN(e.Value) && !r.Agree(len(r.Steps), e.Value, float64(a.Value)) {
+			c.broken(AlertsAreRight, a, "has the value %v, and not %v", float64(a.Value), e.Value)
+		}
+		expected = slices.Delete(expected, i, i+1)
+	}
+	for _, e := range expected {
+		if e.Time > inForce && e.Time < sample.At(c.rec.Ended)-lastMoments {
+			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
+			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)
+		}
+	}
+}
+
+// leeway is how far an alert's time may be from the oracle's. It is zero unless what the
+// rule read depended on timing: a wrong clock's offset, or a source that it went on without.
+func (c *checker) leeway(r *oracle.Rule, p partition, a *alert) (leeway sample.Time) {
+	if c.clockWrong(p.farm, p.turbine) || clocked(r) && c.befell(p.farm, p.turbine, sim.Outage) {
+		leeway = clockTolerance
+	}
+	if a.picture != nil && clocked(r) {
+		var skipped sample.Spans
+		for _, s := range a.picture.Provenance.Skips {
+			skipped = skipped.Add(spanOf(s.Span))
+		}
+		leeway += skipped.Clip(sample.Span{From: a.time() - halfWindow, To: a.time()}).Len()
+	}
+	return leeway
+}

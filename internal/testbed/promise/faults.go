@@ -1,0 +1,75 @@
+package promise
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// clockTolerance is how far from true time a gateway may let farm time be.
+const clockTolerance = 2 * second
+
+// lasted returns the time for which a fault held.
+func lasted(f record.Fault) sample.Span {
+	if f.To.IsZero() {
+		return sample.Span{From: sample.At(f.From), To: sample.Forever}
+	}
+	return sample.Span{From: sample.At(f.From), To: sample.At(f.To)}
+}
+
+func losesMemory(f record.Fault) bool {
+	return f.Type == story.Kill || f.Type == story.Wipe || f.Type == story.Blackout
+}
+
+// stopsMachine reports whether the others have to go on without a fault's machines.
+func stopsMachine(f record.Fault) bool {
+	return losesMemory(f) || f.Type == story.Pause || f.Type == story.CutOff
+}
+
+// disconnects reports whether a fault parts its farm from headquarters.
+func disconnects(f record.Fault) bool {
+	return f.Type == story.LinkDown || f.Type == story.LinkOneWay || f.Type == story.Blackout
+}
+
+// struck reports whether a fault of some sort held on a farm at any time in a span.
+func (c *checker) struck(farm int, span sample.Span, sort func(record.Fault) bool) bool {
+	return slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
+		return f.Farm == farm && sort(f) && !lasted(f).Clip(span).Empty()
+	})
+}
+
+// twoDown returns the times at which at least two of a farm's machines had a fault of some sort.
+func (c *checker) twoDown(farm int, sort func(record.Fault) bool) (two sample.Spans) {
+	var one sample.Spans
+	for _, f := range c.rec.Faults {
+		if f.Farm != farm || !sort(f) {
+			continue
+		}
+		for range f.Nodes {
+			one, two = one.Add(lasted(f)), two.Union(one.Clip(lasted(f)))
+		}
+	}
+	return two
+}
+
+// scripted returns the times at which a turbine had events of some types, for a kind's sensors.
+func (c *checker) scripted(g group, types ...sim.Type) (spans sample.Spans) {
+	for _, e := range c.model.Turbine(g.farm, g.turbine).Events() {
+		if slices.Contains(types, e.Type) && (e.Kind == "" || e.Kind == c.cat.Kinds[g.kind].Name) {
+			spans = spans.Add(sample.Span{From: e.At - 1, To: e.At + e.For - 1})
+		}
+	}
+	return spans
+}
+
+// befell reports whether the script has an event of some type for a turbine. Zero is any of the farm.
+func (c *checker) befell(farm, turbine int, what sim.Type) bool {
+	return slices.ContainsFunc(c.rec.Script, func(e sim.Event) bool {
+		return e.Type == what && e.Farm == farm && (e.Turbine == turbine || e.Turbine == 0 || turbine == 0)
+	})
+}
+
+func (c *checker) clockWrong(farm, turbine int) bool { return c.befell(farm, turbine, sim.Clock) }

@@ -1,0 +1,205 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// recall is the longest gap in the data that does not end an excursion.
+const recall = sample.Minute
+
+// Alert is an alert that a rule should raise.
+type Alert struct {
+	Key      api.Key
+	Severity plan.Severity
+	Time     sample.Time
+	// Value is the tested value, or NaN if the key has several or is silent.
+	Value float64
+}
+
+// Alerts lists the alerts of the keys among the turbines that within stands for.
+func (r *Run) Alerts(within api.Key) (alerts []Alert) {
+	seen := map[api.Key]bool{}
+	for _, key := range r.Keys(len(r.Steps), within) {
+		if key = r.merged(key, r.Tests[0].Group); !seen[key] {
+			alerts, seen[key] = append(alerts, r.episodes(key)...), true
+		}
+	}
+	return alerts
+}
+
+// OnlySilent reports whether the rule's alerts depend on its sensors' times, and not on their values.
+func (r *Rule) OnlySilent() bool {
+	return len(r.While) == 0 && !slices.ContainsFunc(r.Tests, func(t plan.Test) bool { return t.Check != plan.Silent })
+}
+
+// Silent reports whether the rule has a test of silence.
+func (r *Rule) Silent() bool {
+	return slices.ContainsFunc(r.Tests, func(t plan.Test) bool { return t.Check == plan.Silent })
+}
+
+// member follows one of the streams that a key's tests see.
+type member struct {
+	*stream
+	last   Point
+	steady sample.Time // Since when there has been no break.
+	equal  sample.Time // Since when the value has not changed.
+	good   sample.Time // Of the last good sample.
+	tests  []excursions
+}
+
+// excursions follows one member against one limit.
+type excursions struct {
+	beyond bool
+	began  []sample.Time
+}
+
+func beyond(check plan.Check, low, high, v float64) bool {
+	return v > high && (check == plan.Above || check == plan.Outside) || v < low && (check == plan.Below || check == plan.Outside)
+}
+
+// see takes the member's next sample.
+func (m *member) see(tests []plan.Test) {
+	p, opening := m.points[0], opened(m.gate, m.points[0].Time)
+	if !known(m.last.Value) || p.Time-m.last.Time > stale || opening > m.last.Time {
+		m.steady = p.Time
+	}
+	if m.steady == p.Time || p.Value != m.last.Value {
+		m.equal = p.Time
+	}
+	m.points, m.last = m.points[1:], p
+	if !known(p.Value) {
+		return
+	}
+	for i, test := range tests {
+		e := &m.tests[i]
+		was := e.beyond && p.Time-m.good <= recall && opening <= m.good
+		if e.beyond = beyond(test.Check, test.Low, test.High, p.Value); e.beyond && !was {
+			e.began = append(e.began, p.Time)
+		}
+		if test.Times > 0 {
+			e.began = slices.DeleteFunc(e.began, func(t sample.Time) bool { return t < opening || t <= p.Time-test.Within })
+		}
+	}
+	m.good = p.Time
+}
+
+// judge says whether a member meets a test that is not of silence, and whether it is back from it.
+func (m *member) judge(test *plan.Test, e *excursions, clear plan.Clear) (met, back bool) {
+	if test.Check == plan.Stuck {
+		met = m.last.Time-m.equal >= test.For
+		return met, !met
+	}
+	often := test.Times > 0 && len(e.began) >= test.Times
+	met = e.beyond && (often || test.Times == 0 && m.last.Time-max(m.steady, e.began[len(e.began)-1]) >= test.For)
+	if clear.Check != "" {
+		return met, beyond(clear.Check, clear.Limit, clear.Limit, m.last.Value)
+	}
+	return met, !e.beyond && !often
+}
+
+// heard returns a stream with the times at which any of a key's sensors sent something.
+func (r *Run) heard(key api.Key) *stream {
+	var all stream
+	var previous []Point
+	for _, sensor := range r.Keys(0, api.Key{Feeder: key.Feeder, Turbine: key.Turbine}) {
+		if key.Sensor != 0 && sensor != key {
+			continue
+		}
+		if points := r.Read(0, sensor); !slices.EqualFunc(points, previous, func(a, b Point) bool { return a.Time == b.Time }) {
+			all.points, previous = append(all.points, points...), points
+		}
+	}
+	slices.SortFunc(all.points, func(a, b Point) int { return int(a.Time - b.Time) })
+	return &all
+}
+
+func (r *Run) episodes(key api.Key) (alerts []Alert) {
+	var members []*member
+	if !r.OnlySilent() {
+		for _, s := range r.streams(len(r.Steps), r.Members(len(r.Steps), key)) {
+			members = append(members, &member{stream: s, last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))})
+		}
+	}
+	gate, heard, nextTick := r.gate(key), &stream{}, sample.Forever
+	if r.Silent() {
+		heard, nextTick = r.heard(key), (r.Span.From/tick+1)*tick
+	}
+	var episode plan.Severity
+	var before sample.Time
+	backSince := sample.Forever
+	for {
+		t := nextTick
+		for _, m := range members {
+			if len(m.points) > 0 {
+				t = min(t, m.points[0].Time)
+			}
+		}
+		if t > r.Span.To {
+			return alerts
+		}
+		for _, m := range members {
+			if len(m.points) > 0 && m.points[0].Time == t {
+				m.see(r.Tests)
+			}
+		}
+		quiet := t - max(r.Span.From, opened(gate, t))
+		if n := heard.through(t); n > 0 {
+			quiet = min(quiet, t-heard.points[n-1].Time)
+		}
+		met, back := r.judge(members, t, quiet, t == nextTick)
+		if t == nextTick {
+			nextTick += tick
+		}
+
+		if met > episode {
+			episode, alerts = met, append(alerts, Alert{key, met, t, unknown})
+			if len(members) == 1 && members[0].last.Time == t {
+				alerts[len(alerts)-1].Value = members[0].last.Value
+			}
+		}
+		if !back || t-before > stale || opened(gate, t) > before {
+			backSince = sample.Forever
+		}
+		if before = t; back {
+			backSince = min(backSince, t)
+		}
+		if met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual {
+			episode = 0
+		}
+	}
+}
+
+// judge returns the highest severity that a key meets at t, and whether it is back from every test.
+func (r *Run) judge(members []*member, t, quiet sample.Time, onTick bool) (highest plan.Severity, allBack bool) {
+	allBack = true
+	for i := range r.Tests {
+		test := &r.Tests[i]
+		var judged, met, back int
+		for _, m := range members {
+			if test.Check != plan.Silent && known(m.last.Value) && t-m.last.Time < stale && opened(m.gate, t) <= m.last.Time {
+				isMet, isBack := m.judge(test, &m.tests[i], r.Clear)
+				if judged++; isMet {
+					met++
+				}
+				if isBack {
+					back++
+				}
+			}
+		}
+		isMet, isBack := met > 0, judged > 0 && back == judged
+		switch test.Check {
+		case plan.Silent:
+			isMet, isBack = onTick && quiet >= test.For, quiet >= 0 && quiet < test.For
+		case plan.Stuck:
+			isMet, isBack = judged > 0 && met == judged, back > 0
+		}
+		if allBack = allBack && isBack; isMet {
+			highest = test.Severity
+		}
+	}
+	return highest, allBack
+}

@@ -1,0 +1,97 @@
+package promise
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+// history is how long an edge keeps samples in memory.
+const history = 40 * second
+
+// reasonHolds reports whether the run's faults make the reason for some missing samples true.
+// The last revision must also have all that could still be had.
+func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
+	span, farm := spanOf(m.Span), m.Stream.Farm
+	// Until the run's end, or until the record was saved if a later one has replaced it.
+	sofar := sample.Span{From: span.From, To: max(sample.At(c.rec.Ended), sample.Time(p.Alert.Saved))}
+	replaced := p.Alert.Revision < a.picture.Alert.Revision
+	if replaced {
+		sofar.To = sample.Time(p.Alert.Saved)
+	}
+	atEnd := sample.Span{From: sofar.To - 1, To: sofar.To}
+	bothCopiesLost := c.twoDown(farm, losesMemory).Meets(sofar)
+	// An open story may end before its last alerts' data could cross.
+	onItsWay := m.Open && (replaced || sofar.To < a.window().To+lastMoments) ||
+		c.twoDown(farm, stopsMachine).Meets(atEnd) || c.struck(farm, atEnd, disconnects)
+
+	if m.Stream.Step > 0 {
+		switch m.Reason {
+		case "cause_missing":
+			causes := inputKinds(c.on(a.rule, a.Farm), a.Key)
+			return slices.ContainsFunc(p.Missing, func(raw api.Missing) bool {
+				return raw.Stream.Step == 0 && raw.Stream.Farm == farm && slices.Contains(causes, raw.Stream.Kind) && raw.After < m.Through
+			})
+		case "marker_not_arrived":
+			return onItsWay || bothCopiesLost
+		}
+		return false
+	}
+
+	g := groupOf(m.Stream)
+	switch m.Reason {
+	case "source_silent":
+		never := c.scripted(g, sim.Silence, sim.Reboot, sim.Death).Add(sample.Span{From: 0, To: sample.At(c.rec.Start)})
+		if replaced {
+			never = never.Union(c.scripted(g, sim.Outage))
+		}
+		return c.explains(never, g, span)
+	case "source_restarted":
+		return c.explains(c.scripted(g, sim.Reboot), g, span)
+	case "sequence_gap":
+		return c.explains(c.scripted(g, sim.Gap, sim.Silence), g, span)
+	case "source_dropped":
+		return c.droppedBatches()
+	case "copies_lost":
+		return bothCopiesLost
+	case "hold_full", "history_expired":
+		return c.rec.Story.HoldMB != nil && slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
+			// The samples must have left memory while the alert or its cut was held up.
+			held := lasted(f)
+			return (f.Farm == farm || f.Farm == a.Farm) && held.From < span.To+history && span.To+history < held.To+reconnect
+		})
+	case "not_arrived":
+		return onItsWay
+	case "farm_unreachable":
+		return onItsWay && (c.struck(farm, sofar, disconnects) || c.twoDown(farm, stopsMachine).Meets(sofar))
+	}
+	// No scenario damages a disk or fills an outbox.
+	return false
+}
+
+// explains reports whether every sample of a span was due while its source was down.
+// A source that loses power also loses what it could not deliver because edges were down.
+func (c *checker) explains(down sample.Spans, g group, span sample.Span) bool {
+	for _, off := range c.scripted(g, sim.Reboot, sim.Death) {
+		for _, f := range c.rec.Faults {
+			if out := lasted(f); f.Farm == g.farm && f.Type == story.Blackout && out.From < off.From && off.From < out.To+restart {
+				down = down.Add(sample.Span{From: out.From - second, To: off.From})
+			}
+		}
+	}
+	t := c.model.Turbine(g.farm, g.turbine)
+	return !slices.ContainsFunc(down.Holes(span), func(s sample.Span) bool { return t.SampleAt(sample.KindID(g.kind), s.From+1) <= s.To })
+}
+
+func (c *checker) droppedBatches() bool {
+	for _, log := range c.rec.Generators {
+		if slices.ContainsFunc(log, func(line sim.Record) bool { return line.DroppedBatches > 0 }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,211 @@
+package promise
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// A storm's alerts each ask for the same samples. All are held against their snapshot's
+	// download, and as many as fit in ownSamples are also downloaded one by one.
+	ownSamples = 50_000_000
+	// ownDownloads is the most of them, besides those with derived streams.
+	ownDownloads = 40
+)
+
+// checkSnapshots fetches every alert's picture and every snapshot's samples, and checks them.
+func (c *checker) checkSnapshots(ctx context.Context, machines []Headquarters) error {
+	members := map[string][]*alert{}
+	for _, a := range c.alerts {
+		if !a.AtHQ.IsZero() && a.Snapshot != "" {
+			members[a.Snapshot] = append(members[a.Snapshot], a)
+		}
+	}
+	err := each(slices.Sorted(maps.Keys(members)), func(i int, id string) error {
+		if err := c.checkSnapshot(ctx, machines[i%len(machines)], id, members[id]); err != nil {
+			return fmt.Errorf("check snapshot %s: %w", id, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return each(c.rec.Pictures, func(i int, was api.Picture) error {
+		if !saved(&was.Alert) {
+			return nil
+		}
+		now, err := machines[i%len(machines)].Picture(ctx, was.Alert.ID, was.Alert.Revision)
+		if err != nil && !notFound(err) {
+			return fmt.Errorf("ask again for the picture of %s: %w", was.Alert.ID, err)
+		}
+		if !reflect.DeepEqual(was.Contents, now.Contents) || !reflect.DeepEqual(was.Derived, now.Derived) || was.Alert.Saved != now.Alert.Saved {
+			c.broken(SavedMeansAcknowledged, "alert "+was.Alert.ID, "has a revision %d that changed after it was saved", was.Alert.Revision)
+		}
+		return nil
+	})
+}
+
+func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string, members []*alert) error {
+	// Pictures come first: a snapshot only grows, so its download then has all that they claim.
+	err := each(members, func(_ int, a *alert) error {
+		p, err := hq.Picture(ctx, a.ID, 0)
+		if notFound(err) {
+			c.broken(AlertsAreRight, a, "was shown at headquarters, which no longer has it")
+			return nil
+		} else if err == nil {
+			p.Kinds, a.picture = nil, &p
+			c.checkLater(a, &a.Alert.Alert, &p.Alert)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	subject := "snapshot " + id
+	all, err := c.fetch(ctx, hq, client.SampleRequest{Snapshot: id}, subject, nil)
+	if notFound(err) || err == nil && (all.Snapshot == nil || all.Snapshot.ID != id) {
+		c.broken(OneID, subject, "is not to be had under its id")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.raw.Add(all.samples)
+	c.mu.Lock()
+	for g, whole := range all.whole {
+		c.saved[g] = c.saved[g].Union(whole)
+	}
+	c.mu.Unlock()
+
+	listed := map[string]bool{}
+	for _, a := range all.Snapshot.Members {
+		listed[a.ID] = true
+	}
+	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
+	return each(members, func(i int, a *alert) error {
+		if !listed[a.ID] {
+			c.broken(OneID, a, "is not a member of its snapshot %s", id)
+		}
+		if a.picture == nil || !saved(&a.picture.Alert) {
+			return nil
+		}
+		if a.picture.Alert.State != api.Complete && all.Snapshot.State == api.Complete && len(a.picture.Missing) > 0 && !a.picture.Missing[0].Open {
+			c.broken(PartialIsTrue, subject, "is complete, and its %v is not", a)
+		}
+		c.checkPicture(a, a, a.picture, all, nil)
+		switch {
+		case len(a.rule.plan.Steps) > 0, i%(len(members)/max(1, downloads)+1) == 0 && downloads > 0:
+			return c.checkRevisions(ctx, hq, a, 0)
+		case i%(len(members)/ownDownloads+1) == 0 && a.Turbine != 0:
+			return c.checkRevisions(ctx, hq, a, a.Turbine)
+		}
+		return nil
+	})
+}
+
+// checkRevisions downloads each saved revision of an alert, of one turbine unless that is zero.
+func (c *checker) checkRevisions(ctx context.Context, hq Headquarters, a *alert, turbine int) error {
+	var before *download
+	for _, revision := range a.picture.Revisions {
+		request, subject := client.SampleRequest{Alert: a.ID, Revision: revision.Revision}, a.String()
+		if turbine != 0 {
+			request.Farms, request.Turbines = []int{a.Farm}, []int{turbine}
+		}
+		if revision.Revision != a.picture.Alert.Revision {
+			subject += " in revision " + strconv.Itoa(revision.Revision)
+		}
+		d, err := c.fetch(ctx, hq, request, subject, a)
+		if notFound(err) || err == nil && (d.Picture == nil || d.Picture.Alert.Revision != revision.Revision || d.Picture.Alert.State != revision.State) {
+			c.broken(SavedMeansAcknowledged, subject, "can't be downloaded as it was saved")
+			continue
+		} else if err != nil {
+			return fmt.Errorf("download %s: %w", subject, err)
+		}
+		c.checkSame(a, &d.Picture.Alert, &a.picture.Alert)
+		c.checkPicture(subject, a, d.Picture, d, func(g group) bool { return turbine == 0 || g.farm == a.Farm && g.turbine == turbine })
+		c.checkDerived(subject, a, d)
+		if before != nil {
+			for g, whole := range before.whole {
+				if lost := whole.Minus(d.whole[g]); len(lost) > 0 {
+					c.broken(SavedMeansAcknowledged, subject, "lacks samples of %v %s that the revision before had", g.stream(0), between(lost[0]))
+				}
+			}
+		}
+		before = d
+	}
+	return nil
+}
+
+// checkPicture checks a saved record against its rule and the raw samples of a download.
+// That is the record's own, of the groups that pass asked, or with nil its whole snapshot's.
+func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *download, asked func(group) bool) {
+	if spanOf(p.Window) != a.window() {
+		c.broken(Contiguous, subject, "has its window %s, which is not the 30 s on each side of its sample", between(spanOf(p.Window)))
+	}
+	if (p.Alert.State == api.Complete) != (len(p.Missing) == 0) {
+		c.broken(PartialIsTrue, subject, "is %s, and lists %d missing spans", p.Alert.State, len(p.Missing))
+	}
+	parts := slices.Clone(p.Raw)
+	for _, part := range c.scope(a) {
+		if !within(part, p.Raw) {
+			parts = append(parts, part)
+		}
+	}
+	due := c.spread(parts)
+	missing := map[group][]api.Missing{}
+	for _, m := range p.Missing {
+		g := groupOf(m.Stream)
+		if m.Stream.Step == 0 && (!due[g].Covers(spanOf(m.Span)) || m.Stream.Sensor < 1 || m.Stream.Sensor-1+m.Count > c.cat.Kinds[g.kind].Count) {
+			c.broken(PartialIsTrue, subject, "lists %v as missing %s, which it has no need of", m.Stream, between(spanOf(m.Span)))
+			continue
+		}
+		if missing[g] = append(missing[g], m); m.Detail == "" || !c.reasonHolds(a, p, &m) {
+			c.broken(PartialIsTrue, subject, "lacks %v %s for the reason %s (%q), which nothing in the run makes true", m.Stream, between(spanOf(m.Span)), m.Reason, m.Detail)
+		}
+	}
+	for g, spans := range due {
+		if asked != nil && !asked(g) {
+			continue
+		}
+		listed := missing[g]
+		if whole := d.whole[g]; len(listed) == 0 && !slices.ContainsFunc(spans, func(s sample.Span) bool { return !whole.Covers(s) }) {
+			continue
+		}
+		t := c.model.Turbine(g.farm, g.turbine)
+		for sensor := range c.cat.Kinds[g.kind].Count {
+			track := d.tracks[g.stream(sensor)]
+			// What has come since the record was saved is no fault of the record's.
+			if asked == nil && slices.ContainsFunc(listed, func(m api.Missing) bool { return m.Open && track.hasIn(spanOf(m.Span)) }) {
+				continue
+			}
+			c.checkStream(subject, p, listed, g.stream(sensor), spans, track, func(after sample.Time) sample.Time {
+				return t.SampleAt(sample.KindID(g.kind), after+1)
+			})
+		}
+	}
+}
+
+// checkStream checks that each sample that is due is either there or listed as missing.
+// next gives the first time after an instant at which the stream has a sample, if all is well.
+func (c *checker) checkStream(subject any, p *api.Picture, missing []api.Missing, stream api.Stream, due sample.Spans, t *track, next func(sample.Time) sample.Time) {
+	unexplained := due.Minus(t.covered())
+	for _, m := range missing {
+		if span := spanOf(m.Span); m.Covers(stream) {
+			if unexplained = unexplained.Minus(sample.Spans{span}); t.hasIn(span) {
+				c.broken(PartialIsTrue, subject, "lists %v as missing %s, and samples of that time are there", stream, between(span))
+			}
+		}
+	}
+	for _, hole := range unexplained {
+		if next(hole.From) <= hole.To {
+			c.broken(PartialIsTrue, subject, "is %s, and lacks %v %s without saying so", p.Alert.State, stream, between(hole))
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package promise
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+const stormLength = 300 * sample.Millisecond
+
+// The most that a farm may put on its link. The codec's size can't be known from outside,
+// so a sample is allowed what plain delta coding and zstd need on vibration.
+const (
+	bitsPerSample  = 12
+	bytesPerAlert  = 2_000
+	bytesPerStream = 100   // Of each snapshot: its last moments are sent redundantly.
+	bytesPerSecond = 5_000 // Heartbeats, health and acknowledgements.
+)
+
+// checkStorms checks that the alerts of each grid fault share one snapshot. One that a
+// fault kept from being raised with the others may have its own.
+func (c *checker) checkStorms() {
+	for _, e := range c.rec.Script {
+		if e.Type != sim.GridFault {
+			continue
+		}
+		members := map[string]int{}
+		for _, a := range c.alerts {
+			if a.Farm != e.Farm || a.time() < e.At || a.time() > e.At+stormLength || a.Snapshot == "" {
+				continue
+			}
+			if sent, due := c.raisable(a); due == sent || sample.At(a.sightings[0].At) <= sent+alertWithin {
+				members[a.Snapshot]++
+			}
+		}
+		if len(members) > 1 {
+			c.broken(StormsMerge, "the storm at "+clock(e.At), "on farm %d is split over %d snapshots, with %v alerts",
+				e.Farm, len(members), slices.Sorted(maps.Values(members)))
+		}
+	}
+}
+
+// checkLink checks that no farm sent much more than one copy of what its snapshots hold.
+func (c *checker) checkLink() {
+	allowed := map[int]int64{}
+	for g, spans := range c.saved {
+		sensors := int64(c.cat.Kinds[g.kind].Count)
+		rows := int64(spans.Len() / c.model.Turbine(g.farm, g.turbine).Step(sample.KindID(g.kind)))
+		allowed[g.farm] += sensors * (rows*bitsPerSample/8 + int64(len(spans))*bytesPerStream)
+	}
+	for _, a := range c.alerts {
+		allowed[a.Farm] += bytesPerAlert
+	}
+	for farm, bytes := range c.rec.LinkBytes {
+		if limit := allowed[farm] + int64(c.rec.Ended.Sub(c.rec.Origin).Seconds()*bytesPerSecond); bytes > limit {
+			c.broken(StormsMerge, fmt.Sprint("farm ", farm), "sent %d bytes, and one copy of its snapshots needs at most %d", bytes, limit)
+		}
+	}
+}
