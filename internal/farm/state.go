@@ -21,6 +21,8 @@ type State struct {
 	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
 	Incarnation string
 	View        View
+	// Started is when the farm first had both a view and a catalogue.
+	Started sample.Time
 	// RoutingAt and CutsAt are the last ledger indexes that made those Changes.
 	RoutingAt, CutsAt uint64
 
@@ -88,6 +90,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	if c.Config != nil {
 		a.configure(c.Config)
+	}
+	if s.Started == 0 && s.View.Epoch > 0 && s.Config != nil {
+		s.Started = max(c.Now, s.View.At)
 	}
 	if c.Progress != nil {
 		a.progress(c.Progress)

@@ -30,6 +30,7 @@ type Member struct {
 // View says which edges work. It is replaced, never changed.
 type View struct {
 	Epoch uint64
+	At    sample.Time // When it was proposed.
 	Edges map[string]Member
 }
 
@@ -51,7 +52,7 @@ func (a *applier) changeView(c *ViewChange) {
 	if c.Epoch != a.View.Epoch {
 		return
 	}
-	a.View = View{Epoch: c.Epoch + 1, Edges: c.Edges}
+	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 	a.Changes.Routing = true
 }

@@ -85,9 +85,9 @@ type batch struct {
 type Facts struct {
 	Through sample.Time // The source's progress; zero if it has sent nothing here.
 	Heard   sample.Time // The furthest that other holders have said it came.
-	// Since is when some running machine began to hold the shard, or zero. A span after
-	// it that nobody has was lost, or never sent; of an earlier one, nobody can tell.
-	Since   sample.Time
+	// Watched is when holders would have known of any batch. Of a span outside it that
+	// nobody has, nobody can tell whether it was sent.
+	Watched sample.Spans `cbor:",omitempty"`
 	Gaps    []report.Gap `cbor:",omitempty"` // Declared by the source.
 	Skipped sample.Spans `cbor:",omitempty"` // Tasks on the clock went on without these.
 }
@@ -220,9 +220,8 @@ func addGap(gaps []report.Gap, gap report.Gap) []report.Gap {
 func (f *Facts) Merge(o Facts) {
 	f.Through, f.Heard, f.Skipped = max(f.Through, o.Through), max(f.Heard, o.Heard), f.Skipped.Union(o.Skipped)
 	f.Skipped = f.Skipped[max(0, len(f.Skipped)-maxGaps):]
-	if f.Since == 0 || o.Since != 0 && o.Since < f.Since {
-		f.Since = o.Since
-	}
+	f.Watched = f.Watched.Union(o.Watched)
+	f.Watched = f.Watched[max(0, len(f.Watched)-maxGaps):]
 	for _, gap := range o.Gaps {
 		f.Gaps = addGap(f.Gaps, gap)
 	}
@@ -236,11 +235,12 @@ func (s *Store) Learn(shard Shard, facts Facts) {
 	s.ring(shard).Merge(facts)
 }
 
-// Release notes that this edge no longer gets a shard's batches. It keeps the samples.
-func (s *Store) Release(shard Shard) {
+// Release notes that this edge got a shard's batches only up to a time. It keeps the samples.
+func (s *Store) Release(shard Shard, at sample.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ring(shard).Since = 0
+	r := s.ring(shard)
+	r.Watched = r.Watched.Clip(sample.Span{To: at})
 }
 
 // Usage is a store's size, and what has lately cost data.

@@ -66,7 +66,7 @@ func (n *Node) Gather(ctx context.Context, shard history.Shard, kinds []sample.K
 			request.Spans, missing = append(request.Spans, hull), missing.Hull(hull)
 		}
 		// What a source hasn't sent to its primary, it hasn't sent to anyone.
-		if missing.Empty() || heardPrimary && g.Facts.Through > 0 && missing.From >= max(g.Facts.Through, g.Facts.Since) {
+		if missing.Empty() || heardPrimary && g.Facts.Through > 0 && missing.From >= g.Facts.Through && g.Facts.Watched.Covers(missing) {
 			return g, nil
 		}
 		reply, err := n.read.Call(ctx, edge, request)
@@ -97,12 +97,15 @@ func (g *Gathered) Gaps(k int) []report.Gap {
 	var gaps []report.Gap
 	left := g.Found[k].Covered().Holes(g.span)
 	explain := func(gap report.Gap) {
-		for _, span := range left.Clip(gap.Span) {
+		spans := left.Clip(gap.Span)
+		if gap.Reason == report.SourceSilent {
+			spans = spans.Minus(g.Facts.Watched.Holes(gap.Span))
+		}
+		for _, span := range spans {
 			gaps = append(gaps, report.Gap{Span: span, Reason: gap.Reason, Detail: gap.Detail, Open: gap.Open})
 		}
-		left = left.Minus(sample.Spans{}.Add(gap.Span))
+		left = left.Minus(spans)
 	}
-	watched := sample.Span{From: g.Facts.Since, To: sample.Forever}
 	unsent := sample.Span{From: max(g.Facts.Through, g.Facts.Heard), To: sample.Forever}
 	for _, budget := range []bool{true, false} {
 		for _, gap := range g.Found[k].Lost {
@@ -112,12 +115,9 @@ func (g *Gathered) Gaps(k int) []report.Gap {
 		}
 	}
 	for _, gap := range g.Facts.Gaps {
-		if gap.Reason == report.SourceSilent {
-			gap.Span = gap.Span.Clip(watched)
-		}
 		explain(gap)
 	}
-	explain(report.Gap{Span: unsent.Clip(watched), Reason: report.SourceSilent, Open: true})
+	explain(report.Gap{Span: unsent, Reason: report.SourceSilent, Open: true})
 	lost := report.Gap{Span: unsent, Reason: report.CopiesLost, Open: true, Detail: "no edge machine that is running now was recording it"}
 	if len(g.down) > 0 {
 		lost.Detail = "out of reach: edge machine " + strings.Join(slices.Sorted(slices.Values(g.down)), ", ")

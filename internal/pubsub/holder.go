@@ -53,10 +53,17 @@ func (n *Node) SetRouting(r *Routing) {
 	}
 	// An edge that was out of the farm may have missed batches, even if it never heard so.
 	wasOut := old != nil && old.Member != r.Member && old.Member.Role != farm.Joining
+	changed := sample.At(now)
+	switch {
+	case r.Member.Role == farm.Down && r.Member.Since != 0:
+		changed = r.Member.Since
+	case old == nil || old.View.Epoch != r.View.Epoch:
+		changed = r.View.At
+	}
 	for shard, h := range n.held {
 		if rt := r.routes[shard]; h.route != nil && (wasOut || rt == nil || r.Member.Role == farm.Down || !slices.Contains(rt.holders, n.Self)) {
 			h.route, h.primary = nil, false
-			n.Store.Release(shard)
+			n.Store.Release(shard, changed)
 		}
 	}
 	for shard, rt := range r.routes {
@@ -66,7 +73,11 @@ func (n *Node) SetRouting(r *Routing) {
 		h := n.hold(shard)
 		if h.route == nil {
 			h.since = now
-			n.Store.Learn(shard, history.Facts{Since: sample.At(now)})
+			watched := sample.Span{From: changed, To: sample.Forever}
+			if old == nil && r.founder || old != nil && old.routes[shard] == nil && old.Member == r.Member {
+				watched.From = 0 // The shard is new, so nothing can have been sent before.
+			}
+			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{watched}})
 		}
 		h.route, h.primary = rt, rt.holders[0] == n.Self
 	}

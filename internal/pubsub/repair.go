@@ -117,6 +117,7 @@ func (n *Node) copyOffers(ctx context.Context, r *Routing, edge string, lacks []
 	copies.SetLimit(2)
 	for i, o := range offers {
 		l := &lacks[i]
+		o.Facts.Watched = o.Facts.Watched.Clip(sample.Span{To: sample.Now()}) // It may stop at any time.
 		n.Store.Learn(l.Shard, o.Facts)
 		for k, spans := range o.Spans {
 			if len(spans) > 0 {

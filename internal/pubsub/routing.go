@@ -23,6 +23,7 @@ type Routing struct {
 	Catalog *catalog.Catalog
 	Layout  history.Layout
 
+	founder  bool // This process has been live since the farm could first take samples.
 	farm     *catalog.Farm
 	working  []string // Live and joining.
 	routes   map[history.Shard]*route
@@ -59,6 +60,7 @@ func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string
 	if r.Member.Boot != boot {
 		r.Member = farm.Member{Role: farm.Down}
 	}
+	r.founder = r.Member.Role == farm.Live && r.Member.Since <= s.Started
 	r.Layout, r.farm = history.LayoutOf(r.Catalog), r.Catalog.Farm(s.Farm)
 	for _, g := range s.AllGroups() {
 		shard := r.Layout.Shard(g)
