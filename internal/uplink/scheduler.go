@@ -217,6 +217,10 @@ func (s *scheduler) pulled(p *pull, piece *report.Piece, now sample.Time) bool {
 		if gap.Open && !slices.ContainsFunc(sh.told, func(told report.Gap) bool {
 			return told.Reason == gap.Reason && told.Detail == gap.Detail && told.Span.Clip(gap.Span) == gap.Span
 		}) {
+			// Headquarters keeps only the latest reason, so one that comes back is news again.
+			sh.told = slices.DeleteFunc(sh.told, func(told report.Gap) bool {
+				return (told.Reason != gap.Reason || told.Detail != gap.Detail) && !told.Span.Clip(gap.Span).Empty()
+			})
 			sh.told, news = append(sh.told, gap), true
 		}
 	}
