@@ -74,12 +74,14 @@ func signal(c chan struct{}) {
 func (u *Uplink) Run(ctx context.Context) {
 	const soon, atMost = 100 * time.Millisecond, 20 * time.Second
 	refused := soon // A handshake costs the link tens of kilobytes, so refusals are spaced out.
+	var last string // The machine of the last connection.
 	for failing := false; ; {
 		wait := soon
 		if u.Farm.Leader() == u.Self {
 			began := time.Now()
-			conn, err := u.dial(ctx)
+			conn, addr, err := u.dial(ctx, last)
 			if err == nil {
+				last = addr
 				u.Log.Info("connected to headquarters", "machine", conn.Peer().Name)
 				failing, err = false, u.serve(ctx, conn)
 			}
@@ -101,31 +103,38 @@ func (u *Uplink) Run(ctx context.Context) {
 	}
 }
 
-// dial tries all of headquarters' machines at once, since any of them may be down.
-func (u *Uplink) dial(ctx context.Context) (transport.Conn, error) {
+// dial tries all of headquarters' machines at once, since any of them may be down. The
+// one whose connection has just ended starts late: it may answer first, and refuse again.
+func (u *Uplink) dial(ctx context.Context, last string) (first transport.Conn, at string, err error) {
+	const handicap = 300 * time.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conns, errs := make(chan transport.Conn, len(u.HQ)), make([]error, len(u.HQ))
+	conns, errs := make([]transport.Conn, len(u.HQ)), make([]error, len(u.HQ))
 	var work sync.WaitGroup
 	for i, addr := range u.HQ {
 		work.Go(func() {
-			var conn transport.Conn
-			if conn, errs[i] = u.Dial(ctx, addr); errs[i] == nil {
-				conns <- conn
+			if addr == last && len(u.HQ) > 1 {
+				time.Sleep(handicap)
+			}
+			if conns[i], errs[i] = u.Dial(ctx, addr); errs[i] == nil {
 				cancel()
 			}
 		})
 	}
 	work.Wait()
-	close(conns)
-	first, ok := <-conns
-	for spare := range conns {
-		_ = spare.Close()
+	for i, conn := range conns {
+		switch {
+		case errs[i] != nil:
+		case first == nil:
+			first, at = conn, u.HQ[i]
+		default:
+			_ = conn.Close()
+		}
 	}
-	if !ok {
-		return nil, errors.Join(append(errs, errors.New("no machine answered"))...)
+	if first == nil {
+		return nil, "", errors.Join(append(errs, errors.New("no machine answered"))...)
 	}
-	return first, nil
+	return first, at, nil
 }
 
 // Link is the state of the link, as the edge that runs it knows it.
