@@ -182,6 +182,11 @@ func (e *Edge) proposeView() bool {
 	if next == nil || len(evicted) >= 2 && time.Since(e.manySilent) < manyPatience {
 		return false
 	}
+	// A leader that is going deaf loses its peers a beat apart. They still hear it, so
+	// its successor would commit the eviction of a healthy edge.
+	if len(evicted) > 0 && e.mesh.Fading() {
+		return false
+	}
 	change := &farm.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}
 	e.ledger.Propose(report.Marshal(entry{Command: farm.Command{Now: now, View: change}}))
 	return true

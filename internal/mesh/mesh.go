@@ -253,6 +253,16 @@ func (m *Mesh) Reachable(name string) bool {
 	return name == m.self || p != nil && p.reachable.Load()
 }
 
+// Fading reports whether a peer that still counts as reachable has missed several beats.
+func (m *Mesh) Fading() bool {
+	for _, p := range *m.peers.Load() {
+		if p.name != m.self && p.reachable.Load() && p.missed.Load() >= deafAfter-1 {
+			return true
+		}
+	}
+	return false
+}
+
 // Statuses returns the status of every reachable edge, this one's included.
 func (m *Mesh) Statuses() map[string]Status {
 	m.mu.Lock()
