@@ -100,7 +100,7 @@ func (a *audit) checkAlerts() {
 	})
 	for _, e := range missed {
 		if a.doubtful(e.farm, e.rule, e.Key.Turbine, e.Time, e.clocked) {
-			take(e, 30*second)
+			take(e, never)
 		} else {
 			a.fail("promise 8: rule %d missed farm %d turbine %d sensor %d at %.3f s", e.rule, e.farm, e.Key.Turbine, e.Key.Sensor, (e.Time - a.origin).Seconds())
 		}
@@ -166,11 +166,14 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 	at := sample.Time(alert.Time)
 	near, turbine := sample.Span{From: at - second, To: at + 3*second}, alert.Turbine
 	limit = second
+	stopped := []sim.Type{sim.Reboot, sim.Silence, sim.Death}
 	if name := r.rules[alert.Rule-1].name; name == acrossTurbines.name || name == silent.name {
 		turbine = 0
-		if r.sourceSpans(alert.Farm, 0, 3*second, sim.Reboot, sim.Silence, sim.Death).Meets(near) {
+		if r.sourceSpans(alert.Farm, 0, 3*second, stopped...).Meets(near) {
 			limit += 3 * second // They wait that long for a source that has stopped.
 		}
+	} else if r.sourceIs(alert.Farm, turbine, at, margin, stopped...) {
+		return 0, false // A window has run on past the last sample. The others wait for their source.
 	}
 	for _, t := range r.troubles(alert.Farm) {
 		if !t.Clip(near).Empty() {

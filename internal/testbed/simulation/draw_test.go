@@ -2,13 +2,18 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// busy is how long after the origin a seed's anomalies and faults may begin.
-const busy = 60 * second
+const (
+	// busy is how long after the origin a seed's anomalies and faults may begin.
+	busy = 60 * second
+	// Seeds after the calm ones have more faults, and slower networks and disks.
+	calmSeeds = 1000
+)
 
 // drawer makes a seed's script. A change here changes what every seed means.
 type drawer struct {
@@ -38,6 +43,12 @@ func draw(seed uint64) *script {
 	}
 	for range 1 + d.IntN(6) {
 		d.fault()
+	}
+	if seed > calmSeeds {
+		d.jitter, d.sync = pick(d, 0, time.Millisecond, 20*time.Millisecond), pick(d, 0, 2*time.Millisecond, 20*time.Millisecond)
+		for range pick(d, 0, 3, 10) {
+			d.fault()
+		}
 	}
 	return d.script
 }

@@ -150,7 +150,7 @@ func (w *world) strikeMachine(f *fault, m *machine) (undo []func()) {
 		}
 		if f.kind == slowDisk {
 			disk.Slow(time.Duration(f.value * float64(time.Second)))
-			return []func(){func() { disk.Slow(0) }}
+			return []func(){func() { disk.Slow(w.sync) }}
 		}
 		disk.SetFree(0)
 		return []func(){func() { disk.SetFree(memdisk.Capacity) }}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -25,10 +26,12 @@ type script struct {
 	hq, farms, edges, turbines int
 	holdMB, outboxMB           *int64
 	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
-	fresh  bool
-	rules  []rule
-	events []sim.Event
-	faults []fault
+	fresh bool
+	// jitter is the most that a message between neighbours is late, and sync the time that a healthy disk takes.
+	jitter, sync time.Duration
+	rules        []rule
+	events       []sim.Event
+	faults       []fault
 }
 
 // small is the least that can lose a machine.
@@ -87,6 +90,7 @@ func (s *script) add(faults ...fault) { s.faults = append(s.faults, faults...) }
 func (s *script) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d headquarters machines; %d farms of %d edges and %d turbines", s.hq, s.farms, s.edges, s.turbines)
+	fmt.Fprintf(&b, "; jitter %v; sync %v", s.jitter, s.sync)
 	if s.holdMB != nil {
 		fmt.Fprintf(&b, "; hold %d MB", *s.holdMB)
 	}

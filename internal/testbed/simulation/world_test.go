@@ -140,6 +140,11 @@ func (w *world) addMachine(g *group) *machine {
 	var err error
 	m.creds, err = w.authority.Issue(id, m.ip)
 	w.check(err)
+	for _, other := range g.machines {
+		lan := memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: w.jitter}
+		w.net.Set(m.addr(), other.addr(), lan)
+		w.net.Set(other.addr(), m.addr(), lan)
+	}
 	m.api, g.machines = w.client(m), append(g.machines, m)
 	return m
 }
@@ -205,6 +210,7 @@ func (w *world) boot(m *machine) {
 	listener := host.Listen(webService, anyone)
 	w.work.Go(func() { _ = server.Serve(listener) }) // It ends with the host.
 	m.process = p
+	m.disk.Slow(w.sync)
 	p.pause(m.paused > 0)
 }
 
