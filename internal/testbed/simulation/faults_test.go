@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -97,13 +99,14 @@ func (w *world) strike(f *fault) (undo []func()) {
 			w.shapeLink(g)
 		})
 	case stallRule, stallChannels, suppressMarkers:
-		request := api.Fault{Type: string(f.kind), Seconds: f.length.Seconds(), Rule: f.rule, Turbine: f.turbine, Component: f.component}
-		for _, m := range g.machines {
-			w.work.Go(func() {
-				ctx, cancel := context.WithTimeout(w.ctx, time.Second)
-				defer cancel()
-				_ = m.api.Inject(ctx, request) // A machine that is down misses it.
-			})
+		for _, request := range w.requests(f) {
+			for _, m := range g.machines {
+				w.work.Go(func() {
+					ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+					defer cancel()
+					w.mustBeValid(m.api.Inject(ctx, request)) // A machine that is down misses it.
+				})
+			}
 		}
 	case editRule:
 		text := fmt.Sprintf("%s | message \"edited at %d\"", w.rules[f.rule-1].text, f.at/milli)
@@ -181,10 +184,50 @@ func (w *world) stop(m *machine, how faultKind) func() {
 	}
 }
 
+// requests spells out a fault for the API, where a zero in the script stands for all.
+func (w *world) requests(f *fault) (all []api.Fault) {
+	or := func(one, count int) (all []int) {
+		for i := 1; i <= count; i++ {
+			if one == 0 || one == i {
+				all = append(all, i)
+			}
+		}
+		return all
+	}
+	request := api.Fault{Type: string(f.kind), Seconds: f.length.Seconds(), Turbine: f.turbine}
+	if f.kind == stallRule {
+		for _, request.Rule = range or(f.rule, len(w.rules)) {
+			all = append(all, request)
+		}
+		return all
+	}
+	for _, request.Component = range []string{"gearbox", "generator", "grid", "weather", "nacelle"} {
+		for _, request.Turbine = range or(f.turbine, w.turbines) {
+			if f.component == "" || f.component == request.Component {
+				all = append(all, request)
+			}
+		}
+	}
+	return all
+}
+
+// mustBeValid keeps a fault from going unplayed because its request is wrong.
+func (w *world) mustBeValid(err error) {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusBadRequest {
+		w.Errorf("the script's request is refused: %v", err)
+	}
+}
+
 // insist does what an operator would: it tries until the request is taken.
 func (w *world) insist(request func() error) {
 	w.work.Go(func() {
-		for tries := 0; w.ctx.Err() == nil && tries < 20 && request() != nil; tries++ {
+		for tries := 0; w.ctx.Err() == nil && tries < 20; tries++ {
+			err := request()
+			if err == nil {
+				return
+			}
+			w.mustBeValid(err)
+			w.log.of("script").Info("a request has failed", "error", err)
 			time.Sleep(2 * time.Second)
 		}
 	})
@@ -197,7 +240,7 @@ func (w *world) addKind() error {
 		return err
 	}
 	id := sample.KindID(len(cat.Kinds))
-	name := "spare " + string(rune('a'+id))
+	name := "spare " + string(rune('a'+id%26))
 	cat.Kinds = append(cat.Kinds, catalog.Kind{ID: id, Name: name + " load", Component: name, Count: 1, Unit: "kN", Hz: 10, Max: 100})
 	cat.Models[0].Kinds = append(cat.Models[0].Kinds, id)
 	_, err = w.groups[0].api.SetCatalog(w.ctx, cat)

@@ -88,7 +88,7 @@ func TestNoOutbox(t *testing.T) {
 	s := small(rawLimit)
 	s.outboxMB = new(int64(0))
 	s.trip(rawLimit, 1, 1, 5*second)
-	s.add(fault{kind: linkDown, at: second, length: 30 * second, farm: 1})
+	s.add(fault{kind: linkDown, at: second, length: minute, farm: 1})
 	play(t, s, func(r *run) { r.at(29*second, r.wantProblem) }, partialFor(report.OutboxFull))
 }
 
