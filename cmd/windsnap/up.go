@@ -73,7 +73,8 @@ func inFolder(cmd *cobra.Command, dir string, run func(dir string) error) error 
 		return err
 	}
 	if err = run(dir); err != nil && cmd.Context().Err() == nil {
-		if os.Remove(dir) != nil { // It goes only if it is empty.
+		// An empty folder goes. A verb that has reported has named it, and its last line stays last.
+		if os.Remove(dir) != nil && !errors.Is(err, errReported) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "The logs are kept in", dir)
 		}
 		return err

@@ -75,6 +75,9 @@ func TestUpStartsAgainOnItsFolder(t *testing.T) {
 
 	second := start(t, "up", "--dir", dir, "--console")
 	second.await("Ready.", 1)
+	if twin := start(t, "up", "--dir", dir); twin.status() == 0 || !strings.Contains(twin.text(), "running already") {
+		t.Error("a running cluster was started again")
+	}
 	second.command("overheat 1 2")
 	eventually(t, "the rule of the first run to fire", func() bool {
 		alerts, _ := hq.Alerts(t.Context(), client.AlertSearch{})

@@ -49,8 +49,14 @@ func Start(ctx context.Context, l *Layout, program, host string) (*Cluster, erro
 }
 
 func (c *Cluster) start(host string) (err error) {
-	if len(c.nodes) == 0 {
+	switch {
+	case len(c.nodes) == 0 && host == "":
+		return errors.New("this fleet is spread over hosts: write it with --prepare, and start each part with --host")
+	case len(c.nodes) == 0:
 		return fmt.Errorf("no node is placed on the host %q: %s has each node's host", host, layoutFile)
+	}
+	if err := c.ports.reclaim(c.Blocks); err != nil {
+		return err
 	}
 	if c.lifeline[0], c.lifeline[1], err = os.Pipe(); err != nil {
 		return err

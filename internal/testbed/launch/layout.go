@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path"
@@ -70,6 +71,7 @@ type Layout struct {
 	Version int     `json:"version"`
 	Fleet   Fleet   `json:"fleet"`
 	Nodes   []*Node `json:"nodes"`
+	Blocks  []int   `json:"port_blocks,omitempty"` // The first port of each block on loopback.
 	Dir     string  `json:"-"`
 
 	ports ports
@@ -173,6 +175,7 @@ func (l *Layout) arrange() error {
 			}
 		}
 	}
+	l.Blocks = slices.Sorted(maps.Keys(l.ports.locks))
 	return failed
 }
 

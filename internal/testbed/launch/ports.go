@@ -2,6 +2,7 @@ package launch
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -18,7 +19,7 @@ const (
 )
 
 type ports struct {
-	locks     []net.Listener
+	locks     map[int]net.Listener // By the first port of a block.
 	next, end int
 }
 
@@ -42,13 +43,34 @@ func (p *ports) take() (string, error) {
 func (p *ports) claim(from int) error {
 	for i := range blocks {
 		first := firstBlock + (from+i)%blocks*blockSize
-		if l, err := net.Listen("tcp", hostPort(loopback, first)); err == nil {
-			p.locks = append(p.locks, l)
+		if p.lock(first) == nil {
 			p.next, p.end = first+1, first+blockSize
 			return nil
 		}
 	}
 	return errors.New("no loopback ports are free: stop another cluster first")
+}
+
+// reclaim takes the blocks of a cluster that was prepared earlier, unless they are held already.
+func (p *ports) reclaim(blocks []int) error {
+	for _, first := range blocks {
+		if p.locks[first] == nil && p.lock(first) != nil {
+			return fmt.Errorf("the ports from %d are in use: is this cluster running already?", first)
+		}
+	}
+	return nil
+}
+
+func (p *ports) lock(first int) error {
+	l, err := net.Listen("tcp", hostPort(loopback, first))
+	if err != nil {
+		return err
+	}
+	if p.locks == nil {
+		p.locks = map[int]net.Listener{}
+	}
+	p.locks[first] = l
+	return nil
 }
 
 func (p *ports) release() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -43,9 +44,15 @@ func (c *Cluster) bringUp(out io.Writer) error {
 	if !slices.Contains(c.nodes, hq[0]) {
 		return c.StartGenerators()
 	}
-	for _, step := range []func(context.Context) error{
-		c.LoadCatalog, c.AwaitConfig, func(context.Context) error { return c.StartGenerators() }, c.AwaitData,
-	} {
+	generate := func(context.Context) error { return c.StartGenerators() }
+	// Other hosts come and go, so this one waits for none of their edges.
+	steps := []func(context.Context) error{generate, c.LoadCatalog}
+	if len(c.Fleet.Place) == 0 {
+		// The generators of a kept run start afresh, and don't send all the time since.
+		forget := func(context.Context) error { return os.RemoveAll(filepath.Join(c.Dir, startFile)) }
+		steps = []func(context.Context) error{c.LoadCatalog, c.AwaitConfig, forget, generate, c.AwaitData}
+	}
+	for _, step := range steps {
 		if err := step(c.ctx); err != nil {
 			return err
 		}

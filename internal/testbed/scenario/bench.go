@@ -77,7 +77,11 @@ func (f *Figures) Write(out io.Writer, asJSON bool) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "\nLink: %.2f bits for each of %d samples; %.0f%% used while data waited.\n", f.BitsPerSample, f.SamplesSaved, 100*f.Use)
+	if f.LinkBytes == 0 {
+		fmt.Fprintln(out, "\nLink: not measured.")
+	} else {
+		fmt.Fprintf(out, "\nLink: %.2f bits for each of %d samples; %.0f%% used while data waited.\n", f.BitsPerSample, f.SamplesSaved, 100*f.Use)
+	}
 	fmt.Fprintf(out, "Edges: %.0f samples/s, %.0f a CPU-second; %.0f MB at most; hold %d bytes; gateways %.2f s behind at worst.\n",
 		f.SamplesPerS, f.EdgeSamplesPerCPU, f.EdgePeakRSS, f.HoldBytes, f.GatewayLag)
 	if f.Small {
