@@ -21,7 +21,7 @@ func (c *checker) checkDerived(subject any, a *alert, d *download) {
 			}
 		}
 		spacing := c.on(a.rule, a.Farm).Spacing(stream.Step, stream.Key)
-		c.checkStream(subject, p, p.Missing, stream, due, d.tracks[stream], func(after sample.Time) sample.Time { return (after/spacing + 1) * spacing })
+		c.checkStream(subject, p.Alert.State, p.Missing, stream, due, d.tracks[stream], func(after sample.Time) sample.Time { return (after/spacing + 1) * spacing })
 	}
 	for stream, ranges := range d.consumed {
 		for _, r := range ranges {

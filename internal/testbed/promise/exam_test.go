@@ -157,7 +157,7 @@ func TestExamsOnRealProcesses(t *testing.T) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -172,7 +172,9 @@ type tape struct {
 	Downloads map[string][]byte       // By alert and revision, or by snapshot.
 
 	live promise.Headquarters
-	mu   sync.Mutex
+	// makeUp, if set, gives the download of an alert that has none.
+	makeUp func(alert string) []byte
+	mu     sync.Mutex
 }
 
 var errNotFound = &api.Error{Code: api.CodeNotFound}
@@ -214,7 +216,9 @@ func (t *tape) OpenSamples(ctx context.Context, r client.SampleRequest, format s
 			return nil, err
 		}
 	}
-	if t.Downloads[key] == nil {
+	if t.Downloads[key] == nil && t.makeUp != nil {
+		return io.NopCloser(bytes.NewReader(t.makeUp(r.Alert))), nil
+	} else if t.Downloads[key] == nil {
 		return nil, errNotFound
 	}
 	return io.NopCloser(bytes.NewReader(t.Downloads[key])), nil

@@ -10,7 +10,6 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
@@ -86,7 +85,12 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 
 	listed := map[string]bool{}
 	for _, a := range all.Snapshot.Members {
-		listed[a.ID] = true
+		if listed[a.ID] = true; a.State != api.Complete && all.Snapshot.State == api.Complete {
+			c.broken(PartialIsTrue, subject, "is complete, and its alert %s is %s", a.ID, a.State)
+		}
+	}
+	if all.Snapshot.State != api.Collecting {
+		c.checkContents(subject, all.Snapshot.State, all.Snapshot.Raw, all.Snapshot.Missing, all, func(group) bool { return true })
 	}
 	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
 	return each(members, func(i int, a *alert) error {
@@ -96,10 +100,12 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 		if a.picture == nil || !saved(&a.picture.Alert) {
 			return nil
 		}
-		if a.picture.Alert.State != api.Complete && all.Snapshot.State == api.Complete && len(a.picture.Missing) > 0 && !a.picture.Missing[0].Open {
-			c.broken(PartialIsTrue, subject, "is complete, and its %v is not", a)
-		}
-		c.checkPicture(a, a, a.picture, all, nil)
+		// What has come since the record was saved is no fault of the record's.
+		c.checkPicture(a, a, a.picture, all, func(g group) bool {
+			return !slices.ContainsFunc(a.picture.Missing, func(m api.Missing) bool {
+				return m.Open && groupOf(m.Stream) == g && all.tracks[m.Stream].hasIn(spanOf(m.Span))
+			})
+		})
 		switch {
 		case len(a.rule.plan.Steps) > 0, i%(len(members)/max(1, downloads)+1) == 0 && downloads > 0:
 			return c.checkRevisions(ctx, hq, a, 0)
@@ -141,71 +147,4 @@ func (c *checker) checkRevisions(ctx context.Context, hq Headquarters, a *alert,
 		before = d
 	}
 	return nil
-}
-
-// checkPicture checks a saved record against its rule and the raw samples of a download.
-// That is the record's own, of the groups that pass asked, or with nil its whole snapshot's.
-func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *download, asked func(group) bool) {
-	if spanOf(p.Window) != a.window() {
-		c.broken(Contiguous, subject, "has its window %s, which is not the 30 s on each side of its sample", between(spanOf(p.Window)))
-	}
-	if (p.Alert.State == api.Complete) != (len(p.Missing) == 0) {
-		c.broken(PartialIsTrue, subject, "is %s, and lists %d missing spans", p.Alert.State, len(p.Missing))
-	}
-	parts := slices.Clone(p.Raw)
-	for _, part := range c.scope(a) {
-		if !within(part, p.Raw) {
-			parts = append(parts, part)
-		}
-	}
-	due := c.spread(parts)
-	missing := map[group][]api.Missing{}
-	for _, m := range p.Missing {
-		g := groupOf(m.Stream)
-		if m.Stream.Step == 0 && (!due[g].Covers(spanOf(m.Span)) || m.Stream.Sensor < 1 || m.Stream.Sensor-1+m.Count > c.cat.Kinds[g.kind].Count) {
-			c.broken(PartialIsTrue, subject, "lists %v as missing %s, which it has no need of", m.Stream, between(spanOf(m.Span)))
-			continue
-		}
-		if missing[g] = append(missing[g], m); m.Detail == "" || !c.reasonHolds(a, p, &m) {
-			c.broken(PartialIsTrue, subject, "lacks %v %s for the reason %s (%q), which nothing in the run makes true", m.Stream, between(spanOf(m.Span)), m.Reason, m.Detail)
-		}
-	}
-	for g, spans := range due {
-		if asked != nil && !asked(g) {
-			continue
-		}
-		listed := missing[g]
-		if whole := d.whole[g]; len(listed) == 0 && !slices.ContainsFunc(spans, func(s sample.Span) bool { return !whole.Covers(s) }) {
-			continue
-		}
-		t := c.model.Turbine(g.farm, g.turbine)
-		for sensor := range c.cat.Kinds[g.kind].Count {
-			track := d.tracks[g.stream(sensor)]
-			// What has come since the record was saved is no fault of the record's.
-			if asked == nil && slices.ContainsFunc(listed, func(m api.Missing) bool { return m.Open && track.hasIn(spanOf(m.Span)) }) {
-				continue
-			}
-			c.checkStream(subject, p, listed, g.stream(sensor), spans, track, func(after sample.Time) sample.Time {
-				return t.SampleAt(sample.KindID(g.kind), after+1)
-			})
-		}
-	}
-}
-
-// checkStream checks that each sample that is due is either there or listed as missing.
-// next gives the first time after an instant at which the stream has a sample, if all is well.
-func (c *checker) checkStream(subject any, p *api.Picture, missing []api.Missing, stream api.Stream, due sample.Spans, t *track, next func(sample.Time) sample.Time) {
-	unexplained := due.Minus(t.covered())
-	for _, m := range missing {
-		if span := spanOf(m.Span); m.Covers(stream) {
-			if unexplained = unexplained.Minus(sample.Spans{span}); t.hasIn(span) {
-				c.broken(PartialIsTrue, subject, "lists %v as missing %s, and samples of that time are there", stream, between(span))
-			}
-		}
-	}
-	for _, hole := range unexplained {
-		if next(hole.From) <= hole.To {
-			c.broken(PartialIsTrue, subject, "is %s, and lacks %v %s without saying so", p.Alert.State, stream, between(hole))
-		}
-	}
 }

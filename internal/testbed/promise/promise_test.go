@@ -1,0 +1,230 @@
+package promise_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise"
+	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/story"
+)
+
+func TestARealRunKeepsEveryPromise(t *testing.T) {
+	tape := recorded(t)
+	report, err := promise.Check(t.Context(), tape.Run, tape)
+	must(t, err)
+	if len(report.Violations) > 0 || report.Expected != 9 || report.Raw < 40_000 || report.Derived < 1_200 {
+		t.Errorf("%+v", report)
+	}
+}
+
+// Each fault is planted in the recording of a real run, as consistently as a faulty product
+// would show it, and must be caught under its own promise.
+func TestPlantedFaultsAreCaught(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		promise int
+		says    string
+		plant   func(f forgery)
+	}{
+		{"a changed id", promise.OneID, "has the snapshot ids", func(f forgery) {
+			f.sightings("lone")[0].Alert.Snapshot, f.sightings("lone")[0].Alert.State = "other", api.Collecting
+		}},
+		{"an id taken back", promise.OneID, "and then none", func(f forgery) {
+			again := *f.last("lone", 1)
+			again.Type, again.Alert.Snapshot, again.Alert.State, again.Alert.Revision = api.EventCurrent, "", api.Pending, 0
+			f.Run.Feed = append(f.Run.Feed, again)
+		}},
+		{"an id that redirects", promise.OneID, "not to be had under its id", func(f forgery) {
+			f.Downloads[revisionOf(f.alert("lone").Snapshot, 0)] = f.Downloads[revisionOf(f.alert("gap").Snapshot, 0)]
+		}},
+
+		{"saved at the farm first", promise.SavedMeansAcknowledged, "before headquarters had", func(f forgery) {
+			f.last("lone", 1).At = f.alert("lone").Saved.UTC().Add(-time.Millisecond)
+		}},
+		{"saved with a backdated record", promise.SavedMeansAcknowledged, "before headquarters had", func(f forgery) {
+			f.last("lone", 0).At = f.last("lone", 1).At.Add(2 * time.Second)
+		}},
+		{"a saved record that is gone", promise.SavedMeansAcknowledged, "headquarters does not have", func(f forgery) {
+			f.pictures("lone", func(p *api.Picture) { p.Revisions = nil })
+		}},
+		{"a saved record that changes", promise.SavedMeansAcknowledged, "changed after it was saved", func(f forgery) {
+			f.Pictures[revisionOf(f.alert("gap").ID, f.alert("gap").Revision)].Missing[0].Through++
+		}},
+		{"saved samples that are gone", promise.SavedMeansAcknowledged, "can't be downloaded", func(f forgery) {
+			delete(f.Downloads, revisionOf(f.alert("lone").ID, 1))
+		}},
+
+		{"a late record", promise.EveryAlertEnds, "had no record", func(f forgery) { f.delayRecord("lone", 275*time.Second) }},
+		{"a late record, after an outage", promise.EveryAlertEnds, "had no record", func(f forgery) {
+			f.fault(story.LinkDown, 1, 20*second, 60*second)
+			f.delayRecord("lone", 355*time.Second)
+		}},
+
+		{"a dropped sample", promise.PartialIsTrue, "without saying so", func(f forgery) { f.drop("lone", "main bearing temp", 7*second, 100*milli) }},
+		{"a dropped last sample", promise.PartialIsTrue, "without saying so", func(f forgery) { f.drop("lone", "main bearing temp", 29900*milli, second) }},
+		{"a dropped first sample", promise.PartialIsTrue, "without saying so", func(f forgery) { f.drop("lone", "main bearing temp", -31*second, second) }},
+		{"a related stream left out of everything", promise.PartialIsTrue, "without saying so", func(f forgery) {
+			f.drop("lone", "nacelle temp", -sample.Minute, 2*sample.Minute)
+			f.pictures("lone", func(p *api.Picture) { p.Raw = p.Raw[:1] })
+		}},
+		{"a snapshot called complete before its alert", promise.PartialIsTrue, "is complete, and its alert", func(f forgery) {
+			f.downloads("gap", func(d *samples) {
+				if d.Snapshot != nil {
+					d.Snapshot.State = api.Complete
+				}
+			})
+		}},
+		{"a source's gap called complete", promise.PartialIsTrue, "is complete, and lacks", func(f forgery) {
+			f.alerts("gap", func(a *api.Alert) { a.State = strings.Replace(a.State, api.Partial, api.Complete, 1) })
+			f.pictures("gap", func(p *api.Picture) { p.Missing, p.Revisions[0].State = nil, api.Complete })
+		}},
+		{"a missing span too short", promise.PartialIsTrue, "without saying so", func(f forgery) {
+			f.pictures("gap", func(p *api.Picture) { p.Missing[0].After += api.Time(100 * milli) })
+		}},
+		{"a missing span too long", promise.PartialIsTrue, "samples of that time are there", func(f forgery) {
+			f.pictures("gap", func(p *api.Picture) { p.Missing[0].Through += api.Time(100 * milli) })
+		}},
+		{"a false reason", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("source_restarted") }},
+		{"lost copies with one edge dead", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
+			f.fault(story.Kill, 1, 10*second, 0)
+			f.blame("copies_lost")
+		}},
+		{"a full hold with no limit set", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("hold_full") }},
+		{"data that never crosses", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("not_arrived") }},
+		{"a loss blamed on the source", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
+			f.drop("gap", "slip ring temp", 20*second, second)
+			f.pictures("gap", func(p *api.Picture) {
+				m := p.Missing[0]
+				m.Stream.Kind, m.After, m.Through = p.Alert.Kind, p.Alert.Time+api.Time(20*second), p.Alert.Time+api.Time(21*second)
+				p.Missing = append(p.Missing, m)
+			})
+		}},
+		{"a dropped output", promise.PartialIsTrue, "lacks step2", func(f forgery) {
+			f.downloads("mean", func(d *samples) { d.derived = d.derived[:len(d.derived)-1] })
+		}},
+
+		{"a missing cause", promise.NoMissingCause, "lacks some of them", func(f forgery) {
+			f.drop("mean", "ambient temp", -sample.Minute, 29*second)
+			f.pictures("mean", func(p *api.Picture) { p.Raw[0].After = p.Window.After })
+		}},
+		{"a missing cause that no output owns up to", promise.NoMissingCause, "its causes there give", func(f forgery) {
+			f.drop("mean", "ambient temp", -sample.Minute, 29*second)
+			f.pictures("mean", func(p *api.Picture) { p.Raw[0].After = p.Window.After })
+			f.downloads("mean", func(d *samples) {
+				for i := range d.derived {
+					d.derived[i].Consumed = d.derived[len(d.derived)-1].Consumed
+				}
+			})
+		}},
+		{"a wrong output", promise.NoMissingCause, "its causes there give", func(f forgery) {
+			f.downloads("mean", func(d *samples) {
+				s := &d.derived[len(d.derived)-9]
+				s.Bits.Value = math.Float64bits(float64(s.Value) + 1e-6)
+			})
+		}},
+
+		{"a changed bit", promise.Contiguous, "not the one sent", func(f forgery) {
+			f.runs("lone", func(r *api.Run) { r.Values[len(r.Values)-4] ^= 1 })
+		}},
+		{"a changed time", promise.Contiguous, "it was taken at", func(f forgery) { f.runs("lone", func(r *api.Run) { r.Start++ }) }},
+		{"a changed spacing", promise.Contiguous, "it was taken at", func(f forgery) { f.runs("lone", func(r *api.Run) { r.Step++ }) }},
+		{"a gap renumbered", promise.Contiguous, "never sent", func(f forgery) {
+			f.downloads("gap", func(d *samples) {
+				for i := 1; i < len(d.raw); i++ {
+					if before := d.raw[i-1].run; d.raw[i].run.Kind == before.Kind {
+						d.raw[i].run.Seq = before.Seq + uint64(before.Count)
+					}
+				}
+			})
+		}},
+		{"a repeated sample", promise.Contiguous, "repeats or reorders", func(f forgery) {
+			f.downloads("lone", func(d *samples) {
+				again := d.raw[len(d.raw)-1]
+				again.run = again.run.Rows(again.run.Count-1, again.run.Count)
+				d.raw = append(d.raw, again)
+			})
+		}},
+		{"a window anchored on the detector's clock", promise.Contiguous, "has its window", func(f forgery) {
+			f.pictures("lone", func(p *api.Picture) { p.Window.After = p.Alert.Raised - api.Time(30*second) })
+		}},
+
+		{"a late alert", promise.AlertingComesFirst, "was first shown", func(f forgery) { f.delayAlert("lone", 1100*time.Millisecond, 0, 1) }},
+		{"a slow failover", promise.AlertingComesFirst, "was first shown", func(f forgery) {
+			f.fault(story.Kill, 1, 2*second, 0)
+			f.delayAlert("lone", 2100*time.Millisecond, 0, 1)
+		}},
+		{"an alert held up by a dead link", promise.AlertingComesFirst, "was first shown", func(f forgery) {
+			f.fault(story.LinkDown, 1, 0, 10*second)
+			f.delayAlert("lone", 8*time.Second, 0, 1)
+		}},
+		{"an alert late on the link", promise.AlertingComesFirst, "from its farm to headquarters", func(f forgery) { f.delayAlert("lone", 1100*time.Millisecond, 0) }},
+
+		{"a missed alert", promise.AlertsAreRight, "was missed", func(f forgery) {
+			id := f.alert("storm").ID
+			f.Run.Feed = slices.DeleteFunc(f.Run.Feed, func(s record.Sighting) bool { return s.Alert.ID == id })
+			f.List = slices.DeleteFunc(f.List, func(a api.Alert) bool { return a.ID == id })
+		}},
+		{"a repeated alert", promise.AlertsAreRight, "invented or repeated", func(f forgery) {
+			again := *f.sightings("lone")[0]
+			again.Alert.ID = "again"
+			f.Run.Feed, f.List = append(f.Run.Feed, again), append(f.List, again.Alert)
+		}},
+		{"an alert a sample late", promise.AlertsAreRight, "invented or repeated", func(f forgery) {
+			f.alerts("mean", func(a *api.Alert) { a.Time += api.Time(100 * milli) })
+		}},
+		{"an alert with a wrong value", promise.AlertsAreRight, "has the value", func(f forgery) { f.alerts("lone", func(a *api.Alert) { a.Value++ }) }},
+		{"an alert that disappears", promise.AlertsAreRight, "is not in headquarters' list", func(f forgery) { f.List = f.List[1:] }},
+
+		{"a split storm", promise.StormsMerge, "is split over 2 snapshots", func(f forgery) {
+			f.alerts("storm", func(a *api.Alert) { a.Snapshot = "other" })
+		}},
+		{"a storm sent for each alert", promise.StormsMerge, "one copy of its snapshots", func(f forgery) { f.Run.LinkBytes[1] *= 6 }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			found := violationsAfter(t, c.plant)
+			if !slices.ContainsFunc(found, func(v record.Violation) bool { return v.Promise == c.promise && strings.Contains(v.Text, c.says) }) {
+				t.Errorf("want promise %d, %q; got %v", c.promise, c.says, found)
+			}
+		})
+	}
+}
+
+func TestWhatAFaultExcusesIsNoViolation(t *testing.T) {
+	for name, plant := range map[string]func(f forgery){
+		"rewriting the downloads": func(f forgery) { f.downloads("mean", func(*samples) {}) },
+		"a record within five minutes of the link's return": func(f forgery) {
+			f.fault(story.LinkDown, 1, 20*second, 60*second)
+			f.delayRecord("lone", 340*time.Second)
+		},
+		"a failover within two seconds": func(f forgery) {
+			f.fault(story.Kill, 1, 2*second, 0)
+			f.delayAlert("lone", 1500*time.Millisecond, 0, 1)
+		},
+		"lost copies with two edges dead": func(f forgery) {
+			f.fault(story.Kill, 2, 15*second, 0)
+			f.blame("copies_lost")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if found := violationsAfter(t, plant); len(found) > 0 {
+				t.Error(found)
+			}
+		})
+	}
+}
+
+func violationsAfter(t *testing.T, plant func(forgery)) []record.Violation {
+	f := forgery{recorded(t), t}
+	plant(f)
+	report, err := promise.Check(t.Context(), f.Run, f.tape)
+	must(t, err)
+	return report.Violations
+}
