@@ -27,6 +27,7 @@ type Alert struct {
 	RuleVersion int    `json:"rule_version"`
 	RuleName    string `json:"rule_name,omitempty"`
 	Message     string `json:"message,omitempty"` // The rule's instruction to the operator.
+	Test        bool   `json:"test,omitempty"`    // Raised by "windsnap doctor --test-alert".
 	Severity    string `json:"severity"`          // "warn", "alert" or "critical".
 	Value       Float  `json:"value"`
 	Unit        string `json:"unit,omitempty"`

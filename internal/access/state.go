@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trust"
 )
 
 // MaxAccounts bounds people and tokens together.
@@ -25,6 +26,10 @@ type State struct {
 	Accounts []Account
 	// RevokedSetup has the hashes of set-up tokens that no longer work.
 	RevokedSetup [][]byte `cbor:",omitempty"`
+	// Codes, Holders and Revoked are the register of certificates.
+	Codes   []Code             `cbor:",omitempty"`
+	Holders []Holder           `cbor:",omitempty"`
+	Revoked []trust.Revocation `cbor:",omitempty"`
 }
 
 // Account is a person or a token. They share one set of names, so that a name in

@@ -74,6 +74,7 @@ type Edge struct {
 	uplink   *uplink.Uplink
 	web      *web.Server
 	counters ingest.Counters
+	intake   intake
 
 	inspect *mesh.Method[struct{}, inspection]
 	probe   *mesh.Method[report.Ask, []report.Probe]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -41,6 +42,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	if problem := e.ledger.Problem(); problem != "" {
 		out.Health.Problems = append(out.Health.Problems, problem)
 	}
+	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)
 	if out.Health.Leader {
 		out.Link = new(e.uplink.Link())
 	}

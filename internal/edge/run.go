@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/transport"
 	"github.com/windsnap/windsnap/internal/trust"
@@ -33,15 +34,16 @@ func Run(ctx context.Context, set settings.Edge) error {
 		return err
 	}
 	defer gateways.Close()
+	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
-		Settings: set, FS: vfs.Default, Net: network, Ingest: gateways, Creds: creds, Log: slog.Default(),
+		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: slog.Default(),
 		Dial: func(ctx context.Context, addr string) (transport.Conn, error) {
-			return transport.Dial(ctx, addr, creds, transport.Options{MaxBits: set.LinkMbps * 1e6})
+			return guard.Link(transport.Dial(ctx, addr, creds, transport.Options{MaxBits: set.LinkMbps * 1e6}))
 		},
 	})
 	if err != nil {
 		return err
 	}
-	<-ctx.Done()
+	e.keepCredentials(ctx)
 	return e.Close()
 }

@@ -29,5 +29,5 @@ func (s sink) Home(turbine int) (name, addr string) {
 }
 
 func (s sink) Open(ctx context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
-	return s.node.Open(ctx, source, acked)
+	return s.intake.count(s.node.Open(ctx, source, acked))
 }

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/hq/judge"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/settings"
@@ -95,12 +96,12 @@ func Run(ctx context.Context, s settings.HQ) error {
 	if err != nil {
 		return err
 	}
-	h, err := Start(Options{Settings: s, FS: vfs.Default, Net: network, Listener: listener, Creds: creds, Log: slog.Default()})
+	guard := enrol.Guard{Creds: creds}
+	h, err := Start(Options{Settings: s, FS: vfs.Default, Net: guard.Network(network), Listener: guard.Listener(listener), Creds: creds, Log: slog.Default()})
 	if err != nil {
 		return err
 	}
-	<-ctx.Done()
-	return h.Close()
+	return errors.Join(h.keepCredentials(ctx), h.Close())
 }
 
 // Start starts a machine, and returns without waiting for the others.

@@ -27,6 +27,7 @@ type Rule struct {
 	Name, Text  string
 	Catalog     int  // The catalogue version of Plan.
 	Trial       bool // Count what it would raise, and raise nothing.
+	Test        bool `cbor:",omitempty"` // Made to test an installation.
 	Plan        plan.Plan
 }
 

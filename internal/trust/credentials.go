@@ -11,12 +11,12 @@ import (
 
 // Credentials are one machine's key and certificate, and the authority that it trusts.
 // They are safe for concurrent use. A configuration made earlier sees a later Renew or
-// SetRevoked at its next handshake.
+// Revoke at its next handshake.
 type Credentials struct {
 	authority *x509.Certificate
 	pool      *x509.CertPool
 	own       atomic.Pointer[holding]
-	revoked   atomic.Pointer[func(*x509.Certificate) bool]
+	revoked   atomic.Pointer[revocations]
 }
 
 type holding struct {
@@ -75,9 +75,6 @@ func (c *Credentials) Renew(leaf *x509.Certificate, key crypto.PrivateKey) error
 	return nil
 }
 
-// SetRevoked sets the check that Verify asks about each peer's certificate.
-func (c *Credentials) SetRevoked(revoked func(*x509.Certificate) bool) { c.revoked.Store(&revoked) }
-
 // Verify checks a peer's certificates, as DER with the peer's own first, and returns its
 // identity. The peer must match one of want, if any is given. The signature fits a TLS
 // or DTLS library's VerifyPeerCertificate.
@@ -96,8 +93,8 @@ func (c *Credentials) Verify(chain [][]byte, want ...Identity) (Identity, error)
 	if err != nil {
 		return Identity{}, err
 	}
-	if revoked := c.revoked.Load(); revoked != nil && (*revoked)(leaf) {
-		return Identity{}, fmt.Errorf("the certificate of %s is revoked", id)
+	if err := c.Revoked(id); err != nil {
+		return Identity{}, err
 	}
 	for _, w := range want {
 		if id.Matches(w) {

@@ -17,7 +17,8 @@ func AuthorityFile(dataDir string) string { return filepath.Join(dataDir, "crede
 // They share a file, so that a crash during renewal cannot part them.
 func NodeFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "node.pem") }
 
-func signerFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "signer.pem") }
+// SignerFile returns where a headquarters machine keeps the authority's key.
+func SignerFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "signer.pem") }
 
 // Save writes the credentials into a data folder, for its owner's eyes only.
 func (c *Credentials) Save(dataDir string) error {
@@ -45,15 +46,19 @@ func Load(dataDir string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", AuthorityFile(dataDir), err)
 	}
-	return NewCredentials(cert, authority)
+	c, err := NewCredentials(cert, authority)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.loadRevocations(dataDir)
 }
 
 // Save writes the authority, with its secret key, into a data folder.
-func (a *Authority) Save(dataDir string) error { return writePair(signerFile(dataDir), a.cert) }
+func (a *Authority) Save(dataDir string) error { return writePair(SignerFile(dataDir), a.cert) }
 
 // LoadAuthority reads the authority that Save wrote.
 func LoadAuthority(dataDir string) (*Authority, error) {
-	cert, err := readPair(signerFile(dataDir))
+	cert, err := readPair(SignerFile(dataDir))
 	if err != nil {
 		return nil, err
 	}

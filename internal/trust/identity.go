@@ -35,6 +35,8 @@ type Identity struct {
 	Name string
 	// Turbines lists the turbines that a gateway may publish for. Empty means all of its farm.
 	Turbines []int
+	// Serial rises each time that a name is given out anew. Renewal keeps it.
+	Serial int64
 }
 
 // String names the holder for a log or a message.
@@ -98,6 +100,9 @@ func (id Identity) uri() *url.URL {
 		}
 		q.Set("turbines", strings.Join(numbers, "."))
 	}
+	if id.Serial != 0 {
+		q.Set("serial", strconv.FormatInt(id.Serial, 10))
+	}
 	return &url.URL{Scheme: uriScheme, Host: uriVersion, Path: "/" + string(id.Role), RawQuery: q.Encode()}
 }
 
@@ -116,6 +121,11 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	var err error
 	if id.Farm, err = strconv.Atoi(q.Get("farm")); err != nil {
 		return Identity{}, fmt.Errorf("read the certificate's farm: %w", err)
+	}
+	if q.Has("serial") {
+		if id.Serial, err = strconv.ParseInt(q.Get("serial"), 10, 64); err != nil {
+			return Identity{}, fmt.Errorf("read the certificate's serial: %w", err)
+		}
 	}
 	if q.Has("turbines") {
 		for number := range strings.SplitSeq(q.Get("turbines"), ".") {

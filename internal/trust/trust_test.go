@@ -2,7 +2,6 @@ package trust
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"net"
 	"os"
@@ -83,12 +82,14 @@ func TestRevokeAndRenewReachEarlierConfigurations(t *testing.T) {
 	server, client := hq.ServerConfig(), edge.ClientConfig()
 
 	old := edge.Certificate()
-	hq.SetRevoked(func(c *x509.Certificate) bool { return c.Equal(old.Leaf) })
+	id := edge.Identity()
+	hq.Revoke(Revocation{Role: id.Role, Farm: id.Farm, Name: id.Name, Below: 1})
+	id.Serial = 1
 	if _, err := shake(t, server, client); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Fatalf("revoked: %v", err)
 	}
 	for lifetime, works := range map[int]bool{-1: false, 1: true} {
-		leaf := must(ca.Sign(edge.Identity(), old.Leaf.PublicKey, Lifetime*time.Duration(lifetime)))
+		leaf := must(ca.Sign(id, old.Leaf.PublicKey, Lifetime*time.Duration(lifetime)))
 		if err := edge.Renew(leaf, old.PrivateKey); err != nil {
 			t.Fatal(err)
 		}

@@ -18,6 +18,8 @@ const feedSize = 1 << 16
 type Feed struct {
 	name string // Tells this feed's cursors from another machine's, or an earlier run's.
 
+	counts *alertCounts
+
 	mu   sync.Mutex
 	ring []*event // Event n is at n % feedSize.
 	next uint64
@@ -34,12 +36,13 @@ type event struct {
 }
 
 // NewFeed returns an empty feed. It starts no goroutine.
-func NewFeed() *Feed { return &Feed{name: rand.Text()[:10]} }
+func NewFeed() *Feed { return &Feed{name: rand.Text()[:10], counts: newAlertCounts()} }
 
 // Publish announces how an alert has changed; before is nil for a new one. A
 // change that no listener can see, such as a new seal, announces nothing. Publish
 // never blocks, and may be called with the node's locks held.
 func (f *Feed) Publish(before *Alert, after Alert) {
+	f.counts.count(before, &after)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	add := func(changed bool, kind string) {

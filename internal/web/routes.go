@@ -66,6 +66,13 @@ func (s *Server) routes() []Route {
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.v1("DELETE /machines/{name}", api.Admin, s.retire),
+		s.v1("GET /codes", api.Admin, s.atHQ(s.listCodes)),
+		s.v1("POST /codes", api.Admin, s.atHQ(s.addCode)),
+		s.v1("DELETE /codes/{id}", api.Admin, s.atHQ(s.revokeCode)),
+		s.v1("GET /certificates", api.Admin, s.listCertificates),
+		s.v1("POST /certificates", api.Admin, s.atHQ(s.addGatewayCertificate)),
+		s.v1("DELETE /certificates/{farm}/{name}", api.Admin, s.atHQ(s.revokeCertificate)),
+		{"GET /metrics", api.Viewer, s.metrics()},
 		s.v1("POST /faults", api.Admin, s.inject),
 
 		s.v1("GET /users", api.Admin, s.listUsers),

@@ -153,7 +153,7 @@ func (s *Server) changeRule(c *call) (any, error) {
 		}
 		rule := *old
 		rule.Name, rule.Text = cmp.Or(strings.TrimSpace(req.Name), old.Name), cmp.Or(req.Text, old.Text)
-		rule.Trial = *cmp.Or(req.Trial, &old.Trial)
+		rule.Trial, rule.Test = *cmp.Or(req.Trial, &old.Trial), old.Test && rule.Text == old.Text
 		check, err := compile(&rule, config.Catalog, req.Confirm || rule.Text == old.Text)
 		if err != nil {
 			return err

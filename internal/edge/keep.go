@@ -1,0 +1,15 @@
+package edge
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/enrol"
+)
+
+// keepCredentials renews the edge's certificate and follows revocations, until ctx ends.
+func (e *Edge) keepCredentials(ctx context.Context) {
+	enrol.Keeper{
+		Creds: e.opts.Creds, Data: e.opts.Settings.Data, HQ: e.opts.Settings.HQ, Config: e.replica.config.Load, Log: e.opts.Log,
+		LinkUp: func(ctx context.Context) bool { return e.survey(ctx).LinkUp },
+	}.Run(ctx)
+}

@@ -1,0 +1,121 @@
+package enrol
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+const (
+	followEvery = 250 * time.Millisecond
+	checkEvery  = 10 * time.Second
+	// askEvery spaces the questions while the link is up, and the tries at a renewal that fails.
+	askEvery = 10 * time.Minute
+)
+
+// Keeper renews one machine's certificate, and keeps its revocations current.
+type Keeper struct {
+	Creds *trust.Credentials
+	Data  string
+	HQ    []string // Headquarters' listen addresses.
+	// Config returns the configuration in force, or nil.
+	Config func() *report.Config
+	// LinkUp is nil at headquarters.
+	LinkUp func(context.Context) bool
+	Log    *slog.Logger
+}
+
+// Run returns when ctx has ended, and its goroutines too.
+func (k Keeper) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	client, news := NewClient(k.Creds, k.HQ...), make(chan []trust.Revocation)
+	work.Go(func() { k.renew(ctx, client) })
+	if k.LinkUp != nil && k.Creds.Identity().Serial != 0 { // Without a serial, no registrar has admitted it.
+		work.Go(func() { k.ask(ctx, client, news) })
+	}
+	ticker := time.NewTicker(followEvery)
+	defer ticker.Stop()
+	for version := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case list := <-news:
+			k.learn(list)
+		case <-ticker.C:
+			if config := k.Config(); config != nil && config.Version != version {
+				version = config.Version
+				if state, err := access.Decode(config.Access); err != nil {
+					k.Log.Error("could not read the revocations", "error", err)
+				} else {
+					k.learn(state.Revoked)
+				}
+			}
+		}
+	}
+}
+
+func (k Keeper) learn(list []trust.Revocation) {
+	if !k.Creds.Revoke(list...) {
+		return
+	}
+	k.Log.Info("more certificates are revoked", "in_all", len(k.Creds.Revocations()))
+	if err := k.Creds.SaveRevocations(k.Data); err != nil {
+		k.Log.Error("could not save the revocations", "error", err)
+	}
+}
+
+// ask fetches revocations past the farm's leader. They also come with the rules, but only
+// the leader has the link, and headquarters tells a revoked leader nothing.
+func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Revocation) {
+	for asked := time.Now(); wait(ctx, checkEvery); {
+		look, cancel := context.WithTimeout(ctx, checkEvery/2)
+		up := k.LinkUp(look)
+		if cancel(); up && time.Since(asked) < askEvery {
+			continue
+		}
+		asked = time.Now()
+		if status, err := client.Status(ctx); err == nil { // The uplink reports a link that is down.
+			select {
+			case news <- status.Revoked:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (k Keeper) renew(ctx context.Context, client *Client) {
+	for pause := time.Second; wait(ctx, pause); pause = min(2*pause, askEvery) {
+		ends := k.Creds.Certificate().Leaf.NotAfter
+		if time.Until(ends) > renewWithin {
+			continue
+		}
+		// It is saved first: a certificate that is only in memory would hide a failing disk.
+		next, err := client.Renew(ctx)
+		if err == nil {
+			err = next.Save(k.Data)
+		}
+		if err == nil {
+			err = k.Creds.Renew(next.Certificate().Leaf, next.Certificate().PrivateKey)
+		}
+		if err == nil {
+			k.Log.Info("renewed this machine's certificate", "ends", next.Certificate().Leaf.NotAfter)
+		} else if ctx.Err() == nil {
+			k.Log.Warn("could not renew this machine's certificate", "ends", ends, "error", err)
+		}
+	}
+}
+
+func wait(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,203 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/enrol"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+const (
+	codeLife, longestCodeLife = 8 * sample.Hour, 7 * 24 * sample.Hour
+	// gatewayLife is long, since a stock gateway can't renew its certificate.
+	gatewayLife = 10 * trust.Lifetime
+)
+
+func (s *Server) loadAuthority() (*trust.Authority, error) {
+	authority, err := trust.LoadAuthority(s.Node.Data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, conflict(`%s does not hold the fleet's authority: only a machine set up by "windsnap init" or "windsnap join" does`, s.Node.Name)
+	}
+	return authority, err
+}
+
+func codeOf(c access.Code) api.JoinCode {
+	return api.JoinCode{ID: c.ID, Farm: c.Farm, HQ: c.Farm == 0, Machines: c.Left, Expires: api.Time(c.Expires), By: c.By}
+}
+
+func groupName(farm int) string {
+	if farm == 0 {
+		return "headquarters"
+	}
+	return "farm " + strconv.Itoa(farm)
+}
+
+func (s *Server) listCodes(*call) (any, error) {
+	state, err := s.accessState()
+	if err != nil {
+		return nil, err
+	}
+	codes := []api.JoinCode{}
+	for _, code := range state.Codes {
+		if code.Left > 0 && sample.Now() < code.Expires {
+			codes = append(codes, codeOf(code))
+		}
+	}
+	return codes, nil
+}
+
+func (s *Server) addCode(c *call) (any, error) {
+	var req api.JoinCode
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	now, machines := sample.Now(), 10
+	if req.HQ {
+		machines = 1
+	}
+	code := access.Code{ID: newID("c"), Farm: req.Farm, Left: cmp.Or(req.Machines, machines), Expires: cmp.Or(sample.Time(req.Expires), now+codeLife), By: c.who.Name}
+	switch {
+	case req.HQ == (req.Farm != 0) || req.Farm < 0:
+		return nil, badRequest("a join code is for one farm, or for headquarters: name one of them")
+	case code.Left < 1 || code.Left > 100:
+		return nil, badRequest("a join code admits from 1 to 100 machines")
+	case code.Expires <= now || code.Expires > now+longestCodeLife+sample.Minute:
+		return nil, badRequest("a join code expires within the next 7 days")
+	}
+	authority, err := s.loadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	secret := enrol.NewCode(authority.Certificate())
+	code.Digest = access.Digest(secret.Secret())
+	if err := s.editAccess(c, func(state *access.State) error {
+		s.registerSelf(state)
+		if err := state.AddCode(code, now); err != nil {
+			return conflict("%s", err)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	s.audit(c, "made join code %s for %s of %s", code.ID, api.Count(code.Left, "machine"), groupName(code.Farm))
+	out := codeOf(code)
+	out.Code = secret.Text()
+	return out, nil
+}
+
+func (s *Server) revokeCode(c *call) (any, error) {
+	id := c.PathValue("id")
+	err := s.editAccess(c, func(state *access.State) error {
+		i := slices.IndexFunc(state.Codes, func(code access.Code) bool { return code.ID == id })
+		if i < 0 {
+			return notFound(`there is no such join code: "windsnap codes list" has their ids`)
+		}
+		state.Codes = slices.Delete(state.Codes, i, i+1)
+		return nil
+	})
+	if err == nil {
+		s.audit(c, "revoked join code %s", id)
+	}
+	return nil, err
+}
+
+func certificateOf(h *access.Holder) api.Certificate {
+	out := api.Certificate{Role: string(h.Role), Farm: h.Farm, Name: h.Name, Turbines: h.Turbines, Address: h.Address, Issued: api.Time(h.Joined), By: h.By}
+	if h.Role == trust.Gateway {
+		out.Expires = api.Time(h.Joined + sample.Time(gatewayLife))
+	}
+	return out
+}
+
+// certificates lists the holders that this machine speaks for.
+func (s *Server) certificates() ([]api.Certificate, error) {
+	state, err := s.accessState()
+	if err != nil {
+		return nil, err
+	}
+	all := []api.Certificate{}
+	for _, h := range state.Holders {
+		if s.Farm == 0 || h.Farm == s.Farm {
+			out := certificateOf(&h)
+			out.Revoked = state.IsRevoked(h.Identity)
+			all = append(all, out)
+		}
+	}
+	slices.SortFunc(all, func(a, b api.Certificate) int {
+		return cmp.Or(a.Farm-b.Farm, cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
+	})
+	return all, nil
+}
+
+func (s *Server) listCertificates(*call) (any, error) { return s.certificates() }
+
+func (s *Server) addGatewayCertificate(c *call) (any, error) {
+	var req api.GatewayRequest
+	if err := c.readUpTo(16<<10, &req); err != nil {
+		return nil, err
+	}
+	if req.Farm < 1 {
+		return nil, badRequest("a gateway's certificate needs its farm")
+	}
+	turbines := slices.Compact(slices.Sorted(slices.Values(req.Turbines)))
+	if err := s.checkGateway(&access.Account{Farm: req.Farm, Turbines: turbines}); err != nil {
+		return nil, err
+	}
+	authority, err := s.loadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	holder := &access.Holder{Identity: trust.Identity{Role: trust.Gateway, Farm: req.Farm, Name: req.Name, Turbines: turbines}, Joined: sample.Now(), By: c.who.Name}
+	var issued enrol.Issued
+	if err := s.editAccess(c, func(state *access.State) (err error) {
+		if err := state.Admit(holder, req.Replace); err != nil {
+			return conflict("%s", err)
+		}
+		issued, err = issue(authority, holder.Identity, req.Request, gatewayLife, nil)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	s.audit(c, "gave a certificate to %s", holder.Identity)
+	out := certificateOf(holder)
+	out.DER, out.Authority = issued.Certificate, issued.Authority
+	return out, nil
+}
+
+func (s *Server) revokeCertificate(c *call) (any, error) {
+	farm, err := strconv.Atoi(c.PathValue("farm"))
+	if err != nil {
+		return nil, badRequest("the farm is a number, or 0 for headquarters")
+	}
+	name := c.PathValue("name")
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	// Cutting off a member could cost the quorum that is needed to put that right.
+	if farm == 0 && slices.ContainsFunc(fleet.HQ, func(m report.EdgeHealth) bool { return m.Name == name }) {
+		return nil, conflict(`%s is still one of headquarters' machines: run "windsnap fleet retire %[1]s" first`, name)
+	}
+	var id trust.Identity
+	if err := s.editAccess(c, func(state *access.State) error {
+		holder := state.FindHolder(farm, name)
+		if holder == nil {
+			return notFound(`%s has no machine or gateway named %q: "windsnap certificates list" has them all`, groupName(farm), name)
+		}
+		id = holder.Identity
+		state.Revoke(id)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	s.audit(c, "revoked the certificate of %s", id)
+	return nil, nil
+}

@@ -1,0 +1,211 @@
+package web
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/version"
+)
+
+// Meter reports figures of one scrape. Labels are names and values in turn.
+type Meter chan<- prometheus.Metric
+
+// Gauge reports a value that may fall.
+func (m Meter) Gauge(name, help string, value float64, labels ...string) {
+	m.report(prometheus.GaugeValue, name, help, value, labels)
+}
+
+// Counter reports a count since the process started.
+func (m Meter) Counter(name, help string, value float64, labels ...string) {
+	m.report(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (m Meter) report(kind prometheus.ValueType, name, help string, value float64, pairs []string) {
+	labels := prometheus.Labels{}
+	for i := 0; i < len(pairs); i += 2 {
+		labels[pairs[i]] = pairs[i+1]
+	}
+	desc := prometheus.NewDesc("windsnap_"+name, help, nil, labels)
+	metric, err := prometheus.NewConstMetric(desc, kind, value)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	m <- metric
+}
+
+// Metered is implemented by a Backend that has figures besides those of its Fleet.
+type Metered interface{ Measure(Meter) }
+
+// metrics serves Prometheus's format. Headquarters reports every farm, since nothing may connect into one.
+func (s *Server) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scrape{s})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: 8, ErrorHandling: promhttp.ContinueOnError, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+	})
+}
+
+type scrape struct{ *Server }
+
+// Describe describes nothing, as the farms and machines are not known beforehand.
+func (scrape) Describe(chan<- *prometheus.Desc) {}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s scrape) Collect(out chan<- prometheus.Metric) {
+	m := Meter(out)
+	m.Gauge("build_info", "The release that this machine runs.", 1, "version", version.String())
+	m.Gauge("ready", "Whether this machine can do its work.", truth(s.Backend.Ready() == nil))
+	if s.Creds != nil {
+		m.Gauge("certificate_expiry_timestamp_seconds", "When this machine's certificate ends.", float64(s.Creds.Certificate().Leaf.NotAfter.Unix()))
+	}
+	if usage, err := s.FS.GetDiskUsage(s.Node.Data); err == nil {
+		m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
+		m.Gauge("disk_size_bytes", "The size of the data folder's disk.", float64(usage.TotalBytes))
+	}
+	if metered, ok := s.Backend.(Metered); ok {
+		metered.Measure(m)
+	}
+	s.Backend.Feed().counts.collect(out)
+	s.measureGateways(m)
+
+	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	defer cancel()
+	fleet, err := s.Backend.Fleet(ctx)
+	if err != nil {
+		return // It is not ready, and has said so.
+	}
+	for i := range fleet.HQ {
+		m.machine("hq", &fleet.HQ[i])
+	}
+	if config, err := s.config(); err == nil {
+		for _, farm := range s.farms(config.Catalog) {
+			if known := fleet.farm(farm.ID); known.LastContact == 0 && known.Health.Edges == nil {
+				fleet.Farms = append(fleet.Farms, known) // One that was never heard from is down.
+			}
+		}
+	}
+	for i := range fleet.Farms {
+		s.measureFarm(m, &fleet.Farms[i])
+	}
+}
+
+func (s scrape) measureGateways(m Meter) {
+	all, _ := s.certificates() // Every other request reports an unreadable state.
+	soonest := map[int]sample.Time{}
+	for _, c := range all {
+		if ends := sample.Time(c.Expires); ends != 0 && !c.Revoked && (soonest[c.Farm] == 0 || ends < soonest[c.Farm]) {
+			soonest[c.Farm] = ends
+		}
+	}
+	for farm, ends := range soonest {
+		m.Gauge("gateway_certificate_expiry_timestamp_seconds", "When the first of a farm's gateway certificates ends.", ends.Seconds(), "farm", strconv.Itoa(farm))
+	}
+}
+
+func (m Meter) machine(farm string, e *report.EdgeHealth) {
+	labels := []string{"farm", farm, "machine", e.Name}
+	m.Gauge("machine_live", "Whether a machine is working.", truth(e.State == "live"), labels...)
+	m.Gauge("machine_leader", "Whether a machine leads its group.", truth(e.Leader), labels...)
+	m.Gauge("machine_problems", `How many problems "windsnap fleet" lists for a machine.`, float64(len(e.Problems)), labels...)
+}
+
+func (s scrape) measureFarm(m Meter, f *Farm) {
+	farm, h := strconv.Itoa(f.ID), &f.Health
+	gauge := func(name, help string, value float64) { m.Gauge(name, help, value, "farm", farm) }
+	gauge("link_up", "Whether a farm is connected to headquarters.", truth(f.LinkUp))
+	gauge("link_last_contact_timestamp_seconds", "When a message last crossed the link.", f.LastContact.Seconds())
+	gauge("link_rate_bytes_per_second", "The link's measured rate.", h.LinkBits/8)
+	gauge("backlog_bytes", "An estimate of what a farm has left to send.", float64(h.BacklogBytes))
+	gauge("backlog_oldest_timestamp_seconds", "The start of the oldest data left to send, or 0.", h.Oldest.Seconds())
+	gauge("open_cuts", "Snapshots that a farm has not finished sending.", float64(h.OpenCuts))
+	gauge("config_version", "The version of rules, catalogue and access that a farm runs.", float64(f.Config))
+	var blind int
+	for _, rule := range f.Rules {
+		for _, turbines := range rule.Blind {
+			blind += len(turbines)
+		}
+	}
+	gauge("unwatched_rule_turbines", "Pairs of a rule and a turbine that it is not watching now.", float64(blind))
+	if s.hq != nil {
+		m.Counter("link_received_bytes_total", "Payload that this machine has had from a farm.", float64(f.ReceivedBytes), "farm", farm)
+	}
+	for i := range h.Edges {
+		e := &h.Edges[i]
+		if m.machine(farm, e); e.State == "down" {
+			continue
+		}
+		gauge := func(name, help string, value float64) { m.Gauge(name, help, value, "farm", farm, "machine", e.Name) }
+		gauge("clock_offset_seconds", "An edge's clock, minus that of the edge that reports it.", e.Clock.Seconds())
+		gauge("horizon_lag_seconds", "How far the slowest rule is behind.", e.HorizonLag.Seconds())
+		gauge("history_bytes", "Samples in an edge's memory.", float64(e.MemoryBytes))
+		gauge("hold_bytes", "Samples on disk for rules that are behind.", float64(e.HoldBytes))
+		gauge("hold_budget_bytes", "The hold's budget.", float64(e.HoldBudget))
+		gauge("outbox_bytes", "Snapshots' samples on disk.", float64(e.OutboxBytes))
+		gauge("outbox_budget_bytes", "The outbox's budget.", float64(e.OutboxBudget))
+		gauge("sensors_seen", "Sensors that are sending.", float64(e.SensorsSeen))
+		gauge("sensors_expected", "Sensors that the catalogue expects.", float64(e.SensorsDue))
+	}
+}
+
+// alertCounts follows a Feed. Every machine of a group counts the same alerts. Tests are left in.
+type alertCounts struct {
+	raised, saved   *prometheus.CounterVec
+	detect, picture prometheus.Histogram
+}
+
+func newAlertCounts() *alertCounts {
+	counter := func(name, help, label string, values ...string) *prometheus.CounterVec {
+		vec := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "windsnap_" + name, Help: help}, []string{label})
+		for _, value := range values {
+			vec.WithLabelValues(value) // A series that starts at 1 shows no increase.
+		}
+		return vec
+	}
+	histogram := func(name, help string) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "windsnap_" + name, Help: help, Buckets: []float64{0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 60, 120, 270, 600, 3600},
+		})
+	}
+	return &alertCounts{
+		raised: counter("alerts_raised_total", "Alerts that this machine has learnt of.", "severity",
+			plan.Warn.String(), plan.Alert.String(), plan.Critical.String()),
+		saved:   counter("alerts_saved_total", "Alerts whose snapshot has reached a state.", "state", string(report.Partial), string(report.Complete)),
+		detect:  histogram("time_to_alert_seconds", "From the triggering sample until its detector fired."),
+		picture: histogram("time_to_picture_seconds", "From the end of an alert's window until its snapshot was complete."),
+	}
+}
+
+func (a *alertCounts) count(before, after *Alert) {
+	if before == nil {
+		a.raised.WithLabelValues(after.Severity.String()).Inc()
+		a.detect.Observe(max(0, after.Raised-after.Time).Seconds())
+	}
+	if after.saved() && (before == nil || before.State != after.State) {
+		a.saved.WithLabelValues(string(after.State)).Inc()
+		if after.State == report.Complete {
+			a.picture.Observe(max(0, after.Saved-after.Time-plan.After).Seconds())
+		}
+	}
+}
+
+func (a *alertCounts) collect(out chan<- prometheus.Metric) {
+	for _, c := range []prometheus.Collector{a.raised, a.saved, a.detect, a.picture} {
+		c.Collect(out)
+	}
+}

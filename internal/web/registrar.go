@@ -1,0 +1,197 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/enrol"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+// registrar is the only HTTP service that farms reach. Package enrol is its client.
+type registrar struct {
+	*Server
+	authority *trust.Authority
+}
+
+// ServeRegistrar admits and renews machines on a listener, until Close. It needs Options.Creds.
+func (s *Server) ServeRegistrar(l net.Listener, authority *trust.Authority) {
+	r, mux := registrar{s, authority}, http.NewServeMux()
+	mux.Handle("POST "+enrol.PathJoin, s.json(r.join))
+	mux.Handle("POST "+enrol.PathStatus, r.forMachines(r.status))
+	mux.Handle("POST "+enrol.PathRenew, r.forMachines(r.renew))
+	mux.Handle("POST "+enrol.PathTest, r.forMachines(s.startTest))
+	mux.Handle("POST "+enrol.PathEndTest, r.forMachines(s.endTest))
+	server := &http.Server{
+		Handler: s.guard(mux), ReadTimeout: 20 * time.Second, MaxHeaderBytes: 8 << 10,
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+		TLSConfig: &tls.Config{
+			MinVersion: tls.VersionTLS13, ClientAuth: tls.RequestClientCert, SessionTicketsDisabled: true,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+				own := s.Creds.Certificate()
+				own.Certificate = [][]byte{own.Leaf.Raw, authority.Certificate().Raw}
+				return &own, nil
+			},
+		},
+	}
+	context.AfterFunc(s.ctx, func() { server.Close() })
+	s.work.Go(func() {
+		if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			s.Log.Error("the registrar has stopped", "err", err)
+		}
+	})
+}
+
+// forMachines lets through machines of the fleet that are not revoked, even with an expired certificate.
+func (r registrar) forMachines(h func(*call, trust.Identity) (any, error)) http.Handler {
+	return r.json(func(c *call) (any, error) {
+		if len(c.TLS.PeerCertificates) == 0 {
+			return nil, forbidden("that needs a machine's certificate")
+		}
+		id, err := trust.Signed(c.TLS.PeerCertificates[0], r.authority.Certificate())
+		if err == nil {
+			err = r.Creds.Revoked(id)
+		}
+		if err != nil {
+			return nil, forbidden("%s", err)
+		}
+		if id.Role == trust.Gateway {
+			return nil, forbidden("that is for machines, and not for gateways")
+		}
+		c.who.Name = id.String()
+		return h(c, id)
+	})
+}
+
+func (r registrar) status(_ *call, id trust.Identity) (any, error) {
+	return statusFor(id, r.Creds.Revocations()), nil
+}
+
+func statusFor(id trust.Identity, revoked []trust.Revocation) enrol.Status {
+	return enrol.Status{Now: api.Time(sample.Now()), Revoked: slices.DeleteFunc(revoked, func(r trust.Revocation) bool {
+		return id.Role != trust.HQ && r.Farm != 0 && r.Farm != id.Farm
+	})}
+}
+
+// renew needs no quorum, so that machines whose certificates have all expired can meet again.
+// That is safe with an old list of revocations, since the new certificate has the old Serial.
+func (r registrar) renew(c *call, id trust.Identity) (any, error) {
+	var req enrol.RenewRequest
+	if err := c.readUpTo(8<<10, &req); err != nil {
+		return nil, err
+	}
+	issued, err := issue(r.authority, id, req.Request, trust.Lifetime, trust.Hosts(c.TLS.PeerCertificates[0]))
+	if err == nil {
+		r.Log.Info("renewed a certificate", "holder", id.String(), "from", c.address())
+	}
+	return issued, err
+}
+
+func issue(authority *trust.Authority, id trust.Identity, request []byte, lifetime time.Duration, hosts []string) (enrol.Issued, error) {
+	key, err := trust.RequestedKey(request)
+	if err != nil {
+		return enrol.Issued{}, badRequest("%s", err)
+	}
+	cert, err := authority.Sign(id, key, lifetime, hosts...)
+	if err != nil {
+		return enrol.Issued{}, badRequest("%s", err)
+	}
+	return enrol.Issued{Certificate: cert.Raw, Authority: authority.Certificate().Raw}, nil
+}
+
+func findCode(state *access.State, secret string) (*access.Code, error) {
+	if code := state.FindCode(secret, sample.Now()); code != nil {
+		return code, nil
+	}
+	return nil, forbidden(`the join code has expired or was revoked: ask an admin for another, from "windsnap codes add"`)
+}
+
+func (r registrar) join(c *call) (any, error) {
+	var req enrol.JoinRequest
+	if err := c.readUpTo(8<<10, &req); err != nil {
+		return nil, err
+	}
+	if err := r.Backend.Ready(); err != nil {
+		return nil, unavailable("%s", err)
+	}
+	// A stranger gets no further than this, and so can't queue among the changes.
+	state, err := r.accessState()
+	if err == nil {
+		_, err = findCode(state, req.Secret)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var out enrol.Admission
+	var holder *access.Holder
+	if err := r.editAccess(c, func(state *access.State) (err error) {
+		if holder, err = r.admit(state, &req); err != nil {
+			return err
+		}
+		out = enrol.Admission{Peers: state.Fellows(holder.Farm), HQ: state.Fellows(0), Founder: holder.Founder}
+		out.Status = statusFor(holder.Identity, slices.Clone(state.Revoked))
+		if out.Issued, err = issue(r.authority, holder.Identity, req.Request, trust.Lifetime, holder.Hosts); err == nil && holder.Role == trust.HQ {
+			out.AuthorityKey, err = r.authority.Key()
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	c.who.Name = holder.By
+	r.audit(c, "admitted %s at %s with a join code", holder.Identity, holder.Address)
+	return out, nil
+}
+
+func (r registrar) admit(state *access.State, req *enrol.JoinRequest) (*access.Holder, error) {
+	code, err := findCode(state, req.Secret)
+	if err != nil {
+		return nil, err
+	}
+	r.registerSelf(state)
+	key := access.Digest(string(req.Request))
+	if old := state.FindHolder(code.Farm, req.Name); old != nil && bytes.Equal(old.Key, key) && !state.IsRevoked(old.Identity) {
+		return old, nil
+	}
+	if code.Left <= 0 {
+		return nil, forbidden(`the join code has admitted all its machines: ask an admin for another, from "windsnap codes add"`)
+	}
+	if host, _, err := net.SplitHostPort(req.Address); err != nil || len(req.Address) > 260 || !slices.Contains(req.Hosts, host) {
+		return nil, badRequest("the address must be one of the machine's hosts, and a port")
+	}
+	holder := &access.Holder{
+		Identity: trust.Identity{Role: trust.Edge, Farm: code.Farm, Name: req.Name},
+		Address:  req.Address, Hosts: req.Hosts, Key: key, Joined: sample.Now(), By: code.By,
+	}
+	if code.Farm == 0 {
+		if holder.Role = trust.HQ; req.Name == r.Node.Name {
+			return nil, conflict("%s is the machine that answered: choose another name", req.Name)
+		}
+	}
+	if err := state.Admit(holder, req.Replace); err != nil {
+		return nil, conflict("%s", err)
+	}
+	code.Left--
+	// Only a machine that has no fellow may found a farm, or there could be two ledgers.
+	holder = state.FindHolder(holder.Farm, holder.Name)
+	holder.Founder = len(state.Fellows(holder.Farm)) == 1
+	return holder, nil
+}
+
+// registerSelf enters the first headquarters machine, which no registrar has admitted.
+func (s *Server) registerSelf(state *access.State) {
+	if s.Creds != nil && s.hq != nil && state.FindHolder(0, s.Node.Name) == nil {
+		state.Holders = append(state.Holders, access.Holder{
+			Identity: s.Creds.Identity(), Address: s.Node.Peers[s.Node.Name], Hosts: trust.Hosts(s.Creds.Certificate().Leaf), Joined: sample.Now(),
+		})
+	}
+}
