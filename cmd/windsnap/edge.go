@@ -7,7 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/install"
 	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/trust"
 )
 
 // edgeGCPercent keeps an edge's memory near the size of its history. That is mostly
@@ -31,6 +33,6 @@ func init() {
 			return edge.Run(cmd.Context(), set)
 		},
 	}
-	cmd.Flags().StringVar(&path, "settings", "/etc/windsnap/edge.toml", "the machine's settings `file`")
-	root.AddCommand(cmd)
+	cmd.Flags().StringVar(&path, "settings", install.SettingsFile(install.Dir(), trust.Edge), "the machine's settings `file`")
+	root.AddCommand(withLogs(cmd))
 }

@@ -4,7 +4,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/hq"
+	"github.com/windsnap/windsnap/internal/install"
 	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/trust"
 )
 
 func init() {
@@ -22,6 +24,6 @@ func init() {
 			return hq.Run(cmd.Context(), s)
 		},
 	}
-	cmd.Flags().StringVar(&file, "settings", "hq.toml", "the machine's settings file")
-	root.AddCommand(cmd)
+	cmd.Flags().StringVar(&file, "settings", install.SettingsFile(install.Dir(), trust.HQ), "the machine's settings file")
+	root.AddCommand(withLogs(cmd))
 }

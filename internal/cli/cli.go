@@ -1,5 +1,6 @@
-// Package cli is the commands that work through the HTTP API. They know nothing
-// that an outside program could not ask, and all print the API's own JSON with --json.
+// Package cli is the commands that work through the HTTP API, and those that install a
+// machine. The first know nothing that an outside program could not ask, and all print
+// the API's own JSON with --json.
 package cli
 
 import (
@@ -9,12 +10,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/install"
 )
 
 // Commands returns the verbs.
@@ -22,6 +25,7 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		rulesCommand(), alertsCommand(), snapshotCommand(), catalogCommand(), fleetCommand(), openCommand(),
 		usersCommand(), tokensCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
+		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}
 }
 
@@ -86,7 +90,13 @@ func connection(flags client.Profile) (client.APIOptions, error) {
 		flags.Addresses = strings.Split(url, ",")
 	}
 	saved, err := client.LoadProfile(client.ProfileFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// An installed machine's own token goes only to that machine's own address.
+	if errors.Is(err, fs.ErrNotExist) && flags.Addresses == nil {
+		saved, err = client.LoadProfile(filepath.Join(install.Dir(), install.ProfileFile))
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		return client.APIOptions{}, fmt.Errorf("%w: use sudo, or give --url and a token", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return client.APIOptions{}, err
 	}
 	if flags.Addresses == nil {

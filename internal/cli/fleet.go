@@ -30,14 +30,20 @@ func fleetCommand() *cobra.Command {
 		return s.show(fleet, err, func() { s.fleet(&fleet) })
 	})
 	cmd.Flags().IntVar(&farm, "farm", 0, "only this farm, with each of its machines")
-	var yes bool
+	var yes, lose bool
 	retire := Command("retire MACHINE", "Remove a machine from its farm or from headquarters for good", cobra.ExactArgs(1), func(s *Session) error {
+		if !lose {
+			if err := s.checkUnsent(s.Args[0]); err != nil {
+				return err
+			}
+		}
 		if !yes && !s.confirm(fmt.Sprintf("Retire %s? Anything that only it holds is lost.", s.Args[0])) {
 			return errors.New("nothing was retired; --yes goes ahead without asking")
 		}
 		return s.done(s.Retire(s.Ctx, s.Args[0]), "Retired %s.", s.Args[0])
 	})
 	retire.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask first")
+	retire.Flags().BoolVar(&lose, "lose-data", false, "also if it may hold snapshots that are not yet sent")
 	cmd.AddCommand(retire)
 	return cmd
 }

@@ -23,7 +23,7 @@ import (
 func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
 	inputs := field.Start(field.Options{
-		Name: e.name, Farm: set.Farm, Sink: sink{e}, Net: e.opts.Net, Token: e.gatewayTokens(),
+		Name: e.name, Farm: set.Farm, Sink: sink{e}, Net: e.opts.Net, Token: e.gatewayTokens(), Credentials: e.opts.Creds,
 		Components: set.FieldComponents, Lateness: time.Duration(set.LateMs) * time.Millisecond, Counters: &e.counters, Log: e.opts.Log,
 	})
 	e.work.Go(func() {

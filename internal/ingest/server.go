@@ -192,6 +192,9 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 }
 
 func (g *gateway) take(session Session, body []byte) error {
+	if err := g.Credentials.Revoked(g.peer); err != nil {
+		return protocol.Errorf(protocol.CodeForbidden, "%v", err)
+	}
 	g.batches++
 	if cat := g.sink.Catalog(); cat == nil || cat.Version != g.catalog.Version {
 		if err := g.welcome(cat); err != nil {

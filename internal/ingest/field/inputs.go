@@ -28,9 +28,11 @@ type Options struct {
 	// Lateness is how long one sensor may lag the rest of its turbine. The default is 1 s.
 	Lateness time.Duration
 	// Token returns the gateway that a token belongs to.
-	Token    func(token string) (trust.Identity, bool)
-	Counters *ingest.Counters
-	Log      *slog.Logger
+	Token func(token string) (trust.Identity, bool)
+	// Credentials, if set, know which gateways' certificates are revoked.
+	Credentials *trust.Credentials
+	Counters    *ingest.Counters
+	Log         *slog.Logger
 }
 
 // Inputs is what an edge's field protocols share. Every edge of a farm runs one, since
@@ -113,7 +115,8 @@ func (in *Inputs) Identify(state *tls.ConnectionState, token string) (trust.Iden
 		}
 		return trust.Identity{}, errors.New("that is not a gateway's token: it is mistyped, expired or revoked, or has not reached this farm yet")
 	case state != nil && len(state.PeerCertificates) > 0:
-		return trust.Peer(*state)
+		id, err := trust.Peer(*state)
+		return id, errors.Join(err, in.Credentials.Revoked(id))
 	}
 	return trust.Identity{}, errors.New("send a gateway's token or certificate")
 }

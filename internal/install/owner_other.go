@@ -1,0 +1,5 @@
+//go:build !unix
+
+package install
+
+func handOver(string) error { return nil }

@@ -1,0 +1,117 @@
+// Command packaging builds windsnap's releases: for each processor, a static program in a
+// Debian package and in an archive. It needs only Go. Run it from the repository's root:
+//
+//	go run ./packaging -version 1.0.0
+package main
+
+import (
+	"crypto/sha256"
+	"debug/buildinfo"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+func main() {
+	version := flag.String("version", "", "the release, such as 1.0.0 (default: from the commit)")
+	arches := flag.String("arch", "amd64,arm64", "the processors")
+	out := flag.String("out", "dist", "the `folder` to write to")
+	flag.Parse()
+	if err := release(strings.TrimPrefix(*version, "v"), strings.Split(*arches, ","), *out); err != nil {
+		fmt.Fprintln(os.Stderr, "packaging:", err)
+		os.Exit(1)
+	}
+}
+
+var versionForm = regexp.MustCompile(`^[0-9][0-9A-Za-z.+-]*$`)
+
+func release(version string, arches []string, out string) error {
+	if version != "" && !versionForm.MatchString(version) {
+		return fmt.Errorf("-version is a number such as 1.0.0, and not %q", version)
+	}
+	shared, err := sharedFiles()
+	if err != nil {
+		return fmt.Errorf("run this from the repository's root: %w", err)
+	}
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return err
+	}
+	var sums strings.Builder
+	for _, arch := range arches {
+		if arch != "amd64" && arch != "arm64" {
+			return fmt.Errorf("-arch takes amd64 and arm64, and not %q", arch)
+		}
+		program, version, err := build(arch, version)
+		if err != nil {
+			return err
+		}
+		packages, err := pack(version, arch, append(slices.Clone(shared), file{"usr/bin/windsnap", 0o755, program}))
+		if err != nil {
+			return err
+		}
+		for _, name := range slices.Sorted(maps.Keys(packages)) {
+			if err := os.WriteFile(filepath.Join(out, name), packages[name], 0o644); err != nil {
+				return err
+			}
+			fmt.Fprintf(&sums, "%x  %s\n", sha256.Sum256(packages[name]), name)
+			fmt.Println(filepath.Join(out, name))
+		}
+	}
+	return os.WriteFile(filepath.Join(out, "SHA256SUMS"), []byte(sums.String()), 0o644)
+}
+
+// build returns the program, and the version that it says it is.
+func build(arch, version string) ([]byte, string, error) {
+	dir, err := os.MkdirTemp("", "windsnap-build-")
+	if err != nil {
+		return nil, "", err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "windsnap")
+	cmd := exec.Command("go", "build", "-trimpath", "-o", path,
+		"-ldflags=-s -w -X github.com/windsnap/windsnap/internal/version.release="+version, "./cmd/windsnap")
+	cmd.Env, cmd.Stderr = append(os.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+arch), os.Stderr
+	if err := cmd.Run(); err != nil {
+		return nil, "", fmt.Errorf("build for %s: %w", arch, err)
+	}
+	if version == "" {
+		info, err := buildinfo.ReadFile(path)
+		if err != nil {
+			return nil, "", err
+		}
+		if version = strings.TrimPrefix(info.Main.Version, "v"); !versionForm.MatchString(version) {
+			return nil, "", errors.New("the version can't be told from this folder: give -version")
+		}
+	}
+	program, err := os.ReadFile(path)
+	return program, version, err
+}
+
+// sharedFiles reads what is installed beside the program.
+func sharedFiles() (files []file, err error) {
+	if _, err := os.Stat("packaging/files"); err != nil {
+		return nil, err
+	}
+	for _, place := range [][2]string{
+		{"packaging/files/*.service", "usr/lib/systemd/system/"},
+		{"docs/*.*", "usr/share/doc/windsnap/"},
+		{"LICEN[CS]E*", "usr/share/doc/windsnap/"},
+	} {
+		paths, _ := filepath.Glob(place[0]) // The patterns are valid.
+		for _, path := range paths {
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, file{place[1] + filepath.Base(path), 0o644, data})
+		}
+	}
+	return files, nil
+}
