@@ -6,6 +6,8 @@ type Picture struct {
 	Alert    Alert  `json:"alert"`
 	Headline string `json:"headline"`
 	Contents
+	Trigger    Trigger    `json:"trigger"`
+	Models     []Model    `json:"models"`
 	Derived    []Derived  `json:"derived"`
 	Revisions  []Revision `json:"revisions"` // Only at headquarters.
 	Provenance Provenance `json:"provenance"`
@@ -63,6 +65,14 @@ type Part struct {
 	Turbines []int `json:"turbines"`
 	Kinds    []int `json:"kinds"`
 	Span
+}
+
+// Model is the turbines of a snapshot that are on one farm and of one model, and all
+// the kinds that such a turbine has.
+type Model struct {
+	Farm     int   `json:"farm"`
+	Turbines []int `json:"turbines"`
+	Kinds    []int `json:"kinds"`
 }
 
 // Derived is the output of one step of the rule, for one key.

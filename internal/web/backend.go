@@ -2,7 +2,8 @@
 // conversion to and from package api, the checking of requests, authentication and
 // the audit log. A node supplies a Backend, which only stores and fetches.
 //
-// No route answers without authentication, except the health checks and signing in.
+// No route answers without authentication, except the health checks, signing in and the
+// pages' own files.
 package web
 
 import (

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/web/pages"
 )
 
 // Public is the Role of a route that needs no signing in.
@@ -60,6 +61,8 @@ func (s *Server) routes() []Route {
 
 		s.v1("GET /alerts/{alert}/snapshot", api.Viewer, s.showPicture),
 		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.stream(s.alertSamples)},
+		s.v1("GET /alerts/{alert}/plot", api.Viewer, s.plot),
+		s.v1("GET /alerts/{alert}/extremes", api.Viewer, s.extremes),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.showSnapshot),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.stream(s.snapshotSamples)},
 		s.v1("PATCH /snapshots/{snapshot}/review", api.Operator, s.atHQ(s.review)),
@@ -98,6 +101,9 @@ func (s *Server) mux() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range append(s.routes(), s.Routes...) {
 		mux.Handle(route.Pattern, s.require(route.Role, route.Handler))
+	}
+	for pattern, handler := range pages.Routes() {
+		mux.Handle(pattern, handler)
 	}
 	return mux
 }

@@ -122,7 +122,7 @@ func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Pict
 		}
 	}
 	out.Alert, out.Contents, out.Provenance = s.alertOf(&a), contentsOf(scope, pic), provenanceOf(scope)
-	out.Headline = headline(&out.Alert, scope)
+	out.Headline, out.Trigger, out.Models = headline(&out.Alert, scope), triggerOf(scope, out.Derived), modelsOf(scope)
 	out.Review, err = s.reviewOf(c, a.Snapshot)
 	return out, pic, err
 }

@@ -1,0 +1,165 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	maxPlotStreams = 64
+	maxBuckets     = 4096
+	maxPlotSeconds = 24 * 60 * 60
+)
+
+// offset returns a number of seconds on either side of an alert.
+func (p *params) offset(name string, otherwise sample.Time) sample.Time {
+	text := p.text(name)
+	if text == "" {
+		return otherwise
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(math.Abs(seconds) <= maxPlotSeconds) {
+		p.refuse(name, "seconds from the alert, such as -2.5")
+		return otherwise
+	}
+	return sample.Time(math.Round(seconds * float64(sample.Second)))
+}
+
+func (s *Server) plot(c *call) (any, error) {
+	p := c.params()
+	revision, buckets := p.number("revision", math.MaxInt32), cmp.Or(p.number("buckets", maxBuckets), 1000)
+	from, to := p.offset("from", -plan.Before), p.offset("to", plan.After)
+	names := p.list("stream")
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	if len(names) == 0 || len(names) > maxPlotStreams {
+		return nil, badRequest("a plot has from 1 to %d streams", maxPlotStreams)
+	}
+	if from >= to {
+		return nil, badRequest("from must be less than to")
+	}
+	ids := make([]picture.StreamID, len(names))
+	for i, name := range names {
+		var stream api.Stream
+		if err := stream.UnmarshalText([]byte(name)); err != nil {
+			return nil, badRequest("%s", err)
+		}
+		key := plan.Key{Feeder: stream.Feeder, Turbine: stream.Turbine, Kind: sample.KindID(stream.Kind), Sensor: stream.Sensor}
+		if ids[i] = (picture.StreamID{Farm: stream.Farm, Step: stream.Step, Key: key}); streamOf(ids[i]) != stream {
+			return nil, notFound("the snapshot has no stream %s", name)
+		}
+	}
+	return s.series(c, revision, func(scope *picture.Scope) ([]picture.StreamID, view) {
+		at := scope.Alert.Time
+		return ids, view{at, sample.Span{From: at + from - 1, To: at + to}, buckets}
+	})
+}
+
+// extremes gives the count, lowest and highest of each of one turbine's streams.
+func (s *Server) extremes(c *call) (any, error) {
+	p := c.params()
+	revision, farm, turbine := p.number("revision", math.MaxInt32), p.number("farm", math.MaxInt32), p.number("turbine", math.MaxInt32)
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	if turbine == 0 {
+		return nil, badRequest("say which turbine")
+	}
+	return s.series(c, revision, func(scope *picture.Scope) (ids []picture.StreamID, v view) {
+		for _, g := range scope.Groups() {
+			if g.Farm == cmp.Or(farm, scope.Alert.Farm) && g.Turbine == turbine {
+				for sensor := range scope.Catalog.Kinds[g.Kind].Count {
+					ids = append(ids, picture.StreamID{Farm: g.Farm, Key: plan.Key{Turbine: turbine, Kind: g.Kind, Sensor: sensor + 1}})
+				}
+			}
+		}
+		return ids, view{origin: scope.Alert.Time, span: scope.Window}
+	})
+}
+
+// series reads some streams of the alert in the path, and nothing else of it.
+func (s *Server) series(c *call, revision int, pick func(*picture.Scope) ([]picture.StreamID, view)) ([]api.Series, error) {
+	if err := s.surveying.enter(c.Context()); err != nil {
+		return nil, err
+	}
+	defer s.surveying.leave()
+	a, err := s.findAlert(c, c.PathValue("alert"))
+	if err != nil {
+		return nil, err
+	}
+	scope, err := s.scope(&a)
+	if err != nil {
+		return nil, err
+	}
+	ids, v := pick(scope)
+	var pic *picture.Picture
+	switch {
+	case s.hq != nil && (revision != 0 || a.saved()):
+		pic, err = s.hq.Picture(c.Context(), a.ID(), revision)
+	case revision != 0:
+		err = s.notHQ()
+	default:
+		pic, err = s.Backend.Survey(c.Context(), narrow(scope, ids))
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	out, reader := make([]api.Series, len(ids)), pic.Reader()
+	var points []sample.Point
+	for i, id := range ids {
+		select {
+		case s.decoders <- struct{}{}:
+		case <-c.Context().Done():
+			return nil, c.Context().Err()
+		}
+		points, err = reader.Points(points[:0], id)
+		<-s.decoders
+		if errors.Is(err, picture.ErrNoStream) {
+			return nil, notFound("the snapshot has no stream %s", streamOf(id))
+		} else if err != nil {
+			return nil, err
+		}
+		var gaps sample.Spans
+		for j := range pic.Missing {
+			if m := &pic.Missing[j]; m.Covers(id) {
+				gaps = gaps.Add(m.Span)
+			}
+		}
+		out[i] = v.thin(points, gaps)
+		out[i].Stream = streamOf(id)
+	}
+	return out, nil
+}
+
+// narrow returns as much of a scope as some streams need, so that checking what has
+// arrived of them costs the same in a snapshot of any size.
+func narrow(scope *picture.Scope, ids []picture.StreamID) *picture.Scope {
+	out := *scope
+	if slices.ContainsFunc(ids, func(id picture.StreamID) bool { return id.Step > 0 }) {
+		out.Parts = slices.Clone(scope.Parts[:1])
+	} else {
+		out.Rule, out.Parts = nil, nil
+	}
+	wanted := map[picture.Place]bool{}
+	for _, id := range ids {
+		if id.Step == 0 {
+			wanted[id.Place()] = true
+		}
+	}
+	for _, g := range scope.Groups() {
+		if wanted[g.Place] {
+			out.Parts = append(out.Parts, plan.Part{Farm: g.Farm, Turbines: []int{g.Turbine}, Kinds: []sample.KindID{g.Kind}, Span: g.Span})
+		}
+	}
+	return &out
+}

@@ -1,0 +1,150 @@
+// A search of the alerts that the live feed keeps current.
+import { useEffect, useRef, useState } from "preact/hooks";
+import { call, prefix, query } from "../lib/api";
+import type { Alert, AlertPage, Batch, Severity } from "../lib/types";
+import { instant } from "../lib/words";
+import { fold, type Row } from "./fold";
+
+/** The parameters of a search, as the API takes them. */
+export type Search = Record<string, string>;
+
+export const rank: Record<Severity, number> = { warn: 1, alert: 2, critical: 3 };
+
+const tests: Record<string, (a: Alert, want: string) => boolean> = {
+  farm: (a, want) => a.farm === Number(want),
+  turbine: (a, want) => a.turbine === Number(want),
+  rule: (a, want) => a.rule === Number(want),
+  snapshot: (a, want) => a.snapshot === want,
+  severity: (a, want) => rank[a.severity] >= rank[want as Severity],
+  since: (a, want) => a.time >= instant(Date.parse(want)),
+  until: (a, want) => a.time <= instant(Date.parse(want)),
+  state: (a, want) => a.state === want,
+  active: (a, want) => String(a.active) === want,
+  acked: (a, want) => String(!!a.ack) === want,
+  shelved: (a, want) => String(!!a.shelved) === want,
+};
+
+export const searchOf = (params: URLSearchParams): Search => Object.fromEntries([...params].filter(([name, value]) => value && Object.hasOwn(tests, name)));
+
+const silenceMs = 4000; // The feed says something every second.
+const redrawMs = 150;
+const screenful = 50;
+const maxLoad = 20_000;
+const maxHeld = 100_000;
+
+export interface Live {
+  rows?: Row[];
+  error?: Error;
+  /** Set while the feed is silent: when it last spoke. */
+  deadSince?: number;
+  /** Set if there are older alerts than those in rows. */
+  older?: () => void;
+}
+
+/** One connection to the feed, and the alerts that it and the searches have given. */
+class Session {
+  private alerts = new Map<string, Alert>();
+  private feed = new EventSource(`${prefix}/feed`);
+  private stop = new AbortController();
+  private next?: string;
+  private loaded = false;
+  private redraw?: number;
+  heard = Date.now();
+  started = false;
+
+  constructor(private search: Search, private show: (live: Live) => void) {
+    this.feed.onerror = () => this.feed.close();
+    this.feed.onmessage = (message) => {
+      const { events } = JSON.parse(message.data) as Batch;
+      this.heard = Date.now();
+      for (const { alert } of events) this.alerts.set(alert.id, alert);
+      if (events.length) this.changed();
+      // Searching only once the feed is open leaves no gap between the two.
+      if (!this.started) this.load(true);
+      this.started = true;
+    };
+  }
+
+  get broken() {
+    return this.feed.readyState === EventSource.CLOSED || Date.now() - this.heard > silenceMs;
+  }
+
+  get full() {
+    return this.alerts.size > maxHeld;
+  }
+
+  close() {
+    this.feed.close();
+    this.stop.abort();
+    clearTimeout(this.redraw);
+  }
+
+  private rows() {
+    const wanted = Object.entries(this.search);
+    return fold([...this.alerts.values()].filter((a) => wanted.every(([name, want]) => tests[name](a, want))));
+  }
+
+  private changed() {
+    if (!this.loaded) return;
+    this.redraw ??= setTimeout(() => {
+      this.redraw = undefined;
+      this.publish();
+    }, redrawMs);
+  }
+
+  private publish() {
+    this.show({ rows: this.rows(), older: this.next ? () => this.load(false) : undefined });
+  }
+
+  private async fetch(search: Search, limit: number, page?: string) {
+    const got = await call<AlertPage>("GET", `/alerts${query({ ...search, limit, page })}`, undefined, this.stop.signal);
+    // What the feed has said is newer, or will be followed by something that is.
+    for (const a of got.alerts) if (!this.alerts.has(a.id)) this.alerts.set(a.id, a);
+    return got.next;
+  }
+
+  /** Fetches until there is another screenful of rows, however many alerts each has. */
+  private async load(first: boolean) {
+    try {
+      const before = first ? 0 : this.rows().length;
+      // An alert that is still active belongs on the screen, however old it is.
+      if (first && !this.search.active) await this.fetch({ ...this.search, active: "true" }, maxLoad);
+      for (let limit = 200, total = 0; total < maxLoad; total += limit, limit = 4000) {
+        this.next = await this.fetch(this.search, limit, this.next);
+        const rows = this.rows();
+        // A flood at the end may go on in the next page.
+        if (!this.next || (rows.length >= before + screenful && rows.at(-1)!.length === 1)) break;
+      }
+      this.loaded = true;
+      this.publish();
+    } catch (error) {
+      if (this.stop.signal.aborted) return;
+      this.show({ error: error as Error });
+      if ((error as { status?: number }).status !== 400) this.feed.close();
+    }
+  }
+}
+
+export function useLive(search: Search): Live {
+  const [live, setLive] = useState<Live>({});
+  const session = useRef<Session>(null);
+  useEffect(() => {
+    const open = () => (session.current = new Session(search, setLive));
+    let heard = Date.now();
+    open();
+    const watchdog = setInterval(() => {
+      const { started, broken, full } = session.current!;
+      if (started) heard = session.current!.heard;
+      if (broken) setLive((old) => ({ ...old, deadSince: heard }));
+      if (broken || full) {
+        session.current!.close();
+        open();
+      }
+    }, 1000);
+    return () => {
+      clearInterval(watchdog);
+      session.current!.close();
+    };
+  }, [query(search)]);
+  return live;
+}

@@ -1,0 +1,101 @@
+// One row of the Alerts page: an alert, or a flood.
+import { useState } from "preact/hooks";
+import { useLoad } from "../lib/api";
+import { Problem, SeverityMark, Tag, Twisty, useAction, useMore } from "../lib/parts";
+import { useSite } from "../lib/site";
+import type { Alert, Picture, State } from "../lib/types";
+import { between, clock, count, duration, numbered, place, reading, ruleName, when } from "../lib/words";
+import { ReviewForm } from "../snapshot/review";
+import type { Row } from "./fold";
+import { Acknowledged, act, Condition, Handling, Late, SnapshotState } from "./handling";
+import { rank } from "./live";
+
+function Members({ row }: { row: Row }) {
+  const [shown, more] = useMore(row, 10);
+  return (
+    <div>
+      <table class="inner">
+        <tbody>
+          {shown.map((a) => (
+            <tr key={a.id}>
+              <td>{clock(a.time, true)}</td>
+              <td><a href={`/alerts/${a.id}`}>{place(a)}</a></td>
+              <td>{a.sensor_name ?? ruleName(a)}</td>
+              <td class="num">{reading(a.value, a.unit)}</td>
+              <td><Condition alert={a} /></td>
+              <td><SnapshotState state={a.state} /></td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {more}
+    </div>
+  );
+}
+
+function Detail({ row, changed }: { row: Row; changed(): void }) {
+  const { operates, atHQ } = useSite();
+  const first = row[0];
+  const picture = useLoad<Picture>(atHQ && first.snapshot ? `/alerts/${first.id}/snapshot` : undefined);
+  return (
+    <div class="alert-detail">
+      <div class="stack">
+        {row.length > 1 ? <Members row={row} /> : picture.data && <p>{picture.data.headline}</p>}
+        <Acknowledged ack={first.ack} />
+        <div class="buttons">
+          {operates && <Handling alerts={row} done={changed} />}
+          <a href={`/rules/${first.rule}`}>Open the rule</a>
+        </div>
+      </div>
+      {picture.data && <ReviewForm picture={picture.data} saved={picture.reload} />}
+    </div>
+  );
+}
+
+function FloodCondition({ row }: { row: Row }) {
+  const active = row.filter((a) => a.active).length;
+  return active ? <Tag tone="bad">{count(active)} active</Tag> : <Tag>All cleared</Tag>;
+}
+
+const worstState = (row: Row) => (["pending", "collecting", "partial", "complete"] as State[]).find((state) => row.some((a) => a.state === state))!;
+
+function floodPlace(row: Row): string {
+  const turbines = new Set(row.flatMap((a) => a.turbine ?? []));
+  return `Farm ${row[0].farm}${turbines.size ? `, ${turbines.size > 2 ? count(turbines.size, "turbine") : numbered("turbine", turbines)}` : ""}`;
+}
+
+export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
+  const { operates } = useSite();
+  const [open, setOpen] = useState(false);
+  const { busy, error, run } = useAction();
+  const first = row[0], flood = row.length > 1;
+  const worst = row.reduce((a: Alert, b) => (rank[b.severity] > rank[a.severity] ? b : a));
+  const unacked = row.filter((a) => !a.ack);
+  const rules = [...new Set(row.map(ruleName))].join(", ");
+  return (
+    <tbody class={`alert-row ${worst.severity} ${unacked.length && !first.shelved ? "new" : ""}`}>
+      <tr>
+        <td class="nowrap"><Twisty open={open} label="Details" toggle={() => setOpen(!open)} /> <SeverityMark severity={worst.severity} /></td>
+        <td>{when(first.time)}<div><Late alert={first} /></div></td>
+        <td><a href={`/alerts/${first.id}`}>{flood ? floodPlace(row) : place(first)}</a></td>
+        <td class="what">
+          <a href={`/alerts/${first.id}`}>{flood && `Flood of ${count(row.length, "alert")}: `}{rules}</a>
+          {flood
+            ? <p class="quiet">Over {duration(between(first.time, row.at(-1)!.time))}. First: {place({ ...first, farm: 0 }).toLowerCase()}{first.sensor_name && `, ${first.sensor_name}`}, at {clock(first.time, true)}</p>
+            : first.sensor_name && <p class="quiet">{first.sensor_name}</p>}
+          {first.message && <p class="instruction">{first.message}</p>}
+          <Problem error={error} />
+        </td>
+        <td class="num">{reading(first.value, first.unit)}</td>
+        <td>{flood ? <FloodCondition row={row} /> : <Condition alert={first} />} {first.shelved && <Tag>Shelved</Tag>}</td>
+        <td><SnapshotState state={worstState(row)} /></td>
+        <td class="num">
+          {!unacked.length ? <span class="quiet" title={first.ack!.note}>Seen by {first.ack!.by}</span>
+            : operates ? <button class="small" disabled={busy} onClick={() => run(() => act("ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>
+            : "Not acknowledged"}
+        </td>
+      </tr>
+      {open && <tr class="detail"><td colSpan={8}><Detail row={row} changed={changed} /></td></tr>}
+    </tbody>
+  );
+}

@@ -1,0 +1,37 @@
+// The address bar as state. Links within the pages change it without a reload.
+import { useEffect, useState } from "preact/hooks";
+
+export function go(to: string, replace = false) {
+  const moved = new URL(to, location.href).pathname !== location.pathname;
+  history[replace ? "replaceState" : "pushState"](null, "", to);
+  dispatchEvent(new PopStateEvent("popstate"));
+  if (moved) scrollTo(0, 0);
+}
+
+function follow(e: MouseEvent) {
+  const link = (e.target as Element).closest("a");
+  const plain = !(e.button || e.ctrlKey || e.metaKey || e.shiftKey || e.altKey);
+  if (link && plain && /^\/(?!api\/|assets\/)/.test(link.getAttribute("href") ?? "")) {
+    e.preventDefault();
+    go(link.href);
+  }
+}
+
+export function useAddress(): URL {
+  const [href, setHref] = useState(location.href);
+  useEffect(() => {
+    const changed = () => setHref(location.href);
+    addEventListener("popstate", changed);
+    addEventListener("click", follow);
+    changed();
+    return () => {
+      removeEventListener("popstate", changed);
+      removeEventListener("click", follow);
+    };
+  }, []);
+  return new URL(href);
+}
+
+export function useTitle(title: string) {
+  useEffect(() => void (document.title = `${title} · windsnap`), [title]);
+}

@@ -1,0 +1,71 @@
+// Numbers, times and places as people read them. Every time is UTC.
+import type { Alert, Float, Time } from "./types";
+
+const grouped = new Intl.NumberFormat("en-GB");
+
+/** "1 turbine", "1,260 turbines". */
+export const count = (n: number, noun = "") => grouped.format(n) + (noun && ` ${noun}${n === 1 ? "" : "s"}`);
+
+export const capital = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);
+
+/** Ends a message with a full stop, and starts it with a capital unless it starts with a machine's name. */
+export const sentence = (text: string) => text.replace(/^[a-z]+ /, capital).replace(/[^.?!]$/, "$&.");
+
+export const number = (value: Float, digits = 6) => (value === "NaN" ? "unknown" : String(Number(Number(value).toPrecision(digits))));
+
+export const reading = (value: Float, unit?: string) => number(value) + (unit && value !== "NaN" ? ` ${unit}` : "");
+
+export function bytes(n: number): string {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, n)) / 3));
+  return `${number(n / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+export function duration(seconds: number): string {
+  const size = Math.abs(seconds);
+  if (size < 1) return `${Math.round(seconds * 1000)} ms`;
+  if (size < 10) return `${number(seconds, 2)} s`;
+  if (size < 120) return `${Math.round(seconds)} s`;
+  if (size < 7200) return `${Math.round(seconds / 60)} min`;
+  if (size < 172_800) return `${number(seconds / 3600, 2)} h`;
+  return `${Math.round(seconds / 86_400)} days`;
+}
+
+/** Seconds from one instant to another, to the nanosecond if they are close. */
+export function between(from: Time, to: Time): number {
+  const whole = (t: Time) => Date.parse(`${t.slice(0, 19)}Z`) / 1000;
+  return whole(to) - whole(from) + (Number(to.slice(20, 29)) - Number(from.slice(20, 29))) / 1e9;
+}
+
+export const instant = (ms: number): Time => new Date(ms).toISOString().replace("Z", "000000Z");
+export const millis = (t: Time) => Date.parse(`${t.slice(0, 23)}Z`);
+
+/** "+1.25 s", "−30 s". */
+export function offset(seconds: number, decimals?: number): string {
+  const size = decimals === undefined ? String(Number(Math.abs(seconds).toFixed(3))) : Math.abs(seconds).toFixed(decimals);
+  return `${Number(size) === 0 ? "" : seconds < 0 ? "−" : "+"}${size} s`;
+}
+
+export const clock = (t: Time, ms = false) => t.slice(11, ms ? 23 : 19);
+
+export const day = (t: Time) => `${Number(t.slice(8, 10))} ${"JanFebMarAprMayJunJulAugSepOctNovDec".slice(3 * Number(t.slice(5, 7)) - 3).slice(0, 3)} ${t.slice(0, 4)}`;
+
+/** The time of day, with the day unless it is today. */
+export const when = (t: Time) => (t.startsWith(instant(Date.now()).slice(0, 10)) ? clock(t) : `${day(t)} ${clock(t)}`);
+
+/** "turbine 4", "turbines 1–3, 7". */
+export function numbered(noun: string, numbers: Iterable<number>): string {
+  const sorted = [...new Set(numbers)].sort((a, b) => a - b);
+  const runs: string[] = [];
+  for (let i = 0, last = 0; i < sorted.length; i = ++last) {
+    while (sorted[last + 1] === sorted[last] + 1) last++;
+    runs.push(last > i ? `${sorted[i]}–${sorted[last]}` : String(sorted[i]));
+  }
+  return `${noun}${sorted.length === 1 ? "" : "s"} ${runs.join(", ")}`;
+}
+
+/** "Farm 3, turbine 41". */
+export function place(at: { farm?: number; feeder?: number; turbine?: number }): string {
+  return capital((["farm", "feeder", "turbine"] as const).filter((name) => at[name]).map((name) => `${name} ${at[name]}`).join(", "));
+}
+
+export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;

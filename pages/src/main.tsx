@@ -1,0 +1,83 @@
+// The frame around every page: signing in, the menu, and anything that is down.
+import { render } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { AlertsPage } from "./alerts/page";
+import { FleetPage, troubles } from "./fleet";
+import { call, signedOut, useLoad } from "./lib/api";
+import { Field, Problem, useAction } from "./lib/parts";
+import { useAddress, useTitle } from "./lib/router";
+import { SiteContext } from "./lib/site";
+import type { Fleet, Node } from "./lib/types";
+import { clock } from "./lib/words";
+import { RulesPage } from "./rules/list";
+import { RulePage } from "./rules/page";
+import { FirstAlert, SnapshotPage } from "./snapshot/page";
+
+const Brand = () => <a class="brand" href="/"><img src="/assets/icon.svg" alt="" />windsnap</a>;
+
+function SignIn() {
+  useTitle("Sign in");
+  const { busy, error, submit } = useAction();
+  return (
+    <form class="card sign-in stack" onSubmit={submit((fields) => call("POST", "/session", fields).then(() => location.reload()))}>
+      <Brand />
+      <Field label="Name"><input name="name" autocomplete="username" autocapitalize="none" required autofocus /></Field>
+      <Field label="Password"><input name="password" type="password" autocomplete="current-password" required /></Field>
+      <Problem error={error} />
+      <button class="primary" disabled={busy}>Sign in</button>
+      <p class="quiet">No account? Ask an admin to add you. With a token, <code>windsnap open</code> gives a link that signs you in.</p>
+    </form>
+  );
+}
+
+function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
+  if (section === "fleet") return <FleetPage />;
+  if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage />;
+  if (section === "snapshots") return <FirstAlert snapshot={id!} />;
+  return id ? <SnapshotPage key={id} id={id} search={search} /> : <AlertsPage search={search} />;
+}
+
+function Frame({ node }: { node: Node }) {
+  const address = useAddress();
+  const [section, id] = address.pathname.slice(1).split("/");
+  const { data: fleet, error } = useLoad<Fleet>("/fleet", { every: 2000, patience: 6000 });
+  const { run, error: signOutError } = useAction();
+  const atHQ = node.role === "hq";
+  const down = fleet ? troubles(fleet, atHQ) : [];
+  const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
+  return (
+    <SiteContext.Provider value={{ node, fleet, atHQ, operates: node.you.role !== "viewer" }}>
+      <div class="top">
+        <nav>
+          <Brand />
+          {tab("alerts", "Alerts")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}
+          <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
+          {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "No connection" : `${clock(fleet.now)} UTC`}</span>}
+          <span class="who">{node.you.name}</span>
+          <button class="link" onClick={() => run(() => call("DELETE", "/session").then(() => location.reload()))}>Sign out</button>
+        </nav>
+        {error ? (
+          <p class="banner dead" role="alert">
+            <b>No connection to {node.name}{fleet && ` since ${clock(fleet.now)} UTC`}.</b> What you see is out of date, and new alerts will not appear. Trying again…
+          </p>
+        ) : down.length > 0 && (
+          <p class="banner" role="status">{down.slice(0, 3).join(" ")} {down.length > 3 && `And ${down.length - 3} more. `}<a href="/fleet">See the fleet</a></p>
+        )}
+      </div>
+      <main class={error ? "stale" : ""}>
+        <Problem error={signOutError} />
+        <Page section={section} id={id} search={address.searchParams} />
+      </main>
+    </SiteContext.Provider>
+  );
+}
+
+function App() {
+  const [out, setOut] = useState(false);
+  const { data: node, error } = useLoad<Node>("/node");
+  useEffect(() => addEventListener(signedOut, () => setOut(true)), []);
+  if (out || error?.status === 401) return <SignIn />;
+  return node ? <Frame node={node} /> : <main><Problem error={error} /></main>;
+}
+
+render(<App />, document.getElementById("app")!);

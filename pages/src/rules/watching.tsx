@@ -1,0 +1,69 @@
+// What a running rule is watching, and what it sees on one turbine now.
+import { useState } from "preact/hooks";
+import { query, useLoad } from "../lib/api";
+import { Card, Problem, Tag, useMore } from "../lib/parts";
+import type { Probe, Rule } from "../lib/types";
+import { capital, count, number, numbered, sentence } from "../lib/words";
+
+export function Coverage({ rule }: { rule: Rule }) {
+  const { summary, farms } = rule.coverage!;
+  return (
+    <Card title="Coverage" aside={<a href={`/alerts?rule=${rule.id}`}>Its alerts</a>}>
+      <p class="lead">{sentence(summary)}</p>
+      <table>
+        <tbody>
+          {farms.map((f) => (
+            <tr key={f.farm}>
+              <td class="nowrap">Farm {f.farm}</td>
+              <td class="nowrap">{f.watched < f.turbines ? <Tag tone="warn">{f.watched} of {f.turbines}</Tag> : `${f.watched} of ${f.turbines}`}</td>
+              <td class="wide">
+                {f.stale && <Tag tone="bad">No link: as last reported</Tag>}{" "}
+                {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
+                {rule.trial && `, would have raised ${count(f.would_fire ?? 0, "alert")}`}
+                {f.blind?.map((b) => <p>{capital(numbered("turbine", b.turbines))}: {b.reason}</p>)}
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </Card>
+  );
+}
+
+function Step({ step, probes }: { step: string; probes: Probe[] }) {
+  const [shown, more] = useMore(probes, 8);
+  return (
+    <tbody>
+      {shown.map((p, i) => (
+        <tr class={i ? "sub" : ""}>
+          <td>{i === 0 && <code>{step}</code>}</td>
+          <td>{p.sensor_name}</td>
+          <td class="num">{number(p.value, 5)}</td>
+          <td class="quiet">{p.note}</td>
+        </tr>
+      ))}
+      {more && <tr><td colSpan={4}>{more}</td></tr>}
+    </tbody>
+  );
+}
+
+export function WhyNot({ rule }: { rule: Rule }) {
+  const [at, setAt] = useState<Record<string, string>>();
+  const { data, error, settled } = useLoad<Probe[]>(at && `/rules/${rule.id}/probe${query(at)}`, { every: 2000 });
+  const look = (e: SubmitEvent) => {
+    e.preventDefault();
+    setAt(Object.fromEntries(new FormData(e.target as HTMLFormElement)) as Record<string, string>);
+  };
+  return (
+    <Card title="Why didn't it fire?">
+      <form class="buttons body" onSubmit={look}>
+        <select name="farm" aria-label="Farm">{rule.coverage!.farms.map((f) => <option value={f.farm}>Farm {f.farm}</option>)}</select>
+        <input name="turbine" type="number" min="1" placeholder="Turbine" aria-label="Turbine" required />
+        <button>Show each step now</button>
+        {at && !settled && <span class="quiet">Asking the farm…</span>}
+      </form>
+      <Problem error={error} />
+      {data && !error && <table>{[...Map.groupBy(data, (p) => p.step)].map(([step, probes]) => <Step key={step} step={step} probes={probes} />)}</table>}
+    </Card>
+  );
+}

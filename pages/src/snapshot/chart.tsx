@@ -1,0 +1,105 @@
+// Axes, a cursor and drag to zoom, around whatever paint draws.
+import { useLayoutEffect, useRef } from "preact/hooks";
+import uPlot from "uplot";
+import { number, offset } from "../lib/words";
+
+export type Range = [number, number];
+
+/** A canvas in CSS pixels. */
+export interface Sheet {
+  ctx: CanvasRenderingContext2D;
+  x(seconds: number): number;
+  y(value: number): number;
+  left: number; top: number; width: number; height: number;
+  /** Resolves "var(--name)", and leaves any other colour as it is. */
+  colour(css: string): string;
+}
+
+interface Props {
+  x: Range;
+  /** From the bottom to the top. Without it there is no y axis. */
+  y?: Range;
+  wholeNumbers?: boolean;
+  height: number;
+  label: string;
+  paint(sheet: Sheet): void;
+  /** Called with nothing to go back to the start. */
+  zoom(to?: Range): void;
+  /** Charts that take this share one cursor. */
+  hover?(seconds?: number): void;
+  pick?(sheet: Sheet, x: number, y: number): void;
+}
+
+export const font = '11px "Inter Variable", sans-serif';
+
+function colour(css: string): string {
+  const name = /^var\((.+)\)$/.exec(css)?.[1];
+  return name ? getComputedStyle(document.documentElement).getPropertyValue(name) : css;
+}
+
+function sheetOf(u: uPlot): Sheet {
+  const [left, top, width, height] = [u.bbox.left, u.bbox.top, u.bbox.width, u.bbox.height].map((n) => n / uPlot.pxRatio);
+  return { ctx: u.ctx, left, top, width, height, colour, x: (t) => left + u.valToPos(t, "x"), y: (v) => top + u.valToPos(v, "y") };
+}
+
+const tick = (seconds: number) => offset(seconds, Math.max(0, String(Number(seconds.toFixed(6))).split(".")[1]?.length ?? 0));
+
+function options(props: { current: Props }, width: number): uPlot.Options {
+  const { y, height, hover, wholeNumbers } = props.current;
+  const axis: uPlot.Axis = { font, stroke: () => colour("var(--quiet)"), grid: { stroke: () => colour("var(--grid)"), width: 1 }, ticks: { show: false } };
+  const exact: uPlot.Range.Function = (_, min, max) => [min, max];
+  return {
+    width, height, padding: [6, 18, 0, 0], legend: { show: false },
+    scales: { x: { time: false, range: exact }, y: { range: exact, dir: y && y[0] > y[1] ? -1 : 1 } },
+    series: [{}, { paths: () => null, points: { show: false } }],
+    axes: [
+      { ...axis, size: 20, gap: 4, space: 90, values: (_, ticks) => ticks.map(tick) },
+      {
+        ...axis, size: 54, gap: 6, space: height > 150 ? 34 : 22, grid: y ? axis.grid : { show: false },
+        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, ticks) => ticks.map((v) => (y ? number(v, 7) : "")),
+      },
+    ],
+    cursor: { y: false, points: { show: false }, drag: { setScale: false, dist: 4 }, sync: hover && { key: "plots" } },
+    hooks: {
+      draw: [(u) => {
+        const sheet = sheetOf(u), { ctx } = u;
+        ctx.save();
+        ctx.scale(uPlot.pxRatio, uPlot.pxRatio);
+        ctx.beginPath();
+        ctx.rect(sheet.left, sheet.top, sheet.width, sheet.height);
+        ctx.clip();
+        ctx.font = font;
+        props.current.paint(sheet);
+        ctx.restore();
+      }],
+      setCursor: [(u) => props.current.hover?.(u.cursor.left! < 0 ? undefined : u.posToVal(u.cursor.left!, "x"))],
+      setSelect: [(u) => {
+        const { left, width } = u.select;
+        u.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+        if (width > 0) props.current.zoom([u.posToVal(left, "x"), u.posToVal(left + width, "x")]);
+      }],
+    },
+  };
+}
+
+export function Chart(given: Props) {
+  const box = useRef<HTMLDivElement>(null), chart = useRef<uPlot>(null), props = useRef(given) as { current: Props };
+  props.current = given;
+  const { x, y = [0, 1], height, paint } = given;
+  useLayoutEffect(() => {
+    const host = box.current!, u = (chart.current = new uPlot(options(props, host.clientWidth), [[], []], host));
+    const sizes = new ResizeObserver(() => host.clientWidth !== u.width && u.setSize({ width: host.clientWidth, height }));
+    sizes.observe(host);
+    u.over.addEventListener("click", (e) => {
+      const sheet = sheetOf(u);
+      props.current.pick?.(sheet, sheet.left + e.offsetX, sheet.top + e.offsetY);
+    });
+    return () => {
+      sizes.disconnect();
+      u.destroy();
+    };
+  }, [height]);
+  // The only data that uPlot gets is the corners: streams don't share their times, so paint draws them.
+  useLayoutEffect(() => chart.current!.setData([x, y]), [...x, ...y, paint, height]);
+  return <div class="chart" ref={box} role="img" aria-label={given.label} onDblClick={() => given.zoom()} />;
+}

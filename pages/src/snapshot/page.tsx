@@ -1,0 +1,103 @@
+// The Snapshot page: one alert's picture, from the headline down to the verdict.
+import { useEffect, useState } from "preact/hooks";
+import { flood } from "../alerts/fold";
+import { Acknowledged, Condition, Handling, Late } from "../alerts/handling";
+import { query, useLoad } from "../lib/api";
+import { Card, Problem, SeverityMark, Tag } from "../lib/parts";
+import { go, useTitle } from "../lib/router";
+import { useSite } from "../lib/site";
+import type { Alert, AlertPage, Picture } from "../lib/types";
+import { capital, clock, day, millis } from "../lib/words";
+import { CopyLink, Export } from "./export";
+import { Picker } from "./picker";
+import { Plot } from "./plot";
+import { Provenance } from "./provenance";
+import { ReviewForm } from "./review";
+import { Sequence } from "./sequence";
+import { Status } from "./status";
+import { firstChoices, plotOf, triggerPlots } from "./streams";
+import { useTimeline, ZoomBar } from "./timeline";
+
+const maxMembers = 20_000;
+const refreshMs = { pending: 500, collecting: 1000, partial: 3000, complete: 5000 };
+
+const membersPath = (snapshot: string | undefined, limit: number) => snapshot && `/alerts${query({ snapshot, limit })}`;
+
+/** A snapshot's address opens its first alert. */
+export function FirstAlert({ snapshot }: { snapshot: string }) {
+  const { data, error } = useLoad<AlertPage>(membersPath(snapshot, maxMembers));
+  const first = data?.alerts.at(-1);
+  useEffect(() => first && go(`/alerts/${first.id}`, true), [first]);
+  return <Problem error={data && !first ? new Error(`there is no snapshot ${snapshot} here`) : error} />;
+}
+
+function LocalTime({ alert }: { alert: Alert }) {
+  const at = new Date(millis(alert.time));
+  if (!at.getTimezoneOffset()) return null;
+  return <span>{at.toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3, timeZoneName: "short" })}</span>;
+}
+
+function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSearchParams; reload(): void }) {
+  const { operates, atHQ } = useSite();
+  const { alert } = picture;
+  const timeline = useTimeline(picture, search);
+  const [choices, choose] = useState(() => firstChoices(picture));
+  // The first few members tell a storm from a lone alert, long before all of a storm's have come.
+  const few = useLoad<AlertPage>(membersPath(alert.snapshot, flood), { every: alert.saved ? 0 : 2000, version: alert.saved });
+  const storm = !!few.data?.next;
+  const all = useLoad<AlertPage>(storm ? membersPath(alert.snapshot, maxMembers) : undefined, { every: alert.saved ? 0 : 10_000, version: alert.saved });
+  const members = storm ? all : few;
+  const sequence = members.data?.alerts.length
+    ? <Sequence members={members.data.alerts} cut={!!members.data.next} current={alert.id} />
+    : storm && <Card title="Sequence of events"><Problem error={members.error} /><div class="overview waiting" /></Card>;
+  return (
+    <article class="snapshot">
+      <header class="headline">
+        <div>
+          <h1>{picture.headline}</h1>
+          <p class="meta">
+            <SeverityMark severity={alert.severity} />
+            <span>{day(alert.time)}, {clock(alert.time, true)} UTC</span>
+            <LocalTime alert={alert} />
+            <span>Snapshot <code>{alert.snapshot ?? "not yet numbered"}</code></span>
+            <Condition alert={alert} /><Late alert={alert} />
+            {alert.shelved && <Tag>Shelved</Tag>}
+            {picture.review?.verdict && <Tag tone="busy">{capital(picture.review.verdict)}</Tag>}
+            <Acknowledged ack={alert.ack} />
+          </p>
+          {alert.message && <p class="instruction">{alert.message}</p>}
+        </div>
+        <div class="buttons">
+          {operates && <Handling alerts={[alert]} done={reload} />}
+          <CopyLink timeline={timeline} />
+          {!picture.at_hq && <a class="button" href="#export">Export</a>}
+        </div>
+      </header>
+      <Status picture={picture} />
+      {storm && sequence}
+      {!picture.at_hq && (
+        <section class="card plots" aria-label="Plots">
+          <ZoomBar timeline={timeline} />
+          {triggerPlots(picture).map((spec, i) => <Plot key={spec.title} spec={spec} timeline={timeline} height={i ? 130 : 230} />)}
+          {choices.map((c) => (
+            <Plot key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline} height={c.sensors.length > 6 || c.neighbours ? 130 : 92} remove={() => choose(choices.filter((other) => other !== c))} />
+          ))}
+        </section>
+      )}
+      {!storm && sequence}
+      {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
+      <Provenance picture={picture} />
+      <div class="columns">
+        {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
+        {atHQ && alert.snapshot && <Card title="Verdict"><div class="body"><ReviewForm picture={picture} saved={reload} /></div></Card>}
+      </div>
+    </article>
+  );
+}
+
+export function SnapshotPage({ id, search }: { id: string; search: URLSearchParams }) {
+  const path = `/alerts/${id}/snapshot${query({ revision: search.get("revision") ?? "" })}`;
+  const { data, error, reload } = useLoad<Picture>(path, { every: (p) => refreshMs[p.alert.state] });
+  useTitle(data?.headline ?? "Snapshot");
+  return <><Problem error={error} />{data && <Snapshot picture={data} search={search} reload={reload} />}</>;
+}

@@ -1,0 +1,133 @@
+// Draws streams, gaps and limits on a chart.
+import type { Series } from "../lib/types";
+import { duration, number } from "../lib/words";
+import type { Range, Sheet } from "./chart";
+import type { Line, PlotSpec } from "./streams";
+
+export interface Drawn { line: Line; series: Series }
+
+const states = [["Stopped", "--plain-soft"], ["Producing", "--good-soft"], ["Curtailed", "--busy-soft"], ["Service", "--warn-soft"], ["Fault", "--bad-soft"]];
+
+export const isBand = (spec: PlotSpec) => spec.lines.length === 1 && spec.lines[0].kind?.class === "state";
+export const stateName = (value: number) => states[value]?.[0] ?? `State ${value}`;
+
+/** A sensor whose value holds until its next sample. */
+const holds = ({ kind }: Line) => !!kind && (!!kind.on_change || kind.class === "state" || kind.class === "switch");
+
+/** The value that the cursor shows: a real sample, or nothing in a gap. */
+export function valueAt({ line, series: { times = [], values = [] } }: Drawn, at: number): number | undefined {
+  const next = times.findIndex((t) => t > at), before = (next < 0 ? times.length : next) - 1;
+  if (before < 0 || values[before] === null) return undefined;
+  const nearer = !holds(line) && next >= 0 && values[next] !== null && times[next] - at < at - times[before];
+  return values[nearer ? next : before]!;
+}
+
+/** Fits the samples in view, and the limits unless they would flatten the lines of a close zoom. */
+export function valueRange(spec: PlotSpec, drawn: Drawn[], [from, to]: Range): Range {
+  let low = Infinity, high = -Infinity;
+  const take = (v: number) => ([low, high] = [Math.min(low, v), Math.max(high, v)]);
+  for (const { series: { times = [], values = [] } } of drawn) {
+    values.forEach((v, i) => v !== null && (times[i + 1] ?? to) >= from && (times[i - 1] ?? from) <= to && take(v));
+  }
+  if (from <= 0 && to >= 0) spec.limits?.forEach((limit) => take(limit.value));
+  if (low > high) return [0, 1];
+  const margin = (high - low) * 0.1 || Math.abs(high) * 0.01 || 1;
+  return [low - margin, high + margin];
+}
+
+export function label({ ctx, colour }: Sheet, text: string, x: number, y: number, ink: string, align: CanvasTextAlign = "left") {
+  Object.assign(ctx, { textAlign: align, textBaseline: "middle", lineJoin: "round", lineWidth: 3, strokeStyle: colour("var(--paper)"), fillStyle: colour(ink) });
+  ctx.strokeText(text, x, y);
+  ctx.fillText(text, x, y);
+}
+
+export function rule({ ctx, colour }: Sheet, x1: number, y1: number, x2: number, y2: number, ink: string, dash: number[] = []) {
+  Object.assign(ctx, { strokeStyle: colour(ink), lineWidth: 1 });
+  ctx.setLineDash(dash);
+  ctx.beginPath();
+  ctx.moveTo(Math.round(x1) + 0.5, Math.round(y1) + 0.5);
+  ctx.lineTo(Math.round(x2) + 0.5, Math.round(y2) + 0.5);
+  ctx.stroke();
+  ctx.setLineDash([]);
+}
+
+function hatch(sheet: Sheet, drawn: Drawn[]) {
+  const { ctx, x, left, top, width, height } = sheet;
+  const gaps = new Map(drawn.flatMap((d) => d.series.gaps ?? []).map((gap) => [String(gap), gap]));
+  if (!gaps.size) return;
+  ctx.save();
+  ctx.beginPath();
+  for (const [from, to] of gaps.values()) ctx.rect(x(from), top, Math.max(3, x(to) - x(from)), height);
+  ctx.clip();
+  ctx.beginPath();
+  for (let at = left - height; at < left + width; at += 7) {
+    ctx.moveTo(at, top + height);
+    ctx.lineTo(at + height, top);
+  }
+  Object.assign(ctx, { strokeStyle: sheet.colour("var(--hatch)"), lineWidth: 1 });
+  ctx.stroke();
+  ctx.restore();
+}
+
+function stroke(sheet: Sheet, { line, series }: Drawn, end: number, dim: boolean) {
+  const { ctx, x, y } = sheet, { times = [], values = [] } = series;
+  const stepped = holds(line), sparse = series.count < sheet.width / 8;
+  const path = new Path2D(), dots = new Path2D();
+  values.forEach((v, i) => {
+    if (v === null) return;
+    const joined = (values[i - 1] ?? null) !== null;
+    path[joined ? "lineTo" : "moveTo"](x(times[i]), y(v));
+    if (stepped) path.lineTo(x(times[i + 1] ?? end), y(v));
+    // A sample between two breaks has no line to show it.
+    if (sparse || (!joined && (values[i + 1] ?? null) === null)) dots.rect(x(times[i]) - 1.5, y(v) - 1.5, 3, 3);
+  });
+  const ink = sheet.colour(line.colour);
+  Object.assign(ctx, {
+    strokeStyle: ink, fillStyle: ink, lineJoin: "bevel", lineWidth: line.weight === "strong" ? 2 : 1,
+    globalAlpha: dim ? 0.1 : line.weight === "faint" ? 0.7 : 1,
+  });
+  ctx.setLineDash(line.weight === "dashed" ? [4, 3] : []);
+  ctx.stroke(path);
+  ctx.fill(dots);
+  ctx.setLineDash([]);
+  ctx.globalAlpha = 1;
+}
+
+function band(sheet: Sheet, { times = [], values = [] }: Series, end: number) {
+  const { ctx, x, left, top, width, height } = sheet;
+  for (let i = 0, next = 0; i < values.length; i = next) {
+    while (values[next] === values[i]) next++;
+    const state = values[i];
+    if (state === null) continue;
+    const from = Math.max(left, x(times[i])), to = Math.min(left + width, x(times[next] ?? end));
+    ctx.fillStyle = sheet.colour(`var(${(states[state] ?? states[0])[1]})`);
+    ctx.fillRect(from, top, Math.max(2, to - from), height);
+    if (i) rule(sheet, from, top, from, top + height, "var(--quiet)");
+    Object.assign(ctx, { textAlign: "left", textBaseline: "middle", fillStyle: sheet.colour("var(--ink)") });
+    if (to - from > 70) ctx.fillText(stateName(state), from + 8, top + height / 2);
+  }
+}
+
+/** end is where the snapshot ends, in seconds from the alert. */
+export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: number, focus?: string) {
+  const { ctx, x, y, left, top, width, height } = sheet;
+  if (spec.hold) {
+    ctx.fillStyle = sheet.colour("var(--warn-soft)");
+    ctx.fillRect(x(-spec.hold), top, x(0) - x(-spec.hold), height);
+  }
+  hatch(sheet, drawn);
+  for (const d of drawn.toReversed()) {
+    if (isBand(spec)) band(sheet, d.series, end);
+    else stroke(sheet, d, end, focus !== undefined && focus !== d.line.stream);
+  }
+  ctx.fillStyle = sheet.colour("var(--warn)");
+  for (const at of drawn.flatMap((d) => d.series.flagged ?? [])) ctx.fillRect(x(at) - 1, top + height - 5, 2, 5);
+  for (const limit of spec.limits ?? []) {
+    const ink = limit.name === "clear" ? "var(--quiet)" : "var(--bad)";
+    rule(sheet, left, y(limit.value), left + width, y(limit.value), ink, [6, 4]);
+    label(sheet, `${limit.name} ${limit.above ? "above" : "below"} ${number(limit.value)} ${spec.unit ?? ""}`, left + 8, y(limit.value) - 9, ink);
+  }
+  rule(sheet, x(0), top, x(0), top + height, "var(--bad)");
+  if (spec.limits) label(sheet, "alert", x(0) + 6, top + height - 14, "var(--bad)");
+  if (spec.hold) label(sheet, `held for ${duration(spec.hold)}`, x(0) - 6, top + height - 14, "var(--warn)", "right");
+}

@@ -1,0 +1,98 @@
+// Which streams a snapshot has, and how they are grouped into plots.
+import type { Key, Kind, Limit, Picture } from "../lib/types";
+import { capital, place } from "../lib/words";
+
+export interface Stream extends Key { step?: number; farm: number }
+
+/** Reads a name such as "farm3.turbine41.kind7.sensor2". */
+export const parse = (name: string) => Object.fromEntries([...name.matchAll(/([a-z]+)(\d+)/g)].map(([, field, n]) => [field, Number(n)])) as unknown as Stream;
+
+export interface Line {
+  stream: string;
+  label: string;
+  colour: string;
+  weight?: "strong" | "faint" | "dashed";
+  kind?: Kind;
+}
+
+export interface PlotSpec {
+  title: string;
+  unit?: string;
+  lines: Line[];
+  note?: string;
+  limits?: Limit[];
+  hold?: number;
+}
+
+/** Some sensors of one kind on one turbine, which share a plot. */
+export interface Choice { farm: number; turbine: number; kind: number; sensors: number[]; neighbours?: number[] }
+
+export const maxLines = 64;
+const sensorsAtFirst = 16;
+const plotsAtFirst = 24;
+
+const palette = ["#1f77b4", "#d9730d", "#2a9d6f", "#9a5fc4", "#c9486b", "#16a2b8", "#8c6d3f", "#7f9a1f", "#5b6ee1", "#d062b5", "#b5960a", "#64798c"];
+const colour = (i: number) => palette[i % palette.length];
+
+export const kindOf = (p: Picture, id = 0) => p.kinds.find((k) => k.id === id)!;
+export const sensorName = (kind: Kind, sensor: number) => (kind.count > 1 ? `${kind.name} ${sensor}` : kind.name);
+export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm${c.farm}.turbine${c.turbine}.kind${c.kind}.sensor${sensor}`;
+export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;
+export const upTo = (n: number) => Array.from({ length: n }, (_, i) => i + 1);
+
+export function kindsOn(p: Picture, farm: number, turbine: number): Kind[] {
+  const ids = new Set(p.raw.flatMap((part) => (part.farm === farm && part.turbines.includes(turbine) ? part.kinds : [])));
+  const has = p.models.find((m) => m.farm === farm && m.turbines.includes(turbine))?.kinds ?? [];
+  return p.kinds.filter((k) => ids.has(k.id) && has.includes(k.id));
+}
+
+/** The turbine that the page opens on. */
+export const home = (p: Picture) => ({ farm: p.alert.farm, turbine: p.alert.turbine ?? p.raw[0].turbines[0] });
+
+export const choiceOf = (at: { farm: number; turbine: number }, kind: Kind): Choice => ({ ...at, kind: kind.id, sensors: upTo(Math.min(kind.count, sensorsAtFirst)) });
+
+const context = ["wind speed", "power", "rotor speed", "pitch angle"];
+
+/** What an engineer looks at first: the turbine's state and load, then the component at fault, then the rest. */
+export function firstChoices(p: Picture): Choice[] {
+  const at = home(p), kinds = kindsOn(p, at.farm, at.turbine);
+  const atFault = p.trigger.inputs.map((name) => kindOf(p, parse(name).kind).component);
+  const order = (k: Kind) => [k.class === "state", ...context.map((name) => k.name === name), atFault.includes(k.component), k.component === "vibration", true].indexOf(true);
+  const rest = context.length + 3;
+  return kinds.filter((k) => kinds.length <= plotsAtFirst || order(k) < rest).sort((a, b) => order(a) - order(b)).slice(0, plotsAtFirst).map((k) => choiceOf(at, k));
+}
+
+export function plotOf(p: Picture, c: Choice): PlotSpec {
+  const kind = kindOf(p, c.kind), turbines = [c.turbine, ...(c.neighbours ?? [])], at = home(p);
+  const lines = turbines.flatMap((turbine, t) => c.sensors.map((sensor, s): Line => ({
+    stream: streamName({ ...c, turbine }, sensor),
+    label: [turbines.length > 1 && `T${turbine}`, kind.count > 1 && sensor].filter(Boolean).join("·"),
+    colour: colour(turbines.length > 1 ? t : s),
+    weight: t ? "dashed" : undefined,
+    kind,
+  })));
+  const away = c.farm !== at.farm || c.turbine !== p.alert.turbine;
+  const notes = [away && place(c), c.sensors.length < kind.count && `${c.sensors.length} of ${kind.count} sensors`, lines.length > maxLines && `the first ${maxLines} lines`];
+  return { title: capital(kind.name), unit: kind.unit, lines: lines.slice(0, maxLines), note: notes.filter(Boolean).join(" · ") };
+}
+
+/** The tested value against its limits, with the raw input in the same plot if it has the same scale, or else below. */
+export function triggerPlots(p: Picture): PlotSpec[] {
+  const { inputs, tested, limits, hold_s: hold, same_scale } = p.trigger;
+  const shown = sensorsAtFirst * 2;
+  const label = (s: Stream) => [s.turbine !== p.alert.turbine && `T${s.turbine}`, s.sensor && sensorName(kindOf(p, s.kind), s.sensor)].filter(Boolean).join(" ");
+  const steps = p.derived.filter((d) => tested.includes(d.stream)).slice(0, shown);
+  const overlaid = same_scale && steps.length > 0;
+  const raw = inputs.slice(0, shown).map((stream, i): Line => {
+    const s = parse(stream);
+    return { stream, label: label(s), colour: colour(i), kind: kindOf(p, s.kind), weight: overlaid ? "faint" : undefined };
+  });
+  const note = inputs.length > shown ? `${shown} of ${inputs.length} inputs` : undefined;
+  if (!steps.length) return [{ title: "Tested value", unit: p.alert.unit, lines: raw, limits, hold, note }];
+  const computed = steps.map((d, i): Line => (steps.length > 1
+    ? { stream: d.stream, label: label(parse(d.stream)), colour: colour(i), weight: "strong" }
+    : { stream: d.stream, label: d.text, colour: "var(--ink)", weight: "strong" }));
+  const result = { title: "Tested value", unit: p.alert.unit, lines: computed, limits, hold };
+  if (overlaid) return [{ ...result, lines: [...computed, ...raw], note }];
+  return [result, { title: "Raw input", unit: raw[0]?.kind!.unit, lines: raw, note }];
+}

@@ -1,0 +1,69 @@
+// Starts a real cluster with "windsnap up", and Chromium to look at it.
+import { execFileSync, spawn } from "node:child_process";
+import { on, once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+export function launchBrowser() {
+  const onPath = process.env.PATH.split(delimiter).flatMap((dir) => ["chromium", "chromium-browser", "google-chrome"].map((name) => join(dir, name)));
+  const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
+  if (!executablePath) throw new Error("Chromium is not on PATH: install it, or set CHROMIUM");
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+}
+
+/** Calls find until it gives something. */
+export async function until(what, find, seconds = 120) {
+  for (const end = Date.now() + seconds * 1000; Date.now() < end; await sleep(250)) {
+    const found = await find();
+    if (found) return found;
+  }
+  throw new Error(`waited ${seconds} s for ${what}`);
+}
+
+export function apiOf(url, token) {
+  return async (method, path, body) => {
+    const response = await fetch(`${url}/api/v1${path}`, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
+    if (!response.ok) throw new Error(`${method} ${path}: ${await response.text()}`);
+    return response.status === 204 ? undefined : response.json();
+  };
+}
+
+/** Starts a fleet file's cluster or, given dir, the one that is kept there. WINDSNAP names a program to use in place of building one. */
+export async function up({ fleet = "", dir }) {
+  const temp = mkdtempSync(join(tmpdir(), "windsnap-pages-"));
+  const program = process.env.WINDSNAP ?? join(temp, "windsnap");
+  if (!process.env.WINDSNAP) execFileSync("go", ["build", "-o", program, "./cmd/windsnap"], { cwd: join(import.meta.dirname, "../.."), stdio: "inherit" });
+  writeFileSync(join(temp, "fleet.toml"), fleet);
+  const folder = dir ?? join(temp, "cluster");
+  const child = spawn(program, ["up", ...(dir ? [] : [join(temp, "fleet.toml")]), "--dir", folder, "--console"], { stdio: ["pipe", "pipe", "inherit"] });
+  const exited = once(child, "exit");
+  const lines = on(createInterface(child.stdout), "line", { close: ["close"] });
+  const readTo = async (pattern) => {
+    for (let text = ""; ; ) {
+      const { value, done } = await lines.next();
+      if (done) throw new Error(`windsnap up ended after:\n${text}`);
+      text += `${value[0]}\n`;
+      if (pattern.test(value[0])) return text;
+    }
+  };
+  const greeting = await readTo(/^Ready/);
+  const hq = /headquarters +(\S+)/.exec(greeting)[1], token = readFileSync(join(folder, "admin/token"), "utf8").trim();
+  return {
+    hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], api: apiOf(hq, token),
+    /** Types a line of the console, such as "overheat 1 3". */
+    async command(line) {
+      child.stdin.write(`${line}\n`);
+      const answer = await readTo(/^(Done|Not done)/);
+      if (answer.includes("Not done")) throw new Error(answer);
+    },
+    async stop() {
+      child.kill("SIGINT");
+      await exited;
+      rmSync(temp, { recursive: true });
+    },
+  };
+}
