@@ -130,15 +130,7 @@ func (n *Node) receiveEntry(from string, body []byte) {
 
 func (n *Node) push(h *held, p Push) {
 	for _, sub := range h.route.subs {
-		n.Mesh.Send(sub.edge, kindPush, true, func(dst []byte) []byte {
-			dst = p.appendHeader(dst)
-			for r, encoded := range sample.Runs(p.Runs) {
-				if slices.Contains(sub.kinds, r.Kind) {
-					dst = append(dst, encoded...)
-				}
-			}
-			return dst
-		})
+		n.Mesh.Send(sub.edge, kindPush, true, func(dst []byte) []byte { return p.append(dst, sub.kinds) })
 	}
 }
 

@@ -2,6 +2,7 @@ package pubsub
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/cut"
 	"github.com/windsnap/windsnap/internal/history"
@@ -56,19 +57,45 @@ type Push struct {
 	Span  sample.Span
 	// Through is as far as there is data. It is short of Span.To in a notice of silence.
 	Through sample.Time
-	Runs    []byte // Only the kinds that the receiving edge reads.
+	// Behind, in a notice, is when the source was last heard, if it was then still sending
+	// older data. Up to there it was late, and not silent.
+	Behind sample.Time
+	Runs   []byte // Only the kinds that the sender takes the receiving edge to read.
+	kinds  []byte
 }
 
 // Silent reports whether p is a notice of silence.
 func (p *Push) Silent() bool { return p.Through < p.Span.To }
 
-func (p *Push) appendHeader(dst []byte) []byte {
-	return appendWords(dst, shardKey(p.Shard), uint64(p.Span.From), uint64(p.Span.To), uint64(p.Through))
+// Has reports whether Runs holds all there is of some kinds. It may not while the
+// sender's routing is older than the receiver's.
+func (p *Push) Has(kinds []sample.KindID) bool {
+	found := 0
+	for i := 0; i < len(p.kinds); i += 2 {
+		if slices.Contains(kinds, sample.KindID(le.Uint16(p.kinds[i:]))) {
+			found++
+		}
+	}
+	return found == len(kinds)
+}
+
+// append appends the push with only some kinds of its runs.
+func (p *Push) append(dst []byte, kinds []sample.KindID) []byte {
+	dst = appendWords(dst, shardKey(p.Shard), uint64(p.Span.From), uint64(p.Span.To), uint64(p.Through), uint64(p.Behind), uint64(2*len(kinds)))
+	for _, kind := range kinds {
+		dst = le.AppendUint16(dst, uint16(kind))
+	}
+	for r, encoded := range sample.Runs(p.Runs) {
+		if slices.Contains(kinds, r.Kind) {
+			dst = append(dst, encoded...)
+		}
+	}
+	return dst
 }
 
 func (n *Node) receivePush(_ string, body []byte) {
 	w := words(body)
-	p := Push{Shard: w.shard(), Span: w.span(), Through: w.time()}
+	p := Push{Shard: w.shard(), Span: w.span(), Through: w.time(), Behind: w.time(), kinds: w.bytes()}
 	p.Runs = w
 	if p.Silent() {
 		n.noteSilence(p)

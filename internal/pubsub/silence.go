@@ -87,6 +87,11 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 	if h.through == 0 && h.skipped == 0 {
 		patience = firstPatience
 	}
+	// A source that stops in the middle of a replay is most likely moving to another edge.
+	replaying := h.through > 0 && sample.At(h.arrived)-h.through > sample.Time(endedAfter+h.rhythm)
+	if replaying {
+		patience = mostLag
+	}
 	switch {
 	case h.quiet > patience || h.skipped > h.through && now.Sub(h.arrived) > patience:
 		wait = h.patience()
@@ -101,11 +106,13 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 		return
 	}
 	notice := Push{Shard: shard, Span: span, Through: n.head(shard, h)}
-	h.skipped = span.To
-	n.Store.Learn(shard, history.Facts{Skipped: sample.Spans{span}})
+	if replaying {
+		notice.Behind = sample.At(h.arrived)
+	}
+	n.noteSkip(h, &notice)
 	n.push(h, notice)
 	for _, standby := range h.route.holders[1:] {
-		n.Mesh.Send(standby, kindPush, false, notice.appendHeader)
+		n.Mesh.Send(standby, kindPush, false, func(dst []byte) []byte { return notice.append(dst, nil) })
 	}
 }
 
@@ -128,7 +135,12 @@ func (n *Node) noteSilence(p Push) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if h := n.held[p.Shard]; h != nil && h.route != nil && p.Span.To > h.skipped {
-		h.skipped = p.Span.To
-		n.Store.Learn(p.Shard, history.Facts{Skipped: sample.Spans{p.Span}})
+		n.noteSkip(h, &p)
 	}
+}
+
+func (n *Node) noteSkip(h *held, notice *Push) {
+	h.skipped = notice.Span.To
+	silent := sample.Span{From: max(notice.Span.From, notice.Behind), To: notice.Span.To}
+	n.Store.Learn(notice.Shard, history.Facts{Skipped: sample.Spans{}.Add(silent)})
 }

@@ -46,6 +46,7 @@ type input struct {
 	cursor sample.Time // All up to here has been fed, or skipped.
 	head   sample.Time // How far the primary last said that the task could go.
 	silent bool
+	late   sample.Span // The source was sending then, but had not got that far.
 }
 
 type skipped struct{ silent, lost sample.Spans }
@@ -96,6 +97,9 @@ func (t *task) judges(key plan.Key) bool {
 // note learns how far the input could go.
 func (in *input) note(p *pubsub.Push) {
 	in.head, in.silent = p.Through, p.Silent()
+	if p.Behind != 0 {
+		in.late = sample.Span{From: p.Through, To: p.Behind}
+	}
 	if in.task.clocked {
 		in.head = p.Span.To
 	}
@@ -109,6 +113,8 @@ func (in *input) take(p *pubsub.Push) {
 	}
 	span := sample.Span{From: in.cursor, To: in.head}
 	switch {
+	case !p.Silent() && !p.Has(in.kinds):
+		return
 	case !p.Silent():
 		in.feed(p.Runs, span)
 	case p.Through > in.cursor:
@@ -136,6 +142,12 @@ func (in *input) feed(runs []byte, span sample.Span) {
 }
 
 func (in *input) skip(kind sample.KindID, span sample.Span, lost bool) {
+	if late := span.Clip(in.late); !lost && !late.Empty() {
+		for _, rest := range (sample.Spans{late}).Holes(span) {
+			in.skip(kind, rest, false)
+		}
+		span, lost = late, true
+	}
 	t, g := in.task, sample.Group{Turbine: in.shard.Turbine, Kind: kind}
 	t.stages.Skip(report.Skip{Group: g, Span: span, Lost: lost})
 	s := t.skips[g]
