@@ -14,7 +14,7 @@ import (
 
 // edgeGCPercent keeps an edge's memory near the size of its history. That is mostly
 // samples, which the collector doesn't scan, so frequent collections cost little.
-const edgeGCPercent = 40
+const edgeGCPercent = 30
 
 func init() {
 	var path string

@@ -81,7 +81,7 @@ func (m *Mesh) call(ctx context.Context, to string, kind Kind, request []byte) (
 	if !p.reachable.Load() {
 		return nil, ErrUnreachable
 	}
-	p.lanes[1].add(kindRequest, true, func(dst []byte) []byte {
+	p.lanes[1].add(kindRequest, Now, func(dst []byte) []byte {
 		return append(append(binary.LittleEndian.AppendUint64(dst, number), byte(kind)), request...)
 	})
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -102,7 +102,7 @@ func (m *Mesh) answer(ctx context.Context, from *peer, request []byte) {
 	if method := m.methods[request[callHeader]]; method != nil {
 		reply = method(ctx, request[callHeader+1:])
 	}
-	from.lanes[1].add(kindReply, true, func(dst []byte) []byte { return append(append(dst, request[:callHeader]...), reply...) })
+	from.lanes[1].add(kindReply, Now, func(dst []byte) []byte { return append(append(dst, request[:callHeader]...), reply...) })
 }
 
 // forget returns the channel of a call that still waits, or nil.

@@ -36,6 +36,7 @@ type lane struct {
 	service string
 	wake    chan struct{}
 	size    atomic.Int64
+	soon    atomic.Bool // It has a message for the next step.
 	wrote   atomic.Bool // Since the last beat.
 
 	mu    sync.Mutex
@@ -43,7 +44,7 @@ type lane struct {
 	conn  net.Conn
 }
 
-func (l *lane) add(kind Kind, hurry bool, write func([]byte) []byte) {
+func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 	l.mu.Lock()
 	l.queue = appendMessage(l.queue, kind, write)
 	size := len(l.queue)
@@ -53,8 +54,13 @@ func (l *lane) add(kind Kind, hurry bool, write func([]byte) []byte) {
 	case size > maxQueue:
 		l.mesh.log.Warn("an edge takes messages too slowly; they will be sent again", "edge", l.peer.name)
 		l.drop(nil)
-	case hurry || size > flushAbove:
+	case pace == Now || size > flushAbove:
 		signal(l.wake)
+	case pace == Soon:
+		l.soon.Store(true)
+		if !l.mesh.stepping.Swap(true) {
+			l.mesh.step.Reset(untilNext(step))
+		}
 	}
 }
 

@@ -23,11 +23,22 @@ import (
 const (
 	// Beat is the time between heartbeats.
 	Beat = 100 * time.Millisecond
+	step = Beat / 4
 	// Silence is counted in beats, so that a machine that was itself paused suspects nobody.
 	deafAfter = 5
 	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
 	deafAtMost  = 15
 	statusEvery = 10
+)
+
+// Pace says when a message leaves. Whatever is queued before it goes with it.
+type Pace int
+
+// The paces. Beats and steps fall at the same times on every edge.
+const (
+	OnBeat Pace = iota
+	Soon        // Within 25 ms.
+	Now
 )
 
 // Kind says what a message or call is. The mesh keeps those below FirstKind.
@@ -60,6 +71,8 @@ type Mesh struct {
 
 	peers      atomic.Pointer[map[string]*peer] // Itself included.
 	generation atomic.Uint64
+	step       *time.Timer
+	stepping   atomic.Bool
 	lastCall   atomic.Uint64
 	work       sync.WaitGroup
 
@@ -87,6 +100,14 @@ func New(self string, boot uint64, net wire.Network, log *slog.Logger) *Mesh {
 	m := &Mesh{self: self, net: net, log: log, status: Status{Boot: boot}, steady: time.Now(), changed: make(chan struct{}, 1)}
 	m.peers.Store(&map[string]*peer{})
 	m.lastCall.Store(boot)
+	m.step = time.AfterFunc(step, func() {
+		m.stepping.Store(false)
+		for _, p := range *m.peers.Load() {
+			if p.lanes[0].soon.Swap(false) {
+				signal(p.lanes[0].wake)
+			}
+		}
+	})
 	return m
 }
 
@@ -119,7 +140,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		told = status
 		for _, p := range *m.peers.Load() {
 			if tell && p.name != m.self {
-				p.lanes[0].add(kindStatus, false, m.appendStatus)
+				p.lanes[0].add(kindStatus, OnBeat, m.appendStatus)
 			}
 			if !p.reachable.Load() && p.missed.Load()%statusEvery == deafAfter {
 				p.reset() // TCP may back off for a long time after the path is back.
@@ -137,9 +158,11 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 // NewBeats returns a ticker that is in step with the clock. When all of a farm's timed
 // work and heartbeats fall together, each machine wakes up less often.
 func NewBeats() *time.Ticker {
-	time.Sleep(time.Until(time.Now().Truncate(Beat).Add(Beat)))
+	time.Sleep(untilNext(Beat))
 	return time.NewTicker(Beat)
 }
+
+func untilNext(d time.Duration) time.Duration { return d - time.Duration(time.Now().UnixNano())%d }
 
 func (m *Mesh) appendStatus(dst []byte) []byte {
 	m.mu.Lock()
@@ -221,16 +244,16 @@ func (p *peer) reset() {
 }
 
 // Send queues a message, which write appends to its argument. It never blocks.
-func (m *Mesh) Send(to string, kind Kind, hurry bool, write func(dst []byte) []byte) {
+func (m *Mesh) Send(to string, kind Kind, pace Pace, write func(dst []byte) []byte) {
 	if p := (*m.peers.Load())[to]; p != nil {
-		p.lanes[0].add(kind, hurry, write)
+		p.lanes[0].add(kind, pace, write)
 	}
 }
 
 // SendRecord is Send for a record.
 func (m *Mesh) SendRecord(to string, kind Kind, record any) {
 	body := report.Marshal(record)
-	m.Send(to, kind, true, func(dst []byte) []byte { return append(dst, body...) })
+	m.Send(to, kind, Now, func(dst []byte) []byte { return append(dst, body...) })
 }
 
 // Generation rises whenever a message may have been lost, before any later one arrives.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -92,7 +93,10 @@ func (n *Node) receiveEntry(from string, body []byte) {
 	w := words(body)
 	stream, count, writer, span := w.next(), w.next(), w.next(), w.span()
 	before, newNote := reasons[w.next()], note{until: w.time(), body: w.bytes()}
-	hurry, now := len(newNote.body) > 0, time.Now()
+	pace, now := mesh.OnBeat, time.Now()
+	if len(newNote.body) > 0 {
+		pace = mesh.Now // Its sender's client waits for each acknowledgement.
+	}
 
 	n.mu.Lock()
 	for len(w) > 0 {
@@ -125,12 +129,12 @@ func (n *Node) receiveEntry(from string, body []byte) {
 		}
 	}
 	n.mu.Unlock()
-	n.Mesh.Send(from, kindAck, hurry, func(dst []byte) []byte { return appendWords(dst, stream, count) })
+	n.Mesh.Send(from, kindAck, pace, func(dst []byte) []byte { return appendWords(dst, stream, count) })
 }
 
 func (n *Node) push(h *held, p Push) {
 	for _, sub := range h.route.subs {
-		n.Mesh.Send(sub.edge, kindPush, true, func(dst []byte) []byte { return p.append(dst, sub.kinds) })
+		n.Mesh.Send(sub.edge, kindPush, mesh.Now, func(dst []byte) []byte { return p.append(dst, sub.kinds) })
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -61,7 +62,7 @@ type target struct {
 	edge   string
 	shards []history.Shard
 	needed bool // It is live, so an acknowledgement waits for it.
-	hurry  bool // Tasks wait for what it gets.
+	pace   mesh.Pace
 	has    int
 }
 
@@ -160,7 +161,9 @@ func (s *session) route(r *Routing) {
 			t := &s.targets[i]
 			t.shards = append(t.shards, shard)
 			t.needed = t.needed || rank < rt.live
-			t.hurry = t.hurry || rank == 0 && len(rt.subs) > 0
+			if rank == 0 {
+				t.pace = max(t.pace, rt.pace)
+			}
 		}
 	}
 }
@@ -229,10 +232,13 @@ func (s *session) send(index int) {
 		component := s.routing.Layout[r.Kind]
 		s.parts[component] = append(s.parts[component], encoded)
 	}
-	closes := slices.ContainsFunc((*s.node.ends.Load())[s.source.Turbine], b.Span.Has)
+	pace := mesh.OnBeat
+	if b.Note != nil || slices.ContainsFunc((*s.node.ends.Load())[s.source.Turbine], b.Span.Has) {
+		pace = mesh.Now
+	}
 	for i := range s.targets {
 		t := &s.targets[i]
-		s.node.Mesh.Send(t.edge, kindEntry, t.hurry || closes || b.Note != nil, func(dst []byte) []byte {
+		s.node.Mesh.Send(t.edge, kindEntry, max(pace, t.pace), func(dst []byte) []byte {
 			dst = appendWords(dst, s.stream, uint64(s.safe+index+1), s.writer, uint64(b.Span.From), uint64(b.Span.To),
 				uint64(slices.Index(reasons[:], b.Before)), uint64(b.NoteUntil))
 			var note []byte

@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -36,6 +37,7 @@ type route struct {
 	live    int // How many of the holders are live.
 	kinds   []sample.KindID
 	subs    []subscription
+	pace    mesh.Pace // Of its batches, on their way to the primary.
 }
 
 // subscription is the kinds of a shard that the tasks on one edge read.
@@ -71,12 +73,24 @@ func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string
 	}
 	for id, w := range s.Watches {
 		rule, cat := s.RuleOf(id)
-		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{}, w.Span, 0)
+		causes, pace := rule.Plan.Causes(cat, s.Farm, plan.Key{}, w.Span, 0), paceOf(&rule.Plan.Condition)
 		for _, g := range causes.Groups(cat) {
-			r.routes[r.Layout.Shard(g)].subscribe(r.Owner(rule.ID, farm.Slot(&rule.Plan.Condition, g.Turbine)), g.Kind)
+			rt := r.routes[r.Layout.Shard(g)]
+			rt.pace = max(rt.pace, pace)
+			rt.subscribe(r.Owner(rule.ID, farm.Slot(&rule.Plan.Condition, g.Turbine)), g.Kind)
 		}
 	}
 	return r
+}
+
+// paceOf lets a rule that takes a second or more to fire have its input 25 ms later,
+// which halves the messages that it costs.
+func paceOf(c *plan.Condition) mesh.Pace {
+	if slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return s.Window >= sample.Second }) ||
+		!slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For < sample.Second }) {
+		return mesh.Soon
+	}
+	return mesh.Now
 }
 
 func shardKey(shard history.Shard) uint64 { return uint64(shard.Turbine)<<16 | uint64(shard.Component) }

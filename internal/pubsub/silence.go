@@ -112,7 +112,7 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 	n.noteSkip(h, &notice)
 	n.push(h, notice)
 	for _, standby := range h.route.holders[1:] {
-		n.Mesh.Send(standby, kindPush, false, func(dst []byte) []byte { return notice.append(dst, nil) })
+		n.Mesh.Send(standby, kindPush, mesh.OnBeat, func(dst []byte) []byte { return notice.append(dst, nil) })
 	}
 }
 
