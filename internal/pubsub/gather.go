@@ -66,7 +66,8 @@ func (n *Node) Gather(ctx context.Context, shard history.Shard, kinds []sample.K
 			request.Spans, missing = append(request.Spans, hull), missing.Hull(hull)
 		}
 		// What a source hasn't sent to its primary, it hasn't sent to anyone.
-		if missing.Empty() || heardPrimary && g.Facts.Through > 0 && missing.From >= g.Facts.Through && g.Facts.Watched.Covers(missing) {
+		sent := max(g.Facts.Through, g.Facts.Heard)
+		if missing.Empty() || heardPrimary && g.Facts.Through > 0 && missing.From >= sent && g.Facts.Watched.Covers(missing) {
 			return g, nil
 		}
 		reply, err := n.read.Call(ctx, edge, request)

@@ -76,7 +76,7 @@ func (n *Node) lacks(r *Routing) []lack {
 		n.mu.Lock()
 		h := n.hold(shard)
 		// Up to a second after it became a holder, batches may have gone only to the others.
-		through := max(h.through, sample.At(h.since)+sample.Second)
+		through := max(h.through, sample.At(h.since)+sample.Second, n.Store.Facts(shard).Heard)
 		n.mu.Unlock()
 		l := lack{Shard: shard}
 		for _, kind := range rt.kinds {
