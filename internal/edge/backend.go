@@ -23,6 +23,8 @@ type backend struct{ *Edge }
 func (b backend) Ready() error {
 	routing := b.node.Routing()
 	switch {
+	case b.ledger.Stalled():
+		return errors.New("this machine can't write to its disk")
 	case !b.led.Load():
 		return errors.New("this machine is out of touch with most of its farm")
 	case routing == nil:

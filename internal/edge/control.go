@@ -86,8 +86,9 @@ func (e *Edge) runControl(ctx context.Context) {
 				e.runner.Waive()
 			}
 		}
-		leader := e.ledger.Leader()
-		e.led.Store(leader != "" && e.ledger.Ready())
+		leader, stalled := e.ledger.Leader(), e.ledger.Stalled()
+		e.led.Store(leader != "" && e.ledger.Ready() && !stalled)
+		e.mesh.SetStalled(stalled)
 		if leader != "" {
 			unled = 0
 		}
@@ -165,7 +166,7 @@ func (e *Edge) proposeView() bool {
 	statuses, seen := e.mesh.Statuses(), map[string]farm.Sighting{}
 	for _, m := range e.ledger.Members() {
 		members = append(members, m.Name)
-		if status, ok := statuses[m.Name]; ok {
+		if status, ok := statuses[m.Name]; ok && !status.Stalled {
 			seen[m.Name] = farm.Sighting{Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since}
 		}
 	}

@@ -217,6 +217,15 @@ func (g *Group) Problem() string {
 	return g.membershipProblem()
 }
 
+// Stalled reports whether this machine's disk fails or hangs. Since it acknowledges
+// nothing, the leader soon stops sending to it, and its Machine falls behind.
+func (g *Group) Stalled() bool {
+	const hung = 8 * time.Second
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.disk.err != nil || !g.disk.since.IsZero() && time.Since(g.disk.since) > hung
+}
+
 // Strain says whether this machine is a poor choice as leader. If so, it leads only
 // while no other will do.
 func (g *Group) Strain(strained bool) {

@@ -59,6 +59,8 @@ type Status struct {
 	Deaf  []string    // The peers that it doesn't hear.
 	// Filled is the farm.Member.Since under which it has got all the history it should hold.
 	Filled sample.Time
+	// Stalled says that it can't follow the ledger, and so should be given no work.
+	Stalled bool
 }
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -136,7 +138,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		}
 		status := m.judge(time.Since(last) > deafAfter*Beat, min(deafAfter+int32(strain/2), deafAtMost))
 		last = time.Now()
-		tell := beat%statusEvery == 0 || status.Filled != told.Filled || !slices.Equal(status.Deaf, told.Deaf)
+		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || !slices.Equal(status.Deaf, told.Deaf)
 		told = status
 		for _, p := range *m.peers.Load() {
 			if tell && p.name != m.self {
@@ -306,6 +308,13 @@ func (m *Mesh) SetFilled(since sample.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Filled = since
+}
+
+// SetStalled sets that part of this edge's status.
+func (m *Mesh) SetStalled(stalled bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Stalled = stalled
 }
 
 // Steady returns when a peer last came or went, or this machine last stood still.

@@ -22,6 +22,7 @@ type expectation struct {
 // expect works out the alerts from the sources' signals, with each rule in one task
 // that never stops and misses nothing.
 func (r *run) expect() {
+	r.expected = nil
 	cat, end := r.model.Catalog(), r.origin+minute
 	for _, e := range r.events {
 		end = max(end, r.origin+e.At+min(e.For, 2*sample.Hour)+minute)

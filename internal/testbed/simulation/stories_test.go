@@ -131,6 +131,22 @@ func TestMachinesFail(t *testing.T) {
 	}
 }
 
+func TestDiskStaysFull(t *testing.T) {
+	for machine := 1; machine <= 3; machine++ {
+		t.Run(fmt.Sprint(machine), func(t *testing.T) {
+			s := everyRule(40 * second)
+			s.add(fault{kind: fullDisk, at: second, length: 75 * second, farm: 1, machine: machine})
+			play(t, s, func(r *run) {
+				r.at(75*second, func() {
+					r.expect()
+					r.alerts = r.list(r.groups[0])
+					allComplete(r)
+				})
+			}, nil)
+		})
+	}
+}
+
 func TestAlertsGoOnWithoutQuorum(t *testing.T) {
 	s := small(rawLimit)
 	s.edges = 4
