@@ -61,8 +61,8 @@ func (b backend) Alert(_ context.Context, id report.AlertID) (web.Alert, error) 
 	if alert := b.replica.State.Alerts[id]; alert != nil {
 		return shown(alert), nil
 	}
-	if alert, ok := b.replica.pending[id]; ok {
-		return alert, nil
+	if pending, ok := b.replica.pending[id]; ok {
+		return pending.Alert, nil
 	}
 	return web.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", web.ErrNotFound, id)
 }
@@ -75,7 +75,7 @@ func (b backend) Alerts(_ context.Context, q web.Query) ([]web.Alert, error) {
 	}
 	var pending []web.Alert
 	for _, alert := range b.replica.pending {
-		pending = append(pending, alert)
+		pending = append(pending, alert.Alert)
 	}
 	b.replica.mu.RUnlock()
 	return q.Select(func(yield func(web.Alert) bool) {

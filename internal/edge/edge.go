@@ -137,7 +137,7 @@ func Start(opts Options) (*Edge, error) {
 	e.replica.replayed()
 
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
-	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes} {
+	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes, e.runAdoptions} {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {

@@ -34,14 +34,14 @@ type replica struct {
 
 	mu sync.RWMutex
 	stored
-	pending map[report.AlertID]web.Alert
+	pending map[report.AlertID]*pending
 	current bool // The log has been replayed, so that changes are news.
 }
 
 func newReplica(farmID int, changed func(farm.Changes), log *slog.Logger) *replica {
 	return &replica{
 		feed: web.NewFeed(), changed: changed, log: log,
-		stored: stored{State: farm.New(farmID)}, pending: map[report.AlertID]web.Alert{},
+		stored: stored{State: farm.New(farmID)}, pending: map[report.AlertID]*pending{},
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *replica) announce(change farm.AlertChange) {
 	} else if len(r.pending) > 0 {
 		id := change.After.ID()
 		if pending, ok := r.pending[id]; ok {
-			before = &pending
+			before = &pending.Alert
 			delete(r.pending, id)
 		}
 	}
@@ -112,36 +112,6 @@ func (r *replica) Restore(data []byte) error {
 	r.mu.Unlock()
 	r.changed(farm.Changes{Routing: true, Cuts: true, Sealing: true})
 	return nil
-}
-
-// showPending announces alerts that the ledger has not committed.
-func (r *replica) showPending(alerts []report.Alert) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, alert := range alerts {
-		id := alert.ID()
-		if _, known := r.pending[id]; !known && r.State.Alerts[id] == nil {
-			r.pending[id] = web.Alert{Alert: alert}
-			r.feed.Publish(nil, r.pending[id])
-		}
-	}
-}
-
-// showPending tells every edge in reach, since a person may be watching any of them.
-func (e *Edge) showPending(alerts []report.Alert) {
-	e.replica.showPending(alerts)
-	for name := range e.mesh.Statuses() {
-		if name != e.name {
-			e.mesh.SendRecord(name, kindPending, alerts)
-		}
-	}
-}
-
-func (e *Edge) receivePending(_ string, body []byte) {
-	var alerts []report.Alert
-	if report.Unmarshal(body, &alerts) == nil {
-		e.replica.showPending(alerts)
-	}
 }
 
 // Read calls f with the ledger's state, which f must not keep or change.

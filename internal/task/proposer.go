@@ -36,6 +36,13 @@ type pending struct {
 	Alert *report.Alert `cbor:",omitempty"` // Set if it rings.
 }
 
+// Shown is an alert that has been announced with its snapshot id pending, and the
+// event with which any edge can commit it.
+type Shown struct {
+	Alert report.Alert
+	Event farm.Event
+}
+
 // ProposerOptions configure a Proposer.
 type ProposerOptions struct {
 	Self string
@@ -44,7 +51,7 @@ type ProposerOptions struct {
 	// Commit returns once the ledger has applied the progress.
 	Commit func(context.Context, *farm.Progress) error
 	// Show announces alerts whose snapshot ids are pending. It is given each again and again.
-	Show func([]report.Alert)
+	Show func([]Shown)
 	Log  *slog.Logger
 }
 
@@ -236,10 +243,10 @@ func (p *Proposer) showLate(ctx context.Context, work *sync.WaitGroup) {
 		default:
 		}
 		if len(shown) > 0 && time.Since(shownAt) > 2*time.Second {
-			var alerts []report.Alert
+			var alerts []Shown
 			for _, e := range shown {
 				if e.Alert != nil {
-					alerts = append(alerts, *e.Alert)
+					alerts = append(alerts, Shown{*e.Alert, e.Event})
 				}
 			}
 			p.opts.Show(alerts)

@@ -162,6 +162,21 @@ func TestAlertsGoOnWithoutQuorum(t *testing.T) {
 	}, allComplete)
 }
 
+func TestShownAlertOutlivesItsMachineAndItsData(t *testing.T) {
+	s := small(rawLimit)
+	s.trip(rawLimit, 1, 0, 10*second)
+	s.events = append(s.events, sim.Event{Type: sim.Death, Farm: 1, At: 12 * second})
+	for machine := 1; machine <= 3; machine++ {
+		s.add(fault{kind: fullDisk, at: 9 * second, length: 50 * second, farm: 1, machine: machine})
+	}
+	s.add(fault{kind: powerOff, at: 13 * second, length: never, farm: 1, machine: 1}, fault{kind: kill, at: 13 * second, length: second, farm: 1, machine: 2})
+	play(t, s, nil, func(r *run) {
+		if len(r.alerts) != 3 {
+			r.Errorf("%d alerts are left of 3", len(r.alerts))
+		}
+	})
+}
+
 func TestLosingCopies(t *testing.T) {
 	everything := rule{"everything", "read nacelle temp | alert if above 70 | snapshot everything from whole farm", rawLimit.anomaly}
 	twoDeaths := func(apart sample.Time) *script {

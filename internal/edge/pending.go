@@ -1,0 +1,87 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/task"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// adoptAfter is how many seconds with a leader an alert's own edge gets to commit it.
+const adoptAfter = 3
+
+// pending is an alert that is shown here, and that the ledger has not committed.
+type pending struct {
+	web.Alert
+	event  farm.Event
+	waited int // Seconds.
+}
+
+// showPending announces alerts that the ledger has not committed.
+func (r *replica) showPending(alerts []task.Shown) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, shown := range alerts {
+		if id := shown.Alert.ID(); r.pending[id] == nil && r.State.Alerts[id] == nil {
+			r.pending[id] = &pending{Alert: web.Alert{Alert: shown.Alert}, event: shown.Event}
+			r.feed.Publish(nil, r.pending[id].Alert)
+		}
+	}
+}
+
+// showPending tells every edge in reach, since a person may be watching any of them.
+func (e *Edge) showPending(alerts []task.Shown) {
+	e.replica.showPending(alerts)
+	for name := range e.mesh.Statuses() {
+		if name != e.name {
+			e.mesh.SendRecord(name, kindPending, alerts)
+		}
+	}
+}
+
+func (e *Edge) receivePending(_ string, body []byte) {
+	var alerts []task.Shown
+	if report.Unmarshal(body, &alerts) == nil {
+		e.replica.showPending(alerts)
+	}
+}
+
+// runAdoptions commits the alerts that stay pending although the farm has a leader. The
+// edge that raised them may be gone for good, and with it the data to raise them again.
+func (e *Edge) runAdoptions(ctx context.Context) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if !e.led.Load() {
+			continue
+		}
+		progress := &farm.Progress{Edge: e.name, Events: e.replica.orphans()}
+		for len(progress.Events) > 0 && e.Commit(ctx, farm.Command{Progress: progress}) != nil && ctx.Err() == nil {
+			time.Sleep(time.Second)
+		}
+	}
+}
+
+// orphans counts a second against each pending alert, and returns the events of those
+// whose time is now up.
+func (r *replica) orphans() (events []farm.Event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.pending {
+		if p.waited++; p.waited == adoptAfter {
+			events = append(events, p.event)
+		}
+	}
+	slices.SortFunc(events, func(a, b farm.Event) int { return cmp.Compare(a.Time, b.Time) })
+	return events
+}
