@@ -144,6 +144,10 @@ type AlertSearch struct {
 	Limit                  int // Zero for all.
 }
 
+func (s AlertSearch) search(more ...any) url.Values {
+	return s.query(append(more, "since", s.Since, "until", s.Until, "state", s.State, "active", s.Active, "acked", s.Acked, "shelved", s.Shelved)...)
+}
+
 // Alerts searches, and returns the newest first.
 func (a *API) Alerts(ctx context.Context, s AlertSearch) ([]api.Alert, error) {
 	alerts := []api.Alert{}
@@ -152,8 +156,7 @@ func (a *API) Alerts(ctx context.Context, s AlertSearch) ([]api.Alert, error) {
 		if s.Limit > 0 {
 			size = min(size, s.Limit-len(alerts))
 		}
-		page, err := apiGet[api.AlertPage](ctx, a, "/alerts", s.query("since", s.Since, "until", s.Until, "state", s.State,
-			"active", s.Active, "acked", s.Acked, "shelved", s.Shelved, "limit", size, "page", next))
+		page, err := apiGet[api.AlertPage](ctx, a, "/alerts", s.search("limit", size, "page", next))
 		if err != nil {
 			return nil, err
 		}

@@ -30,12 +30,16 @@ type SampleRequest struct {
 
 // OpenSamples returns a download as it is sent, in the format "jsonl" or "binary".
 func (a *API) OpenSamples(ctx context.Context, r SampleRequest, format string) (io.ReadCloser, error) {
+	return a.getSamples(ctx, r, "/samples", "format", format)
+}
+
+func (a *API) getSamples(ctx context.Context, r SampleRequest, route string, more ...any) (io.ReadCloser, error) {
 	path := "/alerts/" + url.PathEscape(r.Alert)
 	if r.Alert == "" {
 		path = "/snapshots/" + url.PathEscape(r.Snapshot)
 	}
-	return a.Get(ctx, path+"/samples", apiQuery("format", format, "revision", r.Revision, "stream", r.Streams,
-		"farm", r.Farms, "turbine", r.Turbines, "kind", r.Kinds, "component", r.Components, "only", r.Only))
+	return a.Get(ctx, path+route, apiQuery(append(more, "revision", r.Revision, "stream", r.Streams,
+		"farm", r.Farms, "turbine", r.Turbines, "kind", r.Kinds, "component", r.Components, "only", r.Only)...))
 }
 
 // Download opens a download. The caller closes it.

@@ -2,11 +2,13 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/export"
 	"github.com/windsnap/windsnap/internal/replay"
 )
 
@@ -15,10 +17,11 @@ func init() {
 	var sensors string
 	cmd := &cobra.Command{
 		Use:   "replay RULEFILE RECORDING",
-		Short: "Run rules over a recorded CSV file, and list the alerts",
+		Short: "Run rules over a recorded CSV file or an export, and list the alerts",
 		Long: "Run the rules in RULEFILE over RECORDING with the engine's own stages, and list the alerts.\n" +
 			"A recording is a CSV file, gzipped or not, with a column of times and a column for each sensor.\n" +
-			"Its headers are the sensors' names. Either file may be -, for standard input.",
+			"Its headers are the sensors' names. Either file may be -, for standard input.\n" +
+			"RECORDING may also be a snapshot from \"windsnap export\", in any format, zipped or not.",
 		Example: "  echo 'read GenPwr | alert if below 1000' | windsnap replay - grid_loss.csv",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -31,6 +34,18 @@ func init() {
 			for i, file := range []*replay.File{&job.Rules, &job.Samples} {
 				if *file = (replay.File{Reader: os.Stdin, Name: "standard input"}); args[i] == "-" {
 					continue
+				}
+				if file == &job.Samples {
+					e, err := export.Open(args[i])
+					if err == nil {
+						defer e.Close()
+						if job.Fleet, err = e.Catalog(); err == nil {
+							job.Source, err = e.Source(job.Fleet, job.Notes)
+						}
+					}
+					if err != nil && !errors.Is(err, export.ErrNotExport) {
+						return fmt.Errorf("%s: %w", args[i], err)
+					}
 				}
 				f, err := os.Open(args[i])
 				if err != nil {

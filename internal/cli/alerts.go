@@ -128,27 +128,50 @@ func status(a *api.Alert) string {
 	return words
 }
 
+// searchFlags is filterFlags for alerts that are past.
+type searchFlags struct {
+	filterFlags
+	since, until, state string
+	active, unacked     bool
+}
+
+func (f *searchFlags) attach(cmd *cobra.Command) {
+	f.filterFlags.attach(cmd)
+	cmd.Flags().StringVar(&f.since, "since", "", "only after this `time`, or this long ago: 8h, 7d")
+	cmd.Flags().StringVar(&f.until, "until", "", "only up to this `time`, or this long ago")
+	cmd.Flags().StringVar(&f.state, "state", "", "only those whose snapshot is pending, collecting, partial or complete")
+	cmd.Flags().BoolVar(&f.active, "active", false, "only those that have not cleared")
+	cmd.Flags().BoolVar(&f.unacked, "unacked", false, "only those that nobody has acknowledged")
+}
+
+func (f *searchFlags) search(s *Session) (search client.AlertSearch, err error) {
+	search.State = f.state
+	if search.AlertFilter, err = f.filter(s); err != nil {
+		return search, err
+	}
+	if search.Since, err = parseTime("since", f.since, time.Now(), -1); err != nil {
+		return search, err
+	}
+	if search.Until, err = parseTime("until", f.until, time.Now(), -1); err != nil {
+		return search, err
+	}
+	if s.cmd.Flags().Changed("active") {
+		search.Active = &f.active
+	}
+	if s.cmd.Flags().Changed("unacked") {
+		search.Acked = new(!f.unacked)
+	}
+	return search, nil
+}
+
 func alertsList() *cobra.Command {
-	var f filterFlags
-	var search client.AlertSearch
-	var since, until string
-	var active, unacked, each bool
+	var f searchFlags
+	var each bool
 	var limit int
-	cmd := Command("list", "List alerts, newest first; a flood is one row", cobra.NoArgs, func(s *Session) (err error) {
-		if search.AlertFilter, err = f.filter(s); err != nil {
+	cmd := Command("list", "List alerts, newest first; a flood is one row", cobra.NoArgs, func(s *Session) error {
+		search, err := f.search(s)
+		if err != nil {
 			return err
-		}
-		if search.Since, err = parseTime("since", since, time.Now(), -1); err != nil {
-			return err
-		}
-		if search.Until, err = parseTime("until", until, time.Now(), -1); err != nil {
-			return err
-		}
-		if s.cmd.Flags().Changed("active") {
-			search.Active = &active
-		}
-		if s.cmd.Flags().Changed("unacked") {
-			search.Acked = new(!unacked)
 		}
 		if limit < 1 {
 			return errors.New("--limit must be 1 or more")
@@ -182,11 +205,6 @@ func alertsList() *cobra.Command {
 		})
 	})
 	f.attach(cmd)
-	cmd.Flags().StringVar(&since, "since", "", "only after this `time`, or this long ago: 8h, 7d")
-	cmd.Flags().StringVar(&until, "until", "", "only up to this `time`, or this long ago")
-	cmd.Flags().StringVar(&search.State, "state", "", "only those whose snapshot is pending, collecting, partial or complete")
-	cmd.Flags().BoolVar(&active, "active", false, "only those that have not cleared")
-	cmd.Flags().BoolVar(&unacked, "unacked", false, "only those that nobody has acknowledged")
 	cmd.Flags().BoolVar(&each, "each", false, "give each alert of a flood its own row")
 	cmd.Flags().IntVar(&limit, "limit", 50, "the most rows to show")
 	return cmd

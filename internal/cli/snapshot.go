@@ -184,54 +184,75 @@ func reviewWords(r *api.Review) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s (%s, %s): %s", words, r.By, when(r.At), r.Note), ": ")
 }
 
+// sampleFlags chooses samples, and the file for them.
+type sampleFlags struct {
+	client.SampleRequest
+	path string
+	wait bool
+}
+
+func (f *sampleFlags) attach(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVarP(&f.path, "output", "o", "", "the `file` to write, or - for standard output (default: named after the id)")
+	flags.BoolVar(&f.wait, "wait", false, "wait until it is saved")
+	flags.IntVar(&f.Revision, "revision", 0, "an earlier revision of the alert's record")
+	flags.IntSliceVar(&f.Farms, "farm", nil, "only these farms")
+	flags.IntSliceVar(&f.Turbines, "turbine", nil, "only these turbines")
+	flags.StringSliceVar(&f.Kinds, "kind", nil, "only these kinds of sensor, such as \"rotor speed\"")
+	flags.StringSliceVar(&f.Components, "component", nil, "only these components, such as gearbox")
+	flags.StringSliceVar(&f.Streams, "stream", nil, "only these streams, such as farm3.turbine41.kind7.sensor2")
+	flags.StringVar(&f.Only, "only", "", "raw or derived")
+}
+
+// find sets the alert or the snapshot, and returns its state.
+func (f *sampleFlags) find(s *Session) (state string, err error) {
+	if f.Alert, f.Snapshot, err = s.target(f.wait); err != nil {
+		return "", err
+	}
+	if f.Snapshot != "" && f.Revision != 0 {
+		return "", errRevision
+	}
+	return s.state(f.Alert, f.Snapshot, f.Revision)
+}
+
 func snapshotDownload() *cobra.Command {
-	var req client.SampleRequest
-	var path, format string
-	var wait bool
-	cmd := Command("download (ALERT | SNAPSHOT | latest)", "Save every sample, with its sequence number, time and causes", cobra.ExactArgs(1), func(s *Session) (err error) {
-		if req.Alert, req.Snapshot, err = s.target(wait); err != nil {
-			return err
+	var f sampleFlags
+	var format string
+	cmd := Command("download (ALERT | SNAPSHOT | latest)", "Save every sample, with its sequence number, time and causes", cobra.ExactArgs(1), func(s *Session) error {
+		ext := strings.ToLower(filepath.Ext(f.path))
+		if slices.Contains([]string{".csv", ".parquet", ".cfg", ".xlsx", ".zip"}, ext) {
+			return fmt.Errorf("a download is JSON lines or binary, and not %s: name the file .jsonl or .wsnp, or use \"windsnap export\"", ext)
 		}
-		if req.Snapshot != "" && req.Revision != 0 {
-			return errRevision
-		}
-		if filepath.Ext(path) == ".wsnp" {
+		if ext == ".wsnp" {
 			format = cmp.Or(format, "binary")
 		}
 		format = cmp.Or(format, "jsonl")
-		path = cmp.Or(path, filepath.Base(req.Alert+req.Snapshot)+map[string]string{"jsonl": ".jsonl", "binary": ".wsnp"}[format])
-		if ext := strings.ToLower(filepath.Ext(path)); slices.Contains([]string{".csv", ".parquet", ".cfg", ".xlsx"}, ext) {
-			return fmt.Errorf("a download is JSON lines or binary, and not %s: name the file .jsonl or .wsnp", ext)
-		}
-		saved, err := s.state(req.Alert, req.Snapshot, req.Revision)
+		state, err := f.find(s)
 		if err != nil {
 			return err
 		}
-		body, err := s.OpenSamples(s.Ctx, req, format)
+		body, err := s.OpenSamples(s.Ctx, f.SampleRequest, format)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		written, err := s.save(path, body)
-		if err == nil && saved == api.Complete {
-			s.note("Wrote %s to %s. The snapshot is complete.", size(written), path)
-		} else if err == nil {
-			s.note("Wrote %s to %s. The snapshot is %s: the manifest at the start of the file lists what is missing.", size(written), path, saved)
-		}
-		return err
+		path := cmp.Or(f.path, filepath.Base(f.Alert+f.Snapshot)+map[string]string{"jsonl": ".jsonl", "binary": ".wsnp"}[format])
+		return s.saveSamples(path, body, state, "the manifest at the start of the file")
 	})
-	flags := cmd.Flags()
-	flags.StringVarP(&path, "output", "o", "", "the `file` to write, or - for standard output (default: named after the id)")
-	flags.StringVar(&format, "format", "", "jsonl, or binary, which is some 50 times smaller (default jsonl)")
-	flags.BoolVar(&wait, "wait", false, "wait until it is saved")
-	flags.IntVar(&req.Revision, "revision", 0, "an earlier revision of the alert's record")
-	flags.IntSliceVar(&req.Farms, "farm", nil, "only these farms")
-	flags.IntSliceVar(&req.Turbines, "turbine", nil, "only these turbines")
-	flags.StringSliceVar(&req.Kinds, "kind", nil, "only these kinds of sensor, such as \"active power\"")
-	flags.StringSliceVar(&req.Components, "component", nil, "only these components, such as gearbox")
-	flags.StringSliceVar(&req.Streams, "stream", nil, "only these streams, such as farm3.turbine41.kind7.sensor2")
-	flags.StringVar(&req.Only, "only", "", "raw or derived")
+	f.attach(cmd)
+	cmd.Flags().StringVar(&format, "format", "", "jsonl, or binary, which is some 50 times smaller (default jsonl)")
 	return cmd
+}
+
+// saveSamples saves a file, and says whether its snapshot is complete or else where the gaps are listed.
+func (s *Session) saveSamples(path string, from io.Reader, state, list string) error {
+	written, err := s.save(path, from)
+	if err == nil && state == api.Complete {
+		s.note("Wrote %s to %s. The snapshot is complete.", size(written), path)
+	} else if err == nil {
+		s.note("Wrote %s to %s. The snapshot is %s: %s lists what is missing.", size(written), path, state, list)
+	}
+	return err
 }
 
 // save writes a file under its name only once it is whole. It writes straight to

@@ -18,7 +18,7 @@ type csvSource struct {
 }
 
 func (s *csvSource) Describe() Description {
-	return Description{s.file.Catalog, recording.Farm, s.file.Start, s.file.Absolute}
+	return Description{Catalog: s.file.Catalog, Farm: recording.Farm, Start: s.file.Start, Absolute: s.file.Absolute}
 }
 
 func (s *csvSource) Select(groups []sample.Group) {

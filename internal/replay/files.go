@@ -30,6 +30,7 @@ type File struct {
 // Job is a replay of a file of rules over a file of samples.
 type Job struct {
 	Rules, Samples File
+	Source         Source // If set, it gives the samples, and Samples only their name.
 	Fleet          *catalog.Catalog
 	Table          table.Options
 	JSON           bool
@@ -90,6 +91,9 @@ func (j *Job) Run(ctx context.Context) error {
 }
 
 func (j *Job) open(in io.Reader) (Source, error) {
+	if j.Source != nil {
+		return j.Source, nil
+	}
 	r, err := recording.Open(in, j.Fleet, j.Table)
 	if err != nil {
 		return nil, err

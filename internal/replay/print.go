@@ -101,7 +101,7 @@ func (p *Printer) about(key plan.Key) string {
 	case key.Turbine == 0:
 		return "the farm"
 	}
-	turbine, alone := fmt.Sprint("turbine ", key.Turbine), len(cat.Farm(p.Source.Farm).Turbines) == 1
+	turbine, alone := fmt.Sprint("turbine ", key.Turbine), !p.Source.NameTurbines
 	switch {
 	case key.Sensor == 0 && alone:
 		return "the turbine"

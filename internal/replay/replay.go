@@ -36,6 +36,8 @@ type Description struct {
 	Farm     int
 	Start    sample.Time // No sample is earlier.
 	Absolute bool        // Times count from the Unix epoch.
+	// NameTurbines says that the turbines are real ones, and so worth naming even if there is one.
+	NameTurbines bool
 }
 
 // Stretch is all of a source after the stretch before, up to Through.

@@ -30,7 +30,7 @@ func Check(rule lang.Source, recorded, fleet *catalog.Catalog) lang.Result {
 		}
 	}
 	for _, list := range needs {
-		list = slices.DeleteFunc(slices.Clone(list), func(s plan.Sensors) bool { return !slices.Contains(recorded.Models[0].Kinds, s.Kind) })
+		list = slices.DeleteFunc(slices.Clone(list), func(s plan.Sensors) bool { return !slices.Contains(recorded.InUse(), s.Kind) })
 		if len(list) == 0 || slices.ContainsFunc(list, func(s plan.Sensors) bool {
 			k := &recorded.Kinds[s.Kind]
 			return k.Unit != fleet.Kinds[s.Kind].Unit || s.Only != nil && s.Only[len(s.Only)-1] >= k.Count

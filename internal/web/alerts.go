@@ -128,12 +128,18 @@ func (p *params) filter() Query {
 	}
 }
 
-func (s *Server) listAlerts(c *call) (any, error) {
-	p := c.params()
+// search reads the parameters of a search, apart from its paging.
+func (p *params) search() Query {
 	q := p.filter()
 	q.Since, q.Until = p.time("since"), p.time("until")
 	q.State = p.choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
 	q.Active, q.Acked, q.Shelved = p.flag("active"), p.flag("acked"), p.flag("shelved")
+	return q
+}
+
+func (s *Server) listAlerts(c *call) (any, error) {
+	p := c.params()
+	q := p.search()
 	limit := cmp.Or(p.number("limit", maxPage), 100)
 	if page := p.text("page"); page != "" {
 		if _, err := fmt.Sscanf(page, "%d.%x", &q.Before.Time, &q.Before.ID); err != nil {

@@ -68,8 +68,7 @@ func (s *Server) download(c *call, p *params, name string, open func(*api.Manife
 	if d.binary {
 		kind, extension = "application/octet-stream", "wsnp"
 	}
-	c.w.Header().Set("Content-Type", kind)
-	c.w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name+"."+extension))
+	c.attach(kind, name+"."+extension)
 	if d.binary {
 		if _, err := d.Write([]byte(api.Magic)); err != nil {
 			return err

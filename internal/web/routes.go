@@ -65,6 +65,9 @@ func (s *Server) routes() []Route {
 		s.v1("GET /alerts/{alert}/extremes", api.Viewer, s.extremes),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.showSnapshot),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.stream(s.snapshotSamples)},
+		{"GET " + api.Prefix + "/alerts/{alert}/export", api.Viewer, s.stream(s.exportAlert)},
+		{"GET " + api.Prefix + "/snapshots/{snapshot}/export", api.Viewer, s.stream(s.exportSnapshot)},
+		{"GET " + api.Prefix + "/alerts.csv", api.Viewer, s.stream(s.exportAlerts)},
 		s.v1("PATCH /snapshots/{snapshot}/review", api.Operator, s.atHQ(s.review)),
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),

@@ -53,8 +53,8 @@ type Server struct {
 	unshared  unsharedSessions
 	lastAudit atomic.Int64
 
-	hashing, editing, surveying, downloading, listening gate
-	decoders                                            chan struct{} // Holds a token for each group being decoded.
+	hashing, editing, surveying, downloading, exporting, listening gate
+	decoders                                                       chan struct{} // Holds a token for each group being decoded.
 }
 
 // Start serves the API until Close. Beyond loopback it serves only TLS.
@@ -70,6 +70,7 @@ func Start(o Options) (*Server, error) {
 		hashing:     newGate("sign-ins", 1, 64),
 		editing:     newGate("changes", 1, 1024),
 		surveying:   newGate("snapshot checks", 2*decoderCount(), 1024),
+		exporting:   newGate("exports", 4, 256),
 		downloading: newGate("downloads", 32, 1024),
 		decoders:    make(chan struct{}, decoderCount()),
 		listening:   newGate("live feeds", 1024, 0),

@@ -1,0 +1,162 @@
+// Package export writes a snapshot as a zip for other tools, and reads one back to
+// verify or replay it. docs/exports.md describes the files.
+//
+// Every export holds each sample exactly, in Parquet, and a manifest with what is
+// missing and the checksum of every file. CSV and COMTRADE files are views: they follow
+// from those two alone, so Verify makes them again and compares. Their bytes are
+// therefore part of the format, and changing them needs a new Version.
+//
+// Memory grows with the number of streams, and not with the number of samples.
+package export
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/report"
+)
+
+// The formats.
+const (
+	CSV      = "csv"
+	Excel    = "excel"
+	Parquet  = "parquet"
+	COMTRADE = "comtrade"
+)
+
+// views has, for each format, what it adds to a table's exact samples. A view returns
+// what it had to change, in plain words.
+var views = map[string]func(*bundle, *sheet) (changes []string){
+	CSV: writeCSV, Excel: writeCSV, COMTRADE: writeCOMTRADE,
+	Parquet: func(*bundle, *sheet) []string { return nil },
+}
+
+// Formats lists the formats.
+func Formats() []string { return []string{CSV, Excel, Parquet, COMTRADE} }
+
+// Options chooses how an export is written.
+type Options struct {
+	Format       string `json:"format"`
+	DecimalComma bool   `json:"decimal_comma,omitempty"` // With semicolons between the cells.
+}
+
+// Job is one export.
+type Job struct {
+	Options
+	Status  api.Manifest // It describes Picture.
+	Picture *picture.Picture
+	Streams []picture.StreamID // Some or all of Picture's, in its order.
+	// Cores holds a token for each table being made. Jobs share it, to leave the
+	// machine's other cores free.
+	Cores chan struct{}
+}
+
+// Name is a name for the zip. It gives the state, unless that is complete.
+func (j *Job) Name() string {
+	m := Manifest{Manifest: j.Status}
+	if state := m.state(); state != api.Complete {
+		return fmt.Sprintf("%s-%s-%s.zip", m.id(), state, j.Format)
+	}
+	return fmt.Sprintf("%s-%s.zip", m.id(), j.Format)
+}
+
+// Write writes the zip. After an error, what it wrote does not open as one.
+func (j *Job) Write(ctx context.Context, w io.Writer) error {
+	m := &Manifest{Version: Version, Options: j.Options, Manifest: j.Status, Tables: layOut(j.Picture, j.Streams)}
+	if m.State = m.state(); j.Picture.Rule != nil {
+		m.Plan = report.Marshal(&j.Picture.Rule.Plan)
+	}
+	out, gaps := newArchive(w, m), indexGaps(m)
+
+	front := &bundle{}
+	front.text(readmeFile, func(w io.Writer) { writeReadme(w, m) })
+	if len(m.contents().Missing) > 0 {
+		front.text(missingFile, func(w io.Writer) { writeMissing(w, m) })
+	}
+	if err := front.json(catalogFile, j.Picture.Catalog); err != nil {
+		return err
+	}
+	if err := out.add(front); err != nil {
+		return err
+	}
+	err := inOrder(ctx, j.Cores, len(m.Tables), func(i int) (*bundle, error) {
+		s, b := newSheet(m, &m.Tables[i], gaps), &bundle{}
+		if err := s.load(j.Picture); err != nil {
+			return nil, err
+		}
+		s.Changes = views[j.Format](b, s)
+		return b, writeParquet(b, s)
+	}, out.add)
+	if err != nil {
+		return err
+	}
+	back := &bundle{}
+	back.text(streamsFile, func(w io.Writer) { writeStreams(w, m, gaps) })
+	if err := out.add(back); err != nil {
+		return err
+	}
+	last := &bundle{}
+	if err := last.json(manifestFile, m); err != nil {
+		return err
+	}
+	if err := out.add(last); err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+func (b *bundle) json(name string, v any) error {
+	data, err := json.MarshalIndent(v, "", "\t")
+	b.text(name, func(w io.Writer) { _, _ = w.Write(append(data, '\n')) })
+	return err
+}
+
+// mostAhead bounds the tables that one export has in memory.
+const mostAhead = 8
+
+// inOrder does n pieces of work a few at a time, each with a token of cores, and uses
+// their results in order. No token is held while a result waits.
+func inOrder[T any](ctx context.Context, cores chan struct{}, n int, work func(i int) (T, error), use func(T) error) error {
+	type result struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	var ahead []chan result
+	for next := 0; next < n || len(ahead) > 0; ahead = slices.Delete(ahead, 0, 1) {
+		for ; next < n && len(ahead) < min(mostAhead, 2*cap(cores)); next++ {
+			i, done := next, make(chan result, 1)
+			ahead = append(ahead, done)
+			running.Go(func() {
+				var r result
+				select {
+				case cores <- struct{}{}:
+					if r.err = ctx.Err(); r.err == nil {
+						r.value, r.err = work(i)
+					}
+					<-cores
+				case <-ctx.Done():
+					r.err = ctx.Err()
+				}
+				done <- r
+			})
+		}
+		r := <-ahead[0]
+		if r.err != nil {
+			return r.err
+		}
+		if err := use(r.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

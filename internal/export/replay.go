@@ -1,0 +1,134 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/replay"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// source is the raw streams of the alert's farm. It holds those that the rules read in memory.
+type source struct {
+	*Export
+	farm   int
+	cat    *catalog.Catalog
+	span   sample.Span
+	groups map[sample.Group]sample.Span
+	wanted []sample.Group
+	done   bool
+}
+
+// Source returns the export for replay, given its Catalog, and tells notes what a
+// rule will not see. Its catalogue has only the turbines and kinds that were exported.
+func (e *Export) Source(fleet *catalog.Catalog, notes io.Writer) (replay.Source, error) {
+	s := &source{Export: e, farm: e.alert().Farm, groups: map[sample.Group]sample.Span{}}
+	lacking, others := 0, false
+	for _, table := range e.Tables {
+		for _, stream := range table.Streams {
+			others = others || stream.ID.Farm != s.farm
+			if group, ok := s.group(&stream); ok {
+				if _, seen := s.groups[group]; !seen {
+					lacking += fleet.Kinds[group.Kind].Count
+				}
+				s.groups[group], s.span, lacking = spanOf(stream.Span), s.span.Hull(spanOf(stream.Span)), lacking-1
+			}
+		}
+	}
+	if len(s.groups) == 0 {
+		return nil, errors.New("the export has no raw streams of the alert's farm")
+	}
+	fmt.Fprintln(notes, e.Status())
+	if others {
+		fmt.Fprintf(notes, "Only the streams of farm %d are replayed.\n", s.farm)
+	}
+	if lacking > 0 {
+		fmt.Fprintln(notes, "Some kinds have only some of their sensors here. The others count as silent.")
+	}
+	s.cat = s.trim(fleet)
+	return s, nil
+}
+
+func (s *source) group(stream *Stream) (sample.Group, bool) {
+	return idOf(stream.ID).Place().Group, stream.ID.Step == 0 && stream.ID.Farm == s.farm
+}
+
+func (s *source) trim(fleet *catalog.Catalog) *catalog.Catalog {
+	kinds := map[int][]sample.KindID{}
+	for g := range s.groups {
+		kinds[g.Turbine] = append(kinds[g.Turbine], g.Kind)
+	}
+	cat, farm := &catalog.Catalog{Version: fleet.Version, Kinds: fleet.Kinds}, catalog.Farm{ID: s.farm, Name: fleet.Farm(s.farm).Name}
+	for _, id := range slices.Sorted(maps.Keys(kinds)) {
+		t := *fleet.Farm(s.farm).Turbine(id)
+		slices.Sort(kinds[id])
+		model := catalog.Model{Name: fleet.Models[t.Model].Name, Kinds: kinds[id]}
+		if t.Model = slices.IndexFunc(cat.Models, func(m catalog.Model) bool { return slices.Equal(m.Kinds, model.Kinds) }); t.Model < 0 {
+			t.Model, cat.Models = len(cat.Models), append(cat.Models, model)
+		}
+		t.Neighbours = slices.DeleteFunc(slices.Clone(t.Neighbours), func(n int) bool { return kinds[n] == nil })
+		farm.Turbines = append(farm.Turbines, t)
+	}
+	cat.Farms = []catalog.Farm{farm}
+	return cat
+}
+
+func (s *source) Describe() replay.Description {
+	return replay.Description{Catalog: s.cat, Farm: s.farm, Start: s.span.From + 1, Absolute: true, NameTurbines: true}
+}
+
+func (s *source) Select(groups []sample.Group) { s.wanted = groups }
+
+func (s *source) Locate(sample.Time) (row, line int) { return 0, 0 }
+
+func (s *source) Next() (*replay.Stretch, error) {
+	if s.done {
+		return nil, io.EOF
+	}
+	s.done = true
+	out, lost := &replay.Stretch{Through: s.span.To}, map[sample.Group]sample.Spans{}
+	for _, g := range s.wanted {
+		lost[g] = s.lost(g)
+		for _, span := range lost[g] {
+			out.Skips = append(out.Skips, report.Skip{Group: g, Span: span, Lost: true})
+		}
+	}
+	wanted := func(stream Stream) bool {
+		group, raw := s.group(&stream)
+		_, read := lost[group]
+		return raw && read
+	}
+	for i := range s.Tables {
+		if !slices.ContainsFunc(s.Tables[i].Streams, wanted) {
+			continue
+		}
+		sheet, err := s.sheet(&s.Tables[i])
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range sheet.tracks {
+			for i := 0; i < len(t.runs) && wanted(*t.Stream); i++ {
+				out.Runs = append(out.Runs, replay.Run{Turbine: t.ID.Turbine, Run: t.runs[i]})
+			}
+		}
+	}
+	return out, nil
+}
+
+// lost is when a group may have sent samples that the export lacks. That is not silence.
+func (s *source) lost(g sample.Group) sample.Spans {
+	spans := sample.Spans{s.groups[g]}.Holes(sample.Span{From: s.span.From, To: sample.Forever})
+	for _, m := range s.gaps[api.Stream{Farm: s.farm, Key: api.Key{Turbine: g.Turbine, Kind: int(g.Kind)}}] {
+		if m.Count == s.cat.Kinds[g.Kind].Count && m.Reason != string(report.SourceSilent) && m.Reason != string(picture.SourceRestarted) {
+			spans = spans.Add(spanOf(m.Span))
+		}
+	}
+	return spans
+}

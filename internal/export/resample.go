@@ -1,0 +1,135 @@
+package export
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// grid is the evenly spaced instants of a COMTRADE record.
+type grid struct {
+	start, step sample.Time
+	rows        int
+}
+
+func (g grid) hz() string { return strconv.FormatFloat(1/g.step.Seconds(), 'f', -1, 64) }
+
+// gridOf covers a sheet's span at the spacing and phase of its fastest stream, so that
+// streams which are sampled together and evenly need no resampling.
+func gridOf(s *sheet) grid {
+	var span sample.Span
+	var g grid
+	most := 0
+	for i := range s.tracks {
+		t := &s.tracks[i]
+		span, most = span.Hull(spanOf(t.Span)), max(most, t.Samples)
+		if first, step := t.spacing(); step > 0 && (g.step == 0 || step < g.step) {
+			g.start, g.step = first, step
+		} else if g.start == 0 {
+			g.start = first
+		}
+	}
+	switch {
+	case s.Hz == 0: // Steps and changes of value may be far apart.
+		g.step = min(cmp.Or(g.step, plan.Tick), plan.Tick)
+	case g.step == 0:
+		g.step = sample.Time(float64(sample.Second) / s.Hz)
+	}
+	g.step = max(g.step, 1+span.Len()/sample.Time(max(1<<20, 4*most))) // A short burst must not fill a disk.
+	g.start = cmp.Or(g.start, span.To)
+	g.start -= (g.start - span.From - 1) / g.step * g.step
+	g.rows = int((span.To-g.start)/g.step) + 1
+	return g
+}
+
+// spacing returns the time of the first sample, and the median time between two. Either may be zero.
+func (t *track) spacing() (first, median sample.Time) {
+	c := t.cursor()
+	if !c.nextNew() {
+		return 0, 0
+	}
+	first = c.Time
+	spacings := make([]sample.Time, 0, t.Samples)
+	for last := first; c.nextNew(); last = c.Time {
+		spacings = append(spacings, c.Time-last)
+	}
+	if len(spacings) < 2 {
+		return first, 0
+	}
+	slices.Sort(spacings)
+	return first, spacings[(len(spacings)-1)/2]
+}
+
+// tally counts how a record differs from the exact samples.
+type tally struct {
+	moved, held, dropped, rounded, blanked int
+	farthest                               sample.Time
+}
+
+func (t *tally) words(g grid) (out []string) {
+	add := func(n int, format string, args ...any) {
+		if n > 0 {
+			out = append(out, fmt.Sprintf(format, args...)+": "+api.Count(n, "")+".")
+		}
+	}
+	resampled := "Resampled to " + g.hz() + " Hz."
+	add(t.moved, "%s Samples moved to the nearest row, by up to %s", resampled, time.Duration(t.farthest))
+	add(t.held, "%s Values that repeat the sample before, never across a gap", resampled)
+	add(t.dropped, "%s Samples left out, for want of a row of their own", resampled)
+	add(t.rounded, "Values rounded from float64 to float32")
+	add(t.blanked, "Values written as missing, being unknown, infinite or too large")
+	return out
+}
+
+// resampler gives a stream's value at rising instants.
+type resampler struct {
+	*track
+	ahead       cursor
+	last, given point
+}
+
+func newResampler(t *track) resampler {
+	r := resampler{track: t, ahead: t.cursor()}
+	r.ahead.nextNew()
+	return r
+}
+
+// at returns the nearest sample within half a step or else, unless something is
+// missing since, the one before. It returns nil if there is none.
+func (r *resampler) at(now, step sample.Time, changed *tally) *point {
+	var nearest point
+	distance := func(p *point) sample.Time { return max(p.Time-now, now-p.Time) }
+	for ; r.ahead.Time <= now+step/2; r.ahead.nextNew() {
+		if r.last = r.ahead.point; nearest.Time != 0 {
+			changed.dropped++
+		}
+		if distance(&r.last) < distance(&nearest) {
+			nearest = r.last
+		}
+	}
+	switch {
+	case nearest.Time != 0:
+		if d := distance(&nearest); d >= microsecond { // The format has no finer times.
+			changed.moved, changed.farthest = changed.moved+1, max(changed.farthest, d)
+		}
+		r.given = nearest
+		return &r.given
+	case r.last.Time == 0 || !spanOf(r.Span).Has(now) || r.gaps.Meets(sample.Span{From: r.last.Time, To: now}):
+		return nil
+	}
+	changed.held++
+	return &r.last
+}
+
+// finish counts the samples that are too late for the last row.
+func (r *resampler) finish(changed *tally) {
+	for ; r.ahead.Time < sample.Forever; r.ahead.nextNew() {
+		changed.dropped++
+	}
+}

@@ -1,0 +1,94 @@
+package web
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/export"
+)
+
+// exportOptions reads the format, of which the first is the default, and the decimal mark.
+func (p *params) exportOptions(formats ...string) export.Options {
+	o := export.Options{Format: cmp.Or(p.choice("format", formats...), formats[0]), DecimalComma: p.choice("decimal", "point", "comma") == "comma"}
+	if o.DecimalComma && o.Format != export.CSV && o.Format != export.Excel {
+		p.refuse("decimal", "point for the format "+o.Format)
+	}
+	return o
+}
+
+func (s *Server) exportAlert(c *call) error {
+	p := c.params()
+	revision := p.number("revision", math.MaxInt32)
+	return s.export(c, p, func(j *export.Job) (err error) {
+		j.Status.Picture, j.Picture, err = s.openPicture(c, revision)
+		return err
+	})
+}
+
+func (s *Server) exportSnapshot(c *call) error {
+	return s.export(c, c.params(), func(j *export.Job) (err error) {
+		j.Status.Snapshot, j.Picture, err = s.openSnapshot(c)
+		return err
+	})
+}
+
+func (s *Server) export(c *call, p *params, open func(*export.Job) error) (err error) {
+	job, filter := export.Job{Options: p.exportOptions(export.Formats()...), Status: api.Manifest{Format: 1}, Cores: s.decoders}, p.streamFilter()
+	if err := p.done(); err != nil {
+		return err
+	}
+	if err := s.exporting.enter(c.Context()); err != nil {
+		return err
+	}
+	defer s.exporting.leave()
+	if err := open(&job); err != nil {
+		return err
+	} else if job.Picture == nil {
+		return ErrAtHQ
+	}
+	all := job.Picture.Streams()
+	if job.Streams, err = filter.pick(job.Picture.Catalog, all); err != nil {
+		return err
+	} else if len(job.Streams) == 0 {
+		return notFound("no stream of the snapshot passes all of those filters")
+	}
+	job.Status.Filtered = len(job.Streams) < len(all)
+	c.attach("application/zip", job.Name())
+	return job.Write(c.Context(), c)
+}
+
+func (c *call) attach(kind, name string) {
+	c.w.Header().Set("Content-Type", kind)
+	c.w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
+}
+
+// exportAlerts writes every alert that a search finds, newest first.
+func (s *Server) exportAlerts(c *call) error {
+	p := c.params()
+	q, options := p.search(), p.exportOptions(export.Excel, export.CSV)
+	if err := p.done(); err != nil {
+		return err
+	}
+	if err := s.downloading.enter(c.Context()); err != nil {
+		return err
+	}
+	defer s.downloading.leave()
+	var sheet export.AlertSheet
+	for q.Limit = maxPage / 4; ; {
+		alerts, err := s.Backend.Alerts(c.Context(), q)
+		if err != nil {
+			return err
+		}
+		if !c.started {
+			c.attach("text/csv; charset=utf-8", "alerts.csv")
+			sheet = export.NewAlertSheet(c, options)
+		}
+		if err := sheet.Add(s.alertsOf(alerts)); err != nil || len(alerts) < q.Limit {
+			return err
+		}
+		last := &alerts[len(alerts)-1]
+		q.Before.Time, q.Before.ID, q.Until = last.Time, last.ID(), last.Time
+	}
+}
