@@ -39,7 +39,7 @@ type Alert struct {
 	Active    bool   `json:"active"`
 	Cleared   Time   `json:"cleared,omitempty"`
 	ClearedBy string `json:"cleared_by,omitempty"` // Empty when the value recovered.
-	Unchecked bool   `json:"unchecked,omitempty"`  // Active, but its "only while" is false.
+	Unchecked bool   `json:"unchecked,omitempty"`  // Active, but its "only while" is false or part of its group has no value.
 	Shelved   bool   `json:"shelved,omitempty"`
 	Ack       *Ack   `json:"ack,omitempty"`
 

@@ -43,10 +43,24 @@ The price is that `take` on 10 Hz data repeats each value ten times, and that an
   The cost is an echo: the output is unknown again while the window's start crosses a gap. The check reads 3 s before the window, so `Reach` grew by that much.
 - **A merge goes on without a silent member**, or one broken probe would blind a farm for good. That would make a stalled gateway look like a loss of
   20 MW, so `change` straight after a total is unknown unless the same members were missing at both ends.
-  A limit on a total, and a change with a `rolling` between, have no such guard. `take highest` can clear because its hot probe died.
 - **`N times in`** ends when the count falls below N. Ending 10 s after the last excursion would raise a new alert for each later start of the same pump.
 
 Timers depend on samples alone, and episodes sit on top. That is what lets a restarted task take episodes from the ledger and warm only its timers.
+
+## Missing members
+
+At first that was the only guard. `take total | alert if below` fired when a turbine went silent, and `take highest` cleared when its hot probe died.
+The outputs stay as they were, since they are what the data says, and the detector now allows for what is missing. These were weighed on paper:
+
+- *Unknown while any member is missing.* One dead probe blinds its turbine, and one turbine in service blinds the farm.
+- *Write a member off after a minute.* The same wrong alert and the same wrong clear, a minute later.
+- *Bound every merge by the catalogue's range.* Right for totals. But with one of seven gearbox probes dead, and perhaps at -50 °C, the others would need 119 °C to pass 95.
+
+So totals and counts are bounded, by running the later steps twice more on filled-in totals. No step needed rules of its own for that, and a member that is missing at both
+ends of a `change` drops out by itself. Other merges keep, with the episode in the ledger, the members that they lacked when it rose. That is the only state
+that doesn't come from recent samples, and it lets a probe that died last week hold nothing up, while one that died during the episode does.
+
+A highest under a lower limit still fires a minute after its top member leaves: the alternative is never. 500 random rules agree with the reference evaluator, restarts included.
 
 ## Speed
 

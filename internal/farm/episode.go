@@ -28,7 +28,8 @@ type Event struct {
 	Time      sample.Time
 	Raise     plan.Severity // If not zero, an alert.
 	Clear     bool
-	Unchecked bool // With neither Raise nor Clear: whether "only while" is false now.
+	Unchecked bool   // With neither Raise nor Clear: whether the episode can't be checked now.
+	Missing   []byte // With Raise: the members that its merge lacked.
 	Value     float64
 	Found     sample.Time // When the detector found it.
 	Shown     bool        // It has been announced with its snapshot id pending.
@@ -78,7 +79,7 @@ func (a *applier) event(e *Event) {
 	fresh := w.Span.Has(e.Time) && e.Time > max(waiver.Through, episode.Time)
 	switch {
 	case fresh && e.Raise > episode.Severity:
-		episode.Severity, episode.Unchecked = e.Raise, false
+		episode.Severity, episode.Unchecked, episode.Missing = e.Raise, false, e.Missing
 		if a.Rules[w.ID].Trial {
 			line.WouldFire++
 		} else {

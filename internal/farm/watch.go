@@ -50,6 +50,7 @@ type Episode struct {
 	Time      sample.Time
 	Severity  plan.Severity // Zero once it has cleared.
 	Unchecked bool
+	Missing   []byte           `cbor:",omitempty"` // The members that its merge lacked when it last rose.
 	Alerts    []report.AlertID `cbor:",omitempty"` // One for each severity that it rose to.
 }
 

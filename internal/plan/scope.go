@@ -14,7 +14,8 @@ const (
 	Tick = 100 * sample.Millisecond
 	// Stale is the age at which a sensor's latest value becomes unknown.
 	Stale = 3 * sample.Second
-	// Recall is the longest gap in the data across which "N times in" sees one excursion.
+	// Recall is the longest gap in the data across which "N times in" sees one excursion,
+	// and how long a highest or lowest waits for a member that could undo its alert.
 	Recall = sample.Minute
 )
 
@@ -66,6 +67,10 @@ func (c *Condition) WarmUp() sample.Time {
 		timers = max(timers, t.For)
 		if t.Times > 0 {
 			timers = max(timers, t.For+t.Within+Recall)
+		}
+		// A wait that members' coming also starts lies within the look-back.
+		if left, came := c.Doubt(&t); came == 0 {
+			timers = max(timers, left)
 		}
 	}
 	// A timer starts up to Stale late and ends up to Stale late, and clearing can wait for a test's.

@@ -65,7 +65,7 @@ func (p *Printer) Event(e *Event) error {
 	case stage.Cleared:
 		what, says = "cleared", "is back to normal"
 	case stage.Unchecked:
-		what, says = "paused", `is no longer checked: its "only while" is false`
+		what, says = "paused", `is no longer checked: its "only while" is false, or part of its group has no value`
 	case stage.Checked:
 		what, says = "resumed", "is checked again"
 	}

@@ -54,7 +54,7 @@ type Alert struct {
 	Rev       int         `cbor:",omitempty"`
 	Cleared   sample.Time `cbor:",omitempty"`
 	ClearedBy string      `cbor:",omitempty"` // A person, or why else it ended; empty when the value recovered.
-	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false.
+	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
 	Ack       *Ack        `cbor:",omitempty"`
 	Seals     []Seal      `cbor:",omitempty"` // One for each step of the plan, or fewer.
 }

@@ -19,7 +19,7 @@ type change struct {
 func newChange(s *plan.Step, before calculator, in, out *stream) *change {
 	c := &change{plan: s, in: in, out: out, ticks: int(s.Window / plan.Tick)}
 	c.past = filled(c.ticks*len(in.keys), unknown)
-	if total, ok := before.(*take); ok && (total.fn == plan.Total || total.fn == plan.CountAbove || total.fn == plan.CountBelow) {
+	if total, ok := before.(*take); ok && total.plan.Adds() {
 		c.absent, c.pastAbsent = total.absent, make([]uint64, len(c.past))
 	}
 	return c

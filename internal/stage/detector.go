@@ -12,8 +12,8 @@ type EventType int
 const (
 	Raised    EventType = iota + 1 // An episode began, or its severity rose.
 	Cleared                        // The episode ended.
-	Unchecked                      // The episode's "only while" turned false.
-	Checked                        // It turned true again.
+	Unchecked                      // The episode's "only while" turned false, or it would end but for a missing member.
+	Checked                        // That is no longer so.
 )
 
 // String returns the type as one word.
@@ -28,6 +28,7 @@ type Event struct {
 	Severity plan.Severity // Of the episode; for Cleared, the one that it had.
 	Time     sample.Time
 	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
+	Missing  Members // Those that a merge lacked when the episode was last raised.
 }
 
 // Episode is a key's state after its last event, or a manual clear, at Time.
@@ -36,6 +37,7 @@ type Episode struct {
 	Severity  plan.Severity // Zero when clear.
 	Unchecked bool
 	Time      sample.Time
+	Missing   Members // As in its last event. The episode may end without these.
 }
 
 // detector turns verdicts into episodes. It looks at a key when the verdict of one
@@ -43,6 +45,7 @@ type Episode struct {
 type detector struct {
 	judge
 	silence *silence // Nil without a "silent" test.
+	roll    *roll    // Nil unless limits are judged on a merge.
 	judging bool     // There is a test other than "silent".
 
 	index    map[plan.Key]int
@@ -79,6 +82,12 @@ func newDetector(t *Task, in *stream) *detector {
 			d.silence = newSilence(t.layout, t.source, d.index, t.from)
 		}
 	}
+	if d.judging {
+		d.roll = newRoll(t, d.index)
+	}
+	if n := len(t.steps); n > 0 {
+		d.shadows = t.steps[n-1].shadows
+	}
 	t.source.inOrder = d.judging && len(t.cond.Steps) == 0 && testGroup(t.cond) != ""
 	return d
 }
@@ -113,6 +122,9 @@ func (d *detector) settle() {
 }
 
 func (d *detector) tick(t sample.Time) {
+	if d.roll != nil && d.roll.step == len(d.cond.Steps) {
+		d.roll.call(t)
+	}
 	if d.silence != nil {
 		d.silence.excuse(t)
 	} else if !d.watch {
@@ -128,8 +140,8 @@ func (d *detector) tick(t sample.Time) {
 		if d.silence != nil {
 			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
 		}
-		d.decide(key, t, silent)
-		if e.Severity != 0 && t > e.Time && e.Unchecked != (opened > t) {
+		held := d.decide(key, t, silent)
+		if e.Severity != 0 && t > e.Time && e.Unchecked != (held || opened > t) {
 			if e.Unchecked {
 				d.emit(e, Checked, t, 0)
 			} else {
@@ -139,8 +151,9 @@ func (d *detector) tick(t sample.Time) {
 	}
 }
 
-// decide raises or clears a key's alert if its verdicts at t call for it.
-func (d *detector) decide(key int, t sample.Time, silent verdict) {
+// decide raises or clears a key's alert if its verdicts at t call for it. It reports
+// whether only a missing member keeps the episode from ending.
+func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	some, every := verdict(0), ^verdict(0)
 	if d.judging {
 		for _, column := range d.members[key] {
@@ -152,11 +165,11 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) {
 	e := &d.episodes[key]
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
 	if t <= e.Time {
-		return
+		return false
 	}
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
-		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 {
+		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.roll.doubts(d.cond, test, key, t) {
 			continue
 		}
 		if test.Severity > e.Severity {
@@ -164,16 +177,20 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) {
 			if test.Check != plan.Silent {
 				value = d.valueOf(key, t, bit)
 			}
-			e.Severity = test.Severity
+			e.Severity, e.Missing = test.Severity, d.roll.missing(key)
 			d.emit(e, Raised, t, value)
 		}
-		return
+		return false
 	}
 	if e.Severity != 0 && !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) &&
 		(!d.judging || some&moving != 0 && every&recovered != 0) {
+		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) {
+			return true
+		}
 		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
 		e.Severity = 0
 	}
+	return false
 }
 
 // valueOf returns the value of the key's first member whose verdict has a bit.
@@ -188,7 +205,7 @@ func (d *detector) valueOf(key int, t sample.Time, bit verdict) float64 {
 
 func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {
 	e.Time, e.Unchecked = t, what == Unchecked
-	d.events = append(d.events, Event{Key: e.Key, Type: what, Severity: e.Severity, Time: t, Value: value})
+	d.events = append(d.events, Event{Key: e.Key, Type: what, Severity: e.Severity, Time: t, Value: value, Missing: e.Missing})
 }
 
 // stirs returns the last time up to t, and the first after it, at which something

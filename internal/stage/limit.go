@@ -23,8 +23,9 @@ const (
 type judge struct {
 	cond      *plan.Condition
 	in        *stream
-	low, high float64 // A resting instance stays so strictly between these.
-	tested    bool    // Some sample has been judged.
+	shadows   []shadow // Of in.
+	low, high float64  // A resting instance stays so strictly between these.
+	tested    bool     // Some sample has been judged.
 	instances []instance
 	holds     []hold  // By instance, then test.
 	tallies   []tally // Like holds. Nil if no test counts.
@@ -86,6 +87,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	m.value, m.at = v, t
 
 	now, inside, stuck := judged, true, false
+	low, high := j.bounds(column, v)
 	for i := range tests {
 		test := &tests[i]
 		var outside, met bool
@@ -96,8 +98,9 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 			outside = t-m.changed >= max(1, test.For)
 			met = outside
 		default:
-			outside = test.Check != plan.Below && v > test.High || test.Check != plan.Above && v < test.Low
-			met = holds[i].lasted(outside, t, test.For)
+			outside = !(test.Check == plan.Below || high <= test.High) || !(test.Check == plan.Above || low >= test.Low)
+			surely := test.Check != plan.Below && low > test.High || test.Check != plan.Above && high < test.Low
+			met = holds[i].lasted(surely, t, test.For)
 		}
 		if test.Times > 0 {
 			reached := j.tallies[column*len(tests)+i].reached(test, met, t, opened)
@@ -112,10 +115,10 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 			now |= 1 << i
 		}
 	}
-	m.resting = inside
+	m.resting = inside && j.shadows == nil
 	ending := &j.cond.Clear
 	if ending.Check != "" {
-		inside = ending.Check == plan.Above && v > ending.Limit || ending.Check == plan.Below && v < ending.Limit
+		inside = ending.Check == plan.Above && low > ending.Limit || ending.Check == plan.Below && high < ending.Limit
 	}
 	if m.recovered.lasted(inside, t, ending.For) {
 		now |= recovered

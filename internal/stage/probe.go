@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ func (t *Task) Coverage() (watched []int, blind map[string][]int) {
 			}
 		}
 	}
+	t.explainMissing(reasons)
 	blind = map[string][]int{}
 	for _, id := range t.turbines {
 		if why := reasons[id]; why != "" {
@@ -44,6 +46,44 @@ func (t *Task) Coverage() (watched []int, blind map[string][]int) {
 		}
 	}
 	return watched, blind
+}
+
+// explainMissing gives a reason to each turbine that has none, if missing members hold
+// back the tests of a merge that it is part of.
+func (t *Task) explainMissing(reasons map[int]string) {
+	for column, key := range t.detector.in.keys {
+		if why := t.whyHeld(column); why != "" {
+			for _, id := range t.turbinesOf(key) {
+				reasons[id] = cmp.Or(reasons[id], why)
+			}
+		}
+	}
+}
+
+// whyHeld says how missing members hold back the tests of a known value, if they do.
+func (t *Task) whyHeld(column int) string {
+	d := t.detector
+	if d.current(column, t.now) == 0 {
+		return ""
+	}
+	key, v := d.keyOf[column], d.instances[column].value
+	if e := &d.episodes[key]; e.Severity != 0 && d.roll.lacks(key, e.Missing, t.now) {
+		return "part of the group has had no value since its alert was raised, so the alert can't clear by itself"
+	}
+	low, high := d.bounds(column, v)
+	for i := range t.cond.Tests {
+		test := &t.cond.Tests[i]
+		if test.Check == plan.Stuck || test.Check == plan.Silent {
+			continue
+		}
+		if d.roll.doubts(t.cond, test, key, t.now) {
+			return "part of the group has just lost or regained its value"
+		}
+		if test.Check != plan.Below && (low > test.High) != (high > test.High) || test.Check != plan.Above && (low < test.Low) != (high < test.Low) {
+			return "part of the group has no data, and could put it on either side of the limit"
+		}
+	}
+	return ""
 }
 
 // Tested reports whether the task's tests have had anything to judge since it started.
@@ -139,7 +179,9 @@ func (t *Task) Probe(turbine int) []report.Probe {
 		for _, c := range g.terms {
 			for _, p := range c.probe("only while "+c.plan.Text, turbine, t.now) {
 				if known(p.Value) {
-					p.Note = fmt.Sprint(c.passes(p.Value))
+					if p.Note = "met"; !c.passes(p.Value) {
+						p.Note = "not met"
+					}
 				}
 				out = append(out, p)
 			}
@@ -190,6 +232,8 @@ func (t *Task) probeTest(out []report.Probe, i, turbine int) []report.Probe {
 			}
 		case d.current(column, t.now) == 0:
 			p.Note = t.whyUnknown(len(t.steps), column)
+		case t.whyHeld(column) != "":
+			p.Value, p.Note = m.value, t.whyHeld(column)
 		case test.Times > 0:
 			starts := d.tallies[timer].starts
 			old, _ := slices.BinarySearch(starts, max(t.now-test.Within, d.in.openSince(column, t.now)))

@@ -107,6 +107,7 @@ func sameEvents(t *testing.T, what string, got, want []stage.Event) {
 func checkSteps(t *testing.T, rng *rand.Rand, ref *reference, live *farmRun, keys []plan.Key) map[plan.Key][]sample.Point {
 	in, earlier := ref.raw, map[plan.Key]*operands{}
 	for step := range ref.c.Steps {
+		ref.inputs = append(ref.inputs, in)
 		s, out, current := &ref.c.Steps[step], map[plan.Key][]sample.Point{}, map[plan.Key]*operands{}
 		for _, key := range keys {
 			for _, stream := range live.outputs(key, step, ref.span) {
@@ -143,8 +144,10 @@ func checkSteps(t *testing.T, rng *rand.Rand, ref *reference, live *farmRun, key
 				}
 			}
 		}
+		ref.shade(step, in, out)
 		in, earlier = out, current
 	}
+	ref.inputs = append(ref.inputs, in)
 	return in
 }
 
@@ -178,7 +181,7 @@ func checkRestart(t *testing.T, rng *rand.Rand, live *farmRun, keys []plan.Key) 
 			known, episode := since+oneOf(rng, 0, 5*second), stage.Episode{Key: key}
 			for len(want[key]) > 0 && want[key][0].Time <= known {
 				e := want[key][0]
-				if episode = (stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Type == stage.Unchecked, Time: e.Time}); e.Type == stage.Cleared {
+				if episode = (stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Type == stage.Unchecked, Time: e.Time, Missing: e.Missing}); e.Type == stage.Cleared {
 					episode.Severity = 0
 				}
 				want[key] = want[key][1:]

@@ -59,20 +59,21 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 			changed[i] = changed[i-1]
 		}
 	}
+	low, high := r.bounds(key, points)
 	beyond, stuck := make([]bool, len(points)), make([]bool, len(points))
 	for n, test := range r.c.Tests {
 		if test.Check == plan.Silent {
 			continue
 		}
-		outside, into := make([]bool, len(points)), beyond
+		outside, maybe, into := make([]bool, len(points)), make([]bool, len(points)), beyond
 		for i, p := range points {
 			switch test.Check {
 			case plan.Above:
-				outside[i] = p.Value > test.High
+				outside[i], maybe[i] = low[i] > test.High, !(high[i] <= test.High)
 			case plan.Below:
-				outside[i] = p.Value < test.Low
+				outside[i], maybe[i] = high[i] < test.Low, !(low[i] >= test.Low)
 			case plan.Outside:
-				outside[i] = p.Value > test.High || p.Value < test.Low
+				outside[i], maybe[i] = low[i] > test.High || high[i] < test.Low, !(high[i] <= test.High && low[i] >= test.Low)
 			case plan.Stuck:
 				outside[i], into = p.Time > changed[i] && p.Time-changed[i] >= test.For, stuck
 			}
@@ -83,15 +84,15 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 		}
 		for i, p := range points {
 			list[i].met[n] = met[i] && enough[i] && (test.Check != plan.Stuck || real(p))
-			into[i] = into[i] || outside[i] || test.Times > 0 && enough[i]
+			into[i] = into[i] || outside[i] || maybe[i] || test.Times > 0 && enough[i]
 		}
 	}
 	recovered := lastedFor(list, joined, r.c.Clear.For, func(i int) bool {
 		switch r.c.Clear.Check {
 		case plan.Above:
-			return points[i].Value > r.c.Clear.Limit
+			return low[i] > r.c.Clear.Limit
 		case plan.Below:
-			return points[i].Value < r.c.Clear.Limit
+			return high[i] < r.c.Clear.Limit
 		}
 		return !beyond[i]
 	})
@@ -189,6 +190,8 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 	slices.SortFunc(moments, func(a, b moment) int { return int(a.t-b.t)*2 + a.tick - b.tick })
 
 	var severity plan.Severity
+	var excused stage.Members
+	roll := r.roll(key, limits)
 	for _, m := range moments {
 		if len(out) > 0 && out[len(out)-1].Time == m.t {
 			continue
@@ -200,10 +203,11 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 			}
 		}
 		quiet := findingAt(silences, m.t-1+sample.Time(m.tick))
-		event := stage.Event{Key: key, Time: m.t}
+		event, calls := stage.Event{Key: key, Time: m.t}, roll.until(m.t, m.tick == 1)
 		for n, test := range r.c.Tests {
 			first := slices.IndexFunc(now, func(f *finding) bool { return f.met[n] })
 			switch {
+			case calls.doubts(r.c, &test, m.t):
 			case isSilent(test) && m.tick == 1 && quiet.met[n]:
 				event.Severity, event.Value = test.Severity, silentFor(test).Seconds()
 			case first >= 0 && (test.Check != plan.Stuck || !slices.ContainsFunc(now, func(f *finding) bool { return !f.met[n] })):
@@ -212,12 +216,15 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		}
 		recovered := slices.ContainsFunc(now, func(f *finding) bool { return f.moving }) && !slices.ContainsFunc(now, func(f *finding) bool { return !f.recovered })
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
+		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
+		held := ends && severity != 0 && calls.lacks(excused, m.t-r.c.Clear.For)
+		closed = closed || held
 		switch {
 		case event.Severity > severity:
-			event.Type, severity = stage.Raised, event.Severity
+			event.Type, severity, excused = stage.Raised, event.Severity, calls.missing()
 		case severity == 0:
 			continue
-		case event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered):
+		case ends && !held:
 			if event.Type, event.Severity, severity = stage.Cleared, severity, 0; limits {
 				event.Value = now[0].Value
 			}
@@ -228,6 +235,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		default:
 			event = stage.Event{Key: key, Time: m.t, Type: stage.Checked, Severity: severity}
 		}
+		event.Missing = excused
 		out = append(out, event)
 	}
 	return out

@@ -16,6 +16,9 @@ type reference struct {
 	raw  map[plan.Key][]sample.Point
 	shut map[int][]sample.Span // By turbine: its gate is closed from From until just before To.
 	open map[plan.Key]func(sample.Time) sample.Time
+
+	inputs  []map[plan.Key][]sample.Point  // Of each step, and then of the tests.
+	shadows [2]map[plan.Key][]sample.Point // Of the last step so far.
 }
 
 var nan = math.NaN()

@@ -49,6 +49,16 @@ type stream struct {
 	sink  sink          // May be nil.
 }
 
+// publish passes on a step's outputs for t.
+func (s *stream) publish(t sample.Time) {
+	for column, v := range s.value {
+		s.value[column] = finite(v)
+	}
+	if s.sink != nil {
+		s.sink.add(t, 0, s.value, false)
+	}
+}
+
 // openSince returns when a column's gate opened: later than t if it is closed at t.
 func (s *stream) openSince(column int, t sample.Time) sample.Time {
 	if s.gates == nil {

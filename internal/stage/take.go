@@ -17,27 +17,34 @@ type take struct {
 	values []float64
 	// absent is, by key, a fingerprint of the members that a total had to go without.
 	absent []uint64
+
+	filled    [2]*stream // The total with those members as low, and as high, as they could be. May be nil.
+	low, high float64
 }
 
 func newTake(l *layout, step int, in, out *stream) *take {
 	s := &l.cond.Steps[step]
+	low, high := l.memberRange(step)
 	return &take{
 		aggregate: newAggregate(l, step), plan: s, picker: newPicker(s, in), out: out,
-		inputs: l.levels[step].inputs, absent: make([]uint64, len(out.keys)),
+		inputs: l.levels[step].inputs, absent: make([]uint64, len(out.keys)), low: low, high: high,
 	}
 }
 
 func (s *take) calculate(t sample.Time) {
 	for key, inputs := range s.inputs {
 		s.values, s.absent[key] = s.values[:0], 0
+		missing := 0
 		for place, i := range inputs {
 			if v := s.picker.pick(i, t); known(v) {
 				s.values = append(s.values, v)
 			} else if in := s.picker.in; in.gates == nil || in.openSince(i, t) <= t || in.gates[i].blind(t) {
 				s.absent[key] = mix(s.absent[key], uint64(place)+1)
+				missing++
 			}
 		}
 		s.out.value[key] = s.merge(s.values)
+		s.fill(key, missing)
 	}
 }
 

@@ -41,8 +41,9 @@ type windowed interface{ idle(sample.Span) }
 
 type step struct {
 	calculator
-	out  *stream
-	kept kept
+	out     *stream
+	kept    kept
+	shadows []shadow
 }
 
 // New returns a task that reads its input after from.
@@ -66,11 +67,17 @@ func newTask(l *layout, from sample.Time) *Task {
 	t.source.gates = t.gatesOf(l.read)
 	t.connect(t.source)
 	for i, level := range l.levels {
-		out := &stream{keys: level.keys, value: filled(len(level.keys), unknown), gates: t.gatesOf(level.keys)}
-		t.steps = append(t.steps, step{t.newCalculator(i, t.input(i), out), out, kept{period: level.period, width: len(level.keys)}})
+		out := t.newOutput(i)
+		t.steps = append(t.steps, step{t.newCalculator(i, t.input(i), out), out, kept{period: level.period, width: len(level.keys)}, nil})
+		t.addShadows(i)
 		t.pace = min(t.pace, level.period)
 	}
 	return t
+}
+
+func (t *Task) newOutput(step int) *stream {
+	keys := t.levels[step].keys
+	return &stream{keys: keys, value: filled(len(keys), unknown), gates: t.gatesOf(keys)}
 }
 
 func (t *Task) newCalculator(i int, in, out *stream) calculator {
@@ -230,15 +237,14 @@ func (t *Task) calculate() {
 		if !tick && s.kept.period != t.pace {
 			return
 		}
-		s.calculate(t.now)
-		for column, v := range s.out.value {
-			s.out.value[column] = finite(v)
+		if d := t.detector; d != nil && d.roll != nil && d.roll.step == i {
+			d.roll.call(t.now)
 		}
+		s.calculate(t.now)
+		s.calculateShadows(t.now)
+		s.out.publish(t.now)
 		if !t.forgetful {
 			s.kept.add(t.now, s.out.value)
-		}
-		if s.out.sink != nil {
-			s.out.sink.add(t.now, 0, s.out.value, false)
 		}
 	}
 }
@@ -269,6 +275,11 @@ func (t *Task) passIdleTime(to sample.Time) bool {
 	for _, s := range t.steps {
 		if w, ok := s.calculator.(windowed); ok {
 			w.idle(span)
+		}
+		for _, sh := range s.shadows {
+			if w, ok := sh.calculator.(windowed); ok {
+				w.idle(span)
+			}
 		}
 	}
 	if t.detector != nil && t.detector.silence != nil {

@@ -73,7 +73,7 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 	var episodes []stage.Episode
 	for key, e := range s.Lines[w.Line].Episodes {
 		if t.judges(key) {
-			episodes = append(episodes, stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Unchecked, Time: e.Time})
+			episodes = append(episodes, stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Unchecked, Time: e.Time, Missing: stage.Members(e.Missing)})
 		}
 	}
 	t.stages.Resume(t.since, episodes)
@@ -181,7 +181,7 @@ func (t *task) advance() (events []pending, moved bool) {
 		}
 		event := pending{Event: farm.Event{
 			Watch: t.watch, Key: e.Key, Time: e.Time, Value: e.Value, Found: sample.Now(),
-			Clear: e.Type == stage.Cleared, Unchecked: e.Type == stage.Unchecked,
+			Clear: e.Type == stage.Cleared, Unchecked: e.Type == stage.Unchecked, Missing: []byte(e.Missing),
 		}}
 		if e.Type == stage.Raised {
 			event.Raise = e.Severity
