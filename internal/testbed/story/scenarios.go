@@ -21,6 +21,7 @@ var stories = map[string]func(*teller){
 	"ingest":              func(t *teller) { ingest(t, everySensor()) },
 	"ingest-one-rule":     func(t *teller) { ingest(t, hotGearbox()) },
 	"fleet":               loaded(fleet),
+	"fleet-faults":        loaded(fleetFaults),
 	"soak":                loaded(soak),
 }
 
@@ -125,6 +126,36 @@ func fleet(t *teller) {
 	t.singles(size(t, 200, 10), length)
 	t.storm(Storm, t.Farms, length/4)
 	t.wide(min(6, t.Farms), length*5/8, Complete)
+}
+
+// fleetFaults is ten minutes of the whole fleet with everything going wrong somewhere.
+// With fewer than 14 farms, some farms have several of the faults.
+func fleetFaults(t *teller) {
+	t.HQ, t.Farms = 3, cmp.Or(t.options.Farms, size(t, 14, 2))
+	farm := func(n int) int { return 1 + (n-1)%t.Farms }
+	t.singles(size(t, 500, 30), 600*second)
+	for n := max(1, t.Farms-2); n <= t.Farms; n++ {
+		t.storm(Storm, n, 100*second)
+	}
+	t.storm(Storm, farm(7), 195*second) // Its farm loses power in mid-window.
+	t.storm(Storm, farm(8), 455*second)
+	t.wide(min(6, t.Farms), 300*second, Complete)
+	slow := trouble{
+		rule:  Rule{Name: "slow marker", Class: "slow-marker", Text: "read brake temp | group by turbine | rolling max 2s | alert if above 150 | snapshot power"},
+		event: sim.Event{Type: sim.Step, Kind: "brake temp", Value: 170, For: 5 * second}, within: 2 * slowestSample,
+	}
+	t.cause(slow, 1, t.sound(t.dice(drawPlace))[1], 0, 31*second)
+	dice := t.dice(drawFaults)
+	edge := func() int { return 1 + dice.IntN(t.Edges) }
+	t.Faults = []Fault{
+		{Type: StallRule, Farm: 1, Rule: slow.rule.Name, At: 30 * second, For: 45 * second},
+		{Type: CutOff, Farm: t.Farms, Machine: edge(), At: 110 * second, For: 40 * second},
+		{Type: Blackout, Farm: farm(7), At: 200 * second, For: 20 * second},
+		{Type: LinkDown, Farm: farm(5), At: 290 * second, For: 90 * second},
+		{Type: Pause, Farm: farm(2), Machine: edge(), At: 310 * second, For: 40 * second},
+		{Type: Kill, Farm: farm(4), Machine: edge(), At: 330 * second, For: 80 * second},
+		{Type: Kill, Machine: 1, At: 470 * second},
+	}
 }
 
 // soak has a lone alert every 18 s on average, and a storm every quarter of an hour.

@@ -157,8 +157,8 @@ func New(name string, o Options) (*Story, error) {
 	switch {
 	case !ok:
 		return nil, fmt.Errorf("there is no scenario called %q: choose one of %s", name, strings.Join(Names(), ", "))
-	case o.Farms != 0 && name != "fleet", o.Length != 0 && name != "soak":
-		return nil, fmt.Errorf("%s has a fixed size: only fleet takes a number of farms, and only soak a length", name)
+	case o.Farms != 0 && !strings.HasPrefix(name, "fleet"), o.Length != 0 && name != "soak":
+		return nil, fmt.Errorf("%s has a fixed size: only the fleet scenarios take a number of farms, and only soak a length", name)
 	case o.Farms < 0, o.Farms > 100:
 		return nil, fmt.Errorf("a fleet has from 1 to 100 farms, not %d", o.Farms)
 	case o.Length != 0 && (o.Length < 10*second || o.Length > 24*sample.Hour):
