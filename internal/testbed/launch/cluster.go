@@ -146,10 +146,15 @@ func (c *Cluster) withRunning(name string, do func(*process) error) error {
 
 // Kill ends a node at once, as a crash does.
 func (c *Cluster) Kill(name string) error {
-	return c.withRunning(name, func(p *process) error {
-		p.kill()
+	var doomed *process
+	err := c.withRunning(name, func(p *process) error {
+		doomed = p
 		return nil
 	})
+	if err == nil {
+		doomed.kill() // Without the lock, so that a blackout takes every edge at once.
+	}
+	return err
 }
 
 // Restart starts a node on its disk. If it is running, it is killed first.

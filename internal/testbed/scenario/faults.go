@@ -140,7 +140,13 @@ func (r *Run) askFor(ctx context.Context, f story.Fault, name string) error {
 		return err
 	}
 	defer edge.Close()
-	return edge.Inject(ctx, fault)
+	// On a busy machine, the edge may still be starting after the fault before.
+	for giveUp := time.Now().Add(time.Minute); ; {
+		err := edge.Inject(ctx, fault)
+		if err == nil || time.Now().After(giveUp) || sleepUntil(ctx, time.Now().Add(250*time.Millisecond)) != nil {
+			return err
+		}
+	}
 }
 
 // leader returns the edge that leads the farm's ledger, or the first if none is known to.
