@@ -71,7 +71,22 @@ type shipped struct {
 	saved   sample.Spans
 	told    []report.Gap // Open gaps that have been sent.
 	open    sample.Spans // Those of them that headquarters has saved.
-	retryAt sample.Time
+	retries []retry      // Parts of taken that will be asked for again.
+}
+
+type retry struct {
+	spans sample.Spans
+	at    sample.Time
+}
+
+// release makes the spans whose retries are due wanted again.
+func (sh *shipped) release(now sample.Time) {
+	sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool {
+		if now >= r.at {
+			sh.taken = sh.taken.Minus(r.spans)
+		}
+		return now >= r.at
+	})
 }
 
 // pull is one piece to be taken from a holder and sent.
@@ -178,7 +193,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class transport.Class, free in
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
 		sh, due := s.group(g), sample.Span{From: j.Span.From, To: j.stop}
-		if now < sh.retryAt || sh.taken.Covers(due) {
+		if sh.release(now); sh.taken.Covers(due) {
 			continue
 		}
 		rate := s.rate(g)
@@ -199,7 +214,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class transport.Class, free in
 
 func (s *scheduler) retry(p *pull, spans sample.Spans, at sample.Time) {
 	sh := s.group(p.group)
-	sh.taken, sh.retryAt, p.job.wakeAt = sh.taken.Minus(spans), at, min(p.job.wakeAt, at)
+	sh.retries, p.job.wakeAt = append(sh.retries, retry{spans, at}), min(p.job.wakeAt, at)
 }
 
 // failed notes that a pull brought nothing.
@@ -247,6 +262,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 	for g, sh := range s.groups {
 		unwanted := wanted.Holes(sample.Span{To: sample.Forever})
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
+		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.told = slices.DeleteFunc(sh.told, func(gap report.Gap) bool { return !wanted.Meets(gap.Span) })
 		if len(sh.taken)+len(sh.open)+len(sh.told) == 0 {
 			delete(s.groups, g)
