@@ -87,7 +87,9 @@ func (e *Edge) runControl(ctx context.Context) {
 			}
 		}
 		leader, stalled := e.ledger.Leader(), e.ledger.Stalled()
-		e.led.Store(leader != "" && e.ledger.Ready() && !stalled)
+		// An edge that nobody hears still hears the leader.
+		heard := 2*len(e.mesh.Statuses()) > len(e.ledger.Members())
+		e.led.Store(leader != "" && e.ledger.Ready() && !stalled && heard)
 		e.mesh.SetStalled(stalled)
 		if leader != "" {
 			unled = 0
