@@ -81,7 +81,7 @@ func everyRule(at sample.Time) *script {
 }
 
 func TestAnyOneEdgeCanFail(t *testing.T) {
-	for _, kind := range []faultKind{powerOff, pause, isolate} {
+	for _, kind := range []faultKind{powerOff, pause, isolate, deaf, mute} {
 		for machine := 1; machine <= 3; machine++ {
 			t.Run(fmt.Sprint(kind, " ", machine), func(t *testing.T) {
 				s := everyRule(10 * second)

@@ -131,7 +131,7 @@ func (w *world) build() {
 
 func (w *world) addMachine(g *group) *machine {
 	n := len(g.machines) + 1
-	m := &machine{group: g, name: fmt.Sprintf("f%d-edge-%d", g.farm, n), ip: fmt.Sprintf("10.0.%d.%d", g.farm, n), disk: w.emptyDisk()}
+	m := &machine{group: g, name: fmt.Sprintf("f%d-edge-%d", g.farm, n), ip: fmt.Sprintf("10.0.%d.%d", g.farm, n), disk: w.emptyDisk(), oldDisk: w.emptyDisk()}
 	id := trust.Identity{Role: trust.Edge, Farm: g.farm, Name: m.name}
 	if g.farm == 0 {
 		m.name = fmt.Sprint("hq-", n)
