@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/ledger"
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/pubsub"
 	"github.com/windsnap/windsnap/internal/report"
@@ -17,15 +18,16 @@ import (
 
 const (
 	// leaderless is how many beats without a leader make an edge place work by what it
-	// can reach, so that alerting goes on without a quorum.
-	leaderless   = 8
-	manyPatience = 700 * time.Millisecond
+	// can reach, so that alerting waits neither for an election nor for a quorum. It goes
+	// on so for handBack beats under a new leader, whose view will place it the same way.
+	leaderless, handBack = 3, 10
+	manyPatience         = 700 * time.Millisecond
 )
 
 // control is what the edge's own loops share. Each flag says that the ledger has
 // changed something since the loop that reads it last looked.
 type control struct {
-	led                    atomic.Bool
+	led, inTouch           atomic.Bool
 	routing, cuts, sealing atomic.Bool
 	wake, sweep, flush     chan struct{}
 	horizonLag             atomic.Int64
@@ -67,7 +69,7 @@ func (e *Edge) changed(c farm.Changes) {
 func (e *Edge) runControl(ctx context.Context) {
 	ticker := mesh.NewBeats()
 	defer ticker.Stop()
-	var unled int
+	var unled, led int // Beats in a row.
 	var waived int64
 	var outOfReach []string
 	var proposed time.Time
@@ -79,26 +81,24 @@ func (e *Edge) runControl(ctx context.Context) {
 		case <-e.wake:
 		case <-e.mesh.Changed():
 		case <-ticker.C:
-			unled++
+			unled, led = unled+1, led+1
 			// Every edge waives on the same beat, so that the ledger syncs them together.
 			if second := time.Now().Unix(); second != waived {
 				waived, follow = second, true
 				e.runner.Waive()
 			}
 		}
-		leader, stalled := e.ledger.Leader(), e.ledger.Stalled()
-		// An edge that nobody hears still hears the leader.
-		heard := 2*len(e.mesh.Statuses()) > len(e.ledger.Members())
-		e.led.Store(leader != "" && e.ledger.Ready() && !stalled && heard)
-		e.mesh.SetStalled(stalled)
+		leader := e.checkStanding()
 		if leader != "" {
 			unled = 0
+		} else {
+			led = 0
 		}
 		if leader == e.name && time.Since(proposed) > mesh.Beat/2 && e.proposeView() {
 			proposed = time.Now()
 		}
 		var unreachable []string
-		if unled > leaderless {
+		if unled > leaderless || len(outOfReach) > 0 && led < handBack {
 			unreachable = e.unreachable()
 		}
 		if !slices.Equal(unreachable, outOfReach) {
@@ -107,6 +107,28 @@ func (e *Edge) runControl(ctx context.Context) {
 		}
 		e.follow(outOfReach, follow)
 	}
+}
+
+// checkStanding works out whether this edge is in touch with its farm. It returns the
+// leader, if this edge and it hear each other.
+func (e *Edge) checkStanding() (leader string) {
+	leader, stalled, statuses := e.ledger.Leader(), e.ledger.Stalled(), e.mesh.Statuses()
+	if _, reachable := statuses[leader]; !reachable {
+		leader = ""
+	}
+	sound := e.ledger.Ready() && !stalled && 2*len(statuses) > len(e.ledger.Members())
+	// In an election, it is as good a home for gateways as any that hears no more than it does.
+	electing := leader == ""
+	for _, status := range statuses {
+		electing = electing && !slices.ContainsFunc(e.ledger.Members(), func(m ledger.Member) bool {
+			_, reachable := statuses[m.Name]
+			return !reachable && !slices.Contains(status.Deaf, m.Name) && status.Boot != e.boot
+		})
+	}
+	e.led.Store(sound && leader != "")
+	e.inTouch.Store(sound && (leader != "" || electing))
+	e.mesh.SetStalled(stalled)
+	return leader
 }
 
 // unreachable lists the edges that work must move from while there is no quorum. An

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/ingest"
 )
 
@@ -17,7 +18,10 @@ func (s sink) Catalog() *catalog.Catalog {
 	return nil
 }
 
-func (s sink) Healthy() bool { return s.node.Healthy() }
+func (s sink) Healthy() bool {
+	routing := s.node.Routing()
+	return routing != nil && routing.Member.Role != farm.Down && s.inTouch.Load()
+}
 
 // Home is where the turbine's tasks run.
 func (s sink) Home(turbine int) (name, addr string) {
