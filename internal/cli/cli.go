@@ -70,7 +70,7 @@ func withUsage(args cobra.PositionalArgs) cobra.PositionalArgs {
 		switch {
 		case err == nil:
 			return nil
-		case cmd.HasSubCommands():
+		case cmd.HasSubCommands() && !strings.Contains(cmd.Use, " "):
 			return fmt.Errorf("%w; \"%s --help\" lists the commands", err, cmd.CommandPath())
 		}
 		return fmt.Errorf("write it as: %s", cmd.UseLine())

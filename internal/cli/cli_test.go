@@ -105,6 +105,10 @@ func TestAFloodIsOneRowAndHidesNothingGraver(t *testing.T) {
 	sh.run("snapshot,status,"+id, "Farm 1, turbine 1: gearbox bearing temp 1 was 96.2 °C (limit 95)", "seen �[2J", "s1: collecting",
 		"Missing: The farm has not sent the samples yet.", "gearbox bearing temp 1-6: -30.000 s to +30.000 s")
 	sh.run("snapshot,download,"+id, id+".jsonl", "The snapshot is collecting")
+	sh.run("export,"+id+",--format,excel,--decimal,comma", id+"-collecting-excel.zip", "missing.csv")
+	sh.run("export,s1,-o,x.csv", "error:", "name it .zip")
+	sh.run("export", "error:", "write it as")
+	sh.run("export,alerts,--turbine,1,-o,-", "time (UTC),farm", id)
 	sh.run("snapshot,download,s1,-o,x.csv", "error:", ".jsonl")
 	sh.run("snapshot,review,latest,--verdict,bad sensor,--hold", "bad sensor, on hold")
 	sh.run("alerts,shelve,--turbine,41,--for,6h,--reason,crew", "Shelved farm 1, turbine 41 until")

@@ -147,9 +147,11 @@ func (c *causeCheck) checkSeal(r *Report, step int, streams []stage.Stream) {
 	for i := range streams {
 		streams[i].Points = slices.DeleteFunc(streams[i].Points, func(p sample.Point) bool { return p.Time > sample.Time(seal.Through) })
 	}
-	if fmt.Sprintf("%016x", stage.Sum(streams)) == seal.Sum {
+	if sealText(stage.Sum(streams)) == seal.Sum {
 		r.Seals++
 	} else {
 		r.problem("step %d, recomputed from these samples, does not match the checksum that the farm made as it ran", step+1)
 	}
 }
+
+func sealText(sum uint64) string { return fmt.Sprintf("%016x", sum) }

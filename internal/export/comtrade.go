@@ -130,7 +130,7 @@ func bound(v float32, outward float64) string {
 	if text := strconv.FormatFloat(float64(v), 'G', -1, 64); len(text) <= 13 {
 		return text
 	}
-	return strconv.FormatFloat(float64(v)+outward*math.Abs(float64(v))*1e-6, 'G', 7, 64)
+	return strconv.FormatFloat(float64(v)+float64(outward*math.Abs(float64(v))*1e-6), 'G', 7, 64)
 }
 
 // field fits text to a file that has commas between its fields, and no quoting.

@@ -3,6 +3,7 @@ package export
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -50,7 +51,7 @@ func Open(name string) (*Export, error) {
 	info, err := os.Stat(name)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, cmp.Or(errors.Unwrap(err), err) // The caller gives the name.
 	case info.IsDir():
 		return OpenFS(os.DirFS(name))
 	case !info.Mode().IsRegular(): // Looking into a pipe would use it up.

@@ -9,19 +9,17 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/squeeze"
 )
 
-// row is one sample in Parquet.
+// row is one sample in Parquet. A dictionary suits values because converters have few steps.
 type row struct {
 	Stream      string  `parquet:"stream,dict"`
 	Turbine     int32   `parquet:"turbine,delta"`
 	Name        string  `parquet:"name,dict"`
 	Time        int64   `parquet:"time,timestamp(nanosecond),delta"`
-	Value       float64 `parquet:"value"`
+	Value       float64 `parquet:"value,dict"`
 	Quality     int32   `parquet:"quality,delta"`
 	Incarnation int64   `parquet:"incarnation,delta"`
 	Seq         uint64  `parquet:"seq,delta"`
@@ -45,19 +43,11 @@ const (
 
 const batchRows = 1024
 
-// zstdCodec stands in for the library's own, whose pool is not safe under testing/synctest.
-type zstdCodec struct{}
-
-func (zstdCodec) String() string                            { return "ZSTD" }
-func (zstdCodec) CompressionCodec() format.CompressionCodec { return format.Zstd }
-func (zstdCodec) Encode(dst, src []byte) ([]byte, error)    { return squeeze.Encode(dst[:0], src), nil }
-func (zstdCodec) Decode(dst, src []byte) ([]byte, error)    { return squeeze.Decode(dst[:0], src) }
-
 func (t *Table) exactFile() string { return "parquet/" + t.Name + ".parquet" }
 
 func writeParquet(b *bundle, s *sheet) (err error) {
 	b.add(s.exactFile(), zip.Store, func(out io.Writer) {
-		w := parquet.NewGenericWriter[row](out, parquet.Compression(zstdCodec{}), parquet.DataPageVersion(1),
+		w := parquet.NewGenericWriter[row](out, parquet.Compression(&parquet.Snappy), parquet.DataPageVersion(1),
 			parquet.MaxRowsPerRowGroup(1<<20), parquet.KeyValueMetadata("windsnap.state", s.manifest.State))
 		rows := make([]row, 0, batchRows)
 		flush := func() {

@@ -51,28 +51,42 @@ func Measure(ctx context.Context, in io.Reader) (Result, error) {
 	for i := range channels {
 		channels[i] = sample.Run{First: i, Sensors: 1, Wide: true}
 	}
-	end, last, spacing := file.Start+window, file.Start, sample.Time(0)
-	for done := false; !done; {
-		batch, err := file.Next()
-		if done = errors.Is(err, io.EOF); done {
-			last += spacing + spacing/2 // The last window is whole if the next row would not be in it.
-		} else if err = errors.Join(err, ctx.Err()); err != nil {
-			return result, err
-		} else {
-			for _, r := range batch.Runs {
-				extend(&channels[r.Kind], &r)
-			}
-			for _, row := range batch.Rows {
-				last, spacing = row.Time, row.Time-last
-			}
-		}
-		for end <= last {
+	end, last := file.Start+window, file.Start
+	cutTo := func(limit sample.Time) error {
+		for end <= limit {
 			next, err := result.cut(channels, end, baseline)
 			if err != nil {
-				return result, fmt.Errorf("window %d: %w", result.Windows, err)
+				return fmt.Errorf("window %d: %w", result.Windows, err)
 			}
-			end += window * max(1, (min(next, last)-end)/window+1) // A pause has no windows.
+			end += window * max(1, (min(next, limit)-end)/window+1) // A pause has no windows.
 		}
+		return nil
+	}
+	shortest := window // Of the spacings between rows.
+	for {
+		batch, err := file.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return result, err
+		}
+		for _, r := range batch.Runs {
+			extend(&channels[r.Kind], &r)
+		}
+		for _, row := range batch.Rows {
+			if row.Number > 1 {
+				shortest = min(shortest, row.Time-last)
+			}
+			last = row.Time
+		}
+		if err := cutTo(last); err != nil {
+			return result, err
+		}
+	}
+	// The last window is whole if the next row would not be in it.
+	if err := cutTo(last + shortest + shortest/2); err != nil {
+		return result, err
 	}
 	if result.Samples == 0 {
 		return result, errors.New("the recording is shorter than one window of 60 s")
@@ -89,21 +103,23 @@ func extend(channel, by *sample.Run) {
 // cut takes the rows before end from the channels and round-trips them. It returns the
 // time of the first row that is left.
 func (r *Result) cut(channels []sample.Run, end sample.Time, baseline *zstd.Encoder) (next sample.Time, err error) {
-	var runs, values []byte
+	var parts []sample.Run
+	var values []byte
 	next = sample.Forever
 	for i := range channels {
 		c := &channels[i]
 		if part := c.Rows(0, c.RowsThrough(end-1)); part.Count > 0 {
-			runs, values = part.Append(runs), append(values, part.Values...)
+			parts, values = append(parts, part), append(values, part.Values...)
 			*c = c.Rows(part.Count, c.Count)
 		}
 		if c.Count > 0 {
 			next = min(next, c.Start)
 		}
 	}
-	if runs == nil {
+	if parts == nil {
 		return next, nil
 	}
+	runs := encodeRuns(parts)
 	began := time.Now()
 	block := codec.Encode(runs)
 	encoded := time.Now()
@@ -115,6 +131,32 @@ func (r *Result) cut(channels []sample.Run, end sample.Time, baseline *zstd.Enco
 		err = errors.New("the codec did not give back the same samples")
 	}
 	return next, err
+}
+
+// encodeRuns puts adjacent channels that share their rows in one run, as a gateway
+// does, and lists times only where they are uneven.
+func encodeRuns(parts []sample.Run) (runs []byte) {
+	for len(parts) > 0 {
+		r := parts[0]
+		for ; r.Sensors < len(parts); r.Sensors++ {
+			if p := &parts[r.Sensors]; p.First != r.First+r.Sensors || p.Seq != r.Seq || !bytes.Equal(p.Times, r.Times) {
+				break
+			}
+		}
+		r.Values, r.Step = nil, r.Time(min(1, r.Count-1))-r.Start
+		even := true
+		for row := range r.Count {
+			even = even && r.Time(row) == r.Start+sample.Time(row)*r.Step
+			for _, p := range parts[:r.Sensors] {
+				r.Values = append(r.Values, p.Values[8*row:8*row+8]...)
+			}
+		}
+		if even {
+			r.Times = nil
+		}
+		runs, parts = r.Append(runs), parts[r.Sensors:]
+	}
+	return runs
 }
 
 // same compares the samples of encoded runs, however those are divided.

@@ -1,0 +1,151 @@
+package export
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestHonestExportsVerify(t *testing.T) {
+	for _, lacking := range [][]sample.KindID{nil, {oil, voltage, wind}, {bearing}, {door}} {
+		j := scene(t, lacking...)
+		for _, format := range Formats() {
+			r, seals := unpack(t, j, Options{Format: format}).verify(t), 2
+			if len(lacking) == 1 { // The rule reads it.
+				seals = 0
+			}
+			if len(r.Problems) > 0 || r.Recomputed < 700 || r.Seals != seals || len(r.Notes) != 2-seals || (r.State == api.Complete) != (lacking == nil) {
+				t.Errorf("%s, lacking %v:\n%s", format, lacking, r)
+			}
+		}
+	}
+}
+
+func TestAnExportWithoutItsCausesSaysSo(t *testing.T) {
+	j := scene(t)
+	j.Streams, j.Status.Filtered = slices.DeleteFunc(j.Streams, func(id picture.StreamID) bool { return id.Key.Sensor == 2 }), true
+	wantIn(t, unpack(t, j, Options{Format: CSV}).verify(t).String(), "NOT recomputed", "Verified.", "Only some of its streams")
+}
+
+func TestVerifyCatchesTampering(t *testing.T) {
+	const cause, related, derived = "farm1.turbine1.kind0.sensor2", "farm1.turbine1.kind1.sensor1", "step2.farm1.turbine1"
+	const sheet, exact = "csv/farm1-turbine1-10Hz.csv", "parquet/farm1-turbine1-20Hz.parquet"
+	editCell := func(f files) { f.put(sheet, strings.Replace(f.text(sheet), ",0,6", ",0,5", 1)) }
+	samples := func(stream string, edit func([]point) []point) func(files) {
+		return func(f files) { f.forgeSamples(stream, edit) }
+	}
+	manifest := func(edit func(*Manifest)) func(files) { return func(f files) { f.forge(edit) } }
+	dropOne := func(p []point) []point { return slices.Delete(p, 300, 301) }
+	nudge := func(p []point) []point { p[300].Value = float64(float32(p[300].Value + 1)); return p }
+
+	whole, partial := unpack(t, scene(t), Options{Format: Parquet}), unpack(t, scene(t, oil), Options{Format: CSV})
+	for name, c := range map[string]struct {
+		from   files
+		tamper func(files)
+		want   string
+	}{
+		"an edited cell":      {partial, editCell, sheet + " has changed"},
+		"a deleted file":      {whole, func(f files) { delete(f, exact) }, exact + " is missing"},
+		"a file cut short":    {whole, func(f files) { f.put(exact, f.text(exact)[:100]) }, exact + " has changed"},
+		"an added data file":  {whole, func(f files) { f.put("parquet/more.parquet", f.text(exact)) }, "more.parquet is not in the manifest"},
+		"a hidden gap's list": {partial, func(f files) { delete(f, missingFile) }, "missing.csv is missing"},
+
+		// From here on, the checksums are forged to match.
+		"a forged cell":     {partial, func(f files) { editCell(f); f.forge(func(*Manifest) {}) }, "does not agree with the exact samples"},
+		"a forged Parquet":  {whole, func(f files) { f.put(exact, f.text(exact)[50:]); f.forge(func(*Manifest) {}) }, exact + ":"},
+		"a dropped sample":  {whole, samples(related, dropOne), "jumps from sample"},
+		"a dropped first":   {whole, samples(related, func(p []point) []point { return p[1:] }), "has no samples for 100ms"},
+		"a dropped last":    {whole, samples(related, func(p []point) []point { return p[:len(p)-1] }), "has no samples for 100ms"},
+		"an emptied stream": {whole, samples(related, func([]point) []point { return nil }), "has no samples for 1m"},
+		"swapped samples":   {whole, samples(related, func(p []point) []point { p[5], p[6] = p[6], p[5]; return p }), "not later than"},
+		"a changed cause":   {whole, samples(cause, nudge), "but its causes give"},
+		"and its seal":      {whole, samples(cause, nudge), "does not match the checksum that the farm made"},
+		"a derived last bit": {whole, samples(derived, func(p []point) []point {
+			p[300].Value = math.Float64frombits(math.Float64bits(p[300].Value) ^ 1)
+			return p
+		}), "but its causes give"},
+		"a dropped derived": {whole, samples(derived, dropOne), "has no sample at"},
+		"an added derived":  {whole, samples(derived, func(p []point) []point { extra := p[5]; extra.Time++; return slices.Insert(p, 6, extra) }), "its causes do not give"},
+		"a wrong count":     {whole, manifest(func(m *Manifest) { m.Tables[2].Streams[0].Samples-- }), "does not have the"},
+		"a dropped table":   {whole, manifest(func(m *Manifest) { m.Tables = m.Tables[:len(m.Tables)-1] }), "belongs to the snapshot"},
+		"a dropped step":    {whole, manifest(func(m *Manifest) { m.Tables = m.Tables[1:] }), "step1.farm1.turbine1 belongs to the snapshot"},
+		"a changed unit":    {whole, manifest(func(m *Manifest) { m.Tables[2].Streams[0].Unit = "°F" }), "name, unit or span"},
+		"a moved alert":     {whole, manifest(func(m *Manifest) { m.Picture.Alert.Time++ }), "time is not that of"},
+		"dropped seals":     {whole, manifest(func(m *Manifest) { m.Picture.Provenance.Seals = nil }), "did not seal"},
+		"a broken plan":     {whole, manifest(func(m *Manifest) { m.Plan = m.Plan[:9] }), "plan can't be read"},
+		"called complete":   {partial, manifest(func(m *Manifest) { m.State = api.Complete }), "says complete, but what it lists is partial"},
+		"a hidden gap": {partial, manifest(func(m *Manifest) {
+			m.State, m.Picture.Alert.State, m.Picture.Missing = api.Complete, api.Complete, nil
+		}), "and no gap is declared"},
+		"a shrunken gap": {partial, manifest(func(m *Manifest) { m.Picture.Missing[0].Through -= api.Time(sample.Second / 2) }), "and no gap is declared"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := maps.Clone(c.from)
+			c.tamper(f)
+			wantIn(t, f.verify(t).String(), c.want, "FAILED")
+		})
+	}
+	whole.forge(func(m *Manifest) {
+		m.Picture.Provenance.Rule.Text = strings.Replace(m.Picture.Provenance.Rule.Text, "above 5", "above 9", 1)
+	})
+	wantIn(t, whole.verify(t).String(), "text was edited")
+}
+
+func TestOpen(t *testing.T) {
+	j, dir := scene(t), t.TempDir()
+	f := unpack(t, j, Options{Format: CSV})
+	f.put("my notes.txt", "")
+	must(0, os.CopyFS(filepath.Join(dir, "outer", "inner"), fstest.MapFS(f)))
+	var data bytes.Buffer
+	must(0, j.Write(t.Context(), &data))
+	for name, content := range map[string][]byte{"whole.zip": data.Bytes(), "cut.zip": data.Bytes()[:data.Len()-99], "text.csv": []byte("time,a\n")} {
+		must(0, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+	}
+	for _, name := range []string{"whole.zip", "outer", "outer/inner", "outer/inner/manifest.json"} {
+		e := must(Open(filepath.Join(dir, name)))
+		wantIn(t, must(e.Verify(t.Context())).String(), "Verified. The snapshot is complete.")
+		must(0, e.Close())
+	}
+	if _, err := Open(filepath.Join(dir, "cut.zip")); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Errorf("half a zip gave %v", err)
+	}
+	if _, err := Open(filepath.Join(dir, "text.csv")); !errors.Is(err, ErrNotExport) {
+		t.Errorf("a CSV file gave %v", err)
+	}
+	f.put(manifestFile, `{"windsnap_export": 2, "tables": 7}`)
+	if _, err := OpenFS(fstest.MapFS(f)); err == nil || !strings.Contains(err.Error(), "later windsnap") {
+		t.Errorf("a later version gave %v", err)
+	}
+}
+
+// FuzzVerify replaces part of the manifest. Whatever it then says, nothing may panic.
+func FuzzVerify(f *testing.F) {
+	j := scene(f, oil)
+	j.Streams, j.Status.Filtered = slices.DeleteFunc(j.Streams, func(id picture.StreamID) bool { return id.Key.Kind == voltage }), true
+	honest := unpack(f, j, Options{Format: COMTRADE})
+	honest.forge(func(*Manifest) {})
+	text := honest.text(manifestFile)
+	for _, field := range []string{`"count":`, `"hz":`, `"samples":`, `kind`, `sensor`, `step`, `"turbine":`, `"plan":"AaRk`, `"after":"2`} {
+		f.Add(uint(strings.Index(text, field)+len(field)), "9")
+	}
+	f.Fuzz(func(t *testing.T, at uint, with string) {
+		changed, start := maps.Clone(honest), int(at%uint(len(text)))
+		changed.put(manifestFile, text[:start]+with+text[min(len(text), start+len(with)):])
+		if e, err := OpenFS(fstest.MapFS(changed)); err == nil {
+			if r := must(e.Verify(t.Context())); len(r.Problems) == 0 && r.Samples == 0 && len(e.Tables) > 0 {
+				t.Errorf("verified with no samples:\n%s", r)
+			}
+		}
+	})
+}
