@@ -190,7 +190,7 @@ func (e *Edge) proposeView() bool {
 	statuses, seen := e.mesh.Statuses(), map[string]farm.Sighting{}
 	for _, m := range e.ledger.Members() {
 		members = append(members, m.Name)
-		if status, ok := statuses[m.Name]; ok && !status.Stalled {
+		if status, ok := statuses[m.Name]; ok && !status.Stalled && !mesh.WrongClock(statuses, m.Name) {
 			seen[m.Name] = farm.Sighting{Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since}
 		}
 	}

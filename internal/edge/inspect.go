@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/uplink"
@@ -43,6 +44,9 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		out.Health.Problems = append(out.Health.Problems, problem)
 	}
 	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)
+	if mesh.WrongClock(e.mesh.Statuses(), e.name) {
+		out.Health.Problems = append(out.Health.Problems, "Its clock is more than 5 s from the other machines', so it is given no work. Set its clock.")
+	}
 	if out.Health.Leader {
 		out.Link = new(e.uplink.Link())
 	}

@@ -326,3 +326,16 @@ func (m *Mesh) Steady() time.Time {
 
 // Changed is signalled, for one listener, when a peer comes or goes.
 func (m *Mesh) Changed() <-chan struct{} { return m.changed }
+
+// WrongClock reports whether an edge's clock is more than 5 s from those of most of the
+// others. Such an edge would age out or misdate its samples, so it is given no work.
+func WrongClock(statuses map[string]Status, name string) bool {
+	const limit = 5 * sample.Second
+	apart := 0
+	for _, other := range statuses {
+		if off := other.Clock - statuses[name].Clock; max(off, -off) > limit {
+			apart++
+		}
+	}
+	return 2*apart > len(statuses)
+}
