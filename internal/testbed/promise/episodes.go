@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -164,9 +165,7 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 	for _, a := range raised {
 		leeway := c.leeway(r, p, a)
 		i := slices.IndexFunc(expected, func(e oracle.Alert) bool {
-			// What was true before the rule came into force is raised when it does.
-			return e.Key == a.Key && e.Severity.String() == a.Severity &&
-				(max(e.Time-a.time(), a.time()-e.Time) <= leeway || e.Time <= a.time() && a.time() <= inForce+second)
+			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-leeway <= a.time() && a.time() <= c.putOff(p, e)+leeway
 		})
 		if i < 0 {
 			c.broken(AlertsAreRight, a, "is invented or repeated: no episode of severity %q starts then", a.Severity)
@@ -178,11 +177,32 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 		expected = slices.Delete(expected, i, i+1)
 	}
 	for _, e := range expected {
-		if e.Time > inForce && e.Time < sample.At(c.rec.Ended)-lastMoments {
+		if e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments {
 			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
 			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)
 		}
 	}
+}
+
+// putOff returns the latest time that an alert may have. What was true before its rule came
+// into force is raised when it does. Silence is counted afresh after the farm has lost both
+// copies of its history, since it can't know that nothing was sent then.
+func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
+	if inForce := sample.At(p.rule.InForce); e.Time <= inForce {
+		return inForce + second
+	}
+	latest := e.Time
+	for _, test := range p.rule.plan.Tests {
+		if test.Check != plan.Silent || test.Severity != e.Severity {
+			continue
+		}
+		for _, lost := range c.twoDown(p.farm, losesMemory) {
+			if lost.From < latest+laggardFor && lost.To+restart > e.Time-test.For {
+				latest = lost.To + restart + test.For
+			}
+		}
+	}
+	return latest
 }
 
 // leeway is how far an alert's time may be from the oracle's. It is zero unless what the

@@ -9,8 +9,12 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
-// clockTolerance is how far from true time a gateway may let farm time be.
-const clockTolerance = 2 * second
+const (
+	// clockTolerance is how far from true time a gateway may let farm time be.
+	clockTolerance = 2 * second
+	// inFlight is how old a sample may be, and not yet delivered, when a connection breaks.
+	inFlight = second
+)
 
 // lasted returns the time for which a fault held.
 func lasted(f record.Fault) sample.Span {

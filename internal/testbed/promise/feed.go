@@ -85,7 +85,7 @@ func (c *checker) checkFeed(a *alert) {
 		if was := last[s.Node]; was != nil {
 			c.checkLater(a, was, &s.Alert)
 		}
-		if s.Type == api.EventRaised && raised[s.Node] && !c.restarted(s) {
+		if s.Type == api.EventRaised && raised[s.Node] {
 			c.broken(AlertsAreRight, a, "was raised twice in the feed of %s", s.Node)
 		}
 		last[s.Node], raised[s.Node] = &s.Alert, raised[s.Node] || s.Type == api.EventRaised
@@ -99,13 +99,6 @@ func (c *checker) checkFeed(a *alert) {
 			c.checkAcknowledged(a, s)
 		}
 	}
-}
-
-// restarted reports whether a machine had been restarted before a sighting, which starts its feed afresh.
-func (c *checker) restarted(s *record.Sighting) bool {
-	return slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
-		return losesMemory(f) && f.From.Before(s.At) && slices.Contains(f.Nodes, s.Node)
-	})
 }
 
 // checkAcknowledged checks that headquarters had a record when it was shown as saved, and has it still.

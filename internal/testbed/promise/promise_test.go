@@ -175,6 +175,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			again.Alert.ID = "again"
 			f.Run.Feed, f.List = append(f.Run.Feed, again), append(f.List, again.Alert)
 		}},
+		{"an alert announced again after a restart", promise.AlertsAreRight, "raised twice", func(f forgery) {
+			f.fault(story.Wipe, 2, 40*second, second)
+			again := *f.last("lone", 1)
+			again.Type, again.At = api.EventRaised, f.Run.Ended
+			f.Run.Feed = append(f.Run.Feed, again)
+		}},
 		{"an alert a sample late", promise.AlertsAreRight, "invented or repeated", func(f forgery) {
 			f.alerts("mean", func(a *api.Alert) { a.Time += api.Time(100 * milli) })
 		}},

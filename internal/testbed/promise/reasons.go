@@ -30,11 +30,16 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 		c.twoDown(farm, stopsMachine).Meets(atEnd) || c.struck(farm, atEnd, disconnects)
 
 	if m.Stream.Step > 0 {
+		causes := inputKinds(c.on(a.rule, a.Farm), a.Key)
 		switch m.Reason {
 		case "cause_missing":
-			causes := inputKinds(c.on(a.rule, a.Farm), a.Key)
 			return slices.ContainsFunc(p.Missing, func(raw api.Missing) bool {
 				return raw.Stream.Step == 0 && raw.Stream.Farm == farm && slices.Contains(causes, raw.Stream.Kind) && raw.After < m.Through
+			})
+		case "source_silent":
+			// A rule that waits for its source calculates nothing after that source's last sample.
+			return !clocked(c.on(a.rule, a.Farm)) && slices.ContainsFunc(causes, func(kind int) bool {
+				return c.silent(group{a.Farm, a.Turbine, kind}, span, replaced)
 			})
 		case "marker_not_arrived":
 			return onItsWay || bothCopiesLost
@@ -45,11 +50,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	g := groupOf(m.Stream)
 	switch m.Reason {
 	case "source_silent":
-		never := c.scripted(g, sim.Silence, sim.Reboot, sim.Death).Add(sample.Span{From: 0, To: sample.At(c.rec.Start)})
-		if replaced {
-			never = never.Union(c.scripted(g, sim.Outage))
-		}
-		return c.explains(never, g, span)
+		return c.silent(g, span, replaced)
 	case "source_restarted":
 		return c.explains(c.scripted(g, sim.Reboot), g, span)
 	case "sequence_gap":
@@ -73,13 +74,24 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	return false
 }
 
+// silent reports whether a source sent nothing of a span: for good, or else perhaps only so far.
+func (c *checker) silent(g group, span sample.Span, sofar bool) bool {
+	down := c.scripted(g, sim.Silence, sim.Reboot, sim.Death).Add(sample.Span{From: 0, To: sample.At(c.rec.Start)})
+	if sofar {
+		for _, outage := range c.scripted(g, sim.Outage) {
+			down = down.Add(sample.Span{From: outage.From - inFlight, To: outage.To})
+		}
+	}
+	return c.explains(down, g, span)
+}
+
 // explains reports whether every sample of a span was due while its source was down.
 // A source that loses power also loses what it could not deliver because edges were down.
 func (c *checker) explains(down sample.Spans, g group, span sample.Span) bool {
 	for _, off := range c.scripted(g, sim.Reboot, sim.Death) {
 		for _, f := range c.rec.Faults {
 			if out := lasted(f); f.Farm == g.farm && f.Type == story.Blackout && out.From < off.From && off.From < out.To+restart {
-				down = down.Add(sample.Span{From: out.From - second, To: off.From})
+				down = down.Add(sample.Span{From: out.From - inFlight, To: off.From})
 			}
 		}
 	}

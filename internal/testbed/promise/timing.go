@@ -78,7 +78,7 @@ func (c *checker) raisable(a *alert) (sent, due sample.Time) {
 		due += laggardFor
 	} else {
 		for _, outage := range c.scripted(group{a.Farm, a.Turbine, a.Kind}, sim.Outage) {
-			if outage.From < sent+second {
+			if outage.From < sent+inFlight {
 				due = max(due, outage.To+reconnect)
 			}
 		}
