@@ -22,18 +22,21 @@ type Clock struct {
 	// zone. Otherwise they count from the recording's own zero, or its first midnight.
 	Absolute bool
 
-	r     *Reader
-	unit  sample.Time // Of times that are plain numbers; 0 if they are not.
-	epoch sample.Time
-	order string
+	r       *Reader
+	unit    sample.Time // Of times that are plain numbers; 0 if they are not.
+	epoch   sample.Time
+	order   string
+	unclear bool // The numbers could be seconds or dates.
 
 	date           string // The last date read, and its midnight.
 	midnight, last sample.Time
 }
 
 var (
-	timeHeading = regexp.MustCompile(`(?i)^(t|ts|utc|zeit\w*|datum|seconds?|secs?|elapsed.*|date|(.*[ _])?(date[ _/]?)?time([ _]?stamp)?([ _](utc|s|sec|ms|us|ns|min|h))?)$`)
-	timeUnits   = map[string]sample.Time{"ns": 1, "us": 1e3, "µs": 1e3, "ms": sample.Millisecond, "s": sample.Second, "sec": sample.Second,
+	timeHeading    = regexp.MustCompile(`(?i)^(t|ts|utc|zeit\w*|datum|seconds?|secs?|elapsed.*|date|(.*[ _])?(date[ _/]?)?time([ _]?stamp)?([ _](utc|s|sec|ms|us|ns|min|h))?)$`)
+	dateHeading    = regexp.MustCompile(`date|datum|^days?$`)
+	secondsHeading = regexp.MustCompile(`sec|elapsed`)
+	timeUnits      = map[string]sample.Time{"ns": 1, "us": 1e3, "µs": 1e3, "ms": sample.Millisecond, "s": sample.Second, "sec": sample.Second,
 		"min": sample.Minute, "minutes": sample.Minute, "h": sample.Hour, "hours": sample.Hour, "d": day, "days": day}
 )
 
@@ -105,12 +108,27 @@ func (c *Clock) judgeNumbers(first float64) {
 			c.unit, c.Absolute = unit, true
 		}
 	}
-	if c.unit == 0 && first > 30000 && first < 70000 && (strings.Contains(name, "date") || c.stepsInDays()) {
-		c.unit, c.Absolute, c.epoch = day, true, -25569*day // A spreadsheet's days since 1899-12-30.
+	if (c.unit == 0 || c.unit == day) && first > 30000 && first < 70000 {
+		if c.unit == day || dateHeading.MatchString(name) || c.stepsInDays() {
+			c.unit, c.Absolute, c.epoch = day, true, -25569*day // A spreadsheet's days since 1899-12-30.
+		} else {
+			c.unclear = !secondsHeading.MatchString(name) && c.allWhole()
+		}
 	}
 	if c.unit == 0 {
 		c.unit = sample.Second
 	}
+}
+
+// allWhole reports whether the first rows' times are whole numbers.
+func (c *Clock) allWhole() bool {
+	column := c.Columns[0]
+	for _, row := range c.r.layout.data {
+		if v, _ := parseNumber(cellAt(row.cells, column), pointOnlyOr(c.r.marks[column])); v > math.Floor(v) {
+			return false
+		}
+	}
+	return true
 }
 
 // stepsInDays tells a spreadsheet's dates from seconds since midnight, which are of
@@ -133,6 +151,9 @@ func (c *Clock) Time() (sample.Time, error) {
 	cell := c.r.Text(column)
 	if cell == "" {
 		return 0, c.r.Errorf(column, "the row has no time")
+	}
+	if c.unclear {
+		return 0, c.r.Errorf(column, `%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
 	}
 	if c.unit != 0 {
 		return c.number(column, cell)
