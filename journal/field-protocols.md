@@ -23,9 +23,10 @@ Notes outlive their use by 3 s, since a dying home may leave some shards a few b
 On real processes (3 edges, 4 turbines, line protocol and Eclipse Tahu's JavaScript client), one edge was killed and later another paused within an
 alert's window. All 8 streams had 601 of 601 samples, in one incarnation. The slowest request took 0.71 s, and none failed.
 
-A new home starts only when a message comes. So the edge that took a source's last message sends an empty one 3 s later.
-**Known hole:** if that edge was itself the home, and dies within 3 s of the source, the samples that were acknowledged but not sealed
-stay in the notes until the source returns.
+A new home starts only when a message comes. At first the edge that took a source's last message sent an empty one 3 s later. That left a hole: if that edge
+was itself the home, and died within 3 s of the source, acknowledged samples stayed in the notes until the source returned.
+A new home can't simply open all its turbines, since that would end the sessions of gateways on the batch protocol. So each holder of notes now sends the
+empty message when it has unsealed samples that haven't changed for a second.
 
 ## A clock that is behind looks like a backlog
 

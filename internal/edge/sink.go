@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // sink is the edge as an ingest.Sink.
@@ -31,6 +32,8 @@ func (s sink) Home(turbine int) (name, addr string) {
 	}
 	return name, s.addresses()[name]
 }
+
+func (s sink) Noted() map[int]sample.Span { return s.node.Noted() }
 
 func (s sink) Open(ctx context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
 	return s.intake.count(s.node.Open(ctx, source, acked))

@@ -61,6 +61,9 @@ type Sink interface {
 	// Home names the machine on which a turbine's samples are numbered, for
 	// protocols that don't number them, and gives its address on the farm's network.
 	Home(turbine int) (name, addr string)
+	// Noted gives, for each turbine whose notes this machine holds, the span from the
+	// source's progress to their last NoteUntil.
+	Noted() map[int]sample.Span
 	// Open starts a session, and ends any other of the same source. Each time more
 	// of the session's batches are safe, acked is called with how many are, in all.
 	// It must not block or call the Sink.

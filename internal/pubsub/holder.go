@@ -154,6 +154,21 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 	return reply, nil
 }
 
+// Noted implements ingest.Sink's method of that name.
+func (n *Node) Noted() map[int]sample.Span {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	out := map[int]sample.Span{}
+	for shard, h := range n.held {
+		for _, x := range h.notes {
+			if span := (sample.Span{From: h.through, To: x.until}); h.route != nil && span.Len() > out[shard.Turbine].Len() {
+				out[shard.Turbine] = span
+			}
+		}
+	}
+	return out
+}
+
 // Sensors counts the sensors of the shards that this edge is primary of, and those of
 // them whose source is sending.
 func (n *Node) Sensors() (seen, due int) {

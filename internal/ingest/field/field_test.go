@@ -217,6 +217,7 @@ func TestTheLastSamplesSurviveASourceAndItsHomeDyingTogether(t *testing.T) {
 		s.steady(2 * time.Second)
 		s.keep(at(oil, s.sealed()+100*ms, 99))
 		s.edges[0].Close()
+		s.edges[2].Close() // The only other machine that has heard from the source.
 		s.SetHome("edge-2")
 		time.Sleep(3 * time.Second)
 		s.expect(oil, 21, 0)

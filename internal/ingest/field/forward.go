@@ -48,33 +48,12 @@ func (in *Inputs) write(ctx context.Context, m *message) (verdicts []verdict, er
 			verdicts, err = in.forward(ctx, name, addr, m)
 		}
 		if err == nil {
-			if len(m.readings) > 0 {
-				in.followUp(m.turbine)
-			}
 			return verdicts, nil
 		}
 		if !pause(ctx) {
 			return nil, err
 		}
 	}
-}
-
-// followUp sends an empty message once a turbine has gone quiet. If its home has died
-// too, that starts the next, which seals what was acknowledged.
-func (in *Inputs) followUp(turbine int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if timer := in.quiet[turbine]; timer != nil {
-		timer.Reset(time.Duration(silentAfter))
-		return
-	}
-	in.quiet[turbine] = time.AfterFunc(time.Duration(silentAfter), func() {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		if in.ctx.Err() == nil {
-			in.running.Go(func() { _, _ = in.write(in.ctx, &message{turbine: turbine}) })
-		}
-	})
 }
 
 func pause(ctx context.Context) bool {

@@ -49,7 +49,6 @@ type Inputs struct {
 	mu    sync.Mutex
 	homes map[int]*home
 	idle  map[string][]net.Conn
-	quiet map[int]*time.Timer
 }
 
 // Start starts to take messages that other edges forward.
@@ -58,11 +57,12 @@ func Start(options Options) *Inputs {
 	if len(options.Components) == 0 {
 		options.Components = nil
 	}
-	in := &Inputs{Options: options, homes: map[int]*home{}, idle: map[string][]net.Conn{}, quiet: map[int]*time.Timer{}}
+	in := &Inputs{Options: options, homes: map[int]*home{}, idle: map[string][]net.Conn{}}
 	in.parts.New = func() any { return new(Part) }
 	in.ctx, in.stop = context.WithCancel(context.Background())
 	l := in.Net.Listen(service)
 	in.running.Go(func() { wire.Serve(in.ctx, l, in.serveForwarded) })
+	in.running.Go(in.rescue)
 	return in
 }
 

@@ -129,6 +129,19 @@ func (e *Edge) Home(int) (name, addr string) {
 	return name, name
 }
 
+// Noted implements ingest.Sink.
+func (e *Edge) Noted() map[int]sample.Span {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	out := map[int]sample.Span{}
+	for turbine, batches := range e.batches {
+		for _, b := range batches {
+			out[turbine] = sample.Span{From: max(out[turbine].From, b.Span.To), To: max(out[turbine].To, b.NoteUntil)}
+		}
+	}
+	return out
+}
+
 // Open implements ingest.Sink.
 func (e *Edge) Open(_ context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
 	e.mu.Lock()
