@@ -54,5 +54,11 @@ A path for up to 15 digits with no exponent needs one exact division, and a fuzz
 ## Left as it is
 
 - One value can't be set against several (`read gearbox oil temp | minus gearbox bearing temps`), since the alert would have no one sensor to be about. The refusal says to read the several first.
-- The link cost assumes 2 bytes a sample. It is an estimate meant to err on the slow side, not the codec's measured rate.
+- The link cost first assumed 2 bytes a sample, and said that a whole farm's minute takes 7 minutes. It now assumes 9 bits, the top of the codec's measured range, and says 4.
 - Whole-day Excel dates under a heading without "date" still read as seconds.
+
+## A large catalogue
+
+`go test ./internal/lang -run xxx -bench Large` checks rules on 1,260 turbines with about 4,000 kinds each. On a heavily loaded machine, `snapshot everything from all farms`
+took 5.7 s and `all sensors` 0.55 s, even with names cached: the cost and the read-back visited each kind of each turbine. They now work out one turbine of each
+model and rate. All five cases take 28 to 64 ms.

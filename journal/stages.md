@@ -62,6 +62,12 @@ that doesn't come from recent samples, and it lets a probe that died last week h
 
 A highest under a lower limit still fires a minute after its top member leaves: the alternative is never. 500 random rules agree with the reference evaluator, restarts included.
 
+## Slow sensors
+
+Every value used to go stale after 3 s, so the catalogue refused rates under 0.5 Hz, and replay made up restatements for ten-minute averages.
+Now the plan carries a longer age for each slow kind, and `Reach` and `WarmUp` follow it. It is in the plan so that a recomputation can't differ after the catalogue is edited.
+Replay lost its special case. Its tests give the same alerts.
+
 ## Speed
 
 `go test ./internal/stage -run xxx -bench Tick`, on one thread. No case allocates once running.

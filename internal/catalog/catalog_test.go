@@ -128,7 +128,7 @@ func (k *Kind) sameAs(o *Kind) error {
 func TestFaultsNameTheirRow(t *testing.T) {
 	for _, c := range []struct{ old, typed, want string }{
 		{"kW,10", "kW,fast", `sensor sheet, line 4, column "hz": "fast" is not a number`},
-		{"kW,10", "kW,0.1", "sensor sheet, line 4: at 0.1 Hz a value is stale"},
+		{"kW,10", "kW,0.001", "sensor sheet, line 4: 0.001 Hz is too slow"},
 		{"-100,2500.5", "2500,-100", "line 4: the range 2500 to -100"},
 		{"-100,2500.5", "-100,", "line 4: give both min and max"},
 		{"B_front;B_rear", "B_front", "line 2: there are 1 tags for 2 sensors"},

@@ -20,9 +20,9 @@ const (
 	MaxTurbines = 1000 // On one farm.
 	MaxNumber   = 65535
 	MaxName     = 80 // Characters.
-	// MinHz is the slowest rate at which a value is still fresh when the next arrives.
+	// MinHz is a sample in ten minutes, rounded down. It bounds how far back a rule must read.
 	// A slower sensor must be declared as reporting on change.
-	MinHz, MaxHz = 0.5, 1000.0
+	MinHz, MaxHz = 0.0016, 1000.0
 
 	mostNameWords = 8
 )
@@ -49,7 +49,7 @@ func rateFault(hz float64, onChange bool) string {
 	case !(hz > 0 && hz <= MaxHz):
 		return fmt.Sprintf("the rate must be above 0 and at most %v Hz", MaxHz)
 	case hz < MinHz && !onChange:
-		return fmt.Sprintf("at %v Hz a value is stale before the next arrives: the slowest rate is %v Hz, unless 'on change' is yes", hz, MinHz)
+		return fmt.Sprintf("%v Hz is too slow: the slowest rate is %v Hz, a sample in ten minutes, unless 'on change' is yes", hz, MinHz)
 	}
 	return ""
 }

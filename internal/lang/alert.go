@@ -71,6 +71,8 @@ func (s *step) test() {
 	s.addTest(t)
 	if t.Check != plan.Stuck && t.Check != plan.Silent {
 		s.questionLimit(t, checkAt, limitAt)
+	} else if t.Check == plan.Silent {
+		s.questionSilence(t, checkAt)
 	}
 }
 

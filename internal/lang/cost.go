@@ -13,8 +13,8 @@ import (
 
 const (
 	linkBitsPerSecond = 4e6
-	// linkBytesPerSample is on the safe side of what the codec needs.
-	linkBytesPerSample = 2
+	// linkBitsPerSample is what the codec needs for real recordings, and at most for the reference turbine.
+	linkBitsPerSample = 9
 	// mostLinkSeconds leaves half of the five minutes for a fade or a second alert.
 	mostLinkSeconds      = 150
 	memoryBytesPerSample = 4
@@ -60,28 +60,52 @@ func (c *checker) keyLevel() plan.Level {
 
 func (c *checker) cost() Cost {
 	farm, key := c.typicalKey()
-	type stream struct {
-		farm int
-		sample.Group
+	parts := c.plan.Scope(c.cat, farm, key, plan.Window(0), -sample.Forever)
+	in := map[[2]int][]byte{} // By farm and turbine: 1 for each part that has it.
+	for i, part := range parts {
+		for _, id := range part.Turbines {
+			place := [2]int{part.Farm, id}
+			if in[place] == nil {
+				in[place] = make([]byte, len(parts))
+			}
+			in[place][i] = 1
+		}
 	}
 	var cost Cost
-	seen, samples := map[stream]bool{}, map[int]float64{}
-	// The causes come first and reach furthest back, so a group counts where it first appears.
-	for _, part := range c.plan.Scope(c.cat, farm, key, plan.Window(0), -sample.Forever) {
-		for _, g := range part.Groups(c.cat) {
-			if s := (stream{part.Farm, g}); !seen[s] {
-				seen[s] = true
-				count := c.cat.Kinds[g.Kind].Count
-				cost.Sensors += count
-				samples[part.Farm] += math.Round(float64(count) * c.cat.Hz(c.cat.Farm(part.Farm).Turbine(g.Turbine), g.Kind) * part.Span.Len().Seconds())
-			}
+	samples, shares := map[int]float64{}, map[string]Cost{}
+	for place, has := range in {
+		t := c.cat.Farm(place[0]).Turbine(place[1])
+		likes := fmt.Sprintf("%d %g %x", t.Model, t.Hz, has)
+		share, ok := shares[likes]
+		if !ok {
+			share = c.turbineCost(t, parts, has)
+			shares[likes] = share
+		}
+		if cost.Sensors += share.Sensors; share.Sensors > 0 {
+			samples[place[0]] += float64(share.Samples)
 		}
 	}
 	for _, n := range samples {
 		cost.Samples += int64(n)
-		cost.LinkSeconds = max(cost.LinkSeconds, rounded(n*linkBytesPerSample*8/linkBitsPerSecond, 3))
+		cost.LinkSeconds = max(cost.LinkSeconds, rounded(n*linkBitsPerSample/linkBitsPerSecond, 3))
 	}
-	cost.Farms, cost.Bytes = len(samples), cost.Samples*linkBytesPerSample
+	cost.Farms, cost.Bytes = len(samples), cost.Samples*linkBitsPerSample/8
+	return cost
+}
+
+// turbineCost counts the sensors and samples that one turbine gives to the parts that have it.
+func (c *checker) turbineCost(t *catalog.Turbine, parts []plan.Part, has []byte) (cost Cost) {
+	seen := make([]bool, len(c.cat.Kinds))
+	// The causes come first and reach furthest back, so a kind counts where it first appears.
+	for i, part := range parts {
+		for _, kind := range part.Kinds {
+			if has[i] == 1 && !seen[kind] && c.cat.Has(t, kind) {
+				count := c.cat.Kinds[kind].Count
+				seen[kind], cost.Sensors = true, cost.Sensors+count
+				cost.Samples += int64(math.Round(float64(count) * c.cat.Hz(t, kind) * part.Span.Len().Seconds()))
+			}
+		}
+	}
 	return cost
 }
 
@@ -115,6 +139,7 @@ func (c *checker) questionCost(cost Cost) {
 
 // checkLimits refuses a rule that looks back too far, or needs too much memory to do so.
 func (c *checker) checkLimits() {
+	c.allowForSlowSensors()
 	var windows, wait sample.Time
 	for _, s := range c.plan.Steps {
 		windows += s.Window
@@ -127,13 +152,17 @@ func (c *checker) checkLimits() {
 			lasting(MaxLookBack), lasting(windows+wait))
 	}
 	kinds := c.plan.InputKinds(plan.Key{}, len(c.plan.Steps))
-	rates, fastest := map[int]float64{}, 0.0
+	rates, byModel, fastest := map[int]float64{}, map[[2]float64]float64{}, 0.0
 	c.eachWatched(func(farm int, t *catalog.Turbine) {
-		for _, k := range kinds {
-			if c.cat.Has(t, k) {
-				rates[farm] += float64(c.cat.Kinds[k].Count) * c.cat.Hz(t, k)
+		likes := [2]float64{float64(t.Model), t.Hz}
+		rate, ok := byModel[likes]
+		for i := 0; !ok && i < len(kinds); i++ {
+			if k := kinds[i]; c.cat.Has(t, k) {
+				rate += float64(c.cat.Kinds[k].Count) * c.cat.Hz(t, k)
 			}
 		}
+		byModel[likes] = rate
+		rates[farm] += rate
 		fastest = max(fastest, rates[farm])
 	})
 	// Edges keep 40 s of every sensor anyway, so a rule is charged only for what it adds.

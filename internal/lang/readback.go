@@ -45,9 +45,11 @@ func (c *checker) readBack(cost Cost) string {
 
 func (c *checker) sayRead() string {
 	sensors, turbines, fleet := 0, 0, 0
-	c.eachWatched(func(_ int, t *catalog.Turbine) {
-		sensors, turbines = sensors+c.names.onModel(c.plan.Read, t.Model), turbines+1
-	})
+	models := map[int]int{}
+	c.eachWatched(func(_ int, t *catalog.Turbine) { models[t.Model]++ })
+	for model, n := range models {
+		sensors, turbines = sensors+n*c.names.onModel(c.plan.Read, model), turbines+n
+	}
 	for _, f := range c.cat.Farms {
 		fleet += len(f.Turbines)
 	}

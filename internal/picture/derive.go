@@ -132,7 +132,7 @@ func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []
 	var out []Missing
 	var listed sample.Spans
 	for i := range consumed {
-		reach := d.cond.Steps[step].Reach()
+		reach := d.cond.Reach(step)
 		if consumed[i].Role == stage.While {
 			reach += (&plan.Condition{While: d.cond.While}).LookBack()
 		}

@@ -31,6 +31,8 @@ type Condition struct {
 type Sensors struct {
 	Kind sample.KindID
 	Only []int `cbor:",omitempty"` // Indexes from 0, rising. Nil means all.
+	// Stale replaces the constant of that name, for a kind with a slow declared rate.
+	Stale sample.Time `cbor:",omitempty"`
 }
 
 // Gate is one condition of "only while", on the turbine's latest values. Where it

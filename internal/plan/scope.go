@@ -12,7 +12,7 @@ const (
 	Before, After = 30 * sample.Second, 30 * sample.Second
 	// Tick is the longest time between two outputs of a stage.
 	Tick = 100 * sample.Millisecond
-	// Stale is the age at which a sensor's latest value becomes unknown.
+	// Stale is the age at which a sensor's latest value becomes unknown, unless it is a slow one.
 	Stale = 3 * sample.Second
 	// Recall is the longest gap in the data across which "N times in" sees one excursion,
 	// and how long a highest or lowest waits for a member that could undo its alert.
@@ -45,17 +45,32 @@ func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
 	return out
 }
 
-// Reach is how far before its own time an output of the step reads its inputs.
-func (s *Step) Reach() sample.Time { return s.Window + Stale + Tick }
+// StaleAfter is the age at which the slowest of some sensors' values becomes unknown.
+func StaleAfter(list []Sensors) sample.Time {
+	age := Stale
+	for _, s := range list {
+		age = max(age, s.Stale)
+	}
+	return age
+}
+
+// Reach is how far before its own time an output of a step reads its inputs.
+func (c *Condition) Reach(step int) sample.Time {
+	stale := StaleAfter(c.Steps[step].Other)
+	if step == 0 {
+		stale = max(stale, StaleAfter(c.Read))
+	}
+	return c.Steps[step].Window + stale + Tick
+}
 
 // LookBack is how far before its own time the tested value depends on raw samples.
 func (c *Condition) LookBack() sample.Time {
 	var steps, gates sample.Time
 	for i := range c.Steps {
-		steps += c.Steps[i].Reach()
+		steps += c.Reach(i)
 	}
 	for _, g := range c.While {
-		gates = max(gates, g.For+Stale+Tick)
+		gates = max(gates, g.For+StaleAfter(g.Sensors)+Tick)
 	}
 	return steps + gates
 }
@@ -74,7 +89,7 @@ func (c *Condition) WarmUp() sample.Time {
 		}
 	}
 	// A timer starts up to Stale late and ends up to Stale late, and clearing can wait for a test's.
-	return c.LookBack() + timers + c.Clear.For + 3*Stale + Tick
+	return c.LookBack() + timers + c.Clear.For + 3*StaleAfter(c.Read) + Tick
 }
 
 // AcrossTurbines reports whether any key's value depends on several turbines.

@@ -93,7 +93,7 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 	source.Select(slices.Collect(maps.Keys(readers)))
 
 	sum := Summary{Span: sample.Span{From: d.Start, To: d.Start}}
-	slow := holder{d.Catalog, d.Farm, map[plan.Key]*held{}}
+	through := d.Start - 1
 	for ctx.Err() == nil {
 		s, err := source.Next()
 		end := errors.Is(err, io.EOF)
@@ -113,12 +113,14 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 				t.Skip(skip)
 			}
 		}
-		for through, runs := range slow.hold(s) {
-			for i := range runs {
-				for _, t := range readers[sample.Group{Turbine: runs[i].Turbine, Kind: runs[i].Kind}] {
-					t.Feed(runs[i].Turbine, &runs[i].Run)
-				}
+		for i := range s.Runs {
+			r := &s.Runs[i]
+			for _, t := range readers[sample.Group{Turbine: r.Turbine, Kind: r.Kind}] {
+				t.Feed(r.Turbine, &r.Run)
 			}
+		}
+		for through < s.Through { // A day at a time, so that a sparse recording can be interrupted.
+			through = min(s.Through, through+24*sample.Hour)
 			if err := found(advance(tasks, through, source, &sum), sum); err != nil {
 				return sum, err
 			}

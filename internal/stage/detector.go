@@ -173,7 +173,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 			continue
 		}
 		if test.Severity > e.Severity {
-			value := quietFor(test).Seconds()
+			value := quietFor(d.cond, test).Seconds()
 			if test.Check != plan.Silent {
 				value = d.valueOf(key, t, bit)
 			}

@@ -36,7 +36,7 @@ func newGate(l *layout, turbine int) *gate {
 	g := &gate{opened: never, closes: never}
 	for i := range l.cond.While {
 		c := &term{plan: &l.cond.While[i], gate: g}
-		c.reader = newReader(l.sensors(turbine, c.plan.Sensors))
+		c.reader = newReader(l.sensors(turbine, c.plan.Sensors), c.plan.Sensors)
 		c.sink, c.until = c, filled(max(1, len(c.keys)), never) // A turbine without the sensor never passes.
 		g.terms = append(g.terms, c)
 	}
@@ -88,7 +88,7 @@ func (c *term) add(t sample.Time, column int, values []float64, _ bool) {
 		if t > *until {
 			c.gate.closures = append(c.gate.closures, closure{*until, t + c.plan.For})
 		}
-		*until = t + plan.Stale
+		*until = t + c.stale[column+i]
 	}
 }
 

@@ -28,7 +28,10 @@ const (
 	heading
 	state
 	otherTemp // The second model's "temp".
+	slow
 )
+
+const slowStale = 7500 * ms
 
 func smallFleet() *catalog.Catalog {
 	c := &catalog.Catalog{
@@ -40,10 +43,11 @@ func smallFleet() *catalog.Catalog {
 			{ID: heading, Name: "heading", Component: "a", Count: 2, Hz: 10, Max: 360, Class: catalog.Direction},
 			{ID: state, Name: "state", Component: "c", Count: 1, Hz: 10, Class: catalog.State},
 			{ID: otherTemp, Name: "temp", Component: "a", Count: 3, Hz: 5},
+			{ID: slow, Name: "slow", Component: "a", Count: 1, Hz: 0.2},
 		},
 		Models: []catalog.Model{
-			{Kinds: []sample.KindID{temp, shake, setpoint, ambient, heading, state}},
-			{Kinds: []sample.KindID{setpoint, ambient, heading, state, otherTemp}},
+			{Kinds: []sample.KindID{temp, shake, setpoint, ambient, heading, state, slow}},
+			{Kinds: []sample.KindID{setpoint, ambient, heading, state, otherTemp, slow}},
 		},
 		Farms: []catalog.Farm{{ID: 1}},
 	}
@@ -57,13 +61,16 @@ func smallFleet() *catalog.Catalog {
 func oneOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
 
 func randomCondition(rng *rand.Rand) *plan.Condition {
+	slowly := plan.Sensors{Kind: slow, Stale: slowStale}
 	c := &plan.Condition{Read: oneOf(rng,
+		[]plan.Sensors{slowly}, []plan.Sensors{{Kind: shake}, slowly},
 		[]plan.Sensors{{Kind: temp}, {Kind: otherTemp}}, []plan.Sensors{{Kind: temp, Only: []int{0, 2}}},
 		[]plan.Sensors{{Kind: temp}, {Kind: shake}}, []plan.Sensors{{Kind: shake}},
 		[]plan.Sensors{{Kind: setpoint}}, []plan.Sensors{{Kind: heading}},
 	)}
 	for range oneOf(rng, 0, 0, 1, 2) {
 		g := oneOf(rng,
+			plan.Gate{Sensors: []plan.Sensors{slowly}, Low: -8, High: 8},
 			plan.Gate{Sensors: []plan.Sensors{{Kind: state}}, In: []float64{0}, Not: true},
 			plan.Gate{Sensors: []plan.Sensors{{Kind: ambient}}, Low: -8, High: 8, Inclusive: true},
 			plan.Gate{Sensors: []plan.Sensors{{Kind: setpoint, Only: []int{0, 1}}}, Low: math.Inf(-1), High: 8},
@@ -91,7 +98,7 @@ func randomCondition(rng *rand.Rand) *plan.Condition {
 			if s.Percent = s.Op == plan.Compare && !wraps && rng.IntN(2) == 0; s.Op == plan.Compare && rng.IntN(3) > 0 {
 				s.Peers = oneOf(rng, plan.Farm, plan.Neighbours)
 			} else {
-				s.Other, s.Scale, s.Shift = []plan.Sensors{{Kind: oneOf(rng, ambient, setpoint)}}, oneOf(rng, 1, 1.8), oneOf(rng, 0, 0.3)
+				s.Other, s.Scale, s.Shift = []plan.Sensors{oneOf(rng, plan.Sensors{Kind: ambient}, plan.Sensors{Kind: setpoint}, slowly)}, oneOf(rng, 1, 1.8), oneOf(rng, 0, 0.3)
 			}
 		}
 		byTurbine = byTurbine && s.Group != plan.Feeder && s.Group != plan.Farm
@@ -165,7 +172,7 @@ func randomRows(rng *rand.Rand, hz float64, span, outage sample.Span) []sample.P
 	var p sample.Point
 	for t := span.From/step*step - second; t < span.To; t += step {
 		if rng.Float64() < step.Seconds()/30 {
-			t += oneOf(rng, second, plan.Stale-step, 5*second)
+			t += oneOf(rng, second, max(0, plan.Stale-step), 5*second)
 			p.Seq, p.Incarnation = 0, p.Incarnation+1
 		}
 		if p.Time, p.Seq = t+sample.Time(rng.Int64N(int64(jitter))), p.Seq+1; !outage.Has(p.Time) {

@@ -77,7 +77,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 		return was != 0
 	}
 	holds := j.holds[column*len(tests):][:len(tests)]
-	if m.verdict == 0 || t-m.at > plan.Stale || opened > m.at {
+	if m.verdict == 0 || t-m.at > j.in.staleAfter(column) || opened > m.at {
 		*m, j.tested = instance{value: unknown}, true
 		clear(holds)
 	}
@@ -103,7 +103,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 			met = holds[i].lasted(surely, t, test.For)
 		}
 		if test.Times > 0 {
-			reached := j.tallies[column*len(tests)+i].reached(test, met, t, opened)
+			reached := j.tallies[column*len(tests)+i].reached(test, met, t, opened, max(plan.Recall, j.in.staleAfter(column)))
 			met, outside = met && reached, outside || reached
 		}
 		if test.Check == plan.Stuck {
@@ -134,7 +134,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 // current returns a column's verdict, unless it has lapsed by t.
 func (j *judge) current(column int, t sample.Time) verdict {
 	m := &j.instances[column]
-	if t-m.at >= plan.Stale || j.in.openSince(column, t) > m.at {
+	if t-m.at >= j.in.staleAfter(column) || j.in.openSince(column, t) > m.at {
 		return 0
 	}
 	return m.verdict

@@ -103,7 +103,7 @@ func (t *Task) Outputs(key plan.Key, step int, span sample.Span) []Stream {
 // Earlier steps reach further back, to hold the causes of the later ones.
 func Span(c *plan.Condition, step int, window sample.Span) sample.Span {
 	for i := step + 1; i < len(c.Steps); i++ {
-		window.From -= c.Steps[i].Reach()
+		window.From -= c.Reach(i)
 	}
 	return window
 }

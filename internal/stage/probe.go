@@ -123,7 +123,7 @@ func (c *term) whyFalse(t sample.Time) string {
 
 func (r *reader) whyUnknown(column int, t sample.Time) string {
 	switch {
-	case t-r.at[column] >= plan.Stale:
+	case t-r.at[column] >= r.stale[column]:
 		return "no data is arriving"
 	case !known(r.value[column]):
 		return "the data is marked bad or is not a number"

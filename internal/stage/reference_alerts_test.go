@@ -54,7 +54,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 	list, joined, changed := make([]finding, len(points)), make([]bool, len(points)), make([]sample.Time, len(points))
 	for i, p := range points {
 		list[i] = finding{Point: p, known: good(p) && r.opened(key, p.Time) <= p.Time, met: make([]bool, len(r.c.Tests))}
-		joined[i] = i > 0 && list[i-1].known && p.Time-points[i-1].Time <= plan.Stale && r.opened(key, p.Time) <= points[i-1].Time
+		joined[i] = i > 0 && list[i-1].known && p.Time-points[i-1].Time <= staleAfter(key, len(r.c.Steps)) && r.opened(key, p.Time) <= points[i-1].Time
 		if changed[i] = p.Time; joined[i] && p.Value == points[i-1].Value {
 			changed[i] = changed[i-1]
 		}
@@ -130,11 +130,11 @@ func (r *reference) silences(key plan.Key) []finding {
 		}
 		outside := make([]bool, len(list))
 		for i := range list {
-			outside[i] = list[i].known && quiet[i] >= silentFor(test)
+			outside[i] = list[i].known && quiet[i] >= r.silentFor(test)
 		}
 		for i, enough := range r.enough(key, &test, list, outside) {
 			list[i].met[n] = outside[i] && enough
-			unheard[i] = unheard[i] || heard[i] >= silentFor(test) || test.Times > 0 && enough
+			unheard[i] = unheard[i] || heard[i] >= r.silentFor(test) || test.Times > 0 && enough
 		}
 	}
 	for i, recovered := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !unheard[i] }) {
@@ -143,9 +143,9 @@ func (r *reference) silences(key plan.Key) []finding {
 	return list
 }
 
-func silentFor(test plan.Test) sample.Time {
+func (r *reference) silentFor(test plan.Test) sample.Time {
 	if test.For == 0 {
-		return plan.Stale
+		return plan.StaleAfter(r.c.Read)
 	}
 	return test.For
 }
@@ -198,7 +198,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		}
 		var now []*finding
 		for _, k := range members {
-			if f := findingAt(findings[k], m.t); f.known && m.t-f.Time < plan.Stale && r.opened(k, m.t) <= f.Time {
+			if f := findingAt(findings[k], m.t); f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
 				now = append(now, f)
 			}
 		}
@@ -209,7 +209,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 			switch {
 			case calls.doubts(r.c, &test, m.t):
 			case isSilent(test) && m.tick == 1 && quiet.met[n]:
-				event.Severity, event.Value = test.Severity, silentFor(test).Seconds()
+				event.Severity, event.Value = test.Severity, r.silentFor(test).Seconds()
 			case first >= 0 && (test.Check != plan.Stuck || !slices.ContainsFunc(now, func(f *finding) bool { return !f.met[n] })):
 				event.Severity, event.Value = test.Severity, now[first].Value
 			}

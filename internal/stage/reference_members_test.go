@@ -77,7 +77,7 @@ func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
 		points := r.inputs[step+1][r.keys(step + 1)[0]]
 		period = points[1].Time - points[0].Time
 	}
-	o := &operands{in: r.inputs[step]}
+	o := &operands{in: r.inputs[step], step: step}
 	for _, k := range r.keys(step) {
 		if r.widen(r.after(k, len(r.c.Steps)), r.c.Tests[0].Group) != key {
 			continue

@@ -29,8 +29,16 @@ func good(p sample.Point) bool {
 
 func real(p sample.Point) bool { return p.Quality&sample.Restated == 0 }
 
-func latest(points []sample.Point, t sample.Time) float64 {
-	if n := through(points, t); n > 0 && good(points[n-1]) && t-points[n-1].Time < plan.Stale {
+// staleAfter is the age at which a sensor's value, or with step > 0 a step's, becomes unknown.
+func staleAfter(key plan.Key, step int) sample.Time {
+	if step == 0 && key.Kind == slow {
+		return slowStale
+	}
+	return plan.Stale
+}
+
+func latest(points []sample.Point, stale, t sample.Time) float64 {
+	if n := through(points, t); n > 0 && good(points[n-1]) && t-points[n-1].Time < stale {
 		return points[n-1].Value
 	}
 	return nan
@@ -53,7 +61,7 @@ func newReference(w *world, c *plan.Condition) *reference {
 					if until < p.Time {
 						r.shut[turbine] = append(r.shut[turbine], sample.Span{From: until, To: p.Time + g.For})
 					}
-					if until = p.Time + plan.Stale; i+1 < len(r.raw[key]) {
+					if until = p.Time + staleAfter(key, 0); i+1 < len(r.raw[key]) {
 						until = min(until, r.raw[key][i+1].Time)
 					}
 				}
@@ -143,10 +151,11 @@ type operands struct {
 	partner        plan.Key
 	in, raw        map[plan.Key][]sample.Point
 	period         sample.Time
+	step           int
 }
 
 func (r *reference) operands(step int, key plan.Key, in map[plan.Key][]sample.Point, period sample.Time) *operands {
-	s, o := &r.c.Steps[step], &operands{in: in, raw: r.raw, period: period}
+	s, o := &r.c.Steps[step], &operands{in: in, raw: r.raw, period: period, step: step}
 	for _, k := range r.keys(step) {
 		alike := k.Sensor == key.Sensor && r.cat.Kinds[k.Kind].Name == r.cat.Kinds[key.Kind].Name
 		if r.widen(k, s.Group) == key {
@@ -168,7 +177,7 @@ func (r *reference) gated(o *operands, key plan.Key, t sample.Time) float64 {
 	if r.opened(key, t) > t {
 		return nan
 	}
-	return latest(o.in[key], t)
+	return latest(o.in[key], staleAfter(key, o.step), t)
 }
 
 // counted lists the good, real samples of a member that came with its gate open.
@@ -191,7 +200,7 @@ func (r *reference) picked(s *plan.Step, o *operands, key plan.Key, t sample.Tim
 	case s.Func == plan.Min || s.Func == plan.CountBelow:
 		return slices.Min(values)
 	}
-	before, best := latest(o.in[key], t-o.period), values[len(values)-1]
+	before, best := latest(o.in[key], staleAfter(key, o.step), t-o.period), values[len(values)-1]
 	for _, v := range slices.Backward(values) {
 		if math.Abs(less(s, v, before)) > math.Abs(less(s, best, before)) {
 			best = v
@@ -217,7 +226,7 @@ func (r *reference) ready(step int, key plan.Key, o *operands, t sample.Time) bo
 	}
 	live := func(t sample.Time) bool {
 		return slices.ContainsFunc(o.members, func(k plan.Key) bool {
-			return slices.ContainsFunc(within(o.in[k], sample.Span{From: max(t-plan.Stale, r.opened(k, t)-1), To: t}), good)
+			return slices.ContainsFunc(within(o.in[k], sample.Span{From: max(t-staleAfter(k, step), r.opened(k, t)-1), To: t}), good)
 		})
 	}
 	return s.Op != plan.Rolling || live(t) && live(t-s.Window)
@@ -246,7 +255,7 @@ func (r *reference) value(s *plan.Step, key plan.Key, o *operands, t sample.Time
 	case plan.Rate:
 		return less(s, r.gated(o, key, t), r.gated(o, key, t-s.Window)) / s.Window.Seconds() * s.Per.Seconds()
 	}
-	v, against := r.picked(s, o, key, t), latest(o.raw[o.partner], t)*s.Scale+s.Shift
+	v, against := r.picked(s, o, key, t), latest(o.raw[o.partner], staleAfter(o.partner, 0), t)*s.Scale+s.Shift
 	if s.Peers != "" {
 		for _, k := range o.peers {
 			values = append(values, r.gated(o, k, t))
@@ -334,7 +343,7 @@ func (r *reference) absent(s *plan.Step, o *operands, t sample.Time) (out []plan
 	for _, k := range o.members {
 		blind := r.opened(k, t) <= t || k.Turbine == 0
 		for _, g := range r.c.While {
-			blind = blind || slices.ContainsFunc(r.sensors(k.Turbine, g.Sensors), func(k plan.Key) bool { return math.IsNaN(latest(r.raw[k], t)) })
+			blind = blind || slices.ContainsFunc(r.sensors(k.Turbine, g.Sensors), func(k plan.Key) bool { return math.IsNaN(latest(r.raw[k], staleAfter(k, 0), t)) })
 		}
 		if blind && math.IsNaN(r.picked(s, o, k, t)) {
 			out = append(out, k)

@@ -99,7 +99,7 @@ func (r *rolling) calculate(t sample.Time) {
 	for key, inputs := range r.inputs {
 		live := false
 		for _, i := range inputs {
-			live = live || t-r.good[i] < plan.Stale && r.in.openSince(i, t) <= r.good[i]
+			live = live || t-r.good[i] < r.in.staleAfter(i) && r.in.openSince(i, t) <= r.good[i]
 		}
 		full := live && wasLive[key] && r.out.openSince(key, t) <= t-r.window
 		wasLive[key] = live

@@ -1,6 +1,7 @@
 package stage_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ import (
 //	rule TEXT
 //	turbines N [of farm F]                  1, of farm 1, unless given
 //	hz N                                    the rate that sensors really have
+//	declared N                              the rate that the catalogue gives them all
 //	TIME SENSOR = SIGNAL [on A[-B]]         from then on, on those turbines or all
 //	lost FROM TO                            the task skips all input, which was sent
 //	clear TIME                              a person clears every alert
@@ -41,7 +43,7 @@ type script struct {
 	c              *plan.Condition
 	cat            *catalog.Catalog
 	farm, turbines int
-	hz             float64
+	hz, declared   float64
 	changes        [][]string
 	lost           sample.Span
 	clear, length  sample.Time
@@ -88,6 +90,8 @@ func parseScript(t *testing.T, text string) *script {
 			}
 		case "hz":
 			s.hz = number(rest)
+		case "declared":
+			s.declared = number(rest)
 		case "lost":
 			s.lost = sample.Span{From: epoch + duration(args[0]), To: epoch + duration(args[1])}
 		case "clear":
@@ -106,9 +110,17 @@ func parseScript(t *testing.T, text string) *script {
 			s.changes = append(s.changes, m)
 		}
 	}
-	s.c = check(t, s.rule, catalog.Reference(14, max(12, s.turbines)))
-	s.cat = catalog.Reference(14, s.turbines)
+	s.c, s.cat = check(t, s.rule, s.fleet(max(12, s.turbines))), s.fleet(s.turbines)
 	return s
+}
+
+func (s *script) fleet(turbines int) *catalog.Catalog {
+	cat := catalog.Reference(14, turbines)
+	cat.Kinds = slices.Clone(cat.Kinds)
+	for i := range cat.Kinds {
+		cat.Kinds[i].Hz = cmp.Or(s.declared, cat.Kinds[i].Hz)
+	}
+	return cat
 }
 
 func (s *script) world(t *testing.T) *world {

@@ -24,9 +24,9 @@ type silentKey struct {
 }
 
 // quietFor is how long a sensor must say nothing to meet a "silent" test.
-func quietFor(test *plan.Test) sample.Time {
+func quietFor(c *plan.Condition, test *plan.Test) sample.Time {
 	if test.For == 0 {
-		return plan.Stale
+		return plan.StaleAfter(c.Read)
 	}
 	return test.For
 }
@@ -75,10 +75,10 @@ func (s *silence) tick(key int, t, opened sample.Time) verdict {
 		if test.Check != plan.Silent || opened > t {
 			continue
 		}
-		met := t-k.since >= quietFor(test)
-		reporting = reporting && t-heard < quietFor(test)
+		met := t-k.since >= quietFor(s.cond, test)
+		reporting = reporting && t-heard < quietFor(s.cond, test)
 		if test.Times > 0 {
-			reached := k.tallies[i].reached(test, met, t, opened)
+			reached := k.tallies[i].reached(test, met, t, opened, plan.Recall)
 			met, reporting = met && reached, reporting && !reached
 		}
 		if met {

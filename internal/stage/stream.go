@@ -45,6 +45,7 @@ type stream struct {
 	keys  []plan.Key
 	value []float64
 	at    []sample.Time // When each value came. Nil for a step's outputs, which are always current.
+	stale []sample.Time // Like at: the age at which each value becomes unknown.
 	gates []*gate       // Nil without "only while".
 	sink  sink          // May be nil.
 }
@@ -67,9 +68,17 @@ func (s *stream) openSince(column int, t sample.Time) sample.Time {
 	return s.gates[column].openSince(t)
 }
 
+// staleAfter returns the longest gap in a column that is not a break.
+func (s *stream) staleAfter(column int) sample.Time {
+	if s.stale == nil {
+		return plan.Stale
+	}
+	return s.stale[column]
+}
+
 // fresh returns a column's latest value, unless that is stale at t.
 func (s *stream) fresh(column int, t sample.Time) float64 {
-	if s.at != nil && t-s.at[column] >= plan.Stale {
+	if s.at != nil && t-s.at[column] >= s.stale[column] {
 		return unknown
 	}
 	return s.value[column]

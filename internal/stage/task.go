@@ -52,7 +52,7 @@ func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sa
 	t.detector = newDetector(t, t.input(len(t.steps)))
 	for i := range c.Tests {
 		if test := &c.Tests[i]; test.Check == plan.Silent {
-			t.settling += quietFor(test) + test.Within + c.Clear.For
+			t.settling += quietFor(c, test) + test.Within + c.Clear.For
 		}
 	}
 	return t
@@ -61,8 +61,7 @@ func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sa
 func newTask(l *layout, from sample.Time) *Task {
 	t := &Task{
 		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever,
-		inlets: map[sample.Group][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read),
-		settling: sample.Time(len(l.levels)+1) * (plan.Stale + plan.Tick),
+		inlets: map[sample.Group][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read, l.cond.Read),
 	}
 	t.source.gates = t.gatesOf(l.read)
 	t.connect(t.source)
@@ -116,6 +115,9 @@ func (t *Task) input(step int) *stream {
 
 func (t *Task) connect(r *reader) {
 	t.readers = append(t.readers, r)
+	for _, stale := range r.stale {
+		t.settling = max(t.settling, stale+plan.Tick+sample.Time(len(t.levels))*(plan.Stale+plan.Tick))
+	}
 	for _, in := range r.inlets {
 		t.inlets[in.group] = append(t.inlets[in.group], in)
 	}

@@ -29,9 +29,9 @@ type tally struct {
 }
 
 // reached notes a known value, and reports whether the test's count is met at t.
-// Excursions before the gate opened don't count.
-func (c *tally) reached(test *plan.Test, outside bool, t, opened sample.Time) bool {
-	goesOn := c.outside.on && c.outside.since >= opened && t-c.outside.since <= plan.Recall
+// Excursions before the gate opened don't count, and one goes on across a gap up to recall.
+func (c *tally) reached(test *plan.Test, outside bool, t, opened, recall sample.Time) bool {
+	goesOn := c.outside.on && c.outside.since >= opened && t-c.outside.since <= recall
 	c.outside = hold{outside, t}
 	if outside && !goesOn {
 		if len(c.starts) == test.Times {
