@@ -57,3 +57,11 @@ So ports come in blocks of 64 below the ephemeral range, and a launcher owns a b
 - An edge that missed a farm's first view took over a minute to go live, at full size and with no data yet.
 - Adding a rule took 60 to 80 ms, since each edit stored the whole configuration.
 - With the machine saturated (load average 300 on 32 cores), a farm's views changed dozens of times and no batch was acknowledged for 79 s. Every alert still ended complete.
+- After a blackout in the first full `chaos`, the `silent` rules raised alerts on a dozen healthy turbines, most of them dated before the blackout. The plain comparison of that time passed them,
+  since the story does not predict the example rules' alerts. They were found by reading the feed.
+
+## A shared machine gives no tails
+
+`busy` gave a lone alerts' latency p99 of 3.1 s beside a six-farm run, with the slow ones all in the minutes that the two overlapped. A quarter of an hour later it gave 0.025 s, at a load average near 40.
+The codec and other parts had changed in between, so the load is not proved to be the whole cause. But `fleet --farms 6` at a load average of up to 400 had every alert complete and right,
+and nearly all of them late. Report latency only with the machine's load beside it.
