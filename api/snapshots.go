@@ -6,6 +6,8 @@ type Picture struct {
 	Alert    Alert  `json:"alert"`
 	Headline string `json:"headline"`
 	Contents
+	// Unchecked counts the raw streams that Progress and Missing leave out, in a farm's quick answer.
+	Unchecked  int        `json:"unchecked,omitempty"`
 	Trigger    Trigger    `json:"trigger"`
 	Models     []Model    `json:"models"`
 	Derived    []Derived  `json:"derived"`

@@ -91,6 +91,12 @@ func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
 // openPicture returns the status of the alert in the path, and the picture that it
 // describes. The picture is nil at a farm that no longer holds the samples.
 func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Picture, error) {
+	return s.describe(c, revision, false)
+}
+
+// describe is openPicture. With quick, a farm checks only the alert's own turbine and
+// causes: it has to decode what it checks, and needs its cores for alerting.
+func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *picture.Picture, error) {
 	a, err := s.findAlert(c, c.PathValue("alert"))
 	if err != nil {
 		return nil, nil, err
@@ -106,6 +112,10 @@ func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Pict
 		pic, err = s.savedPicture(c, &a, revision, out)
 	case revision != 0:
 		return nil, nil, s.notHQ()
+	case quick:
+		var own *picture.Scope
+		own, out.Unchecked = ownTurbine(scope)
+		pic, err = s.survey(c, own)
 	default:
 		pic, err = s.survey(c, scope)
 	}
@@ -113,7 +123,9 @@ func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Pict
 		return nil, nil, err
 	}
 	if pic != nil {
-		scope = pic.Scope
+		if s.hq != nil {
+			scope = pic.Scope
+		}
 		for _, stream := range pic.Streams() {
 			if stream.Step > 0 {
 				step := &scope.Rule.Plan.Steps[stream.Step-1]
@@ -125,6 +137,25 @@ func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Pict
 	out.Headline, out.Trigger, out.Models = headline(&out.Alert, scope), triggerOf(scope, out.Derived), modelsOf(scope)
 	out.Review, err = s.reviewOf(c, a.Snapshot)
 	return out, pic, err
+}
+
+// ownTurbine cuts a scope down to its causes and the alert's turbine, and counts the
+// streams that are left out.
+func ownTurbine(scope *picture.Scope) (*picture.Scope, int) {
+	own, left := *scope, 0
+	own.Parts = slices.Clone(scope.Parts)
+	for i := range own.Parts[1:] {
+		part := &own.Parts[1+i]
+		part.Turbines = slices.DeleteFunc(slices.Clone(part.Turbines), func(id int) bool {
+			return part.Farm != scope.Alert.Farm || id != scope.Alert.Key.Turbine
+		})
+	}
+	for _, g := range scope.Groups() {
+		if g.Part > 0 && (g.Farm != scope.Alert.Farm || g.Turbine != scope.Alert.Key.Turbine) {
+			left += scope.Catalog.Kinds[g.Kind].Count
+		}
+	}
+	return &own, left
 }
 
 // savedPicture opens a revision by its number, and sets the alert's state to that
@@ -243,7 +274,7 @@ func (s *Server) openSnapshot(c *call) (*api.Snapshot, *picture.Picture, error) 
 
 func (s *Server) showPicture(c *call) (any, error) {
 	p := c.params()
-	revision := p.number("revision", math.MaxInt32)
+	revision, quick := p.number("revision", math.MaxInt32), p.flag("quick")
 	if err := p.done(); err != nil {
 		return nil, err
 	}
@@ -251,7 +282,7 @@ func (s *Server) showPicture(c *call) (any, error) {
 		return nil, err
 	}
 	defer s.surveying.leave()
-	out, _, err := s.openPicture(c, revision)
+	out, _, err := s.describe(c, revision, quick != nil && *quick)
 	return out, err
 }
 

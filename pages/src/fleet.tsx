@@ -21,6 +21,7 @@ function farmTroubles(farm: Farm, atHQ: boolean): string[] {
   return [
     ...(farm.link_up ? [] : [`No link to headquarters${since}: alerts still ring here, and snapshots wait at the farm.`]),
     ...machineTroubles(farm.edges),
+    ...(lagOf(farm) >= lagging ? [`A rule on farm ${farm.id} is ${duration(lagOf(farm))} behind its sensors.`] : []),
   ];
 }
 

@@ -1,5 +1,5 @@
 // The frame around every page: signing in, the menu, and anything that is down.
-import { render } from "preact";
+import { render, type VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { AlertsPage } from "./alerts/page";
 import { FleetPage, troubles } from "./fleet";
@@ -42,11 +42,12 @@ function Frame({ node }: { node: Node }) {
   const [section, id] = address.pathname.slice(1).split("/");
   const { data: fleet, error } = useLoad<Fleet>("/fleet", { every: 2000, patience: 6000 });
   const { run, error: signOutError } = useAction();
+  const [dialog, showDialog] = useState<VNode>();
   const atHQ = node.role === "hq";
   const down = fleet ? troubles(fleet, atHQ) : [];
   const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
   return (
-    <SiteContext.Provider value={{ node, fleet, atHQ, operates: node.you.role !== "viewer" }}>
+    <SiteContext.Provider value={{ node, fleet, atHQ, operates: node.you.role !== "viewer", showDialog }}>
       <div class="top">
         <nav>
           <Brand />
@@ -68,6 +69,7 @@ function Frame({ node }: { node: Node }) {
         <Problem error={signOutError} />
         <Page section={section} id={id} search={address.searchParams} />
       </main>
+      {dialog}
     </SiteContext.Provider>
   );
 }

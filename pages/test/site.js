@@ -32,14 +32,14 @@ export function apiOf(url, token) {
   };
 }
 
-/** Starts a fleet file's cluster or, given dir, the one that is kept there. WINDSNAP names a program to use in place of building one. */
+/** Starts a fleet file's cluster, which is kept if dir is given. WINDSNAP names a program to use in place of building one. */
 export async function up({ fleet = "", dir }) {
   const temp = mkdtempSync(join(tmpdir(), "windsnap-pages-"));
   const program = process.env.WINDSNAP ?? join(temp, "windsnap");
   if (!process.env.WINDSNAP) execFileSync("go", ["build", "-o", program, "./cmd/windsnap"], { cwd: join(import.meta.dirname, "../.."), stdio: "inherit" });
   writeFileSync(join(temp, "fleet.toml"), fleet);
   const folder = dir ?? join(temp, "cluster");
-  const child = spawn(program, ["up", ...(dir ? [] : [join(temp, "fleet.toml")]), "--dir", folder, "--console"], { stdio: ["pipe", "pipe", "inherit"] });
+  const child = spawn(program, ["up", join(temp, "fleet.toml"), "--dir", folder, "--console"], { stdio: ["pipe", "pipe", "inherit"] });
   const exited = once(child, "exit");
   const lines = on(createInterface(child.stdout), "line", { close: ["close"] });
   const readTo = async (pattern) => {
@@ -53,7 +53,7 @@ export async function up({ fleet = "", dir }) {
   const greeting = await readTo(/^Ready/);
   const hq = /headquarters +(\S+)/.exec(greeting)[1], token = readFileSync(join(folder, "admin/token"), "utf8").trim();
   return {
-    hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], api: apiOf(hq, token),
+    hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], token, api: apiOf(hq, token),
     /** Types a line of the console, such as "overheat 1 3". */
     async command(line) {
       child.stdin.write(`${line}\n`);

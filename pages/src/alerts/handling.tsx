@@ -2,6 +2,7 @@
 import { useState } from "preact/hooks";
 import { call } from "../lib/api";
 import { Field, FormDialog, Tag } from "../lib/parts";
+import { useSite } from "../lib/site";
 import type { Alert, State } from "../lib/types";
 import { between, count, duration, instant, place, ruleName, when } from "../lib/words";
 
@@ -32,7 +33,7 @@ export const SnapshotState = ({ state }: { state: State }) => <span class={`stat
 export const Acknowledged = ({ ack }: { ack: Alert["ack"] }) =>
   ack ? <span>Acknowledged by {ack.by} at {when(ack.at)}{ack.note && <>: <q>{ack.note}</q></>}</span> : null;
 
-function Shelve({ alerts, close }: { alerts: Alert[]; close(): void }) {
+function Shelve({ alerts, done }: { alerts: Alert[]; done(): void }) {
   const a = alerts[0], { farm, turbine, rule } = a;
   const oneTurbine = turbine && alerts.every((other) => other.turbine === turbine);
   const choices = [
@@ -42,10 +43,10 @@ function Shelve({ alerts, close }: { alerts: Alert[]; close(): void }) {
     ] : []),
     ...[...new Map(alerts.map((other) => [other.rule, other])).values()].map((other) => ({ label: `“${ruleName(other)}” on all of farm ${farm}`, shelf: { farm, rule: other.rule } })),
   ];
-  const shelve = ({ what, until, reason }: Record<string, string>) => call("POST", "/shelves", { ...choices[Number(what)].shelf, reason, until: `${until}:00Z` });
+  const shelve = ({ what, until, reason }: Record<string, string>) => call("POST", "/shelves", { ...choices[Number(what)].shelf, reason, until: `${until}:00Z` }).then(done);
   const [inFourHours] = useState(() => instant(Date.now() + 4 * 3_600_000).slice(0, 16));
   return (
-    <FormDialog title="Shelve" verb="Shelve" act={shelve} close={close}>
+    <FormDialog title="Shelve" verb="Shelve" act={shelve}>
       <p class="quiet">Shelved alerts don't ring. They are still recorded, with their snapshots.</p>
       <Field label="What"><select name="what">{choices.map((c, i) => <option value={i}>{c.label}</option>)}</select></Field>
       <Field label="Until (UTC)"><input name="until" type="datetime-local" defaultValue={inFourHours} required /></Field>
@@ -54,31 +55,23 @@ function Shelve({ alerts, close }: { alerts: Alert[]; close(): void }) {
   );
 }
 
-/** Buttons to acknowledge, clear or shelve some alerts. */
-export function Handling({ alerts, done }: { alerts: Alert[]; done?(): void }) {
-  // The alerts are fixed when the dialog opens, so that nobody acts on one that they haven't seen.
-  const [asking, ask] = useState<{ verb: "ack" | "clear" | "shelve"; alerts: Alert[] }>();
-  const unacked = alerts.filter((a) => !a.ack), active = alerts.filter((a) => a.active);
-  const close = () => {
-    ask(undefined);
-    done?.();
-  };
-  const dialog = () => {
-    const { verb, alerts } = asking!, word = verb === "ack" ? "Acknowledge" : "Clear";
-    if (verb === "shelve") return <Shelve alerts={alerts} close={close} />;
-    return (
-      <FormDialog title={`${word} ${count(alerts.length, "alert")}`} verb={word} act={({ note }) => act(verb, alerts, note)} close={close}>
+/** Buttons to acknowledge, clear or shelve. A dialog acts on the alerts that there were when it opened, never on one that came since. */
+export function Handling({ alerts, done }: { alerts: Alert[]; done(): void }) {
+  const { showDialog } = useSite();
+  const button = (word: string, verb: "ack" | "clear", some: Alert[]) => {
+    const dialog = (
+      <FormDialog title={`${word} ${count(some.length, "alert")}`} verb={word} act={({ note }) => act(verb, some, note).then(done)}>
         {verb === "clear" && <p class="quiet">This ends the alert by hand, whatever the sensors say.</p>}
         <Field label="Note (optional)"><input name="note" maxLength={2000} autofocus /></Field>
       </FormDialog>
     );
+    return some.length > 0 && <button onClick={() => showDialog(dialog)}>{word}…</button>;
   };
   return (
     <>
-      {unacked.length > 0 && <button onClick={() => ask({ verb: "ack", alerts: unacked })}>Acknowledge…</button>}
-      {active.length > 0 && <button onClick={() => ask({ verb: "clear", alerts: active })}>Clear…</button>}
-      <button onClick={() => ask({ verb: "shelve", alerts })}>Shelve…</button>
-      {asking && dialog()}
+      {button("Acknowledge", "ack", alerts.filter((a) => !a.ack))}
+      {button("Clear", "clear", alerts.filter((a) => a.active))}
+      <button onClick={() => showDialog(<Shelve alerts={alerts} done={done} />)}>Shelve…</button>
     </>
   );
 }

@@ -1,10 +1,11 @@
 // The Alerts page: a search, the live list, and the shelves.
-import { call, query, useLoad, type Loaded } from "../lib/api";
+import { call, prefix, query, useLoad, type Loaded } from "../lib/api";
 import { Card, Field, Problem, useAction, useMore } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, Shelf } from "../lib/types";
 import { clock, count, instant, place, when } from "../lib/words";
+import { Bell } from "./bell";
 import type { Row } from "./fold";
 import { searchOf, useLive, type Search } from "./live";
 import { AlertRow } from "./row";
@@ -14,7 +15,7 @@ const statuses = {
   "state=collecting": "Snapshot collecting", "state=partial": "Snapshot partial", "state=complete": "Snapshot complete",
 };
 
-function Filters({ search, rules }: { search: Search; rules: Rule[] }) {
+function Filters({ search, rules, unseen }: { search: Search; rules: Rule[]; unseen?: Row[] }) {
   const { fleet, atHQ } = useSite();
   const set = (changes: Search) => go(`/alerts${query({ ...search, ...changes })}`, true);
   const bind = (name: string) => ({ value: search[name] ?? "", onInput: (e: Event) => set({ [name]: (e.target as HTMLInputElement).value }) });
@@ -37,6 +38,7 @@ function Filters({ search, rules }: { search: Search; rules: Rule[] }) {
       <Field label="From (UTC)">{time("since")}</Field>
       <Field label="To (UTC)">{time("until")}</Field>
       {query(search) && <a class="button" href="/alerts">Reset</a>}
+      <span class="buttons last"><Bell unseen={unseen} /><a class="button" href={`${prefix}/alerts.csv${query(search)}`} download>CSV</a></span>
     </div>
   );
 }
@@ -87,10 +89,10 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const rules = useLoad<Rule[]>("/rules", { every: 15_000 }).data;
   const shelves = useLoad<Shelf[]>("/shelves", { every: 5000 });
   const ringing = (row: Row) => row.some((a) => a.active && !a.shelved);
-  const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved)).length ?? 0;
+  const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
-  useTitle(deadSince ? "Not live" : unseen ? `(${unseen}) Alerts` : "Alerts");
+  useTitle(deadSince ? "Not live" : unseen?.length ? `(${unseen.length}) Alerts` : "Alerts");
   return (
     <>
       <div class="title">
@@ -99,7 +101,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}
-        <Filters search={search} rules={rules ?? []} />
+        <Filters search={search} rules={rules ?? []} unseen={unseen} />
       </div>
       {deadSince && <p class="banner dead" role="alert"><b>This list is not live.</b> Nothing has been heard since {clock(instant(deadSince))} UTC. Trying again…</p>}
       <Problem error={error} />

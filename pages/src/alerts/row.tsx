@@ -4,8 +4,8 @@ import { useLoad } from "../lib/api";
 import { Problem, SeverityMark, Tag, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
-import { between, clock, count, duration, numbered, place, reading, ruleName, when } from "../lib/words";
-import { ReviewForm } from "../snapshot/review";
+import { between, capital, clock, count, duration, numbered, place, reading, ruleName, when, within } from "../lib/words";
+import { ReviewDialog } from "../snapshot/review";
 import type { Row } from "./fold";
 import { Acknowledged, act, Condition, Handling, Late, SnapshotState } from "./handling";
 import { rank } from "./live";
@@ -34,20 +34,21 @@ function Members({ row }: { row: Row }) {
 }
 
 function Detail({ row, changed }: { row: Row; changed(): void }) {
-  const { operates, atHQ } = useSite();
+  const { operates, atHQ, showDialog } = useSite();
   const first = row[0];
-  const picture = useLoad<Picture>(atHQ && first.snapshot ? `/alerts/${first.id}/snapshot` : undefined);
+  const { data: picture, reload } = useLoad<Picture>(atHQ && first.snapshot ? `/alerts/${first.id}/snapshot` : undefined);
+  const review = picture?.review;
   return (
-    <div class="alert-detail">
-      <div class="stack">
-        {row.length > 1 ? <Members row={row} /> : picture.data && <p>{picture.data.headline}</p>}
-        <Acknowledged ack={first.ack} />
-        <div class="buttons">
-          {operates && <Handling alerts={row} done={changed} />}
-          <a href={`/rules/${first.rule}`}>Open the rule</a>
-        </div>
+    <div class="alert-detail stack">
+      <div class="buttons">
+        {operates && <Handling alerts={row} done={changed} />}
+        {operates && picture && <button onClick={() => showDialog(<ReviewDialog picture={picture} saved={reload} />)}>Verdict…</button>}
+        <a class="button" href={`/rules/${first.rule}`}>Open the rule</a>
+        <span class="wide">{picture?.headline}</span>
       </div>
-      {picture.data && <ReviewForm picture={picture.data} saved={picture.reload} />}
+      <Acknowledged ack={first.ack} />
+      {review && <p><Tag tone="busy">{capital(review.verdict || "undecided")}</Tag> by {review.by}{review.note && <>: <q>{review.note}</q></>}</p>}
+      {row.length > 1 && <Members row={row} />}
     </div>
   );
 }
@@ -81,7 +82,7 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
         <td class="what">
           <a href={`/alerts/${first.id}`}>{flood && `Flood of ${count(row.length, "alert")}: `}{rules}</a>
           {flood
-            ? <p class="quiet">Over {duration(between(first.time, row.at(-1)!.time))}. First: {place({ ...first, farm: 0 }).toLowerCase()}{first.sensor_name && `, ${first.sensor_name}`}, at {clock(first.time, true)}</p>
+            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. First: {within(first)}{first.sensor_name && `, ${first.sensor_name}`}</p>
             : first.sensor_name && <p class="quiet">{first.sensor_name}</p>}
           {first.message && <p class="instruction">{first.message}</p>}
           <Problem error={error} />

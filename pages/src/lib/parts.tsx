@@ -1,8 +1,9 @@
 // Small parts that several pages share.
 import type { ComponentChildren } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useSite } from "./site";
 import type { Severity } from "./types";
-import { capital, sentence } from "./words";
+import { capital, count, sentence } from "./words";
 
 export type Tone = "good" | "busy" | "warn" | "bad" | "plain";
 type Children = { children?: ComponentChildren };
@@ -43,6 +44,12 @@ export const Twisty = ({ open, label, toggle }: { open: boolean; label: string; 
   </button>
 );
 
+/** Takes over the sending of a form. */
+export function fieldsOf(e: SubmitEvent): Record<string, string> {
+  e.preventDefault();
+  return Object.fromEntries(new FormData(e.target as HTMLFormElement)) as Record<string, string>;
+}
+
 /** Runs one change at a time, and keeps its failure to be shown. */
 export function useAction() {
   const [state, setState] = useState<{ busy?: boolean; error?: Error }>({});
@@ -55,28 +62,20 @@ export function useAction() {
       setState({ error: error as Error });
     }
   };
-  const submit = (action: (fields: Record<string, string>) => Promise<unknown>) => (e: SubmitEvent) => {
-    e.preventDefault();
-    const fields = Object.fromEntries(new FormData(e.target as HTMLFormElement)) as Record<string, string>;
-    run(() => action(fields));
-  };
+  const submit = (action: (fields: Record<string, string>) => Promise<unknown>) => (e: SubmitEvent) => run(() => action(fieldsOf(e)));
   return { ...state, run, submit };
 }
 
-export function Dialog({ title, close, children }: Children & { title: string; close(): void }) {
-  const box = useRef<HTMLDialogElement>(null);
-  useEffect(() => box.current!.showModal(), []);
-  return <dialog ref={box} onClose={close} aria-label={title}><h2>{title}</h2>{children}</dialog>;
-}
-
-/** A dialog that closes once its form has been acted on. */
-export function FormDialog({ title, verb, act, close, children }: Children & {
-  title: string; verb: string; act(fields: Record<string, string>): Promise<unknown>; close(): void;
-}) {
+/** A dialog for Site.showDialog, which closes once its form has been acted on. */
+export function FormDialog({ title, verb, act, children }: Children & { title: string; verb: string; act(fields: Record<string, string>): Promise<unknown> }) {
+  const { showDialog } = useSite();
   const { busy, error, submit } = useAction();
+  const box = useRef<HTMLDialogElement>(null), close = () => showDialog();
+  useLayoutEffect(() => box.current!.showModal(), []);
   return (
-    <Dialog title={title} close={close}>
+    <dialog ref={box} onClose={close} aria-label={title}>
       <form class="stack" onSubmit={submit((fields) => act(fields).then(close))}>
+        <h2>{title}</h2>
         {children}
         <Problem error={error} />
         <div class="buttons end">
@@ -84,7 +83,7 @@ export function FormDialog({ title, verb, act, close, children }: Children & {
           <button class="primary" disabled={busy}>{verb}</button>
         </div>
       </form>
-    </Dialog>
+    </dialog>
   );
 }
 
@@ -92,6 +91,6 @@ export function FormDialog({ title, verb, act, close, children }: Children & {
 export function useMore<T>(items: T[], first: number, step = 100) {
   const [shown, setShown] = useState(first);
   const left = items.length - shown;
-  const more = left > 0 && <button class="more" onClick={() => setShown(shown + step)}>Show more ({left.toLocaleString("en-GB")} left)</button>;
+  const more = left > 0 && <button class="more" onClick={() => setShown(shown + step)}>{shown ? `Show more (${count(left)} left)` : "List them"}</button>;
   return [items.slice(0, shown), more] as const;
 }

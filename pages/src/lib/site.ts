@@ -1,5 +1,5 @@
 // What every page knows of the machine that serves it.
-import { createContext } from "preact";
+import { createContext, type VNode } from "preact";
 import { useContext } from "preact/hooks";
 import type { Fleet, Node } from "./types";
 
@@ -9,6 +9,8 @@ export interface Site {
   atHQ: boolean;
   /** The person may handle alerts and, at headquarters, edit rules. */
   operates: boolean;
+  /** Opens a dialog, or closes it. It stays open even if the live row that asked for it moves or goes. */
+  showDialog(dialog?: VNode): void;
 }
 
 export const SiteContext = createContext<Site>(undefined!);

@@ -36,7 +36,7 @@ export interface Missing extends Span { stream: string; count: number; name: str
 export interface Limit { name: Severity | "clear"; above?: boolean; value: number }
 export interface Review { verdict: string; note: string; hold: boolean; by: string; at: Time }
 export interface Picture {
-  alert: Alert; headline: string; window: Span; raw: Part[]; kinds: Kind[]; at_hq?: boolean;
+  alert: Alert; headline: string; window: Span; raw: Part[]; kinds: Kind[]; at_hq?: boolean; unchecked?: number;
   progress?: { streams: number; whole: number; share: number };
   missing?: Missing[];
   clocks?: (Span & { farm: number; turbine: number; offset_ns: string })[];

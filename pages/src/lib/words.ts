@@ -68,4 +68,7 @@ export function place(at: { farm?: number; feeder?: number; turbine?: number }):
   return capital((["farm", "feeder", "turbine"] as const).filter((name) => at[name]).map((name) => `${name} ${at[name]}`).join(", "));
 }
 
+/** "turbine 41", where the farm goes without saying. */
+export const within = (a: Alert) => place({ ...a, farm: 0 }).toLowerCase() || "the whole farm";
+
 export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;

@@ -63,13 +63,18 @@ function ReadBack({ check, fix }: { check: Check; fix?(text: string): void }) {
   );
 }
 
+const Remove = ({ rule }: { rule: Rule }) => (
+  <FormDialog title="Remove this rule?" verb="Remove" act={() => call("DELETE", `/rules/${rule.id}`).then(() => go("/rules"))}>
+    <p>Every farm stops watching for it. Its alerts and snapshots stay, and you can bring it back.</p>
+  </FormDialog>
+);
+
 /** Edits base, which is the version that the editing began from, or writes a new rule. */
 function Form({ base, first, saved, touched }: { base?: Rule; first: string; saved(rule: Rule): void; touched?(dirty: boolean): void }) {
-  const { operates, atHQ } = useSite();
+  const { operates, atHQ, showDialog } = useSite();
   const editable = operates && atHQ;
   const [text, setText] = useState(first), [name, setName] = useState(base?.name ?? "");
   const [confirmed, confirm] = useState<string>();
-  const [removing, setRemoving] = useState(false);
   const { check, current, error: checkError } = useCheck(text);
   const { busy, error, run } = useAction();
   const newText = text !== base?.text, newName = name !== (base?.name ?? ""), dirty = newText || newName;
@@ -95,22 +100,17 @@ function Form({ base, first, saved, touched }: { base?: Rule; first: string; sav
             <button class="primary" disabled={!ready || (!dirty && !base?.trial)} onClick={save(false)}>{!base || base.trial ? "Start rule" : "Save changes"}</button>
             <button disabled={!ready || (!dirty && base?.trial)} onClick={save(true)}>{!base ? "Start as a trial" : base.trial ? "Save, still on trial" : "Put on trial"}</button>
             <span class="quiet wide">A trial counts what it would raise, and never rings.</span>
-            {base && <><a class="button" href={`/rules/new?copy=${base.id}`}>Copy</a><button onClick={() => setRemoving(true)}>Remove…</button></>}
+            {base && <><a class="button" href={`/rules/new?copy=${base.id}`}>Copy</a><button onClick={() => showDialog(<Remove rule={base} />)}>Remove…</button></>}
           </div>
         </>
       ) : <p class="quiet">{atHQ ? "Changing rules needs the role operator." : "Rules are changed at headquarters."}</p>}
-      {removing && (
-        <FormDialog title="Remove this rule?" verb="Remove" close={() => setRemoving(false)} act={() => call("DELETE", `/rules/${base!.id}`).then(() => go("/rules"))}>
-          <p>Every farm stops watching for it. Its alerts and snapshots stay, and you can bring it back.</p>
-        </FormDialog>
-      )}
     </section>
   );
 }
 
 const steps = {
   read: "gearbox temps, pitch angle 2",
-  "only": "farm 3 turbines 10 to 29",
+  only: "farm 3 turbines 10 to 29",
   "only while": "producing; power above 1.5 MW",
   "group by": "turbine, feeder or farm",
   take: "highest, lowest, average, total or spread",
@@ -132,7 +132,7 @@ function NewRule({ copy }: { copy: string | null }) {
       <div class="title"><h1><a href="/rules">Rules</a> / New rule</h1></div>
       <div class="columns rule">
         {copy && !data ? <Problem error={error} /> : <Form first={data?.text ?? ""} saved={(rule) => go(`/rules/${rule.id}`, true)} />}
-        <Card title="Steps" aside="Part them with | or a new line">
+        <Card title="Steps" aside="Separated by | or a new line">
           <dl class="facts">{Object.entries(steps).map(([step, more]) => <><dt><code>{step}</code></dt><dd>{more}</dd></>)}</dl>
         </Card>
       </div>

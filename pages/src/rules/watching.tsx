@@ -1,9 +1,9 @@
 // What a running rule is watching, and what it sees on one turbine now.
 import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
-import { Card, Problem, Tag, useMore } from "../lib/parts";
+import { Card, fieldsOf, Problem, Tag, useMore } from "../lib/parts";
 import type { Probe, Rule } from "../lib/types";
-import { capital, count, number, numbered, sentence } from "../lib/words";
+import { capital, count, number, numbered, place, sentence } from "../lib/words";
 
 export function Coverage({ rule }: { rule: Rule }) {
   const { summary, farms } = rule.coverage!;
@@ -34,15 +34,15 @@ function Step({ step, probes }: { step: string; probes: Probe[] }) {
   const [shown, more] = useMore(probes, 8);
   return (
     <tbody>
-      {shown.map((p, i) => (
-        <tr class={i ? "sub" : ""}>
-          <td>{i === 0 && <code>{step}</code>}</td>
-          <td>{p.sensor_name}</td>
+      <tr><td colSpan={3}><code>{step}</code></td></tr>
+      {shown.map((p) => (
+        <tr class="sub">
+          <td class="nowrap">{p.sensor_name ?? (place(p) || "The farm")}</td>
           <td class="num">{number(p.value, 5)}</td>
-          <td class="quiet">{p.note}</td>
+          <td class="quiet wide">{p.note}</td>
         </tr>
       ))}
-      {more && <tr><td colSpan={4}>{more}</td></tr>}
+      {more && <tr><td colSpan={3}>{more}</td></tr>}
     </tbody>
   );
 }
@@ -50,13 +50,9 @@ function Step({ step, probes }: { step: string; probes: Probe[] }) {
 export function WhyNot({ rule }: { rule: Rule }) {
   const [at, setAt] = useState<Record<string, string>>();
   const { data, error, settled } = useLoad<Probe[]>(at && `/rules/${rule.id}/probe${query(at)}`, { every: 2000 });
-  const look = (e: SubmitEvent) => {
-    e.preventDefault();
-    setAt(Object.fromEntries(new FormData(e.target as HTMLFormElement)) as Record<string, string>);
-  };
   return (
     <Card title="Why didn't it fire?">
-      <form class="buttons body" onSubmit={look}>
+      <form class="buttons body" onSubmit={(e) => setAt(fieldsOf(e))}>
         <select name="farm" aria-label="Farm">{rule.coverage!.farms.map((f) => <option value={f.farm}>Farm {f.farm}</option>)}</select>
         <input name="turbine" type="number" min="1" placeholder="Turbine" aria-label="Turbine" required />
         <button>Show each step now</button>

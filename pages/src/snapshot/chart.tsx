@@ -20,6 +20,8 @@ interface Props {
   /** From the bottom to the top. Without it there is no y axis. */
   y?: Range;
   wholeNumbers?: boolean;
+  /** Whether the times are written under it. */
+  ticks: boolean;
   height: number;
   label: string;
   paint(sheet: Sheet): void;
@@ -45,18 +47,18 @@ function sheetOf(u: uPlot): Sheet {
 const tick = (seconds: number) => offset(seconds, Math.max(0, String(Number(seconds.toFixed(6))).split(".")[1]?.length ?? 0));
 
 function options(props: { current: Props }, width: number): uPlot.Options {
-  const { y, height, hover, wholeNumbers } = props.current;
+  const { y, height, hover, wholeNumbers, ticks } = props.current;
   const axis: uPlot.Axis = { font, stroke: () => colour("var(--quiet)"), grid: { stroke: () => colour("var(--grid)"), width: 1 }, ticks: { show: false } };
   const exact: uPlot.Range.Function = (_, min, max) => [min, max];
   return {
-    width, height, padding: [6, 18, 0, 0], legend: { show: false },
+    width, height, padding: [ticks && !y ? 0 : 6, 26, ticks ? 0 : 6, 0], legend: { show: false },
     scales: { x: { time: false, range: exact }, y: { range: exact, dir: y && y[0] > y[1] ? -1 : 1 } },
     series: [{}, { paths: () => null, points: { show: false } }],
     axes: [
-      { ...axis, size: 20, gap: 4, space: 90, values: (_, ticks) => ticks.map(tick) },
+      { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (ticks ? tick(t) : "")) },
       {
-        ...axis, size: 54, gap: 6, space: height > 150 ? 34 : 22, grid: y ? axis.grid : { show: false },
-        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, ticks) => ticks.map((v) => (y ? number(v, 7) : "")),
+        ...axis, size: 54, gap: 6, space: height > 150 ? 28 : 18, grid: y ? axis.grid : { show: false },
+        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => all.map((v) => (y ? number(v, 7) : "")),
       },
     ],
     cursor: { y: false, points: { show: false }, drag: { setScale: false, dist: 4 }, sync: hover && { key: "plots" } },

@@ -28,7 +28,7 @@ export function Export({ picture: p, shared }: { picture: Picture; shared: boole
   const turbines = p.models.reduce((sum, m) => sum + m.turbines.length, 0);
   const scopes = [
     ...(turbines > 1 ? [{ label: `Turbine ${at.turbine} only`, path: `/alerts/${id}`, narrowed: { ...at, revision } }] : []),
-    { label: `This alert's ${count(p.progress!.streams, "stream")}`, path: `/alerts/${id}`, narrowed: { revision } },
+    { label: `This alert's ${count(p.progress!.streams + (p.unchecked ?? 0), "stream")}`, path: `/alerts/${id}`, narrowed: { revision } },
     ...(shared ? [{ label: "All alerts of the snapshot", path: `/snapshots/${snapshot}`, narrowed: {} }] : []),
   ];
   const [chosen, choose] = useState(0);

@@ -53,9 +53,9 @@ function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSe
   return (
     <article class="snapshot">
       <header class="headline">
-        <div>
-          <h1>{picture.headline}</h1>
-          <p class="meta">
+        <h1>{picture.headline}</h1>
+        <div class="meta">
+          <p>
             <SeverityMark severity={alert.severity} />
             <span>{day(alert.time)}, {clock(alert.time, true)} UTC</span>
             <LocalTime alert={alert} />
@@ -65,22 +65,22 @@ function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSe
             {picture.review?.verdict && <Tag tone="busy">{capital(picture.review.verdict)}</Tag>}
             <Acknowledged ack={alert.ack} />
           </p>
-          {alert.message && <p class="instruction">{alert.message}</p>}
+          <div class="buttons">
+            {operates && <Handling alerts={[alert]} done={reload} />}
+            <CopyLink timeline={timeline} />
+            {!picture.at_hq && <a class="button" href="#export">Export</a>}
+          </div>
         </div>
-        <div class="buttons">
-          {operates && <Handling alerts={[alert]} done={reload} />}
-          <CopyLink timeline={timeline} />
-          {!picture.at_hq && <a class="button" href="#export">Export</a>}
-        </div>
+        {alert.message && <p class="instruction">{alert.message}</p>}
       </header>
       <Status picture={picture} />
       {storm && sequence}
       {!picture.at_hq && (
         <section class="card plots" aria-label="Plots">
           <ZoomBar timeline={timeline} />
-          {triggerPlots(picture).map((spec, i) => <Plot key={spec.title} spec={spec} timeline={timeline} height={i ? 130 : 230} />)}
+          {triggerPlots(picture).map((spec, i) => <Plot key={spec.title} spec={spec} timeline={timeline} height={i ? 120 : 210} />)}
           {choices.map((c) => (
-            <Plot key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline} height={c.sensors.length > 6 || c.neighbours ? 130 : 92} remove={() => choose(choices.filter((other) => other !== c))} />
+            <Plot key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline} height={c.sensors.length > 6 || c.neighbours ? 124 : 80} remove={() => choose(choices.filter((other) => other !== c))} />
           ))}
         </section>
       )}
@@ -89,14 +89,14 @@ function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSe
       <Provenance picture={picture} />
       <div class="columns">
         {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
-        {atHQ && alert.snapshot && <Card title="Verdict"><div class="body"><ReviewForm picture={picture} saved={reload} /></div></Card>}
+        {atHQ && alert.snapshot && <Card title="Verdict"><ReviewForm picture={picture} saved={reload} /></Card>}
       </div>
     </article>
   );
 }
 
 export function SnapshotPage({ id, search }: { id: string; search: URLSearchParams }) {
-  const path = `/alerts/${id}/snapshot${query({ revision: search.get("revision") ?? "" })}`;
+  const path = `/alerts/${id}/snapshot${query({ quick: "true", revision: search.get("revision") ?? "" })}`;
   const { data, error, reload } = useLoad<Picture>(path, { every: (p) => refreshMs[p.alert.state] });
   useTitle(data?.headline ?? "Snapshot");
   return <><Problem error={error} />{data && <Snapshot picture={data} search={search} reload={reload} />}</>;

@@ -83,7 +83,7 @@ function stroke(sheet: Sheet, { line, series }: Drawn, end: number, dim: boolean
   });
   const ink = sheet.colour(line.colour);
   Object.assign(ctx, {
-    strokeStyle: ink, fillStyle: ink, lineJoin: "bevel", lineWidth: line.weight === "strong" ? 2 : 1,
+    strokeStyle: ink, fillStyle: ink, lineJoin: "bevel", lineWidth: line.weight === "strong" ? 2 : (line.kind?.count ?? 1) === 1 && !line.weight ? 1.4 : 1,
     globalAlpha: dim ? 0.1 : line.weight === "faint" ? 0.7 : 1,
   });
   ctx.setLineDash(line.weight === "dashed" ? [4, 3] : []);

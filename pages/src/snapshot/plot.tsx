@@ -54,15 +54,15 @@ export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timel
   const view = shown?.view ?? wantedView;
   const y = useMemo(() => (isBand(spec) ? undefined : valueRange(spec, drawn, view)), [drawn, view]);
   const paint = useCallback((sheet: Sheet) => paintPlot(sheet, spec, drawn, all[1], focus), [drawn, focus]);
-  const tall = isBand(spec) ? 50 : height;
+  const tall = isBand(spec) ? 34 : height;
   return (
-    <div class="plot" ref={box} aria-busy={!data || !settled || view !== wantedView} style={{ height: `${tall}px` }}>
+    <div class={`plot ${isBand(spec) ? "band" : ""}`} ref={box} aria-busy={!data || !settled || view !== wantedView} style={{ height: `${tall}px` }}>
       <div class="about">
         <h3>{spec.title} <span class="quiet">{spec.unit}</span>{remove && <button class="remove" aria-label={`Remove ${spec.title}`} onClick={remove}>×</button>}</h3>
         {spec.note && <p class="quiet">{spec.note}</p>}
         <Legend spec={spec} drawn={drawn} timeline={timeline} focus={setFocus} />
       </div>
-      {error ? <Problem error={error} /> : data && <Chart x={view} y={y} height={tall} label={`Plot of ${spec.title}`} paint={paint} zoom={zoom} hover={cursor.move} />}
+      {error ? <Problem error={error} /> : data && <Chart x={view} y={y} ticks={false} height={tall} label={`Plot of ${spec.title}`} paint={paint} zoom={zoom} hover={cursor.move} />}
     </div>
   );
 }

@@ -33,7 +33,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
               Times are each turbine's own. An error of under 2 s is not corrected, so the order between turbines is only as good as their clocks.
             </dd>
             <dt>Gap check</dt>
-            <dd>{flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}.`}</dd>
+            <dd>{flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}</dd>
             <dt>Cause check</dt>
             <dd>
               {causeCheck(p)} {seals?.map((s) => <code class="quiet">step {s.step}: {s.sum} </code>)}

@@ -4,7 +4,7 @@ import { flood } from "../alerts/fold";
 import { Card, SeverityMark, Tag, useMore } from "../lib/parts";
 import { go } from "../lib/router";
 import type { Alert } from "../lib/types";
-import { between, clock, count, duration, offset, place, reading, ruleName } from "../lib/words";
+import { between, clock, count, duration, offset, place, reading, ruleName, within } from "../lib/words";
 import { Chart, type Range, type Sheet } from "./chart";
 import { label } from "./paint";
 
@@ -54,7 +54,7 @@ function Overview({ events, current }: { events: Event[]; current: string }) {
   };
   return (
     <div class="overview">
-      <Chart x={view ?? [-margin, last + margin]} y={[bottom + pad, top - pad]} wholeNumbers height={Math.min(320, 110 + 8 * (bottom - top))} label="Alerts by turbine and time" paint={paint} zoom={zoom} pick={pick} />
+      <Chart x={view ?? [-margin, last + margin]} y={[bottom + pad, top - pad]} wholeNumbers ticks height={Math.min(320, 110 + 8 * (bottom - top))} label="Alerts by turbine and time" paint={paint} zoom={zoom} pick={pick} />
       <p class="quiet">A row for each turbine, and seconds after the first alert. Click a mark to open that alert; drag to zoom.</p>
     </div>
   );
@@ -79,7 +79,7 @@ export function Sequence({ members, cut, current }: { members: Alert[]; cut: boo
         <p class="lead">
           <b>{count(events.length, "alert")} on {count(turbines, "turbine")} in {duration(events.at(-1)!.at)}.</b>{" "}
           {cut ? "The snapshot has earlier alerts too. The first of these" : "The first"} was{" "}
-          <a href={`/alerts/${first.alert.id}`}>{what(first.alert)} on {place({ ...first.alert, farm: first.alert.turbine ? 0 : first.alert.farm }).toLowerCase()}</a> at {clock(first.alert.time, true)}
+          <a href={`/alerts/${first.alert.id}`}>{what(first.alert)} on {within(first.alert)}</a> at {clock(first.alert.time, true)}
           {rivals > 0 && `, tied with ${count(rivals, "other turbine")} within the clock error`}.
         </p>
       )}

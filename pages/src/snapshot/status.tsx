@@ -71,6 +71,7 @@ export function Status({ picture: p }: { picture: Picture }) {
         {p.progress && <span class="nowrap">{count(p.progress.whole)} of {count(p.progress.streams, "stream")} whole</span>}
       </div>
       {[...reasons].map(([key, missing]) => <Reason key={key} picture={p} missing={missing} />)}
+      {p.unchecked && !p.at_hq && <p class="reason quiet">Another {count(p.unchecked, "stream")} of other turbines are not counted here. Headquarters checks them.</p>}
       {!!p.clocks?.length && (
         <p class="reason"><b>A clock was wrong</b> on {numbered("turbine", p.clocks.map((c) => c.turbine))}, and its times were corrected. <a href="#provenance">See by how much</a></p>
       )}

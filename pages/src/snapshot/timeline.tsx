@@ -2,7 +2,7 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Picture } from "../lib/types";
 import { between, clock, instant, millis, offset } from "../lib/words";
-import type { Range } from "./chart";
+import { Chart, type Range } from "./chart";
 
 const narrowest = 0.02;
 
@@ -52,30 +52,35 @@ export function useCursor({ cursor }: Timeline): number | undefined {
   return at;
 }
 
+const nothing = () => {};
+
 export function ZoomBar({ timeline }: { timeline: Timeline }) {
   const { view: [from, to], window, all, zoom, picture } = timeline;
   const at = useCursor(timeline), width = to - from;
   const move = (start: number, end: number) => () => zoom([from + start * width, to + end * width]);
   return (
     <div class="zoom-bar">
-      <span class="readout">
-        {at === undefined
-          ? <><b>{offset(from)} to {offset(to)}</b> <span class="quiet">Drag to zoom, double-click to go back</span></>
-          : <><b>{offset(at, 3)}</b> {clock(instant(Math.round(millis(picture.alert.time) + at * 1000)), true)} UTC</>}
-      </span>
-      <span class="key quiet"><i class="gap" /> missing <i class="flag" /> bad or unknown</span>
-      <span class="joined">
-        <button aria-label="Earlier" onClick={move(-0.4, -0.4)}>‹</button>
-        <button aria-label="Zoom out" onClick={move(-0.5, 0.5)}>−</button>
-        <button aria-label="Zoom in" onClick={move(0.25, -0.25)}>+</button>
-        <button aria-label="Later" onClick={move(0.4, 0.4)}>›</button>
-      </span>
-      <span class="joined">
-        <button onClick={() => zoom([-1, 1])}>±1 s</button>
-        <button onClick={() => zoom([-5, 5])}>±5 s</button>
-        <button onClick={() => zoom()}>±{window[1]} s</button>
-        {all[0] < window[0] && <button title="As far back as the rule's inputs were saved" onClick={() => zoom(all)}>Lead-up</button>}
-      </span>
+      <p>
+        <span class="readout">
+          {at === undefined
+            ? <><b>{offset(from)} to {offset(to)}</b> <span class="quiet">Drag to zoom, double-click to go back</span></>
+            : <><b>{offset(at, 3)}</b> {clock(instant(Math.round(millis(picture.alert.time) + at * 1000)), true)} UTC</>}
+        </span>
+        <span class="key quiet"><i class="gap" /> missing <i class="flag" /> bad or unknown</span>
+        <span class="joined">
+          <button aria-label="Earlier" onClick={move(-0.4, -0.4)}>‹</button>
+          <button aria-label="Zoom out" onClick={move(-0.5, 0.5)}>−</button>
+          <button aria-label="Zoom in" onClick={move(0.25, -0.25)}>+</button>
+          <button aria-label="Later" onClick={move(0.4, 0.4)}>›</button>
+        </span>
+        <span class="joined">
+          <button onClick={() => zoom([-1, 1])}>±1 s</button>
+          <button onClick={() => zoom([-5, 5])}>±5 s</button>
+          <button onClick={() => zoom()}>±{window[1]} s</button>
+          {all[0] < window[0] && <button title="As far back as the rule's inputs were saved" onClick={() => zoom(all)}>Lead-up</button>}
+        </span>
+      </p>
+      <Chart x={timeline.view} ticks height={22} label="Seconds from the alert" paint={nothing} zoom={zoom} />
     </div>
   );
 }
