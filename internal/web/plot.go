@@ -54,7 +54,7 @@ func (s *Server) plot(c *call) (any, error) {
 			return nil, badRequest("%s", err)
 		}
 		key := plan.Key{Feeder: stream.Feeder, Turbine: stream.Turbine, Kind: sample.KindID(stream.Kind), Sensor: stream.Sensor}
-		if ids[i] = (picture.StreamID{Farm: stream.Farm, Step: stream.Step, Key: key}); streamOf(ids[i]) != stream {
+		if ids[i] = (picture.StreamID{Farm: stream.Farm, Step: stream.Step, Key: key}); streamOf(ids[i]) != stream || stream.Step < 0 {
 			return nil, notFound("the snapshot has no stream %s", name)
 		}
 	}

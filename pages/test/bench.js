@@ -33,18 +33,23 @@ function instrument() {
 
 /** Each round is a browser with an empty cache. A zoom ends when every plot in sight has its new samples. */
 async function measure(what, url, token, id, rounds = 5) {
-  const times = { "first plot": [], overview: [], "zoom in": [], "zoom out": [] };
+  const times = { "first plot": [], overview: [], "zoom in": [], "zoom out": [], "vibration in": [], "vibration out": [] };
   for (let round = 0; round < rounds; round++) {
     const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, extraHTTPHeaders: { Authorization: `Bearer ${token}` } });
     await page.addInitScript(instrument);
     await page.goto(`${url}/alerts/${id}`, { waitUntil: "commit" });
     times["first plot"].push(await page.evaluate(() => firstPlot));
     if (await page.locator(".overview").count()) times.overview.push(await page.evaluate(() => overview()));
-    await page.evaluate(() => document.querySelector(".plots").scrollIntoView());
-    for (const [name, label] of [["zoom in", "±5 s"], ["zoom out", "±30 s"]]) {
-      await page.waitForFunction(() => !document.querySelector(".plot[aria-busy=true]"));
-      await sleep(300);
-      times[name].push(await page.evaluate((label) => zoom(label), label));
+    // The 100 Hz vibration plots are the most work.
+    for (const [place, title] of [["zoom", ""], ["vibration", "vibration"]]) {
+      const plot = page.locator(".plot", { hasText: title }).first();
+      if (!(await plot.count())) continue;
+      await plot.evaluate((element) => element.scrollIntoView());
+      for (const [way, label] of [["in", "±5 s"], ["out", "±30 s"]]) {
+        await page.waitForFunction(() => !document.querySelector(".plot[aria-busy=true]"));
+        await sleep(300);
+        times[`${place} ${way}`].push(await page.evaluate((label) => zoom(label), label));
+      }
     }
     await page.close();
   }

@@ -128,6 +128,6 @@ export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: num
     label(sheet, `${limit.name} ${limit.above ? "above" : "below"} ${number(limit.value)} ${spec.unit ?? ""}`, left + 8, y(limit.value) - 9, ink);
   }
   rule(sheet, x(0), top, x(0), top + height, "var(--bad)");
-  if (spec.limits) label(sheet, "alert", x(0) + 6, top + height - 14, "var(--bad)");
-  if (spec.hold) label(sheet, `held for ${duration(spec.hold)}`, x(0) - 6, top + height - 14, "var(--warn)", "right");
+  if (spec.limits) label(sheet, "alert", x(0) + 6, top + 6, "var(--bad)");
+  if (spec.hold) label(sheet, `held for ${duration(spec.hold)}`, x(0) - 6, top + 6, "var(--warn)", "right");
 }

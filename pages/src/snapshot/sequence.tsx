@@ -69,7 +69,7 @@ export function Sequence({ members, cut, current }: { members: Alert[]; cut: boo
   const first = events[0], turbines = new Set(members.map((a) => a.turbine)).size;
   const rivals = new Set(tiedWith(events, first, error).map((e) => e.alert.turbine).filter((t) => t !== first.alert.turbine)).size;
   const assumed = (
-    <label>Turbine clocks agree within{" "}
+    <label>Assume that turbine clocks agree within{" "}
       <select value={error} onInput={(e) => setError(Number(e.currentTarget.value))}>{clockErrors.map((s) => <option value={s}>{duration(s)}</option>)}</select>
     </label>
   );

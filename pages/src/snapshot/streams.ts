@@ -85,7 +85,7 @@ export function triggerPlots(p: Picture): PlotSpec[] {
   const overlaid = same_scale && steps.length > 0;
   const raw = inputs.slice(0, shown).map((stream, i): Line => {
     const s = parse(stream);
-    return { stream, label: label(s), colour: colour(i), kind: kindOf(p, s.kind), weight: overlaid ? "faint" : undefined };
+    return { stream, label: label(s), colour: colour(i), kind: kindOf(p, s.kind), weight: overlaid ? "faint" : inputs.length === 1 ? "strong" : undefined };
   });
   const note = inputs.length > shown ? `${shown} of ${inputs.length} inputs` : undefined;
   const input = { title: "Raw input", unit: raw[0]?.kind!.unit, lines: raw, note };

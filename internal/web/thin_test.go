@@ -1,0 +1,90 @@
+package web
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// ragged makes a minute of samples with gaps and values that are not numbers.
+func ragged(r *rand.Rand) (points []sample.Point, gaps sample.Spans) {
+	step := sample.Time(1+r.IntN(100)) * sample.Millisecond
+	for t := step; t < sample.Minute; t += step {
+		p := sample.Point{Time: t, Value: r.NormFloat64()}
+		switch r.IntN(300) {
+		case 0:
+			gaps = gaps.Add(sample.Span{From: t - step, To: t + sample.Time(r.IntN(50))*step})
+			t = gaps[len(gaps)-1].To
+			continue
+		case 1, 2, 3:
+			p.Value = math.NaN()
+		case 4:
+			p.Value = math.Inf(-1)
+		}
+		points = append(points, p)
+	}
+	return points, gaps
+}
+
+func TestThinningKeepsEverySpikeAndBridgesNoGap(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		points, gaps := ragged(r)
+		from := sample.Time(r.Int64N(int64(30 * sample.Second)))
+		v := view{span: sample.Span{From: from, To: from + 1 + sample.Time(r.Int64N(int64(40*sample.Second)))}, buckets: 1 + r.IntN(400)}
+		got, width := v.thin(points, gaps), v.span.Len().Seconds()/float64(v.buckets)+1e-6
+		if len(got.Times) > 5*v.buckets+2 || !slices.IsSorted(got.Times) {
+			t.Fatalf("seed %d: %d points for %d buckets, or out of order", seed, len(got.Times), v.buckets)
+		}
+
+		sent, count := map[float64]float64{}, 0
+		var breaks []float64
+		for _, p := range points {
+			at, number := p.Time.Seconds(), !math.IsNaN(p.Value) && !math.IsInf(p.Value, 0)
+			if sent[at] = p.Value; !number {
+				breaks = append(breaks, at)
+			}
+			if !v.span.Has(p.Time) {
+				continue
+			}
+			count++
+			lo, _ := slices.BinarySearch(got.Times, at-width)
+			hi, _ := slices.BinarySearch(got.Times, at+width)
+			near := got.Values[lo:hi]
+			if number && (!slices.ContainsFunc(near, func(x float64) bool { return x >= p.Value }) || !slices.ContainsFunc(near, func(x float64) bool { return x <= p.Value })) {
+				t.Fatalf("seed %d: %g at %g s lies outside what is drawn near it", seed, p.Value, at)
+			}
+		}
+		if got.Count != count {
+			t.Fatalf("seed %d: counted %d samples of %d", seed, got.Count, count)
+		}
+		for _, gap := range gaps {
+			breaks = append(breaks, (gap.From + gap.Len()/2).Seconds())
+		}
+		for i, at := range got.Times {
+			if math.IsNaN(got.Values[i]) {
+				continue
+			}
+			if value, ok := sent[at]; !ok || value != got.Values[i] {
+				t.Fatalf("seed %d: %g at %g s is not a sample", seed, got.Values[i], at)
+			}
+			if i == 0 || math.IsNaN(got.Values[i-1]) || at-got.Times[i-1] <= width {
+				continue
+			}
+			if slices.ContainsFunc(breaks, func(b float64) bool { return got.Times[i-1] < b && b < at }) {
+				t.Fatalf("seed %d: a line from %g s to %g s crosses a gap", seed, got.Times[i-1], at)
+			}
+		}
+	}
+}
+
+func TestThinningEndsAShortPulse(t *testing.T) {
+	points := []sample.Point{{Time: 1}, {Time: 2, Value: 1, Quality: sample.Uncertain}, {Time: 3}}
+	got := view{span: sample.Span{To: sample.Second}, buckets: 10}.thin(points, nil)
+	if !slices.Equal(got.Values, []float64{0, 1, 0}) || len(got.Flagged) != 1 {
+		t.Errorf("got %v, flagged at %v", got.Values, got.Flagged)
+	}
+}

@@ -1,0 +1,262 @@
+// One shift's work, in Chromium against a real cluster. Each test goes on from the one before.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import { launchBrowser, until, up } from "./site.js";
+
+const password = "correct horse battery";
+const name = "=1+1 <img src=x> <b>hot</b>";
+const message = "=SUM(A1) <script>document.title='run'</script> & <i>call</i>";
+const hotRule = `read gearbox temps | group by turbine | rolling mean 2s | alert if above 95 | clear manually | snapshot gearbox from neighbours | message "${message}"`;
+
+let site, browser, page, hot;
+const faults = [];
+
+async function newPage() {
+  const context = await browser.newContext({ viewport: { width: 1440, height: 900 }, permissions: ["clipboard-read", "clipboard-write"] });
+  context.setDefaultTimeout(90_000);
+  context.on("weberror", (e) => faults.push(e.error().stack));
+  context.on("console", (m) => /Content Security Policy/i.test(m.text()) && faults.push(m.text()));
+  context.on("request", (r) => [site.hq, site.farm].includes(new URL(r.url()).origin) || faults.push(`asked for ${r.url()}`));
+  return context.newPage();
+}
+
+async function signIn(on, url, who) {
+  await on.goto(url);
+  await on.getByLabel("Name").fill(who);
+  await on.getByLabel("Password").fill(password);
+  await on.getByRole("button", { name: "Sign in" }).click();
+  await on.locator("nav").waitFor();
+}
+
+const see = (text, on = page) => on.getByText(text).first().waitFor();
+const press = (label, on = page) => on.getByRole("button", { name: label, exact: typeof label === "string" }).first().click();
+const editor = () => page.getByRole("textbox", { name: "Rule", exact: true });
+const alerts = async (search) => (await site.api("GET", `/alerts?${search}`)).alerts;
+const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".plot canvas") && !document.querySelector(".plot[aria-busy=true]"));
+const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary === "watching 3 of 3 turbines");
+
+before(async () => {
+  [site, browser] = await Promise.all([up({ fleet: "turbines = 3\n" }), launchBrowser()]);
+  await site.api("POST", "/users", { name: "ann", role: "operator", password });
+  await site.api("POST", "/users", { name: "vic", role: "viewer", password });
+  page = await newPage();
+});
+
+after(() => Promise.all([browser?.close(), site?.stop()]));
+
+afterEach(async () => {
+  assert.deepEqual(faults.splice(0), []);
+  assert.equal(await page.locator("main :is(img, script), main b:text-is('hot'), main i:text-is('call')").count(), 0, "a person's text became markup");
+});
+
+test("a wrong password is refused, and the right one opens the page that was asked for", async () => {
+  await page.goto(`${site.hq}/rules`);
+  await page.getByLabel("Name").fill("ann");
+  await page.getByLabel("Password").fill("not the password");
+  await press("Sign in");
+  await page.getByRole("alert").waitFor();
+  await signIn(page, `${site.hq}/rules`, "ann");
+  await see("There are no rules yet");
+});
+
+test("the editor suggests names, marks a slip, fixes it, and asks about an unlikely limit", async () => {
+  await page.getByRole("link", { name: "New rule" }).click();
+  await editor().pressSequentially("read rotor sp");
+  await page.getByRole("option", { name: /rotor speed/ }).click();
+  assert.equal(await editor().innerText(), "read rotor speed");
+
+  await editor().fill("# 🌬 °C\nread gerbox temps | alert if above 95");
+  await see("No sensor is called 'gerbox temps'");
+  assert.equal(await page.locator(".spot").innerText(), "gerbox temps");
+  assert.ok(await page.getByRole("button", { name: "Start rule" }).isDisabled());
+  await press("Use this");
+  await see("21 sensors in all");
+
+  await editor().fill("read gearbox temps | alert if above 950");
+  await see("Did you mean 95°C?");
+  assert.ok(await page.getByRole("button", { name: "Start rule" }).isDisabled());
+  await page.getByLabel("Yes, I mean it").check();
+  await page.getByRole("button", { name: "Start rule" }).click({ trial: true });
+});
+
+test("a rule goes on trial, starts, changes, and is changed back", async () => {
+  await editor().fill(hotRule);
+  await page.getByLabel("Name").fill(name);
+  await press("Start as a trial");
+  await see("on trial, would have raised 0 alerts");
+  await press("Start rule");
+  await see("Version 2");
+  await editor().fill(hotRule.replace("95", "99"));
+  await press("Save changes");
+  await see("Version 3");
+  await press("Undo last change");
+  await see("Version 4");
+  await until("the earlier text", async () => (await editor().innerText()) === hotRule);
+  assert.equal(await page.locator("h1").innerText(), `Rules / ${name}`);
+
+  await watching(1);
+  await page.getByLabel("Turbine").fill("2");
+  await press("Show each step now");
+  await see("not met");
+});
+
+test("an edit never overwrites someone else's", async () => {
+  await editor().fill(hotRule.replace("95", "98"));
+  await site.api("PATCH", "/rules/1", { text: `${hotRule} # checked` });
+  await see("Version 5");
+  await press("Save changes");
+  await see("now at version 5, not 4");
+});
+
+test("alerts arrive live, a flood is one row, and another alert keeps its own", async () => {
+  const dip = await site.api("POST", "/rules", { name: "dip", text: "read converter module voltages | critical if below 620 V | snapshot only power", confirm: true });
+  await Promise.all([watching(1), watching(dip.id)]);
+  await page.getByRole("link", { name: "Alerts", exact: true }).click();
+  await see("No active alerts.");
+  await site.command("grid-fault 1");
+  await site.command("overheat 1 2");
+  await see("Flood of 192 alerts: dip");
+  await see(message);
+  assert.equal(await page.locator(".alert-row").count(), 2);
+  [hot] = await alerts("rule=1");
+});
+
+test("a dialog outlasts its row's clearing, and a flood is acknowledged at once", async () => {
+  const row = page.locator(".alert-row", { hasText: "Flood" });
+  await press("Details", row);
+  await press("Acknowledge…", row);
+  await page.getByLabel("Note").fill(name);
+  await see("All cleared");
+  await press("Acknowledge", page.getByRole("dialog"));
+  await see("Seen by ann");
+  assert.deepEqual((await alerts("acked=false")).map((a) => a.id), [hot.id]);
+});
+
+test("a search narrows the list, and survives a reload", async () => {
+  await page.getByLabel("Severity").selectOption("Critical");
+  await page.getByLabel("Turbine").fill("3");
+  await page.reload();
+  await see("Flood of 64 alerts");
+  assert.equal(await page.locator(".alert-row").count(), 1);
+  await page.getByLabel("To (UTC)").fill("2001-01-01T00:00");
+  await page.getByLabel("To (UTC)").blur();
+  await see("No other alert matches.");
+  await page.getByRole("link", { name: "Reset" }).click();
+});
+
+test("a snapshot fills in until it is complete, and its plots agree with its samples", async () => {
+  await page.getByRole("link", { name }).click();
+  await page.locator(".status strong", { hasText: "Complete" }).waitFor();
+  await drawn();
+  assert.match(await page.locator("h1").innerText(), /^Farm 1, turbine 2: .* \(limit 95\)$/);
+  assert.equal(Number(await page.locator(".legend .strong b").innerText()), Number(hot.value.toPrecision(6)));
+  await see("matches the farm's checksum");
+});
+
+test("plots share a cursor and a zoom, and a link keeps the zoom", async () => {
+  await page.locator(".plots").evaluate((plots) => plots.scrollIntoView());
+  const { x, y, width } = await page.locator(".plot .u-over").first().boundingBox();
+  await page.mouse.move(x + width / 4, y + 50);
+  await page.mouse.down();
+  await page.mouse.move(x + width / 2, y + 50, { steps: 4 });
+  await page.mouse.up();
+  await drawn();
+  const cursors = await page.locator(".plot .u-cursor-x").evaluateAll((all) => all.map((c) => c.style.transform));
+  assert.ok(cursors.length > 10 && new Set(cursors).size === 1, String(cursors));
+  await press("Copy link");
+  await see("Link copied");
+  await page.goto(await page.evaluate(() => navigator.clipboard.readText()));
+  assert.match(await page.locator(".readout").innerText(), /^−1(5|4\.9|5\.0)\d* s to [−+]?0/);
+});
+
+test("the picker finds a tag, gives its figures and overlays neighbours", async () => {
+  await page.getByLabel("Find a stream").fill("gear_oil");
+  const row = page.locator(".picker tbody");
+  await press("Neighbours", row);
+  assert.match(await row.innerText(), /Gearbox oil temp.*°C.*Hz\s+[\d.]+\s+11[45][\d.]*\s+[\d,]+/s);
+  await page.locator(".legend", { hasText: /T2.*T1/s }).waitFor();
+});
+
+test("a verdict, a shelf and a clearing are kept, and exports download", async () => {
+  await page.getByText("Real fault").click();
+  await page.getByLabel("Note").fill(message);
+  await press("Save verdict");
+  await see("Saved by ann");
+  await page.reload();
+  assert.equal(await page.getByLabel("Note").inputValue(), message);
+
+  for (const format of ["Excel", "Parquet"]) {
+    const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: format, exact: true }).click()]);
+    assert.ok(readFileSync(await download.path()).includes("manifest.json"));
+  }
+
+  await press("Clear…");
+  await press("Clear", page.getByRole("dialog"));
+  await see("Cleared by ann");
+  await press("Shelve…");
+  await page.getByLabel("Reason").fill(name);
+  await press("Shelve", page.getByRole("dialog"));
+  await page.getByRole("link", { name: "Alerts", exact: true }).click();
+  await page.locator("#shelves").getByText(name).nth(1).waitFor();
+  await press("End now");
+  await page.locator("#shelves").waitFor({ state: "detached" });
+});
+
+test("a storm opens as an overview, on its first alert", async () => {
+  const first = (await alerts("rule=2&limit=1000")).at(-1);
+  await page.goto(`${site.hq}/snapshots/${first.snapshot}`);
+  await page.getByRole("img", { name: "Alerts by turbine and time" }).waitFor();
+  assert.ok(page.url().endsWith(first.id));
+  assert.match(await page.locator(".lead").innerText(), new RegExp(`^19\\d alerts on 3 turbines.*The first was ${first.sensor_name} on turbine ${first.turbine} `));
+  await press("List them");
+  await see("Tied");
+});
+
+test("with the link down the farm's pages work, and headquarters shows the alert as late", async () => {
+  await page.goto(site.hq);
+  await site.command("link-down 1");
+  await see("No link to farm 1");
+  const farm = await newPage();
+  await signIn(farm, site.farm, "vic");
+  await see("No link to headquarters", farm);
+  await site.command("overheat 1 3");
+  await farm.getByRole("link", { name: "Farm 1, turbine 3" }).click();
+  await see("Waiting for the link", farm);
+  await drawn(farm);
+  await until("a value at the alert", async () => Number(await farm.locator(".legend .strong b").innerText()) > 95);
+  await farm.locator(".reason", { hasText: "being recorded" }).waitFor({ state: "detached" });
+  assert.equal(await farm.getByRole("button", { name: /Acknowledge|Shelve/ }).count(), 0, "a viewer is offered changes");
+  await farm.getByRole("link", { name: "Fleet", exact: true }).click();
+  await see("0 of 1", farm);
+  await farm.goto(`${site.farm}/rules/1`);
+  await see("Rules are changed at headquarters.", farm);
+  await farm.close();
+
+  await site.command("link-up 1");
+  await see(/Arrived .* late/);
+});
+
+test("a machine that is down, and a dead connection, can't be missed", async () => {
+  await site.command("pause f1-edge-3");
+  await see("f1-edge-3 is down.");
+  await site.command("resume f1-edge-3");
+  await site.command("pause hq-1");
+  await see("No connection to hq-1");
+  assert.match(await page.title(), /^Not live/);
+  await site.command("resume hq-1");
+  await page.locator(".stale").first().waitFor({ state: "detached" });
+  await page.waitForFunction(() => !document.title.startsWith("Not live"));
+});
+
+test("a removed rule can be brought back, and signing out ends the session", async () => {
+  await page.goto(`${site.hq}/rules/2`);
+  await press("Remove…");
+  await press("Remove", page.getByRole("dialog"));
+  await page.locator(".card", { hasText: "Removed" }).getByRole("link", { name: "dip" }).click();
+  await press("Bring it back");
+  await see("Running");
+  await press("Sign out");
+  await page.getByLabel("Password").waitFor();
+  assert.equal((await page.request.get(`${site.hq}/api/v1/node`)).status(), 401);
+});
