@@ -108,7 +108,10 @@ func (s *Server) series(c *call, revision int, pick func(*picture.Scope) ([]pict
 	case revision != 0:
 		err = s.notHQ()
 	default:
-		pic, err = s.Backend.Survey(c.Context(), narrow(scope, ids))
+		if scope = narrow(scope, ids); scope.Parts == nil {
+			return nil, notFound("the snapshot has no stream of those that were asked for")
+		}
+		pic, err = s.Backend.Survey(c.Context(), scope)
 	}
 	if err != nil {
 		return nil, err

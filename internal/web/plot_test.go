@@ -1,9 +1,7 @@
 package web_test
 
 import (
-	"encoding/json"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -23,18 +21,11 @@ const meanRule = "read gearbox bearing temps 2 to 3 | rolling mean 2s | warn if 
 
 // get fetches a path as an admin.
 func get[T any](t *testing.T, site *webtest.Site, path string) (out T, err error) {
-	request := must(http.NewRequestWithContext(t.Context(), "GET", site.URL+api.Prefix+path, nil))
-	request.Header.Set("Authorization", "Bearer "+webtest.Token)
-	response, err := newBrowser(t).Do(request)
-	if err != nil {
-		return out, err
+	got := asAdmin(t, site, "GET", path, "")
+	if got.status != http.StatusOK {
+		return out, new(decode[api.Error](got.body))
 	}
-	defer response.Body.Close()
-	body := must(io.ReadAll(response.Body))
-	if response.StatusCode != http.StatusOK {
-		return out, new(decode[api.Error](string(body)))
-	}
-	return out, json.Unmarshal(body, &out)
+	return decode[T](got.body), nil
 }
 
 func TestACloseZoomIsTheDownload(t *testing.T) {
@@ -123,14 +114,8 @@ func TestPagesNeedNoSignInAndKeepThePolicy(t *testing.T) {
 	_, site := headquarters(t)
 	b := newBrowser(t)
 	fetch := func(path, tag string) (int, http.Header) {
-		request := must(http.NewRequestWithContext(t.Context(), "GET", site.URL+path, nil))
-		request.Header.Set("If-None-Match", tag)
-		response, err := b.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer response.Body.Close()
-		return response.StatusCode, response.Header
+		got := b.do("GET", site.URL+path, "", "If-None-Match", tag)
+		return got.status, got.header
 	}
 	for path, kind := range map[string]string{"/": "text/html", "/alerts/a0123456789abcdef": "text/html", "/rules/new": "text/html", "/assets/app.js": "text/javascript", "/assets/style.css": "text/css"} {
 		status, header := fetch(path, "")

@@ -32,6 +32,11 @@ async function signIn(on, url, who) {
 const see = (text, on = page) => on.getByText(text).first().waitFor();
 const press = (label, on = page) => on.getByRole("button", { name: label, exact: typeof label === "string" }).first().click();
 const editor = () => page.getByRole("textbox", { name: "Rule", exact: true });
+async function write(rule) {
+  await editor().press("ControlOrMeta+a");
+  await editor().press("Backspace");
+  await page.keyboard.insertText(rule);
+}
 const alerts = async (search) => (await site.api("GET", `/alerts?${search}`)).alerts;
 const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".plot canvas") && !document.querySelector(".plot[aria-busy=true]"));
 const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary === "watching 3 of 3 turbines");
@@ -66,14 +71,14 @@ test("the editor suggests names, marks a slip, fixes it, and asks about an unlik
   await page.getByRole("option", { name: /rotor speed/ }).click();
   assert.equal(await editor().innerText(), "read rotor speed");
 
-  await editor().fill("# 🌬 °C\nread gerbox temps | alert if above 95");
+  await write("# 🌬 °C\nread gerbox temps | alert if above 95");
   await see("No sensor is called 'gerbox temps'");
   assert.equal(await page.locator(".spot").innerText(), "gerbox temps");
   assert.ok(await page.getByRole("button", { name: "Start rule" }).isDisabled());
   await press("Use this");
   await see("21 sensors in all");
 
-  await editor().fill("read gearbox temps | alert if above 950");
+  await write("read gearbox temps | alert if above 950");
   await see("Did you mean 95°C?");
   assert.ok(await page.getByRole("button", { name: "Start rule" }).isDisabled());
   await page.getByLabel("Yes, I mean it").check();
@@ -81,13 +86,13 @@ test("the editor suggests names, marks a slip, fixes it, and asks about an unlik
 });
 
 test("a rule goes on trial, starts, changes, and is changed back", async () => {
-  await editor().fill(hotRule);
+  await write(hotRule);
   await page.getByLabel("Name").fill(name);
   await press("Start as a trial");
   await see("on trial, would have raised 0 alerts");
   await press("Start rule");
   await see("Version 2");
-  await editor().fill(hotRule.replace("95", "99"));
+  await write(hotRule.replace("95", "99"));
   await press("Save changes");
   await see("Version 3");
   await press("Undo last change");
@@ -102,7 +107,7 @@ test("a rule goes on trial, starts, changes, and is changed back", async () => {
 });
 
 test("an edit never overwrites someone else's", async () => {
-  await editor().fill(hotRule.replace("95", "98"));
+  await write(hotRule.replace("95", "98"));
   await site.api("PATCH", "/rules/1", { text: `${hotRule} # checked` });
   await see("Version 5");
   await press("Save changes");

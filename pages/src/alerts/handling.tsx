@@ -21,7 +21,7 @@ export function Late({ alert: a }: { alert: Alert }) {
 }
 
 export function Condition({ alert: a }: { alert: Alert }) {
-  if (a.active && a.unchecked) return <Tag tone="warn" title="The rule's “only while” is false, so it can't tell whether the fault is still there.">Active, no longer checked</Tag>;
+  if (a.active && a.unchecked) return <Tag tone="warn" title="The rule's “only while” is false, or some of its sensors have no data, so it can't tell whether the fault is still there.">Active, no longer checked</Tag>;
   if (a.active) return <Tag tone="bad">Active</Tag>;
   return <Tag title={`At ${when(a.cleared!)} UTC`}>{a.cleared_by ? `Cleared by ${a.cleared_by}` : `Cleared after ${duration(between(a.time, a.cleared!))}`}</Tag>;
 }

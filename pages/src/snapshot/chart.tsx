@@ -41,7 +41,11 @@ function colour(css: string): string {
 
 function sheetOf(u: uPlot): Sheet {
   const [left, top, width, height] = [u.bbox.left, u.bbox.top, u.bbox.width, u.bbox.height].map((n) => n / uPlot.pxRatio);
-  return { ctx: u.ctx, left, top, width, height, colour, x: (t) => left + u.valToPos(t, "x"), y: (v) => top + u.valToPos(v, "y") };
+  const along = (scale: string, start: number) => {
+    const { min, max } = u.scales[scale], first = u.valToPos(min!, scale), slope = (u.valToPos(max!, scale) - first) / (max! - min!);
+    return (value: number) => start + first + (value - min!) * slope;
+  };
+  return { ctx: u.ctx, left, top, width, height, colour, x: along("x", left), y: along("y", top) };
 }
 
 const tick = (seconds: number) => offset(seconds, Math.max(0, String(Number(seconds.toFixed(6))).split(".")[1]?.length ?? 0));
@@ -57,7 +61,7 @@ function options(props: { current: Props }, width: number): uPlot.Options {
     axes: [
       { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (ticks ? tick(t) : "")) },
       {
-        ...axis, size: 54, gap: 6, space: height > 150 ? 28 : 18, grid: y ? axis.grid : { show: false },
+        ...axis, size: 54, gap: 6, space: height > 150 ? 28 : 15, grid: y ? axis.grid : { show: false },
         incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => all.map((v) => (y ? number(v, 7) : "")),
       },
     ],

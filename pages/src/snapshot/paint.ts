@@ -74,7 +74,7 @@ function stroke(sheet: Sheet, { line, series }: Drawn, end: number, dim: boolean
   const stepped = holds(line), sparse = series.count < sheet.width / 8;
   const path = new Path2D(), dots = new Path2D();
   values.forEach((v, i) => {
-    if (v === null) return;
+    if (v === null || x(times[i + 1]) < sheet.left || x(times[i - 1]) > sheet.left + sheet.width) return;
     const joined = (values[i - 1] ?? null) !== null;
     path[joined ? "lineTo" : "moveTo"](x(times[i]), y(v));
     if (stepped) path.lineTo(x(times[i + 1] ?? end), y(v));
@@ -84,7 +84,7 @@ function stroke(sheet: Sheet, { line, series }: Drawn, end: number, dim: boolean
   const ink = sheet.colour(line.colour);
   Object.assign(ctx, {
     strokeStyle: ink, fillStyle: ink, lineJoin: "bevel", lineWidth: line.weight === "strong" ? 2 : (line.kind?.count ?? 1) === 1 && !line.weight ? 1.4 : 1,
-    globalAlpha: dim ? 0.1 : line.weight === "faint" ? 0.7 : 1,
+    globalAlpha: dim ? 0.1 : line.weight === "faint" ? 0.8 : 1,
   });
   ctx.setLineDash(line.weight === "dashed" ? [4, 3] : []);
   ctx.stroke(path);

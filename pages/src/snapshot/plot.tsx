@@ -17,7 +17,7 @@ export const arrival = (p: Picture) => [p.progress?.share, p.missing?.length, p.
 
 function Legend({ spec, drawn, timeline, focus }: { spec: PlotSpec; drawn: Drawn[]; timeline: Timeline; focus(stream?: string): void }) {
   const at = useCursor(timeline) ?? 0;
-  const short = spec.lines.length > 3 && spec.lines.every((line) => line.label.length <= 6);
+  const short = spec.lines.length > 1 && spec.lines.every((line) => line.label.length <= 6);
   const digits = !short ? 6 : spec.lines.length > 8 ? 3 : 5;
   const show = (value?: number) => (value === undefined ? "–" : isBand(spec) ? stateName(value) : number(value, Math.max(digits, String(Math.trunc(Math.abs(value))).length)));
   return (
