@@ -92,7 +92,7 @@ func (n *Node) SetRouting(r *Routing) {
 func (n *Node) receiveEntry(from string, body []byte) {
 	w := words(body)
 	stream, count, writer, span := w.next(), w.next(), w.next(), w.span()
-	before, newNote := reasons[w.next()], note{until: w.time(), body: w.bytes()}
+	before, after, newNote := reasons[w.next()], w.time(), note{until: w.time(), body: w.bytes()}
 	pace, now := mesh.OnBeat, time.Now()
 	if len(newNote.body) > 0 {
 		pace = mesh.Now // Its sender's client waits for each acknowledgement.
@@ -109,6 +109,9 @@ func (n *Node) receiveEntry(from string, body []byte) {
 		h.writer = writer
 		if len(newNote.body) > 0 {
 			h.notes, newNote.body = append(h.notes, note{slices.Clone(newNote.body), newNote.until}), nil
+		}
+		if before != "" && after != 0 { // The source has shown both sides of its gap.
+			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{}.Add(sample.Span{From: after, To: span.From})})
 		}
 		if n.Store.Append(shard, span, before, runs); span.To <= h.through {
 			continue

@@ -51,10 +51,16 @@ type session struct {
 	targets    []target
 	enough     bool // The targets are two machines, or the farm has only one.
 	safe       int  // Batches acknowledged. The rest are in unacked.
-	unacked    []ingest.Batch
+	unacked    []batch
+	end        sample.Time // Of the last batch.
 	bytes      int
 	spare      [][]byte
 	parts      [][][]byte // By component: one batch's runs.
+}
+
+type batch struct {
+	ingest.Batch
+	after sample.Time // The end of the session's batch before, or zero.
 }
 
 // target is one holder of some of a session's shards.
@@ -182,7 +188,8 @@ func (s *session) Append(b *ingest.Batch) error {
 		return s.err
 	}
 	s.refresh()
-	kept := *b
+	kept := batch{*b, s.end}
+	s.end = max(s.end, b.Span.To)
 	kept.Runs, kept.Note = nil, slices.Clone(b.Note)
 	if last := len(s.spare) - 1; last >= 0 {
 		kept.Runs, s.spare = s.spare[last], s.spare[:last]
@@ -240,7 +247,7 @@ func (s *session) send(index int) {
 		t := &s.targets[i]
 		s.node.Mesh.Send(t.edge, kindEntry, max(pace, t.pace), func(dst []byte) []byte {
 			dst = appendWords(dst, s.stream, uint64(s.safe+index+1), s.writer, uint64(b.Span.From), uint64(b.Span.To),
-				uint64(slices.Index(reasons[:], b.Before)), uint64(b.NoteUntil))
+				uint64(slices.Index(reasons[:], b.Before)), uint64(b.after), uint64(b.NoteUntil))
 			var note []byte
 			if t.shards[0] == s.shards[0] {
 				note = b.Note
