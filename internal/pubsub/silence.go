@@ -88,7 +88,9 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 		patience = firstPatience
 	}
 	// A source that stops in the middle of a replay is most likely moving to another edge.
-	replaying := h.through > 0 && sample.At(h.arrived)-h.through > sample.Time(endedAfter+h.rhythm)
+	// Batches that were only slow to reach this edge are no replay: others have later ones.
+	late := sample.At(h.arrived.Add(-endedAfter - h.rhythm))
+	replaying := h.through > 0 && h.through < late && n.head(shard, h) < late
 	if replaying {
 		patience = mostLag
 	}
