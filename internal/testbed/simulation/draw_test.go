@@ -13,6 +13,8 @@ const (
 	busy = 60 * second
 	// Seeds after the calm ones have more faults, and slower networks and disks.
 	calmSeeds = 1000
+	// Those after the brief ones also have faults that last for minutes, and slow replays.
+	briefSeeds = 4000
 )
 
 // drawer makes a seed's script. A change here changes what every seed means.
@@ -48,6 +50,12 @@ func draw(seed uint64) *script {
 		d.jitter, d.sync = pick(d, 0, time.Millisecond, 20*time.Millisecond), pick(d, 0, 2*time.Millisecond, 20*time.Millisecond)
 		for range pick(d, 0, 3, 10) {
 			d.fault()
+		}
+	}
+	if seed > briefSeeds {
+		d.gatewayBits = pick(d, 0, 2e6)
+		if f := &d.faults[d.IntN(len(d.faults))]; f.length > 0 && f.length != never && d.IntN(3) == 0 {
+			f.length = d.between(minute, 4*minute)
 		}
 	}
 	return d.script

@@ -165,6 +165,21 @@ func (r *run) overBudget(reason report.Reason) bool {
 	return budget != nil && *budget == 0
 }
 
+// overrun returns the times whose samples a budget of zero may have cost: all that come
+// before the end of something that held up a rule or the upload.
+func (r *run) overrun(farm, turbine int) sample.Spans {
+	if !r.overBudget(report.HoldFull) && !r.overBudget(report.OutboxFull) {
+		return nil
+	}
+	delays := r.sourceSpans(farm, turbine, 0, sim.Outage, sim.Silence, sim.Reboot, sim.Death).
+		Union(r.faultSpans(0, recovery, hurts...)).
+		Union(r.faultSpans(farm, recovery, append([]faultKind{linkDown, linkDeaf, linkMute, linkFade, stallRule, stallChannels}, hurts...)...))
+	if len(delays) == 0 {
+		return nil
+	}
+	return sample.Spans{{To: delays[len(delays)-1].To}}
+}
+
 // blind returns the times at which a rule may have had no copy of a turbine's samples to read.
 func (r *run) blind(farm, turbine int) sample.Spans {
 	spans := r.mayLose(farm, turbine).Union(r.unsent(farm, turbine))

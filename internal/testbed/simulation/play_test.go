@@ -19,6 +19,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/trust"
 )
@@ -123,12 +124,16 @@ func (r *run) startGateways() {
 		r.dataFrom -= minute
 	}
 	for _, g := range r.groups[1:] {
-		host := r.net.Host(fmt.Sprint("gateways of farm ", g.farm), trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"})
+		addr := fmt.Sprint("gateways of farm ", g.farm)
+		host := r.net.Host(addr, trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"})
 		publish := client.PublishOptions{Log: r.log.of(fmt.Sprint("gateways-", g.farm)), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			return host.Dial(ctx, addr, ingestService, anyone)
 		}}
 		for _, m := range g.machines {
 			publish.Edges = append(publish.Edges, m.addr())
+			r.at(0, func() {
+				r.net.Set(addr, m.addr(), memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
+			})
 		}
 		gateways, err := sim.NewGateways(sim.Options{Model: r.model, Farm: g.farm, Start: r.dataFrom, Publish: publish})
 		r.check(err)

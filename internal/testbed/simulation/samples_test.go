@@ -44,11 +44,16 @@ func (a *audit) checkReasons(p *api.Picture) {
 			} else {
 				excuse = nil
 			}
+			// A machine that restarts forgets which budget cost it the samples.
+			if (a.overBudget(report.HoldFull) || a.overBudget(report.OutboxFull)) && len(a.faultSpans(farm, 0, forgets...)) > 0 {
+				excuse = a.overrun(farm, turbine).Union(excuse)
+			}
 		case reason == picture.CauseMissing && rawMissing, a.overBudget(reason):
 			excuse = always
 		case reason == picture.MarkerMissing:
 			excuse = nil
-			if a.faultSpans(p.Alert.Farm, 0, suppressMarkers).Meets(instant(sample.Now())) {
+			// A source that has died can't send a restarted farm its samples again, or a marker.
+			if a.sourceIs(farm, turbine, sample.Now(), 0, sim.Death) && a.mayLose(farm, turbine).Union(a.overrun(farm, turbine)).Meets(window(p.Alert)) {
 				excuse = always
 			}
 		default:

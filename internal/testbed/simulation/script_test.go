@@ -29,9 +29,11 @@ type script struct {
 	fresh bool
 	// jitter is the most that a message between neighbours is late, and sync the time that a healthy disk takes.
 	jitter, sync time.Duration
-	rules        []rule
-	events       []sim.Event
-	faults       []fault
+	// gatewayBits, if set, limits what gateways send to one edge from the origin on, so that replays take time.
+	gatewayBits float64
+	rules       []rule
+	events      []sim.Event
+	faults      []fault
 }
 
 // small is the least that can lose a machine.
@@ -90,7 +92,7 @@ func (s *script) add(faults ...fault) { s.faults = append(s.faults, faults...) }
 func (s *script) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d headquarters machines; %d farms of %d edges and %d turbines", s.hq, s.farms, s.edges, s.turbines)
-	fmt.Fprintf(&b, "; jitter %v; sync %v", s.jitter, s.sync)
+	fmt.Fprintf(&b, "; jitter %v; sync %v; gateways at %g bit/s", s.jitter, s.sync, s.gatewayBits)
 	if s.holdMB != nil {
 		fmt.Fprintf(&b, "; hold %d MB", *s.holdMB)
 	}
