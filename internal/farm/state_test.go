@@ -1,0 +1,142 @@
+package farm
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	second = sample.Second
+	t0     = 1000 * second
+)
+
+var live = Member{Role: Live, Boot: 1}
+
+// ledger applies every command twice, and to a state that has been through a snapshot.
+type ledger struct {
+	*State
+	t     *testing.T
+	index uint64
+	key   plan.Key
+}
+
+func newLedger(t *testing.T) *ledger {
+	cat := catalog.Reference(1, 2)
+	rule := lang.Check("read nacelle temp | alert if above 70 | snapshot power from whole farm", cat, nil).Plan
+	l := &ledger{State: New(1), t: t, key: plan.Key{Turbine: 1, Kind: rule.Read[0].Kind, Sensor: 1}}
+	l.apply(0, Command{
+		View:   &ViewChange{Edges: map[string]Member{"a": live}, Incarnation: "x"},
+		Config: &report.Config{Version: 1, Catalog: cat, Rules: []report.Rule{{ID: 1, Version: 1, Catalog: cat.Version, Plan: *rule}}},
+	})
+	return l
+}
+
+func (l *ledger) apply(at sample.Time, c Command) {
+	l.t.Helper()
+	c.Now, l.index = t0+at, l.index+2
+	l.Apply(l.index-1, &c)
+	once := report.Marshal(l.State)
+	l.State = &State{}
+	if err := report.Unmarshal(once, l.State); err != nil {
+		l.t.Fatal(err)
+	}
+	if l.Apply(l.index, &c); !bytes.Equal(once, report.Marshal(l.State)) {
+		l.t.Fatalf("applying %+v again changes the state", c)
+	}
+}
+
+func (l *ledger) report(as Member, at sample.Time, e Event) {
+	l.t.Helper()
+	e.Watch, e.Key, e.Time = 1, l.key, t0+at
+	l.apply(at, Command{Progress: &Progress{Edge: "a", As: as, Events: []Event{e}}})
+}
+
+func (l *ledger) wantAlerts(what string, n int) {
+	l.t.Helper()
+	if len(l.Alerts) != n {
+		l.t.Fatalf("%s: %d alerts, want %d", what, len(l.Alerts), n)
+	}
+}
+
+func TestOneAlertAnEpisode(t *testing.T) {
+	l, fenced := newLedger(t), Member{Role: Live, Boot: 2}
+	l.report(fenced, second, Event{Raise: plan.Alert})
+	l.wantAlerts("from a fenced edge", 0)
+	l.report(live, 2*second, Event{Raise: plan.Alert})
+	l.report(live, 3*second, Event{Raise: plan.Alert})
+	l.wantAlerts("raised again in its episode", 1)
+	l.report(live, 4*second, Event{Clear: true})
+	l.report(live, 3*second, Event{Raise: plan.Alert})
+	l.wantAlerts("replayed after it cleared", 1)
+	l.report(live, 5*second, Event{Raise: plan.Alert})
+	l.wantAlerts("a new episode", 2)
+	l.report(fenced, 6*second, Event{Raise: plan.Alert, Shown: true})
+	l.wantAlerts("shown by a fenced edge", 3)
+}
+
+func TestCutEndsOnlyAtItsLatestRevision(t *testing.T) {
+	l := newLedger(t)
+	l.report(live, second, Event{Raise: plan.Alert})
+	first := *l.CutList()[0]
+	l.key.Turbine = 2
+	l.report(live, second+second/2, Event{Raise: plan.Alert})
+	l.apply(sample.Minute, Command{Settled: []Settled{{Cut: first.ID, Rev: first.Rev}}})
+	if len(l.Cuts) != 1 || !l.Pinned()[sample.Group{Turbine: 2, Kind: l.key.Kind}].Covers(plan.Window(t0+second+second/2)) {
+		t.Fatalf("the second alert's window is not wanted: %+v", l.CutList())
+	}
+	if l.apply(sample.Minute, Command{Settled: []Settled{{Cut: first.ID, Rev: l.CutList()[0].Rev}}}); len(l.Pinned()) > 0 {
+		t.Errorf("a settled cut still wants %v", l.Pinned())
+	}
+}
+
+func TestHorizon(t *testing.T) {
+	l := newLedger(t)
+	held := func(now, through sample.Time, silent bool) (turbines []int) {
+		l.apply(now, Command{Progress: &Progress{Edge: "a", As: live, Waivers: []Waiver{
+			{Watch: 1, Turbine: 1, Through: t0 + through, Silent: silent}, {Watch: 1, Turbine: 2, Through: t0 + now},
+		}}})
+		for g, from := range l.Horizon(t0 + now).Held {
+			if turbines = append(turbines, g.Turbine); from != plan.Window(t0+through).From {
+				t.Errorf("%v is held from %v s", g, (from - t0).Seconds())
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(turbines)))
+	}
+	if got := held(60*second, 58*second, false); len(got) > 0 {
+		t.Errorf("a healthy farm holds turbines %v", got)
+	}
+	if got := held(300*second, 58*second, false); !slices.Equal(got, []int{1, 2}) {
+		t.Errorf("a slow task holds turbines %v", got)
+	}
+	if got := held(300*second, 58*second, true); !slices.Equal(got, []int{1}) {
+		t.Errorf("a dead turbine holds turbines %v", got)
+	}
+}
+
+func TestNextView(t *testing.T) {
+	view := View{Edges: map[string]Member{"a": live, "b": live, "c": live}}
+	up := Sighting{Boot: 1}
+	for name, c := range map[string]struct {
+		seen map[string]Sighting
+		want map[string]Role // Nil for no change.
+	}{
+		"all is well":   {seen: map[string]Sighting{"a": up, "b": up, "c": up}},
+		"no majority":   {seen: map[string]Sighting{"a": up}},
+		"one is gone":   {map[string]Sighting{"a": up, "b": up}, map[string]Role{"a": Live, "b": Live, "c": Down}},
+		"one restarted": {map[string]Sighting{"a": up, "b": up, "c": {Boot: 2}}, map[string]Role{"a": Live, "b": Live, "c": Joining}},
+		"a broken path": {map[string]Sighting{"a": up, "b": {Boot: 1, Deaf: []string{"a"}}, "c": up}, map[string]Role{"a": Live, "b": Down, "c": Live}},
+	} {
+		got := view.Next(t0, "a", []string{"a", "b", "c"}, c.seen)
+		if !maps.EqualFunc(got, c.want, func(m Member, role Role) bool { return m.Role == role }) {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
