@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -102,12 +103,25 @@ func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Pic
 	if err := b.Ready(); b.node.Routing() == nil {
 		return nil, err
 	}
-	own := b.opts.Settings.Farm
+	own, committed := b.opts.Settings.Farm, scope.Alert == nil || scope.Alert.Snapshot != ""
+	pinned := sync.OnceValue(func() (wanted map[sample.Group]sample.Spans) {
+		b.Read(func(s *farm.State) { wanted = s.Pinned() })
+		return wanted
+	})
 	pieces := picture.PieceFunc(func(place picture.Place, span sample.Span) ([]report.Piece, error) {
 		if place.Farm != own {
 			return nil, nil
 		}
-		return b.node.Recorded(ctx, place.Group, span)
+		recorded, err := b.node.Recorded(ctx, place.Group, span)
+		for _, piece := range recorded {
+			for _, gap := range piece.Gaps {
+				// A cut stops wanting a span only when headquarters has it.
+				if committed && gap.Reason != report.SourceSilent && !pinned()[place.Group].Covers(gap.Span) {
+					return nil, web.ErrAtHQ
+				}
+			}
+		}
+		return recorded, err
 	})
 	return picture.Assemble(scope, pieces, func(farmID int) (report.Reason, string) {
 		if farmID != own {

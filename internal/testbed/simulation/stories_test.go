@@ -306,7 +306,14 @@ func TestOtherFarmsLinkIsDown(t *testing.T) {
 	s.farms, s.turbines = 2, 2
 	s.trip(otherFarms, 1, 1, 10*second)
 	s.add(fault{kind: linkDown, at: second, length: 100 * second, farm: 2})
-	play(t, s, nil, allComplete)
+	play(t, s, func(r *run) {
+		r.at(95*second, func() { // The first farm has shipped its part, and let go of it.
+			p, err := r.groups[1].api.Picture(r.ctx, r.list(r.groups[1])[0].ID, 0)
+			if r.check(err); p.Alert.State != api.Collecting || !p.AtHQ {
+				r.Errorf("the farm says that the alert is %s and lacks %+v", p.Alert.State, p.Missing)
+			}
+		})
+	}, allComplete)
 }
 
 func TestSourcesFail(t *testing.T) {
