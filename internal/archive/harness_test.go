@@ -236,3 +236,21 @@ func (n *node) wantProblem(text string) {
 		return strings.Contains(strings.Join(n.Status().Problems, "\n"), text)
 	})
 }
+
+// Pieces returns a group's pieces that overlap a span, the oldest write first.
+func (a *Archive) Pieces(ctx context.Context, farm int, g sample.Group, span sample.Span) ([]report.Piece, error) {
+	heads, err := a.Heads(farm, g, span)
+	if err != nil {
+		return nil, err
+	}
+	pieces := make([]report.Piece, 0, len(heads))
+	for _, h := range heads {
+		if p, err := a.Load(ctx, h); err == nil {
+			pieces = append(pieces, p)
+		} else if !errors.Is(err, ErrDropped) {
+			return nil, err
+		}
+	}
+	return pieces, nil
+}
+

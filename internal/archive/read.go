@@ -109,23 +109,6 @@ func (a *Archive) Have(farm int, wanted sample.Spans) ([]report.Have, error) {
 	return all, nil
 }
 
-// Pieces returns a group's pieces that overlap a span, the oldest write first.
-func (a *Archive) Pieces(ctx context.Context, farm int, g sample.Group, span sample.Span) ([]report.Piece, error) {
-	heads, err := a.Heads(farm, g, span)
-	if err != nil {
-		return nil, err
-	}
-	pieces := make([]report.Piece, 0, len(heads))
-	for _, h := range heads {
-		if p, err := a.Load(ctx, h); err == nil {
-			pieces = append(pieces, p)
-		} else if !errors.Is(err, ErrDropped) {
-			return nil, err
-		}
-	}
-	return pieces, nil
-}
-
 // Load returns a piece with its data: from another machine, if this one's copy is
 // damaged or missing.
 func (a *Archive) Load(ctx context.Context, h Head) (report.Piece, error) {

@@ -1,9 +1,9 @@
 package hq_test
 
 import (
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +19,7 @@ import (
 
 func benchRig(b *testing.B, machines int) (*rig, *farm) {
 	r := &rig{TB: b, realDisk: true}
-	r.start(machines, catalog.Reference(1, 90))
+	r.start(machines, catalog.Reference(2, 90))
 	leader, other := r.roles()
 	f := r.farm(1)
 	if other == nil {
@@ -90,20 +90,22 @@ func BenchmarkStormVerdict(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			eachSize(b, func(b *testing.B, r *rig, f *farm) {
 				rule := r.rule("read grid voltages, converter module voltages | " + c.steps + "critical if below 620 V | snapshot only " + c.saved + " from whole farm")
+				other := newBystander(r)
 				var raising, verdicts []time.Duration
 				for i := 0; b.Loop(); i++ {
-					raised, judged := storm(r, f, rule, sample.Now()+sample.Time(i)*2*sample.Minute)
+					raised, judged := storm(r, f, other, rule, sample.Now()+sample.Time(i)*2*sample.Minute)
 					raising, verdicts = append(raising, raised), append(verdicts, judged)
 				}
 				reportTimes(b, "alerts", raising)
 				reportTimes(b, "verdict", verdicts)
+				reportTimes(b, "lone", other.times)
 			})
 		})
 	}
 }
 
 // storm raises 6,030 alerts within 300 ms. Every window lacks one last message of pieces.
-func storm(r *rig, f *farm, rule *report.Rule, start sample.Time) (raising, verdict time.Duration) {
+func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Time) (raising, verdict time.Duration) {
 	var scopes []*picture.Scope
 	for turbine := 1; turbine <= 90; turbine++ {
 		for _, read := range rule.Plan.Read {
@@ -114,29 +116,87 @@ func storm(r *rig, f *farm, rule *report.Rule, start sample.Time) (raising, verd
 			}
 		}
 	}
-	began := time.Now()
-	f.raise(scopes...)
-	raising = time.Since(began)
+	other.during(func() {
+		var messages []report.Up
+		for some := range slices.Chunk(scopes, 2000) {
+			var up report.Up
+			for _, scope := range some {
+				up.Alerts = append(up.Alerts, *scope.Alert)
+			}
+			messages = append(messages, up)
+		}
+		raising = f.sendAll(messages)
+	})
 
 	if len(rule.Plan.Steps) > 0 {
 		sealStorm(scopes)
 		f.raise(scopes...)
 	}
 	groups := picture.Union(scopes).Groups()
-	var last report.Up
-	for i := range 3 {
-		span := []sample.Span{through(start), {From: start, To: start + 29*sample.Second}, after(start + 29*sample.Second)}[i]
+	var messages []report.Up
+	var work sync.WaitGroup
+	for _, span := range []sample.Span{through(start), {From: start, To: start + 29*sample.Second}, after(start + 29*sample.Second)} {
 		for some := range slices.Chunk(groups, 32) {
-			if last.Pieces != nil {
-				f.send(last)
-			}
-			last.Pieces = nil
-			for _, g := range some {
-				last.Pieces = append(last.Pieces, picturetest.Whole(r.cat, g.Place, g.Span.Clip(span)))
-			}
+			pieces := make([]report.Piece, len(some))
+			messages = append(messages, report.Up{Pieces: pieces})
+			work.Go(func() {
+				for i, g := range some {
+					pieces[i] = picturetest.Whole(r.cat, g.Place, g.Span.Clip(span))
+				}
+			})
 		}
 	}
-	return raising, f.finish(scopes, last)
+	work.Wait()
+	for _, up := range messages[:len(messages)-1] {
+		f.send(up)
+	}
+	other.during(func() { verdict = f.finish(scopes, messages[len(messages)-1]) })
+	return raising, verdict
+}
+
+// sendAll sends messages at once, and returns how long the last acknowledgement took.
+func (f *farm) sendAll(ups []report.Up) time.Duration {
+	var messages [][]byte
+	for _, up := range ups {
+		f.sent++
+		up.N = f.sent
+		messages = append(messages, report.Pack(up))
+	}
+	start := time.Now()
+	for _, message := range messages {
+		f.pipe.up <- message
+	}
+	for i := range uint64(len(ups)) {
+		f.r.await("an acknowledgement", 5*time.Minute, func() bool { return f.isSaved(f.sent - i) })
+	}
+	return time.Since(start)
+}
+
+// bystander is farm 2, which has lone alerts while headquarters is busy with something else.
+type bystander struct {
+	*farm
+	rule  *report.Rule
+	times []time.Duration // From sending an alert with all its samples to hearing "complete".
+}
+
+func newBystander(r *rig) *bystander {
+	return &bystander{rule: r.rule("read gearbox oil temp | rolling mean 1s | alert if above 95 | snapshot only gearbox oil temp"), farm: r.connected(2)}
+}
+
+func (o *bystander) during(busy func()) {
+	var done atomic.Bool
+	var work sync.WaitGroup
+	work.Go(func() {
+		for !done.Load() {
+			scope := o.r.alert(o.rule, 2, 1, sample.Now()+sample.Time(len(o.times))*2*sample.Minute)
+			scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
+			up := report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: o.r.pieces(scope, 2, always)}
+			o.times = append(o.times, o.finish([]*picture.Scope{scope}, up))
+		}
+	})
+	busy()
+	done.Store(true)
+	work.Wait()
 }
 
 func sealStorm(scopes []*picture.Scope) {
@@ -149,48 +209,4 @@ func sealStorm(scopes []*picture.Scope) {
 		})
 	}
 	work.Wait()
-}
-
-func heap() float64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
-}
-
-// BenchmarkBacklog has 100 farms return at once, each with a day's 900 alerts and none
-// of their samples yet. It reports the time to acknowledge them all, and the memory that
-// each takes while it waits.
-func BenchmarkBacklog(b *testing.B) {
-	const farms, alerts = 100, 900
-	r := &rig{TB: b, realDisk: true}
-	r.start(1, catalog.Reference(farms, 90))
-	rule := r.rule("read gearbox temps | group by turbine | rolling mean 10s | alert if above 95")
-	var fleet []*farm
-	for id := 1; id <= farms; id++ {
-		fleet = append(fleet, r.connected(id))
-	}
-	for b.Loop() {
-		before, start := heap(), time.Now()
-		for _, f := range fleet {
-			var up report.Up
-			for i := range alerts {
-				up.Alerts = append(up.Alerts, *r.alert(rule, f.identity.Farm, 1+i%90, sample.Now()-sample.Time(i)*96*sample.Second).Alert)
-			}
-			f.post(up)
-		}
-		for _, f := range fleet {
-			r.await("an acknowledgement", 5*time.Minute, func() bool { return f.isSaved(f.sent) })
-		}
-		b.ReportMetric(time.Since(start).Seconds(), "acknowledged-s")
-
-		// The judge is through the backlog when it gives a later alert its verdict.
-		last := r.alert(rule, 1, 1, sample.Now()+sample.Hour)
-		fleet[0].seal(last, last.Window.To)
-		fleet[0].post(report.Up{Pieces: r.pieces(last, 1, always)})
-		fleet[0].awaitVerdict(last, report.Complete, 1, 5*time.Minute)
-		b.ReportMetric(time.Since(start).Seconds(), "judging-s")
-		b.ReportMetric((heap()-before)/farms/alerts, "B/alert")
-	}
 }

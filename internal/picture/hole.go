@@ -12,6 +12,7 @@ const (
 	SequenceGap     report.Reason = "sequence_gap"       // Sequence numbers jump.
 	SourceRestarted report.Reason = "source_restarted"   // A new incarnation begins.
 	Unreadable      report.Reason = "unreadable"         // A piece could not be decoded.
+	Damaged         report.Reason = "damaged_at_hq"      // A stored piece has no good copy within reach.
 	MarkerMissing   report.Reason = "marker_not_arrived" // A step has not sealed the span.
 	CauseMissing    report.Reason = "cause_missing"      // Derived samples need missing ones.
 	SealMismatch    report.Reason = "seal_mismatch"      // Recomputing gave other samples than the farm's.
@@ -27,6 +28,7 @@ var words = map[report.Reason]string{
 	report.HistoryExpired: "The samples were asked for after the farm had stopped keeping them.",
 	NotArrived:            "The farm has not sent the samples yet.",
 	Unreadable:            "The farm sent data that could not be decoded.",
+	Damaged:               "Headquarters stored the samples, but they are damaged or missing on every one of its machines that is within reach.",
 	MarkerMissing:         "The snapshot's marker has not arrived at this step of the rule.",
 	SealMismatch:          "Recalculating this step from the saved samples does not give what the farm calculated.",
 }
@@ -101,6 +103,16 @@ type Clock struct {
 type Sheet struct {
 	Holes  []Hole  `cbor:",omitempty"`
 	Clocks []Clock `cbor:",omitempty"`
+}
+
+// Unfilled is the spans for which a group has no piece.
+func (s *Sheet) Unfilled(place Place) (spans sample.Spans) {
+	for i := range s.Holes {
+		if h := &s.Holes[i]; h.Unfilled && h.Place() == place {
+			spans = spans.Add(h.Span)
+		}
+	}
+	return spans
 }
 
 // addClock joins c to an entry with the same source and offset, or appends it.

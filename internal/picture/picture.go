@@ -19,7 +19,8 @@ import (
 )
 
 // Source holds pieces. Both methods give those that meet a span, in the order in
-// which they were stored, and may be called from several goroutines.
+// which they were stored, and may be called from several goroutines. Pieces gives one
+// whose data it cannot read as a Damaged gap.
 type Source interface {
 	Pieces(place Place, span sample.Span) ([]report.Piece, error)
 	Summaries(place Place, span sample.Span) ([]*Summary, error)
@@ -80,7 +81,7 @@ func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
 	}
 	var err error
 	found.Derived, err = Derive(scope, found.Sheets[0], func(place Place) ([]byte, error) {
-		return ReadRuns(source, place, scope.Parts[0].Span)
+		return ReadRuns(source, place, scope.Parts[0].Span, found.Sheets[0].Unfilled(place))
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package picture
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -11,15 +12,19 @@ import (
 // ErrNoStream reports a stream that is not in the alert's scope.
 var ErrNoStream = errors.New("the snapshot has no such stream")
 
+// ErrDamaged reports samples that a source once had, and cannot read now.
+var ErrDamaged = errors.New("some of the stored samples are damaged, and no good copy is within reach")
+
 // ReadRuns returns all that a source has of a group in a span, as encoded runs in
 // which each sensor's times rise. Where pieces overlap, the one stored first counts.
-func ReadRuns(source Source, place Place, span sample.Span) ([]byte, error) {
+// It leaves out the spans that are known to be unfilled, and fails if any other is damaged.
+func ReadRuns(source Source, place Place, span sample.Span, unfilled sample.Spans) ([]byte, error) {
 	pieces, err := source.Pieces(place, span)
 	if err != nil {
 		return nil, err
 	}
 	var rows []sample.Run
-	var covered sample.Spans
+	covered := unfilled
 	for i := range pieces {
 		p := &pieces[i]
 		fresh := filled(p.Span.Clip(span), p.Gaps).Minus(covered)
@@ -28,10 +33,17 @@ func ReadRuns(source Source, place Place, span sample.Span) ([]byte, error) {
 		}
 		runs, err := decode(p)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		covered = covered.Union(fresh)
 		rows = appendClipped(rows, runs, fresh)
+	}
+	for i := range pieces {
+		for _, g := range pieces[i].Gaps {
+			if g.Reason == Damaged && len(covered.Holes(g.Span.Clip(span))) > 0 {
+				return nil, ErrDamaged
+			}
+		}
 	}
 	slices.SortStableFunc(rows, func(a, b sample.Run) int { return cmp.Compare(a.Start, b.Start) })
 	return encodeRuns(rows), nil
@@ -66,12 +78,7 @@ func (p *Picture) Runs(place Place) ([]byte, error) {
 	if !ok {
 		return nil, ErrNoStream
 	}
-	span := p.groups[i].Span
-	runs, err := ReadRuns(p.source, place, span)
-	if unfilled := p.unfilled[place]; err == nil && unfilled != nil {
-		runs = encodeRuns(appendClipped(nil, runs, unfilled.Holes(span)))
-	}
-	return runs, err
+	return ReadRuns(p.source, place, p.groups[i].Span, p.unfilled[place])
 }
 
 // Reader reads a picture's streams. It decodes a group once for all its sensors if

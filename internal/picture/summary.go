@@ -29,11 +29,17 @@ type lane struct {
 // Summarize decodes and checks a piece. One that fails is changed into a gap, so
 // that nothing of it is ever served, and the error says why.
 func Summarize(piece *report.Piece) (*Summary, error) {
+	runs, err := salvage(piece)
+	return summarize(piece, runs, filled(piece.Span, piece.Gaps)), err
+}
+
+// salvage decodes a piece, or changes it into a gap.
+func salvage(piece *report.Piece) ([]byte, error) {
 	runs, err := decode(piece)
 	if err != nil {
 		piece.Data, piece.Gaps = nil, []report.Gap{{Span: piece.Span, Reason: Unreadable}}
 	}
-	return summarize(piece, runs, filled(piece.Span, piece.Gaps)), err
+	return runs, err
 }
 
 // decode returns a piece's runs, once it is safe to range over them and clip them.

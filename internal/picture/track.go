@@ -44,10 +44,7 @@ func LoadTrack(source Source, place Place, span sample.Span) (*Track, error) {
 	t = &Track{}
 	for i := range pieces {
 		p := &pieces[i]
-		runs, err := decode(p)
-		if err != nil {
-			return nil, err
-		}
+		runs, _ := salvage(p) // The track lists an unreadable piece as a gap.
 		fresh := filled(p.Span, p.Gaps).Minus(t.filled)
 		t.add(summarize(p, runs, fresh), fresh)
 	}
@@ -145,6 +142,11 @@ func (t *Track) split(sensor int) int {
 
 // Empty reports whether the track has no pieces.
 func (t *Track) Empty() bool { return len(t.filled)+len(t.gaps) == 0 }
+
+// Damaged reports whether the track has a gap for a piece that its source could not read.
+func (t *Track) Damaged() bool {
+	return slices.ContainsFunc(t.gaps, func(g report.Gap) bool { return g.Reason == Damaged })
+}
 
 // Awaits reports whether the farm has said nothing yet of some of a span.
 func (t *Track) Awaits(span sample.Span) bool { return !t.known().Covers(span) }

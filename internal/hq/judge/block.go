@@ -20,6 +20,8 @@ const (
 	loadTogether = 64
 	// stalledEvery is how often a block is checked while it can complete none of its members.
 	stalledEvery = sample.Second
+	// mendedEvery is how often damaged pieces are read again, in case a good copy is back.
+	mendedEvery = sample.Minute
 )
 
 // block is the groups of one part, checked once for all the alerts that need them
@@ -39,6 +41,10 @@ type block struct {
 	unread  []int // The tracks that must be read from the archive.
 	reading bool
 	queued  []arrival // Came while reading.
+	// doubted says that some piece could not be read, so tracks are made from the samples
+	// and not from their summaries. mendAt is when to try the damaged ones again, or zero.
+	doubted bool
+	mendAt  sample.Time
 
 	changed    bool
 	version    int         // Counts the refreshes that followed a change to the tracks.
@@ -84,6 +90,25 @@ func (b *block) standing(span sample.Span) standing {
 
 func (b *block) ready() bool { return !b.reading && len(b.unread) == 0 }
 
+// reread marks some of the tracks as unread.
+func (b *block) reread(which func(*picture.Track) bool) {
+	for i, track := range b.tracks {
+		if which(track) {
+			b.unread = append(b.unread, i)
+		}
+	}
+}
+
+func damaged(t *picture.Track) bool { return t != nil && t.Damaged() }
+
+// doubt has a block's samples read, to find those that are damaged.
+func (j *Judge) doubt(b *block) {
+	if len(b.members) > 0 && b.ready() {
+		b.doubted, j.dirty[b] = true, struct{}{}
+		b.reread(func(t *picture.Track) bool { return t != nil })
+	}
+}
+
 // join adds a job to the block for a part, which it makes if there is none.
 func (j *Judge) join(member *job, part *plan.Part) *block {
 	cat := member.scope.Catalog
@@ -98,9 +123,7 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 			reach:   sample.Span{From: part.Span.From - shareWithin, To: part.Span.To + shareWithin},
 			members: map[*job]struct{}{}, tracks: make([]*picture.Track, len(groups)),
 		}
-		for i := range groups {
-			b.unread = append(b.unread, i)
-		}
+		b.reread(func(*picture.Track) bool { return true })
 		i, like = len(like), append(like, b)
 		j.blocks[key], j.dirty[b] = like, struct{}{}
 		for _, id := range part.Turbines {
@@ -122,6 +145,7 @@ func (j *Judge) leave(member *job, b *block) {
 		return
 	}
 	delete(j.dirty, b)
+	delete(j.damaged, b)
 	remove(j.blocks, b.key, b)
 	for _, id := range b.part.Turbines {
 		remove(j.byTurbine, turbine{b.part.Farm, id}, b)
@@ -196,6 +220,10 @@ func (b *block) stalled() bool {
 // refresh finds a block's flaws again, or first has its tracks read. It returns when it
 // should be called again, if it has put that off.
 func (j *Judge) refresh(b *block, now sample.Time) sample.Time {
+	if b.ready() && b.mendAt != 0 && now >= b.mendAt {
+		b.mendAt = 0
+		b.reread(damaged)
+	}
 	if !b.ready() {
 		j.read(b)
 		return sample.Forever
@@ -263,14 +291,17 @@ func (j *Judge) read(b *block) {
 	if b.reading {
 		return
 	}
-	unread, farm := b.unread, b.part.Farm
+	unread, farm, source := b.unread, b.part.Farm, j.source
+	if b.doubted {
+		source = picture.PieceFunc(j.source.Pieces)
+	}
 	var tracks []*picture.Track
 	b.reading = true
 	j.start("read a snapshot's pieces", func() error {
 		for some := range slices.Chunk(unread, loadTogether) {
 			if err := j.compute(func() error {
 				for _, i := range some {
-					track, err := picture.LoadTrack(j.source, picture.Place{Farm: farm, Group: b.groups[i]}, b.reach)
+					track, err := picture.LoadTrack(source, picture.Place{Farm: farm, Group: b.groups[i]}, b.reach)
 					if err != nil {
 						return err
 					}
@@ -285,13 +316,16 @@ func (j *Judge) read(b *block) {
 			}
 		}
 		return nil
-	}, func(bool) {
+	}, func(error) {
 		if len(b.members) == 0 {
 			return
 		}
 		for i, track := range tracks {
-			b.tracks[unread[i]] = track
+			if b.tracks[unread[i]] = track; damaged(track) {
+				b.doubted, b.mendAt, j.damaged[b] = true, sample.Now()+mendedEvery, struct{}{}
+			}
 		}
+		b.changed = true
 		queued := b.queued
 		b.reading, b.unread, b.queued, j.dirty[b] = false, append([]int(nil), unread[len(tracks):]...), nil, struct{}{}
 		for _, a := range queued {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -18,6 +19,8 @@ type derived struct {
 	version    int  // The job's derivedVersion.
 	whole      bool // Nothing is missing, so it is final.
 	index.Blob      // Without its Value once that is stored.
+	// causes is the sheet that it was made from, if a record was due then, until that is saved.
+	causes *picture.Sheet
 }
 
 // derive recomputes the steps of jobs. Those with the same causes decode them once.
@@ -28,21 +31,23 @@ func (j *Judge) derive(jobs []*job) {
 		byCauses[job.blocks[0]] = append(byCauses[job.blocks[0]], job)
 	}
 	for b, like := range byCauses {
-		causes := &causes{source: j.source, span: b.part.Span, runs: map[picture.Place]func() ([]byte, error){}}
-		sheet := j.explained(b)
+		causes := &causes{source: j.source, span: b.part.Span, sheet: j.explained(b), runs: map[picture.Place]func() ([]byte, error){}}
 		for some := range slices.Chunk(like, deriveTogether) {
-			j.deriveSome(some, sheet, causes)
+			j.deriveSome(some, causes)
 		}
 	}
 }
 
-func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
+func (j *Judge) deriveSome(jobs []*job, causes *causes) {
 	scopes, results := make([]picture.Scope, len(jobs)), make([]*derived, len(jobs))
 	early := make([]bool, len(jobs))
 	for i, job := range jobs {
 		scopes[i] = *job.scope
 		scopes[i].Alert = &job.row.Value.Alert
 		results[i], early[i] = &derived{version: job.derivedVersion()}, job.standing > lost
+		if job.recordNext {
+			results[i].causes = causes.sheet
+		}
 	}
 	j.start("recompute a rule's steps", func() error {
 		// What must wait for other streams is stored now, so that it takes no memory
@@ -50,7 +55,7 @@ func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
 		var ahead []index.Blob
 		if err := j.compute(func() error {
 			for i, result := range results {
-				d, err := picture.Derive(&scopes[i], sheet, causes.read)
+				d, err := picture.Derive(&scopes[i], causes.sheet, causes.read)
 				if err != nil {
 					return err
 				}
@@ -64,9 +69,12 @@ func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
 			return err
 		}
 		return j.store(&archive.Batch{}, ahead)
-	}, func(ok bool) {
+	}, func(err error) {
+		if errors.Is(err, picture.ErrDamaged) {
+			j.doubt(jobs[0].blocks[0])
+		}
 		for i, job := range jobs {
-			if ok {
+			if err == nil {
 				job.derived = results[i]
 			}
 			j.release(job)
@@ -78,6 +86,7 @@ func (j *Judge) deriveSome(jobs []*job, sheet *picture.Sheet, causes *causes) {
 type causes struct {
 	source picture.Source
 	span   sample.Span
+	sheet  *picture.Sheet
 
 	mu   sync.Mutex
 	runs map[picture.Place]func() ([]byte, error)
@@ -87,7 +96,7 @@ func (c *causes) read(place picture.Place) ([]byte, error) {
 	c.mu.Lock()
 	read := c.runs[place]
 	if read == nil {
-		read = once(func() ([]byte, error) { return picture.ReadRuns(c.source, place, c.span) })
+		read = once(func() ([]byte, error) { return picture.ReadRuns(c.source, place, c.span, c.sheet.Unfilled(place)) })
 		c.runs[place] = read
 	}
 	c.mu.Unlock()

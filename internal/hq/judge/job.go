@@ -17,6 +17,9 @@ const (
 	firstPause, longestPause = 15 * sample.Second, 30 * sample.Minute
 	// giveUp is how long after its last revision an alert stops waiting in memory.
 	giveUp = 30 * 24 * sample.Hour
+	// First records can all fall due at once, and take time to write. So they start
+	// earlier by leadPerJob for each waiting alert, up to longestLead.
+	leadPerJob, longestLead = sample.Millisecond, 2 * sample.Minute
 )
 
 // job is one alert that may get another revision.
@@ -34,6 +37,8 @@ type job struct {
 	gapsSince sample.Time // When nothing but gaps was first left.
 	saved     int         // The version at the last attempt that saved, or found nothing new.
 	derived   *derived
+	// recordNext says that its steps were last recomputed because a record was due.
+	recordNext bool
 }
 
 // row takes in the latest of an alert.
@@ -113,8 +118,8 @@ func (job *job) needsDeriving() bool {
 	return len(job.scope.Rule.Plan.Steps) > 0 && (d == nil || !d.whole && d.version != job.derivedVersion())
 }
 
-// decide says what to do with a job now or, to wait, until when.
-func (job *job) decide(now sample.Time) (action, sample.Time) {
+// decide says what to do with one of some waiting jobs, and when it should next be considered or saved.
+func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 	var causes standing
 	job.standing = whole
 	for i, b := range job.blocks {
@@ -126,23 +131,28 @@ func (job *job) decide(now sample.Time) (action, sample.Time) {
 		}
 	}
 	sealed := job.sealed()
-	at := job.recordAt(now, sealed)
+	at := job.recordAt(now, sealed, waiting)
+	// Causes that keep arriving would outdate every result, and the record would never come.
+	overtaken := job.derived != nil && job.derived.causes != nil && (!sealed || job.standing > lost)
 	switch {
+	case at <= now && (overtaken || !job.needsDeriving()):
+		return saveRecord, at
 	case job.needsDeriving() && (at <= now || sealed && causes <= lost):
-		return deriveSteps, 0
-	case at <= now:
-		return saveRecord, 0
+		return deriveSteps, at
 	}
 	return wait, at
 }
 
 // recordAt is when the job's next record should be written, if nothing changes.
-func (job *job) recordAt(now sample.Time, sealed bool) sample.Time {
+func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time {
 	row := job.row.Value
 	if sealed && job.standing <= lost {
 		return now
 	}
-	at := row.Due
+	at := row.Due - min(sample.Time(waiting)*leadPerJob, longestLead)
+	if at > now { // More alerts may come meanwhile.
+		at = min(at, max(row.Due-longestLead, now+longestLead/8))
+	}
 	if n := len(row.Revisions); n > 0 {
 		if job.saved == job.version() && job.standing > lost {
 			return row.Latest().Saved + giveUp

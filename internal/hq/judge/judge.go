@@ -70,6 +70,7 @@ type Judge struct {
 	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
 	byTurbine map[turbine][]*block // For finding the blocks that want a piece.
 	dirty     map[*block]struct{}  // Those whose tracks have changed.
+	damaged   map[*block]struct{}  // Those with a mendAt.
 	touched   map[*job]struct{}    // Those to consider in this round.
 	next      sample.Time          // The earliest of the jobs' waking times, or before it.
 }
@@ -81,7 +82,7 @@ func New(ctx context.Context, c Config) *Judge {
 	j := &Judge{
 		Config: c, wake: make(chan struct{}, 1), next: sample.Forever,
 		jobs: map[report.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
-		dirty: map[*block]struct{}{}, touched: map[*job]struct{}{},
+		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{},
 	}
 	j.ctx, j.stop = context.WithCancelCause(ctx)
 	j.source = index.Source(j.ctx, c.Archive)
@@ -161,6 +162,14 @@ func (j *Judge) Run() error {
 // round acts on all that has changed since the last one, and returns when the next is due.
 func (j *Judge) round(now sample.Time) sample.Time {
 	putOff := sample.Forever
+	for b := range j.damaged {
+		if now < b.mendAt {
+			putOff = min(putOff, b.mendAt)
+			continue
+		}
+		delete(j.damaged, b)
+		j.dirty[b] = struct{}{}
+	}
 	for b := range j.dirty {
 		if again := j.refresh(b, now); again < sample.Forever {
 			putOff = min(putOff, again)
@@ -183,9 +192,9 @@ func (j *Judge) round(now sample.Time) sample.Time {
 		if job.wake = sample.Forever; job.busy {
 			continue
 		}
-		switch next, at := job.decide(now); next {
+		switch next, at := job.decide(now, len(j.jobs)); next {
 		case deriveSteps:
-			derive = append(derive, job)
+			job.recordNext, derive = at <= now, append(derive, job)
 		case saveRecord:
 			save = append(save, job)
 		case wait:
@@ -202,7 +211,7 @@ func (j *Judge) round(now sample.Time) sample.Time {
 }
 
 // start runs work beside the judge, and then done in it. After a failure it pauses first.
-func (j *Judge) start(what string, work func() error, done func(ok bool)) {
+func (j *Judge) start(what string, work func() error, done func(error)) {
 	j.workers.Go(func() {
 		err := work()
 		if err == nil {
@@ -214,7 +223,7 @@ func (j *Judge) start(what string, work func() error, done func(ok bool)) {
 			case <-j.ctx.Done():
 			}
 		}
-		j.post(0, func() { done(err == nil) })
+		j.post(0, func() { done(err) })
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -34,7 +35,7 @@ type record struct {
 func (j *Judge) save(jobs []*job, now sample.Time) {
 	// The index takes neighbouring keys faster than scattered ones.
 	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(a.id, b.id) })
-	sheets := map[*block]func() index.Blob{}
+	sheets, earlier := map[*block]func() index.Blob{}, map[*picture.Sheet]func() index.Blob{}
 	var records []record
 	size := 0
 	for i, job := range jobs {
@@ -53,13 +54,22 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 				continue
 			}
 			if sheets[b] == nil {
-				sheet, end := j.explained(b), uint64(b.part.Span.To)
-				sheets[b] = sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, sheet) })
+				sheets[b] = encodeOnce(b, j.explained(b))
 			}
 			if r.sheets == nil {
 				r.sheets = make([]func() index.Blob, len(job.blocks))
 			}
 			r.sheets[part] = sheets[b]
+		}
+		if job.needsDeriving() { // The record shows the causes as its steps found them, and another follows.
+			causes := job.derived.causes
+			if earlier[causes] == nil {
+				earlier[causes] = encodeOnce(job.blocks[0], causes)
+			}
+			if r.sheets == nil {
+				r.sheets = make([]func() index.Blob, len(job.blocks))
+			}
+			r.sheets[0], r.version, r.revision.Awaits = earlier[causes], -1, true
 		}
 		records, size = append(records, r), size+len(r.derived)
 		if len(records) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
@@ -72,6 +82,11 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 			b.sheet = nil
 		}
 	}
+}
+
+func encodeOnce(b *block, sheet *picture.Sheet) func() index.Blob {
+	end := uint64(b.part.Span.To)
+	return sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, sheet) })
 }
 
 func (j *Judge) write(records []record) {
@@ -89,11 +104,12 @@ func (j *Judge) write(records []record) {
 		}
 		j.Saving(&batch, revised)
 		return j.store(&batch, slices.Collect(maps.Values(blobs)))
-	}, func(ok bool) {
+	}, func(err error) {
 		for _, r := range records {
-			if ok {
-				if r.job.saved = r.version; r.derived != nil {
-					r.job.derived.Value = nil
+			if err == nil {
+				r.job.saved, r.job.recordNext = r.version, false
+				if d := r.job.derived; d != nil {
+					d.Value, d.causes = nil, nil
 				}
 			}
 			j.release(r.job)

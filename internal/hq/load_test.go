@@ -1,0 +1,189 @@
+package hq_test
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/picture/picturetest"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func heap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+// backlog is what one farm has to send when its link returns.
+type backlog struct {
+	*farm
+	scopes   []*picture.Scope
+	messages []report.Up
+}
+
+// backlogs makes one for each farm after the second. Only the first filled alerts of each have samples.
+func backlogs(r *rig, alerts, filled int) []*backlog {
+	rule := r.rule(gearboxRule)
+	var all []*backlog
+	var work sync.WaitGroup
+	for _, farm := range r.cat.Farms[2:] {
+		l := &backlog{farm: r.farm(farm.ID), messages: []report.Up{{Hello: &report.Hello{Wanted: sample.Spans{always}}}, {}}}
+		all = append(all, l)
+		work.Go(func() {
+			for i := range alerts {
+				scope := r.alert(rule, farm.ID, 1+i%90, sample.Now()-sample.Time(1+i)*96*sample.Second)
+				if i < filled {
+					scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
+					for _, piece := range r.pieces(scope, farm.ID, always) {
+						l.messages = append(l.messages, report.Up{Pieces: []report.Piece{piece}})
+					}
+				}
+				l.scopes, l.messages[1].Alerts = append(l.scopes, scope), append(l.messages[1].Alerts, *scope.Alert)
+			}
+		})
+	}
+	work.Wait()
+	return all
+}
+
+// reconnect has every farm return at once, and waits for all acknowledgements.
+func reconnect(r *rig, all []*backlog) {
+	var work sync.WaitGroup
+	for i, l := range all {
+		work.Go(func() {
+			l.dial(r.machines[i%len(r.machines)])
+			l.sendAll(l.messages)
+		})
+	}
+	work.Wait()
+}
+
+// BenchmarkBacklog has 100 farms return at once, each with a day's 900 alerts, and the
+// samples of 30 of them. Run it with -benchtime 1x.
+func BenchmarkBacklog(b *testing.B) {
+	const farms, alerts, filled = 100, 900, 30
+	for name, machines := range map[string]int{"1-machine": 1, "3-machines": 3} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				r := &rig{TB: b, realDisk: true}
+				r.start(machines, catalog.Reference(2+farms, 90))
+				all, other := backlogs(r, alerts, filled), newBystander(r)
+				before, start := heap(), time.Now()
+				other.during(func() {
+					reconnect(r, all)
+					b.ReportMetric(time.Since(start).Seconds(), "acknowledged-s")
+					for _, l := range all {
+						for _, scope := range l.scopes[:filled] {
+							l.awaitVerdict(scope, report.Complete, 1, 5*time.Minute)
+						}
+					}
+					b.ReportMetric(time.Since(start).Seconds(), "complete-s")
+				})
+				b.ReportMetric((heap()-before)/farms/alerts, "B/alert")
+				reportTimes(b, "lone", other.times)
+				runtime.KeepAlive(all)
+			}
+		})
+	}
+}
+
+// BenchmarkOverdue has the same farms send no samples at all, so that 90,000 partial
+// records fall due at once. It takes five minutes.
+func BenchmarkOverdue(b *testing.B) {
+	for b.Loop() {
+		r := &rig{TB: b, realDisk: true}
+		r.start(1, catalog.Reference(102, 90))
+		all, start := backlogs(r, 900, 0), time.Now()
+		reconnect(r, all)
+		var first, last time.Duration = time.Hour, 0
+		for _, l := range all {
+			for _, scope := range l.scopes {
+				first = min(first, l.awaitVerdict(scope, report.Partial, 1, 10*time.Minute).Saved.UTC().Sub(start))
+			}
+			l.mu.Lock()
+			last = max(last, l.heardAt.Sub(start))
+			l.mu.Unlock()
+		}
+		b.ReportMetric(first.Seconds(), "first-record-s")
+		b.ReportMetric(last.Seconds(), "last-record-s")
+	}
+}
+
+// BenchmarkLoneWhileReading has more people than processors read a snapshot of a whole turbine.
+func BenchmarkLoneWhileReading(b *testing.B) {
+	for name, readers := range map[string]int{"idle": 0, "reading": 2 * runtime.GOMAXPROCS(0)} {
+		b.Run(name, func(b *testing.B) {
+			r, f := benchRig(b, 1)
+			scope := r.alert(r.rule("read gearbox oil temp | alert if above 95 | snapshot only all sensors"), 1, 1, sample.Now())
+			f.finish([]*picture.Scope{scope}, report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+			other := newBystander(r)
+			var samples atomic.Int64
+			for b.Loop() {
+				ctx, cancel := context.WithTimeout(b.Context(), 3*time.Second)
+				var work sync.WaitGroup
+				for range readers {
+					work.Go(func() {
+						for ctx.Err() == nil {
+							samples.Add(int64(r.readAll(ctx, scope)))
+						}
+					})
+				}
+				other.during(func() { <-ctx.Done() })
+				cancel()
+				work.Wait()
+			}
+			reportTimes(b, "lone", other.times)
+			b.ReportMetric(float64(samples.Load())/b.Elapsed().Seconds()/1e6, "Msamples/s")
+		})
+	}
+}
+
+func (r *rig) readAll(ctx context.Context, scope *picture.Scope) (samples int) {
+	p := r.picture(r.any(), scope, 1)
+	reader := p.Reader()
+	var points []sample.Point
+	for _, s := range p.Streams() {
+		var err error
+		if points, err = reader.Points(points[:0], s.StreamID); ctx.Err() != nil {
+			break
+		}
+		r.check(err)
+		samples += len(points)
+	}
+	return samples
+}
+
+// BenchmarkMemory completes 300,000 alerts, and reports the heap after each third of them.
+func BenchmarkMemory(b *testing.B) {
+	for b.Loop() {
+		r, f := benchRig(b, 1)
+		rule, at := r.rule("read converter module voltages | critical if below 620 V | snapshot only power"), sample.Now()
+		for _, name := range []string{"100k", "200k", "300k"} {
+			for range 100 {
+				at += 2 * sample.Minute
+				var up report.Up
+				var scopes []*picture.Scope
+				for i := range 1000 {
+					scope := r.alert(rule, 1, 1, at+sample.Time(i))
+					scopes, up.Alerts = append(scopes, scope), append(up.Alerts, *scope.Alert)
+				}
+				up.Pieces = slices.Clip(r.pieces(picture.Union(scopes), 1, always))
+				f.finish(scopes, up)
+				f.mu.Lock()
+				clear(f.verdicts)
+				f.mu.Unlock()
+			}
+			b.ReportMetric(heap()/1e6, name+"-heap-MB")
+		}
+	}
+}
