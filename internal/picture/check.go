@@ -13,6 +13,8 @@ const (
 	// jitterSpacings is how many usual spacings a sensor with irregular times may
 	// go without a sample before it counts as silent.
 	jitterSpacings = 3
+	// enoughSpacings is how many it takes to know how irregular a sensor's times can be.
+	enoughSpacings = 50
 	// restateWithin is how soon a report-on-change sensor must show its value in a window.
 	restateWithin = 2 * plan.Stale
 )
@@ -48,6 +50,9 @@ type checker struct {
 	usual    sample.Time // The sensor's observed spacing, or else the declared one.
 	exact    bool        // Its times are regular, but for rounding.
 	slack    sample.Time // With exact, how far rounding can move a sample.
+	// edge is the longest that an irregular sensor goes without a sample where no
+	// sequence number on the far side can show a loss, or zero if that is not known.
+	edge sample.Time
 }
 
 func newChecker(list []stretch, want shape) *checker {
@@ -71,6 +76,9 @@ func newChecker(list []stretch, want shape) *checker {
 	}
 	if c.exact, c.slack = jitter <= c.usual/100, 2*jitter; !c.exact {
 		c.usual = max(c.usual, want.period)
+		if low, high, count := spacingRange(list, jitterSpacings*c.usual); count >= enoughSpacings {
+			c.edge = high + (high-low)/2
+		}
 	}
 	return c
 }
@@ -129,11 +137,15 @@ func (c *checker) overlap(last, next *stretch) Hole {
 // it ends at the edge of what has arrived.
 func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 	h := Hole{Missing: Missing{Span: span, Reason: report.SourceSilent, Detail: "The sensor sent nothing."}, Test: meets(span)}
+	due := c.due
+	if c.edge > 0 && (last == nil || next == nil) {
+		due = func(s *stretch) sample.Time { return min(c.edge, c.due(s)) }
+	}
 	if last != nil {
-		h.Test.After = min(last.End+c.due(last)-1, span.To)
+		h.Test.After = min(last.End+due(last)-1, span.To)
 	}
 	if next != nil {
-		h.Test.Before = max(next.Start-c.due(next), span.From)
+		h.Test.Before = max(next.Start-due(next), span.From)
 	}
 	switch {
 	case last != nil && next != nil && !last.followedBy(next):

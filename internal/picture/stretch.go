@@ -122,3 +122,21 @@ func usualSpacing(list []stretch) sample.Time {
 	}
 	return 0
 }
+
+// spacingRange gives the least and most time between consecutive samples, and how many
+// such times there are. It leaves out pauses, which are longer than limit.
+func spacingRange(list []stretch, limit sample.Time) (low, high sample.Time, count int) {
+	low = limit
+	add := func(least, most sample.Time, n int) {
+		if n > 0 && most <= limit {
+			low, high, count = min(low, least), max(high, most), count+n
+		}
+	}
+	for i := range list {
+		s := &list[i]
+		if add(s.Min, s.Max, s.Count-1); i > 0 && list[i-1].joins(s) {
+			add(s.Start-list[i-1].End, s.Start-list[i-1].End, 1)
+		}
+	}
+	return low, high, count
+}
