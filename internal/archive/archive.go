@@ -68,6 +68,7 @@ type Archive struct {
 	peers   *peers
 	running sync.WaitGroup
 	wake    chan struct{} // For the caretaker.
+	large   chan struct{} // Holds a token for each large batch that is in the ledger's hands.
 	// turn is held by whoever changes or replaces the index.
 	turn    chan struct{}
 	skipped bool // OnApply has missed batches. Guarded by turn.
@@ -103,6 +104,7 @@ func Open(cfg Config) (*Archive, error) {
 	a := &Archive{
 		cfg: cfg, log: cfg.Log, packs: packs,
 		opened: make(chan struct{}), wake: make(chan struct{}, 1), turn: make(chan struct{}, 1),
+		large:   make(chan struct{}, largeAtOnce),
 		waiting: map[uint64]*outcome{}, problems: map[string]string{}, suspects: map[packID]bool{},
 	}
 	a.peers = &peers{addrs: a.others, dial: func(ctx context.Context, addr string) (net.Conn, error) {
@@ -162,6 +164,8 @@ func (a *Archive) Close() error {
 // Write applies a batch once, and returns its index when it is durable and can be read
 // here. ErrConflict, ErrFull and ledger.ErrBusy mean that it was not applied. After
 // any other error, it may have been.
+//
+// Large batches take turns, so a small one never has many of them ahead of it.
 func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 	for _, p := range b.Pieces {
 		if p.Piece.Span.Empty() {
@@ -171,6 +175,14 @@ func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve ||
 		len(b.Clear)+len(b.Delete)+len(b.Drop) == 0 && free < reserve/2 {
 		return 0, ErrFull
+	}
+	if b.large() {
+		select {
+		case a.large <- struct{}{}:
+			defer func() { <-a.large }()
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
 	}
 	return a.commit(ctx, &command{Batch: b})
 }

@@ -35,6 +35,21 @@ type Batch struct {
 	Note []byte `cbor:"7,keyasint,omitempty"`
 }
 
+// A batch is large if it takes a millisecond or so to store. With largeAtOnce of them
+// under way, one can be applied while the next are being synced.
+const largeKeys, largeBytes, largeAtOnce = 200, 512 << 10, 3
+
+func (b *Batch) large() bool {
+	bytes := 0
+	for i := range b.Set {
+		bytes += len(b.Set[i].Value)
+	}
+	for i := range b.Pieces {
+		bytes += len(b.Pieces[i].Piece.Data)
+	}
+	return bytes > largeBytes || len(b.Set)+len(b.Delete)+len(b.Drop)+len(b.Pieces) > largeKeys
+}
+
 // Condition holds if the key has exactly this value or, with Absent, has none.
 type Condition struct {
 	_          struct{} `cbor:",toarray"`

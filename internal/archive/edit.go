@@ -3,8 +3,11 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/report"
 )
@@ -26,7 +29,8 @@ type move struct {
 // edit works out what a command does to the index and the packs. It reads the index
 // and changes nothing, and every machine gets the same result.
 type edit struct {
-	batch     *pebble.Batch // Indexed, so that it sees its own changes.
+	db        *pebble.DB
+	batch     *pebble.Batch
 	state     state
 	packBytes int
 	sizeHint  int // About how many bytes of records there will be.
@@ -40,6 +44,15 @@ type edit struct {
 type packWrite struct {
 	at      place
 	records []byte
+}
+
+// newBatch gives a command that handles pieces a batch that sees its own changes.
+// Others don't need that, and it costs as much as storing their keys does.
+func newBatch(db *pebble.DB, c *command) *pebble.Batch {
+	if b := c.Batch; b != nil && len(b.Pieces)+len(b.Drop)+len(c.Moves) == 0 {
+		return db.NewBatch()
+	}
+	return db.NewIndexedBatch()
 }
 
 func (e *edit) must(err error) { e.err = errors.Join(e.err, err) }
@@ -81,14 +94,32 @@ func (e *edit) run(index uint64, c *command) {
 // sparse reports whether the pack is worth emptying.
 func (r packRow) sparse() bool { return 2*r.Live < r.Size }
 
-func (e *edit) apply(b *Batch) {
-	for _, c := range b.If {
-		value, found, err := getBytes(e.batch, userKey(c.Key))
-		e.must(err)
-		if found == c.Absent || found && !bytes.Equal(value, c.Value) {
-			e.conflict = true
-			return
+// check tests conditions. Every later batch waits for this, so many are read on several processors.
+func (e *edit) check(conditions []Condition) {
+	const perProcessor = 64
+	var failed atomic.Bool
+	test := func(some []Condition) error {
+		for _, c := range some {
+			value, found, err := getBytes(e.db, userKey(c.Key))
+			if err != nil || found == c.Absent || found && !bytes.Equal(value, c.Value) {
+				failed.Store(true)
+				return err
+			}
 		}
+		return nil
+	}
+	own := min(perProcessor, len(conditions))
+	var others errgroup.Group
+	for some := range slices.Chunk(conditions[own:], perProcessor) {
+		others.Go(func() error { return test(some) })
+	}
+	e.must(errors.Join(test(conditions[:own]), others.Wait()))
+	e.conflict = failed.Load()
+}
+
+func (e *edit) apply(b *Batch) {
+	if e.check(b.If); e.conflict {
+		return
 	}
 	for _, r := range b.Clear {
 		if r = userRange(r); bytes.Compare(r.From, r.To) < 0 {

@@ -253,4 +253,3 @@ func (a *Archive) Pieces(ctx context.Context, farm int, g sample.Group, span sam
 	}
 	return pieces, nil
 }
-

@@ -50,7 +50,7 @@ func (m machine) Apply(index uint64, cmd []byte) {
 }
 
 func (a *Archive) apply(index uint64, c *command, size int) error {
-	e := &edit{batch: a.index.db.NewIndexedBatch(), state: a.state, packBytes: a.cfg.packBytes, sizeHint: size + size/8, rows: map[packID]*packRow{}}
+	e := &edit{db: a.index.db, batch: newBatch(a.index.db, c), state: a.state, packBytes: a.cfg.packBytes, sizeHint: size + size/8, rows: map[packID]*packRow{}}
 	defer e.batch.Close()
 	if e.run(index, c); e.err != nil {
 		a.index.damaged.Store(true)

@@ -111,7 +111,7 @@ func Start(o Options) (*HQ, error) {
 	}
 	h := &HQ{
 		opts: o, log: o.Log, feed: web.NewFeed(), hookEvents: make(chan struct{}, 1),
-		cpu:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		cpu:      semaphore.NewWeighted(workCores()),
 		sessions: map[int]*session{}, received: map[int]int64{}, asks: map[question]chan *report.Answer{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
@@ -138,6 +138,8 @@ func Start(o Options) (*HQ, error) {
 	h.work.Go(h.heartbeat)
 	return h, nil
 }
+
+func workCores() int64 { return int64(max(1, runtime.GOMAXPROCS(0)-1)) }
 
 // Handler returns the machine's API, for use without a socket.
 func (h *HQ) Handler() http.Handler { return h.server.Handler() }

@@ -219,13 +219,13 @@ func (b *block) stalled() bool {
 
 // refresh finds a block's flaws again, or first has its tracks read. It returns when it
 // should be called again, if it has put that off.
-func (j *Judge) refresh(b *block, now sample.Time) sample.Time {
+func (j *Judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
 	if b.ready() && b.mendAt != 0 && now >= b.mendAt {
 		b.mendAt = 0
 		b.reread(damaged)
 	}
 	if !b.ready() {
-		j.read(b)
+		j.read(b, crowd)
 		return sample.Forever
 	}
 	switch {
@@ -287,7 +287,7 @@ func distinctFlaws(sheet *picture.Sheet) []flaw {
 	return out
 }
 
-func (j *Judge) read(b *block) {
+func (j *Judge) read(b *block, crowd bool) {
 	if b.reading {
 		return
 	}
@@ -299,7 +299,7 @@ func (j *Judge) read(b *block) {
 	b.reading = true
 	j.start("read a snapshot's pieces", func() error {
 		for some := range slices.Chunk(unread, loadTogether) {
-			if err := j.compute(func() error {
+			if err := j.compute(crowd, func() error {
 				for _, i := range some {
 					track, err := picture.LoadTrack(source, picture.Place{Farm: farm, Group: b.groups[i]}, b.reach)
 					if err != nil {

@@ -33,12 +33,12 @@ func (j *Judge) derive(jobs []*job) {
 	for b, like := range byCauses {
 		causes := &causes{source: j.source, span: b.part.Span, sheet: j.explained(b), runs: map[picture.Place]func() ([]byte, error){}}
 		for some := range slices.Chunk(like, deriveTogether) {
-			j.deriveSome(some, causes)
+			j.deriveSome(some, causes, len(jobs) > deriveTogether)
 		}
 	}
 }
 
-func (j *Judge) deriveSome(jobs []*job, causes *causes) {
+func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 	scopes, results := make([]picture.Scope, len(jobs)), make([]*derived, len(jobs))
 	early := make([]bool, len(jobs))
 	for i, job := range jobs {
@@ -53,7 +53,7 @@ func (j *Judge) deriveSome(jobs []*job, causes *causes) {
 		// What must wait for other streams is stored now, so that it takes no memory
 		// meanwhile. The rest saves a write by going with its record.
 		var ahead []index.Blob
-		if err := j.compute(func() error {
+		if err := j.compute(crowd, func() error {
 			for i, result := range results {
 				d, err := picture.Derive(&scopes[i], causes.sheet, causes.read)
 				if err != nil {

@@ -48,6 +48,7 @@ type Config struct {
 	// Saving may add to a batch that saves records of these rows.
 	Saving func(*archive.Batch, []*index.Row)
 	CPU    *semaphore.Weighted // One unit for each running piece of work.
+	Cores  int64               // The size of CPU.
 	Log    *slog.Logger
 }
 
@@ -65,6 +66,7 @@ type Judge struct {
 	workers  sync.WaitGroup
 	failures atomic.Int64
 	source   picture.Source
+	crowd    *semaphore.Weighted
 
 	jobs      map[report.AlertID]*job
 	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
@@ -80,7 +82,7 @@ type turbine struct{ farm, id int }
 // New returns a judge that takes in batches from now on, and acts once it is Run.
 func New(ctx context.Context, c Config) *Judge {
 	j := &Judge{
-		Config: c, wake: make(chan struct{}, 1), next: sample.Forever,
+		Config: c, wake: make(chan struct{}, 1), next: sample.Forever, crowd: semaphore.NewWeighted(c.Cores),
 		jobs: map[report.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
 		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{},
 	}
@@ -170,8 +172,14 @@ func (j *Judge) round(now sample.Time) sample.Time {
 		delete(j.damaged, b)
 		j.dirty[b] = struct{}{}
 	}
+	unread := 0
 	for b := range j.dirty {
-		if again := j.refresh(b, now); again < sample.Forever {
+		if !b.reading && len(b.unread) > 0 {
+			unread++
+		}
+	}
+	for b := range j.dirty {
+		if again := j.refresh(b, now, unread > deriveTogether); again < sample.Forever {
 			putOff = min(putOff, again)
 		} else {
 			delete(j.dirty, b)
@@ -227,8 +235,15 @@ func (j *Judge) start(what string, work func() error, done func(error)) {
 	})
 }
 
-// compute runs f when a processor is free.
-func (j *Judge) compute(f func() error) error {
+// compute runs f when a processor is free. Work that came in a crowd, as a storm's does,
+// first queues apart, so that a lone alert's waits for one turn and not for them all.
+func (j *Judge) compute(crowd bool, f func() error) error {
+	if crowd {
+		if err := j.crowd.Acquire(j.ctx, 1); err != nil {
+			return err
+		}
+		defer j.crowd.Release(1)
+	}
 	if err := j.CPU.Acquire(j.ctx, 1); err != nil {
 		return err
 	}
