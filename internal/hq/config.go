@@ -66,7 +66,7 @@ func (h *HQ) rule(id, version int) (*report.Rule, *catalog.Catalog, error) {
 		return nil, nil, err
 	}
 	if change.Value == nil {
-		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d", web.ErrNotFound, version, id)
+		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", web.ErrNotFound, version, id)
 	}
 	rule = &change.Value.Rule
 	c.mu.Lock()
@@ -127,22 +127,8 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 	if e.Base != config.Version {
 		return web.ErrConflict
 	}
-	version := index.ConfigVersion.Key()
-	b := archive.Batch{If: []archive.Condition{{Key: version, Value: report.Marshal(config.Version)}}}
-	index.Set(&b, version, config.Version+1)
-	if e.Access != nil {
-		index.Set(&b, index.Access.Key(), e.Access)
-	}
-	if first := firstConfig(); config.Version == first.Version {
-		b.If[0] = archive.Condition{Key: version, Absent: true}
-		index.Set(&b, index.Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
-	}
-	if e.Catalog != nil {
-		index.Set(&b, index.Catalogs.Key(uint64(e.Catalog.Version)), e.Catalog)
-	}
-	for _, change := range e.Rules {
-		index.Set(&b, index.Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
-	}
+	var b archive.Batch
+	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {
 		return web.ErrConflict
@@ -150,16 +136,39 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 	return err
 }
 
+// putEdit adds an edit to a batch, on condition that config is still the latest.
+func putEdit(b *archive.Batch, config *report.Config, e web.Edit, version int) {
+	key := index.ConfigVersion.Key()
+	latest := archive.Condition{Key: key, Value: report.Marshal(config.Version)}
+	index.Set(b, key, version)
+	if e.Access != nil {
+		index.Set(b, index.Access.Key(), e.Access)
+	}
+	if first := firstConfig(); config.Version == first.Version {
+		latest = archive.Condition{Key: key, Absent: true}
+		index.Set(b, index.Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
+	}
+	if e.Catalog != nil {
+		index.Set(b, index.Catalogs.Key(uint64(e.Catalog.Version)), e.Catalog)
+	}
+	for _, change := range e.Rules {
+		index.Set(b, index.Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
+	}
+	b.If = append(b.If, latest)
+}
+
 // advance returns the configuration after some of the records that Edit writes. They may
 // be one batch, or all that were ever written; a configuration that has them stays as it is.
 func advance(config *report.Config, records []archive.Pair) (*report.Config, error) {
 	var e web.Edit
-	version := config.Version
+	version, life := config.Version, lineage{Floor: config.Floor}
 	for _, pair := range records {
 		var err error
 		switch index.Table(pair.Key[0]) {
 		case index.ConfigVersion:
 			err = report.Unmarshal(pair.Value, &version)
+		case index.Lineage:
+			err = report.Unmarshal(pair.Value, &life)
 		case index.Access:
 			err = report.Unmarshal(pair.Value, &e.Access)
 		case index.Catalogs:
@@ -177,7 +186,7 @@ func advance(config *report.Config, records []archive.Pair) (*report.Config, err
 		return config, nil
 	}
 	next := e.Apply(config)
-	next.Version = version
+	next.Version, next.Floor = version, life.Floor
 	return next, nil
 }
 
@@ -185,7 +194,7 @@ func advance(config *report.Config, records []archive.Pair) (*report.Config, err
 // The version is read first, so an edit that comes meanwhile is applied again, whole.
 func (h *HQ) readConfig() (*report.Config, error) {
 	var latest []archive.Pair
-	for _, table := range []index.Table{index.ConfigVersion, index.Access, index.Catalogs, index.Rules} {
+	for _, table := range []index.Table{index.ConfigVersion, index.Lineage, index.Access, index.Catalogs, index.Rules} {
 		if err := h.archive.ScanBack(table.Range(), func(key, value []byte) bool {
 			if table != index.Rules || len(latest) == 0 || !bytes.HasPrefix(latest[len(latest)-1].Key, table.Key(index.Number(key))) {
 				latest = append(latest, archive.Pair{Key: slices.Clone(key), Value: slices.Clone(value)})

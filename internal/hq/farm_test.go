@@ -84,7 +84,6 @@ func TestConfigurationReachesFarmsAndKeepsItsHistory(t *testing.T) {
 	inBubble(t, 3, 2, func(r *rig) {
 		old, f := r.rule(oilRule), r.farm(1)
 		f.connect(r.machines[2], report.Hello{})
-		isConfig := func(d *report.Down) bool { return d.Config != nil }
 		if config := f.awaitDown("the configuration", isConfig).Config; len(config.Rules) != 1 || len(config.Catalog.Farms) != 2 {
 			r.Fatalf("the farm got %+v", config)
 		}

@@ -31,8 +31,13 @@ type machineRecord struct {
 // says to start afresh, and would end the first connections.
 func (h *HQ) heartbeat() {
 	record := machineRecord{Started: sample.Now()}
-	for pause := watchEvery; sleep(h.ctx, pause); {
-		if !h.archive.Ready() {
+	for !h.archive.Ready() || h.noticeRestore() != nil {
+		if !sleep(h.ctx, watchEvery) {
+			return
+		}
+	}
+	for pause := time.Duration(0); sleep(h.ctx, pause); {
+		if pause = watchEvery; !h.archive.Ready() {
 			continue
 		}
 		var b archive.Batch
@@ -60,7 +65,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 		machine := report.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
-			machine.State, machine.Problems = "live", h.archive.Status().Problems
+			machine.State, machine.Problems = "live", append(h.archive.Status().Problems, v.losses(now)...)
 			if r != nil {
 				machine.Since = r.Started
 			}

@@ -22,6 +22,7 @@ type mirror struct {
 // view is replaced, never changed.
 type view struct {
 	config  *report.Config
+	lineage lineage
 	policy  web.Policy
 	shelves []report.Shelf
 	farms   map[int]*farmRecord
@@ -55,10 +56,18 @@ func (h *HQ) readView() (*view, error) {
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
 	}
-	if err := errors.Join(err, h.readPolicy(v), h.readShelves(v)); err != nil {
+	if err := errors.Join(err, h.readLineage(v), h.readPolicy(v), h.readShelves(v)); err != nil {
 		return nil, err
 	}
 	return v, nil
+}
+
+func (h *HQ) readLineage(v *view) error {
+	record, err := index.Get[lineage](h.archive, index.Lineage.Key())
+	if record.Value != nil {
+		v.lineage = *record.Value
+	}
+	return err
 }
 
 func (h *HQ) readPolicy(v *view) error {
@@ -130,6 +139,9 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 	var err error
 	if v.config, err = advance(v.config, b.Set); err == nil && touched[index.Policy] {
 		err = h.readPolicy(&v)
+	}
+	if err == nil && touched[index.Lineage] {
+		err = h.readLineage(&v)
 	}
 	if err == nil && touched[index.Shelves] {
 		err = h.readShelves(&v)

@@ -37,6 +37,9 @@ type farmRecord struct {
 	Config      int
 	Waivers     map[int]sample.Time `cbor:",omitempty"`
 	Health      report.Health
+	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
+	Lost   int         `cbor:",omitempty"`
+	LostAt sample.Time `cbor:",omitempty"`
 }
 
 // linkUp is false too if the machine that held the connection has died.
@@ -157,6 +160,13 @@ func (s *session) recordDown() {
 
 func (s *session) greeted(hello *report.Hello) error {
 	t := &s.steward
+	if err := s.overtake(hello.Config); err != nil {
+		return err
+	}
+	if v := s.view(); v != nil && v.lost(hello.Config) {
+		s.log.Error("a farm runs a configuration that headquarters has lost", "farm", s.farm, "version", hello.Config)
+		t.record.Lost, t.record.LostAt, t.storedAt = hello.Config, sample.Now(), 0
+	}
 	t.greeted = true
 	if t.statusAt == 0 && t.record.Config != hello.Config {
 		t.record.Config, t.storedAt = hello.Config, 0
@@ -209,8 +219,10 @@ func (s *session) supply() error {
 	if !t.greeted {
 		return nil
 	}
+	// A headquarters that has lost even the farm's turbines must not end its alerting.
+	spared := t.record.Lost != 0 && t.record.Config == t.record.Lost && v.config.Catalog.Farm(s.farm) == nil
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
-	if t.record.Config < v.config.Version && now-t.configSent >= configEvery && s.conn.Queued(transport.Tail, 0) == 0 &&
+	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(transport.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
 		s.send(&report.Down{Config: v.config})

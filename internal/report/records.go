@@ -19,6 +19,9 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Rules   []Rule // All checked against Catalog.
 	Access  []byte // Users, tokens and revocations, as package access encodes them.
+	// Floor is the least that a new rule's id, or a removed rule's next version, may be.
+	// Farms may have used lower ones before headquarters was restored from a backup.
+	Floor int `cbor:",omitempty"`
 }
 
 // Rule is one version of a rule. A new catalogue makes a new version of every rule.

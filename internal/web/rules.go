@@ -119,7 +119,7 @@ func (s *Server) addRule(c *call) (any, error) {
 	}
 	var out api.Rule
 	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
-		rule := report.Rule{ID: s.hq.LastRuleID() + 1, Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
+		rule := report.Rule{ID: max(s.hq.LastRuleID()+1, config.Floor), Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
 		check, err := compile(&rule, config.Catalog, req.Confirm)
 		if err != nil {
 			return err
@@ -219,7 +219,7 @@ func (s *Server) undoRule(c *call) (any, error) {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
 			}
 		}
-		rule.Version = latest.Version + 1
+		rule.Version = max(latest.Version+1, config.Floor)
 		e.add(c, what, rule)
 		out = changeOf(&e.Rules[0])
 		return nil

@@ -30,6 +30,7 @@ const (
 	Access        Table = 'u' // report.Config.Access.
 	Rules         Table = 'r' // id, version: web.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
+	Lineage       Table = 'b' // Which life of the archive this is, and where numbering went on after a restore.
 	Policy        Table = 'p' // web.Policy.
 	Web           Table = 'w' // Package web's own key.
 

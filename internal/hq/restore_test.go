@@ -1,0 +1,136 @@
+package hq_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+func (r *rig) backup() *memdisk.Disk {
+	host, disk := r.world.Host("backup:1", trust.Identity{Role: trust.HQ}), memdisk.New()
+	defer host.Close()
+	dial := func(ctx context.Context, addr string) (net.Conn, error) { return host.Dial(ctx, addr, archive.Service) }
+	_, err := archive.Backup(r.Context(), dial, slices.Collect(maps.Values(r.peers)), disk, "/backup")
+	r.check(err)
+	return disk
+}
+
+// startOn stops every machine, and starts the first on a disk and the others on empty ones.
+func (r *rig) startOn(disk *memdisk.Disk) {
+	r.powerOff(r.machines...)
+	for _, m := range r.machines {
+		m.disk, disk = disk, memdisk.New()
+		r.boot(m)
+	}
+	r.settle()
+}
+
+func (r *rig) restore(backup *memdisk.Disk) {
+	disk := backup.Crash(nil)
+	_, err := archive.Restore(r.Context(), disk, "/backup", "/data/archive")
+	r.check(err)
+	r.startOn(disk)
+}
+
+func (r *rig) problems() string {
+	time.Sleep(time.Second)
+	fleet, err := r.any().Fleet(r.Context())
+	r.check(err)
+	var all []string
+	for _, m := range fleet.HQ {
+		all = append(all, m.Problems...)
+	}
+	return strings.Join(all, "\n")
+}
+
+func isConfig(d *report.Down) bool { return d.Config != nil }
+
+func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
+	for _, machines := range []int{1, 3} {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			inBubble(t, machines, 2, func(r *rig) {
+				kept := r.rule(oilRule)
+				had, backup := r.any().Config().Version, r.backup()
+				for round := range sample.Time(2) { // The same backup, twice.
+					lost := r.rule(gearboxRule)
+					ran := r.any().Config()
+					time.Sleep(5 * time.Minute)
+					r.restore(backup)
+					for _, m := range r.machines { // Before any farm has connected.
+						if c := m.Config(); c.Floor <= ran.Version || c.Version != c.Floor || c.Catalog.Version != c.Floor || len(c.Rules) != 1 ||
+							c.Rules[0].Version != c.Floor || c.Rules[0].Catalog != c.Floor || c.Rules[0].Text != oilRule {
+							r.Fatalf("after version %d, %s has %+v", ran.Version, m.name, c)
+						}
+					}
+					f := r.farm(1)
+					r.farm(2).connect(r.any(), report.Hello{Config: had})
+					f.connect(r.any(), report.Hello{Config: ran.Version})
+					if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran.Version {
+						r.Errorf("the farm ran %d and got %d", ran.Version, got.Version)
+					}
+					if said := r.problems(); !strings.Contains(said, fmt.Sprint("farm 1 had version ", ran.Version)) || strings.Contains(said, "farm 2") {
+						r.Errorf("health says %q", said)
+					}
+
+					orphan, sound := r.alert(lost, 1, 1, sample.Now()+round), r.alert(kept, 1, 1, sample.Now()+round)
+					f.send(report.Up{Alerts: []report.Alert{*orphan.Alert, *sound.Alert}, Pieces: r.pieces(sound, 1, always)})
+					f.awaitVerdict(orphan, report.Partial, 1, promptly)
+					f.awaitVerdict(sound, report.Complete, 1, promptly)
+				}
+				version := r.any().Config().Version
+				r.powerOff(r.machines...)
+				for _, m := range r.machines {
+					r.boot(m)
+				}
+				if r.settle(); r.any().Config().Version != version || r.any().Config().Floor != version {
+					r.Errorf("a restart changed version %d to %+v", version, r.any().Config())
+				}
+			})
+		})
+	}
+}
+
+func TestAFarmThatIsAheadOfAnOldDiskIsOvertaken(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		image := r.any().disk.Crash(nil)
+		r.rule(oilRule)
+		ran := r.any().Config().Version
+		time.Sleep(time.Minute)
+		r.startOn(image)
+		f := r.farm(1)
+		f.connect(r.any(), report.Hello{Config: 1 << 40})
+		if got := r.any().Config().Version; got >= ran {
+			r.Errorf("an impossible version took headquarters to %d", got)
+		}
+		f.connect(r.any(), report.Hello{Config: ran})
+		if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran || got.Floor != got.Version {
+			r.Errorf("the farm ran %d and got %+v", ran, got)
+		}
+	})
+}
+
+func TestAnEmptyHeadquartersLeavesAFarmItsRules(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.rule(oilRule)
+		ran := r.any().Config().Version
+		time.Sleep(time.Minute)
+		r.startOn(memdisk.New())
+		f := r.farm(1)
+		f.connect(r.any(), report.Hello{Config: ran})
+		time.Sleep(time.Minute)
+		if said := r.problems(); slices.ContainsFunc(f.forget(), isConfig) || !strings.Contains(said, "until the catalogue here has the farm") {
+			r.Errorf("the farm got a configuration without it, or health says %q", said)
+		}
+	})
+}
