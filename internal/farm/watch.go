@@ -92,6 +92,11 @@ func (a *applier) configure(c *report.Config) {
 	}
 	if known := a.Catalogs[c.Catalog.Version]; known != nil {
 		c.Catalog = known
+	} else if a.Config != nil {
+		// A restored headquarters may lack the newest kinds. They stay, in no model, as dropped
+		// ones do, because history and ending watches still refer to them.
+		had := a.Config.Catalog.Kinds
+		c.Catalog.Kinds = append(slices.Clip(c.Catalog.Kinds), had[min(len(had), len(c.Catalog.Kinds)):]...)
 	}
 	a.Config, a.Catalogs[c.Catalog.Version] = c, c.Catalog
 	running := map[int]*Watch{}

@@ -15,6 +15,7 @@ import (
 var _ interface {
 	web.Backend
 	web.Headquarters
+	web.Gauges
 } = (*HQ)(nil)
 
 // Feed returns the feed of every change to an alert, whichever machine made it.

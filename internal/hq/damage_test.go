@@ -119,3 +119,22 @@ func TestTricklingCausesDoNotHoldUpTheRecord(t *testing.T) {
 		f.awaitVerdict(scope, report.Complete, 2, promptly)
 	})
 }
+
+func TestManyRecordsThatFallDueTogetherAreOnTime(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f, start := r.rule(oilRule), r.connected(1), sample.Now()
+		var scopes []*picture.Scope
+		for i := range 12_000 {
+			scopes = append(scopes, r.alert(rule, 1, 1, start-sample.Time(i)))
+		}
+		f.raise(scopes...)
+		f.wait(285 * time.Second)
+		f.noVerdict(scopes[0])
+		r.any().disk.Slow(250 * time.Millisecond)
+		time.Sleep(time.Duration(start + 299*sample.Second - sample.Now()))
+		late := slices.DeleteFunc(scopes, func(s *picture.Scope) bool { return f.verdict(s).Revision > 0 })
+		if r.any().disk.Slow(0); len(late) > 0 {
+			r.Errorf("%d alerts have no record", len(late))
+		}
+	})
+}

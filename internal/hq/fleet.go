@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -16,9 +15,6 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
 )
-
-// answerWithin is how long a farm has to answer a question.
-const answerWithin = 10 * time.Second
 
 // machineRecord is a headquarters machine's report on itself.
 type machineRecord struct {
@@ -135,72 +131,3 @@ func (h *HQ) explain(farm int) (report.Reason, string) {
 }
 
 func clock(t sample.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
-
-// note goes through the archive's log without being stored, so that a question
-// reaches whichever machine has the farm's connection, and the answer comes back.
-type note struct {
-	Farm   int
-	Ask    *report.Ask    `cbor:",omitempty"`
-	Answer *report.Answer `cbor:",omitempty"`
-}
-
-// question is an Ask that this machine awaits the answer to.
-type question struct {
-	farm int
-	n    uint64
-}
-
-func (h *HQ) noted(data []byte) {
-	var n note
-	if err := report.Unmarshal(data, &n); err != nil {
-		h.log.Error("could not read another machine's note", "error", err)
-		return
-	}
-	if s := h.session(n.Farm); s != nil && n.Ask != nil {
-		s.send(&report.Down{Ask: n.Ask})
-	}
-	if n.Answer != nil {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		q := question{n.Farm, n.Answer.N}
-		if answer := h.asks[q]; answer != nil {
-			answer <- n.Answer
-			delete(h.asks, q)
-		}
-	}
-}
-
-// Probe asks a farm for the current value at each step of a rule on one turbine.
-func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]report.Probe, error) {
-	v := h.view()
-	if v == nil {
-		return nil, errCatchingUp
-	}
-	if !v.farms[farm].linkUp(sample.Now()) {
-		return nil, fmt.Errorf("%w: farm %d's link is down, so only the farm's own page can show its values", web.ErrRefused, farm)
-	}
-	q, answer := question{farm, rand.Uint64()}, make(chan *report.Answer, 1)
-	h.mu.Lock()
-	h.asks[q] = answer
-	h.mu.Unlock()
-	defer func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		delete(h.asks, q)
-	}()
-	ask := note{Farm: farm, Ask: &report.Ask{N: q.n, Rule: rule, Turbine: turbine}}
-	if err := h.write(ctx, &archive.Batch{Note: report.Marshal(ask)}); err != nil {
-		return nil, err
-	}
-	select {
-	case a := <-answer:
-		if a.Error != "" {
-			return nil, fmt.Errorf("%w: %s", web.ErrRefused, a.Error)
-		}
-		return a.Probes, nil
-	case <-time.After(answerWithin):
-		return nil, fmt.Errorf("%w: farm %d did not answer within %s", web.ErrRefused, farm, answerWithin)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}

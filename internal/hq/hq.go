@@ -68,6 +68,7 @@ type HQ struct {
 
 	mirror mirror
 	rules  ruleCache
+	live   liveCache
 	judge  atomic.Pointer[judge.Judge] // Nil unless this machine leads.
 	// hookEvents wakes the delivery of webhooks.
 	hookEvents chan struct{}

@@ -1,9 +1,13 @@
 package hq_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/picture/picturetest"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 func heap() float64 {
@@ -119,22 +124,22 @@ func BenchmarkOverdue(b *testing.B) {
 	}
 }
 
-// BenchmarkLoneWhileReading has more people than processors read a snapshot of a whole turbine.
+// BenchmarkLoneWhileReading has eight people fetch a snapshot of a whole turbine through the API, over and over.
 func BenchmarkLoneWhileReading(b *testing.B) {
-	for name, readers := range map[string]int{"idle": 0, "reading": 2 * runtime.GOMAXPROCS(0)} {
-		b.Run(name, func(b *testing.B) {
-			r, f := benchRig(b, 1)
+	for _, path := range []string{"", "samples?format=binary", "samples", "export?format=csv", "export?format=parquet"} {
+		b.Run(cmp.Or(path, "idle"), func(b *testing.B) {
+			r, _ := withAPI(b)
 			scope := r.alert(r.rule("read gearbox oil temp | alert if above 95 | snapshot only all sensors"), 1, 1, sample.Now())
-			f.finish([]*picture.Scope{scope}, report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+			r.connected(1).finish([]*picture.Scope{scope}, report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
 			other := newBystander(r)
-			var samples atomic.Int64
+			var bytes atomic.Int64
 			for b.Loop() {
-				ctx, cancel := context.WithTimeout(b.Context(), 3*time.Second)
+				ctx, cancel := context.WithTimeout(b.Context(), 4*time.Second)
 				var work sync.WaitGroup
-				for range readers {
+				for range 8 {
 					work.Go(func() {
-						for ctx.Err() == nil {
-							samples.Add(int64(r.readAll(ctx, scope)))
+						for path != "" && ctx.Err() == nil {
+							bytes.Add(r.fetch(ctx, fmt.Sprintf("/alerts/%s/%s", scope.Alert.ID(), path)))
 						}
 					})
 				}
@@ -143,24 +148,27 @@ func BenchmarkLoneWhileReading(b *testing.B) {
 				work.Wait()
 			}
 			reportTimes(b, "lone", other.times)
-			b.ReportMetric(float64(samples.Load())/b.Elapsed().Seconds()/1e6, "Msamples/s")
+			b.ReportMetric(float64(bytes.Load())/b.Elapsed().Seconds()/1e6, "MB/s")
 		})
 	}
 }
 
-func (r *rig) readAll(ctx context.Context, scope *picture.Scope) (samples int) {
-	p := r.picture(r.any(), scope, 1)
-	reader := p.Reader()
-	var points []sample.Point
-	for _, s := range p.Streams() {
-		var err error
-		if points, err = reader.Points(points[:0], s.StreamID); ctx.Err() != nil {
-			break
+// fetch returns how many bytes of an answer came before ctx ended.
+func (r *rig) fetch(ctx context.Context, path string) (n int64) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint("http://", r.api.Addr(), "/api/v1", path), nil)
+	r.check(err)
+	req.Header.Set("Authorization", "Bearer "+webtest.Token)
+	res, err := http.DefaultClient.Do(req)
+	if err == nil {
+		defer res.Body.Close()
+		if n, err = io.Copy(io.Discard, res.Body); res.StatusCode != http.StatusOK {
+			err = errors.New(res.Status)
 		}
-		r.check(err)
-		samples += len(points)
 	}
-	return samples
+	if ctx.Err() == nil {
+		r.check(err)
+	}
+	return n
 }
 
 // BenchmarkMemory completes 300,000 alerts, and reports the heap after each third of them.
@@ -177,7 +185,7 @@ func BenchmarkMemory(b *testing.B) {
 					scope := r.alert(rule, 1, 1, at+sample.Time(i))
 					scopes, up.Alerts = append(scopes, scope), append(up.Alerts, *scope.Alert)
 				}
-				up.Pieces = slices.Clip(r.pieces(picture.Union(scopes), 1, always))
+				up.Pieces = r.pieces(picture.Union(scopes), 1, always)
 				f.finish(scopes, up)
 				f.mu.Lock()
 				clear(f.verdicts)

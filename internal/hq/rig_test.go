@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/access"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq"
 	"github.com/windsnap/windsnap/internal/picture"
@@ -28,6 +30,7 @@ import (
 	"github.com/windsnap/windsnap/internal/transport"
 	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 // rig is headquarters' machines, on a network in memory.
@@ -37,6 +40,7 @@ type rig struct {
 	peers    map[string]string
 	machines []*machine
 	cat      *catalog.Catalog
+	api      net.Listener // For the first machine.
 	hooks    http.RoundTripper
 	realDisk bool
 }
@@ -79,6 +83,16 @@ func (r *rig) start(machines int, cat *catalog.Catalog) {
 	r.edit(web.Edit{Catalog: cat})
 }
 
+// withAPI starts one machine in real time, and returns an admin's client of it.
+func withAPI(t testing.TB) (*rig, *client.API) {
+	r := &rig{TB: t, realDisk: true}
+	var err error
+	r.api, err = net.Listen("tcp", "127.0.0.1:0")
+	r.check(err)
+	r.start(1, catalog.Reference(2, 3))
+	return r, webtest.Client(t, webtest.Token, "http://"+r.api.Addr().String())
+}
+
 func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) { return r.hooks.RoundTrip(req) }
 
 func (r *rig) boot(m *machine) {
@@ -90,6 +104,10 @@ func (r *rig) boot(m *machine) {
 	}
 	if r.realDisk {
 		o.FS, o.Settings.Data = vfs.Default, r.TempDir()
+	}
+	if r.api != nil && m == r.machines[0] {
+		o.WebListener = r.api
+		r.check(access.WriteSetup(o.Settings.Data, webtest.Token))
 	}
 	if os.Getenv("LOG") != "" {
 		o.Log = slog.Default().With("hq", m.name)

@@ -111,17 +111,27 @@ type Relay struct {
 	Waivers map[int]sample.Time
 }
 
-// Ask asks for the current value at each step of a rule on one turbine.
+// Ask asks for the current value at each step of a rule on one turbine or, if Kinds
+// is set, for the current values of those kinds on every turbine.
 type Ask struct {
 	N             uint64
 	Rule, Turbine int
+	Kinds         []sample.KindID `cbor:",omitempty"`
 }
 
 // Answer answers an Ask.
 type Answer struct {
-	N      uint64
-	Probes []Probe
-	Error  string `cbor:",omitempty"`
+	N        uint64
+	Probes   []Probe
+	Readings []Reading `cbor:",omitempty"`
+	Error    string    `cbor:",omitempty"`
+}
+
+// Reading is the latest value of each of a group's sensors, NaN where it is unknown.
+type Reading struct {
+	_      struct{} `cbor:",toarray"`
+	Group  sample.Group
+	Values []float64
 }
 
 // Probe is one value within a running rule.

@@ -85,7 +85,9 @@ func (s *session) tellLedger(ctx context.Context) error {
 func (s *session) answer(ctx context.Context, ask *report.Ask) error {
 	answer := report.Answer{N: ask.N}
 	var err error
-	if answer.Probes, err = s.Farm.Probe(ctx, ask.Rule, ask.Turbine); err != nil {
+	if ask.Kinds != nil {
+		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
+	} else if answer.Probes, err = s.Farm.Probe(ctx, ask.Rule, ask.Turbine); err != nil {
 		answer.Error = err.Error()
 	}
 	return s.conn.Send(report.Pack(report.Up{Answer: &answer}), transport.Bulk, 0)

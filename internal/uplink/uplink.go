@@ -33,6 +33,8 @@ type Farm interface {
 	// Inspect returns the state of the farm's machines and rules.
 	Inspect(ctx context.Context) (report.Health, []report.RuleStatus)
 	Probe(ctx context.Context, rule, turbine int) ([]report.Probe, error)
+	// Readings returns the current values of some kinds, on the turbines that have any.
+	Readings(ctx context.Context, kinds []sample.KindID) []report.Reading
 }
 
 // Dialer connects to one of headquarters' machines.

@@ -104,6 +104,13 @@ type Headquarters interface {
 	SetPolicy(ctx context.Context, p Policy) error
 }
 
+// Gauges is implemented by a Backend that can tell what sensors read now.
+type Gauges interface {
+	// Readings returns recent values of some kinds across the fleet. It waits only a
+	// moment, and leaves out the farms that have not answered by then.
+	Readings(ctx context.Context, kinds []sample.KindID) map[picture.Place][]float64
+}
+
 // Injector is implemented by the Backend of an edge. It is used only where the
 // settings allow faults.
 type Injector interface {

@@ -1,10 +1,15 @@
 package web
 
 import (
+	"context"
+	"slices"
 	"unicode/utf16"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 func (s *Server) checkRule(c *call) (any, error) {
@@ -16,7 +21,7 @@ func (s *Server) checkRule(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	check := checkOf(req.Text, lang.Check(req.Text, config.Catalog, nil))
+	check := checkOf(req.Text, s.checkLive(c.Context(), req.Text, config.Catalog))
 	if req.Cursor != nil {
 		offer := lang.Complete(req.Text, bytesBefore(req.Text, *req.Cursor), config.Catalog)
 		spot := spotOf(req.Text, offer.Start, offer.End)
@@ -25,6 +30,46 @@ func (s *Server) checkRule(c *call) (any, error) {
 		}
 	}
 	return check, nil
+}
+
+// maxLiveSensors bounds, for each turbine, the values that a check brings over the links.
+const maxLiveSensors = 256
+
+// readings is a lang.Live that notes which kinds it was asked for.
+type readings struct {
+	values map[picture.Place][]float64
+	asked  []sample.KindID
+}
+
+func (r *readings) Latest(farm int, g sample.Group) []float64 {
+	if !slices.Contains(r.asked, g.Kind) {
+		r.asked = append(r.asked, g.Kind)
+	}
+	return r.values[picture.Place{Farm: farm, Group: g}]
+}
+
+// checkLive checks a rule once to learn which current values it could use, and again with them.
+func (s *Server) checkLive(ctx context.Context, text string, cat *catalog.Catalog) lang.Result {
+	var live readings
+	result := lang.Check(text, cat, &live)
+	gauges, ok := s.Backend.(Gauges)
+	if !ok || result.Plan == nil || live.asked == nil {
+		return result
+	}
+	for _, gate := range result.Plan.While {
+		for _, read := range gate.Sensors {
+			live.Latest(0, sample.Group{Kind: read.Kind})
+		}
+	}
+	sensors := 0
+	for _, kind := range live.asked {
+		sensors += cat.Kinds[kind].Count
+	}
+	if sensors > maxLiveSensors {
+		return result
+	}
+	live.values = gauges.Readings(ctx, live.asked)
+	return lang.Check(text, cat, &live)
 }
 
 func checkOf(text string, r lang.Result) *api.Check {

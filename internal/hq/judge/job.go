@@ -18,8 +18,8 @@ const (
 	// giveUp is how long after its last revision an alert stops waiting in memory.
 	giveUp = 30 * 24 * sample.Hour
 	// First records can all fall due at once, and take time to write. So they start
-	// earlier by leadPerJob for each waiting alert, up to longestLead.
-	leadPerJob, longestLead = sample.Millisecond, 2 * sample.Minute
+	// earlier by leadPerJob for each alert that has none, up to longestLead.
+	leadPerJob, longestLead = sample.Millisecond / 2, 2 * sample.Minute
 )
 
 // job is one alert that may get another revision.
@@ -45,6 +45,12 @@ type job struct {
 func (j *Judge) row(row index.Record[index.Row]) {
 	id := report.AlertID(index.Number(row.Key))
 	old := j.jobs[id]
+	if old != nil && len(old.row.Value.Revisions) == 0 {
+		j.unrecorded--
+	}
+	if row.Value.Open && len(row.Value.Revisions) == 0 {
+		j.unrecorded++
+	}
 	switch {
 	case old != nil && row.Value.Open:
 		if !SameSeals(old.row.Value.Alert.Seals, row.Value.Alert.Seals) {
@@ -118,7 +124,8 @@ func (job *job) needsDeriving() bool {
 	return len(job.scope.Rule.Plan.Steps) > 0 && (d == nil || !d.whole && d.version != job.derivedVersion())
 }
 
-// decide says what to do with one of some waiting jobs, and when it should next be considered or saved.
+// decide says what to do with a job, and when its record is due or it should be looked at again.
+// waiting is how many alerts have no record.
 func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 	var causes standing
 	job.standing = whole

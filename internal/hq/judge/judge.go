@@ -68,13 +68,14 @@ type Judge struct {
 	source   picture.Source
 	crowd    *semaphore.Weighted
 
-	jobs      map[report.AlertID]*job
-	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
-	byTurbine map[turbine][]*block // For finding the blocks that want a piece.
-	dirty     map[*block]struct{}  // Those whose tracks have changed.
-	damaged   map[*block]struct{}  // Those with a mendAt.
-	touched   map[*job]struct{}    // Those to consider in this round.
-	next      sample.Time          // The earliest of the jobs' waking times, or before it.
+	jobs       map[report.AlertID]*job
+	unrecorded int                  // How many of jobs have no record.
+	blocks     map[string][]*block  // By picture.AppendBlock and catalogue version.
+	byTurbine  map[turbine][]*block // For finding the blocks that want a piece.
+	dirty      map[*block]struct{}  // Those whose tracks have changed.
+	damaged    map[*block]struct{}  // Those with a mendAt.
+	touched    map[*job]struct{}    // Those to consider in this round.
+	next       sample.Time          // The earliest of the jobs' waking times, or before it.
 }
 
 type turbine struct{ farm, id int }
@@ -200,7 +201,7 @@ func (j *Judge) round(now sample.Time) sample.Time {
 		if job.wake = sample.Forever; job.busy {
 			continue
 		}
-		switch next, at := job.decide(now, len(j.jobs)); next {
+		switch next, at := job.decide(now, j.unrecorded); next {
 		case deriveSteps:
 			job.recordNext, derive = at <= now, append(derive, job)
 		case saveRecord:

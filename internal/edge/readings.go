@@ -1,0 +1,60 @@
+package edge
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func (f uplinkFarm) Readings(ctx context.Context, kinds []sample.KindID) []report.Reading {
+	const readers = 8
+	routing, now := f.node.Routing(), sample.Now()
+	if routing == nil || routing.Catalog.Farm(f.opts.Settings.Farm) == nil {
+		return nil
+	}
+	var all []report.Reading
+	for _, turbine := range routing.Catalog.Farm(f.opts.Settings.Farm).Turbines {
+		for _, kind := range kinds {
+			if routing.Catalog.Has(&turbine, kind) {
+				all = append(all, report.Reading{Group: sample.Group{Turbine: turbine.ID, Kind: kind}})
+			}
+		}
+	}
+	var work errgroup.Group
+	work.SetLimit(readers)
+	for i := range all {
+		work.Go(func() error {
+			g := all[i].Group
+			got, err := f.node.Gather(ctx, routing.Layout.Shard(g), []sample.KindID{g.Kind}, sample.Span{From: now - plan.Stale, To: now})
+			if err == nil {
+				all[i].Values = lastValues(got.Found[0].Runs(), routing.Catalog.Kinds[g.Kind].Count)
+			}
+			return err
+		})
+	}
+	_ = work.Wait() // A group that could not be read is left out, like one that is silent.
+	return slices.DeleteFunc(all, func(r report.Reading) bool { return r.Values == nil })
+}
+
+// lastValues returns each sensor's last value in some runs, or nil if there are no runs.
+func lastValues(runs []byte, sensors int) []float64 {
+	if len(runs) == 0 {
+		return nil
+	}
+	values := slices.Repeat([]float64{math.NaN()}, sensors)
+	for r := range sample.Runs(runs) {
+		for column := range min(r.Sensors, sensors-r.First) {
+			values[r.First+column] = r.Value(r.Count-1, column)
+			if r.QualityAt(r.Count-1, column)&(sample.Bad|sample.Uncertain) != 0 {
+				values[r.First+column] = math.NaN()
+			}
+		}
+	}
+	return values
+}
