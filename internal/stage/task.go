@@ -309,6 +309,14 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 	d.watch = true
 }
 
+// Defer keeps a key's state as it is up to a time that Advance has not yet passed.
+func (t *Task) Defer(key plan.Key, until sample.Time) {
+	if i, ok := t.detector.index[key]; ok {
+		e := &t.detector.episodes[i]
+		e.Time = max(e.Time, until)
+	}
+}
+
 // ClearManually ends a key's episode at a time, with no event. If a test is still
 // met after that, the key raises a new alert.
 func (t *Task) ClearManually(key plan.Key, at sample.Time) {

@@ -32,6 +32,7 @@ type task struct {
 	inputs  []*input
 	done    sample.Time // It has consumed all input up to here.
 	found   []stage.Event
+	resumed []stage.Episode // As the ledger had them at its start.
 	skips   map[sample.Group]*skipped
 	sealing map[report.AlertID]*sealing
 
@@ -77,6 +78,7 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 		}
 	}
 	t.stages.Resume(t.since, episodes)
+	t.resumed = episodes
 
 	for _, g := range t.stages.Inputs() {
 		shard := layout.Shard(g)
@@ -157,6 +159,14 @@ func (in *input) skip(kind sample.KindID, span sample.Span, lost bool) {
 	}
 	if lost {
 		s.lost = s.lost.Add(span)
+		// An earlier task saw an episode change in what is now lost, so the values from
+		// before it are no guide until new ones come.
+		for i := range t.resumed {
+			if e := &t.resumed[i]; span.From <= e.Time && e.Time <= span.To && (e.Key.Turbine == 0 || e.Key.Turbine == g.Turbine) {
+				e.Time = span.To
+				t.stages.Defer(e.Key, span.To+plan.Tick)
+			}
+		}
 	} else {
 		s.silent = s.silent.Add(span)
 	}
