@@ -9,6 +9,7 @@
 package history
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -160,7 +161,7 @@ func (s *Store) Append(shard Shard, span sample.Span, before report.Reason, runs
 	r := s.ring(shard)
 	was := r.Through
 	if before != "" && span.From > was {
-		r.Gaps = addGap(r.Gaps, report.Gap{Span: sample.Span{From: was, To: span.From}, Reason: before})
+		r.Merge(Facts{Gaps: []report.Gap{{Span: sample.Span{From: was, To: span.From}, Reason: before}}})
 	}
 	if n := len(r.covered); n > 0 && span.From == was && r.covered[n-1].To == was && !span.Empty() {
 		r.covered[n-1].To, r.Through = span.To, span.To // Nobody else sees this set.
@@ -218,13 +219,28 @@ func addGap(gaps []report.Gap, gap report.Gap) []report.Gap {
 
 // Merge adds what another holder knows.
 func (f *Facts) Merge(o Facts) {
+	f.Gaps = narrowGaps(slices.Concat(f.Gaps, o.Gaps), f.Through, f.Heard, o.Through, o.Heard)
 	f.Through, f.Heard, f.Skipped = max(f.Through, o.Through), max(f.Heard, o.Heard), f.Skipped.Union(o.Skipped)
 	f.Skipped = f.Skipped[max(0, len(f.Skipped)-maxGaps):]
 	f.Watched = f.Watched.Union(o.Watched)
 	f.Watched = f.Watched[max(0, len(f.Watched)-maxGaps):]
-	for _, gap := range o.Gaps {
-		f.Gaps = addGap(f.Gaps, gap)
+}
+
+// narrowGaps works in place. A source says only where its gap ends, and each holder starts
+// it at the last batch that it got itself. So the latest start is the true one.
+func narrowGaps(gaps []report.Gap, batchEnds ...sample.Time) []report.Gap {
+	for i := range gaps {
+		for _, end := range batchEnds {
+			if span := &gaps[i].Span; span.From < end && end < span.To {
+				span.From = end
+			}
+		}
 	}
+	slices.SortFunc(gaps, func(a, b report.Gap) int {
+		return cmp.Or(cmp.Compare(a.Span.To, b.Span.To), cmp.Compare(b.Span.From, a.Span.From))
+	})
+	gaps = slices.CompactFunc(gaps, func(a, b report.Gap) bool { return a.Span.To == b.Span.To })
+	return gaps[max(0, len(gaps)-maxGaps):]
 }
 
 // Learn adds to what is known of a shard. Its progress comes only from batches.
