@@ -100,14 +100,15 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 	case !settled || h.through == 0 || now.Sub(h.since) < mostLag || now.Sub(n.Mesh.Steady()) < mostLag:
 		return
 	}
-	span := sample.Span{From: max(h.through, h.skipped), To: sample.At(now.Add(-wait))}
-	if span.From == 0 {
-		span.From = sample.At(h.since)
+	head := n.head(shard, h)
+	span := sample.Span{From: max(head, h.skipped), To: sample.At(now.Add(-wait))}
+	if !h.arrived.After(h.since) { // What it got as a holder before says nothing of the time between.
+		span.From = max(span.From, sample.At(h.since))
 	}
 	if span.Empty() {
 		return
 	}
-	notice := Push{Shard: shard, Span: span, Through: n.head(shard, h)}
+	notice := Push{Shard: shard, Span: span, Through: head}
 	if replaying {
 		notice.Behind = sample.At(h.arrived)
 	}
