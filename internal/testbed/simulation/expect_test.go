@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/lang"
 	"github.com/windsnap/windsnap/internal/report"
@@ -157,6 +158,19 @@ func (r *run) unsent(farm, turbine int) (spans sample.Spans) {
 		}
 	}
 	return spans
+}
+
+// cameBackFromTheDead reports whether an alert's turbine was unheard for so long that
+// farms had stopped holding other turbines' samples for it.
+func (r *run) cameBackFromTheDead(alert api.Alert) bool {
+	const replayLimit = 150 * second
+	unheard := r.sourceSpans(alert.Farm, alert.Turbine, 0, sim.Outage)
+	for _, t := range r.troubles(alert.Farm) {
+		if unheard.Meets(t.Span) {
+			unheard = unheard.Add(t.Span)
+		}
+	}
+	return slices.ContainsFunc(unheard, func(s sample.Span) bool { return s.Len() > replayLimit && s.Has(sample.Time(alert.Time)) })
 }
 
 // overBudget reports whether a budget of zero is a true reason.

@@ -50,6 +50,8 @@ func (a *audit) checkReasons(p *api.Picture) {
 			}
 		case reason == picture.CauseMissing && rawMissing, a.overBudget(reason):
 			excuse = always
+		case reason == report.HistoryExpired && a.cameBackFromTheDead(p.Alert):
+			excuse = always
 		case reason == picture.MarkerMissing:
 			excuse = nil
 			// A source that has died can't send a restarted farm its samples again, or a marker.
