@@ -45,7 +45,7 @@ func Command(use, short string, args cobra.PositionalArgs, run func(*Session) er
 	s := &Session{}
 	s.cmd = &cobra.Command{Use: use, Short: short, Args: withUsage(args)}
 	s.cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		options, err := connection(given)
+		options, own, err := connection(given)
 		if err != nil {
 			return err
 		}
@@ -53,6 +53,11 @@ func Command(use, short string, args cobra.PositionalArgs, run func(*Session) er
 			return err
 		}
 		defer s.Close()
+		if own { // The service may only just have been started.
+			ctx, cancel := context.WithTimeout(cmd.Context(), install.StartsWithin)
+			_ = s.WaitReady(ctx) // If it is not ready, the request says why.
+			cancel()
+		}
 		s.Ctx, s.Args = cmd.Context(), args
 		return explain(run(s))
 	}
@@ -85,36 +90,37 @@ func group(use, short string, commands ...*cobra.Command) *cobra.Command {
 }
 
 // connection takes each setting from a flag, else the environment, else the profile.
-func connection(flags client.Profile) (client.APIOptions, error) {
+// It also reports whether that is this machine's own service.
+func connection(flags client.Profile) (options client.APIOptions, own bool, err error) {
 	if url := os.Getenv("WINDSNAP_URL"); flags.Addresses == nil && url != "" {
 		flags.Addresses = strings.Split(url, ",")
 	}
 	saved, err := client.LoadProfile(client.ProfileFile)
 	// An installed machine's own token goes only to that machine's own address.
-	if errors.Is(err, fs.ErrNotExist) && flags.Addresses == nil {
+	if own = errors.Is(err, fs.ErrNotExist) && flags.Addresses == nil; own {
 		saved, err = client.LoadProfile(filepath.Join(install.Dir(), install.ProfileFile))
 	}
 	if errors.Is(err, fs.ErrPermission) {
-		return client.APIOptions{}, fmt.Errorf("%w: use sudo, or give --url and a token", err)
+		return options, own, fmt.Errorf("%w: use sudo, or give --url and a token", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return client.APIOptions{}, err
+		return options, own, err
 	}
 	if flags.Addresses == nil {
 		flags.Addresses = saved.Addresses
 	}
 	if flags.Addresses == nil {
-		return client.APIOptions{}, errors.New("say where windsnap is, with --url or WINDSNAP_URL; \"windsnap up\" starts one here")
+		return options, own, errors.New("say where windsnap is, with --url or WINDSNAP_URL; \"windsnap up\" starts one here")
 	}
 	flags.CAFile = cmp.Or(flags.CAFile, os.Getenv("WINDSNAP_CA"), saved.CAFile)
 	token := os.Getenv("WINDSNAP_TOKEN")
 	if flags.TokenFile == "" && token == "" {
 		flags.TokenFile = cmp.Or(os.Getenv("WINDSNAP_TOKEN_FILE"), saved.TokenFile)
 	}
-	options, err := flags.Options()
+	options, err = flags.Options()
 	if options.Token = cmp.Or(options.Token, token); err == nil && options.Token == "" {
 		err = errors.New("give a token, with --token-file, WINDSNAP_TOKEN_FILE or WINDSNAP_TOKEN")
 	}
-	return options, err
+	return options, own, err
 }
 
 // explain adds to a refusal all else that the server said.

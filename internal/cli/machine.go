@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -42,9 +43,9 @@ func machineFlags(cmd *cobra.Command, m *install.Machine) {
 func (s *Session) nextSteps(m *install.Machine, r install.Result) {
 	start := "systemctl enable --now " + install.Service(r.Role)
 	if m.Dir != install.DefaultDir {
-		start = fmt.Sprintf("export WINDSNAP_DIR=%q\n  windsnap %s &", strings.TrimSuffix(r.Settings, "/"+string(r.Role)+".toml"), r.Role)
+		start = fmt.Sprintf("export WINDSNAP_DIR=%q\n  windsnap %s &", filepath.Dir(r.Settings), r.Role)
 	}
-	s.say("This machine is now %s. Its settings are in %s.\n\nStart it, and check it:\n\n  %s\n  windsnap doctor", r.Identity, r.Settings, start)
+	s.say("This machine is set up as %s. Its settings are in %s.\n\nStart it, and check it:\n\n  %s\n  windsnap doctor", r.Identity, r.Settings, start)
 	if r.ClockOffset.Abs() > 5*time.Second {
 		s.note("\nIts clock is %s from headquarters'. Set it first, and have it follow the site's time server (NTP).", r.ClockOffset.Round(time.Second))
 	}
@@ -68,7 +69,7 @@ func joinCommand() *cobra.Command {
 	var m install.Machine
 	var hq []string
 	var replace bool
-	cmd := local("join --hq ADDRESS --address ADDRESS", "Add this machine to a farm or to headquarters; the join code is asked for, or read from standard input", &m.Dir, func(s *Session) error {
+	cmd := local("join [--farm NUMBER] --address ADDRESS --hq ADDRESS", "Add this machine to a farm or to headquarters; the join code is asked for, or read from standard input", &m.Dir, func(s *Session) error {
 		code, err := s.joinCode()
 		if err != nil {
 			return err
@@ -83,6 +84,7 @@ func joinCommand() *cobra.Command {
 		return nil
 	})
 	machineFlags(cmd, &m)
+	cmd.Flags().IntVar(&m.Farm, "farm", 0, "the farm of an edge; leave it out for a headquarters machine")
 	cmd.Flags().StringSliceVar(&hq, "hq", nil, "`addresses` of headquarters' machines; one is enough, unless they are behind NAT")
 	cmd.Flags().BoolVar(&replace, "replace", false, "take the place of the machine that has this name, and revoke its certificate")
 	cobra.CheckErr(cmd.MarkFlagRequired("hq"))

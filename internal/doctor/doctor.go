@@ -138,6 +138,9 @@ func (d *doctor) service() {
 	ctx, cancel := context.WithTimeout(d.ctx, callLimit)
 	defer cancel()
 	if err == nil {
+		starting, cancel := context.WithTimeout(ctx, install.StartsWithin)
+		_ = d.api.WaitReady(starting) // If it is not ready, the fleet says why.
+		cancel()
 		fleet, err = d.api.Fleet(ctx)
 	}
 	switch refusal, refused := errors.AsType[*api.Error](err); {

@@ -3,6 +3,8 @@ package doctor
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -11,7 +13,9 @@ import (
 
 // health judges what the service knows: its own farm or, at headquarters, all of them.
 func (d *doctor) health() {
-	if d.fleet == nil {
+	// A machine that is out of touch sees all others as down, and only its own sensors.
+	// One that only lacks its first catalogue needs the link's finding.
+	if d.fleet == nil || d.fleet.Problem != "" && !slices.ContainsFunc(d.group(), func(m api.Machine) bool { return m.Leader }) {
 		return
 	}
 	d.machines("headquarters", d.fleet.HQ)
@@ -52,7 +56,7 @@ func (d *doctor) link(f *api.Farm) {
 	fix := `Run "windsnap doctor" on one of its edges.`
 	if d.machine.Role == trust.Edge {
 		if fix = "Check the satellite modem and the router. Alerts go on meanwhile, and snapshots wait on disk."; d.hqAnswers {
-			fix = fmt.Sprintf("Headquarters answers over TCP. Unless most edges are down, let every edge send UDP to %v, in the firewalls at both ends.", d.machine.HQ)
+			fix = fmt.Sprintf("Headquarters answers over TCP, so let every edge send UDP to %s, in the firewalls at both ends.", strings.Join(d.machine.HQ, ", "))
 		}
 	}
 	switch {

@@ -3,7 +3,6 @@ package doctor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -79,7 +78,7 @@ func (d *doctor) peers() {
 	case len(names) < 2 && d.fleet != nil:
 		d.found(Warning, "peers", `Add machines with "windsnap join" until there are three.`, "with %s, the loss of one stops the rest", api.Count(len(names)+1, "machine"))
 	case reached > 0:
-		d.good("peers", "reached all %s", api.Count(reached, "other machine"))
+		d.good("peers", "reached %s", api.Count(reached, "other machine"))
 	}
 }
 
@@ -103,7 +102,7 @@ func (d *doctor) headquarters() {
 	}
 	var worst time.Duration
 	var answered int
-	for i, a := range each(addrs, func(addr string) answer {
+	for _, a := range each(addrs, func(addr string) answer {
 		ctx, cancel := context.WithTimeout(d.ctx, 2*callLimit)
 		defer cancel()
 		began := time.Now()
@@ -118,7 +117,7 @@ func (d *doctor) headquarters() {
 		case errors.Is(a.err, enrol.ErrOtherFleet):
 			d.found(Failure, "hq", "Correct that address in the settings.", "%s", a.err)
 		case a.err != nil:
-			d.found(Warning, "hq", fmt.Sprintf("Check that %s is running, and let this machine out to that TCP port. Certificates renew through it.", addrs[i]), "%s", a.err)
+			d.found(Warning, "hq", "Check that this headquarters machine runs, and that firewalls let us out to its TCP port. Certificates renew through it.", "%s", a.err)
 		default:
 			if answered++; a.offset.Abs() > worst.Abs() {
 				worst = a.offset
@@ -129,7 +128,7 @@ func (d *doctor) headquarters() {
 		return
 	}
 	d.good("hq", "%d of %s answered", answered, api.Count(len(addrs), "machine"))
-	d.clock(worst, time.Second, "this machine's clock is %+.2f s from headquarters'", worst.Seconds())
+	d.clock(worst, time.Second, "this machine's clock is %v from headquarters'", worst.Round(10*time.Millisecond))
 }
 
 func (d *doctor) clock(offset, limit time.Duration, format string, args ...any) {

@@ -45,6 +45,7 @@ func RegistrarOf(listen string) (string, error) {
 // JoinRequest asks for a machine's first certificate. Repeating it is harmless.
 type JoinRequest struct {
 	Secret  string   `json:"secret"`
+	Farm    int      `json:"farm"` // Zero for headquarters. It must be the code's.
 	Name    string   `json:"name"`
 	Address string   `json:"address"`
 	Hosts   []string `json:"hosts"`

@@ -34,6 +34,9 @@ const (
 	DefaultData = "/var/lib/windsnap"
 )
 
+// StartsWithin is how long a command waits for a service that has just been started.
+const StartsWithin = 3 * time.Second
+
 // The files beside the settings.
 const (
 	ProfileFile   = "client.toml"
@@ -52,6 +55,7 @@ func SettingsFile(dir string, role trust.Role) string {
 // Machine is what a technician says about a new machine.
 type Machine struct {
 	Name string
+	Farm int // Zero at headquarters.
 	// Address is where its fellows reach it, and Also its other names and addresses.
 	Address   string
 	Also      []string
@@ -156,7 +160,7 @@ func Init(m Machine) (Result, error) {
 	return m.write(creds, enrol.Admission{Peers: map[string]string{m.Name: m.at(0)}, Founder: true})
 }
 
-// Join adds this machine to the farm, or the headquarters, that a code is for. With
+// Join adds this machine to its farm, or to headquarters, with a code for that. With
 // replace, it takes the place of the machine that has its name.
 func Join(ctx context.Context, m Machine, code enrol.Code, hq []string, replace bool) (Result, error) {
 	if err := m.prepare(); err != nil {
@@ -166,7 +170,7 @@ func Join(ctx context.Context, m Machine, code enrol.Code, hq []string, replace 
 	if err != nil {
 		return Result{}, err
 	}
-	creds, admission, err := enrol.Join(ctx, code, hq, enrol.JoinRequest{Name: m.Name, Address: m.at(0), Hosts: m.hosts(), Replace: replace})
+	creds, admission, err := enrol.Join(ctx, code, hq, enrol.JoinRequest{Farm: m.Farm, Name: m.Name, Address: m.at(0), Hosts: m.hosts(), Replace: replace})
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		return Result{}, err
 	} else if errors.Is(err, enrol.ErrOtherFleet) {

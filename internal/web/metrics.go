@@ -163,7 +163,7 @@ func (s scrape) measureFarm(m Meter, f *Farm) {
 	}
 }
 
-// alertCounts follows a Feed. Every machine of a group counts the same alerts. Tests are left in.
+// alertCounts follows a Feed. Every machine of a group counts the same alerts.
 type alertCounts struct {
 	raised, saved   *prometheus.CounterVec
 	detect, picture prometheus.Histogram

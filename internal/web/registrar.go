@@ -157,6 +157,9 @@ func (r registrar) admit(state *access.State, req *enrol.JoinRequest) (*access.H
 	if err != nil {
 		return nil, err
 	}
+	if code.Farm != req.Farm {
+		return nil, forbidden("the join code is for %s, and this machine asked to join %s: check --farm, and the code", groupName(code.Farm), groupName(req.Farm))
+	}
 	r.registerSelf(state)
 	key := access.Digest(string(req.Request))
 	if old := state.FindHolder(code.Farm, req.Name); old != nil && bytes.Equal(old.Key, key) && !state.IsRevoked(old.Identity) {

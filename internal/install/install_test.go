@@ -1,0 +1,267 @@
+//go:build linux
+
+package install_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/enrol"
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/install"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trust"
+)
+
+func TestACodeAdmitsOnlyWhatItWasMadeFor(t *testing.T) {
+	s := newSite(t)
+	code := s.code(api.JoinCode{Farm: 1, Machines: 2})
+	s.refused(s.join(s.machine("e1", 2), code, false), "is for farm 1, and this machine asked to join farm 2")
+	s.refused(s.join(s.machine("e1", 0), code, false), "asked to join headquarters")
+	s.refused(s.join(s.machine("e 1", 1), code, false), "won't do")
+
+	first := s.machine("e1", 1)
+	if err := s.join(first, code, false); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(trust.SignerFile(first.Data)); err == nil {
+		t.Error("an edge has the authority's key")
+	}
+	s.refused(s.join(first, code, false), "set up already")
+	s.refused(s.join(s.machine("e1", 1), code, false), "--replace")
+	twin := s.machine("e2", 1)
+	twin.Address = first.Address
+	s.refused(s.join(twin, code, false), "edge e1 of farm 1 is at")
+
+	// None of the refusals has cost the code a machine.
+	second := s.machine("e2", 1)
+	if err := s.join(second, code, false); err != nil {
+		t.Fatal(err)
+	}
+	if must(install.Find(first.Dir)).Join || !must(install.Find(second.Dir)).Join {
+		t.Error("the first edge, and only that, must found the farm")
+	}
+	s.refused(s.join(s.machine("e3", 1), code, false), "admitted all its machines")
+
+	brief := s.code(api.JoinCode{Farm: 1, Expires: api.At(time.Now().Add(2 * time.Second))})
+	s.eventually("the code expired", func() bool { return len(must(s.hq.api.JoinCodes(t.Context()))) == 0 })
+	s.refused(s.join(s.machine("e3", 1), brief, false), "has expired")
+
+	foreign := enrol.NewCode(must(trust.NewAuthority()).Certificate())
+	s.refused(s.join(s.machine("e3", 1), foreign, false), "The code was not sent")
+
+	_, err := enrol.NewClient(first.creds(), s.hq.at(0)).StartTest(t.Context(), enrol.TestRequest{Farm: 2})
+	s.refused(err, "may not test farm 2")
+}
+
+func TestACodeIsNotToldToAnEdgeOfTheSameFleet(t *testing.T) {
+	s := newSite(t)
+	edge := s.add("e1", 1)
+	cert := edge.creds().Certificate()
+	cert.Certificate = append(cert.Certificate, edge.creds().Authority().Raw)
+	l := must(tls.Listen("tcp", edge.at(enrol.ThirdOffset), &tls.Config{Certificates: []tls.Certificate{cert}}))
+	defer l.Close()
+	go func() {
+		_ = http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the code was sent") }))
+	}()
+	_, _, err := enrol.Join(t.Context(), s.code(api.JoinCode{HQ: true}), []string{edge.at(0)}, enrol.JoinRequest{})
+	if !errors.Is(err, enrol.ErrOtherFleet) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheAuthorityOutlivesTheFirstMachine(t *testing.T) {
+	s := newSite(t)
+	first, second, third := s.hq, s.add("hq2", 0), s.add("hq3", 0)
+	s.start(second, third)
+	s.eventually("all three vote", func() bool {
+		fleet, err := second.api.Fleet(t.Context())
+		return err == nil && len(fleet.HQ) == 3 && !slices.ContainsFunc(fleet.HQ, func(m api.Machine) bool { return m.State != "live" })
+	})
+	s.refused(second.api.RevokeCertificate(t.Context(), 0, "hq1"), "fleet retire")
+	first.stop()
+	s.hq = second
+	s.eventually("the others take changes", func() bool {
+		_, err := second.api.AddJoinCode(t.Context(), api.JoinCode{Farm: 2})
+		return err == nil
+	})
+	edge, replacement := s.add("e1", 1), s.machine("hq1", 0)
+	if err := s.join(replacement, s.code(api.JoinCode{HQ: true}), true); err != nil {
+		t.Fatal(err)
+	}
+	s.start(edge, replacement)
+	s.ready(edge, replacement)
+	s.eventually("the old machine is refused", func() bool {
+		_, err := enrol.NewClient(first.creds(), third.at(0)).Status(t.Context())
+		return err != nil && strings.Contains(err.Error(), "revoked")
+	})
+}
+
+func TestExpiredCertificatesRenewByThemselves(t *testing.T) {
+	s := newSite(t)
+	edge := s.add("e1", 1)
+	s.hq.stop()
+	authority := must(trust.LoadAuthority(s.hq.Data))
+	for _, m := range []*machine{s.hq, edge} {
+		creds := m.creds()
+		old := creds.Certificate()
+		if err := errors.Join(creds.Renew(must(authority.Sign(creds.Identity(), old.Leaf.PublicKey, -time.Hour, m.Address)), old.PrivateKey), creds.Save(m.Data)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if found := s.diagnose(edge); !strings.Contains(found, "FAIL certificate it ended") || !strings.Contains(found, "not running") {
+		t.Errorf("the doctor found:\n%s", found)
+	}
+	before := edge.creds()
+	s.start(s.hq, edge)
+	s.ready(s.hq, edge) // The edge needs the link for that.
+	after := edge.creds()
+	leaf := after.Certificate().Leaf
+	if time.Until(leaf.NotAfter) < trust.Lifetime-time.Hour || leaf.VerifyHostname(edge.Address) != nil || after.Identity().Serial != before.Identity().Serial {
+		t.Errorf("the saved certificate is for %v at %v until %v", after.Identity(), trust.Hosts(leaf), leaf.NotAfter)
+	}
+	if string(leaf.RawSubjectPublicKeyInfo) == string(before.Certificate().Leaf.RawSubjectPublicKeyInfo) {
+		t.Error("the key is the old one")
+	}
+}
+
+// Headquarters tells a revoked leader nothing, so its fellows must find out by themselves.
+func TestAFarmShutsOutARevokedLeader(t *testing.T) {
+	s := newSite(t)
+	leader, second, third := s.add("e1", 1), s.add("e2", 1), s.add("e3", 1)
+	s.hq.stop()
+	s.start(leader, second, third)
+	s.eventually("the farm has formed", func() bool { _, live := s.farm(second); return len(live) == 3 })
+
+	// The revocation is in force before the farm has ever had a link.
+	creds := s.hq.creds()
+	creds.Revoke(trust.Revocation{Role: trust.Edge, Farm: 1, Name: "e1", Below: leader.creds().Identity().Serial + 1})
+	if err := creds.SaveRevocations(s.hq.Data); err != nil {
+		t.Fatal(err)
+	}
+	s.start(s.hq)
+	s.eventually("the other two have the link, alone", func() bool {
+		farm, live := s.farm(second)
+		return farm.LinkUp && slices.Equal(live, []string{"e2", "e3"})
+	})
+	if found := s.diagnose(leader); !strings.Contains(found, "FAIL certificate headquarters refuses") {
+		t.Errorf("the doctor found:\n%s", found)
+	}
+}
+
+func TestRevocationEndsLiveConnections(t *testing.T) {
+	s := newSite(t)
+	edge, key := s.add("e1", 1), must(trust.NewRequest())
+	cert := must(s.hq.api.AddGateway(t.Context(), api.GatewayRequest{Name: "plc", Farm: 1, Turbines: []int{2}, Request: key.DER}))
+	config := must(key.Credentials(cert.DER, cert.Authority)).ClientConfig()
+	s.start(edge)
+	s.ready(edge)
+	_, err := client.Publish(t.Context(), client.PublishOptions{Edges: []string{edge.at(enrol.ThirdOffset)}, TLS: config, Turbine: 1})
+	s.refused(err, "may not send for turbine 1")
+
+	conn := must(tls.Dial("tcp", edge.at(enrol.ThirdOffset), config))
+	defer conn.Close()
+	must(conn.Write(protocol.AppendTimes(protocol.AppendJSON(nil, protocol.TypeHello, protocol.Hello{Version: protocol.Version, Turbine: 2}), protocol.TypeOpen)))
+	heard := make(chan string, 1)
+	go func() { all, _ := io.ReadAll(conn); heard <- string(all) }()
+	s.eventually("the gateway is counted", func() bool { return strings.Contains(s.metrics(edge), "windsnap_ingest_sources 1\n") })
+	if err := s.hq.api.RevokeCertificate(t.Context(), 1, "plc"); err != nil {
+		t.Fatal(err)
+	}
+	from := sample.Now()
+	s.eventually("the gateway's connection ended", func() bool {
+		span := sample.Span{From: from, To: sample.Now()}
+		from = span.To
+		_, _ = conn.Write((&protocol.Batch{Span: span}).Append(nil))
+		return len(heard) > 0
+	})
+	if !strings.Contains(<-heard, "gateway plc of farm 1 is revoked") {
+		t.Error("the gateway was not told why")
+	}
+
+	if err := s.hq.api.RevokeCertificate(t.Context(), 1, "e1"); err != nil {
+		t.Fatal(err)
+	}
+	s.eventually("the link ended", func() bool { return strings.Contains(s.metrics(s.hq), `windsnap_link_up{farm="1"} 0`) })
+}
+
+func (s *site) metrics(m *machine) string {
+	request := must(http.NewRequestWithContext(s.Context(), http.MethodGet, m.api.Address()+"/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(must(os.ReadFile(filepath.Join(m.Dir, "admin.token"))))))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		s.Fatal(err)
+	}
+	defer response.Body.Close()
+	return string(must(io.ReadAll(response.Body)))
+}
+
+func TestTheExampleAlertRulesNameRealMetrics(t *testing.T) {
+	s := newSite(t)
+	edge := s.add("e1", 1)
+	must(s.hq.api.AddGateway(t.Context(), api.GatewayRequest{Name: "plc", Farm: 1, Request: must(trust.NewRequest()).DER}))
+	s.start(edge)
+	s.ready(edge)
+	conn := must(net.Dial("tcp", edge.at(enrol.ThirdOffset)))
+	defer conn.Close()
+	must(conn.Write([]byte("this is not TLS")))
+	s.eventually("the refusal is counted", func() bool { return strings.Contains(s.metrics(edge), `reason="handshake"} 1`) })
+
+	served, names := s.metrics(edge), 0
+	words := bufio.NewScanner(strings.NewReader(strings.NewReplacer("(", " ", ")", " ", "[", " ").Replace(string(must(os.ReadFile("../../docs/prometheus-rules.yml"))))))
+	for words.Split(bufio.ScanWords); words.Scan(); {
+		if name := words.Text(); strings.HasPrefix(name, "windsnap_") {
+			if names++; !strings.Contains(served, "\n"+name+" ") && !strings.Contains(served, "\n"+name+"{") {
+				t.Errorf("an edge does not serve %s", name)
+			}
+		}
+	}
+	if names == 0 {
+		t.Error("the rules name no metric")
+	}
+	if found := s.diagnose(edge); !strings.Contains(found, "FAIL sensors farm 1: 0 of 2,000") || !strings.Contains(found, "warn peers") {
+		t.Errorf("the doctor found:\n%s", found)
+	}
+}
+
+func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
+	s := newSite(t)
+	edge := s.add("e1", 1)
+	s.start(edge)
+	s.ready(edge)
+	_, err := install.PlanWipe(edge.Dir, "")
+	s.refused(err, "seems to be running")
+	edge.stop()
+	if loss := must(install.PlanWipe(edge.Dir, "")).Loss; loss != "" {
+		t.Errorf("an idle edge would lose: %s", loss)
+	}
+	other := filepath.Join(edge.Data, "notes.txt")
+	if err := errors.Join(os.WriteFile(filepath.Join(edge.Data, "samples", "outbox-000000001"), make([]byte, 2e6), 0o600), os.WriteFile(other, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	wipe := must(install.PlanWipe(edge.Dir, ""))
+	if !strings.Contains(wipe.Loss, "2.0 MB of snapshots") {
+		t.Errorf("the warning is %q", wipe.Loss)
+	}
+	if err := wipe.Do(); err != nil {
+		t.Fatal(err)
+	}
+	if left := must(filepath.Glob(filepath.Join(filepath.Dir(edge.Data), "*", "*"))); !slices.Equal(left, []string{other}) {
+		t.Errorf("left: %v", left)
+	}
+	if err := s.join(edge, s.code(api.JoinCode{Farm: 1}), true); err != nil {
+		t.Errorf("join after a wipe: %v", err)
+	}
+}
