@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/wire"
@@ -70,8 +71,9 @@ func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) e
 		return err
 	}
 	fmt.Fprintf(out, "Restored every record and %.1f MB of samples.\n", float64(made.PieceBytes)/1e6)
-	if len(s.Peers) > 1 {
+	others, beginErr := enrol.BeginAlone(s.Node)
+	if others {
 		fmt.Fprintln(out, "Stop the other headquarters machines, move their archive folders away, then start them all.")
 	}
-	return err
+	return errors.Join(err, beginErr)
 }

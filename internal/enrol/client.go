@@ -113,10 +113,10 @@ func Join(ctx context.Context, code Code, hq []string, request JoinRequest) (*tr
 		return nil, Admission{}, err
 	}
 	request.Secret, request.Request = code.Secret(), key.DER
-	// The list goes round twice: an answer that the link loses must not cost the code.
-	admission, err := call[Admission](ctx, newClient(pinned(code.pin, nil), append(hq[:len(hq):len(hq)], hq...)), PathJoin, request)
-	if failures, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // Only call's own list is meant.
-		err = errors.Join(failures.Unwrap()[len(hq):]...)
+	client := newClient(pinned(code.pin, nil), hq)
+	admission, err := call[Admission](ctx, client, PathJoin, request)
+	if err != nil { // An answer that the link has lost must not cost the code.
+		admission, err = call[Admission](ctx, client, PathJoin, request)
 	}
 	if err != nil {
 		return nil, admission, err

@@ -3,6 +3,7 @@ package enrol
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -18,13 +19,15 @@ const (
 	askEvery = 10 * time.Minute
 )
 
-// Keeper renews one machine's certificate, and keeps its revocations current.
+// Keeper renews one machine's certificate, and keeps its revocations and its list of fellows current.
 type Keeper struct {
 	Creds *trust.Credentials
 	Data  string
 	HQ    []string // Headquarters' listen addresses.
 	// Config returns the configuration in force, or nil.
 	Config func() *report.Config
+	// Members returns the addresses of the machine's group, by name.
+	Members func() map[string]string
 	// LinkUp is nil at headquarters.
 	LinkUp func(context.Context) bool
 	Log    *slog.Logger
@@ -36,8 +39,11 @@ func (k Keeper) Run(ctx context.Context) {
 	defer work.Wait()
 	client, news := NewClient(k.Creds, k.HQ...), make(chan []trust.Revocation)
 	work.Go(func() { k.renew(ctx, client) })
-	if k.LinkUp != nil && k.Creds.Identity().Serial != 0 { // Without a serial, no registrar has admitted it.
-		work.Go(func() { k.ask(ctx, client, news) })
+	if k.Creds.Identity().Serial != 0 { // Without a serial, it was set up by hand.
+		work.Go(func() { k.remember(ctx) })
+		if k.LinkUp != nil {
+			work.Go(func() { k.ask(ctx, client, news) })
+		}
 	}
 	ticker := time.NewTicker(followEvery)
 	defer ticker.Stop()
@@ -67,6 +73,21 @@ func (k Keeper) learn(list []trust.Revocation) {
 	k.Log.Info("more certificates are revoked", "in_all", len(k.Creds.Revocations()))
 	if err := k.Creds.SaveRevocations(k.Data); err != nil {
 		k.Log.Error("could not save the revocations", "error", err)
+	}
+}
+
+// remember saves the group for Recall, once it has more than this machine.
+func (k Keeper) remember(ctx context.Context) {
+	var saved map[string]string
+	for pause := followEvery; wait(ctx, pause); {
+		if members := k.Members(); len(members) > 1 && !maps.Equal(members, saved) {
+			if err := saveFellows(k.Data, members); err != nil {
+				k.Log.Error("could not save the list of fellow machines", "error", err)
+				pause = checkEvery
+			} else {
+				saved, pause = members, followEvery
+			}
+		}
 	}
 }
 

@@ -88,6 +88,9 @@ func Run(ctx context.Context, s settings.HQ) error {
 	if id := creds.Identity(); id.Role != trust.HQ || id.Name != s.Name {
 		return fmt.Errorf("the credentials in %s are for %s, and not for headquarters machine %s", s.Data, id, s.Name)
 	}
+	if err := enrol.Recall(&s.Node); err != nil {
+		return err
+	}
 	network, err := wire.NewTLS(s.Listen, creds)
 	if err != nil {
 		return err

@@ -30,6 +30,13 @@ func (h *HQ) keepCredentials(ctx context.Context) error {
 		}
 		h.server.ServeRegistrar(l, authority)
 	}
-	enrol.Keeper{Creds: h.opts.Creds, Data: node.Data, HQ: []string{node.Peers[node.Name]}, Config: h.Config, Log: h.log}.Run(ctx)
+	members := func() map[string]string {
+		addrs := map[string]string{}
+		for _, m := range h.archive.Members() {
+			addrs[m.Name] = m.Addr
+		}
+		return addrs
+	}
+	enrol.Keeper{Creds: h.opts.Creds, Data: node.Data, HQ: []string{node.Peers[node.Name]}, Config: h.Config, Members: members, Log: h.log}.Run(ctx)
 	return nil
 }

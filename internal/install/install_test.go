@@ -4,6 +4,7 @@ package install_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -16,13 +17,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/ingest/protocol"
 	"github.com/windsnap/windsnap/internal/install"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/wire"
 )
 
 func TestACodeAdmitsOnlyWhatItWasMadeFor(t *testing.T) {
@@ -84,12 +89,8 @@ func TestACodeIsNotToldToAnEdgeOfTheSameFleet(t *testing.T) {
 
 func TestTheAuthorityOutlivesTheFirstMachine(t *testing.T) {
 	s := newSite(t)
-	first, second, third := s.hq, s.add("hq2", 0), s.add("hq3", 0)
-	s.start(second, third)
-	s.eventually("all three vote", func() bool {
-		fleet, err := second.api.Fleet(t.Context())
-		return err == nil && len(fleet.HQ) == 3 && !slices.ContainsFunc(fleet.HQ, func(m api.Machine) bool { return m.State != "live" })
-	})
+	all := s.grow()
+	first, second, third := all[0], all[1], all[2]
 	s.refused(second.api.RevokeCertificate(t.Context(), 0, "hq1"), "fleet retire")
 	first.stop()
 	s.hq = second
@@ -107,6 +108,59 @@ func TestTheAuthorityOutlivesTheFirstMachine(t *testing.T) {
 		_, err := enrol.NewClient(first.creds(), third.at(0)).Status(t.Context())
 		return err != nil && strings.Contains(err.Error(), "revoked")
 	})
+}
+
+func (s *site) hasCatalogue(m *machine) {
+	s.Helper()
+	if s.ready(m); must(m.api.Catalog(s.Context())).Farm(2) == nil {
+		s.Errorf("%s has begun an empty headquarters", m.Name)
+	}
+}
+
+// grow adds two headquarters machines, and returns all three once each has noted the others.
+func (s *site) grow() []*machine {
+	all := []*machine{s.hq, s.add("hq2", 0), s.add("hq3", 0)}
+	s.start(all[1:]...)
+	for _, m := range all {
+		s.eventually("all three vote", func() bool {
+			fleet, err := m.api.Fleet(s.Context())
+			noted, _ := os.ReadFile(filepath.Join(m.Data, "credentials", "fellows.json"))
+			return err == nil && strings.Count(string(noted), `"hq`) == 3 && !slices.ContainsFunc(fleet.HQ, func(m api.Machine) bool { return m.State != "live" })
+		})
+	}
+	return all
+}
+
+func (s *site) empty(m *machine) {
+	if m.stop(); os.RemoveAll(filepath.Join(m.Data, "archive")) != nil {
+		s.Fatal("could not delete the archive")
+	}
+}
+
+func TestTheFirstMachineDoesNotBeginASecondGroup(t *testing.T) {
+	s := newSite(t)
+	s.grow()
+	s.empty(s.hq)
+	s.start(s.hq)
+	s.hasCatalogue(s.hq)
+}
+
+func TestABackupIsRestoredOnAMachineThatJoined(t *testing.T) {
+	s := newSite(t)
+	all, backup := s.grow(), t.TempDir()
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		return wire.DialTLS(ctx, s.hq.creds(), addr, archive.Service)
+	}
+	must(archive.Backup(t.Context(), dial, []string{s.hq.at(0)}, vfs.Default, backup))
+	for _, m := range all {
+		s.empty(m)
+	}
+	must(archive.Restore(t.Context(), vfs.Default, backup, filepath.Join(all[2].Data, "archive")))
+	must(enrol.BeginAlone(must(install.Find(all[2].Dir)).Node))
+	s.start(all...)
+	for _, m := range all {
+		s.hasCatalogue(m)
+	}
 }
 
 func TestExpiredCertificatesRenewByThemselves(t *testing.T) {
@@ -140,21 +194,28 @@ func TestExpiredCertificatesRenewByThemselves(t *testing.T) {
 // Headquarters tells a revoked leader nothing, so its fellows must find out by themselves.
 func TestAFarmShutsOutARevokedLeader(t *testing.T) {
 	s := newSite(t)
-	leader, second, third := s.add("e1", 1), s.add("e2", 1), s.add("e3", 1)
+	edges := []*machine{s.add("e1", 1), s.add("e2", 1), s.add("e3", 1)}
+	s.start(edges...)
+	s.ready(edges...)
 	s.hq.stop()
-	s.start(leader, second, third)
-	s.eventually("the farm has formed", func() bool { _, live := s.farm(second); return len(live) == 3 })
+	at := -1
+	s.eventually("the farm has a leader", func() bool {
+		farm, _ := s.farm(edges[0])
+		at = slices.IndexFunc(farm.Edges, func(m api.Machine) bool { return m.Leader })
+		return len(farm.Edges) == 3 && at >= 0
+	})
+	leader, fellow := edges[at], edges[(at+1)%3]
 
-	// The revocation is in force before the farm has ever had a link.
+	// The revocation is in force before the link returns.
 	creds := s.hq.creds()
-	creds.Revoke(trust.Revocation{Role: trust.Edge, Farm: 1, Name: "e1", Below: leader.creds().Identity().Serial + 1})
+	creds.Revoke(trust.Revocation{Role: trust.Edge, Farm: 1, Name: leader.Name, Below: leader.creds().Identity().Serial + 1})
 	if err := creds.SaveRevocations(s.hq.Data); err != nil {
 		t.Fatal(err)
 	}
 	s.start(s.hq)
 	s.eventually("the other two have the link, alone", func() bool {
-		farm, live := s.farm(second)
-		return farm.LinkUp && slices.Equal(live, []string{"e2", "e3"})
+		farm, live := s.farm(fellow)
+		return farm.LinkUp && len(live) == 2 && !slices.Contains(live, leader.Name)
 	})
 	if found := s.diagnose(leader); !strings.Contains(found, "FAIL certificate headquarters refuses") {
 		t.Errorf("the doctor found:\n%s", found)

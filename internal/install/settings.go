@@ -46,7 +46,7 @@ web    = "{{.Web}}"  # Pages, API and metrics.
 # web_cert = "site.pem"  # The site's own certificate for the pages.
 # web_key  = "site.key"
 {{end}}
-# Where this machine first finds its fellows. It learns of later ones by itself.
+# How this machine first finds its fellows. From then on it keeps a list of its own.
 peers = { {{- $comma := ""}}{{range $name, $addr := .Peers}}{{$comma}} "{{$name}}" = "{{$addr}}"{{$comma = ","}}{{end}} }
 join  = {{.Join}}  # False only on the machine that began the group.
 `

@@ -11,12 +11,17 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/access"
 	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trust"
 )
+
+// maxRegistrarConns keeps strangers from using up the files that the archive needs.
+const maxRegistrarConns = 1024
 
 // registrar is the only HTTP service that farms reach. Package enrol is its client.
 type registrar struct {
@@ -46,7 +51,7 @@ func (s *Server) ServeRegistrar(l net.Listener, authority *trust.Authority) {
 	}
 	context.AfterFunc(s.ctx, func() { server.Close() })
 	s.work.Go(func() {
-		if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeTLS(netutil.LimitListener(l, maxRegistrarConns), "", ""); !errors.Is(err, http.ErrServerClosed) {
 			s.Log.Error("the registrar has stopped", "err", err)
 		}
 	})
