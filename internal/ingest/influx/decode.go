@@ -3,7 +3,8 @@ package influx
 import (
 	"bytes"
 	"fmt"
-	"time"
+	"math"
+	"strconv"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
@@ -22,6 +23,7 @@ type point struct {
 	names                []byte
 	values               []value
 	quality              sample.Quality
+	stamp                []byte // As written. Lines often share one.
 	time                 sample.Time
 }
 
@@ -37,7 +39,7 @@ func decode(w *field.Write, body []byte, unit lineprotocol.Precision) {
 	d := lineprotocol.NewDecoderWithBytes(bytes.TrimPrefix(body, []byte("\ufeff")))
 	var p point
 	for place := 1; d.Next(); place++ {
-		if err := p.read(d, unit, w.Arrived.UTC()); err != nil {
+		if err := p.read(d, unit, w.Arrived); err != nil {
 			w.Malformed(place, err)
 			continue
 		}
@@ -63,12 +65,12 @@ func decode(w *field.Write, body []byte, unit lineprotocol.Precision) {
 	}
 }
 
-func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision, now time.Time) error {
+func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision, now sample.Time) error {
 	measurement, err := d.Measurement()
 	if err != nil {
 		return err
 	}
-	*p = point{measurement: append(p.measurement[:0], measurement...), turbine: p.turbine[:0], names: p.names[:0], values: p.values[:0]}
+	p.measurement, p.turbine, p.names, p.values, p.quality = append(p.measurement[:0], measurement...), p.turbine[:0], p.names[:0], p.values[:0], 0
 	for {
 		key, text, err := d.NextTag()
 		if err != nil {
@@ -101,12 +103,26 @@ func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision, now t
 		}
 		p.values = append(p.values, v)
 	}
-	stamp, err := d.Time(unit, time.Time{})
-	if stamp.IsZero() {
-		stamp = now
+	stamp, err := d.TimeBytes()
+	if err != nil {
+		return err
 	}
-	p.time = sample.At(stamp)
-	return err
+	return p.readTime(stamp, sample.Time(unit.Duration()), now)
+}
+
+func (p *point) readTime(stamp []byte, unit, now sample.Time) error {
+	switch {
+	case len(stamp) == 0:
+		p.time = now
+	case !bytes.Equal(stamp, p.stamp):
+		n, err := strconv.ParseInt(string(stamp), 10, 64)
+		if most := math.MaxInt64 / int64(unit); err != nil || n > most || n < -most {
+			return fmt.Errorf("%.40q is not a time: check its unit", stamp)
+		}
+		p.time = sample.Time(n) * unit
+	}
+	p.stamp = append(p.stamp[:0], stamp...)
+	return nil
 }
 
 // readQuality does nothing for a key that is not "quality".

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -52,6 +53,7 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 type handler struct {
 	inputs   *field.Inputs
 	requests chan struct{}
+	bodies   sync.Pool
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -76,7 +78,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusBadRequest, field.Malformed, errors.New("precision must be ns, us, ms or s"))
 		return
 	}
-	body, err := readBody(r)
+	body, _ := h.bodies.Get().(*bytes.Buffer)
+	body = cmp.Or(body, new(bytes.Buffer))
+	defer h.bodies.Put(body)
+	err = readBody(r, body)
 	_, stalled := errors.AsType[net.Error](err)
 	switch {
 	case stalled:
@@ -85,7 +90,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		refuse(http.StatusBadRequest, field.Malformed, fmt.Errorf("the body could not be read: %w", err))
 		return
-	case len(body) > field.MaxMessage:
+	case body.Len() > field.MaxMessage:
 		refuse(http.StatusRequestEntityTooLarge, field.TooLarge, errors.New("the body is over 4 MiB: send fewer lines at a time"))
 		return
 	}
@@ -94,7 +99,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusServiceUnavailable, field.NotReady, err)
 		return
 	}
-	decode(write, body, unit)
+	decode(write, body.Bytes(), unit)
 	switch problems, refused, err := write.Commit(r.Context()); {
 	case err != nil:
 		answer(w, http.StatusServiceUnavailable, err.Error())
@@ -123,20 +128,20 @@ func tokenOf(r *http.Request) string {
 }
 
 // readBody reads at most one byte past the limit, after decompression.
-func readBody(r *http.Request) (_ []byte, err error) {
+func readBody(r *http.Request, body *bytes.Buffer) (err error) {
 	var from io.Reader = r.Body
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
 	case "gzip":
 		if from, err = gzip.NewReader(r.Body); err != nil {
-			return nil, err
+			return err
 		}
 	default:
-		return nil, fmt.Errorf("its encoding must be gzip or none, not %.20q", encoding)
+		return fmt.Errorf("its encoding must be gzip or none, not %.20q", encoding)
 	}
-	body := bytes.NewBuffer(make([]byte, 0, min(max(0, r.ContentLength), field.MaxMessage)+bytes.MinRead))
+	body.Reset()
 	_, err = body.ReadFrom(io.LimitReader(from, field.MaxMessage+1))
-	return body.Bytes(), err
+	return err
 }
 
 var errorCodes = map[int]string{
