@@ -4,6 +4,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -25,6 +27,20 @@ type Condition struct {
 	Tests    []Test        // By rising severity.
 	Clear    Clear
 	Unit     string `cbor:",omitempty"` // Of the tested value.
+}
+
+// SilentAt reports whether only "silent" tests raise alerts of a severity.
+func (c *Condition) SilentAt(severity Severity) bool {
+	return !slices.ContainsFunc(c.Tests, func(t Test) bool { return t.Severity == severity && t.Check != Silent }) &&
+		slices.ContainsFunc(c.Tests, func(t Test) bool { return t.Severity == severity })
+}
+
+// UnitAt is the unit of an alert's value. That of a silence is how long it lasted.
+func (c *Condition) UnitAt(severity Severity) string {
+	if c.SilentAt(severity) {
+		return "s"
+	}
+	return c.Unit
 }
 
 // Sensors selects sensors of one kind. A turbine without that kind has none.

@@ -59,7 +59,7 @@ func (p *Printer) Event(e *Event) error {
 	switch e.Type {
 	case stage.Raised:
 		what, r.Message = r.Severity, rule.Message
-		if says = strings.TrimSpace(fmt.Sprintf(" is %.7g %s", r.Value, r.Unit)); silent(rule, e.Severity) {
+		if says = strings.TrimSpace(fmt.Sprintf(" is %.7g %s", r.Value, r.Unit)); rule.SilentAt(e.Severity) {
 			r.Unit, says = "s", fmt.Sprintf("has been silent for %s s", decimal(r.Value))
 		}
 	case stage.Cleared:
@@ -83,14 +83,6 @@ func (p *Printer) Event(e *Event) error {
 	}
 	_, err := fmt.Fprintf(p.Out, "%-8s  %s: %s %s\n", what, when, r.About, says)
 	return err
-}
-
-func silent(rule *plan.Plan, severity plan.Severity) bool {
-	all := true
-	for _, test := range rule.Tests {
-		all = all && (test.Severity != severity || test.Check == plan.Silent)
-	}
-	return all
 }
 
 func (p *Printer) about(key plan.Key) string {

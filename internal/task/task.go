@@ -214,7 +214,7 @@ func (t *task) coverage(now sample.Time, reasons map[int]string) {
 	const behindAfter = 30 * sample.Second
 	stuck := ""
 	switch {
-	case t.waitsForSource():
+	case !t.clocked && t.waitsForSource(): // On the clock, the stages know which turbines are silent.
 		stuck = "the turbine is sending no data"
 	case now-t.done > behindAfter:
 		stuck = "the rule is more than 30 s behind its data"

@@ -52,7 +52,7 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	}
 	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule != nil {
-		out.RuleName, out.Message, out.Unit = rule.Name, rule.Plan.Message, rule.Plan.Unit
+		out.RuleName, out.Message, out.Unit = rule.Name, rule.Plan.Message, rule.Plan.UnitAt(a.Severity)
 		out.Test = rule.Test
 	} else if config := s.Backend.Config(); config != nil {
 		cat = config.Catalog
