@@ -135,9 +135,12 @@ func Start(opts Options) (*Edge, error) {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
 	e.replica.replayed()
+	if err := e.loadShown(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
 
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
-	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes, e.runAdoptions} {
+	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes, e.runSaves, e.runAdoptions} {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {

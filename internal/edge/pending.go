@@ -3,17 +3,24 @@ package edge
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/task"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// adoptAfter is how many seconds with a leader an alert's own edge gets to commit it.
-const adoptAfter = 3
+const (
+	// adoptAfter is how many seconds with a leader an alert's own edge gets to commit it.
+	adoptAfter = 3
+	shownFile  = "shown-alerts"
+)
 
 // pending is an alert that is shown here, and that the ledger has not committed.
 type pending struct {
@@ -30,6 +37,7 @@ func (r *replica) showPending(alerts []task.Shown) {
 		if id := shown.Alert.ID(); r.pending[id] == nil && r.State.Alerts[id] == nil {
 			r.pending[id] = &pending{Alert: web.Alert{Alert: shown.Alert}, event: shown.Event}
 			r.feed.Publish(nil, r.pending[id].Alert)
+			signal(r.pendingChanged)
 		}
 	}
 }
@@ -48,6 +56,47 @@ func (e *Edge) receivePending(_ string, body []byte) {
 	var alerts []task.Shown
 	if report.Unmarshal(body, &alerts) == nil {
 		e.replica.showPending(alerts)
+	}
+}
+
+func (e *Edge) shownPath() string { return e.opts.FS.PathJoin(e.opts.Settings.Data, shownFile) }
+
+// loadShown shows again what was pending before a restart, and still is.
+func (e *Edge) loadShown() error {
+	var alerts []task.Shown
+	data, err := durable.Read(e.opts.FS, e.shownPath())
+	if err == nil {
+		err = report.Unmarshal(data, &alerts)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load %s: %w", shownFile, err)
+	}
+	e.replica.showPending(alerts)
+	return nil
+}
+
+// runSaves keeps the pending alerts on this edge's disk too. An alert is often pending
+// just because its own edge's disk is slow.
+func (e *Edge) runSaves(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.replica.pendingChanged:
+		}
+		var alerts []task.Shown
+		e.replica.mu.RLock()
+		for _, p := range e.replica.pending {
+			alerts = append(alerts, task.Shown{Alert: p.Alert.Alert, Event: p.event})
+		}
+		e.replica.mu.RUnlock()
+		file, err := durable.Replace(e.opts.FS, e.shownPath(), report.Marshal(alerts))
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			e.opts.Log.Error("pending alerts could not be written to disk", "error", err)
+		}
 	}
 }
 

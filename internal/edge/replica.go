@@ -27,10 +27,11 @@ type stored struct {
 // replica is this edge's copy of the ledger's state, with the alerts that it shows
 // while the ledger has not committed them. It is a ledger.Machine.
 type replica struct {
-	feed    *web.Feed
-	config  atomic.Pointer[report.Config]
-	changed func(farm.Changes)
-	log     *slog.Logger
+	feed           *web.Feed
+	config         atomic.Pointer[report.Config]
+	changed        func(farm.Changes)
+	log            *slog.Logger
+	pendingChanged chan struct{}
 
 	mu sync.RWMutex
 	stored
@@ -40,7 +41,7 @@ type replica struct {
 
 func newReplica(farmID int, changed func(farm.Changes), log *slog.Logger) *replica {
 	return &replica{
-		feed: web.NewFeed(), changed: changed, log: log,
+		feed: web.NewFeed(), changed: changed, log: log, pendingChanged: make(chan struct{}, 1),
 		stored: stored{State: farm.New(farmID)}, pending: map[report.AlertID]*pending{},
 	}
 }
@@ -83,6 +84,7 @@ func (r *replica) announce(change farm.AlertChange) {
 		if pending, ok := r.pending[id]; ok {
 			before = &pending.Alert
 			delete(r.pending, id)
+			signal(r.pendingChanged)
 		}
 	}
 	if r.current {

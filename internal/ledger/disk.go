@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"math"
@@ -42,7 +41,7 @@ type write struct {
 // load begins the life that the log holds, or a new one.
 func (g *Group) load() error {
 	path := g.cfg.FS.PathJoin(g.cfg.Dir, logName)
-	data, err := readFile(g.cfg.FS, path)
+	data, err := durable.Read(g.cfg.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		g.renew(identity{})
 		return nil
@@ -67,15 +66,6 @@ func (g *Group) load() error {
 	maps.Copy(g.seen, last.Seen)
 	g.advance()
 	return nil
-}
-
-func readFile(fs vfs.FS, path string) ([]byte, error) {
-	f, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(f)
 }
 
 // enqueue takes Raft's request to write. The log in memory changes at once, so a

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -77,14 +76,10 @@ func NewProposer(opts ProposerOptions) (*Proposer, error) {
 		opts: opts, wake: make(chan struct{}, 1), watch: make(chan struct{}, 1),
 		seals: map[report.AlertID]farm.Seals{}, waivers: map[slot]farm.Waiver{},
 	}
-	file, err := opts.FS.Open(opts.FS.PathJoin(opts.Dir, pendingFile))
+	data, err := durable.Read(opts.FS, opts.FS.PathJoin(opts.Dir, pendingFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return p, nil
-	} else if err != nil {
-		return nil, err
 	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
 	if err == nil {
 		err = report.Unmarshal(data, &p.events)
 	}
