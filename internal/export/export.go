@@ -118,7 +118,7 @@ func (b *bundle) json(name string, v any) error {
 }
 
 // mostAhead bounds the tables that one export has in memory.
-const mostAhead = 8
+const mostAhead = 16
 
 // inOrder does n pieces of work a few at a time, each with a token of cores, and uses
 // their results in order. No token is held while a result waits.

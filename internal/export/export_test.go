@@ -251,7 +251,6 @@ func BenchmarkExport(b *testing.B) {
 		}
 	}
 	j := jobOf(scope, func(place picture.Place, _ sample.Span) ([]report.Piece, error) { return pieces[place.Kind], nil })
-	j.Cores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	samples := 0
 	for _, g := range scope.Groups() {
 		run := picturetest.Run(cat, g.Place, g.Span)
@@ -259,6 +258,7 @@ func BenchmarkExport(b *testing.B) {
 	}
 	for _, j.Format = range []string{Parquet, CSV, COMTRADE} {
 		b.Run(j.Format, func(b *testing.B) {
+			j.Cores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 			var size int64
 			for b.Loop() {
 				must(0, j.Write(b.Context(), counter{&size}))
