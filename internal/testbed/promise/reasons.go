@@ -39,7 +39,8 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 		case "source_silent":
 			// A rule that waits for its source calculates nothing after that source's last sample.
 			return !clocked(c.on(a.rule, a.Farm)) && slices.ContainsFunc(causes, func(kind int) bool {
-				return c.silent(group{a.Farm, a.Turbine, kind}, span, replaced)
+				g := group{a.Farm, a.Turbine, kind}
+				return c.explains(c.silences(g, replaced), g, span)
 			})
 		case "marker_not_arrived":
 			return onItsWay || bothCopiesLost
@@ -50,7 +51,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	g := groupOf(m.Stream)
 	switch m.Reason {
 	case "source_silent":
-		return c.silent(g, span, replaced)
+		return c.explains(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)), g, span)
 	case "source_restarted":
 		return c.explains(c.scripted(g, sim.Reboot), g, span)
 	case "sequence_gap":
@@ -74,15 +75,15 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	return false
 }
 
-// silent reports whether a source sent nothing of a span: for good, or else perhaps only so far.
-func (c *checker) silent(g group, span sample.Span, sofar bool) bool {
+// silences returns the times for which a source sent no batch: for good, or else perhaps only so far.
+func (c *checker) silences(g group, sofar bool) sample.Spans {
 	down := c.scripted(g, sim.Silence, sim.Reboot, sim.Death).Add(sample.Span{From: 0, To: sample.At(c.rec.Start)})
 	if sofar {
 		for _, outage := range c.scripted(g, sim.Outage) {
 			down = down.Add(sample.Span{From: outage.From - inFlight, To: outage.To})
 		}
 	}
-	return c.explains(down, g, span)
+	return down
 }
 
 // explains reports whether every sample of a span was due while its source was down.

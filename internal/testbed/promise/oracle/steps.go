@@ -101,6 +101,16 @@ func rolling(s *plan.Step, members []*stream, gate sample.Spans, span sample.Spa
 			}
 		}
 	}
+	// In blocks as long as the window, any window is the end of one block and the start of the next.
+	length, starts, ends := int(s.Window/tick), slices.Clone(panes), panes
+	for i := range panes {
+		if i%length > 0 {
+			starts[i] = starts[i-1].with(starts[i])
+		}
+		if back := len(panes) - 1 - i; i > 0 && (back+1)%length > 0 {
+			ends[back] = ends[back].with(ends[back+1])
+		}
+	}
 	live := func(t sample.Time) bool {
 		return slices.ContainsFunc(members, func(m *stream) bool {
 			return slices.ContainsFunc(m.recent(t), func(p Point) bool { return known(p.Value) })
@@ -110,9 +120,10 @@ func rolling(s *plan.Step, members []*stream, gate sample.Spans, span sample.Spa
 		if opened(gate, t) > t-s.Window || !live(t) || !live(t-s.Window) {
 			return unknown
 		}
-		var all summary
-		for _, pane := range panes[(t-s.Window-first)/tick+1 : (t-first)/tick+1] {
-			all = all.with(pane)
+		last := int((t - first) / tick)
+		all := starts[last]
+		if (last+1)%length > 0 {
+			all = ends[last+1-length].with(all)
 		}
 		if all.n == 0 {
 			for _, m := range members {
