@@ -24,7 +24,7 @@ spans of the snapshot's one download, and about 40 are also fetched alone. `Benc
 
 **Faults are planted in a recording of a real run** (175 kB), and not in answers made by the checker's own evaluator, which would agree with it by construction.
 
-**Lateness is a violation, but is counted apart.** With a load average over 200, up to 301 alerts of one run were late by 1 to 3 s, in no relation to its faults.
+**Lateness is a violation, but is counted apart.** With a load average over 200, up to 301 alerts of one run were late by 1 to 3 s, with and without a fault under way.
 `bench` still fails on them. The demo and the tests don't, since they must pass on a busy machine.
 
 **The bound on link bytes is coarse.** From outside, the codec's size and a resend look alike. Runs put 6.6 to 14.7 bits a sample on the link, overheads included.
@@ -47,5 +47,7 @@ The stages passed at the first try: 31 rules that use every step gave 75 alerts 
   accepted only from the death on.
 - It started a gateway's outage at the scripted instant. The batch under way then is held back too.
 - It called `source_silent` false for a gap that runs past the window's end. No jump in the numbers shows there, and the sensor did send nothing.
+- It wanted an alert from a source that rebooted half a second after its anomaly, while the farm was still starting after a blackout. No copy of that sample
+  existed. That is now excused, only after a blackout and only past what the gateway's log shows as acknowledged.
 - It expected a `silent` alert 30 s after a turbine's death, with a blackout between. The docs restart that count after lost data, because the farm can't know
   what was sent. The alert came 22.6 s later.

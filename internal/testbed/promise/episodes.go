@@ -48,7 +48,9 @@ func (c *checker) checkStory() {
 	}
 	for _, missed := range due {
 		for _, a := range missed {
-			c.broken(AlertsAreRight, fmt.Sprintf("the story's alert %+v", a), "was not raised")
+			if at := sample.At(c.rec.Origin) + a.At; !c.noCopy(a.Farm, a.Turbine, sample.Span{From: at - 1, To: at + a.Within}) {
+				c.broken(AlertsAreRight, fmt.Sprintf("the story's alert %+v", a), "was not raised")
+			}
 		}
 	}
 }
@@ -177,11 +179,16 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 		expected = slices.Delete(expected, i, i+1)
 	}
 	for _, e := range expected {
-		if e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments {
+		if e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments && !c.noCopy(p.farm, e.Key.Turbine, sample.Span{From: e.Time - 1, To: e.Time}) {
 			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
 			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)
 		}
 	}
+}
+
+// noCopy reports whether the sample that should raise an alert, some time in a span, may exist nowhere.
+func (c *checker) noCopy(farm, turbine int, span sample.Span) bool {
+	return turbine != 0 && c.undelivered(farm, turbine).Meets(span)
 }
 
 // putOff returns the latest time that an alert may have. What was true before its rule came

@@ -14,14 +14,26 @@ const (
 	clockTolerance = 2 * second
 	// inFlight is how old a sample may be, and not yet delivered, when a connection breaks.
 	inFlight = second
+	// offSchedule is how far from its recorded times a fault may be that somebody else injects.
+	offSchedule = 2 * second
 )
 
-// lasted returns the time for which a fault held.
+// lasted returns the time for which a fault may have held.
 func lasted(f record.Fault) sample.Span {
 	if f.To.IsZero() {
-		return sample.Span{From: sample.At(f.From), To: sample.Forever}
+		return sample.Span{From: sample.At(f.From) - doubt(f), To: sample.Forever}
 	}
-	return sample.Span{From: sample.At(f.From), To: sample.At(f.To)}
+	return sample.Span{From: sample.At(f.From) - doubt(f), To: sample.At(f.To) + doubt(f)}
+}
+
+// begun returns when a fault had surely begun.
+func begun(f record.Fault) sample.Time { return sample.At(f.From) + doubt(f) }
+
+func doubt(f record.Fault) sample.Time {
+	if f.Outside {
+		return offSchedule
+	}
+	return 0
 }
 
 func losesMemory(f record.Fault) bool {
@@ -67,6 +79,34 @@ func (c *checker) scripted(g group, types ...sim.Type) (spans sample.Spans) {
 		}
 	}
 	return spans
+}
+
+// undelivered returns the times whose samples no longer exist anywhere: the farm was down, and
+// the source lost power before the farm had acknowledged them.
+func (c *checker) undelivered(farm, turbine int) (lost sample.Spans) {
+	for _, off := range c.scripted(group{farm: farm, turbine: turbine}, sim.Reboot, sim.Death) {
+		var acknowledged sample.Time
+		for _, log := range c.rec.Generators {
+			for _, line := range log {
+				if through, ok := line.Acknowledged[turbine]; ok && line.Farm == farm && off.Has(sample.At(line.At)) && !through.IsZero() {
+					acknowledged = max(acknowledged, sample.At(through))
+				}
+			}
+		}
+		for _, f := range c.rec.Faults {
+			out := lasted(f)
+			if f.Farm != farm || f.Type != story.Blackout || off.From > out.To+restart {
+				continue
+			}
+			// What was acknowledged before the blackout was only in the farm's memory.
+			if acknowledged > begun(f)+inFlight {
+				lost = lost.Add(sample.Span{From: acknowledged, To: off.From})
+			} else {
+				lost = lost.Add(sample.Span{From: out.From - inFlight, To: off.From})
+			}
+		}
+	}
+	return lost
 }
 
 // befell reports whether the script has an event of some type for a turbine. Zero is any of the farm.

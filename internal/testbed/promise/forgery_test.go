@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
@@ -94,6 +95,25 @@ func (f forgery) delayRecord(rule string, by time.Duration) {
 			s.At = s.At.Add(by)
 		}
 	}
+}
+
+func (f forgery) miss(rule string) {
+	id := f.alert(rule).ID
+	f.Run.Feed = slices.DeleteFunc(f.Run.Feed, func(s record.Sighting) bool { return s.Alert.ID == id })
+	f.List = slices.DeleteFunc(f.List, func(a api.Alert) bool { return a.ID == id })
+}
+
+// missInBlackout misses an alert whose turbine dies just after it, as the farm comes back
+// from a blackout. The gateway's log has the farm acknowledge it up to a time in the story.
+func (f forgery) missInBlackout(rule string, acknowledged sample.Time) {
+	a := f.alert(rule)
+	death := sim.Event{Type: sim.Death, Farm: 1, Turbine: a.Turbine, At: sample.Time(a.Time) + 500*milli}
+	f.Run.Script = append(f.Run.Script, death)
+	f.Run.Generators = map[string][]sim.Record{"f1-sim-1": {{
+		Type: sim.Progress, Farm: 1, At: (death.At + second).UTC(), Acknowledged: map[int]time.Time{a.Turbine: f.Run.Time(acknowledged)},
+	}}}
+	f.fault(story.Blackout, 2, -5*second, 5*second)
+	f.miss(rule)
 }
 
 // drop takes a kind's samples out of an alert's downloads, in a span that starts so long after the alert.

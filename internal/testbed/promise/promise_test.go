@@ -166,9 +166,10 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"an alert late on the link", promise.AlertingComesFirst, "from its farm to headquarters", func(f forgery) { f.delayAlert("lone", 1100*time.Millisecond, 0) }},
 
 		{"a missed alert", promise.AlertsAreRight, "was missed", func(f forgery) {
-			id := f.alert("storm").ID
-			f.Run.Feed = slices.DeleteFunc(f.Run.Feed, func(s record.Sighting) bool { return s.Alert.ID == id })
-			f.List = slices.DeleteFunc(f.List, func(a api.Alert) bool { return a.ID == id })
+			f.miss("storm")
+		}},
+		{"an alert missed though its sample was acknowledged", promise.AlertsAreRight, "was missed", func(f forgery) {
+			f.missInBlackout("lone", 2400*milli)
 		}},
 		{"a repeated alert", promise.AlertsAreRight, "invented or repeated", func(f forgery) {
 			again := *f.sightings("lone")[0]
@@ -213,6 +214,7 @@ func TestWhatAFaultExcusesIsNoViolation(t *testing.T) {
 			f.fault(story.Kill, 1, 2*second, 0)
 			f.delayAlert("lone", 1500*time.Millisecond, 0, 1)
 		},
+		"an alert whose only copy died with its source": func(f forgery) { f.missInBlackout("lone", 1900*milli) },
 		"lost copies with two edges dead": func(f forgery) {
 			f.fault(story.Kill, 2, 15*second, 0)
 			f.blame("copies_lost")

@@ -7,7 +7,6 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
-	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
 // history is how long an edge keeps samples in memory.
@@ -87,14 +86,10 @@ func (c *checker) silences(g group, sofar bool) sample.Spans {
 }
 
 // explains reports whether every sample of a span was due while its source was down.
-// A source that loses power also loses what it could not deliver because edges were down.
 func (c *checker) explains(down sample.Spans, g group, span sample.Span) bool {
-	for _, off := range c.scripted(g, sim.Reboot, sim.Death) {
-		for _, f := range c.rec.Faults {
-			if out := lasted(f); f.Farm == g.farm && f.Type == story.Blackout && out.From < off.From && off.From < out.To+restart {
-				down = down.Add(sample.Span{From: out.From - inFlight, To: off.From})
-			}
-		}
+	// A source that goes down later also takes with it what it could not deliver.
+	if down.Meets(sample.Span{From: span.From, To: sample.Forever}) {
+		down = down.Union(c.undelivered(g.farm, g.turbine))
 	}
 	t := c.model.Turbine(g.farm, g.turbine)
 	return !slices.ContainsFunc(down.Holes(span), func(s sample.Span) bool { return t.SampleAt(sample.KindID(g.kind), s.From+1) <= s.To })

@@ -92,7 +92,7 @@ func (c *checker) raisable(a *alert) (sent, due sample.Time) {
 		case f.Type == story.Blackout:
 			due = max(due, span.To+restart)
 		case stopsMachine(f):
-			due = max(due, span.From+failover-alertWithin)
+			due = max(due, begun(f)+failover-alertWithin)
 		case f.Type == story.StallRule && f.Rule == a.rule.Name,
 			f.Type == story.StallChannels && slices.ContainsFunc(inputKinds(r, api.Key{}), func(kind int) bool { return c.cat.Kinds[kind].Component == f.Component }):
 			due = max(due, span.To+catchUp)
@@ -124,10 +124,10 @@ func (c *checker) checkLatency(a *alert) {
 		case disconnects(f):
 			leaves = max(leaves, span.To+reconnect)
 		case stopsMachine(f):
-			leaves = max(leaves, span.From+reconnect)
+			leaves = max(leaves, begun(f)+reconnect)
 		case f.Type == story.LinkFade:
 			// The queue fills for a round trip or so before the sender can know, and then drains.
-			leaves = max(leaves, span.From+2*sample.Time(queueBits/(f.Value*1e6)*float64(second)))
+			leaves = max(leaves, begun(f)+2*sample.Time(queueBits/(f.Value*1e6)*float64(second)))
 		}
 	}
 	arrived := ended
