@@ -26,7 +26,8 @@ alert's window. All 8 streams had 601 of 601 samples, in one incarnation. The sl
 A new home starts only when a message comes. At first the edge that took a source's last message sent an empty one 3 s later. That left a hole: if that edge
 was itself the home, and died within 3 s of the source, acknowledged samples stayed in the notes until the source returned.
 A new home can't simply open all its turbines, since that would end the sessions of gateways on the batch protocol. So each holder of notes now sends the
-empty message when it has unsealed samples that haven't changed for a second.
+empty message when it has unsealed samples that haven't changed for a second. On real processes, one edge of three took every message for nine turbines, and was
+killed straight after the last, which had a spike that couldn't yet be sealed. All nine alerts were raised, the one that we timed after 4.1 s.
 
 ## A clock that is behind looks like a backlog
 

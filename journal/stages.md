@@ -62,6 +62,10 @@ that doesn't come from recent samples, and it lets a probe that died last week h
 
 A highest under a lower limit still fires a minute after its top member leaves: the alternative is never. 500 random rules agree with the reference evaluator, restarts included.
 
+On real processes, nine turbines each had one probe that never reported and one that ran hot and then stopped. One edge of three was killed and restarted meanwhile.
+All nine alerts cleared exactly 10 s after the hot probe came back cool, and a farm total that lost a turbine raised nothing. That run also showed two wrong reports:
+one silent turbine made a farm-wide rule's coverage say that it watched none, and an alert for 30 s of silence read as "30 °C".
+
 ## Slow sensors
 
 Every value used to go stale after 3 s, so the catalogue refused rates under 0.5 Hz, and replay made up restatements for ten-minute averages.

@@ -148,11 +148,18 @@ func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) 
 	if review != nil {
 		s.field("Review", "%s", reviewWords(review))
 	}
-	byReason := map[string][]api.Missing{}
+	const wordings = 5 // Of one reason. Each jump in sequence numbers has its own.
+	byReason, worded, others := map[string][]api.Missing{}, map[string]int{}, 0
 	for _, m := range c.Missing {
 		why := m.Detail
 		if m.Open {
 			why += " It may yet arrive."
+		}
+		if byReason[why] == nil {
+			if worded[m.Reason]++; worded[m.Reason] > wordings {
+				others++
+				continue
+			}
 		}
 		byReason[why] = append(byReason[why], m)
 	}
@@ -173,6 +180,9 @@ func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) 
 			place := (&api.Alert{Farm: m.Stream.Farm, Key: m.Stream.Key}).Place()
 			s.say("  %s, %s: %+.3f s to %+.3f s", place, name, time.Duration(m.After-alert).Seconds(), time.Duration(m.Through-alert).Seconds())
 		}
+	}
+	if others > 0 {
+		s.say("\nMissing for the same reasons: %s, which --json lists", api.Count(others, "more span"))
 	}
 }
 
