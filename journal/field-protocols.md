@@ -64,3 +64,18 @@ of 110 to 170 from other work, so every wake-up found cold caches. Two runs:
 So under that load the goal is met only with the larger batches, and not with a line a sample. The first version gave 0.40 to 0.54 on 100 ms messages.
 We expected parsing to dominate, but the profile was flat and led by cache misses. Predicting the next name from the last, pooling buffers and
 keeping fingerprints by time instead of by sensor gained about a quarter together, which is not far above the noise of these runs.
+
+### The edges' own share
+
+Those figures have the client in them, and no engine. So we also sent line protocol from other processes to three real edges, for 18 reference turbines
+in 100 ms messages (358,000 samples/s), and read the edges' CPU time over 10 s. There were no rules, and idle edges used 0.08 cores between them.
+The load average was 43 to 53. Builds ran alternately, twice each. In millions of samples a CPU-second:
+
+| | A line a row | A line a sample |
+|---|---|---|
+| Before | 0.43 to 0.48 | 0.38 |
+| Request buffers reused, a shared time parsed once, and unsealed samples sent with the last sealed batch | 0.42 to 0.46 | 0.40 to 0.41 |
+
+**The goal is missed by a factor of two or more.** We had guessed that the client hid a passing figure, but making the second copy costs more than the client did.
+With a line a sample, the profile gives 25% to parsing, 15% to the sequencer, 23% to the farm's own messages, 14% to the scheduler, and 15% to HTTP and TLS.
+No part is large enough to close the gap alone. The first two changes were kept. The third halves the batches, but showed no gain and complicates `flush`, so it was dropped.
