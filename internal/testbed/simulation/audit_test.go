@@ -177,7 +177,7 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 	}
 	for _, t := range r.troubles(alert.Farm) {
 		if !t.Clip(near).Empty() {
-			if limit += second; len(t.faults) > 1 || t.count(blackout) > 0 {
+			if limit += second; len(t.faults) > 1 || t.count(blackout) > 0 || r.edges < 3 {
 				return 0, false
 			}
 		}

@@ -65,8 +65,6 @@ type fault struct {
 	component     string
 }
 
-func (f fault) span() sample.Span { return sample.Span{From: f.at, To: f.at + f.length} }
-
 func (f fault) String() string {
 	return fmt.Sprintf("%7.3f s for %.1f s: %s, farm %d machine %d (value %g, rule %d, turbine %d, component %q)",
 		f.at.Seconds(), f.length.Seconds(), f.kind, f.farm, f.machine, f.value, f.rule, f.turbine, f.component)
@@ -171,10 +169,10 @@ func (w *world) strikeMachine(f *fault, m *machine) (undo []func()) {
 func (w *world) stop(m *machine, how faultKind) func() {
 	m.off++
 	w.halt(m, how != kill)
-	switch {
-	case how == wipe:
+	switch how {
+	case wipe:
 		m.disk = w.emptyDisk()
-	case how == oldDisk:
+	case oldDisk:
 		m.disk = m.oldDisk.Crash(nil)
 	}
 	return func() {

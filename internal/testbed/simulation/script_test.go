@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +25,7 @@ const (
 type script struct {
 	seed                       uint64
 	hq, farms, edges, turbines int
+	hz                         float64 // Of every sensor. Zero is 10.
 	holdMB, outboxMB           *int64
 	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
 	fresh bool
@@ -48,7 +50,7 @@ func (s *script) catalog() *catalog.Catalog {
 	cat.Models[0].Kinds = slices.DeleteFunc(cat.Models[0].Kinds, func(id sample.KindID) bool { return !slices.Contains(names, cat.Kinds[id].Name) })
 	for _, farm := range cat.Farms {
 		for i := range farm.Turbines {
-			farm.Turbines[i].Hz = 10
+			farm.Turbines[i].Hz = cmp.Or(s.hz, 10)
 		}
 	}
 	return cat
@@ -75,7 +77,8 @@ var (
 		sim.Event{Type: sim.Step, Kind: "wind speed", Value: 60, For: second}}
 	storm = rule{"storm", "read grid voltages | critical if below 620 V | snapshot only grid voltages, power from whole farm",
 		sim.Event{Type: sim.GridFault, For: 2 * second}}
-	flapper = rule{"flapper", "read slip ring temp | warn if above 150 | clear below 100",
+	everything = rule{"everything", "read nacelle temp | alert if above 70 | snapshot everything from whole farm", rawLimit.anomaly}
+	flapper    = rule{"flapper", "read slip ring temp | warn if above 150 | clear below 100",
 		sim.Event{Type: sim.Flap, Kind: "slip ring temp", Value: 170, For: 20 * second, Period: 2 * second}}
 )
 
