@@ -60,7 +60,7 @@ So totals and counts are bounded, by running the later steps twice more on fille
 ends of a `change` drops out by itself. Other merges keep, with the episode in the ledger, the members that they lacked when it rose. That is the only state
 that doesn't come from recent samples, and it lets a probe that died last week hold nothing up, while one that died during the episode does.
 
-A highest under a lower limit still fires a minute after its top member leaves: the alternative is never. 500 random rules agree with the reference evaluator, restarts included.
+A highest under a lower limit still fires a minute after its top member leaves: the alternative is never. 1,000 random rules agree with the reference evaluator, restarts included.
 
 On real processes, nine turbines each had one probe that never reported and one that ran hot and then stopped. One edge of three was killed and restarted meanwhile.
 All nine alerts cleared exactly 10 s after the hot probe came back cool, and a farm total that lost a turbine raised nothing. That run also showed two wrong reports:

@@ -90,7 +90,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	low, high := j.bounds(column, v)
 	for i := range tests {
 		test := &tests[i]
-		var outside, met bool
+		var outside, met, unsure bool
 		switch test.Check {
 		case plan.Silent:
 			continue
@@ -100,9 +100,9 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 		default:
 			outside = !(test.Check == plan.Below || high <= test.High) || !(test.Check == plan.Above || low >= test.Low)
 			surely := test.Check != plan.Below && low > test.High || test.Check != plan.Above && high < test.Low
-			met = holds[i].lasted(surely, t, test.For)
+			met, unsure = holds[i].lasted(surely, t, test.For), outside && !surely
 		}
-		if test.Times > 0 {
+		if test.Times > 0 && !unsure { // Like a gap, doubt doesn't end an excursion.
 			reached := j.tallies[column*len(tests)+i].reached(test, met, t, opened, max(plan.Recall, j.in.staleAfter(column)))
 			met, outside = met && reached, outside || reached
 		}

@@ -78,7 +78,11 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 				outside[i], into = p.Time > changed[i] && p.Time-changed[i] >= test.For, stuck
 			}
 		}
-		met, enough := outside, r.enough(key, &test, list, outside)
+		sure := slices.Clone(list)
+		for i := range sure {
+			sure[i].known = sure[i].known && (outside[i] || !maybe[i])
+		}
+		met, enough := outside, r.enough(key, &test, sure, outside)
 		if test.Check != plan.Stuck {
 			met = lastedFor(list, joined, test.For, func(i int) bool { return outside[i] })
 		}
