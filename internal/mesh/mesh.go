@@ -182,6 +182,7 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 			delete(peers, name)
 		}
 	}
+	var starts []func()
 	for _, name := range append(slices.Collect(maps.Keys(addrs)), m.self) {
 		if peers[name] != nil {
 			continue
@@ -192,10 +193,15 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 		p.stop, peers[name] = stop, p
 		for i := range p.lanes {
 			p.lanes[i] = &lane{mesh: m, peer: p, service: services[i], wake: make(chan struct{}, 1)}
-			m.work.Go(func() { p.lanes[i].run(peerCtx) })
+			starts = append(starts, func() { p.lanes[i].run(peerCtx) })
 		}
 	}
-	m.peers.Store(&peers)
+	if m.peers.Store(&peers); len(starts) > 0 {
+		m.generation.Add(1) // What was sent to a peer before it was known went nowhere.
+	}
+	for _, start := range starts {
+		m.work.Go(start)
+	}
 }
 
 // judge counts a beat against every peer, and returns this edge's status.
