@@ -132,6 +132,7 @@ func TestNextView(t *testing.T) {
 		"no majority":   {seen: map[string]Sighting{"a": up}},
 		"one is gone":   {map[string]Sighting{"a": up, "b": up}, map[string]Role{"a": Live, "b": Live, "c": Down}},
 		"one restarted": {map[string]Sighting{"a": up, "b": up, "c": {Boot: 2}}, map[string]Role{"a": Live, "b": Live, "c": Joining}},
+		"one goes deaf": {map[string]Sighting{"a": up, "b": up, "c": {Boot: 1, Deaf: []string{"b"}}}, map[string]Role{"a": Live, "b": Live, "c": Down}},
 		"a broken path": {map[string]Sighting{"a": up, "b": {Boot: 1, Deaf: []string{"a"}}, "c": up}, map[string]Role{"a": Live, "b": Down, "c": Live}},
 	} {
 		got := view.Next(t0, "a", []string{"a", "b", "c"}, c.seen)

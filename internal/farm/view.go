@@ -100,7 +100,8 @@ func (v View) Next(now sample.Time, leader string, members []string, seen map[st
 }
 
 // clique drops the edge with the most broken paths until none is left. Between two
-// that can't hear each other, the one that is not yet live goes.
+// that can't hear each other, the one that is not yet live goes, or else the deaf one:
+// it may be about to lose the others too.
 func (v View) clique(leader string, seen map[string]Sighting) []string {
 	names := slices.Sorted(maps.Keys(seen))
 	for {
@@ -108,12 +109,14 @@ func (v View) clique(leader string, seen map[string]Sighting) []string {
 		for i, name := range names {
 			broken := 0
 			for _, other := range names {
-				if slices.Contains(seen[name].Deaf, other) || slices.Contains(seen[other].Deaf, name) {
-					broken++
+				if slices.Contains(seen[name].Deaf, other) {
+					broken += 3
+				} else if slices.Contains(seen[other].Deaf, name) {
+					broken += 2
 				}
 			}
 			if broken > 0 && v.Edges[name].Role != Live {
-				broken += len(names)
+				broken += 3 * len(names)
 			}
 			if name != leader && broken > most {
 				worst, most = i, broken
