@@ -68,6 +68,7 @@ type Node struct {
 	mu       sync.Mutex // Guards what follows, and orders a shard's pushes and markers.
 	held     map[history.Shard]*held
 	routedAt time.Time
+	outage   outage
 	faults   []fault
 
 	ingress

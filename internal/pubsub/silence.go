@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -18,7 +19,7 @@ const (
 	mostLag = 20 * time.Second
 	// endedAfter is the silence after which a cut stops waiting for a source.
 	endedAfter = 5 * time.Second
-	// firstPatience lets gateways find a farm that has just started.
+	// firstPatience lets gateways find a farm that has just started, or regained its quorum.
 	firstPatience = 10 * time.Second
 	// givenUpAfter is when a source that hasn't come back is no longer expected to
 	// resend what a restarted farm has lost from memory.
@@ -54,6 +55,26 @@ func (s *silence) patience() time.Duration { return min(leastPatience+s.rhythm, 
 
 func (s *silence) ended() bool { return s.quiet > endedAfter+s.rhythm }
 
+// outage is the last while for which the whole farm could take no samples.
+type outage struct {
+	began, ended time.Time
+	member       farm.Member // This edge's standing at the beginning.
+}
+
+func (o *outage) note(r *Routing, healthy bool, now time.Time) {
+	switch {
+	case r == nil:
+	case !healthy && o.began.IsZero():
+		o.began, o.member = now, r.Member
+	case healthy && !o.began.IsZero():
+		// A farm that had gone on working would have evicted this edge.
+		if now.Sub(o.began) > leastPatience && r.Member == o.member {
+			o.ended = now
+		}
+		o.began = time.Time{}
+	}
+}
+
 // watchSources tells subscribers of silent sources, and sends the markers that are due again.
 func (n *Node) watchSources() {
 	r, now, steady := n.routing.Load(), time.Now(), n.Mesh.Steady()
@@ -61,6 +82,7 @@ func (n *Node) watchSources() {
 	settled := healthy && !slices.ContainsFunc(r.Live, func(edge string) bool { return !n.Mesh.Reachable(edge) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.outage.note(r, healthy, now)
 	// Counting ticks, not time, leaves out any while for which this machine was paused.
 	settled = settled && now.Sub(steady) > 5*mesh.Beat && now.Sub(n.routedAt) > 5*mesh.Beat
 	for shard, h := range n.held {
@@ -84,7 +106,7 @@ func (n *Node) watchSources() {
 
 func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settled bool) {
 	patience, wait := h.patience(), mostLag
-	if h.through == 0 && h.skipped == 0 {
+	if h.through == 0 && h.skipped == 0 || h.skipped <= h.through && h.arrived.Before(n.outage.ended) {
 		patience = firstPatience
 	}
 	// A source that stops in the middle of a replay is most likely moving to another edge.
