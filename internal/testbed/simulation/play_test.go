@@ -135,6 +135,11 @@ func (r *run) startGateways() {
 				r.net.Set(addr, m.addr(), memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
 			})
 		}
+		for _, f := range r.faults { // An operator lists a new machine on the gateways first.
+			if f.kind == addEdge && f.farm == g.farm {
+				publish.Edges = append(publish.Edges, ipOf(g.farm, len(publish.Edges)+1)+port)
+			}
+		}
 		gateways, err := sim.NewGateways(sim.Options{Model: r.model, Farm: g.farm, Start: r.dataFrom, Publish: publish})
 		r.check(err)
 		r.work.Go(func() {

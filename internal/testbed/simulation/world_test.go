@@ -29,6 +29,7 @@ import (
 )
 
 const (
+	port          = ":7000"
 	dataDir       = "/data"
 	ingestService = "ingest/1"
 	webService    = "web/1"
@@ -93,7 +94,9 @@ type process struct {
 	stopped bool
 }
 
-func (m *machine) addr() string { return m.ip + ":7000" }
+func ipOf(farm, machine int) string { return fmt.Sprintf("10.0.%d.%d", farm, machine) }
+
+func (m *machine) addr() string { return m.ip + port }
 
 func (w *world) check(err error) {
 	w.Helper()
@@ -131,7 +134,7 @@ func (w *world) build() {
 
 func (w *world) addMachine(g *group) *machine {
 	n := len(g.machines) + 1
-	m := &machine{group: g, name: fmt.Sprintf("f%d-edge-%d", g.farm, n), ip: fmt.Sprintf("10.0.%d.%d", g.farm, n), disk: w.emptyDisk(), oldDisk: w.emptyDisk()}
+	m := &machine{group: g, name: fmt.Sprintf("f%d-edge-%d", g.farm, n), ip: ipOf(g.farm, n), disk: w.emptyDisk(), oldDisk: w.emptyDisk()}
 	id := trust.Identity{Role: trust.Edge, Farm: g.farm, Name: m.name}
 	if g.farm == 0 {
 		m.name = fmt.Sprint("hq-", n)
@@ -247,8 +250,8 @@ func (p *process) pause(paused bool) {
 
 // linkAddrs lists the sockets from which a machine reaches headquarters, by machine there.
 func (w *world) linkAddrs(m *machine) (addrs []string) {
-	for port := range w.hq * linkPorts {
-		addrs = append(addrs, fmt.Sprintf("%s:%d", m.ip, 8000+port))
+	for i := range w.hq * linkPorts {
+		addrs = append(addrs, fmt.Sprintf("%s:%d", m.ip, 8000+i))
 	}
 	return addrs
 }
