@@ -128,6 +128,7 @@ func (e *Edge) checkStanding() (leader string) {
 	e.led.Store(sound && leader != "")
 	e.inTouch.Store(sound && (leader != "" || electing))
 	e.mesh.SetStalled(stalled)
+	e.replica.setCurrent(e.ledger.Ready())
 	return leader
 }
 

@@ -125,7 +125,7 @@ func Start(opts Options) (*Edge, error) {
 	e.inspect = mesh.NewMethod(e.mesh, kindInspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, kindProbe, e.answerProbe)
 
-	e.replica = newReplica(set.Farm, e.changed, opts.Log)
+	e.replica = newReplica(set.Farm, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
 		Name: e.name, Peers: set.Peers, Join: set.Join, Dir: fs.PathJoin(set.Data, "ledger"),
 		FS: fs, Net: opts.Net, Machine: e.replica, Log: opts.Log,
@@ -134,7 +134,6 @@ func Start(opts Options) (*Edge, error) {
 		stop()
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
-	e.replica.replayed()
 	if err := e.loadShown(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}

@@ -2,7 +2,7 @@ package edge
 
 import (
 	"context"
-	"log/slog"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -29,35 +29,36 @@ type stored struct {
 type replica struct {
 	feed           *web.Feed
 	config         atomic.Pointer[report.Config]
+	current        atomic.Bool
 	changed        func(farm.Changes)
-	log            *slog.Logger
 	pendingChanged chan struct{}
 
 	mu sync.RWMutex
 	stored
 	pending map[report.AlertID]*pending
-	current bool // The log has been replayed, so that changes are news.
 }
 
-func newReplica(farmID int, changed func(farm.Changes), log *slog.Logger) *replica {
+func newReplica(farmID int, changed func(farm.Changes)) *replica {
 	return &replica{
-		feed: web.NewFeed(), changed: changed, log: log, pendingChanged: make(chan struct{}, 1),
+		feed: web.NewFeed(), changed: changed, pendingChanged: make(chan struct{}, 1),
 		stored: stored{State: farm.New(farmID)}, pending: map[report.AlertID]*pending{},
 	}
 }
 
-func (r *replica) replayed() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.current = true
+// setCurrent notes whether the ledger has caught up. The alerts that it goes through on
+// its way there are not news, so the feed's listeners have them restated instead.
+func (r *replica) setCurrent(current bool) {
+	if r.current.Swap(current) != current && current {
+		r.feed.Break()
+	}
 }
 
 // Apply implements ledger.Machine.
 func (r *replica) Apply(index uint64, data []byte) {
 	var e entry
 	if err := report.Unmarshal(data, &e); err != nil {
-		r.log.Error("an entry of the ledger is unreadable", "index", index, "error", err)
-		return
+		// Going on without it would give snapshot ids again, and repeat alerts.
+		panic(fmt.Errorf("this release can't read entry %d of the farm's ledger, so run the one that wrote it: %w", index, err))
 	}
 	r.mu.Lock()
 	changes := r.State.Apply(index, &e.Command)
@@ -87,7 +88,7 @@ func (r *replica) announce(change farm.AlertChange) {
 			signal(r.pendingChanged)
 		}
 	}
-	if r.current {
+	if r.current.Load() {
 		r.feed.Publish(before, shown(change.After))
 	}
 }
@@ -106,6 +107,9 @@ func (r *replica) Restore(data []byte) error {
 		return err
 	}
 	r.mu.Lock()
+	if len(r.State.Order) == 0 || next.State.LastSnapshot < r.State.LastSnapshot {
+		r.current.Store(false) // It starts again from nothing, or from further back.
+	}
 	for _, id := range next.State.Order {
 		r.announce(farm.AlertChange{Before: r.State.Alerts[id], After: next.State.Alerts[id]})
 	}

@@ -22,17 +22,16 @@ type Progress struct {
 
 // Event is a change of one key's episode.
 type Event struct {
-	_         struct{} `cbor:",toarray"`
-	Watch     int
-	Key       plan.Key
-	Time      sample.Time
-	Raise     plan.Severity // If not zero, an alert.
-	Clear     bool
-	Unchecked bool   // With neither Raise nor Clear: whether the episode can't be checked now.
-	Missing   []byte // With Raise: the members that its merge lacked.
-	Value     float64
-	Found     sample.Time // When the detector found it.
-	Shown     bool        // It has been announced with its snapshot id pending.
+	Watch     int           `cbor:"1,keyasint,omitempty"`
+	Key       plan.Key      `cbor:"2,keyasint,omitempty"`
+	Time      sample.Time   `cbor:"3,keyasint,omitempty"`
+	Raise     plan.Severity `cbor:"4,keyasint,omitempty"` // If not zero, an alert.
+	Clear     bool          `cbor:"5,keyasint,omitempty"`
+	Unchecked bool          `cbor:"6,keyasint,omitempty"` // With neither Raise nor Clear: whether the episode can't be checked now.
+	Missing   []byte        `cbor:"7,keyasint,omitempty"` // With Raise: the members that its merge lacked.
+	Value     float64       `cbor:"8,keyasint,omitempty"`
+	Found     sample.Time   `cbor:"9,keyasint,omitempty"`  // When the detector found it.
+	Shown     bool          `cbor:"10,keyasint,omitempty"` // It has been announced with its snapshot id pending.
 }
 
 // Seals is all of one alert's seals so far.
