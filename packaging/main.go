@@ -7,7 +7,6 @@ package main
 import (
 	"crypto/sha256"
 	"debug/buildinfo"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -87,7 +86,7 @@ func build(arch, version string) ([]byte, string, error) {
 			return nil, "", err
 		}
 		if version = strings.TrimPrefix(info.Main.Version, "v"); !versionForm.MatchString(version) {
-			return nil, "", errors.New("the version can't be told from this folder: give -version")
+			return build(arch, "0.0.0-devel") // Go saw no commit, as in a source archive.
 		}
 	}
 	program, err := os.ReadFile(path)

@@ -47,7 +47,7 @@ func (d *doctor) machines(where string, all []api.Machine) {
 			d.found(Warning, "machines", "Wait a minute, and check again.", "%s: %s is still catching up", where, m.Name)
 		}
 		for _, problem := range m.Problems {
-			d.found(Failure, "machines", `Run "windsnap doctor" on it. The runbook lists each problem.`, "%s, %s: %s", where, m.Name, problem)
+			d.found(Failure, "machines", `Run "windsnap doctor" on it. The runbook has the usual repairs.`, "%s, %s: %s", where, m.Name, problem)
 		}
 	}
 }
