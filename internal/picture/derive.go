@@ -108,7 +108,7 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 			missing = []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch)}}
 		}
 		if rest := (sample.Span{From: sealed.To, To: span.To}); !rest.Empty() {
-			missing = append(missing, unsealed(seal, rest))
+			missing = append(missing, d.unsealed(seal, consumed[i], rest))
 		}
 		var gone sample.Spans
 		for j := range missing {
@@ -120,8 +120,20 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 	}
 }
 
-func unsealed(seal report.Seal, span sample.Span) Missing {
+const causeWords = "Samples that this step is calculated from are missing. "
+
+func (d *deriver) unsealed(seal report.Seal, consumed []stage.Input, span sample.Span) Missing {
 	if seal.Ended {
+		// A step also ends where the samples were lost, if their source never came back.
+		for i := range consumed {
+			for _, m := range d.input(&consumed[i]).lacks {
+				if m.Reason == report.CopiesLost && !m.Span.Clip(span).Empty() {
+					return Missing{Span: span, Reason: CauseMissing, Detail: causeWords + m.Detail}
+				} else if m.Reason == CauseMissing && m.Span.To >= span.To {
+					return Missing{Span: span, Reason: CauseMissing, Detail: m.Detail}
+				}
+			}
+		}
 		return Missing{Span: span, Reason: report.SourceSilent, Detail: "A source that this step reads fell silent, so it calculated nothing more."}
 	}
 	return Missing{Span: span, Reason: MarkerMissing, Detail: Words(MarkerMissing), Open: true}
@@ -139,7 +151,7 @@ func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []
 		for _, m := range d.input(&consumed[i]).lacks {
 			m.Span.To += reach
 			if m.Reason != CauseMissing {
-				m.Reason, m.Detail = CauseMissing, "Samples that this step is calculated from are missing. "+m.Detail
+				m.Reason, m.Detail = CauseMissing, causeWords+m.Detail
 			}
 			for _, m.Span = range listed.Holes(m.Span.Clip(span)) {
 				listed, out = listed.Add(m.Span), append(out, m)
