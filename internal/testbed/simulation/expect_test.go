@@ -128,8 +128,8 @@ func (r *run) mayLose(farmID, turbine int) (spans sample.Spans) {
 				last = r.origin + f.at
 			}
 		}
-		// What was only in memory. The disks have what was wanted before that.
-		inMemory := sample.Span{From: t.From - farm.History - 5*second, To: last + second}
+		// What was only in memory, a stage's look-back included. The disks have what was wanted before that.
+		inMemory := sample.Span{From: t.From - farm.History - 15*second, To: last + second}
 		disks := t.count(wipe, oldDisk, retire, fullDisk, slowDisk) > 0 || slices.ContainsFunc(t.faults, func(f fault) bool { return f.length == never })
 		switch n := t.count(forgets...); {
 		case disks && (n > 1 || t.count(blackout) > 0):
