@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -87,6 +88,10 @@ func (s *session) storeAlerts(alerts []report.Alert) error {
 			latest[id] = a
 		}
 	}
+	// In the order of the lists, where each entry then goes next to the one before.
+	slices.SortFunc(ids, func(a, b report.AlertID) int {
+		return cmp.Or(cmp.Compare(latest[a].Time, latest[b].Time), cmp.Compare(a, b))
+	})
 	var batches errgroup.Group
 	batches.SetLimit(4)
 	for ids := range slices.Chunk(ids, rowsPerBatch) {

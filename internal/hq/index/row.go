@@ -119,6 +119,7 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 // SortLists puts a batch's list entries in order, which the index takes faster. Other
 // records keep their order.
 func SortLists(b *archive.Batch) {
+	slices.SortFunc(b.Delete, bytes.Compare)
 	slices.SortStableFunc(b.Set, func(x, y archive.Pair) int {
 		if Table(x.Key[0]) == Lists && Table(y.Key[0]) == Lists {
 			return bytes.Compare(x.Key, y.Key)

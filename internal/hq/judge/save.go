@@ -102,6 +102,7 @@ func (j *Judge) write(records []record) {
 		if len(batch.If) == 0 {
 			return nil
 		}
+		index.SortLists(&batch)
 		j.Saving(&batch, revised)
 		return j.store(&batch, slices.Collect(maps.Values(blobs)))
 	}, func(err error) {
