@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// lossShown is how long health tells of changes that a restore undid at a farm.
+	// lossShown is how long health tells of changes that a restore undid at a farm,
+	// and how long farms are asked for the alerts that it lost.
 	lossShown = 7 * day
 	// renumberEvery bounds how often farms can make headquarters renumber.
 	renumberEvery = sample.Hour
@@ -95,6 +96,12 @@ func (h *HQ) renumber(b *archive.Batch, config *report.Config) {
 	}
 	putEdit(b, config, e, floor)
 	index.Set(b, index.Lineage.Key(), lineage{h.archive.Incarnation(), now, config.Version, floor})
+}
+
+// restoredLately tells an alert that a restore has lost from one that retention has deleted.
+func (h *HQ) restoredLately() bool {
+	v := h.view()
+	return v != nil && v.lineage.At != 0 && sample.Now()-v.lineage.At < lossShown
 }
 
 // losses tells, in plain words, of the farms that ran changes which headquarters has lost.

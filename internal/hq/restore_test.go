@@ -75,7 +75,8 @@ func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
 					}
 					f := r.farm(1)
 					r.farm(2).connect(r.any(), report.Hello{Config: had})
-					f.connect(r.any(), report.Hello{Config: ran.Version})
+					f.connect(r.any(), report.Hello{Config: ran.Version, Waiting: []report.AlertID{7}})
+					f.awaitDown("the alert to be asked for", func(d *report.Down) bool { return slices.Equal(d.Unknown, []report.AlertID{7}) })
 					if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran.Version {
 						r.Errorf("the farm ran %d and got %d", ran.Version, got.Version)
 					}

@@ -217,7 +217,11 @@ func (s *session) welcome(hello *report.Hello) error {
 	}
 	s.send(&report.Down{Welcome: &report.Welcome{Have: have}})
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
-		if err := s.changeRows(ids, func(_ int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
+		unknown := map[report.AlertID]bool{}
+		if err := s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
+			if row.Value == nil && s.restoredLately() {
+				unknown[ids[i]] = true
+			}
 			if row.Value == nil || row.Value.Open || !row.Value.Latest().Awaits {
 				return nil, nil
 			}
@@ -226,6 +230,9 @@ func (s *session) welcome(hello *report.Hello) error {
 			return &reopened, nil
 		}, nil); err != nil {
 			return err
+		}
+		if len(unknown) > 0 {
+			s.send(&report.Down{Unknown: slices.Sorted(maps.Keys(unknown))})
 		}
 	}
 	return nil

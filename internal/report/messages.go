@@ -86,6 +86,8 @@ type Down struct {
 	// Actions and Shelves are sent again until the farm's own records show them.
 	Actions []Action `cbor:"7,keyasint,omitempty"`
 	Shelves []Shelf  `cbor:"8,keyasint,omitempty"`
+	// Unknown asks again for those of Hello.Waiting that a restore has lost.
+	Unknown []AlertID `cbor:"9,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.

@@ -27,6 +27,9 @@ func (s *session) receive(ctx context.Context) error {
 		if ask := down.Ask; ask != nil {
 			s.work.Go(func() error { return s.answer(ctx, ask) })
 		}
+		if len(down.Unknown) > 0 {
+			s.work.Go(func() error { return s.resend(down.Unknown) })
+		}
 		s.take(&down)
 	}
 }
@@ -80,6 +83,19 @@ func (s *session) tellLedger(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// resend sends alerts that headquarters once had.
+func (s *session) resend(ids []report.AlertID) error {
+	var alerts []report.Alert
+	s.Farm.Read(func(state *farm.State) {
+		for _, id := range ids {
+			if alert := state.Alerts[id]; alert != nil {
+				alerts = append(alerts, alert.Alert)
+			}
+		}
+	})
+	return s.sendList(alerts, transport.Tail)
 }
 
 func (s *session) answer(ctx context.Context, ask *report.Ask) error {

@@ -21,13 +21,15 @@ func (s *Server) checkRule(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	check := checkOf(req.Text, s.checkLive(c.Context(), req.Text, config.Catalog))
-	if req.Cursor != nil {
-		offer := lang.Complete(req.Text, bytesBefore(req.Text, *req.Cursor), config.Catalog)
-		spot := spotOf(req.Text, offer.Start, offer.End)
-		for _, item := range offer.Items {
-			check.Completions = append(check.Completions, api.Completion{Spot: spot, Text: item.Text, Detail: item.Detail})
-		}
+	if req.Cursor == nil {
+		return checkOf(req.Text, s.checkLive(c.Context(), req.Text, config.Catalog)), nil
+	}
+	// Someone is typing, so this waits for no farm.
+	check := checkOf(req.Text, lang.Check(req.Text, config.Catalog, nil))
+	offer := lang.Complete(req.Text, bytesBefore(req.Text, *req.Cursor), config.Catalog)
+	spot := spotOf(req.Text, offer.Start, offer.End)
+	for _, item := range offer.Items {
+		check.Completions = append(check.Completions, api.Completion{Spot: spot, Text: item.Text, Detail: item.Detail})
 	}
 	return check, nil
 }
