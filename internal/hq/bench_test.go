@@ -91,13 +91,14 @@ func BenchmarkStormVerdict(b *testing.B) {
 			eachSize(b, func(b *testing.B, r *rig, f *farm) {
 				rule := r.rule("read grid voltages, converter module voltages | " + c.steps + "critical if below 620 V | snapshot only " + c.saved + " from whole farm")
 				other := newBystander(r)
-				var raising, verdicts []time.Duration
+				var raising, uploads, verdicts []time.Duration
 				for i := 0; b.Loop(); i++ {
-					raised, judged := storm(r, f, other, rule, sample.Now()+sample.Time(i)*2*sample.Minute)
-					raising, verdicts = append(raising, raised), append(verdicts, judged)
+					raised, uploaded, judged := storm(r, f, other, rule, sample.Now()+sample.Time(i)*2*sample.Minute)
+					raising, uploads, verdicts = append(raising, raised), append(uploads, uploaded+judged), append(verdicts, judged)
 				}
 				reportTimes(b, "alerts", raising)
 				reportTimes(b, "verdict", verdicts)
+				reportTimes(b, "pieces-and-verdict", uploads)
 				reportTimes(b, "lone", other.times)
 			})
 		})
@@ -105,7 +106,7 @@ func BenchmarkStormVerdict(b *testing.B) {
 }
 
 // storm raises 6,030 alerts within 300 ms. Every window lacks one last message of pieces.
-func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Time) (raising, verdict time.Duration) {
+func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Time) (raising, upload, verdict time.Duration) {
 	var scopes []*picture.Scope
 	for turbine := 1; turbine <= 90; turbine++ {
 		for _, read := range rule.Plan.Read {
@@ -147,11 +148,13 @@ func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Ti
 		}
 	}
 	work.Wait()
+	began := time.Now()
 	for _, up := range messages[:len(messages)-1] {
 		f.send(up)
 	}
+	upload = time.Since(began)
 	other.during(func() { verdict = f.finish(scopes, messages[len(messages)-1]) })
-	return raising, verdict
+	return raising, upload, verdict
 }
 
 // sendAll sends messages at once, and returns how long the last acknowledgement took.
