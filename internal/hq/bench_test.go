@@ -178,8 +178,9 @@ func (f *farm) sendAll(ups []report.Up) time.Duration {
 // bystander is farm 2, which has lone alerts while headquarters is busy with something else.
 type bystander struct {
 	*farm
-	rule  *report.Rule
-	times []time.Duration // From sending an alert with all its samples to hearing "complete".
+	rule *report.Rule
+	// From sending an alert to its acknowledgement and, with its samples sent next, to hearing "complete".
+	acks, times []time.Duration
 }
 
 func newBystander(r *rig) *bystander {
@@ -194,7 +195,8 @@ func (o *bystander) during(busy func()) {
 			scope := o.r.alert(o.rule, 2, 1, sample.Now()+sample.Time(len(o.times))*2*sample.Minute)
 			scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
 			up := report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: o.r.pieces(scope, 2, always)}
-			o.times = append(o.times, o.finish([]*picture.Scope{scope}, up))
+			acknowledged := o.sendAll([]report.Up{{Alerts: up.Alerts}})
+			o.acks, o.times = append(o.acks, acknowledged), append(o.times, acknowledged+o.finish([]*picture.Scope{scope}, report.Up{Pieces: up.Pieces}))
 		}
 	})
 	busy()

@@ -23,6 +23,7 @@ const (
 	pieceBytesPerBatch = 1 << 20
 	// pieceBytesPerTurn is how much is decoded in one turn on a processor.
 	pieceBytesPerTurn = 32 << 10
+	turnsPerFarm      = 4
 
 	// recordWithin leaves room, inside the five minutes promised, for a failover and
 	// for the verdict to cross the link.
@@ -167,10 +168,11 @@ func (s *session) storePieces(pieces []report.Piece) error {
 			for _, few := range bySize(some, pieceBytesPerTurn) {
 				out := next[:len(few)]
 				next = next[len(few):]
-				if err := s.cpu.Acquire(s.ctx, 1); err != nil {
+				if s.turns.Acquire(s.ctx, 1) != nil || s.cpu.Acquire(s.ctx, 1) != nil {
 					break
 				}
 				turns.Go(func() error {
+					defer s.turns.Release(1)
 					defer s.cpu.Release(1)
 					for i := range few {
 						summary, err := picture.Summarize(&few[i])

@@ -95,6 +95,7 @@ func BenchmarkBacklog(b *testing.B) {
 					b.ReportMetric(time.Since(start).Seconds(), "complete-s")
 				})
 				b.ReportMetric((heap()-before)/farms/alerts, "B/alert")
+				reportTimes(b, "lone-ack", other.acks)
 				reportTimes(b, "lone", other.times)
 				runtime.KeepAlive(all)
 			}

@@ -49,6 +49,9 @@ type session struct {
 	wake    chan struct{}
 	steward steward
 
+	// turns bounds this farm's places in the queue for a processor, so that no backlog fills it.
+	turns *semaphore.Weighted
+
 	heard          atomic.Int64 // The time of the last message.
 	actionsChanged atomic.Bool
 	piecesStored   atomic.Bool
@@ -67,7 +70,7 @@ func (h *HQ) accept() {
 		}
 		s := &session{
 			HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
-			told: make(chan func() error), wake: make(chan struct{}, 1),
+			told: make(chan func() error), wake: make(chan struct{}, 1), turns: semaphore.NewWeighted(turnsPerFarm),
 		}
 		s.ctx, s.end = context.WithCancelCause(h.ctx)
 		s.heard.Store(int64(s.opened))

@@ -25,15 +25,16 @@ type derived struct {
 
 // derive recomputes the steps of jobs. Those with the same causes decode them once.
 func (j *Judge) derive(jobs []*job) {
-	byCauses := map[*block][]*job{}
+	byCauses, byFarm := map[*block][]*job{}, map[int]int{}
 	for _, job := range jobs {
 		job.busy = true
+		byFarm[job.blocks[0].part.Farm]++
 		byCauses[job.blocks[0]] = append(byCauses[job.blocks[0]], job)
 	}
 	for b, like := range byCauses {
 		causes := &causes{source: j.source, span: b.part.Span, sheet: j.explained(b), runs: map[picture.Place]func() ([]byte, error){}}
 		for some := range slices.Chunk(like, deriveTogether) {
-			j.deriveSome(some, causes, len(jobs) > deriveTogether)
+			j.deriveSome(some, causes, byFarm[b.part.Farm] > crowdAbove)
 		}
 	}
 }

@@ -32,6 +32,8 @@ const (
 	maxBehind = 1 << 20
 	// The pause after the archive fails grows by retryAfter with each failure in a row, up to longestRetry.
 	retryAfter, longestRetry = 100 * time.Millisecond, 5 * time.Second
+	// crowdAbove is how many of one farm's blocks or alerts can need work at once before they are a crowd.
+	crowdAbove = 8
 	// grain is what waking times are rounded up to, which bounds how often all alerts are scanned.
 	grain = 250 * sample.Millisecond
 )
@@ -173,14 +175,14 @@ func (j *Judge) round(now sample.Time) sample.Time {
 		delete(j.damaged, b)
 		j.dirty[b] = struct{}{}
 	}
-	unread := 0
+	unread := map[int]int{} // By farm.
 	for b := range j.dirty {
 		if !b.reading && len(b.unread) > 0 {
-			unread++
+			unread[b.part.Farm]++
 		}
 	}
 	for b := range j.dirty {
-		if again := j.refresh(b, now, unread > deriveTogether); again < sample.Forever {
+		if again := j.refresh(b, now, unread[b.part.Farm] > crowdAbove); again < sample.Forever {
 			putOff = min(putOff, again)
 		} else {
 			delete(j.dirty, b)
