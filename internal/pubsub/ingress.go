@@ -35,7 +35,7 @@ type ingress struct {
 
 // session sends one source's batches to the holders of its shards, and keeps each
 // until they all have it. Whenever the routing changes or a message may have been
-// lost, it starts a new stream, and sends what is unacknowledged again.
+// lost, it starts a new stream, and sends each holder what it has not acknowledged.
 type session struct {
 	node   *Node
 	source ingest.Source
@@ -70,6 +70,8 @@ type target struct {
 	needed bool // It is live, so an acknowledgement waits for it.
 	pace   mesh.Pace
 	has    int
+	// away says that it was out of reach when the stream started, so it gets none of it.
+	away bool
 }
 
 type openRequest struct {
@@ -204,7 +206,8 @@ func (s *session) Append(b *ingest.Batch) error {
 func (s *session) refresh() {
 	n := s.node
 	r, generation := n.routing.Load(), n.Mesh.Generation()
-	if s.err != nil || r == s.routing && generation == s.generation {
+	back := func(t target) bool { return t.away && n.Mesh.Reachable(t.edge) }
+	if s.err != nil || r == s.routing && generation == s.generation && !slices.ContainsFunc(s.targets, back) {
 		return
 	}
 	n.sessionsMu.Lock()
@@ -212,8 +215,20 @@ func (s *session) refresh() {
 	s.stream, s.generation = n.lastStream.Add(1), generation
 	n.sessions[s.stream] = s
 	n.sessionsMu.Unlock()
-	s.route(r)
-	for i := range s.unacked {
+	if r != s.routing {
+		s.route(r)
+	}
+	// While one holder is gone, the backlog grows, and the others need none of it again.
+	first := s.safe + len(s.unacked)
+	for i := range s.targets {
+		t := &s.targets[i]
+		if t.away = !n.Mesh.Reachable(t.edge); t.away {
+			t.has = min(t.has, s.safe) // It may be restarting.
+		} else {
+			first = min(first, t.has)
+		}
+	}
+	for i := max(first, s.safe) - s.safe; i < len(s.unacked); i++ {
 		s.send(i)
 	}
 }
@@ -245,6 +260,9 @@ func (s *session) send(index int) {
 	}
 	for i := range s.targets {
 		t := &s.targets[i]
+		if t.away || t.has > s.safe+index {
+			continue
+		}
 		s.node.Mesh.Send(t.edge, kindEntry, max(pace, t.pace), func(dst []byte) []byte {
 			dst = appendWords(dst, s.stream, uint64(s.safe+index+1), s.writer, uint64(b.Span.From), uint64(b.Span.To),
 				uint64(slices.Index(reasons[:], b.Before)), uint64(b.after), uint64(b.NoteUntil))
