@@ -73,7 +73,7 @@ func (n *Node) SetRouting(r *Routing) {
 		}
 		h := n.hold(shard)
 		if h.route == nil {
-			h.since = now
+			h.since, h.quiet = now, 0
 			watched := sample.Span{From: changed, To: sample.Forever}
 			if old == nil && r.founder || old != nil && old.routes[shard] == nil && old.Member == r.Member {
 				watched.From = 0 // The shard is new, so nothing can have been sent before.

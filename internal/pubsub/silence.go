@@ -89,11 +89,8 @@ func (n *Node) watchSources() {
 		if h.route == nil {
 			continue
 		}
-		switch {
-		case settled || healthy && h.skipped > h.through:
+		if settled || healthy && h.skipped > h.through {
 			h.quiet += noticeEvery
-		case h.skipped <= h.through:
-			h.quiet = 0
 		}
 		if h.primary && !n.faulty(stallChannels, shard) {
 			if healthy {
@@ -106,7 +103,7 @@ func (n *Node) watchSources() {
 
 func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settled bool) {
 	patience, wait := h.patience(), mostLag
-	if h.through == 0 && h.skipped == 0 || h.skipped <= h.through && h.arrived.Before(n.outage.ended) {
+	if h.through == 0 && h.skipped == 0 && n.head(shard, h) == 0 || h.skipped <= h.through && h.arrived.Before(n.outage.ended) {
 		patience = firstPatience
 	}
 	// A source that stops in the middle of a replay is most likely moving to another edge.
