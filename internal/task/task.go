@@ -160,11 +160,15 @@ func (in *input) skip(kind sample.KindID, span sample.Span, lost bool) {
 	if lost {
 		s.lost = s.lost.Add(span)
 		// An earlier task saw an episode change in what is now lost, so the values from
-		// before it are no guide until new ones come.
+		// before it are no guide until they go stale or new ones come.
+		until := span.To
+		if s.lost[len(s.lost)-1].Len() < plan.Stale {
+			until += plan.Tick
+		}
 		for i := range t.resumed {
 			if e := &t.resumed[i]; span.From <= e.Time && e.Time <= span.To && (e.Key.Turbine == 0 || e.Key.Turbine == g.Turbine) {
 				e.Time = span.To
-				t.stages.Defer(e.Key, span.To+plan.Tick)
+				t.stages.Defer(e.Key, until)
 			}
 		}
 	} else {
