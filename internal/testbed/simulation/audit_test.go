@@ -76,6 +76,12 @@ func (r *run) doubtful(farm, rule, turbine int, at sample.Time, clocked bool) bo
 	if r.rules[rule-1].name == acrossTurbines.name {
 		turbine = 0
 	}
+	// A task that has to read the past goes on without it while both its holders are away.
+	for _, t := range r.troubles(farm) {
+		if r.edges > 3 && len(t.faults) > 1 && t.Has(at) && (clocked || r.faultSpans(farm, 0, stallRule, stallChannels).Meets(instant(at))) {
+			return true
+		}
+	}
 	return r.blind(farm, turbine).Meets(reach) || clocked && r.sourceSpans(farm, turbine, 3*second, sim.Outage).Meets(reach)
 }
 
@@ -126,6 +132,8 @@ func (a *audit) checkFeeds() {
 	}
 	for id, h := range a.feeds.alerts {
 		switch alert, ok := listed[id]; {
+		case !ok && h.snapshot == "" && a.mayLose(h.first.Farm, h.first.Turbine).Covers(sample.Span{To: h.atFarm}):
+			// It was pending when its farm lost memory and disks together.
 		case !ok:
 			a.fail("promise 8: %s was shown, and headquarters lacks it", a.describe(h.first))
 		case h.snapshot != "" && h.snapshot != alert.Snapshot || alert.Snapshot == "":
@@ -181,6 +189,9 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 				return 0, false
 			}
 		}
+	}
+	if r.gatewayBits > 0 {
+		turbine = 0 // They wait behind one another's replays.
 	}
 	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)

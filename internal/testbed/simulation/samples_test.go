@@ -36,6 +36,8 @@ func (a *audit) checkReasons(p *api.Picture) {
 		switch reason := report.Reason(m.Reason); {
 		case reason == report.SourceSilent && m.Stream.Step > 0:
 			excuse = a.sourceSpans(farm, turbine, 0, sim.Reboot, sim.Silence, sim.Death).Union(a.unsent(farm, turbine))
+		case reason == report.SourceSilent && span.Len() < margin && a.clockSteps(farm, turbine, span):
+			excuse = always
 		case reason == report.SourceSilent, reason == picture.SequenceGap, reason == picture.SourceRestarted:
 		case reason == report.CopiesLost:
 			// A farm that was dark can't know whether a source that is gone sent anything meanwhile.
