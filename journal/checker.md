@@ -35,7 +35,8 @@ The bound is 12 bits plus fixed overheads, which catches a storm sent once for e
 | Finding | Evidence |
 |---|---|
 | After a blackout with a slow replay, `silent` rules fired for turbines that had never stopped | `chaos` story on 12 turbines, seed 7303, on a starved machine: 30 alerts. Those looked at had complete snapshots of the "silent" sensors |
-| An edge that came back with an empty disk announced every old alert as `raised` again | The same story, seeds 7301 to 7304: from 76 to 1,831 repeats in that edge's feed |
+| An edge that came back with an empty disk announced every old alert as `raised` again | The same story, seeds 7301 to 7304: from 76 to 1,831 repeats in that edge's feed. `chaos --small --seed 7501` had 423 before the edge was fixed, and none after |
+| A `silent` alert was raised only when its source came back, 10 s late | Seed 7303 again, on a calmer machine. The silence began 1.3 s after an edge was paused |
 
 The stages passed at the first try: 31 rules that use every step gave 75 alerts and 126,433 derived samples, all as the docs say.
 
