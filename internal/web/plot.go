@@ -17,6 +17,8 @@ const (
 	maxPlotStreams = 64
 	maxBuckets     = 4096
 	maxPlotSeconds = 24 * 60 * 60
+	// quickStreams is a few times what an alert saves by default.
+	quickStreams = 200
 )
 
 // offset returns a number of seconds on either side of an alert.
@@ -165,4 +167,21 @@ func narrow(scope *picture.Scope, ids []picture.StreamID) *picture.Scope {
 		}
 	}
 	return &out
+}
+
+// quickScope returns a small scope whole. It cuts a large one down to its causes, and
+// counts the streams that are left out.
+func quickScope(scope *picture.Scope) (*picture.Scope, int) {
+	related := 0
+	for _, g := range scope.Groups() {
+		if g.Part > 0 {
+			related += scope.Catalog.Kinds[g.Kind].Count
+		}
+	}
+	if related <= quickStreams {
+		return scope, 0
+	}
+	causes := *scope
+	causes.Parts = scope.Parts[:1]
+	return &causes, related
 }

@@ -87,10 +87,10 @@ func TestAPlotShowsGapsAndReadsOnlyItsOwnStreams(t *testing.T) {
 	}
 
 	quick := must(get[api.Picture](t, farm, path+"/snapshot?quick=true"))
-	equal(t, "streams checked", quick.Progress.Streams, 1000)
-	equal(t, "streams left out", quick.Unchecked, 89_000)
+	equal(t, "streams checked", quick.Progress.Streams, 6)
+	equal(t, "streams left out", quick.Unchecked, 89_994)
 	equal(t, "turbines offered", len(quick.Models[0].Turbines), 90)
-	equal(t, "groups read", len(read), 1+len(quick.Kinds))
+	equal(t, "groups read", len(read), 2)
 
 	extremes := must(get[[]api.Series](t, hq, path+"/extremes?turbine=9"))
 	equal(t, "streams of a turbine", len(extremes), 1000)

@@ -94,8 +94,8 @@ func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Pict
 	return s.describe(c, revision, false)
 }
 
-// describe is openPicture. With quick, a farm checks only the alert's own turbine and
-// causes: it has to decode what it checks, and needs its cores for alerting.
+// describe is openPicture. With quick, a farm checks only the causes of a large
+// snapshot: it has to decode what it checks, and needs its cores for alerting.
 func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *picture.Picture, error) {
 	a, err := s.findAlert(c, c.PathValue("alert"))
 	if err != nil {
@@ -113,9 +113,9 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *pic
 	case revision != 0:
 		return nil, nil, s.notHQ()
 	case quick:
-		var own *picture.Scope
-		own, out.Unchecked = ownTurbine(scope)
-		pic, err = s.survey(c, own)
+		var little *picture.Scope
+		little, out.Unchecked = quickScope(scope)
+		pic, err = s.survey(c, little)
 	default:
 		pic, err = s.survey(c, scope)
 	}
@@ -137,25 +137,6 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *pic
 	out.Headline, out.Trigger, out.Models = headline(&out.Alert, scope), triggerOf(scope, out.Derived), modelsOf(scope)
 	out.Review, err = s.reviewOf(c, a.Snapshot)
 	return out, pic, err
-}
-
-// ownTurbine cuts a scope down to its causes and the alert's turbine, and counts the
-// streams that are left out.
-func ownTurbine(scope *picture.Scope) (*picture.Scope, int) {
-	own, left := *scope, 0
-	own.Parts = slices.Clone(scope.Parts)
-	for i := range own.Parts[1:] {
-		part := &own.Parts[1+i]
-		part.Turbines = slices.DeleteFunc(slices.Clone(part.Turbines), func(id int) bool {
-			return part.Farm != scope.Alert.Farm || id != scope.Alert.Key.Turbine
-		})
-	}
-	for _, g := range scope.Groups() {
-		if g.Part > 0 && (g.Farm != scope.Alert.Farm || g.Turbine != scope.Alert.Key.Turbine) {
-			left += scope.Catalog.Kinds[g.Kind].Count
-		}
-	}
-	return &own, left
 }
 
 // savedPicture opens a revision by its number, and sets the alert's state to that

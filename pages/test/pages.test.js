@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser, until, up } from "./site.js";
 
 const password = "correct horse battery";
@@ -9,7 +10,7 @@ const name = "=1+1 <img src=x> <b>hot</b>";
 const message = "=SUM(A1) <script>document.title='run'</script> & <i>call</i>";
 const hotRule = `read gearbox temps | group by turbine | rolling mean 2s | alert if above 95 | clear manually | snapshot gearbox from neighbours | message "${message}"`;
 
-let site, browser, page, hot;
+let site, browser, page, hot, fullHistory;
 const faults = [];
 
 async function newPage() {
@@ -46,6 +47,8 @@ before(async () => {
   await site.api("POST", "/users", { name: "ann", role: "operator", password });
   await site.api("POST", "/users", { name: "vic", role: "viewer", password });
   page = await newPage();
+  // Until the turbines have sent a whole window and its lead-up, every snapshot is partial.
+  fullHistory = sleep(37_000);
 });
 
 after(() => Promise.all([browser?.close(), site?.stop()]));
@@ -116,7 +119,7 @@ test("an edit never overwrites someone else's", async () => {
 
 test("alerts arrive live, a flood is one row, and another alert keeps its own", async () => {
   const dip = await site.api("POST", "/rules", { name: "dip", text: "read converter module voltages | critical if below 620 V | snapshot only power", confirm: true });
-  await Promise.all([watching(1), watching(dip.id)]);
+  await Promise.all([watching(1), watching(dip.id), fullHistory]);
   await page.getByRole("link", { name: "Alerts", exact: true }).click();
   await see("No active alerts.");
   await site.command("grid-fault 1");
@@ -176,6 +179,7 @@ test("plots share a cursor and a zoom, and a link keeps the zoom", async () => {
 });
 
 test("the picker finds a tag, gives its figures and overlays neighbours", async () => {
+  await page.locator("#streams").scrollIntoViewIfNeeded();
   await page.getByLabel("Find a stream").fill("gear_oil");
   const row = page.locator(".picker tbody");
   await press("Neighbours", row);
@@ -226,11 +230,13 @@ test("with the link down the farm's pages work, and headquarters shows the alert
   await signIn(farm, site.farm, "vic");
   await see("No link to headquarters", farm);
   await site.command("overheat 1 3");
+  const overheated = Date.now();
   await farm.getByRole("link", { name: "Farm 1, turbine 3" }).click();
   await see("Waiting for the link", farm);
   await drawn(farm);
   await until("a value at the alert", async () => Number(await farm.locator(".legend .strong b").innerText()) > 95);
-  await farm.locator(".reason", { hasText: "being recorded" }).waitFor({ state: "detached" });
+  await site.command("kill f1-sim-1");
+  await see("The source sent nothing.", farm);
   assert.equal(await farm.getByRole("button", { name: /Acknowledge|Shelve/ }).count(), 0, "a viewer is offered changes");
   await farm.getByRole("link", { name: "Fleet", exact: true }).click();
   await see("0 of 1", farm);
@@ -238,8 +244,23 @@ test("with the link down the farm's pages work, and headquarters shows the alert
   await see("Rules are changed at headquarters.", farm);
   await farm.close();
 
+  await until("the alert to be old", () => Date.now() - overheated > 25_000);
   await site.command("link-up 1");
   await see(/Arrived .* late/);
+});
+
+test("a partial snapshot says what is missing and why, and shows no value in the gap", async () => {
+  await page.getByRole("link", { name: "Farm 1, turbine 3" }).click();
+  await page.locator(".status strong", { hasText: "Partial" }).waitFor();
+  const reason = page.locator(".reason", { hasText: "The source sent nothing." }).first();
+  await reason.locator("summary").click();
+  assert.match(await reason.innerText(), /gearbox oil temp\s+Farm 1, turbines? [\d–, ]+\s+\+[\d.]+ s to \+30 s/);
+  await drawn();
+  const plot = page.locator(".plot .u-over").first();
+  await plot.hover({ position: { x: (await plot.boundingBox()).width - 5, y: 50 } });
+  await until("no values", async () => (await page.locator(".legend b").allInnerTexts()).every((value) => value === "–"), 10);
+  await see("This snapshot is not complete, and the manifest says so.");
+  await page.goBack();
 });
 
 test("a machine that is down, and a dead connection, can't be missed", async () => {

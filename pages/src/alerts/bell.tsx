@@ -19,10 +19,9 @@ export function Bell({ unseen }: { unseen?: Row[] }) {
   const [on, setOn] = useState(!!speaker);
   const known = useRef<Set<string>>(null);
   useEffect(() => {
-    if (!unseen) return;
     const before = known.current;
-    if (speaker && before && unseen.some((row) => !row.some((a) => !a.ack && before.has(a.id)))) ring(speaker);
-    known.current = new Set(unseen.flat().filter((a) => !a.ack).map((a) => a.id));
+    if (speaker && before && unseen?.some((row) => !row.some((a) => !a.ack && before.has(a.id)))) ring(speaker);
+    known.current = unseen ? new Set(unseen.flat().filter((a) => !a.ack).map((a) => a.id)) : null;
   }, [unseen]);
   const toggle = () => {
     speaker?.close();

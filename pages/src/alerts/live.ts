@@ -131,6 +131,7 @@ export function useLive(search: Search): Live {
   useEffect(() => {
     const open = () => (session.current = new Session(search, setLive));
     let heard = Date.now();
+    setLive({});
     open();
     const watchdog = setInterval(() => {
       const { started, broken, full } = session.current!;

@@ -5,7 +5,6 @@ import { Card } from "../lib/parts";
 import type { Picture } from "../lib/types";
 import { count } from "../lib/words";
 import { home } from "./streams";
-import type { Timeline } from "./timeline";
 
 const formats = {
   Excel: { format: "excel" },
@@ -15,12 +14,14 @@ const formats = {
   COMTRADE: { format: "comtrade" },
 };
 
-export function CopyLink({ timeline: { view, window } }: { timeline: Timeline }) {
-  const [copied, setCopied] = useState<string>();
-  const link = new URL(location.href);
-  link.hash = "";
-  link.search = query({ revision: link.searchParams.get("revision") ?? "", ...(String(view) !== String(window) && { from: view[0], to: view[1] }) });
-  return <button onClick={() => navigator.clipboard.writeText(link.href).then(() => setCopied(link.href))}>{copied === link.href ? "Link copied" : "Copy link"}</button>;
+export function CopyLink() {
+  const [copied, setCopied] = useState(false);
+  const copy = async () => {
+    await navigator.clipboard.writeText(location.href.split("#")[0]);
+    setCopied(true);
+    setTimeout(() => setCopied(false), 3000);
+  };
+  return <button onClick={copy}>{copied ? "Link copied" : "Copy link"}</button>;
 }
 
 export function Export({ picture: p, shared }: { picture: Picture; shared: boolean }) {

@@ -9,7 +9,7 @@ import { useSite } from "../lib/site";
 import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
 import { CopyLink, Export } from "./export";
-import { Picker } from "./picker";
+import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
 import { Provenance } from "./provenance";
 import { ReviewForm } from "./review";
@@ -37,10 +37,25 @@ function LocalTime({ alert }: { alert: Alert }) {
   return <span>{at.toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3, timeZoneName: "short" })}</span>;
 }
 
-function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSearchParams; reload(): void }) {
+function Plots({ picture, choices, choose }: Choosing) {
+  const timeline = useTimeline(picture);
+  return (
+    <section class="card plots" aria-label="Plots">
+      <ZoomBar timeline={timeline} />
+      {triggerPlots(picture).map((spec, i) => <Plot key={spec.title} spec={spec} timeline={timeline} height={i ? 120 : 210} />)}
+      {choices.map((c) => (
+        <Plot
+          key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline}
+          height={c.sensors.length > 6 || c.neighbours ? 124 : 80} remove={() => choose(choices.filter((other) => other !== c))}
+        />
+      ))}
+    </section>
+  );
+}
+
+function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
   const { operates, atHQ } = useSite();
   const { alert } = picture;
-  const timeline = useTimeline(picture, search);
   const [choices, choose] = useState(() => firstChoices(picture));
   // The first few members tell a storm from a lone alert, long before all of a storm's have come.
   const few = useLoad<AlertPage>(membersPath(alert.snapshot, flood), { every: alert.saved ? 0 : 2000, version: alert.saved });
@@ -67,7 +82,7 @@ function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSe
           </p>
           <div class="buttons">
             {operates && <Handling alerts={[alert]} done={reload} />}
-            <CopyLink timeline={timeline} />
+            <CopyLink />
             {!picture.at_hq && <a class="button" href="#export">Export</a>}
           </div>
         </div>
@@ -75,15 +90,7 @@ function Snapshot({ picture, search, reload }: { picture: Picture; search: URLSe
       </header>
       <Status picture={picture} />
       {storm && sequence}
-      {!picture.at_hq && (
-        <section class="card plots" aria-label="Plots">
-          <ZoomBar timeline={timeline} />
-          {triggerPlots(picture).map((spec, i) => <Plot key={spec.title} spec={spec} timeline={timeline} height={i ? 120 : 210} />)}
-          {choices.map((c) => (
-            <Plot key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline} height={c.sensors.length > 6 || c.neighbours ? 124 : 80} remove={() => choose(choices.filter((other) => other !== c))} />
-          ))}
-        </section>
-      )}
+      {!picture.at_hq && <Plots picture={picture} choices={choices} choose={choose} />}
       {!storm && sequence}
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
       <Provenance picture={picture} />
@@ -99,5 +106,5 @@ export function SnapshotPage({ id, search }: { id: string; search: URLSearchPara
   const path = `/alerts/${id}/snapshot${query({ quick: "true", revision: search.get("revision") ?? "" })}`;
   const { data, error, reload } = useLoad<Picture>(path, { every: (p) => refreshMs[p.alert.state] });
   useTitle(data?.headline ?? "Snapshot");
-  return <><Problem error={error} />{data && <Snapshot picture={data} search={search} reload={reload} />}</>;
+  return <><Problem error={error} />{data && <Snapshot picture={data} reload={reload} />}</>;
 }

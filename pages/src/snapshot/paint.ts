@@ -36,7 +36,7 @@ export function valueRange(spec: PlotSpec, drawn: Drawn[], [from, to]: Range): R
 }
 
 export function label({ ctx, colour }: Sheet, text: string, x: number, y: number, ink: string, align: CanvasTextAlign = "left") {
-  Object.assign(ctx, { textAlign: align, textBaseline: "middle", lineJoin: "round", lineWidth: 3, strokeStyle: colour("var(--paper)"), fillStyle: colour(ink) });
+  Object.assign(ctx, { textAlign: align, textBaseline: "middle", lineJoin: "round", lineWidth: 4, strokeStyle: colour("var(--paper)"), fillStyle: colour(ink) });
   ctx.strokeText(text, x, y);
   ctx.fillText(text, x, y);
 }

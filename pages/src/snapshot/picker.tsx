@@ -7,7 +7,7 @@ import { capital, count, number, numbered, place } from "../lib/words";
 import { arrival } from "./plot";
 import { choiceOf, home, kindsOn, sameGroup, sensorName, streamName, upTo, type Choice } from "./streams";
 
-interface Props { picture: Picture; choices: Choice[]; choose(choices: Choice[]): void }
+export interface Choosing { picture: Picture; choices: Choice[]; choose(choices: Choice[]): void }
 
 function Figures({ series }: { series: (Series | undefined)[] }) {
   const known = series.filter((s) => s !== undefined), some = known.filter((s) => s.min !== "NaN");
@@ -21,7 +21,7 @@ function Figures({ series }: { series: (Series | undefined)[] }) {
   );
 }
 
-function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Props & {
+function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Choosing & {
   at: { farm: number; turbine: number }; kind: Kind; turbine?: Turbine; figures: Map<string, Series>;
 }) {
   const [open, setOpen] = useState(false);
@@ -62,7 +62,7 @@ function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Prop
   );
 }
 
-export function Picker(props: Props) {
+export function Picker(props: Choosing) {
   const { picture } = props, { alert } = picture;
   const [at, setAt] = useState(home(picture));
   const [search, setSearch] = useState("");

@@ -2,7 +2,7 @@
 import { Card } from "../lib/parts";
 import type { Picture } from "../lib/types";
 import { between, count, duration, offset, place, when } from "../lib/words";
-import { kindOf } from "./streams";
+import { kindOf, spanIn } from "./streams";
 
 function causeCheck({ derived, missing = [] }: Picture): string {
   const unproved = new Set(missing.filter((m) => m.stream.startsWith("step")).map((m) => m.stream)).size;
@@ -13,7 +13,6 @@ function causeCheck({ derived, missing = [] }: Picture): string {
 
 export function Provenance({ picture: p }: { picture: Picture }) {
   const { alert: a, provenance: { rule, seals, skips }, progress } = p;
-  const span = (s: { after: string; through: string }) => `${offset(between(a.time, s.after))} to ${offset(between(a.time, s.through))}`;
   const flawed = progress ? progress.streams - progress.whole : 0;
   return (
     <Card title="Provenance" id="provenance">
@@ -29,7 +28,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
           <>
             <dt>Clocks</dt>
             <dd>
-              {p.clocks?.map((c) => <p><b>{place(c)}: corrected by {offset(Number(c.offset_ns) / 1e9)}</b>, from {span(c)}.</p>) ?? "No clock needed correcting. "}
+              {p.clocks?.map((c) => <p><b>{place(c)}: corrected by {offset(Number(c.offset_ns) / 1e9)}</b>, from {spanIn(p, c)}.</p>) ?? "No clock needed correcting. "}
               Times are each turbine's own. An error of under 2 s is not corrected, so the order between turbines is only as good as their clocks.
             </dd>
             <dt>Gap check</dt>
@@ -37,7 +36,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
             <dt>Cause check</dt>
             <dd>
               {causeCheck(p)} {seals?.map((s) => <code class="quiet">step {s.step}: {s.sum} </code>)}
-              {skips?.map((s) => <p>The rule went on without {kindOf(p, s.kind)?.name ?? "an input"} of turbine {s.turbine} from {span(s)}.</p>)}
+              {skips?.map((s) => <p>The rule went on without {kindOf(p, s.kind)?.name ?? "an input"} of turbine {s.turbine} from {spanIn(p, s)}.</p>)}
             </dd>
           </>
         )}

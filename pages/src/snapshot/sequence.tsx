@@ -41,7 +41,7 @@ function Overview({ events, current }: { events: Event[]; current: string }) {
       ctx.arc(x(e.at), y(row(e)), 8, 0, 2 * Math.PI);
       ctx.stroke();
       const late = x(e.at) > sheet.left + sheet.width / 2;
-      label(sheet, `${text}: turbine ${row(e)}`, x(e.at) + (late ? -13 : 13), y(row(e)), "var(--ink)", late ? "right" : "left");
+      label(sheet, `${text}: ${within(e.alert)}`, x(e.at) + (late ? -13 : 13), y(row(e)), "var(--ink)", late ? "right" : "left");
     };
     const own = events.find((e) => e.alert.id === current);
     if (own && own !== events[0] && (own.at > 0 || row(own) !== row(events[0]))) ring(own, "This alert");

@@ -1,6 +1,6 @@
 // Which streams a snapshot has, and how they are grouped into plots.
-import type { Key, Kind, Limit, Picture } from "../lib/types";
-import { capital, place } from "../lib/words";
+import type { Key, Kind, Limit, Picture, Span } from "../lib/types";
+import { between, capital, offset, place } from "../lib/words";
 
 export interface Stream extends Key { step?: number; farm: number }
 
@@ -39,6 +39,9 @@ export const sensorName = (kind: Kind, sensor: number) => (kind.count > 1 ? `${k
 export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm${c.farm}.turbine${c.turbine}.kind${c.kind}.sensor${sensor}`;
 export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;
 export const upTo = (n: number) => Array.from({ length: n }, (_, i) => i + 1);
+
+/** "−2 s to +30 s", from the alert. */
+export const spanIn = (p: Picture, span: Span) => `${offset(between(p.alert.time, span.after))} to ${offset(between(p.alert.time, span.through))}`;
 
 export function kindsOn(p: Picture, farm: number, turbine: number): Kind[] {
   const ids = new Set(p.raw.flatMap((part) => (part.farm === farm && part.turbines.includes(turbine) ? part.kinds : [])));

@@ -1,5 +1,6 @@
 // The one time axis that all of a snapshot's plots share: its zoom and its cursor.
 import { useEffect, useState } from "preact/hooks";
+import { query } from "../lib/api";
 import type { Picture } from "../lib/types";
 import { between, clock, instant, millis, offset } from "../lib/words";
 import { Chart, type Range } from "./chart";
@@ -27,7 +28,9 @@ export interface Timeline {
   cursor: Cursor;
 }
 
-export function useTimeline(picture: Picture, search: URLSearchParams): Timeline {
+/** The zoom is kept in the address, so that a link or a reload has it too. */
+export function useTimeline(picture: Picture): Timeline {
+  const search = new URLSearchParams(location.search);
   const seconds = (t: string) => Number(between(picture.alert.time, t).toFixed(6));
   const window: Range = [seconds(picture.window.after), seconds(picture.window.through)];
   const all: Range = [Math.min(window[0], seconds(picture.raw[0].after)), window[1]];
@@ -39,6 +42,10 @@ export function useTimeline(picture: Picture, search: URLSearchParams): Timeline
   const linked: Range = [Number(search.get("from")), Number(search.get("to"))];
   const [view, setView] = useState(linked[0] < linked[1] && linked.every(Number.isFinite) ? fit(linked) : window);
   const [cursor] = useState(() => new Cursor());
+  useEffect(() => {
+    const zoomed = String(view) !== String(window) && { from: view[0], to: view[1] };
+    history.replaceState(null, "", location.pathname + query({ revision: search.get("revision") ?? "", ...zoomed }));
+  }, [view]);
   return { picture, view, window, all, cursor, zoom: (to) => setView(to ? fit(to) : window) };
 }
 
