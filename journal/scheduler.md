@@ -1,0 +1,50 @@
+# The uplink's scheduler
+
+## The problem
+
+Time to picture starts when the window ends. A lone alert's picture is about 260 kB, half a second of the link, and a storm's is 7 MB. If nothing is left
+to send when the window ends, the picture takes one crossing: 0.3 s. So the window should be shipped while it is happening. But small pieces compress worse
+and each has a header, and a lone alert must not wait behind the three minutes of a whole farm.
+
+## Who decides the size of a piece
+
+| Option | Verdict |
+|---|---|
+| Holders cut and encode pieces on a fixed grid, into their outboxes | Both holders must cut alike, or a failover sends data twice. A storm would be encoded twice, all at once, on machines that are alerting. The size is fixed before anyone knows whether the link is busy. Not built |
+| **Holders record raw runs, and the leader asks for a span when the link has room** | Chosen. An idle link gets short pieces and a busy one whole minutes. Encoding happens once, at the link's pace. Any holder can serve any span, so a failover sends nothing twice |
+
+## When to ship
+
+Three builds, each run once on an 8-core virtual machine of its own, with seed 12.
+
+| Pieces end | `single` picture p50, p99 | Link bits a sample | `storm` picture max | Link bits a sample |
+|---|---:|---:|---:|---:|
+| Only at the window's end | 0.50, 1.51 s | 9.6 | 13.6 s | 6.35 |
+| Every second | 0.32, 0.46 s | 17.1 | 0.95 s | 7.90 |
+| **At the alert, then ever closer to the end** | 0.32, 0.44 s | 10.4 | 0.93 s | 6.70 |
+
+The chosen stops are 30, 8 and 1.5 s before the end for a light picture, and 30, 12, 5, 2 and 0.7 s for a heavy one. They give the speed of the second row
+for 8% more bytes than the first. The second row sent so much that the promise checker took it for sending samples twice.
+
+The last request is made 40 ms early and waits at the holder, and the batch that closes a window skips the heartbeat's queue. What remains above 0.3 s is mostly
+the gateway's own 100 ms batch.
+
+## Order
+
+A job's rank is the end of its window plus four times its picture's time on the link. Among lone alerts that is earliest deadline first, so one's first
+30 s never delays another's last second. A whole farm ranks 16 minutes later, so every lone alert overtakes it, and after that none does: nothing starves.
+Pure shortest-first was not tried, since a flapper would starve everything larger.
+
+The last two seconds of a picture that is on time go in the transport's Tail class, with repair packets. The rest is Bulk.
+The leader keeps a second of the link's time ready. That costs nothing, because the transport chooses packet by packet.
+
+## What went wrong
+
+- **Snapshot work delayed a storm's own alerts.** The first alerts made a cut, and the edges spent 2.7 CPU-seconds encoding while the later ones were still being committed.
+  With ten edges on eight cores, the slowest alert took 0.58 to 0.83 s. A heavy cut now waits until it has stopped growing for 0.6 s, and the slowest takes 0.06 to 0.09 s.
+- **Redialling every 100 ms** would have cost gigabytes a day at a farm whose certificate had expired. Refusals now back off to 20 s.
+
+## Known weakness
+
+A fault that fires a default-scope rule on every turbine makes 90 light pictures, not one heavy one. They all rank before a lone alert that comes a little later,
+which then waits for most of a minute. Ranking by the snapshot's total for each rule would fix that, and has not been tried.
