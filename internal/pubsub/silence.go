@@ -107,9 +107,10 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 		patience = firstPatience
 	}
 	// A source that stops in the middle of a replay is most likely moving to another edge.
-	// Batches that were only slow to reach this edge are no replay: others have later ones.
+	// Batches that were only slow to reach this edge are no replay: others have later ones,
+	// or this edge read them on waking from a pause, before it became a holder again.
 	late := sample.At(h.arrived.Add(-endedAfter - h.rhythm))
-	replaying := h.through > 0 && h.through < late && n.head(shard, h) < late
+	replaying := h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
 	if replaying {
 		patience = mostLag
 	}
