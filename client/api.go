@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/chans"
 )
 
 // APIOptions says where an API is, and who is calling it.
@@ -204,7 +205,7 @@ const apiPatience = 4 * time.Second
 var errAPISilent = errors.New("the machine has gone silent")
 
 func (a *API) watchPulse(ctx context.Context, at int, fail context.CancelCauseFunc) {
-	for apiSleep(ctx, time.Second) {
+	for chans.Sleep(ctx, time.Second) {
 		if _, err := a.status(ctx, at, "/healthz"); err != nil && ctx.Err() == nil {
 			fail(errAPISilent)
 			return
@@ -235,21 +236,12 @@ func (a *API) WaitReady(ctx context.Context) error {
 			if status, _ := a.status(ctx, at, "/readyz"); status == http.StatusOK {
 				break
 			}
-			if !apiSleep(ctx, 50*time.Millisecond) {
+			if !chans.Sleep(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("%s is not ready: %w", address, context.Cause(ctx))
 			}
 		}
 	}
 	return nil
-}
-
-func apiSleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 type apiBody struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/chans"
 )
 
 // Watch calls handle with each batch of the live feed, heartbeats included, until
@@ -40,7 +41,7 @@ func (a *API) Watch(ctx context.Context, filter AlertFilter, handle func(api.Bat
 			if err := handle(api.Batch{Now: api.At(time.Now()), Problem: err.Error()}); err != nil {
 				return err
 			}
-			apiSleep(ctx, 250*time.Millisecond)
+			chans.Sleep(ctx, 250*time.Millisecond)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/ingest/protocol"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -50,15 +51,6 @@ func newEdgeLink(options PublishOptions) *edgeLink {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // first makes the first connection, and learns the catalogue and the farm's time.
 func (l *edgeLink) first(ctx context.Context) (*edgeConn, error) {
 	for wait, warned := watchEvery, false; ; wait = min(2*wait, maxRetry) {
@@ -75,7 +67,7 @@ func (l *edgeLink) first(ctx context.Context) (*edgeConn, error) {
 			warned = true
 			l.Log.Warn("no edge machine takes data yet", "error", err)
 		}
-		if !sleep(ctx, wait) {
+		if !chans.Sleep(ctx, wait) {
 			return nil, errors.Join(ctx.Err(), err)
 		}
 	}
@@ -134,7 +126,7 @@ func (l *edgeLink) run(ctx context.Context, e *edgeConn) {
 			wait = 0
 		}
 		for e == nil {
-			if !sleep(ctx, wait) {
+			if !chans.Sleep(ctx, wait) {
 				return
 			}
 			wait = min(max(2*wait, watchEvery/2), maxRetry)

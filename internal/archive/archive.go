@@ -23,6 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/ledger"
 	"github.com/windsnap/windsnap/internal/report"
@@ -224,7 +225,7 @@ func (a *Archive) Barrier(ctx context.Context) error {
 		if err := a.group.Barrier(ctx); err != nil || a.Ready() {
 			return err
 		}
-		if !pause(ctx, retryAfter/10) {
+		if !chans.Sleep(ctx, retryAfter/10) {
 			return ctx.Err()
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/windsnap/windsnap/internal/chans"
 )
 
 const (
@@ -38,10 +40,7 @@ type caretaker struct {
 }
 
 func (a *Archive) rouse() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
+	chans.Signal(a.wake)
 }
 
 func (a *Archive) suspect(id packID) {
@@ -81,7 +80,7 @@ func (a *Archive) takeCare() {
 		if c.untidy {
 			c.tidy()
 		}
-		pause(a.ctx, retryAfter/10)
+		chans.Sleep(a.ctx, retryAfter/10)
 	}
 }
 

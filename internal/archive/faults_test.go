@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 )
@@ -85,7 +86,7 @@ func (w *writer) check(ctx context.Context, a *Archive) error {
 }
 
 func (w *writer) run(ctx context.Context) {
-	for pause(ctx, time.Duration(rand.IntN(300))*time.Millisecond) {
+	for chans.Sleep(ctx, time.Duration(rand.IntN(300))*time.Millisecond) {
 		if a := w.c.nodes[rand.IntN(len(w.c.nodes))].live.Load(); a != nil {
 			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 			if w.step(ctx, a); rand.IntN(8) == 0 {

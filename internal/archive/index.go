@@ -222,12 +222,3 @@ func adoptDraft(disk vfs.FS, parent string) error {
 	}
 	return disk.RemoveAll(spent)
 }
-
-// pause reports false once ctx has ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

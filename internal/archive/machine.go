@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 )
 
@@ -32,7 +33,7 @@ func (a *Archive) persist(step func() error) {
 		if a.note(cannotApply, err); err == nil {
 			return
 		}
-		pause(a.ctx, retryAfter)
+		chans.Sleep(a.ctx, retryAfter)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/ledger"
 	"github.com/windsnap/windsnap/internal/mesh"
@@ -38,13 +39,6 @@ func newControl() control {
 	return control{wake: make(chan struct{}, 1), sweep: make(chan struct{}, 1), flush: make(chan struct{}, 1)}
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // changed hands the ledger's changes to the loops that act on them.
 func (e *Edge) changed(c farm.Changes) {
 	if c.Routing {
@@ -55,10 +49,10 @@ func (e *Edge) changed(c farm.Changes) {
 	}
 	if c.Cuts {
 		e.cuts.Store(true)
-		signal(e.sweep)
+		chans.Signal(e.sweep)
 	}
 	if c.Routing || c.Sealing || c.Cuts {
-		signal(e.wake)
+		chans.Signal(e.wake)
 	}
 	if c.Cuts || len(c.Alerts) > 0 {
 		e.uplink.Changed()

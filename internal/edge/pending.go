@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
@@ -37,7 +38,7 @@ func (r *replica) showPending(alerts []task.Shown) {
 		if id := shown.Alert.ID(); r.pending[id] == nil && r.State.Alerts[id] == nil {
 			r.pending[id] = &pending{Alert: web.Alert{Alert: shown.Alert}, event: shown.Event}
 			r.feed.Publish(nil, r.pending[id].Alert)
-			signal(r.pendingChanged)
+			chans.Signal(r.pendingChanged)
 		}
 	}
 }

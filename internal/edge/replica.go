@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -85,7 +86,7 @@ func (r *replica) announce(change farm.AlertChange) {
 		if pending, ok := r.pending[id]; ok {
 			before = &pending.Alert
 			delete(r.pending, id)
-			signal(r.pendingChanged)
+			chans.Signal(r.pendingChanged)
 		}
 	}
 	if r.current.Load() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -49,7 +50,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		last = next
 		e.node.SetRetention(&next)
 		e.store.Sweep(&next)
-		signal(e.flush)
+		chans.Signal(e.flush)
 		time.Sleep(sweepPause)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/trust"
 )
@@ -79,7 +80,7 @@ func (k Keeper) learn(list []trust.Revocation) {
 // remember saves the group for Recall, once it has more than this machine.
 func (k Keeper) remember(ctx context.Context) {
 	var saved map[string]string
-	for pause := followEvery; wait(ctx, pause); {
+	for pause := followEvery; chans.Sleep(ctx, pause); {
 		if members := k.Members(); len(members) > 1 && !maps.Equal(members, saved) {
 			if err := saveFellows(k.Data, members); err != nil {
 				k.Log.Error("could not save the list of fellow machines", "error", err)
@@ -94,7 +95,7 @@ func (k Keeper) remember(ctx context.Context) {
 // ask fetches revocations past the farm's leader. They also come with the rules, but only
 // the leader has the link, and headquarters tells a revoked leader nothing.
 func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Revocation) {
-	for asked := time.Now(); wait(ctx, checkEvery); {
+	for asked := time.Now(); chans.Sleep(ctx, checkEvery); {
 		look, cancel := context.WithTimeout(ctx, checkEvery/2)
 		up := k.LinkUp(look)
 		if cancel(); up && time.Since(asked) < askEvery {
@@ -111,7 +112,7 @@ func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Rev
 }
 
 func (k Keeper) renew(ctx context.Context, client *Client) {
-	for pause := time.Second; wait(ctx, pause); pause = min(2*pause, askEvery) {
+	for pause := time.Second; chans.Sleep(ctx, pause); pause = min(2*pause, askEvery) {
 		ends := k.Creds.Certificate().Leaf.NotAfter
 		if time.Until(ends) > renewWithin {
 			continue
@@ -129,14 +130,5 @@ func (k Keeper) renew(ctx context.Context, client *Client) {
 		} else if ctx.Err() == nil {
 			k.Log.Warn("could not renew this machine's certificate", "ends", ends, "error", err)
 		}
-	}
-}
-
-func wait(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

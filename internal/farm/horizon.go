@@ -86,8 +86,6 @@ func addLowest(parts []plan.Part, part plan.Part) []plan.Part {
 	return append(parts, part)
 }
 
-func savesOtherFarms(r plan.Related) bool { return r.From == plan.Farms }
-
 func (s *State) holdForOtherFarms(now sample.Time, held Since) {
 	cat := s.Catalog()
 	if cat == nil {
@@ -96,7 +94,7 @@ func (s *State) holdForOtherFarms(now sample.Time, held Since) {
 	for i := range s.Config.Rules {
 		rule := &s.Config.Rules[i]
 		through := s.RemoteWaivers[rule.ID]
-		if rule.Trial || now-through < slack || !slices.ContainsFunc(rule.Plan.Related, savesOtherFarms) {
+		if rule.Trial || now-through < slack || !rule.Plan.SavesOtherFarms() {
 			continue
 		}
 		origin := slices.IndexFunc(cat.Farms, func(f catalog.Farm) bool {
@@ -141,7 +139,7 @@ func (s *State) Waivers(now sample.Time) map[int]sample.Time {
 		}
 	}
 	for id, w := range s.Watches {
-		if rule := s.Rules[id]; slices.ContainsFunc(rule.Plan.Related, savesOtherFarms) {
+		if rule := s.Rules[id]; rule.Plan.SavesOtherFarms() {
 			lower(rule.ID, now)
 			for _, waiver := range w.Waivers {
 				if waiver.Through < w.Span.To && !waiver.dead(now) {

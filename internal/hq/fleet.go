@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/report"
@@ -28,11 +29,11 @@ type machineRecord struct {
 func (h *HQ) heartbeat() {
 	record := machineRecord{Started: sample.Now()}
 	for !h.archive.Ready() || h.noticeRestore() != nil {
-		if !sleep(h.ctx, watchEvery) {
+		if !chans.Sleep(h.ctx, watchEvery) {
 			return
 		}
 	}
-	for pause := time.Duration(0); sleep(h.ctx, pause); {
+	for pause := time.Duration(0); chans.Sleep(h.ctx, pause); {
 		if pause = watchEvery; !h.archive.Ready() {
 			continue
 		}

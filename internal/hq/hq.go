@@ -180,23 +180,3 @@ func (h *HQ) update(ctx context.Context, build func(*archive.Batch) error) error
 		}
 	}
 }
-
-// sleep waits for a time, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// signal wakes whoever waits on a channel with room for one, without blocking.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
@@ -40,7 +41,7 @@ func (h *HQ) Ready() error {
 func (h *HQ) watch() {
 	var resign func()
 	led := time.Now()
-	for ok := true; ok; ok = sleep(h.ctx, watchEvery) {
+	for ok := true; ok; ok = chans.Sleep(h.ctx, watchEvery) {
 		leader := h.archive.Leader()
 		if leader != "" {
 			led = time.Now()
@@ -79,7 +80,7 @@ func (h *HQ) lead() (resign func()) {
 }
 
 func (h *HQ) judgeWhileLeading(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, watchEvery) {
+	for ok := true; ok; ok = chans.Sleep(ctx, watchEvery) {
 		j := judge.New(ctx, judge.Config{
 			Archive: h.archive, Scope: h.scope, Explain: h.explain, CPU: h.cpu, Cores: workCores(), Log: h.log,
 			Saving: func(b *archive.Batch, rows []*index.Row) { hook.QueueSaved(b, h.Policy(), rows) },

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/web"
@@ -115,11 +116,11 @@ func (h *HQ) applied(a archive.Applied) {
 	h.announce(changes)
 	if touched[index.ConfigVersion] || touched[index.Shelves] || touched[index.Cuts] {
 		for _, s := range h.allSessions() {
-			signal(s.wake)
+			chans.Signal(s.wake)
 		}
 	}
 	if touched[index.HookEvents] {
-		signal(h.hookEvents)
+		chans.Signal(h.hookEvents)
 	}
 	if len(a.Batch.Note) > 0 {
 		h.noted(a.Batch.Note)
@@ -193,7 +194,7 @@ func (h *HQ) announce(changes []index.Change) {
 		if len(after.Actions) > 0 {
 			if s := h.session(farm); s != nil {
 				s.actionsChanged.Store(true)
-				signal(s.wake)
+				chans.Signal(s.wake)
 			}
 		}
 	}

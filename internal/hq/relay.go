@@ -28,8 +28,6 @@ type relayState struct {
 	config  int // The version that origins was made for.
 }
 
-func savesOtherFarms(r plan.Related) bool { return r.From == plan.Farms }
-
 // addCuts adds to the batch that stores new alerts what they ask of other farms. A
 // waiver covers only acknowledged alerts, so it can never be stored before their cuts.
 func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
@@ -46,7 +44,7 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(rule.Plan.Related, savesOtherFarms) {
+		if !rule.Plan.SavesOtherFarms() {
 			continue
 		}
 		id := cmp.Or(row.Alert.Snapshot, row.Alert.ID().String())
@@ -135,7 +133,7 @@ func origins(config *report.Config, farm int) map[int][]int {
 	out := map[int][]int{}
 	for i := range config.Rules {
 		rule := &config.Rules[i]
-		if !slices.ContainsFunc(rule.Plan.Related, func(r plan.Related) bool { return savesOtherFarms(r) && slices.Contains(r.Farms, farm) }) {
+		if !slices.ContainsFunc(rule.Plan.Related, func(r plan.Related) bool { return r.From == plan.Farms && slices.Contains(r.Farms, farm) }) {
 			continue
 		}
 		out[rule.ID] = nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/report"
@@ -29,7 +30,7 @@ const (
 
 // tidy deletes what has expired, for as long as ctx lasts.
 func (h *HQ) tidy(ctx context.Context) {
-	for pause := time.Minute; sleep(ctx, pause); pause = tidyEvery {
+	for pause := time.Minute; chans.Sleep(ctx, pause); pause = tidyEvery {
 		now := sample.Now()
 		err := h.expireShelves(ctx, now)
 		if days := h.Policy().RetentionDays; days > 0 && sample.Time(days) < now/day {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -136,7 +137,7 @@ func (s *session) receive() error {
 		s.work.Go(func() {
 			err := s.handle(data)
 			if budget.Release(cost); errors.Is(err, archive.ErrFull) {
-				sleep(s.ctx, fullPatience)
+				chans.Sleep(s.ctx, fullPatience)
 			}
 			if err != nil {
 				s.end(err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -171,7 +172,7 @@ func (s *session) greeted(hello *report.Hello) error {
 	if t.statusAt == 0 && t.record.Config != hello.Config {
 		t.record.Config, t.storedAt = hello.Config, 0
 	}
-	signal(s.wake)
+	chans.Signal(s.wake)
 	return nil
 }
 

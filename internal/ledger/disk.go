@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/durable"
 )
 
@@ -100,7 +101,7 @@ func (g *Group) runDisk() {
 		err := file.write(w)
 		g.wrote(w, err)
 		if err != nil {
-			sleep(g.ctx, time.Second)
+			chans.Sleep(g.ctx, time.Second)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
@@ -163,7 +164,7 @@ func (c *cluster) loseDisk(n *node, old *memdisk.Disk, rng *rand.Rand) {
 // use commits, proposes and reads. After a barrier, a member must have all that any had before.
 func (n *node) use(ctx context.Context, client int) {
 	c := n.c
-	for i := 0; sleep(ctx, time.Duration(rand.IntN(150))*time.Millisecond); i++ {
+	for i := 0; chans.Sleep(ctx, time.Duration(rand.IntN(150))*time.Millisecond); i++ {
 		c.mu.Lock()
 		g, machine, before := n.group, n.list, len(c.history)
 		c.mu.Unlock()

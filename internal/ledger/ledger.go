@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/wire"
 )
@@ -276,25 +277,13 @@ type bell chan struct{}
 func newBell() bell { return make(bell, 1) }
 
 func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
+	chans.Signal(b)
 }
 
 // wait reports false once ctx has ended.
 func (b bell) wait(ctx context.Context) bool {
 	select {
 	case <-b:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// sleep reports false once ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/wire"
 )
@@ -165,7 +166,7 @@ func (g *Group) runLink(ctx context.Context, l *link) {
 		g.lost(l.queue...)
 		l.connected, l.queue, l.bytes = false, nil, 0
 		g.mu.Unlock()
-		if !sleep(ctx, redialAfter) {
+		if !chans.Sleep(ctx, redialAfter) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 )
 
@@ -147,7 +148,7 @@ func (g *Group) install(snap *pb.Snapshot) error {
 
 func (g *Group) runMachine() {
 	for g.work.wake.wait(g.ctx) {
-		for g.drain() != nil && sleep(g.ctx, time.Second) {
+		for g.drain() != nil && chans.Sleep(g.ctx, time.Second) {
 		}
 	}
 }

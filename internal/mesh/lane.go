@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/wire"
@@ -55,7 +56,7 @@ func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 		l.mesh.log.Warn("an edge takes messages too slowly; they will be sent again", "edge", l.peer.name)
 		l.drop(nil)
 	case pace == Now || size > flushAbove:
-		signal(l.wake)
+		chans.Signal(l.wake)
 	case pace == Soon:
 		l.soon.Store(true)
 		if !l.mesh.stepping.Swap(true) {
@@ -77,7 +78,7 @@ func appendMessage(frame []byte, kind Kind, write func([]byte) []byte) []byte {
 // flush sends what waits, or a heartbeat if nothing has gone since the last beat.
 func (l *lane) flush() {
 	if !l.wrote.Swap(false) || l.size.Load() > 0 {
-		signal(l.wake)
+		chans.Signal(l.wake)
 	}
 }
 
@@ -97,7 +98,7 @@ func (l *lane) drop(only net.Conn) {
 		_ = conn.SetDeadline(time.Now()) // Its own goroutine closes it, which can take a while.
 	}
 	l.peer.failCalls()
-	signal(l.wake)
+	chans.Signal(l.wake)
 }
 
 // take swaps the queue for an empty buffer. It reports false if conn has been dropped.
@@ -163,7 +164,7 @@ func (l *lane) write(ctx context.Context, conn net.Conn) {
 		l.drop(conn)
 	})
 	frame := appendMessage(nil, kindStatus, l.mesh.appendStatus)
-	signal(l.wake)
+	chans.Signal(l.wake)
 	for {
 		if len(frame) == 0 {
 			frame = append(frame, make([]byte, frameHeader)...)

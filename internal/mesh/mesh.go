@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/wire"
@@ -106,7 +107,7 @@ func New(self string, boot uint64, net wire.Network, log *slog.Logger) *Mesh {
 		m.stepping.Store(false)
 		for _, p := range *m.peers.Load() {
 			if p.lanes[0].soon.Swap(false) {
-				signal(p.lanes[0].wake)
+				chans.Signal(p.lanes[0].wake)
 			}
 		}
 	})
@@ -233,16 +234,9 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 	m.status.Deaf = deaf
 	if changed {
 		m.steady = time.Now()
-		signal(m.changed)
+		chans.Signal(m.changed)
 	}
 	return m.status
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 func (p *peer) reset() {

@@ -219,3 +219,8 @@ func (p *Plan) withOwnComponent(cat *catalog.Catalog, key Key, kinds []sample.Ki
 	}
 	return out
 }
+
+// SavesOtherFarms reports whether an alert's snapshot reaches beyond its own farm.
+func (p *Plan) SavesOtherFarms() bool {
+	return slices.ContainsFunc(p.Related, func(r Related) bool { return r.From == Farms })
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/mesh"
@@ -84,7 +85,7 @@ func (n *Node) SetRouting(r *Routing) {
 	}
 	n.mu.Unlock()
 	n.resendAll()
-	signal(n.mend)
+	chans.Signal(n.mend)
 }
 
 // receiveEntry takes one batch's parts for some shards. It stores them even if the

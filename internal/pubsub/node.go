@@ -123,10 +123,3 @@ func (n *Node) Run(ctx context.Context) {
 		}
 	}
 }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
@@ -87,16 +88,9 @@ func NewProposer(opts ProposerOptions) (*Proposer, error) {
 		return nil, fmt.Errorf("load %s: %w", pendingFile, err)
 	}
 	p.shown = len(p.events)
-	signal(p.wake)
-	signal(p.watch)
+	chans.Signal(p.wake)
+	chans.Signal(p.watch)
 	return p, nil
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // fence drops what tasks found under an earlier standing, unless it has been shown.
@@ -113,8 +107,8 @@ func (p *Proposer) addEvents(events []pending) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.events = append(p.events, events...)
-	signal(p.wake)
-	signal(p.watch)
+	chans.Signal(p.wake)
+	chans.Signal(p.watch)
 }
 
 func (p *Proposer) addSeals(seals []farm.Seals) {
@@ -126,7 +120,7 @@ func (p *Proposer) addSeals(seals []farm.Seals) {
 	for _, s := range seals {
 		p.seals[s.Alert] = s
 	}
-	signal(p.wake)
+	chans.Signal(p.wake)
 }
 
 func (p *Proposer) addWaivers(waivers []farm.Waiver) {
@@ -134,7 +128,7 @@ func (p *Proposer) addWaivers(waivers []farm.Waiver) {
 	defer p.mu.Unlock()
 	for _, w := range waivers {
 		p.waivers[slot{w.Watch, w.Turbine}] = w
-		signal(p.wake)
+		chans.Signal(p.wake)
 	}
 }
 
@@ -187,11 +181,11 @@ func (p *Proposer) propose(ctx context.Context) {
 	}
 	if shown > 0 {
 		p.changes++
-		signal(p.watch)
+		chans.Signal(p.watch)
 	}
 	p.events, p.shown = slices.Delete(p.events, 0, count), p.shown-shown
 	if len(p.events) > 0 {
-		signal(p.wake)
+		chans.Signal(p.wake)
 	}
 }
 

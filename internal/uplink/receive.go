@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -39,10 +40,10 @@ func (s *session) take(down *report.Down) {
 	defer s.mu.Unlock()
 	if down.Welcome != nil && s.scheduler == nil {
 		s.scheduler, s.newCuts = newScheduler(down.Welcome.Have, s.Farm.Rate), true
-		signal(s.pump)
+		chans.Signal(s.pump)
 	}
 	if len(s.unsaved) >= maxUnsaved {
-		signal(s.pump)
+		chans.Signal(s.pump)
 	}
 	learnt := &s.learnt
 	for _, n := range down.Saved {
@@ -63,7 +64,7 @@ func (s *session) take(down *report.Down) {
 	learnt.Actions = append(learnt.Actions, down.Actions...)
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
 	if !reflect.ValueOf(*learnt).IsZero() {
-		signal(s.learn)
+		chans.Signal(s.learn)
 	}
 }
 

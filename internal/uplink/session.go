@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/cut"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/plan"
@@ -143,7 +144,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		signal(s.pump)
+		chans.Signal(s.pump)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -215,11 +216,11 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	defer s.mu.Unlock()
 	if err != nil {
 		s.scheduler.failed(p, sample.Now())
-		signal(s.pump)
+		chans.Signal(s.pump)
 		return nil
 	}
 	if len(s.scheduler.pulls) == maxPulls/2 || len(s.scheduler.pulls) == 1 {
-		signal(s.pump)
+		chans.Signal(s.pump)
 	}
 	if !s.scheduler.pulled(p, &piece, sample.Now()) {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -79,7 +80,7 @@ func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) e
 		s.scheduler.forget(stillWanted)
 	}
 	if s.learnt.Settled = s.scheduler.settle(now, unsealed); len(s.learnt.Settled) > 0 {
-		signal(s.learn)
+		chans.Signal(s.learn)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -63,14 +64,7 @@ type Uplink struct {
 func New(opts Options) *Uplink { return &Uplink{Options: opts, changed: make(chan struct{}, 1)} }
 
 // Changed tells the uplink that the ledger's alerts, cuts or shelves have changed.
-func (u *Uplink) Changed() { signal(u.changed) }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (u *Uplink) Changed() { chans.Signal(u.changed) }
 
 // Run keeps a connection whenever this edge leads, until ctx ends.
 func (u *Uplink) Run(ctx context.Context) {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/report"
@@ -125,10 +126,7 @@ func (j *Judge) post(size int, f func()) {
 		return
 	}
 	j.inbox = append(j.inbox, f)
-	select {
-	case j.wake <- struct{}{}:
-	default:
-	}
+	chans.Signal(j.wake)
 }
 
 // Run judges until the context ends or the judge fails, and returns why.

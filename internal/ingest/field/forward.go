@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/ingest"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -50,18 +51,9 @@ func (in *Inputs) write(ctx context.Context, m *message) (verdicts []verdict, er
 		if err == nil {
 			return verdicts, nil
 		}
-		if !pause(ctx) {
+		if !chans.Sleep(ctx, retryEvery) {
 			return nil, err
 		}
-	}
-}
-
-func pause(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryEvery):
-		return true
 	}
 }
 
@@ -72,7 +64,7 @@ func (in *Inputs) forward(ctx context.Context, name, addr string, m *message) ([
 	turbine := m.turbine // The message may be reused while this still runs.
 	defer time.AfterFunc(retryEvery, func() {
 		defer cancel()
-		for now, _ := in.Sink.Home(turbine); now == name && pause(ctx); {
+		for now, _ := in.Sink.Home(turbine); now == name && chans.Sleep(ctx, retryEvery); {
 			now, _ = in.Sink.Home(turbine)
 		}
 	}).Stop()

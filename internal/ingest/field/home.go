@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/ingest"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -92,10 +93,7 @@ func (h *home) run(ctx context.Context) error {
 	progress := make(chan struct{}, 1)
 	session, position, err := h.Sink.Open(ctx, h.source(h.turbine), func(n int) {
 		h.acked.Store(int64(n))
-		select {
-		case progress <- struct{}{}:
-		default:
-		}
+		chans.Signal(progress)
 	})
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/chans"
 )
 
 const (
@@ -88,10 +90,7 @@ func (s *Shaper) stats() Counts {
 }
 
 func (s *Shaper) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	chans.Signal(s.wake)
 }
 
 // airtime is how long the head of the queue takes on the line.
