@@ -58,6 +58,7 @@ type Want struct {
 	// Weight is the number of samples in the smallest picture that needs the part.
 	// It decides the part's place in the upload queue.
 	Weight int64
+	Rule   int // That first wanted it; zero for another farm's.
 }
 
 // Heavy is the weight from which a picture takes seconds of the link.

@@ -18,7 +18,7 @@ type Settled struct {
 }
 
 // want adds one picture's parts to a cut.
-func (a *applier) want(id string, parts []plan.Part) {
+func (a *applier) want(id string, rule int, parts []plan.Part) {
 	c := a.Cuts[id]
 	if c == nil {
 		c = &cut.Cut{ID: id}
@@ -28,7 +28,7 @@ func (a *applier) want(id string, parts []plan.Part) {
 	}
 	weight := cut.Weigh(a.Catalog(), parts)
 	for _, part := range parts {
-		c.Wants = cut.AddWant(c.Wants, cut.Want{Part: part, Weight: weight})
+		c.Wants = cut.AddWant(c.Wants, cut.Want{Part: part, Weight: weight, Rule: rule})
 	}
 	a.Cuts[id], a.Changes.Cuts = c, true
 }
@@ -59,7 +59,7 @@ func (a *applier) relay(r *report.Relay) {
 	relayed := map[string]int{}
 	for _, c := range r.Cuts {
 		if rev, ok := a.Relayed[c.ID]; !ok || rev != c.Rev {
-			a.want(c.ID, c.Parts)
+			a.want(c.ID, 0, c.Parts)
 		}
 		relayed[c.ID] = c.Rev
 	}

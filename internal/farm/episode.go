@@ -128,7 +128,7 @@ func (a *applier) raise(w *Watch, e *Event) (id report.AlertID, isNew bool) {
 		a.Unsealed[id], a.Changes.Sealing = true, true
 	}
 	parts := rule.Plan.Scope(cat, a.Farm, e.Key, plan.Window(e.Time), w.DataFrom)
-	a.want(alert.Snapshot, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
+	a.want(alert.Snapshot, rule.ID, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
 	return id, true
 }
 

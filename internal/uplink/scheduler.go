@@ -119,19 +119,41 @@ func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.
 	for _, c := range cuts {
 		sh := old[c.ID]
 		if sh == nil || sh.Rev != c.Rev {
-			sh = &shipment{Cut: c}
-			for _, want := range c.Wants {
-				j := &job{Want: want, groups: groups(&want.Part), rank: int64(want.Span.To) + want.Weight*rankPerSample}
-				if want.Weight >= cut.Heavy && want.Span.To-now > plan.After/2 {
-					j.wakeAt = now + stormPause
-				}
-				sh.jobs = append(sh.jobs, j)
-			}
+			sh = &shipment{Cut: c, jobs: s.jobsOf(c, now, groups)}
 		}
 		s.cuts[c.ID], s.jobs = sh, append(s.jobs, sh.jobs...)
 	}
 	// Of one picture's parts, the causes come first in the cut and stay first.
 	slices.SortStableFunc(s.jobs, func(a, b *job) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+// jobsOf weighs each want by all that its rule wants in the cut, if that is more than its
+// own picture. A rule that fires on every turbine then doesn't hold up a lone alert.
+func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) []sample.Group) []*job {
+	type ruleGroup struct {
+		rule  int
+		group sample.Group
+	}
+	jobs, counted, crowd := make([]*job, len(c.Wants)), map[ruleGroup]bool{}, map[int]float64{}
+	for i, want := range c.Wants {
+		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
+		for _, g := range jobs[i].groups {
+			if key := (ruleGroup{want.Rule, g}); !counted[key] {
+				counted[key] = true
+				crowd[want.Rule] += s.rate(g) * want.Span.Len().Seconds()
+			}
+		}
+	}
+	for _, j := range jobs {
+		if crowd[j.Rule] >= cut.Heavy {
+			j.Weight = max(j.Weight, int64(crowd[j.Rule]))
+		}
+		j.rank = int64(j.Span.To) + j.Weight*rankPerSample
+		if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 {
+			j.wakeAt = now + stormPause
+		}
+	}
+	return jobs
 }
 
 // stops returns how far the job can ship at now, and when it can next ship further.

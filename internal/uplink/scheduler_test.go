@@ -87,6 +87,17 @@ func TestShortPictureGoesFirst(t *testing.T) {
 	}
 }
 
+func TestLoneAlertOvertakesARuleThatFiredEverywhere(t *testing.T) {
+	flood := &cut.Cut{ID: "flood", Rev: 1}
+	for turbine := 10; turbine < 1000; turbine++ {
+		flood.Wants = append(flood.Wants, cutOf("", turbine, 0, 6000).Wants...)
+	}
+	d := drive(sample.Minute, nil, flood, cutOf("single", 2, 5*second, 6000))
+	if pulls, _ := d.next(d.now, 1, func(transport.Class, int64) int { return 0 }); len(pulls) != 1 || pulls[0].group.Turbine != 2 {
+		t.Errorf("with room for one piece, the pulls are %+v", pulls)
+	}
+}
+
 func TestOpenGapStarvesNoOtherCut(t *testing.T) {
 	d := drive(0, nil, cutOf("a", 1, 0, 1), cutOf("b", 1, 20*second+123*sample.Millisecond, 1))
 	d.run(2*sample.Minute, report.Gap{Span: sample.Span{From: t0, To: sample.Forever}, Reason: report.SourceSilent, Open: true})
