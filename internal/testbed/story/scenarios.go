@@ -22,6 +22,8 @@ var stories = map[string]func(*teller){
 	"ingest-one-rule":     func(t *teller) { ingest(t, hotGearbox()) },
 	"fleet":               loaded(fleet),
 	"fleet-faults":        loaded(fleetFaults),
+	"mid-upload":          loaded(midUpload),
+	"whole-farm-lossy":    loaded(wholeFarmLossy),
 	"soak":                loaded(soak),
 }
 
@@ -47,6 +49,23 @@ func single(t *teller) { t.singles(size(t, 200, 10), size(t, 240*second, 15*seco
 func busy(t *teller) {
 	single(t)
 	t.storm(WholeFarm, 1, 0)
+}
+
+// midUpload has the alerts of single while each kind of machine dies in turn. Some
+// picture's window ends in almost every second.
+func midUpload(t *teller) {
+	single(t)
+	t.HQ = 3
+	gap := size(t, 35*second, 12*second)
+	for i, f := range []Fault{{Farm: 1, Machine: 1 + t.dice(drawFaults).IntN(t.Edges)}, {Farm: 1, Machine: Leader}, {Machine: 1}, {Machine: 2}, {Machine: 3}} {
+		f.Type, f.At, f.For = Kill, sample.Time(i+1)*gap, gap/2
+		t.Faults = append(t.Faults, f)
+	}
+}
+
+func wholeFarmLossy(t *teller) {
+	t.storm(WholeFarm, 1, t.onset())
+	t.Faults = []Fault{{Type: LinkLoss, Farm: 1, Value: 2}}
 }
 
 func everySensor() trouble {
