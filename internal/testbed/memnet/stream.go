@@ -86,7 +86,11 @@ func (c *conn) Write(p []byte) (done int, err error) {
 				return done, err
 			}
 		default:
-			part := p[done:min(len(p), done+window/4)]
+			size := window / 4
+			if l := c.out.lane; l != nil && l.Bits > 0 { // On a slow path, a large write trickles in.
+				size = min(size, max(1500, int(l.Bits/8/100)))
+			}
+			part := p[done:min(len(p), done+size)]
 			c.send(bytes.Clone(part))
 			done += len(part)
 		}
