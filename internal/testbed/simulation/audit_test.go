@@ -190,9 +190,6 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 			}
 		}
 	}
-	if r.gatewayBits > 0 {
-		turbine = 0 // They wait behind one another's replays.
-	}
 	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
 }

@@ -124,30 +124,36 @@ func (r *run) startGateways() {
 		r.dataFrom -= minute
 	}
 	for _, g := range r.groups[1:] {
-		addr := fmt.Sprint("gateways of farm ", g.farm)
-		host := r.net.Host(addr, trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"})
-		publish := client.PublishOptions{Log: r.log.of(fmt.Sprint("gateways-", g.farm)), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			return host.Dial(ctx, addr, ingestService, anyone)
-		}}
-		for _, m := range g.machines {
-			publish.Edges = append(publish.Edges, m.addr())
-			r.at(0, func() {
-				r.net.Set(addr, m.addr(), memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
-			})
+		for turbine := 1; turbine <= r.turbines; turbine++ {
+			r.startGateway(g, turbine)
 		}
-		for _, f := range r.faults { // An operator lists a new machine on the gateways first.
-			if f.kind == addEdge && f.farm == g.farm {
-				publish.Edges = append(publish.Edges, ipOf(g.farm, len(publish.Edges)+1)+port)
-			}
-		}
-		gateways, err := sim.NewGateways(sim.Options{Model: r.model, Farm: g.farm, Start: r.dataFrom, Publish: publish})
-		r.check(err)
-		r.work.Go(func() {
-			if err := gateways.Run(r.ctx); err != nil {
-				r.Error(err)
-			}
+	}
+}
+
+func (r *run) startGateway(g *group, turbine int) {
+	addr := fmt.Sprintf("gateway %d of farm %d", turbine, g.farm)
+	host := r.net.Host(addr, trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"})
+	publish := client.PublishOptions{Log: r.log.of(fmt.Sprint("gateways-", g.farm)), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		return host.Dial(ctx, addr, ingestService, anyone)
+	}}
+	for _, m := range g.machines {
+		publish.Edges = append(publish.Edges, m.addr())
+		r.at(0, func() {
+			r.net.Set(addr, m.addr(), memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
 		})
 	}
+	for _, f := range r.faults { // An operator lists a new machine on the gateways first.
+		if f.kind == addEdge && f.farm == g.farm {
+			publish.Edges = append(publish.Edges, ipOf(g.farm, len(publish.Edges)+1)+port)
+		}
+	}
+	gateways, err := sim.NewGateways(sim.Options{Model: r.model, Farm: g.farm, Turbines: []int{turbine}, Start: r.dataFrom, Publish: publish})
+	r.check(err)
+	r.work.Go(func() {
+		if err := gateways.Run(r.ctx); err != nil {
+			r.Error(err)
+		}
+	})
 }
 
 // at adds a step. Steps run in order, and one that waits delays the next.

@@ -31,7 +31,7 @@ type script struct {
 	fresh bool
 	// jitter is the most that a message between neighbours is late, and sync the time that a healthy disk takes.
 	jitter, sync time.Duration
-	// gatewayBits, if set, limits what gateways send to one edge from the origin on, so that replays take time.
+	// gatewayBits, if set, limits what a gateway sends to one edge from the origin on, so that replays take time.
 	gatewayBits float64
 	rules       []rule
 	events      []sim.Event

@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+func TestSilenceThatBeginsInAFailover(t *testing.T) {
+	for machine := 1; machine <= 3; machine++ {
+		t.Run(fmt.Sprint(machine), func(t *testing.T) {
+			s := small(silent)
+			s.add(fault{kind: pause, at: 10 * second, length: 7 * second, farm: 1, machine: machine})
+			s.events = []sim.Event{{Type: sim.Silence, Farm: 1, At: 11*second + 200*milli, For: 25 * second}}
+			play(t, s, nil, func(r *run) {
+				for _, a := range r.alerts {
+					if late := sample.Time(a.Raised - a.Time); late > 3*second {
+						r.Errorf("%s was raised after %.1f s", r.describe(a), late.Seconds())
+					}
+				}
+				if len(r.alerts) != s.turbines {
+					r.Errorf("%d alerts", len(r.alerts))
+				}
+			})
+		})
+	}
+}
+
+func TestSlowReplayIsNoSilence(t *testing.T) {
+	for name, interruption := range map[string][]sim.Event{
+		"steady":      nil,
+		"interrupted": {{Type: sim.Outage, Farm: 1, At: 85 * second, For: 5 * second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small(silent, rawLimit)
+			s.gatewayBits = 1.5e5 // About four times what a turbine sends, so that two minutes take 40 s.
+			s.trip(rawLimit, 1, 1, 50*second)
+			s.events = append(s.events, interruption...)
+			s.add(fault{kind: blackout, at: second, length: minute, farm: 1})
+			play(t, s, nil, func(r *run) {
+				if allComplete(r); sample.Time(r.alerts[0].Raised)-r.origin < 85*second {
+					r.Error("the replay was not slow")
+				}
+			})
+		})
+	}
+}
