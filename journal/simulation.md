@@ -1,0 +1,103 @@
+# Simulation: the whole system in virtual time
+
+## The problem
+
+The edge engine had only run without faults. Real-process scenarios take minutes each, can't drop unsynced
+writes, and reach a few dozen fault orders a day. The faults that lose data are the rare overlaps of two or three.
+
+## What was built, and why
+
+`internal/testbed/simulation` starts the production edges, headquarters, transport, gateways and API in a
+`testing/synctest` bubble, on a network and disks in memory. It was the only design built. The alternative, a
+deterministic simulator of the pure cores alone, would replay exactly. But only five of the bugs below (3, 9, 15, 19 and 21)
+lay within one such core. The rest were in the code that joins them.
+
+The price is that **a seed fixes the fleet, the data and the faults, but not the order of goroutines**. Nearly every failing
+seed failed again at once. Seed 597 failed 3 runs in 4, and then stopped failing after unrelated changes with its bug still
+there; the bug was found by going back to the older commit. So a kept seed is a weak guard, and the worst bugs also got a story or a unit test.
+
+A turbine has 14 sensors at 10 Hz, so a seed of a few virtual minutes costs about 2 CPU-seconds. The expected alerts come from running
+each rule over the sources' signals in one task that never stops. That shares `stage` with the engine, so it tests
+failover and replay, not arithmetic. The independent checker in `promise` was not used: it takes its fleet from a
+frozen story, and assumes that rules never change.
+
+Seeds up to 1,000 have 1 to 6 faults on a perfect local network. Later ones add jitter, sync times and up to 10 more faults, and those
+after 4,000 add faults of minutes and slow replays. Each step found bugs that the one before had not.
+
+## Runs
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 1 to 700, and 1,001 to 8,600 | Changing, as each bug was fixed | 61 of the first 700, mostly from wrong checks and bug 1; then 21 |
+| 10,214 from 10,001 on | With fixes 1 to 17 and 25 | 20 |
+
+The link was down for 24 virtual hours (527 s of real time), with a blackout near the end: all 10 snapshots came complete from disk.
+A sensor flapped for an hour: 1,800 alerts, all complete. Both were run once, before the fixes from number 18 on.
+
+## Bugs found
+
+| | Seed | What went wrong | Fix |
+|---|---|---|---|
+| 1 | 54 | A new farm called the time before its gateways connected `copies_lost` | A founding holder has watched since time began |
+| 2 | 24, 215 | A holder that left the view forgot that it had been watching, so a silent source was `copies_lost` | Holders keep the spans that they watched |
+| 3 | 215 | A gap's reason went from silent to "out of reach" and back, and headquarters kept the second | A reason that returns is sent again |
+| 4 | 94's log | A headquarters machine that answered first and then refused was chosen every time | It starts the next race late |
+| 5 | 24 | A leader going deaf proposed to evict the first peer it missed, and its successor committed that | Evict nobody while another peer is fading |
+| 6 | 597 | **Samples that a standby held were reported lost for good.** The primary had heard of them, and still ended the search | Search on up to what any holder is known to have |
+| 7 | 597, 1191 | **One full disk kept 8 of 12 alerts from headquarters** for as long as it was full. The edge couldn't commit, and stayed live | Such an edge is evicted |
+| 8 | 1191, 2121 | **An alert shown as pending vanished** with its edge and its data | Any edge that shows it commits it after 3 s |
+| 9 | 2195, 3139 | **A cut was never shipped.** Another cut's open gap kept renewing the group's retry time | Retry by span |
+| 10 | 1966, 2690 | An edge that nobody heard still heard the leader, and kept its gateways for 3 s | Health needs a two-way majority |
+| 11 | story | Alerts took up to 3.2 s when the leader died and the vote split | Work moves without waiting for the election. The slowest of 180 runs then took 1.7 s |
+| 12 | 2979 | A silence that a gateway declared in its replay after a blackout counted as lost data, and a `silent` alert was missed | Believe a gap whose both sides were sent |
+| 13 | 2969 | Old batches that arrived after a cut were taken for a replay, and a dead turbine was declared 20 s late | Compare with what other holders have |
+| 14 | 3463 | **A cleared episode was raised again** from the last value before a lost span | Don't judge that key until the loss has passed |
+| 15 | 3463 | A restarted holder took a rebooted source's gap to reach back for ever, and called lost samples silent | A gap starts at the last batch that anyone got |
+| 16 | 3427 | **A false `silent` alert.** A returning primary declared silence from when it had left | Declare it from the source's last batch |
+| 17 | 4352 | A pending alert was only on its own edge's slow disk, and a blackout took it | Every edge that shows it saves it |
+| 18 | 5394 | **Acknowledged batches were lost.** The mesh dropped messages for a peer that it didn't know yet, and the next cumulative acknowledgement covered them | A new peer raises the generation |
+| 19 | 5638 | Of two edges with a broken path, the healthy one was evicted | Evict the deaf one |
+| 20 | 4973, 5638 | False `silent` alerts while gateways were still finding a farm that had regained its quorum | Wait for them as after a start |
+| 21 | 5754, 13404 | A step that ended at lost samples blamed the source | It says `cause_missing` |
+| 22 | 14011, 14906 | **Out of memory after minutes without a quorum.** The whole backlog went to every holder again each second | Send each holder only what it lacks |
+| 23 | 12831 | Each change of view restarted the count of a source's silence, and a rule across turbines was 10 s late | Keep counting |
+| 24 | 10348 | The fix for 14 also ignored the first sample after a long loss | Only while the old value could still count |
+| 25 | by hand | A farm listed spans as `history_expired` that it had shipped for an alert that was still collecting | It points to headquarters |
+
+It missed two bugs that real processes found: false `silent` alerts during a slow replay, and a silence declared 15 s late when it began
+during a primary's pause. Replays took no time here, and no seed had drawn the second. Both now have a story that fails without the fix.
+
+The first 100 seeds gave 4 failures, and none was a lost sample or alert. That looked like a sound engine, and was wrong: the worst bugs need two
+or three faults within seconds, and 18 took more than 5,000 seeds.
+
+## Limits that remain
+
+- **A task that must read the past doesn't wait for it.** If both holders of a span are away just then, it goes on, and an alert in that span
+  is missed although a copy comes back (15616, 17338). Waiting would stop that turbine's alerts for as long as the machines are gone.
+- **Gateways resend only when they reconnect,** and only from the farm's newest sample. A hole behind it stays lost, though a gateway may still have it (3463).
+- A gateway uses only the edges on its own list. If all of those fail, its turbine is silent, however many edges have been added.
+- When a clock steps at the very end of a window, the new offset can move the last sample just outside. The record is then partial by 0.1 s (16550).
+- A pending alert is lost if its farm loses every memory and every disk that had it at once (12003).
+- The transport doesn't connect at 15 kbit/s with a queue of half a second. It does at 50 kbit/s.
+
+## Where the checks were wrong
+
+Each of these failed, and the check or the script was changed, not the system.
+
+- The audit wanted kinds that a turbine doesn't have, and had no excuse for a derived stream of a dead source (34), for an alert that
+  waits for its silent source (94, 149), or for a `silent` alert that lost data moved by over 30 s (277).
+- It allowed 45 s of memory for a blackout to take, where a stage's look-back keeps 53 s (5868). It didn't know that a restart forgets which budget cost
+  the data (2693), that a dead source sends no marker (2426), or of the 150 s limit on a replay (3284).
+- It held farms of one or two edges to the 2 s limit, which needs a spare.
+- Gateways shared one slow path, so a replay delayed its neighbours (20584), and the network delivered a slow path's bytes in lumps of 256 kB.
+  Both made a gateway truly silent for 10 s in the story of a slow replay. Each gateway now has its own path, and bytes trickle.
+- It now allows the limits above, which weakens it for rules on the clock, and during stalls, when several edges fail together.
+- Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
+- **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
+- The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at
+  15 kbit/s, where nothing connects; it now has more data at 50 kbit/s.
+
+## What it can't show
+
+A paused machine's timers go on, so a pause is a cut that holds its traffic. All clocks but the sources' agree. Work takes no time, so
+overload is left to the real-process scenarios. No seed has the field protocols, manual clears, or more than 4 turbines a farm.
