@@ -122,11 +122,14 @@ test("alerts arrive live, a flood is one row, and another alert keeps its own", 
   await Promise.all([watching(1), watching(dip.id), fullHistory]);
   await page.getByRole("link", { name: "Alerts", exact: true }).click();
   await see("No active alerts.");
+  await press("Sound off");
+  await page.evaluate(() => (OscillatorNode.prototype.stop = () => (window.rang = true)));
   await site.command("grid-fault 1");
   await site.command("overheat 1 2");
   await see("Flood of 192 alerts: dip");
   await see(message);
   assert.equal(await page.locator(".alert-row").count(), 2);
+  await page.waitForFunction(() => window.rang);
   [hot] = await alerts("rule=1");
 });
 
@@ -139,6 +142,12 @@ test("a dialog outlasts its row's clearing, and a flood is acknowledged at once"
   await press("Acknowledge", page.getByRole("dialog"));
   await see("Seen by ann");
   assert.deepEqual((await alerts("acked=false")).map((a) => a.id), [hot.id]);
+
+  await press("Details", row);
+  await press("Verdict…", row);
+  await page.getByRole("dialog").getByText("Test", { exact: true }).click();
+  await press("Save verdict");
+  await see("Test by ann");
 });
 
 test("a search narrows the list, and survives a reload", async () => {
@@ -147,6 +156,8 @@ test("a search narrows the list, and survives a reload", async () => {
   await page.reload();
   await see("Flood of 64 alerts");
   assert.equal(await page.locator(".alert-row").count(), 1);
+  const [sheet] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "CSV" }).click()]);
+  assert.equal(readFileSync(await sheet.path(), "utf8").trim().split("\n").length, 1 + 64);
   await page.getByLabel("To (UTC)").fill("2001-01-01T00:00");
   await page.getByLabel("To (UTC)").blur();
   await see("No other alert matches.");

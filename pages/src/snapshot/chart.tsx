@@ -61,7 +61,7 @@ function options(props: { current: Props }, width: number): uPlot.Options {
     axes: [
       { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (ticks ? tick(t) : "")) },
       {
-        ...axis, size: 54, gap: 6, space: height > 150 ? 28 : 15, grid: y ? axis.grid : { show: false },
+        ...axis, size: 54, gap: 6, space: Math.min(28, height / 5.3), grid: y ? axis.grid : { show: false },
         incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => all.map((v) => (y ? number(v, 7) : "")),
       },
     ],

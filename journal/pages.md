@@ -1,0 +1,60 @@
+# Pages that open a 90,000-stream snapshot as fast as a small one
+
+The goal was a first plot within 1 s and a zoom within 200 ms, for a lone alert and for a whole-farm storm alike.
+At about 60 ns a sample, decoding the storm's 107 million samples takes over 6 s, so nothing on the way to a plot may depend on the snapshot's size.
+
+## Thinning on the server
+
+Each plot asks for its own streams over the span in view, and gets a few real samples for each pixel. The alternative, downloading the snapshot and thinning in the browser, was ruled out by the sum above and not built.
+
+- A saved revision opens without reading a sample. One that is still collecting has to be checked first, so the plot route checks a scope cut down to the groups that it draws.
+  On the storm while collecting, one plot took 5 ms, and the whole status 155 ms.
+- A bucket keeps its lowest, highest and last sample. Without the last, a switch that pulses inside one bucket is drawn as staying on.
+- A bucket keeps its first and its last break. With only the first, an unknown value just before a long gap would let a line cross the gap.
+  A randomised test checks that every point is a real sample, that every sample lies within what is drawn near it, and that no line longer than a bucket crosses a gap.
+- There is no cache. Zooms met the goal without one.
+
+uPlot wants all lines of a plot to share their times, and thinned streams don't. It draws the axes, cursor and selection, and our own hook draws the lines.
+
+## Figures
+
+`npm run bench`: 90 turbines, 10 edges, a 4 Mbps link; 6,030 alerts and 90,000 streams in the storm. Headless Chromium with no GPU at 1440×900, and an empty cache each round.
+A zoom ends when every plot in sight has drawn its new samples. The range is over the medians of four zooms: in and out, at the top and at the vibration plots.
+The 32 cores were shared with other work, at load averages of about 25 to 80. Medians are of 3 rounds for the storm while it was collecting, and otherwise of 5.
+
+| | First plot | Overview | Zoom | Worst zoom |
+|---|---|---|---|---|
+| Lone alert, saved | 501 ms | | 76-114 ms | 128 ms |
+| Storm, saved | 474 ms | 681 ms | 75-110 ms | 126 ms |
+| Storm, collecting, first try | 1,039 ms | 1,394 ms | 244-416 ms | 694 ms |
+| Storm, collecting, after the fix | 667 ms | 874 ms | 83-128 ms | 163 ms |
+| Storm at the farm, first try | 1,675 ms | 1,907 ms | 202-1,107 ms | 1,172 ms |
+| At the farm after the fix, link down, but only 12 turbines and 3 edges | 398 ms | | 130-810 ms | 911 ms |
+
+**Collecting was slow in the browser, not the server.** The zoom lived at the top of the page, so each one drew the status again, which counted 57,000 missing streams by making a string for each.
+The zoom now lives with the plots, and the list of spans is worked out only when it is opened. The second row for collecting was measured later in the same upload, with fewer streams missing.
+
+**The farm was slow in the server.** An edge keeps no summaries, so it decodes whatever it checks. Checking only the alert's own turbine was meant to be enough, but took 0.78 s on every poll, on a machine with two cores that is busy alerting.
+For a large snapshot it now checks only the causes, and the page says how many streams it has not counted.
+Zooming the vibration plots at a farm still misses the goal, at 461-810 ms. Each request fetches its groups twice, once to check them and once to read them; that is the likely cause, but it was not profiled.
+
+**A wrong guess.** The 16 vibration lines are a solid zigzag, and we expected filled pixel columns to be far quicker than stroking it. A repaint took a median of 33 ms against 38 ms, and the see-through fill was fainter at the peaks. The line stayed.
+
+## Floods
+
+Folding by snapshot would hide an unrelated critical alert that falls within a storm's second, since it shares the snapshot. So a row folds only a rule that floods by itself: more than ten alerts on a farm, each within a minute of the last.
+The list fetches pages until it has a screenful of rows, not of alerts, and fetches active alerts separately so that an old one never drops off. With the storm in it, the list showed in 532 ms (one run).
+
+## What testing and screenshots found
+
+- A plot of only streams outside the snapshot left an empty scope, and checking it panicked.
+- A flood clears about 12 s after a grid dip, and its row then moves to another list. Dialogs belonged to the row and would have gone with it, half typed. They now belong to the frame, and act on the alerts that there were when they opened.
+- The first browser test waited for "Complete" and got "Partial". The page was right: the simulated turbines had started 14 s before the alert.
+- CodeMirror styles itself with a `<style>` element, which the content security policy forbids. In a shadow root it uses a constructed style sheet, so the policy needs no nonce.
+  Inserting text over a coloured selection still logs a blocked inline style, with no visible effect.
+- A time axis under each of 21 plots was noise, and its labels ran into those of the y axis. There is now one ruler, which stays at the top.
+
+## Connections
+
+Only the Alerts page holds the live feed; the others poll. Over plain HTTP a browser allows six connections to a host, so six open snapshots would otherwise have stalled every tab.
+Polls wait at least three times as long as the last answer took. A dead connection is found by silence and not by an error, since a frozen server keeps its sockets open: the test pauses headquarters' process.
