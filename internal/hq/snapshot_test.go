@@ -64,10 +64,10 @@ func TestCompleteNeedsEveryPieceAndTheSeal(t *testing.T) {
 		f.awaitVerdict(scope, report.Complete, 1, promptly)
 
 		// 7 temperatures from 43.1 s before, 4 streams at 50 Hz, and the mean.
-		const want = 7*732 + 4*3001 + 601
+		const want = 7*731 + 4*3000 + 600
 		p := r.picture(r.any(), scope, 1)
-		if n := r.served(p); !p.Complete() || n < want-12 || n > want {
-			r.Errorf("%d samples, want about %d; missing %+v", n, want, p.Missing)
+		if n := r.served(p); !p.Complete() || n != want {
+			r.Errorf("%d samples, want %d; missing %+v", n, want, p.Missing)
 		}
 
 		scope.Alert.Seals, scope.Alert.Rev, scope.Alert.Cleared = nil, 9, sample.Now()

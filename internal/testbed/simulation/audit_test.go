@@ -76,22 +76,16 @@ func (r *run) doubtful(farm, rule, turbine int, at sample.Time, clocked bool) bo
 	if r.rules[rule-1].name == acrossTurbines.name {
 		turbine = 0
 	}
-	// A task that has to read the past goes on without it while both its holders are away.
-	for _, t := range r.troubles(farm) {
-		if r.edges > 3 && len(t.faults) > 1 && t.Has(at) && (clocked || r.faultSpans(farm, 0, stallRule, stallChannels).Meets(instant(at))) {
-			return true
-		}
-	}
 	return r.blind(farm, turbine).Meets(reach) || clocked && r.sourceSpans(farm, turbine, 3*second, sim.Outage).Meets(reach)
 }
 
 // checkAlerts matches headquarters' alerts, one for one, with those that the data causes.
 func (a *audit) checkAlerts() {
 	left := slices.Clone(a.alerts)
-	take := func(e expectation, within sample.Time) bool {
+	take := func(e expectation, early, late sample.Time) bool {
 		i := slices.IndexFunc(left, func(got api.Alert) bool {
 			off := sample.Time(got.Time) - e.Time
-			return got.Farm == e.farm && got.Rule == e.rule && got.Turbine == e.Key.Turbine && got.Sensor == e.Key.Sensor && max(off, -off) <= within
+			return got.Farm == e.farm && got.Rule == e.rule && got.Turbine == e.Key.Turbine && got.Sensor == e.Key.Sensor && -early <= off && off <= late
 		})
 		if i >= 0 {
 			left = slices.Delete(left, i, i+1)
@@ -100,13 +94,18 @@ func (a *audit) checkAlerts() {
 	}
 	missed := slices.DeleteFunc(slices.Clone(a.expected), func(e expectation) bool {
 		if len(a.sourceSpans(e.farm, 0, 0, sim.Clock)) > 0 {
-			return take(e, 200*milli) // Farm time is then a measurement.
+			return take(e, 200*milli, 200*milli) // Farm time is then a measurement.
 		}
-		return take(e, 0)
+		return take(e, 0, 0)
 	})
 	for _, e := range missed {
 		if a.doubtful(e.farm, e.rule, e.Key.Turbine, e.Time, e.clocked) {
-			take(e, never)
+			// Only silence outlasts an anomaly, so any other alert that moves further is invented.
+			late := 30 * second
+			if a.rules[e.rule-1].name == silent.name {
+				late = never
+			}
+			take(e, 15*second, late)
 		} else {
 			a.fail("promise 8: rule %d missed farm %d turbine %d sensor %d at %.3f s", e.rule, e.farm, e.Key.Turbine, e.Key.Sensor, (e.Time - a.origin).Seconds())
 		}
@@ -132,8 +131,6 @@ func (a *audit) checkFeeds() {
 	}
 	for id, h := range a.feeds.alerts {
 		switch alert, ok := listed[id]; {
-		case !ok && h.snapshot == "" && a.mayLose(h.first.Farm, h.first.Turbine).Covers(sample.Span{To: h.atFarm}):
-			// It was pending when its farm lost memory and disks together.
 		case !ok:
 			a.fail("promise 8: %s was shown, and headquarters lacks it", a.describe(h.first))
 		case h.snapshot != "" && h.snapshot != alert.Snapshot || alert.Snapshot == "":

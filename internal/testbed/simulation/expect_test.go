@@ -66,12 +66,6 @@ func (r *run) sourceIs(farm, turbine int, at, margin sample.Time, types ...sim.T
 	return r.sourceSpans(farm, turbine, margin, types...).Meets(instant(at))
 }
 
-// clockSteps reports whether a source's clock steps in a span. The new offset is a
-// measurement, and can move a window's last sample just out of it.
-func (r *run) clockSteps(farm, turbine int, span sample.Span) bool {
-	return r.sourceSpans(farm, turbine, 0, sim.Clock).Meets(span)
-}
-
 func instant(at sample.Time) sample.Span { return sample.Span{From: at - 1, To: at} }
 
 // recovery is how long a farm gets to make two copies of everything again.

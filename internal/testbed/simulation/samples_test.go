@@ -36,8 +36,6 @@ func (a *audit) checkReasons(p *api.Picture) {
 		switch reason := report.Reason(m.Reason); {
 		case reason == report.SourceSilent && m.Stream.Step > 0:
 			excuse = a.sourceSpans(farm, turbine, 0, sim.Reboot, sim.Silence, sim.Death).Union(a.unsent(farm, turbine))
-		case reason == report.SourceSilent && span.Len() < margin && a.clockSteps(farm, turbine, span):
-			excuse = always
 		case reason == report.SourceSilent, reason == picture.SequenceGap, reason == picture.SourceRestarted:
 		case reason == report.CopiesLost:
 			// A farm that was dark can't know whether a source that is gone sent anything meanwhile.
@@ -45,10 +43,6 @@ func (a *audit) checkReasons(p *api.Picture) {
 				excuse = excuse.Union(lost)
 			} else {
 				excuse = nil
-			}
-			// A machine that restarts forgets which budget cost it the samples.
-			if (a.overBudget(report.HoldFull) || a.overBudget(report.OutboxFull)) && len(a.faultSpans(farm, 0, forgets...)) > 0 {
-				excuse = a.overrun(farm, turbine).Union(excuse)
 			}
 		case reason == picture.CauseMissing && rawMissing, a.overBudget(reason):
 			excuse = always
