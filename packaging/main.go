@@ -51,7 +51,11 @@ func release(version string, arches []string, out string) error {
 		if err != nil {
 			return err
 		}
-		packages, err := pack(version, arch, append(slices.Clone(shared), file{"usr/bin/windsnap", 0o755, program}))
+		licences, err := notices(arch)
+		if err != nil {
+			return err
+		}
+		packages, err := pack(version, arch, append(slices.Clone(shared), file{"usr/bin/windsnap", 0o755, program}, file{noticesPath, 0o644, licences}))
 		if err != nil {
 			return err
 		}
@@ -66,6 +70,17 @@ func release(version string, arches []string, out string) error {
 	return os.WriteFile(filepath.Join(out, "SHA256SUMS"), []byte(sums.String()), 0o644)
 }
 
+// goFor runs the go command for a release's processor, and returns what it prints.
+func goFor(arch string, args ...string) (string, error) {
+	cmd := exec.Command("go", args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+arch), os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s for %s: %w", args[0], arch, err)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
+
 // build returns the program, and the version that it says it is.
 func build(arch, version string) ([]byte, string, error) {
 	dir, err := os.MkdirTemp("", "windsnap-build-")
@@ -74,11 +89,9 @@ func build(arch, version string) ([]byte, string, error) {
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, "windsnap")
-	cmd := exec.Command("go", "build", "-trimpath", "-o", path,
-		"-ldflags=-s -w -X github.com/windsnap/windsnap/internal/version.release="+version, "./cmd/windsnap")
-	cmd.Env, cmd.Stderr = append(os.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+arch), os.Stderr
-	if err := cmd.Run(); err != nil {
-		return nil, "", fmt.Errorf("build for %s: %w", arch, err)
+	flags := "-ldflags=-s -w -X github.com/windsnap/windsnap/internal/version.release=" + version
+	if _, err := goFor(arch, "build", "-trimpath", "-o", path, flags, "./cmd/windsnap"); err != nil {
+		return nil, "", err
 	}
 	if version == "" {
 		info, err := buildinfo.ReadFile(path)

@@ -7,6 +7,7 @@ package main
 
 import (
 	"bytes"
+	"debug/buildinfo"
 	"debug/elf"
 	"os"
 	"os/exec"
@@ -59,6 +60,16 @@ func TestRelease(t *testing.T) {
 		program := must(elf.NewFile(bytes.NewReader(must(os.ReadFile(filepath.Join(fromDeb, arch, "usr/bin/windsnap"))))))
 		if program.Machine != machine || program.Section(".interp") != nil {
 			t.Errorf("the program for %s is for %v, or is not static", arch, program.Machine)
+		}
+		wants := []string{"== Go ", "== preact ", "Apache License", "Redistribution and use"}
+		for _, module := range must(buildinfo.ReadFile(filepath.Join(fromDeb, arch, "usr/bin/windsnap"))).Deps {
+			wants = append(wants, "== "+module.Path+" "+module.Version)
+		}
+		licences := string(must(os.ReadFile(filepath.Join(fromDeb, arch, noticesPath))))
+		for _, want := range wants {
+			if !strings.Contains(licences, want) {
+				t.Errorf("the notices for %s lack %q", arch, want)
+			}
 		}
 	}
 	program := filepath.Join(fromDeb, runtime.GOARCH, "usr/bin/windsnap")
