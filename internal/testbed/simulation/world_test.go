@@ -167,14 +167,19 @@ func (w *world) emptyDisk() *memdisk.Disk {
 	return disk
 }
 
-// client returns the API of some machines of one group, as an operator reaches it.
-func (w *world) client(machines ...*machine) *client.API {
-	options := client.APIOptions{Token: w.token, Transport: &http.Transport{
+// webTransport carries an operator's requests.
+func (w *world) webTransport() *http.Transport {
+	return &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			return w.operator.Dial(ctx, addr, webService, anyone)
 		},
 		DisableKeepAlives: true, ResponseHeaderTimeout: 20 * time.Second,
-	}}
+	}
+}
+
+// client returns the API of some machines of one group, as an operator reaches it.
+func (w *world) client(machines ...*machine) *client.API {
+	options := client.APIOptions{Token: w.token, Transport: w.webTransport()}
 	for _, m := range machines {
 		options.Addresses = append(options.Addresses, m.addr())
 	}
