@@ -2,10 +2,7 @@ module github.com/windsnap/windsnap/experiments/pieces-in-pebble
 
 go 1.26.0
 
-require (
-	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/cockroachdb/swiss v0.0.0-20260820225851-333444432258
-)
+require github.com/cockroachdb/pebble/v2 v2.1.7
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
@@ -17,6 +14,7 @@ require (
 	github.com/cockroachdb/errors v1.11.3 // indirect
 	github.com/cockroachdb/logtags v0.0.0-20230118201751-21c54148d20b // indirect
 	github.com/cockroachdb/redact v1.1.5 // indirect
+	github.com/cockroachdb/swiss v0.0.0-20260820225851-333444432258 // indirect
 	github.com/cockroachdb/tokenbucket v0.0.0-20230807174530-cc333fc44b06 // indirect
 	github.com/getsentry/sentry-go v0.27.0 // indirect
 	github.com/gogo/protobuf v1.3.2 // indirect
