@@ -182,7 +182,8 @@ func (g *Group) route(m *pb.Message) {
 }
 
 func (g *Group) runClock() {
-	ticker := time.NewTicker(tick)
+	// Members that start together would tick together, and split their votes again and again.
+	ticker, first := time.NewTicker(1+rand.N(tick)), true
 	defer ticker.Stop()
 	for event := g.review; ; {
 		g.mu.Lock()
@@ -191,7 +192,10 @@ func (g *Group) runClock() {
 		g.mu.Unlock()
 		select {
 		case <-ticker.C:
-			event = g.tick
+			if event = g.tick; first {
+				ticker.Reset(tick)
+				first = false
+			}
 		case <-g.wake:
 			event = func() {}
 		case <-g.ctx.Done():
