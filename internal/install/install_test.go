@@ -25,7 +25,9 @@ import (
 	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/ingest/protocol"
 	"github.com/windsnap/windsnap/internal/install"
+	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/task"
 	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/wire"
 )
@@ -315,6 +317,13 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 	wipe := must(install.PlanWipe(edge.Dir, ""))
 	if !strings.Contains(wipe.Loss, "2.0 MB of snapshots") {
 		t.Errorf("the warning is %q", wipe.Loss)
+	}
+	// Another edge's alert, left behind, would be committed to whichever farm this one joins next.
+	if err := os.WriteFile(filepath.Join(edge.Data, "shown-alerts"), report.Marshal([]task.Shown{{}}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if wipe = must(install.PlanWipe(edge.Dir, "")); !strings.Contains(wipe.Loss, "alerts that its farm has not recorded") {
+		t.Errorf("with an alert shown, the warning is %q", wipe.Loss)
 	}
 	if err := wipe.Do(); err != nil {
 		t.Fatal(err)

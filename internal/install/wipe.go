@@ -59,17 +59,21 @@ func PlanWipe(dir, data string) (*Wipe, error) {
 	return w, err
 }
 
-const pendingAlerts = "pending-alerts"
-
-var dataNames = []string{"credentials", "setup-token.hash", "ledger", "samples", "archive", pendingAlerts}
+var (
+	// alertFiles hold the alerts that the farm's ledger lacks: an edge's own, and other edges'.
+	alertFiles = []string{"pending-alerts", "shown-alerts"}
+	dataNames  = append([]string{"credentials", "setup-token.hash", "ledger", "samples", "archive"}, alertFiles...)
+)
 
 func loss(data string) (string, error) {
 	if _, err := os.Stat(trust.SignerFile(data)); err == nil {
 		return "This machine holds a copy of every saved snapshot, and of the fleet's authority. If it is the last that does, they are gone for good, and every machine must join anew.", nil
 	}
-	var pending []any
-	if text, err := os.ReadFile(filepath.Join(data, pendingAlerts)); err == nil && (report.Unmarshal(text, &pending) != nil || len(pending) > 0) {
-		return "This machine holds alerts that its farm has not recorded. To keep them, start it and most of the farm's other edges.", nil
+	for _, name := range alertFiles {
+		var pending []any
+		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && (report.Unmarshal(text, &pending) != nil || len(pending) > 0) {
+			return "This machine holds alerts that its farm has not recorded. To keep them, start it and most of the farm's other edges.", nil
+		}
 	}
 	entries, err := os.ReadDir(filepath.Join(data, "samples"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
