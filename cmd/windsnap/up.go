@@ -19,7 +19,7 @@ func init() {
 		Short: "Start a whole cluster, with simulated turbines",
 		Long:  "Start a whole cluster, with simulated turbines, until Ctrl-C. docs/testbed.md describes the fleet file.",
 		Example: "  windsnap up\n  windsnap up fleet.toml --dir trial --console\n" +
-			"  windsnap up hosts.toml --dir big --prepare   # then on each host, with a copy of big:\n  windsnap up --dir big --host node3",
+			"  windsnap up hosts.toml --dir big --prepare   # then on each host, with a copy of big:\n  windsnap up --dir big --host NAME",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var input io.Reader

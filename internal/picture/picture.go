@@ -12,8 +12,6 @@
 package picture
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -125,9 +123,6 @@ func Open(scope *Scope, source Source, found Findings) *Picture {
 
 // Complete reports whether nothing is missing.
 func (p *Picture) Complete() bool { return len(p.Missing) == 0 }
-
-// Groups lists each raw group once, causes first.
-func (p *Picture) Groups() []Group { return slices.Clip(p.groups) }
 
 // Streams lists every stream that the picture should have: the rule's steps, its
 // causes, then the related streams. The sensors of a group are adjacent.

@@ -58,14 +58,14 @@ type detector struct {
 	changedAt sample.Time
 	isChanged []bool
 	watch     bool        // Some key may have an episode or meet a test.
-	cleared   sample.Time // The task's time at its start or at the last manual clear.
+	from      sample.Time // The task's start.
 	events    []Event
 }
 
 func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
-		judge: newJudge(t.cond, in), cleared: t.from, index: map[plan.Key]int{}, members: keys.inputs,
+		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
 		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}
 	for i, key := range keys.keys {
@@ -211,7 +211,7 @@ func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64
 // stirs returns the last time up to t, and the first after it, at which something
 // other than a sample bears on an episode.
 func (d *detector) stirs(t sample.Time) (last, next sample.Time) {
-	last, next = d.cleared, sample.Forever
+	last, next = d.from, sample.Forever
 	if d.silence != nil {
 		last, next = max(last, d.silence.edge), d.silence.nextEdge(t)
 	}

@@ -186,7 +186,7 @@ func (s *script) run(t *testing.T) {
 	w, rng := s.world(t), rand.New(rand.NewPCG(1, 1))
 	var events []stage.Event
 	var tasks []*stage.Task
-	for _, p := range stage.Partitions(s.c, s.cat, s.farm) {
+	start := func(p stage.Partition) *stage.Task {
 		task := stage.New(s.c, s.cat, s.farm, p, epoch-1)
 		task.Keep(0)
 		for _, g := range task.Inputs() {
@@ -195,11 +195,13 @@ func (s *script) run(t *testing.T) {
 			}
 			task.Skip(report.Skip{Group: g, Span: s.lost, Lost: true})
 		}
-		if s.clear != 0 {
-			events = task.Advance(epoch+s.clear, events)
-			for _, e := range events {
-				task.ClearManually(e.Key, epoch+s.clear)
-			}
+		return task
+	}
+	for _, p := range stage.Partitions(s.c, s.cat, s.farm) {
+		task := start(p)
+		if s.clear != 0 { // An edge starts the task again, with its episodes ended.
+			events, task = task.Advance(epoch+s.clear, events), start(p)
+			task.Resume(epoch+s.clear, nil)
 		}
 		events, tasks = task.Advance(epoch+s.length, events), append(tasks, task)
 	}

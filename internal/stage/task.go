@@ -316,13 +316,3 @@ func (t *Task) Defer(key plan.Key, until sample.Time) {
 		e.Time = max(e.Time, until)
 	}
 }
-
-// ClearManually ends a key's episode at a time, with no event. If a test is still
-// met after that, the key raises a new alert.
-func (t *Task) ClearManually(key plan.Key, at sample.Time) {
-	if i, ok := t.detector.index[key]; ok {
-		e := &t.detector.episodes[i]
-		*e = Episode{Key: key, Time: max(e.Time, at)}
-		t.detector.watch, t.detector.cleared = true, t.now
-	}
-}

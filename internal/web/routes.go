@@ -102,7 +102,7 @@ func (s *Server) routes() []Route {
 
 func (s *Server) mux() http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range append(s.routes(), s.Routes...) {
+	for _, route := range s.routes() {
 		mux.Handle(route.Pattern, s.require(route.Role, route.Handler))
 	}
 	for pattern, handler := range pages.Routes() {

@@ -32,7 +32,6 @@ type Options struct {
 	Creds *trust.Credentials
 	// Listener, if set, is served in place of Node.Web. With neither, only Handler serves.
 	Listener net.Listener
-	Routes   []Route // Served besides this package's own.
 	Log      *slog.Logger
 }
 

@@ -78,22 +78,12 @@ func (c Client) Stats(ctx context.Context) (Stats, error) {
 	return call[Stats](ctx, c, http.MethodGet, "stats", nil)
 }
 
-// Conditions returns the conditions in force.
-func (c Client) Conditions(ctx context.Context) (Conditions, error) {
-	return call[Conditions](ctx, c, http.MethodGet, "conditions", nil)
-}
-
 // Set replaces all the conditions.
 func (c Client) Set(ctx context.Context, to Conditions) error { return c.patch(ctx, to) }
 
 // Cut sets which directions are cut: both for an outage, and neither to end it.
 func (c Client) Cut(ctx context.Context, up, down bool) error {
 	return c.patch(ctx, map[string]bool{"cut_up": up, "cut_down": down})
-}
-
-// Fade sets the rate, in bits a second.
-func (c Client) Fade(ctx context.Context, bits float64) error {
-	return c.patch(ctx, map[string]float64{"bits": bits})
 }
 
 func (c Client) patch(ctx context.Context, fields any) error {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"runtime"
 	"slices"
@@ -103,15 +104,16 @@ func TestUDPRelayAndControl(t *testing.T) {
 	if got := must(client.Stats(t.Context())); got.Up.Bytes != 2*(3+UDPHeaders) || got.Down.Packets != 2 {
 		t.Errorf("counted %+v", got)
 	}
-	if err := errors.Join(client.Set(t.Context(), Standard()), client.Fade(t.Context(), 1e6), client.Cut(t.Context(), false, true)); err != nil {
+	fade := func(bits float64) error { return client.patch(t.Context(), map[string]float64{"bits": bits}) }
+	if err := errors.Join(client.Set(t.Context(), Standard()), fade(1e6), client.Cut(t.Context(), false, true)); err != nil {
 		t.Fatal(err)
 	}
-	if err := client.Fade(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "the rate must be") {
+	if err := fade(0); err == nil || !strings.Contains(err.Error(), "the rate must be") {
 		t.Errorf("a rate of zero gave %v", err)
 	}
 	want := Standard()
 	want.Bits, want.CutDown = 1e6, true
-	if got := must(client.Conditions(t.Context())); got != want {
+	if got := must(call[Conditions](t.Context(), client, http.MethodGet, "conditions", nil)); got != want {
 		t.Errorf("the conditions are %+v", got)
 	}
 	if _, err := l.ServeControl(":0"); err == nil {
