@@ -31,6 +31,7 @@ func (s *Store) Flush(now sample.Time) {
 		}
 	}
 	s.disk.collect(now)
+	s.saveLosses()
 }
 
 // nextMoves takes a few megabytes of moves, all to one tier.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,8 +58,9 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	opts Options
-	disk *disk
+	opts      Options
+	disk      *disk
+	newLosses atomic.Bool
 
 	mu       sync.Mutex
 	shards   map[Shard]*ring
@@ -121,6 +123,7 @@ func Open(opts Options) (*Store, error) {
 		k.insert(&segment{span: span, at: at, tier: at.file.tier})
 		return true
 	})
+	s.loadLosses()
 	return s, err
 }
 

@@ -94,10 +94,12 @@ func TestWantedSamplesOutliveMemoryAndPowerUntilReleased(t *testing.T) {
 }
 
 func TestBudgetsSayWhatTheyCost(t *testing.T) {
-	s := open(t, memdisk.New(), 0, 0)
+	disk := memdisk.New()
+	s := open(t, disk, 0, 0)
 	feed(s, 0, 100, Retention{Pinned: map[sample.Group]sample.Spans{group: {seconds(10, 20)}}, Held: map[sample.Group]sample.Time{group: seconds(30, 0).From}})
 	wantLost(t, s, seconds(10, 20), report.OutboxFull)
 	wantLost(t, s, seconds(30, 50), report.HoldFull)
+	wantLost(t, open(t, disk.Crash(nil), 0, 0), seconds(10, 20), report.OutboxFull)
 	if u := s.Usage(seconds(0, 100).To); u.Hold+u.Outbox > 0 || !slices.Equal(u.Problems, []report.Reason{report.HoldFull, report.OutboxFull}) {
 		t.Errorf("usage is %+v", u)
 	}

@@ -147,6 +147,7 @@ func (s *Store) place(g sample.Group, n need, now sample.Time) {
 		}
 		if why != "" {
 			k.lost = addGap(k.lost, report.Gap{Span: seg.span, Reason: why})
+			s.newLosses.Store(true)
 		}
 		dropped = dropped.Add(seg.span)
 		s.memory -= int64(len(seg.runs))
