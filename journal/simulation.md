@@ -28,7 +28,8 @@ after 4,000 add faults of minutes and slow replays. Each step found bugs that th
 
 | Seeds | Code | Failed |
 |---|---|---|
-| 1 to 700, and 1,001 to 8,600 | Changing, as each bug was fixed | 61 of the first 700, mostly from wrong checks and bug 1; then 21 |
+| 1 to 700, and 1,001 to 8,600 | Changing, as each bug was fixed | 61 of the first 700, mostly from wrong checks and bug 1; then 22 |
+| 8,601 to 9,900 | With fixes 1 to 25 | 1, which was bug 27 |
 | 10,214 from 10,001 on | With fixes 1 to 17 and 25 | 20 |
 
 The link was down for 24 virtual hours (527 s of real time), with a blackout near the end: all 10 snapshots came complete from disk.
@@ -63,6 +64,8 @@ A sensor flapped for an hour: 1,800 alerts, all complete. Both were run once, be
 | 23 | 12831 | Each change of view restarted the count of a source's silence, and a rule across turbines was 10 s late | Keep counting |
 | 24 | 10348 | The fix for 14 also ignored the first sample after a long loss | Only while the old value could still count |
 | 25 | by hand | A farm listed spans as `history_expired` that it had shipped for an alert that was still collecting | It points to headquarters |
+| 26 | a test of `ledger` | Members that started together ticked together and split their votes: over 3 s for a new leader in 8 runs of 150 | Each clock starts at a random phase: none in 150 |
+| 27 | 2693, 9752 | A restart forgot which budget had cost the samples, and called them `copies_lost` | The reasons are kept on disk |
 
 It missed two bugs that real processes found: false `silent` alerts during a slow replay, and a silence declared 15 s late when it began
 during a primary's pause. Replays took no time here, and no seed had drawn the second. Both now have a story that fails without the fix.
@@ -86,12 +89,13 @@ Each of these failed, and the check or the script was changed, not the system.
 
 - The audit wanted kinds that a turbine doesn't have, and had no excuse for a derived stream of a dead source (34), for an alert that
   waits for its silent source (94, 149), or for a `silent` alert that lost data moved by over 30 s (277).
-- It allowed 45 s of memory for a blackout to take, where a stage's look-back keeps 53 s (5868). It didn't know that a restart forgets which budget cost
-  the data (2693), that a dead source sends no marker (2426), or of the 150 s limit on a replay (3284).
+- It allowed 45 s of memory for a blackout to take, where a stage's look-back keeps 53 s (5868). It didn't know
+  that a dead source sends no marker (2426), or of the 150 s limit on a replay (3284).
 - It held farms of one or two edges to the 2 s limit, which needs a spare.
 - Gateways shared one slow path, so a replay delayed its neighbours (20584), and the network delivered a slow path's bytes in lumps of 256 kB.
   Both made a gateway truly silent for 10 s in the story of a slow replay. Each gateway now has its own path, and bytes trickle.
-- It now allows the limits above, which weakens it for rules on the clock, and during stalls, when several edges fail together.
+- For a while it also excused seeds 2693, 12003, 15616, 16550 and 17338. That was a mistake, since they are breaches of the promises and
+  not wrong checks. The excuses are gone. The first is mended; the other four fail, and are not in the quick set.
 - Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
 - **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
 - The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at
