@@ -19,7 +19,7 @@ const (
 )
 
 var words = map[report.Reason]string{
-	report.SourceSilent:   "The source sent nothing.",
+	report.SourceSilent:   "The farm got nothing from the source.",
 	report.SourceDropped:  "The gateway's buffer overflowed before an edge machine took the samples.",
 	report.CopiesLost:     "Every edge machine that held the samples is down or has restarted.",
 	report.HoldFull:       "The samples left memory while the farm's hold was at its budget.",

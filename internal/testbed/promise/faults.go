@@ -83,8 +83,14 @@ func (c *checker) scripted(g group, types ...sim.Type) (spans sample.Spans) {
 
 // undelivered returns the times whose samples no longer exist anywhere: the farm was down, and
 // the source lost power before the farm had acknowledged them.
-func (c *checker) undelivered(farm, turbine int) (lost sample.Spans) {
-	for _, off := range c.scripted(group{farm: farm, turbine: turbine}, sim.Reboot, sim.Death) {
+func (c *checker) undelivered(farm, turbine int) sample.Spans {
+	return c.backlog(farm, turbine, sim.Reboot, sim.Death)
+}
+
+// backlog returns the times whose samples a source still owed its farm after a blackout, when
+// an event of some type stopped it.
+func (c *checker) backlog(farm, turbine int, stops ...sim.Type) (lost sample.Spans) {
+	for _, off := range c.scripted(group{farm: farm, turbine: turbine}, stops...) {
 		var acknowledged sample.Time
 		for _, log := range c.rec.Generators {
 			for _, line := range log {

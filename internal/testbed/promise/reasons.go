@@ -81,6 +81,7 @@ func (c *checker) silences(g group, sofar bool) sample.Spans {
 		for _, outage := range c.scripted(g, sim.Outage) {
 			down = down.Add(sample.Span{From: outage.From - inFlight, To: outage.To})
 		}
+		down = down.Union(c.backlog(g.farm, g.turbine, sim.Outage))
 	}
 	return down
 }
