@@ -14,7 +14,7 @@ A burst of 16 packets loses one 8% of the time, so its p99 always includes a sec
 |---|---|
 | TLS over TCP, Cubic | Measured below. It takes random loss for congestion |
 | TLS over TCP, BBR, a connection for each class | Measured below, and kept in `experiments/transport`. It also needs BBR in the customer's kernel |
-| quic-go | Not built. The measurements made for the design gave it 0.67 to 0.82 Mbps at 0.5% loss |
+| quic-go | Not built. An earlier trial, whose code is not kept here, gave it 0.67 to 0.82 Mbps at 0.5% loss |
 | DTLS 1.2 records under our own reliability | Not built. Its handshake takes three round trips with the cookie, against one |
 | TLS 1.3 through the QUIC interface of `crypto/tls`, RFC 9001 packet protection, and our own pacing and repairs | Chosen |
 
