@@ -31,9 +31,10 @@ after 4,000 add faults of minutes and slow replays. Each step found bugs that th
 | 1 to 700, and 1,001 to 8,600 | Changing, as each bug was fixed | 61 of the first 700, mostly from wrong checks and bug 1; then 22 |
 | 8,601 to 9,900 | With fixes 1 to 25 | 1, which was bug 27 |
 | 10,214 from 10,001 on | With fixes 1 to 17 and 25 | 20 |
+| 10,294 between 30,008 and 42,000 | With fixes 1 to 25, and no excuse for a breach | 12, which are still open |
 
 The link was down for 24 virtual hours (527 s of real time), with a blackout near the end: all 10 snapshots came complete from disk.
-A sensor flapped for an hour: 1,800 alerts, all complete. Both were run once, before the fixes from number 18 on.
+A sensor flapped for an hour: 1,800 alerts, all complete. Both passed twice, the second time with fixes 1 to 25.
 
 ## Bugs found
 
@@ -82,6 +83,20 @@ or three faults within seconds, and 18 took more than 5,000 seeds.
 - When a clock steps at the very end of a window, the new offset can move the last sample just outside. The record is then partial by 0.1 s (16550).
 - A pending alert is lost if its farm loses every memory and every disk that had it at once (12003).
 - The transport doesn't connect at 15 kbit/s with a queue of half a second. It does at 50 kbit/s.
+
+## Open failures
+
+The last large run's 12 failures were read, but not traced or mended. Each has a clock step, or several faults that overlap.
+
+| Seeds | What the audit saw | Likely cause |
+|---|---|---|
+| 31535, 34291 | The last 0.1 s of a window is listed as silent | The clock step above |
+| 41669, 41861 | An alert came 3.2 s late in sample time, or not at all | Both holders were away, as above |
+| 33837 | An alert was missed during two stalls | Both budgets were zero, and the check may be too strict |
+| 36313 | A pending alert vanished | Its farm had no quorum, one full disk, and then an old one |
+| 36941, 39776, 40133 | A rule with a window raised an alert that the full data doesn't cause | Not known. A window that has lost samples may still be judged |
+| 34547, 38378 | A false `silent` alert | Not known. A gateway may have stayed with an edge that was cut off |
+| 39753 | `seal_mismatch` for a rule across turbines, on a farm with no quorum | Not known |
 
 ## Where the checks were wrong
 
