@@ -15,6 +15,9 @@ import (
 const (
 	// feedsApart is how much later than a farm's feed headquarters' feed may reach its client.
 	feedsApart = time.Second
+	// clocksApart is how far another host's clock may be from the recorder's. It is well under
+	// the link's delay, so a farm that doesn't wait for its acknowledgement still shows.
+	clocksApart = 50 * time.Millisecond
 	// lastMoments is the end of a run, whose alerts may not have reached a feed in time.
 	lastMoments = 5 * second
 )
@@ -115,7 +118,11 @@ func (c *checker) checkAcknowledged(a *alert, s *record.Sighting) {
 		c.broken(SavedMeansAcknowledged, a, "was shown by %s as %s in revision %d, which headquarters does not have", s.Node, shown.State, shown.Revision)
 		return
 	}
-	early := api.At(s.At) < a.picture.Revisions[i].Saved
+	seen := s.At
+	if c.rec.OnHosts {
+		seen = seen.Add(clocksApart)
+	}
+	early := api.At(seen) < a.picture.Revisions[i].Saved
 	if s.Farm != 0 && s.At.Add(feedsApart).Before(c.rec.Ended) {
 		early = early || !slices.ContainsFunc(a.sightings, func(at *record.Sighting) bool {
 			return at.Farm == 0 && at.Alert.Revision >= shown.Revision && at.At.Before(s.At.Add(feedsApart))

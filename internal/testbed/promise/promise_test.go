@@ -47,6 +47,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"saved at the farm first", promise.SavedMeansAcknowledged, "before headquarters had", func(f forgery) {
 			f.last("lone", 1).At = f.alert("lone").Saved.UTC().Add(-time.Millisecond)
 		}},
+		{"saved at the farm first, on another host", promise.SavedMeansAcknowledged, "before headquarters had", func(f forgery) {
+			f.Run.OnHosts, f.last("lone", 1).At = true, f.alert("lone").Saved.UTC().Add(-60*time.Millisecond)
+		}},
 		{"saved with a backdated record", promise.SavedMeansAcknowledged, "before headquarters had", func(f forgery) {
 			f.last("lone", 0).At = f.last("lone", 1).At.Add(2 * time.Second)
 		}},

@@ -36,6 +36,8 @@ type Run struct {
 	Origin time.Time   `json:"origin"`
 	Ended  time.Time   `json:"ended,omitzero"` // When the feeds stopped being recorded.
 	Script []sim.Event `json:"script"`
+	// OnHosts says that the nodes run on other machines, with clocks of their own.
+	OnHosts bool `json:"on_hosts,omitempty"`
 	// Generators has each generator's log, by name. One on another host may be missing.
 	Generators map[string][]sim.Record `json:"generators,omitempty"`
 

@@ -47,5 +47,6 @@ func Attach(dir string) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	rec.OnHosts = len(layout.Fleet.Place) > 0
 	return newRun(rec, layout)
 }
