@@ -169,7 +169,7 @@ func (g *gateway) greet(reader *protocol.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return protocol.Errorf(protocol.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	g.source.Turbine = hello.Turbine
+	g.source.Turbine, g.source.Resends = hello.Turbine, true
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
 	}

@@ -43,6 +43,9 @@ type Position struct {
 type Source struct {
 	Turbine    int
 	Components []string // Nil for all.
+	// Resends says that it keeps its last two minutes of batches. The farm may then end
+	// its session, and open the next at an earlier position, to get back what it has lost.
+	Resends bool
 }
 
 // Errors from a Sink.

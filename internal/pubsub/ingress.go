@@ -31,6 +31,7 @@ type ingress struct {
 	lastStream atomic.Uint64
 	sessionsMu sync.Mutex
 	sessions   map[uint64]*session // By stream.
+	resends    atomic.Pointer[resends]
 }
 
 // session sends one source's batches to the holders of its shards, and keeps each
@@ -41,6 +42,10 @@ type session struct {
 	source ingest.Source
 	writer uint64 // A holder takes batches only from the highest writer that it knows.
 	acked  func(batches int)
+
+	opened  time.Time
+	resumed sample.Time // Where the source was told to start.
+	resends *resends    // As it last saw them.
 
 	mu         sync.Mutex
 	err        error
@@ -102,6 +107,7 @@ func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batche
 			return nil, position, err
 		}
 		if highest == s.writer {
+			position.Through = s.resume(position.Through)
 			s.routing = nil // The first Append starts a stream.
 			return s, position, nil
 		}
@@ -185,6 +191,9 @@ func (s *session) Append(b *ingest.Batch) error {
 	defer s.mu.Unlock()
 	if s.err == nil && s.bytes > maxUnacked {
 		s.err = errUnacked
+	}
+	if s.err == nil && s.mustResend() {
+		s.err = errResend
 	}
 	if s.err != nil {
 		return s.err

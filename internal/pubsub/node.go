@@ -30,6 +30,7 @@ const (
 	kindRead
 	kindPull
 	kindLacks
+	kindResend
 	// NextKind is the first kind that this package leaves to others.
 	NextKind
 )
@@ -80,6 +81,8 @@ func New(opts Options) *Node {
 	n.sessions = map[uint64]*session{}
 	n.lastStream.Store(uint64(sample.Now())) // An acknowledgement for an earlier process matches nothing.
 	n.ends.Store(&map[int][]sample.Time{})
+	n.resends.Store(&resends{})
+	n.Mesh.Handle(kindResend, n.receiveResend)
 	n.Mesh.Handle(kindEntry, n.receiveEntry)
 	n.Mesh.Handle(kindAck, n.receiveAck)
 	n.Mesh.Handle(kindPush, n.receivePush)

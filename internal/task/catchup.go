@@ -65,7 +65,7 @@ func (r *Runner) fetch(t *task, spans map[*input]sample.Span) (moved, data bool)
 			if err != nil || t.stopped {
 				return
 			}
-			in.takeGathered(got, span)
+			in.takeGathered(r.node, got, span)
 			r.advance(t)
 			moved = moved || in.cursor > span.From
 			for _, found := range got.Found {
@@ -77,7 +77,7 @@ func (r *Runner) fetch(t *task, spans map[*input]sample.Span) (moved, data bool)
 	return moved, data
 }
 
-func (in *input) takeGathered(got *pubsub.Gathered, span sample.Span) {
+func (in *input) takeGathered(node *pubsub.Node, got *pubsub.Gathered, span sample.Span) {
 	span.From = in.cursor // A push may have moved it meanwhile.
 	// The head may be that of a primary that has since died. What its successor hasn't
 	// been sent yet is on its way, and must not be skipped.
@@ -92,7 +92,7 @@ func (in *input) takeGathered(got *pubsub.Gathered, span sample.Span) {
 			}
 		}
 	}
-	if span.Empty() {
+	if span.To = in.awaited(node, got, span); span.Empty() {
 		return
 	}
 	var late sample.Spans // The task's first run went on without these.

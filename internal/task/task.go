@@ -48,6 +48,8 @@ type input struct {
 	head   sample.Time // How far the primary last said that the task could go.
 	silent bool
 	late   sample.Span // The source was sending then, but had not got that far.
+
+	recovery recovery
 }
 
 type skipped struct{ silent, lost sample.Spans }
