@@ -229,8 +229,7 @@ func (p *Publisher) observe(from, to, after sample.Time) error {
 			p.flush(c.highest)
 		}
 		p.pending.forgetTimes()
-		c.start()
-		c.aim()
+		c.step()
 		late = false
 	}
 	switch {

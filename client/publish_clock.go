@@ -57,6 +57,20 @@ func (c *sourceClock) start() {
 	c.skew, c.steppedBack, c.flushed, c.highest = c.measure(), 0, 0, 0
 }
 
+// step begins the stretch after a step, and changes the offset by the step's size, so that
+// farm time carries straight on. A new measurement could move a sample later, out of the
+// end of a window, where it would seem never to have been sent. So it also rounds down.
+func (c *sourceClock) step() {
+	before := c.skew
+	c.start()
+	c.target += before - c.skew
+	c.target -= (c.target%sample.Millisecond + sample.Millisecond) % sample.Millisecond
+	if within(sample.Time(c.farm.ahead.Load())-c.skew, protocol.ClockTolerance) {
+		c.target = 0 // The clock has been put right.
+	}
+	c.aim()
+}
+
 // aim changes the target only when it is plainly wrong.
 func (c *sourceClock) aim() {
 	needed := sample.Time(c.farm.ahead.Load()) - c.skew
