@@ -20,6 +20,7 @@ import (
 const (
 	// adoptAfter is how many seconds with a leader an alert's own edge gets to commit it.
 	adoptAfter = 3
+	saveRetry  = 250 * time.Millisecond
 	shownFile  = "shown-alerts"
 )
 
@@ -77,12 +78,14 @@ func (e *Edge) loadShown() error {
 }
 
 // runSaves keeps the pending alerts on this edge's disk too. An alert is often pending
-// just because its own edge's disk is slow.
+// just because its own edge's disk is slow. A write that fails is tried until it works.
 func (e *Edge) runSaves(ctx context.Context) {
+	var retry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-retry:
 		case <-e.replica.pendingChanged:
 		}
 		var alerts []task.Shown
@@ -95,9 +98,14 @@ func (e *Edge) runSaves(ctx context.Context) {
 		if err == nil {
 			err = file.Close()
 		}
-		if err != nil {
+		if err == nil {
+			retry = nil
+			continue
+		}
+		if retry == nil {
 			e.opts.Log.Error("pending alerts could not be written to disk", "error", err)
 		}
+		retry = time.After(saveRetry)
 	}
 }
 
