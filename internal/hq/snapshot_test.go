@@ -44,7 +44,8 @@ func (r *rig) connected(id int) *farm {
 
 func TestCompleteNeedsEveryPieceAndTheSeal(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
-		scope := r.alert(r.rule(gearboxRule), 1, 2, sample.Now())
+		// A window includes both its ends, so the count below needs an alert at a known phase.
+		scope := r.alert(r.rule(gearboxRule), 1, 2, sample.At(time.Now().Truncate(100*time.Millisecond)))
 		f := r.connected(1)
 		f.raise(scope)
 		f.send(report.Up{Pieces: r.pieces(scope, 1, through(scope.Alert.Time))})
@@ -64,7 +65,7 @@ func TestCompleteNeedsEveryPieceAndTheSeal(t *testing.T) {
 		f.awaitVerdict(scope, report.Complete, 1, promptly)
 
 		// 7 temperatures from 43.1 s before, 4 streams at 50 Hz, and the mean.
-		const want = 7*731 + 4*3000 + 600
+		const want = 7*732 + 4*3001 + 601
 		p := r.picture(r.any(), scope, 1)
 		if n := r.served(p); !p.Complete() || n != want {
 			r.Errorf("%d samples, want %d; missing %+v", n, want, p.Missing)
