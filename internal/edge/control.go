@@ -23,6 +23,7 @@ const (
 	// on so for handBack beats under a new leader, whose view will place it the same way.
 	leaderless, handBack = 3, 10
 	manyPatience         = 700 * time.Millisecond
+	longestElection      = 4 * time.Second
 )
 
 // control is what the edge's own loops share. Each flag says that the ledger has
@@ -33,6 +34,7 @@ type control struct {
 	wake, sweep, flush     chan struct{}
 	horizonLag             atomic.Int64
 	manySilent             time.Time // Since when the leader has missed several edges.
+	lastLed                time.Time
 }
 
 func newControl() control {
@@ -112,7 +114,11 @@ func (e *Edge) checkStanding() (leader string) {
 	}
 	sound := e.ledger.Ready() && !stalled && 2*len(statuses) > len(e.ledger.Members())
 	// In an election, it is as good a home for gateways as any that hears no more than it does.
-	electing := leader == ""
+	// One that goes on is no election: the farm may have gone on with members that it doesn't know.
+	if leader != "" {
+		e.lastLed = time.Now()
+	}
+	electing := leader == "" && time.Since(e.lastLed) < longestElection
 	for _, status := range statuses {
 		electing = electing && !slices.ContainsFunc(e.ledger.Members(), func(m ledger.Member) bool {
 			_, reachable := statuses[m.Name]
