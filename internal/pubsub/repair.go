@@ -77,6 +77,7 @@ func (n *Node) lacks(r *Routing) []lack {
 		h := n.hold(shard)
 		// Up to a second after it became a holder, batches may have gone only to the others.
 		through := max(h.through, sample.At(h.since)+sample.Second, n.Store.Facts(shard).Heard)
+		quiet := h.quiet >= askAfter // The source may have got further with another edge.
 		n.mu.Unlock()
 		l := lack{Shard: shard}
 		for _, kind := range rt.kinds {
@@ -85,7 +86,7 @@ func (n *Node) lacks(r *Routing) []lack {
 				l.Kinds, l.Spans = append(l.Kinds, kind), append(l.Spans, holes)
 			}
 		}
-		if l.Kinds != nil {
+		if l.Kinds != nil || quiet {
 			lacks = append(lacks, l)
 		}
 	}

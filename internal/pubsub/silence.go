@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/mesh"
@@ -15,6 +16,8 @@ const (
 	// leastPatience is how long tasks on the clock wait for a source that has stopped.
 	// It covers a gateway's move to another edge.
 	leastPatience = 2 * time.Second
+	// askAfter is the silence after which a holder asks the other edges how far the source came.
+	askAfter = time.Second
 	// mostLag is how long they wait for a source that sends, but is behind.
 	mostLag = 20 * time.Second
 	// endedAfter is the silence after which a cut stops waiting for a source.
@@ -90,7 +93,9 @@ func (n *Node) watchSources() {
 			continue
 		}
 		if settled || healthy && h.skipped > h.through {
-			h.quiet += noticeEvery
+			if h.quiet += noticeEvery; h.primary && h.quiet == askAfter+h.rhythm.Truncate(noticeEvery) {
+				chans.Signal(n.mend)
+			}
 		}
 		if h.primary && !n.faulty(stallChannels, shard) {
 			if healthy {
