@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/durable"
 	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/task"
 	"github.com/windsnap/windsnap/internal/web"
@@ -44,9 +45,25 @@ func (r *replica) showPending(alerts []task.Shown) {
 	}
 }
 
+// pendingAlerts returns all that is shown here and not committed.
+func (r *replica) pendingAlerts() (alerts []task.Shown) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, p := range r.pending {
+		alerts = append(alerts, task.Shown{Alert: p.Alert.Alert, Event: p.event})
+	}
+	return alerts
+}
+
+// notePending shows alerts here, and keeps this edge's tasks from raising them again.
+func (e *Edge) notePending(alerts []task.Shown) {
+	e.replica.showPending(alerts)
+	e.runner.NoteShown(alerts)
+}
+
 // showPending tells every edge in reach, since a person may be watching any of them.
 func (e *Edge) showPending(alerts []task.Shown) {
-	e.replica.showPending(alerts)
+	e.notePending(alerts)
 	for name := range e.mesh.Statuses() {
 		if name != e.name {
 			e.mesh.SendRecord(name, kindPending, alerts)
@@ -57,7 +74,7 @@ func (e *Edge) showPending(alerts []task.Shown) {
 func (e *Edge) receivePending(_ string, body []byte) {
 	var alerts []task.Shown
 	if report.Unmarshal(body, &alerts) == nil {
-		e.replica.showPending(alerts)
+		e.notePending(alerts)
 	}
 }
 
@@ -73,7 +90,7 @@ func (e *Edge) loadShown() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("load %s: %w", shownFile, err)
 	}
-	e.replica.showPending(alerts)
+	e.notePending(alerts)
 	return nil
 }
 
@@ -88,13 +105,7 @@ func (e *Edge) runSaves(ctx context.Context) {
 		case <-retry:
 		case <-e.replica.pendingChanged:
 		}
-		var alerts []task.Shown
-		e.replica.mu.RLock()
-		for _, p := range e.replica.pending {
-			alerts = append(alerts, task.Shown{Alert: p.Alert.Alert, Event: p.event})
-		}
-		e.replica.mu.RUnlock()
-		file, err := durable.Replace(e.opts.FS, e.shownPath(), report.Marshal(alerts))
+		file, err := durable.Replace(e.opts.FS, e.shownPath(), report.Marshal(e.replica.pendingAlerts()))
 		if err == nil {
 			err = file.Close()
 		}
@@ -114,12 +125,14 @@ func (e *Edge) runSaves(ctx context.Context) {
 func (e *Edge) runAdoptions(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
+	var told map[string]mesh.Status
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
+		told = e.tellNewcomers(told)
 		if !e.led.Load() {
 			continue
 		}
@@ -128,6 +141,21 @@ func (e *Edge) runAdoptions(ctx context.Context) {
 			time.Sleep(time.Second)
 		}
 	}
+}
+
+// tellNewcomers gives the pending alerts to each edge that has started or come into
+// reach since the last call, whose result it takes. That edge may get their tasks.
+func (e *Edge) tellNewcomers(told map[string]mesh.Status) map[string]mesh.Status {
+	statuses := e.mesh.Statuses()
+	for name, status := range statuses {
+		if name == e.name || told[name].Boot == status.Boot {
+			continue
+		}
+		if alerts := e.replica.pendingAlerts(); len(alerts) > 0 {
+			e.mesh.SendRecord(name, kindPending, alerts)
+		}
+	}
+	return statuses
 }
 
 // orphans counts a second against each pending alert, and returns the events of those

@@ -50,9 +50,10 @@ type detector struct {
 
 	index    map[plan.Key]int
 	episodes []Episode
-	members  [][]int // By key: columns of the input.
-	keyOf    []int   // By column.
-	gates    []*gate // By key. Nil without "only while".
+	endsFrom []sample.Time // By key: its episode can't end before then.
+	members  [][]int       // By key: columns of the input.
+	keyOf    []int         // By column.
+	gates    []*gate       // By key. Nil without "only while".
 
 	changed   []int // Keys with a new verdict at changedAt.
 	changedAt sample.Time
@@ -66,7 +67,8 @@ func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
 		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
-		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
+		endsFrom: filled(len(keys.keys), never),
+		keyOf:    make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}
 	for i, key := range keys.keys {
 		d.index[key] = i
@@ -182,7 +184,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		}
 		return false
 	}
-	if e.Severity != 0 && !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) &&
+	if e.Severity != 0 && !d.cond.Clear.Manual && t >= d.endsFrom[key] && (d.silence == nil || silent&recovered != 0) &&
 		(!d.judging || some&moving != 0 && every&recovered != 0) {
 		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) {
 			return true

@@ -316,3 +316,11 @@ func (t *Task) Defer(key plan.Key, until sample.Time) {
 		e.Time = max(e.Time, until)
 	}
 }
+
+// Sustain keeps a key's episode from ending until the rule's clear time after until. It is
+// for a key whose value may have been beyond its limit up to then, in input that is lost.
+func (t *Task) Sustain(key plan.Key, until sample.Time) {
+	if i, ok := t.detector.index[key]; ok {
+		t.detector.endsFrom[i] = max(t.detector.endsFrom[i], until+t.cond.Clear.For)
+	}
+}

@@ -39,6 +39,8 @@ type Runner struct {
 	slots  map[slot][]*task
 	inputs map[history.Shard][]*input // The subscription index.
 	stalls []stall
+
+	announced announced
 }
 
 // stall is a fault that a test has injected.
@@ -49,7 +51,7 @@ type stall struct {
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
 func NewRunner(ctx context.Context, node *pubsub.Node, proposer *Proposer) *Runner {
-	return &Runner{ctx: ctx, node: node, proposer: proposer, fetches: make(chan struct{}, 8), slots: map[slot][]*task{}}
+	return &Runner{ctx: ctx, node: node, proposer: proposer, fetches: make(chan struct{}, 8), slots: map[slot][]*task{}, announced: announced{}}
 }
 
 // Wait returns once the runner has stopped. Nothing may be pushed to it meanwhile.
@@ -153,6 +155,9 @@ func (r *Runner) advance(t *task) {
 	events, moved := t.advance()
 	if !moved {
 		return
+	}
+	for i := range events {
+		r.announced.reconcile(t, &events[i])
 	}
 	if len(events) > 0 {
 		r.proposer.addEvents(events)

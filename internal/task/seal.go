@@ -27,6 +27,7 @@ type sealing struct {
 func (r *Runner) Follow(s *farm.State, layout history.Layout) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.announced.prune(s)
 	for id := range s.Unsealed {
 		alert := s.Alerts[id]
 		tasks := r.slots[slot{alert.Watch, alert.Key.Turbine}]

@@ -32,7 +32,8 @@ type task struct {
 	inputs  []*input
 	done    sample.Time // It has consumed all input up to here.
 	found   []stage.Event
-	resumed []stage.Episode // As the ledger had them at its start.
+	resumed []stage.Episode          // As the ledger had them at its start.
+	latest  map[plan.Key]sample.Time // The time of each key's last event.
 	skips   map[sample.Group]*skipped
 	sealing map[report.AlertID]*sealing
 
@@ -60,7 +61,7 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 	t := &task{
 		farm: s.Farm, watch: w.ID, rule: rule, catalog: cat, partition: p, dataFrom: w.DataFrom,
 		since: w.Waivers[p.Turbine].Through, byHand: s.Lines[w.Line].ByHand[p.Turbine],
-		skips: map[sample.Group]*skipped{}, sealing: map[report.AlertID]*sealing{},
+		skips: map[sample.Group]*skipped{}, sealing: map[report.AlertID]*sealing{}, latest: map[plan.Key]sample.Time{},
 	}
 	earliest := t.since
 	for id := range s.Unsealed {
@@ -76,6 +77,7 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 	var episodes []stage.Episode
 	for key, e := range s.Lines[w.Line].Episodes {
 		if t.judges(key) {
+			t.latest[key] = e.Time
 			episodes = append(episodes, stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Unchecked, Time: e.Time, Missing: stage.Members(e.Missing)})
 		}
 	}
@@ -168,7 +170,14 @@ func (in *input) skip(kind sample.KindID, span sample.Span, lost bool) {
 			until += plan.Tick
 		}
 		for i := range t.resumed {
-			if e := &t.resumed[i]; span.From <= e.Time && e.Time <= span.To && (e.Key.Turbine == 0 || e.Key.Turbine == g.Turbine) {
+			e := &t.resumed[i]
+			if e.Time < span.From || e.Key.Turbine != 0 && e.Key.Turbine != g.Turbine {
+				continue
+			}
+			if e.Severity != 0 && e.Time <= span.To+t.rule.Plan.LookBack() {
+				t.stages.Sustain(e.Key, max(e.Time, span.To))
+			}
+			if e.Time <= span.To {
 				e.Time = span.To
 				t.stages.Defer(e.Key, until)
 			}
