@@ -74,14 +74,32 @@ during a primary's pause. Replays took no time here, and no seed had drawn the s
 The first 100 seeds gave 4 failures, and none was a lost sample or alert. That looked like a sound engine, and was wrong: the worst bugs need two
 or three faults within seconds, and 18 took more than 5,000 seeds.
 
+## Missed alerts, mended later
+
+| Seeds | What went wrong | Fix |
+|---|---|---|
+| 15616, 17338, 41669 | **An alert was missed or moved.** A task had to replay a span while both its holders were away, and went on without it | It asks the gateway to send the span again |
+| 33837 | The same, where budgets of zero had dropped a stalled task's input. The check was right: the gateway had a copy | The same |
+| 16550, 31535, 34291 | After a clock's step, the newly measured offset moved a window's last sample just outside, and the sensor was called silent | The offset changes by the size of the step |
+| 36313 | A pending alert met a full disk, which had room again 8 s before the edge was killed. Nothing had tried again | Keep trying |
+| 12003 | The one edge that had a pending alert on disk restarted, and was retired before it had committed it | A restarted edge tells the others |
+| 36313 again | With the alert saved, a waiver passed it before it was committed, and its window was freed | Hold the windows of pending alerts |
+
+Waiting for the absent holder was considered and not built. In 15616 it was away for over two minutes, and all of that turbine's new alerts would have waited too.
+The gateway is there at once, and its protocol needed no change: the edge ends the session, and opens the next at an earlier position.
+The task asks only from its warm-up on, because live samples queue behind the resend. It gives up after 3 s without progress.
+
+The first fix for the clock made the measured offset err 5 ms early. Two of the three seeds, both with 20 ms of jitter, still failed.
+12003 and 36313 had been put down to the loss of every copy. In both, a copy had survived for seconds.
+
 ## Limits that remain
 
-- **A task that must read the past doesn't wait for it.** If both holders of a span are away just then, it goes on, and an alert in that span
-  is missed although a copy comes back (15616, 17338). Waiting would stop that turbine's alerts for as long as the machines are gone.
-- **Gateways resend only when they reconnect,** and only from the farm's newest sample. A hole behind it stays lost, though a gateway may still have it (3463).
+- **A task waits for a gateway, but not for a machine.** If both holders of a span are away and its source can't send it again (a field protocol, a gateway
+  that is cut off or has rebooted, or a span over two minutes old), the task goes on. An alert there is missed although a copy may come back.
+- **Only a task asks a gateway to resend,** and only from where its alerts could change. Any other hole stays lost, though a gateway may still have it (3463).
 - A gateway uses only the edges on its own list. If all of those fail, its turbine is silent, however many edges have been added.
-- When a clock steps at the very end of a window, the new offset can move the last sample just outside. The record is then partial by 0.1 s (16550).
-- A pending alert is lost if its farm loses every memory and every disk that had it at once (12003).
+- When a wrong clock is put right at the very end of a window, its offset returns to zero, which could still move the last sample outside. No seed has shown it.
+- A pending alert is lost if its farm loses every memory and every disk that had it at once. It is shown even if no disk will take it, since alerting comes first.
 - The transport doesn't connect at 15 kbit/s with a queue of half a second. It does at 50 kbit/s.
 
 ## Open failures
@@ -90,10 +108,7 @@ The last large run's 12 failures were read, but not traced or mended. Each has a
 
 | Seeds | What the audit saw | Likely cause |
 |---|---|---|
-| 31535, 34291 | The last 0.1 s of a window is listed as silent | The clock step above |
-| 41669, 41861 | An alert came 3.2 s late in sample time, or not at all | Both holders were away, as above |
-| 33837 | An alert was missed during two stalls | Both budgets were zero, and the check may be too strict |
-| 36313 | A pending alert vanished | Its farm had no quorum, one full disk, and then an old one |
+| 41861 | `compare with farm` missed an alert in a blackout | One of four gateways was cut off just as the power returned, and kept that span for 2 minutes more. The rule went on without it, and needs three other turbines |
 | 36941, 39776, 40133 | A rule with a window raised an alert that the full data doesn't cause | Not known. A window that has lost samples may still be judged |
 | 34547, 38378 | A false `silent` alert | Not known. A gateway may have stayed with an edge that was cut off |
 | 39753 | `seal_mismatch` for a rule across turbines, on a farm with no quorum | Not known |

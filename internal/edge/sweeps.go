@@ -36,6 +36,10 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		}
 		next := last
 		next.Now, next.History, next.Layout = sample.Now(), farm.History, routing.Layout
+		var shown []farm.Event // Taken first: one that is committed meanwhile then has its cut.
+		for _, alert := range e.replica.pendingAlerts() {
+			shown = append(shown, alert.Event)
+		}
 		e.Read(func(s *farm.State) {
 			if s.CutsAt != cutsAt {
 				cutsAt, next.Pinned = s.CutsAt, s.Pinned()
@@ -44,6 +48,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 				routingAt, next.LookBack = s.RoutingAt, s.LookBacks()
 			}
 			horizon := s.Horizon(next.Now)
+			horizon.HoldFor(s, shown)
 			next.Unread, next.Held = horizon.Unread, horizon.Held
 			e.horizonLag.Store(int64(horizon.Lag))
 		})

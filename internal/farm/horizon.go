@@ -76,6 +76,27 @@ func (s *State) Horizon(now sample.Time) Horizon {
 	return h
 }
 
+// HoldFor also keeps the windows of alerts that have been shown but not committed. A waiver
+// can pass such an alert, if the task that made it had lost the alert's cause.
+func (h Horizon) HoldFor(s *State, shown []Event) {
+	type slot struct{ watch, turbine int }
+	earliest := map[slot]sample.Time{}
+	for _, e := range shown {
+		key := slot{e.Watch, e.Key.Turbine}
+		if at, ok := earliest[key]; s.Watches[e.Watch] != nil && (!ok || e.Time < at) {
+			earliest[key] = e.Time
+		}
+	}
+	for key, at := range earliest {
+		rule, cat := s.RuleOf(key.watch)
+		for _, part := range rule.Plan.Scope(cat, s.Farm, plan.Key{Turbine: key.turbine}, plan.Window(at), s.Watches[key.watch].DataFrom) {
+			if part.Farm == s.Farm {
+				h.Held.lower(cat, &part, part.Span.From)
+			}
+		}
+	}
+}
+
 func addLowest(parts []plan.Part, part plan.Part) []plan.Part {
 	for i := range parts {
 		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {

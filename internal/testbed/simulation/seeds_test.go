@@ -11,7 +11,7 @@ import (
 // onceFailed are the seeds that have found a fault, in the system or in these checks.
 // Those whose faults are not mended are left out: see "Known breaches" in docs/promises.md.
 const onceFailed = "24,34,54,94,149,215,277,597,1191,1966,2042,2121,2195,2426,2690,2693,2969,2979,3139,3284,3427,3463,4352,4973,5181,5394,5533,5638,5754,5868," +
-	"10348,12831,13404,14011,14906,15616,16550,17338,20584,31535,33837,34291,34547,36313,38378,39753,39776,40133,41669"
+	"10348,12003,12831,13404,14011,14906,15616,16550,17338,20584,31535,33837,34291,34547,36313,38378,39753,39776,40133,41669"
 
 var seeds = flag.String("seeds", onceFailed, "the seeds to run, such as 17,40-50")
 
