@@ -1,0 +1,99 @@
+# An audit of the checks, and of the promises that nothing checked
+
+A check that is changed after it fails may have been wrong, or may have been right. Each such change was judged afresh against the nine promises,
+from the history of the test bed and of the fault tests in `ledger`, `archive`, `hq` and `transport`. Then the product was used from outside, on real processes.
+
+## Checks that were relaxed
+
+### Too lax, and made strict again
+
+All were in the simulation. Without the excuses, 4 of the 40 kept seeds failed at once.
+
+| Change | Why it was wrong | Afterwards |
+|---|---|---|
+| An alert may be missed when two faults overlap on four edges or more (15616, 17338) | A copy existed. The excuse also covered faults that cost no data | Mended: a task asks the gateway again |
+| A `pending` alert may vanish (12003) | Someone had seen it | That seed is mended. The limit behind it is in `docs/promises.md` |
+| `copies_lost` may stand for a budget (2693) | The record must say which | Mended |
+| `source_silent` is allowed at a clock's step (16550) | The sample was sent | Mended |
+| A doubtful alert may move by any time | It could pair off an invented alert | Now 15 s earlier or 30 s later. Only a `silent` alert may be later still |
+
+One test in `hq` had its tolerance widened from 7 samples to 12. The old one was wrong, since 12 streams can each have one sample fewer. It now wants the exact count.
+The first attempt at that depended on the phase of the clock, and had to be corrected.
+
+### Sound
+
+| Where | Change | Why |
+|---|---|---|
+| Checker, simulation | `source_silent` for a step whose source died, and for a gap at a window's end | True, and allowed only over the scripted span |
+| Checker | No alert from a sample that died with its source in a blackout | No copy existed |
+| Checker | Silence is counted afresh after both copies are lost | The alert is still required, by a stated time |
+| Checker | An outage starts 1 s early; outside faults get 2 s | The batch in flight, and a schedule's accuracy |
+| Checker | A first record may call a cut-off gateway's backlog silent | The last record must still have it. The words were untrue too, and are now "The farm got nothing from the source" |
+| Checker | 50 ms between hosts' clocks for "shown before it was saved" | It compared two clocks. There is no margin on one machine, and the link's delay is 300 ms |
+| Simulation | No time limit for farms of two edges, behind a replay on a slow path, or for an alert that waits for its source | None of these is snapshot work |
+| Simulation | A blackout takes 55 s of memory, not 45 | A stage's look-back is in memory too |
+| Simulation | `history_expired` after a turbine was unheard for 150 s | A stated limit |
+| Simulation | `marker_not_arrived` for a dead source on a restarted farm | True, though it names the effect and not the cause |
+| Simulation | Gateways are told of added edges; the outbox story cuts the link for longer | The runbook says to; and it is stricter |
+| Simulation | The backlog story runs at 50 kbit/s, not 15 | Half a second of queue at 15 kbit/s holds no full packet. Slower links are now untested |
+| `chaos` | Storms save each alert's own turbine | They must now be complete, where before either outcome passed |
+| `e2e` | Late alerts don't fail the tests | They depend on the machine's load. `bench` still fails on them |
+| `ledger` | Twice the wait after an old disk returns, and a minute to become whole | The test now also retires machines. The wait is a limit stated in `docs/storage.md` |
+
+Nothing was relaxed in the fault tests of `archive` or `transport`.
+
+## What checks each promise
+
+| Promise | `bench` | Simulation | This audit |
+|---|---|---|---|
+| One id; no missing cause; contiguous; alerts are right | Yes | Yes | Yes |
+| Saved survives every machine's death | One HQ machine at a time | Yes, with power loss | Yes, without power loss |
+| Every alert ends in 5 minutes; alerting comes first; storms merge | Yes | Yes, but work takes no time | No |
+| Partial is true and rare | Yes | Yes | Yes |
+| Edits of rules and the catalogue change no snapshot | No | Yes | Yes, with removal, undo and a set that grows |
+| Report-on-change sensors; bad and uncertain samples | No | No | Yes |
+| NaN payloads, -0, infinities and denormals, bit for bit | No | No | Yes |
+| Acknowledging, clearing and shelving under faults | No | No | Yes |
+| Webhooks under faults: signed, once for each alert, none if shelved | No | No | Yes |
+| Line protocol while edges fail | No | No | Yes |
+| MQTT and Sparkplug B under faults; retention, backup and revocation under faults | No | No | No |
+
+The rows that only this audit covers have no whole-system test in the repository.
+
+## The runs
+
+A throwaway program used only `windsnap up --console`, the public client and the HTTP API: 3 HQ machines, 5 edges and 12 turbines, with its own catalogue, gateways
+and 11 rules. It kept every sample that it sent, and knew which alerts nine of the rules must raise. The load was light, about 37,000 samples/s.
+
+Edges and HQ machines were killed, paused, cut off and wiped singly, and killed all at once, and the link went down for up to 55 s. Meanwhile rules and the catalogue were
+edited every 13 s, operators acted on any machine, and the webhook refused one message in five. At the end every machine was killed, and every alert's samples
+were downloaded again from each HQ machine, and once more with one of them dead.
+
+| Runs | Version | Faults |
+|---|---|---|
+| 6 | `9e068c3` | None in one, one at a time in two, overlapping in three |
+| 5 | `0298e9d` | One at a time in two, overlapping in three |
+| 3 | `c1f11d9` | One at a time in one, overlapping in two |
+| 4 | `1fa257a`, and one at `0298e9d` | Two edges lost within 0.7 s, every 12 s |
+
+They had 8,292 alerts and 210 M downloaded samples. No raw sample differed, no complete snapshot lacked one in its window, and no download's samples changed after the restart.
+No confirmed action was lost, and the webhook's counts matched. The only partial records were true: a sensor that the catalogue had gained and no gateway sent,
+and three that reached back to before the gateways began.
+
+Three more runs sent line protocol while edges failed: 161 alerts, none missed or repeated. All were complete, but for those across a blackout.
+
+## What was found
+
+| Finding | What was done |
+|---|---|
+| With two edges lost 0.5 s apart, one alert had a time 0.5 s late (`0298e9d`) | It looks like 15616. It did not recur, but the same test didn't show it on the old version either |
+| A report-on-change stream lacks its starting value if it changes in the window's first second: 49 of the 8,292 alerts | Documented. Saving a second more of those streams would mend it |
+| Changing a rule's limit clears its active alerts and raises them again | Meant, but no page said so. Documented |
+| After a blackout, line protocol's snapshots are partial, where the table of faults said complete | The table is corrected |
+| After every edge's disk is wiped, old alerts stay active at HQ, and 8 episodes in the 4.5 s without rules were missed. Open snapshots end partial | The runbook says so |
+| A restarted edge's feed showed an alert without its acknowledgement for 0.3 s | Left: it was still catching up |
+| A cluster from `up` can't sign a gateway's certificate | Documented, with what to do instead |
+
+The audit's own first four runs reported hundreds of wrong values. They were its mistake: the client sends a float32 where that loses nothing.
+
+With the strict checks, 599 of 600 new seeds passed before the last fixes (from 70,001; the other was the clock's step), and all of 396 at `1fa257a` (from 71,001).
