@@ -115,6 +115,7 @@ func (n *Node) receiveEntry(from string, body []byte) {
 			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{}.Add(sample.Span{From: after, To: span.From})})
 		}
 		if n.Store.Append(shard, span, before, runs); span.To <= h.through {
+			h.repeat(now, span.To)
 			h.quiet = 0 // A source that is sending again is not silent.
 			continue
 		}

@@ -34,6 +34,8 @@ const (
 // edge is ever taken for a silent source.
 type silence struct {
 	arrived time.Time
+	// repeated is when the source last sent an old batch again. What is new waits behind those.
+	repeated time.Time
 	// rhythm is the pause that a source makes again and again, such as a collector that
 	// flushes every ten seconds.
 	rhythm, lastPause time.Duration
@@ -52,6 +54,14 @@ func (s *silence) arrive(now time.Time) {
 		s.rhythm, s.lastPause = 0, 0
 	}
 	s.arrived, s.quiet = now, 0
+}
+
+// repeat notes a batch that was here already. A failover sends the last few again, which
+// says nothing of the source.
+func (h *held) repeat(now time.Time, end sample.Time) {
+	if end < h.through-sample.Time(leastPatience) {
+		h.repeated, h.quiet = now, 0
+	}
 }
 
 func (s *silence) patience() time.Duration { return min(leastPatience+s.rhythm, mostLag) }
@@ -116,11 +126,15 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 	// or this edge read them on waking from a pause, before it became a holder again.
 	late := sample.At(h.arrived.Add(-endedAfter - h.rhythm))
 	replaying := h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
+	heard := h.arrived
+	if h.repeated.After(heard) {
+		heard, replaying = h.repeated, true
+	}
 	if replaying {
 		patience = mostLag
 	}
 	switch {
-	case h.quiet > patience || h.skipped > h.through && now.Sub(h.arrived) > patience:
+	case h.quiet > patience || h.skipped > h.through && now.Sub(heard) > patience:
 		wait = h.patience()
 	case !settled || h.through == 0 || now.Sub(h.since) < mostLag || now.Sub(n.Mesh.Steady()) < mostLag:
 		return
@@ -135,7 +149,7 @@ func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settl
 	}
 	notice := Push{Shard: shard, Span: span, Through: head}
 	if replaying {
-		notice.Behind = sample.At(h.arrived)
+		notice.Behind = sample.At(heard)
 	}
 	n.noteSkip(h, &notice)
 	n.push(h, notice)
