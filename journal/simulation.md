@@ -94,8 +94,26 @@ With these fixes, 799 new seeds from 50,001 on passed, and none failed.
 The first fix for the clock made the measured offset err 5 ms early. Two of the three seeds, both with 20 ms of jitter, still failed.
 12003 and 36313 had been put down to the loss of every copy. In both, a copy had survived for seconds.
 
+## Invented alerts, mended later
+
+| Seeds | What went wrong | Fix |
+|---|---|---|
+| 40133, 36941 | **One episode gave two alerts.** The first was still pending when its edge died. The next task had lost some samples, and found the episode later | Tasks hear of pending alerts, and take the shown one for their own |
+| 39776 | A replay over lost samples saw no excursion, ended the episode 0.2 s after its raise, and raised it again | After such a loss, the clear time counts from the raise |
+| 34547 | **A false `silent` alert.** An evicted edge could reach only a retired one, and called that an election for 80 s. A gateway went back to it | After 4 s without a leader, an edge tells gateways that it is out of touch |
+| 38378 | The same. A primary that had been cut off declared silence from its own last batch, while the standby held 27 s more | After 1 s of silence, a holder asks the others how far the source came |
+| 39753 | Headquarters lacked 12 s of samples that the task had read, and took them for the source's silence, hence `seal_mismatch` | The same |
+| a test of `pubsub` | A gateway that keeps changing edge sends old batches again. The primary ignored them, and counted the time as silence | Such a source is late, not silent |
+
+The first guess was that a window with lost samples should not be judged. But each of the three windowed alerts was a real episode, raised twice,
+and a long window would have been blind for its whole length after a loss of one second.
+
+The last row was found by reading, after overloaded real processes had raised a false `silent` alert. Stories that killed two edges did not reproduce it,
+and the overloaded run was not repeated. An invented `take total | change over 5s` alert from such a run was not traced.
+
 ## Limits that remain
 
+- An episode can still give two alerts if the edge that takes over its task has lost samples, and hasn't heard of the pending alert.
 - **A task waits for a gateway, but not for a machine.** If both holders of a span are away and its source can't send it again (a field protocol, a gateway
   that is cut off or has rebooted, or a span over two minutes old), the task goes on. An alert there is missed although a copy may come back.
 - **Only a task asks a gateway to resend,** and only from where its alerts could change. Any other hole stays lost, though a gateway may still have it (3463).
@@ -106,14 +124,11 @@ The first fix for the clock made the measured offset err 5 ms early. Two of the 
 
 ## Open failures
 
-The last large run's 12 failures were read, but not traced or mended. Each has a clock step, or several faults that overlap.
+One of the last large run's 12 failures is not mended.
 
 | Seeds | What the audit saw | Likely cause |
 |---|---|---|
 | 41861 | `compare with farm` missed an alert in a blackout | One of four gateways was cut off just as the power returned, and kept that span for 2 minutes more. The rule went on without it, and needs three other turbines |
-| 36941, 39776, 40133 | A rule with a window raised an alert that the full data doesn't cause | Not known. A window that has lost samples may still be judged |
-| 34547, 38378 | A false `silent` alert | Not known. A gateway may have stayed with an edge that was cut off |
-| 39753 | `seal_mismatch` for a rule across turbines, on a farm with no quorum | Not known |
 
 ## Where the checks were wrong
 
