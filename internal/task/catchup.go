@@ -66,6 +66,7 @@ func (r *Runner) fetch(t *task, spans map[*input]sample.Span) (moved, data bool)
 				return
 			}
 			in.takeGathered(r.node, got, span)
+			in.takeEarly()
 			r.advance(t)
 			moved = moved || in.cursor > span.From
 			for _, found := range got.Found {

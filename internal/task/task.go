@@ -48,7 +48,8 @@ type input struct {
 	cursor sample.Time // All up to here has been fed, or skipped.
 	head   sample.Time // How far the primary last said that the task could go.
 	silent bool
-	late   sample.Span // The source was sending then, but had not got that far.
+	late   sample.Span   // The source was sending then, but had not got that far.
+	early  []pubsub.Push // The latest pushes, if they start beyond the cursor.
 
 	recovery recovery
 }
@@ -111,26 +112,48 @@ func (in *input) note(p *pubsub.Push) {
 	}
 }
 
-// take feeds a push that carries on from the cursor, if there is room for it.
+// take feeds a push that carries on from the cursor, if there is room for it. Otherwise
+// it keeps the latest few. Without them, a task whose fetches take longer than the time
+// between two batches would never be in time for a push again.
 func (in *input) take(p *pubsub.Push) {
-	t := in.task
-	if p.Span.From > in.cursor || in.head <= in.cursor || in.cursor > t.done+maxLead {
+	const keep = 50
+	if p.Silent() || !p.Has(in.kinds) {
+		in.early = nil
+		in.takeSilence(p)
 		return
 	}
-	span := sample.Span{From: in.cursor, To: in.head}
-	switch {
-	case !p.Silent() && !p.Has(in.kinds):
-		return
-	case !p.Silent():
-		in.feed(p.Runs, span)
-	case p.Through > in.cursor:
-		return // There is data before the silence, which must be fetched.
-	default:
-		for _, kind := range in.kinds {
-			in.skip(kind, span, false)
+	if n := len(in.early); n > 0 && in.early[n-1].Span.To != p.Span.From {
+		in.early = nil
+	} else if n == keep {
+		in.early = slices.Delete(in.early, 0, 1)
+	}
+	in.early = append(in.early, *p)
+	in.takeEarly()
+}
+
+func (in *input) takeEarly() {
+	taken := 0
+	for _, p := range in.early {
+		if p.Span.From > in.cursor || in.cursor > in.task.done+maxLead {
+			break
+		}
+		if taken++; p.Span.To > in.cursor {
+			in.feed(p.Runs, sample.Span{From: in.cursor, To: p.Span.To})
+			in.cursor = p.Span.To
 		}
 	}
-	in.cursor = span.To
+	in.early = slices.Delete(in.early, 0, taken)
+}
+
+func (in *input) takeSilence(p *pubsub.Push) {
+	// Data before the silence must be fetched first.
+	if !p.Silent() || max(p.Span.From, p.Through) > in.cursor || in.head <= in.cursor || in.cursor > in.task.done+maxLead {
+		return
+	}
+	for _, kind := range in.kinds {
+		in.skip(kind, sample.Span{From: in.cursor, To: in.head}, false)
+	}
+	in.cursor = in.head
 }
 
 func (in *input) feed(runs []byte, span sample.Span) {
