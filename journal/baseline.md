@@ -54,3 +54,21 @@ The first try ran all four at once, which took the load average to 300.
 | `ingest`, all at once | `c988d85` | 3.73 M samples a CPU-second, 1,445 MiB, gateways 3.8 s behind |
 | `single`, all at once | `c988d85` | The starved edges took each other for dead, and gateways fell 80 s behind. All 200 alerts were complete, with a picture p99 of 69.8 s |
 | `wide`, all at once | `c988d85` | **Failed.** Its alert had not been raised when the story ended, and the player of that commit did not wait for it |
+
+## Against the baseline
+
+The baseline and `a08fd37` ran alternately, three times each, on a 32-core machine that ran nothing else. In each run `single` went beside the others, which came in turn:
+`wide`, and then the last three together. Every run drew a seed of its own. None had a violation.
+
+| | Baseline | `a08fd37` |
+|---|---|---|
+| `single` picture p99, s | 0.49, 0.59, 0.50 | 0.46, 0.45, 0.44 |
+| `single` picture max, s | 0.57, 2.66, 0.51 | 0.71, 0.48, 0.46 |
+| `single` alert latency p99, ms | 22, 79, 65 | 64, 65, 28 |
+| `single` alert latency max, ms | 39, 123, 193 | 148, 342, 196 |
+| `storm` picture max, s | 4.23, 4.00, 4.12 | 0.93, 0.95, 0.87 |
+| `wide` picture, s | 42.4, 44.1, 43.0 | 7.5, 7.0, 7.1 |
+| `ingest`, M samples a CPU-second | 2.92, 2.95, 3.04 | 5.40, 5.25, 5.85 |
+| `ingest-one-rule`, the same | 7.29, 6.93, 7.35 | 10.6, 10.4, 11.5 |
+
+A lone alert was near its floor from the first commit, and its alert latency has not improved. The codec made the difference for storms and wide alerts.
