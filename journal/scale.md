@@ -1,0 +1,50 @@
+# The fleet on real machines
+
+## The set-up
+
+140 edges on 2-core virtual machines, three headquarters machines of 4 cores, 1,260 generator processes on 24 to 31 machines, and a link process for each farm.
+The machines' network was a tunnel that used their own cores, with round trips of 13 to 31 ms under load. That is much worse than a farm's switch, and it is what found the bug below.
+
+## Every run
+
+| | Scenario | Build | Result |
+|---|---|---|---|
+| 1 | `fleet`, 1 farm | `43a8a93` | No violation. Lone picture p99 0.45 s, alert p99 25 ms |
+| 2 | `fleet-faults`, 14 farms | `78eca3e` | All 30,652 alerts complete and right. **117 storm alerts late**, by up to 1.06 s against 1 s. Lone alert p99 0.61 s |
+| 3 | The same, with more generator machines | `9e068c3` | All 30,652 complete and right. **1,279 late**, by up to 2.1 s. Lone alert p99 0.64 s |
+| 4, 5 | `fleet`, 6 farms, twice side by side: TCP BBR and Reno inside the farm | `1fa257a` | All complete. **58 and 124 late**. Lone alert p99 0.55 and 0.64 s |
+| 6 | `fleet`, 14 farms | With the fix below | All complete, none late. Lone alert p99 26 ms, picture p99 0.44 s |
+
+In runs 2 and 3 an edge was cut off for 40 s, a rule stalled for 45 s, and another edge lost power. One farm lost power on all ten machines, with its unsynced
+writes, 5 s into a storm's window: its pictures were complete 13 s after the window. A headquarters machine was destroyed. The checker found no wrong or missing sample or alert.
+
+The faults after the blackout came about 90 s late, because of how they were scheduled from outside. So the link was down for 8 s and not 90, and the paused edge
+stood still for 4 s and not 40. Those two have had their full length only on one machine and in the simulation. `fleet-faults` was not run again after the fix.
+
+## The bug: a task that fell behind never caught up
+
+With one farm, alerts took 25 ms. With 14, a fifth to a half of the turbines had a steady delay of half a second, though farms share nothing.
+
+Three guesses were wrong.
+
+1. *The generators are starved.* Their logs showed each batch sent within 19 ms of its time.
+2. *BBR paces the bursts inside the farm.* Runs 4 and 5 showed no difference, and the change was dropped.
+3. *The clocks have drifted.* They had, by up to 0.17 s, which is not half a second.
+
+The clue was that gateways' acknowledgements were never over 0.5 s behind while alerts were 1 s behind. So the samples were reaching their holders on time,
+and the delay came after. A task that misses a push fetches up to the last push that it has seen. If that takes over 100 ms, the next push has already come and been
+dropped, so it fetches again. With 250 tasks sharing eight fetches over a slow network, they kept each other slow for ever. This case had been foreseen and let pass,
+because such a task still gives right answers. Nobody had looked at what it cost.
+
+A task now keeps the last 50 pushes while it fetches, and joins them on at once. The busiest edge went from 0.52 of a core to 0.32, and the farms' edges together from 3.9 cores each to 2.3.
+On loopback a fetch takes under a millisecond, so no run on one quiet machine could have shown it.
+
+## A check that was wrong
+
+The checker compared its own clock with headquarters' to see that nothing is shown as saved too early. Across machines that gave 300 violations in run 2, none over 4 ms,
+and 3,078 in run 3, none over 36 ms. It now allows 50 ms between hosts. By runs 4 to 6 two headquarters machines had drifted to 65 and 68 ms, measured separately,
+and it reported about 200 in each, none over 66 ms. The allowance was not raised again: the machines need a time service.
+
+## Not done
+
+The 14 farms were not run on one machine: six already took it to a load of 400 beside other work. Goroutine counts were not recorded in the soak.
