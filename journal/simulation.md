@@ -31,7 +31,8 @@ after 4,000 add faults of minutes and slow replays. Each step found bugs that th
 | 1 to 700, and 1,001 to 8,600 | Changing, as each bug was fixed | 61 of the first 700, mostly from wrong checks and bug 1; then 22 |
 | 8,601 to 9,900 | With fixes 1 to 25 | 1, which was bug 27 |
 | 10,214 from 10,001 on | With fixes 1 to 17 and 25 | 20 |
-| 10,294 between 30,008 and 42,000 | With fixes 1 to 25, and no excuse for a breach | 12, which are still open |
+| 10,294 between 30,008 and 42,000 | With fixes 1 to 25, and no excuse for a breach | 12; all but 41861 were mended later |
+| 10,170 between 100,009 and 112,700 | With every fix below | 1, which is open: 108145 |
 
 The link was down for 24 virtual hours (527 s of real time), with a blackout near the end: all 10 snapshots came complete from disk.
 A sensor flapped for an hour: 1,800 alerts, all complete. Both passed twice, the second time with fixes 1 to 25.
@@ -142,7 +143,7 @@ Each of these failed, and the check or the script was changed, not the system.
 - Gateways shared one slow path, so a replay delayed its neighbours (20584), and the network delivered a slow path's bytes in lumps of 256 kB.
   Both made a gateway truly silent for 10 s in the story of a slow replay. Each gateway now has its own path, and bytes trickle.
 - For a while it also excused seeds 2693, 12003, 15616, 16550 and 17338. That was a mistake, since they are breaches of the promises and
-  not wrong checks. The excuses are gone. The first is mended; the other four fail, and are not in the quick set.
+  not wrong checks. The excuses are gone. All five are mended, and in the quick set.
 - Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
 - **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
 - The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at
