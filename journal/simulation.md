@@ -125,11 +125,19 @@ and the overloaded run was not repeated. An invented `take total | change over 5
 
 ## Open failures
 
-One of the last large run's 12 failures is not mended.
+One failure from each of the last two large runs is not mended.
 
 | Seeds | What the audit saw | Likely cause |
 |---|---|---|
 | 41861 | `compare with farm` missed an alert in a blackout | One of four gateways was cut off just as the power returned, and kept that span for 2 minutes more. The rule went on without it, and needs three other turbines |
+| 108145 | A false `silent` alert was shown, and headquarters lacks it | Two faults, below |
+
+108145 failed in every one of its repeats. An edge was paused for 32 s and evicted, and was cut off 0.7 s after it woke. Before it learnt of its eviction,
+its old task raised a `silent` alert 10 s into the pause. The first guess was that the edge had declared the source silent itself, but a trace showed no such notice from it then.
+How the task came to take the pause for silence is not known.
+
+The second fault is traced. A catalogue edit had replaced the rule's watch during the pause, and the ledger had dropped the old one. `applier.event` ignores an event whose watch is gone,
+even one that was shown. To mend it, the ledger must keep enough of a dropped watch to raise such an alert, or the event must name its rule.
 
 ## Where the checks were wrong
 
