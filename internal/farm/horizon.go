@@ -64,7 +64,7 @@ func (s *State) Horizon(now sample.Time) Horizon {
 					part.Turbines = []int{turbine}
 				}
 				if part.Farm == s.Farm && !rule.Trial {
-					shared = addLowest(shared, part)
+					shared = plan.AddPart(shared, part)
 				}
 			}
 		}
@@ -95,16 +95,6 @@ func (h Horizon) HoldFor(s *State, shown []Event) {
 			}
 		}
 	}
-}
-
-func addLowest(parts []plan.Part, part plan.Part) []plan.Part {
-	for i := range parts {
-		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {
-			parts[i].Span = parts[i].Span.Hull(part.Span)
-			return parts
-		}
-	}
-	return append(parts, part)
 }
 
 func (s *State) holdForOtherFarms(now sample.Time, held Since) {

@@ -67,7 +67,7 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 				e.cut.Rev = max(e.cut.Rev+1, int(sample.Now()/1000))
 				i, entries = len(entries), append(entries, e)
 			}
-			entries[i].cut.Parts = widen(entries[i].cut.Parts, part)
+			entries[i].cut.Parts = plan.AddPart(entries[i].cut.Parts, part)
 		}
 	}
 	for _, e := range entries {
@@ -75,17 +75,6 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 		index.Set(b, e.Key, e.cut)
 	}
 	return nil
-}
-
-// widen adds a part, or widens the span of one with the same streams.
-func widen(parts []plan.Part, part plan.Part) []plan.Part {
-	for i := range parts {
-		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {
-			parts[i].Span = parts[i].Span.Hull(part.Span)
-			return parts
-		}
-	}
-	return append(parts, part)
 }
 
 // supplyRelay sends the farm its cuts with the waivers of v. The cuts are read after v

@@ -30,6 +30,17 @@ type Part struct {
 	Span     sample.Span
 }
 
+// AddPart adds a part, or widens the span of one with the same streams. All must be of one farm.
+func AddPart(parts []Part, part Part) []Part {
+	for i := range parts {
+		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {
+			parts[i].Span = parts[i].Span.Hull(part.Span)
+			return parts
+		}
+	}
+	return append(parts, part)
+}
+
 // Groups lists the part's groups that exist.
 func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
 	var out []sample.Group
