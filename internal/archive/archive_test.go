@@ -153,7 +153,16 @@ func TestDamagedIndex(t *testing.T) {
 			n := c.nodes[0]
 			n.fill(0, 200)
 			n.crash(nil)
-			for _, table := range n.files(".sst") {
+			// A crash during a flush can leave a table that is empty and not yet part of the index.
+			tables := slices.DeleteFunc(n.files(".sst"), func(table string) bool {
+				info, err := n.disk.Stat(table)
+				c.must(err)
+				return info.Size() == 0
+			})
+			if len(tables) == 0 {
+				c.Fatal("the index has no table to damage")
+			}
+			for _, table := range tables {
 				c.must(n.disk.Flip(table, 0.1))
 			}
 			if err := n.open(); machines == 1 {
