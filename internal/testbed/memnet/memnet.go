@@ -43,6 +43,8 @@ type lane struct {
 type path struct {
 	lane *lane     // Nil for the usual conditions.
 	cut  time.Time // When it was cut. Zero if it is whole.
+	// stall is the longest that a stream on it goes unread.
+	stall time.Duration
 }
 
 // New returns a world whose paths take 100 µs each way.
@@ -76,6 +78,14 @@ func (w *World) Share(from, to []string, c Conditions) {
 			w.path(a, b).lane = shared
 		}
 	}
+}
+
+// Starve makes each stream in one direction stall and flow by turns, as if its reader were
+// short of processor time. Each turn is random, and lasts for longest at most. Zero ends it.
+func (w *World) Starve(from, to string, longest time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.path(from, to).stall = longest
 }
 
 // Cut stops one direction until Mend or Heal.

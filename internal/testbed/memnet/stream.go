@@ -32,6 +32,8 @@ type conn struct {
 	reset           bool // The other end knows that this one is closed.
 	readBy, writeBy time.Time
 	readable, room  signal
+	// On a starved path, nothing is read before flows, and the next stall is due at stalls.
+	flows, stalls time.Time
 }
 
 func (c *conn) Peer() trust.Identity { return c.other.host.id }
@@ -45,7 +47,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	for !c.closed {
 		var at time.Time
 		if cut := c.other.out.cut; len(c.inbox) > 0 && !c.host.paused && (cut.IsZero() || !c.inbox[0].at.After(cut)) {
-			if at = c.inbox[0].at; !at.After(time.Now()) {
+			if at = c.due(); !at.After(time.Now()) {
 				return c.take(p)
 			}
 		}
@@ -54,6 +56,18 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 	}
 	return 0, net.ErrClosed
+}
+
+// due returns when the first segment can be read.
+func (c *conn) due() time.Time {
+	if longest, rng := int64(c.other.out.stall), c.host.world.rng; longest > 0 && time.Now().After(c.stalls) {
+		c.flows = time.Now().Add(time.Duration(rng.Int64N(longest)))
+		c.stalls = c.flows.Add(time.Duration(rng.Int64N(longest)))
+	}
+	if c.flows.After(c.inbox[0].at) {
+		return c.flows
+	}
+	return c.inbox[0].at
 }
 
 func (c *conn) take(p []byte) (int, error) {

@@ -55,6 +55,9 @@ func (g *gateway) run(ctx context.Context) error {
 			case <-timer.C:
 			}
 		}
+		if g.all.Dawdle != nil {
+			g.all.Dawdle()
+		}
 		if ctx.Err() != nil {
 			return nil
 		}

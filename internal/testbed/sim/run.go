@@ -60,6 +60,8 @@ type Options struct {
 	Start sample.Time
 	// Publish is each gateway's options, apart from its turbine, incarnation and clock.
 	Publish client.PublishOptions
+	// Dawdle, if set, is called when a batch is due. The batch is made once it returns.
+	Dawdle func()
 	// Record, if set, takes the log. Calls don't overlap.
 	Record func(Record)
 }

@@ -73,7 +73,7 @@ func (r *run) audit(last bool) []string {
 // doubtful reports whether faults could excuse a rule's alert at a time, or its absence.
 func (r *run) doubtful(farm, rule, turbine int, at sample.Time, clocked bool) bool {
 	reach := sample.Span{From: at - 15*second, To: at}
-	if r.rules[rule-1].name == acrossTurbines.name {
+	if r.rules[rule-1].isAcross() {
 		turbine = 0
 	}
 	return r.blind(farm, turbine).Meets(reach) || clocked && r.sourceSpans(farm, turbine, 3*second, sim.Outage).Meets(reach)
@@ -102,7 +102,7 @@ func (a *audit) checkAlerts() {
 		if a.doubtful(e.farm, e.rule, e.Key.Turbine, e.Time, e.clocked) {
 			// Only silence outlasts an anomaly, so any other alert that moves further is invented.
 			late := 30 * second
-			if a.rules[e.rule-1].name == silent.name {
+			if a.rules[e.rule-1].isOnSilence() {
 				late = never
 			}
 			take(e, 15*second, late)
@@ -114,7 +114,7 @@ func (a *audit) checkAlerts() {
 		at := sample.Time(got.Time)
 		// A gateway that is cut off, or that takes its samples with it, is silent as far as a farm can tell.
 		cutOff := a.sourceSpans(got.Farm, got.Turbine, 3*second, sim.Outage).Union(a.unsent(got.Farm, got.Turbine))
-		if a.rules[got.Rule-1].name != silent.name || !cutOff.Meets(sample.Span{From: at - 10*second, To: at}) {
+		if !a.rules[got.Rule-1].isOnSilence() || !cutOff.Meets(sample.Span{From: at - 10*second, To: at}) {
 			a.fail("promise 8: nothing caused %s", a.describe(got))
 		}
 	}
@@ -172,7 +172,7 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 	near, turbine := sample.Span{From: at - second, To: at + 3*second}, alert.Turbine
 	limit = second
 	stopped := []sim.Type{sim.Reboot, sim.Silence, sim.Death}
-	if name := r.rules[alert.Rule-1].name; name == acrossTurbines.name || name == silent.name {
+	if rule := r.rules[alert.Rule-1]; rule.isAcross() || rule.isOnSilence() {
 		turbine = 0
 		if r.sourceSpans(alert.Farm, 0, 3*second, stopped...).Meets(near) {
 			limit += 3 * second // They wait that long for a source that has stopped.
@@ -187,7 +187,7 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 			}
 		}
 	}
-	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
+	return limit + r.injectedDelay(alert.Farm, near), !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
 }
 

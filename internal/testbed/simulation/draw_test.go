@@ -15,6 +15,8 @@ const (
 	calmSeeds = 1000
 	// Those after the brief ones also have faults that last for minutes, and slow replays.
 	briefSeeds = 4000
+	// Those after the well fed ones have machines that are short of processor time, and two more rules.
+	wellFedSeeds = 200_000
 )
 
 // drawer makes a seed's script. A change here changes what every seed means.
@@ -40,6 +42,9 @@ func draw(seed uint64) *script {
 	}
 	d.fresh = d.IntN(12) == 0
 	d.anomalies()
+	if seed > wellFedSeeds && d.starvation() {
+		return d.script
+	}
 	for range d.IntN(4) {
 		d.sourceFault()
 	}
@@ -77,16 +82,47 @@ func (d *drawer) anomalies() {
 		if i >= 3 && d.IntN(3) > 0 && (r != otherFarms || d.farms == 1) {
 			continue
 		}
-		d.rules = append(d.rules, r)
-		for at := d.between(second, busy); at < busy; at += r.anomaly.For + d.between(15*second, busy) {
-			turbine := d.turbine()
-			if r == storm {
-				turbine = 0
-			}
-			d.trip(r, d.farm(), turbine, at)
-			d.moments = append(d.moments, at)
-		}
+		d.addRule(r)
 	}
+}
+
+func (d *drawer) addRule(r rule) {
+	d.rules = append(d.rules, r)
+	for at := d.between(second, busy); at < busy; at += r.anomaly.For + d.between(15*second, busy) {
+		turbine := d.turbine()
+		if r == storm {
+			turbine = 0
+		}
+		d.trip(r, d.farm(), turbine, at)
+		d.moments = append(d.moments, at)
+	}
+}
+
+// starvation reports whether the seed is to have no other faults.
+func (d *drawer) starvation() (alone bool) {
+	d.addRule(farmTotal)
+	d.addRule(brieflySilent)
+	longest := pick(d, 0.3, 0.8, 1.5, 3)
+	for range 1 + d.IntN(2) {
+		f := fault{
+			kind: pick(d, starve, starve, starve, stutter, lateGateway), at: max(milli, d.moment()-d.between(0, 10*second)),
+			length: d.between(5*second, 50*second), farm: d.farm(), value: longest,
+		}
+		if f.kind == lateGateway {
+			f.turbine = pick(d, 0, d.turbine())
+		} else {
+			f.machine = pick(d, 0, 1+d.IntN(d.edges))
+		}
+		if f.kind == starve {
+			f.paths = pick(d, fromGateways, fromGateways|toGateways, fromPeers, toPeers, fromPeers|toPeers, fromGateways|fromPeers, allPaths)
+		}
+		d.add(f)
+	}
+	alone = d.IntN(3) == 0
+	if alone {
+		d.holdMB, d.outboxMB = nil, nil
+	}
+	return alone
 }
 
 // moment is any time, or one close to an anomaly or to the end of its window.

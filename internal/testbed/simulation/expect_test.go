@@ -75,7 +75,7 @@ var (
 	// forgets are the faults that cost a machine its memory.
 	forgets = []faultKind{kill, powerOff, wipe, oldDisk, blackout, retire}
 	// hurts are all the faults that a machine of a group suffers.
-	hurts = append([]faultKind{pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge}, forgets...)
+	hurts = append([]faultKind{pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge, starve, stutter}, forgets...)
 )
 
 // trouble is some faults of a group's machines, from which it had no time to recover.
@@ -187,7 +187,7 @@ func (r *run) overrun(farm, turbine int) sample.Spans {
 	}
 	delays := r.sourceSpans(farm, turbine, 0, sim.Outage, sim.Silence, sim.Reboot, sim.Death).
 		Union(r.faultSpans(0, recovery, hurts...)).
-		Union(r.faultSpans(farm, recovery, append([]faultKind{linkDown, linkDeaf, linkMute, linkFade, stallRule, stallChannels}, hurts...)...))
+		Union(r.faultSpans(farm, recovery, append([]faultKind{linkDown, linkDeaf, linkMute, linkFade, stallRule, stallChannels, lateGateway}, hurts...)...))
 	if len(delays) == 0 {
 		return nil
 	}

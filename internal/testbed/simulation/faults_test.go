@@ -59,15 +59,16 @@ type fault struct {
 	at, length sample.Time
 	farm       int     // Zero for headquarters.
 	machine    int     // From 1.
-	value      float64 // Bits a second, a share of packets, or seconds a sync.
+	value      float64 // Bits a second, a share of packets, or seconds of a sync or of the longest stall.
+	paths      paths   // Those that are starved.
 
 	rule, turbine int
 	component     string
 }
 
 func (f fault) String() string {
-	return fmt.Sprintf("%7.3f s for %.1f s: %s, farm %d machine %d (value %g, rule %d, turbine %d, component %q)",
-		f.at.Seconds(), f.length.Seconds(), f.kind, f.farm, f.machine, f.value, f.rule, f.turbine, f.component)
+	return fmt.Sprintf("%7.3f s for %.1f s: %s, farm %d machine %d (value %g, rule %d, turbine %d, component %q) %s",
+		f.at.Seconds(), f.length.Seconds(), f.kind, f.farm, f.machine, f.value, f.rule, f.turbine, f.component, f.paths)
 }
 
 func (f fault) is(kinds ...faultKind) bool { return slices.Contains(kinds, f.kind) }
@@ -106,6 +107,9 @@ func (w *world) strike(f *fault) (undo []func()) {
 				})
 			}
 		}
+	case starve:
+		return w.starve(f)
+	case stutter, lateGateway: // Their stalls are planned before the run.
 	case editRule:
 		text := fmt.Sprintf("%s | message \"edited at %d\"", w.rules[f.rule-1].text, f.at/milli)
 		w.insist(func() error {
@@ -126,13 +130,8 @@ func (w *world) strikeMachine(f *fault, m *machine) (undo []func()) {
 	case kill, powerOff, wipe, oldDisk:
 		undo = append(undo, w.stop(m, f.kind))
 	case pause:
-		count := func(n int) {
-			if m.paused += n; m.process != nil {
-				m.process.pause(m.paused > 0)
-			}
-		}
-		count(1)
-		undo = append(undo, func() { count(-1) })
+		m.pause(1)
+		undo = append(undo, func() { m.pause(-1) })
 	case isolate, deaf, mute, cutPair:
 		for i, other := range m.machines {
 			if other == m || f.kind == cutPair && i != f.machine%len(m.machines) {

@@ -130,8 +130,12 @@ func (r *run) startGateways() {
 	}
 }
 
+func gatewayAddr(farm, turbine int) string {
+	return fmt.Sprintf("gateway %d of farm %d", turbine, farm)
+}
+
 func (r *run) startGateway(g *group, turbine int) {
-	addr := fmt.Sprintf("gateway %d of farm %d", turbine, g.farm)
+	addr := gatewayAddr(g.farm, turbine)
 	host := r.net.Host(addr, trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"})
 	publish := client.PublishOptions{Log: r.log.of(fmt.Sprint("gateways-", g.farm)), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		return host.Dial(ctx, addr, ingestService, anyone)
@@ -147,7 +151,9 @@ func (r *run) startGateway(g *group, turbine int) {
 			publish.Edges = append(publish.Edges, ipOf(g.farm, len(publish.Edges)+1)+port)
 		}
 	}
-	gateways, err := sim.NewGateways(sim.Options{Model: r.model, Farm: g.farm, Turbines: []int{turbine}, Start: r.dataFrom, Publish: publish})
+	gateways, err := sim.NewGateways(sim.Options{
+		Model: r.model, Farm: g.farm, Turbines: []int{turbine}, Start: r.dataFrom, Publish: publish, Dawdle: r.dawdle(g.farm, turbine),
+	})
 	r.check(err)
 	r.work.Go(func() {
 		if err := gateways.Run(r.ctx); err != nil {
@@ -166,6 +172,9 @@ func (r *run) at(t sample.Time, do func()) {
 func (r *run) perform() {
 	for i := range r.faults {
 		f := &r.faults[i]
+		if f.kind == stutter {
+			r.planStutter(f)
+		}
 		r.at(f.at, func() {
 			if undo := r.strike(f); f.length != never {
 				r.at(f.at+f.length, func() {

@@ -73,6 +73,10 @@ var (
 		sim.Event{Type: sim.Step, Kind: "gearbox oil temp", Value: -40, For: 6 * second}}
 	silent = rule{"silent", "read wind speed | group by turbine | alert if silent for 10s",
 		sim.Event{Type: sim.Gap, Kind: "wind speed", For: 14 * second}}
+	brieflySilent = rule{"briefly silent", "read nacelle temp | group by turbine | alert if silent for 5s",
+		sim.Event{Type: sim.Gap, Kind: "nacelle temp", For: 8 * second}}
+	farmTotal = rule{"farm total", "read power | group by farm | take total | change over 5s | alert if below -1500",
+		sim.Event{Type: sim.Step, Kind: "power", Value: -2500, For: 3 * second}}
 	otherFarms = rule{"other farms", "read wind speed | critical if above 50 m/s | snapshot only power from all farms",
 		sim.Event{Type: sim.Step, Kind: "wind speed", Value: 60, For: second}}
 	storm = rule{"storm", "read grid voltages | critical if below 620 V | snapshot only grid voltages, power from whole farm",
@@ -81,6 +85,10 @@ var (
 	flapper    = rule{"flapper", "read slip ring temp | warn if above 150 | clear below 100",
 		sim.Event{Type: sim.Flap, Kind: "slip ring temp", Value: 170, For: 20 * second, Period: 2 * second}}
 )
+
+func (r rule) isAcross() bool { return r == acrossTurbines || r == farmTotal }
+
+func (r rule) isOnSilence() bool { return r == silent || r == brieflySilent }
 
 // trip causes a rule's anomaly on a turbine, or with zero on all of a farm.
 func (s *script) trip(r rule, farm, turbine int, at sample.Time) {

@@ -68,6 +68,7 @@ type group struct {
 	api      *client.API
 	leader   atomic.Pointer[machine] // The edge that last dialled headquarters.
 	link     []*fault                // Those in force.
+	starved  []*fault                // Likewise.
 }
 
 type machine struct {
@@ -242,6 +243,13 @@ func (w *world) halt(m *machine, power bool) {
 	m.process, m.disk = nil, left.Crash(w.rng)
 	left.Slow(0)
 	w.work.Go(func() { _ = p.close() }) // What it does from here on reaches nobody.
+}
+
+// pause adds to the count of faults that freeze a machine.
+func (m *machine) pause(by int) {
+	if m.paused += by; m.process != nil {
+		m.process.pause(m.paused > 0)
+	}
 }
 
 func (p *process) pause(paused bool) {
