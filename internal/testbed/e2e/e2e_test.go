@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -114,6 +115,14 @@ func TestSmallScenarios(t *testing.T) {
 				"alert_latency_max_s", "link_bits_per_sample", "edge_samples_per_cpu_s", "edge_peak_rss_mb"} {
 				if v, _ := got[field].(float64); v <= 0 {
 					t.Errorf("%s is %v", field, got[field])
+				}
+			}
+			for _, role := range []string{"edge", "hq"} {
+				for _, field := range []string{"rss_mb", "ledger_mb", "goroutines"} {
+					quarters := got["roles"].(map[string]any)[role].(map[string]any)[field].([]any)
+					if !slices.ContainsFunc(quarters, func(v any) bool { return v.(float64) > 0 }) {
+						t.Errorf("%s of %s is %v", field, role, quarters)
+					}
 				}
 			}
 		})

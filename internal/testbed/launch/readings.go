@@ -1,12 +1,19 @@
 package launch
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -14,10 +21,14 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/link"
 )
 
-// diskEvery is how many readings pass between two walks of a node's folder.
-const diskEvery = 10
+const (
+	// fullEvery is how many readings pass between two that have a node's files and goroutines.
+	fullEvery = 10
+	// answerWithin keeps a frozen node from holding up the readings of the others.
+	answerWithin = 200 * time.Millisecond
+)
 
-// Reading is what the operating system says of a node, and what a link says of its traffic.
+// Reading is what the operating system says of a node, and what the node says of its goroutines or traffic.
 // CPU and memory are read on Linux only.
 type Reading struct {
 	At   time.Time `json:"at"`
@@ -25,10 +36,13 @@ type Reading struct {
 	// CPU is user and system seconds, over all of the node's lives so far.
 	CPU float64 `json:"cpu_s"`
 	// RSS and PeakRSS are of its present life, and zero while it is down.
-	RSS       uint64      `json:"rss_bytes"`
-	PeakRSS   uint64      `json:"peak_rss_bytes"`
-	DiskBytes int64       `json:"disk_bytes,omitempty"`
-	Link      *link.Stats `json:"link,omitempty"`
+	RSS     uint64 `json:"rss_bytes"`
+	PeakRSS uint64 `json:"peak_rss_bytes"`
+	// LedgerBytes is the ledger's part of DiskBytes.
+	DiskBytes   int64       `json:"disk_bytes,omitempty"`
+	LedgerBytes int64       `json:"ledger_bytes,omitempty"`
+	Goroutines  int         `json:"goroutines,omitempty"`
+	Link        *link.Stats `json:"link,omitempty"`
 }
 
 // Control returns the client of a farm's link, for use on that link's host.
@@ -70,7 +84,7 @@ func (c *Cluster) monitor(host string) error {
 			case <-ticks.C:
 			}
 			for _, n := range c.nodes {
-				if err := json.NewEncoder(file).Encode(c.read(n, round%diskEvery == 0)); err != nil {
+				if err := json.NewEncoder(file).Encode(c.read(n, round%fullEvery == 0)); err != nil {
 					c.fail(err)
 				}
 			}
@@ -79,7 +93,7 @@ func (c *Cluster) monitor(host string) error {
 	return nil
 }
 
-func (c *Cluster) read(n *Node, disk bool) Reading {
+func (c *Cluster) read(n *Node, full bool) Reading {
 	c.mu.Lock()
 	lives := c.lives[n.Name]
 	c.mu.Unlock()
@@ -94,28 +108,56 @@ func (c *Cluster) read(n *Node, disk bool) Reading {
 			r.CPU, r.RSS, r.PeakRSS = r.CPU+stat.CPUTime(), status.VmRSS, status.VmHWM
 		}
 	}
+	ctx, cancel := context.WithTimeout(c.ctx, answerWithin)
+	defer cancel()
 	if n.Role == Satellite {
-		ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
-		defer cancel()
 		if stats, err := c.Control(n.Farm).Stats(ctx); err == nil {
 			r.Link = &stats
 		}
 	}
-	if disk {
-		r.DiskBytes = folderBytes(c.Path(n, dataDir))
+	if full {
+		if n.Role == Edge || n.Role == HQ {
+			r.Goroutines, _ = c.goroutines(ctx, n) // A node that is down has none.
+		}
+		r.DiskBytes, r.LedgerBytes = folderBytes(c.Path(n, dataDir))
 	}
 	return r
 }
 
+// goroutines reads their number from a node's metrics.
+func (l *Layout) goroutines(ctx context.Context, n *Node) (int, error) {
+	options, err1 := l.Profile(n).Options()
+	request, err2 := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/metrics", nil)
+	if err := errors.Join(err1, err2); err != nil {
+		return 0, err
+	}
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(options.Token))
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: options.RootCAs}, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if count, found := strings.CutPrefix(lines.Text(), "go_goroutines "); found {
+			return strconv.Atoi(count)
+		}
+	}
+	return 0, fmt.Errorf("%s answered %s, with no count of goroutines", n.Name, response.Status)
+}
+
 // folderBytes leaves out files that vanish under it.
-func folderBytes(dir string) (total int64) {
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+func folderBytes(dir string) (total, ledger int64) {
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			if info, err := entry.Info(); err == nil {
 				total += info.Size()
+				if filepath.Base(filepath.Dir(path)) == "ledger" {
+					ledger += info.Size()
+				}
 			}
 		}
 		return nil
 	})
-	return total
+	return total, ledger
 }

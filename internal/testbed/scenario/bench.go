@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 )
 
@@ -84,6 +85,11 @@ func (f *Figures) Write(out io.Writer, asJSON bool) error {
 	}
 	fmt.Fprintf(out, "Edges: %.0f samples/s, %.0f a CPU-second; %.0f MB at most; hold %d bytes; gateways %.2f s behind at worst.\n",
 		f.SamplesPerS, f.EdgeSamplesPerCPU, f.EdgePeakRSS, f.HoldBytes, f.GatewayLag)
+	for _, name := range []launch.Role{launch.Edge, launch.HQ} {
+		role := f.Roles[name]
+		fmt.Fprintf(out, "Largest %s, by quarter: memory %.0f MB, disk %.0f MB, ledger %.1f MB, goroutines %d.\n",
+			name, role.RSS, role.Disk, role.Ledger, role.Goroutines)
+	}
 	if f.Small {
 		fmt.Fprintln(out, "This is the small size: its figures are not results.")
 	}

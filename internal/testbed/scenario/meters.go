@@ -35,9 +35,11 @@ type RoleFigures struct {
 	Cores        float64 `json:"cores"`
 	BusiestCores float64 `json:"busiest_cores"`
 	PeakRSS      float64 `json:"peak_rss_mb"`
-	// RSS and Disk are the most that one process had in each quarter of the story.
-	RSS  [4]float64 `json:"rss_mb"`
-	Disk [4]float64 `json:"disk_mb"`
+	// These are the most that one process had in each quarter of the story.
+	RSS        [4]float64 `json:"rss_mb"`
+	Disk       [4]float64 `json:"disk_mb"`
+	Ledger     [4]float64 `json:"ledger_mb"`
+	Goroutines [4]int     `json:"goroutines"`
 }
 
 // counter is readings of a total that only rises, apart from when its process restarts.
@@ -147,6 +149,8 @@ func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading
 			quarter := 4 * (at - span.From - 1) / span.Len()
 			role.RSS[quarter] = max(role.RSS[quarter], megabytes(r.RSS))
 			role.Disk[quarter] = max(role.Disk[quarter], megabytes(uint64(r.DiskBytes)))
+			role.Ledger[quarter] = max(role.Ledger[quarter], ratio(float64(r.LedgerBytes), 1<<20))
+			role.Goroutines[quarter] = max(role.Goroutines[quarter], r.Goroutines)
 		}
 	}
 	for name, c := range cpu {

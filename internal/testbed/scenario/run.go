@@ -2,7 +2,8 @@
 // works out the figures.
 //
 // It acts only as a client and as the machines' owner. Times and answers come from what
-// it sends and gets back, CPU and memory from the operating system, and bytes from the link.
+// it sends and gets back, CPU and memory from the operating system, bytes from the link,
+// and goroutines from each node's metrics.
 package scenario
 
 import (
