@@ -101,6 +101,7 @@ func (a *applier) prune() {
 	if a.index%every != 0 {
 		return
 	}
+	a.forgetEnded()
 	excess := len(a.Order) - keptAlerts
 	a.Order = slices.DeleteFunc(a.Order, func(id report.AlertID) bool {
 		alert := a.Alerts[id]

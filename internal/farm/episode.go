@@ -68,6 +68,9 @@ func (a *applier) progress(p *Progress) {
 // event applies a compare-and-set on the key's episode: an event counts only if it
 // is later than all that the ledger knows of the key, and follows from its state.
 func (a *applier) event(e *Event) {
+	if e.Shown && e.Raise != 0 {
+		a.revive(e)
+	}
 	w := a.Watches[e.Watch]
 	if w == nil {
 		return
@@ -90,7 +93,7 @@ func (a *applier) event(e *Event) {
 			// An alert that anyone has seen must not disappear, even where another edge,
 			// with other data, opened the episode at another time.
 			if id, isNew := a.raise(w, e); isNew {
-				a.clearAlerts([]report.AlertID{id}, e.Time, "another machine raised the same episode")
+				a.clearAlerts([]report.AlertID{id}, e.Time, "another machine had judged that time already")
 			}
 		}
 		return

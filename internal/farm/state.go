@@ -32,6 +32,8 @@ type State struct {
 	Watches   map[int]*Watch
 	Lines     map[int]*Line
 	LastWatch int
+	// Ended has the watches under which an edge may yet turn out to have shown an alert.
+	Ended map[int]Ended `cbor:",omitempty"`
 
 	Alerts       map[report.AlertID]*Alert
 	Order        []report.AlertID        // Of commitment.

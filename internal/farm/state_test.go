@@ -82,6 +82,35 @@ func TestOneAlertAnEpisode(t *testing.T) {
 	l.wantAlerts("shown by a fenced edge", 3)
 }
 
+func TestShownAlertOutlivesItsRule(t *testing.T) {
+	l, away := newLedger(t), Member{Role: Down}
+	l.apply(second, Command{View: &ViewChange{Epoch: 1, Edges: map[string]Member{"a": live, "b": away}}})
+	l.apply(10*second, Command{Config: &report.Config{Version: 2, Catalog: l.Catalog()}})
+	waive := func(at sample.Time) {
+		l.apply(at, Command{Progress: &Progress{Edge: "a", As: live, Waivers: []Waiver{
+			{Watch: 1, Turbine: 1, Through: t0 + at}, {Watch: 1, Turbine: 2, Through: t0 + at},
+		}}})
+	}
+	prune := func(at sample.Time) { l.Apply(256, &Command{Now: t0 + at, Progress: &Progress{}}) }
+	waive(11 * second)
+	prune(sample.Hour)
+	if len(l.Watches) > 0 {
+		t.Fatal("the removed rule still runs")
+	}
+	l.report(away, 5*second, Event{Raise: plan.Alert, Shown: true})
+	l.wantAlerts("shown by an edge that was away", 1)
+	if len(l.Cuts) != 1 || l.Watches[1] == nil {
+		t.Fatalf("%d cuts, and the watch is %v", len(l.Cuts), l.Watches[1])
+	}
+
+	waive(2 * sample.Hour)
+	l.apply(2*sample.Hour, Command{View: &ViewChange{Epoch: 2, Edges: map[string]Member{"a": live}}})
+	prune(3 * sample.Hour)
+	if len(l.Watches)+len(l.Lines)+len(l.Ended) > 0 {
+		t.Errorf("%d watches, %d lines and %d ended watches are left", len(l.Watches), len(l.Lines), len(l.Ended))
+	}
+}
+
 func TestCutEndsOnlyAtItsLatestRevision(t *testing.T) {
 	l := newLedger(t)
 	l.report(live, second, Event{Raise: plan.Alert})

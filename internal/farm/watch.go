@@ -188,10 +188,10 @@ func (a *applier) endWatches() {
 			w.lowestWaiver() < w.Span.To && a.now-w.Span.To < HorizonLimit {
 			continue
 		}
-		delete(a.Watches, w.ID)
+		a.retire(w)
 		a.Changes.Routing = true
 		var next *Watch
-		if j := slices.IndexFunc(list[i:], func(o *Watch) bool { return o.After == w.ID }); j >= 0 {
+		if j := slices.IndexFunc(list[i:], func(o *Watch) bool { return o.After == w.ID && o.Line == w.Line }); j >= 0 {
 			next = list[i+j]
 		}
 		a.endEpisodes(w, next)
@@ -239,6 +239,9 @@ func (a *applier) forgetRules() {
 	used := map[int]bool{}
 	for _, alert := range a.Alerts {
 		used[alert.Watch] = true
+	}
+	for id := range a.Ended {
+		used[id] = true
 	}
 	maps.DeleteFunc(a.Rules, func(id int, _ *report.Rule) bool { return !used[id] && a.Watches[id] == nil })
 	catalogs := map[int]bool{a.Catalog().Version: true}

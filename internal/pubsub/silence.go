@@ -172,8 +172,10 @@ func (n *Node) head(shard history.Shard, h *held) sample.Time {
 	return head
 }
 
-// noteSilence lets a standby repeat the primary's skips to a task that replays.
+// noteSilence lets a standby repeat the primary's skips to a task that replays. Any edge
+// learns how far the source came: one that has been away may think that it has it all.
 func (n *Node) noteSilence(p Push) {
+	n.Store.Learn(p.Shard, history.Facts{Heard: p.Through})
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if h := n.held[p.Shard]; h != nil && h.route != nil && p.Span.To > h.skipped {
