@@ -21,6 +21,7 @@ type edgeSession struct {
 	*edgeConn
 
 	position chan sample.Time
+	recall   chan sample.Time
 	ping     chan struct{}
 	readings chan clockReading
 
@@ -34,6 +35,7 @@ type edgeSession struct {
 // run returns why the session ended, and the edge to move to if it has found one.
 func (s *edgeSession) run(ctx context.Context) (*edgeConn, error) {
 	s.position, s.ping, s.readings = make(chan sample.Time, 1), make(chan struct{}, 1), make(chan clockReading, 1)
+	s.recall = make(chan sample.Time, 1)
 	s.unhealthy.Store(!s.welcome.Healthy)
 	ctx, cancel := context.WithCancel(ctx)
 	failed := make(chan error, 2)
@@ -103,6 +105,12 @@ func (s *edgeSession) write(ctx context.Context) error {
 				return ctx.Err()
 			case <-s.link.queue.pushed:
 				continue
+			case after := <-s.recall:
+				if b, ok := s.link.queue.after(after); ok {
+					out = b.AppendAs(out, protocol.TypeRecalled)
+				} else {
+					out = protocol.AppendTimes(out, protocol.TypeRecalled)
+				}
 			case <-s.ping:
 				out = protocol.AppendTimes(out, protocol.TypePing, s.link.clock.uptime())
 			}
@@ -141,6 +149,10 @@ func (s *edgeSession) read() error {
 			var through sample.Time
 			err = protocol.ParseTimes(body, &through)
 			offer(s.position, through)
+		case protocol.TypeRecall:
+			var after sample.Time
+			err = protocol.ParseTimes(body, &after)
+			offer(s.recall, after)
 		case protocol.TypeWelcome:
 			var welcome protocol.Welcome
 			if err = json.Unmarshal(body, &welcome); err == nil {

@@ -54,7 +54,7 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 			options.Counters.Add("batch", "too_many_connections", 1)
 			return
 		}
-		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1)}
+		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1), recalled: make(chan Batch, 1)}
 		if err := g.authenticate(ctx, config); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 				options.Counters.Add("batch", "handshake", 1)
@@ -79,6 +79,7 @@ type gateway struct {
 	batch      Batch
 	batches    int
 	complained sample.Time
+	recalled   chan Batch
 
 	started   time.Time
 	heartbeat *time.Timer
@@ -132,6 +133,8 @@ func (g *gateway) serve(ctx context.Context) error {
 		switch {
 		case typ == protocol.TypeBatch && session != nil:
 			err = g.take(session, body)
+		case typ == protocol.TypeRecalled && session != nil:
+			err = g.takeRecalled(body)
 		case typ == protocol.TypePing:
 			p := &ping{came: now}
 			err = protocol.ParseTimes(body, &p.number)
@@ -169,7 +172,7 @@ func (g *gateway) greet(reader *protocol.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return protocol.Errorf(protocol.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	g.source.Turbine, g.source.Resends = hello.Turbine, true
+	g.source.Turbine, g.source.Resends, g.source.Recall = hello.Turbine, true, g.recall
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
 	}

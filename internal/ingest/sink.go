@@ -46,6 +46,9 @@ type Source struct {
 	// Resends says that it keeps its last two minutes of batches. The farm may then end
 	// its session, and open the next at an earlier position, to get back what it has lost.
 	Resends bool
+	// Recall, if set, gets the source's first batch that ends after a time, or one with an empty
+	// span. Calls must not overlap. It may wait until ctx ends.
+	Recall func(ctx context.Context, after sample.Time) (Batch, error)
 }
 
 // Errors from a Sink.

@@ -43,6 +43,8 @@ type session struct {
 	writer uint64 // A holder takes batches only from the highest writer that it knows.
 	acked  func(batches int)
 
+	open    context.Context // Ends when it is closed.
+	close   func()
 	opened  time.Time
 	resumed sample.Time // Where the source was told to start.
 	resends *resends    // As it last saw them.
@@ -54,8 +56,9 @@ type session struct {
 	generation uint64
 	shards     []history.Shard
 	targets    []target
-	enough     bool // The targets are two machines, or the farm has only one.
-	safe       int  // Batches acknowledged. The rest are in unacked.
+	enough     bool        // The targets are two machines, or the farm has only one.
+	safe       int         // Batches acknowledged. The rest are in unacked.
+	safeTo     sample.Time // The end of the last of them.
 	unacked    []batch
 	end        sample.Time // Of the last batch.
 	bytes      int
@@ -109,6 +112,7 @@ func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batche
 		if highest == s.writer {
 			position.Through = s.resume(position.Through)
 			s.routing = nil // The first Append starts a stream.
+			s.open, s.close = context.WithCancel(context.WithoutCancel(ctx))
 			return s, position, nil
 		}
 		s.writer = highest + 1
@@ -331,12 +335,14 @@ func (n *Node) receiveAck(from string, body []byte) {
 			s.spare = append(s.spare, b.Runs)
 		}
 	}
+	s.safeTo = s.unacked[safe-s.safe-1].Span.To
 	s.unacked, s.safe = slices.Delete(s.unacked, 0, safe-s.safe), safe
 	s.acked(safe)
 }
 
 // Close implements ingest.Session.
 func (s *session) Close() {
+	s.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.err = errors.New("the session is closed")

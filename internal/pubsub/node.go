@@ -73,6 +73,7 @@ type Node struct {
 	faults   []fault
 
 	ingress
+	refills refills
 }
 
 // New registers the node with its mesh. Call Subscribe before the mesh runs.
@@ -91,6 +92,7 @@ func New(opts Options) *Node {
 	n.read = mesh.NewMethod(n.Mesh, kindRead, n.answerRead)
 	n.pull = mesh.NewMethod(n.Mesh, kindPull, n.answerPull)
 	n.offers = mesh.NewMethod(n.Mesh, kindLacks, n.answerLacks)
+	n.registerRefills()
 	return n
 }
 
@@ -114,6 +116,7 @@ func (n *Node) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { n.runRepairs(ctx) })
+	work.Go(func() { n.runRefills(ctx) })
 	ticker := time.NewTicker(noticeEvery)
 	defer ticker.Stop()
 	for {

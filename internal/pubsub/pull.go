@@ -96,6 +96,9 @@ func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span) (rep
 			limit = farm.HorizonLimit
 		}
 		gap.Open = gap.Open && sample.Now()-gap.Span.To < limit
+		if (gap.Reason == report.CopiesLost || gap.Reason == report.HistoryExpired) && sample.Now()-gap.Span.To < GatewayKeeps {
+			gap.Open = true // A refill may bring it.
+		}
 	}
 	runs := got.Found[0].Runs()
 	if len(runs) > largeEncode {

@@ -94,7 +94,7 @@ func (n *Node) lacks(r *Routing) []lack {
 }
 
 // repair asks each other edge in turn what it has of this one's lacks, and copies that.
-// It fails if a live edge doesn't answer.
+// What nobody has is left to the gateways. It fails if a live edge doesn't answer.
 func (n *Node) repair(ctx context.Context, r *Routing) error {
 	lacks := n.lacks(r)
 	var errs []error
@@ -110,7 +110,11 @@ func (n *Node) repair(ctx context.Context, r *Routing) error {
 			errs = append(errs, err)
 		}
 	}
-	return errors.Join(errs...)
+	err := errors.Join(errs...)
+	if err == nil {
+		n.reportHoles(r, lacks)
+	}
+	return err
 }
 
 func (n *Node) copyOffers(ctx context.Context, r *Routing, edge string, lacks []lack, offers []offer) error {

@@ -34,9 +34,11 @@ const (
 	TypeOpen     = 'O'
 	TypeBatch    = 'B'
 	TypePing     = 'P'
+	TypeRecalled = 'R'
 	TypeWelcome  = 'w'
 	TypePosition = 'p'
 	TypeStatus   = 's'
+	TypeRecall   = 'r'
 	TypeError    = 'e'
 )
 
@@ -94,7 +96,8 @@ func AppendJSON(dst []byte, typ byte, message any) []byte {
 	return wire.AppendFrame(dst, []byte{typ}, body)
 }
 
-// AppendTimes appends a message that is only 64-bit numbers: Open, Ping or Position.
+// AppendTimes appends a message that is only 64-bit numbers: Open, Ping, Position, Recall,
+// or a Recalled with no batch.
 func AppendTimes(dst []byte, typ byte, times ...sample.Time) []byte {
 	body := append(make([]byte, 0, 64), typ)
 	for _, t := range times {
@@ -152,8 +155,11 @@ type Batch struct {
 }
 
 // Append appends the message.
-func (b Batch) Append(dst []byte) []byte {
-	header := append(make([]byte, 0, 1+batchHeader), TypeBatch)
+func (b Batch) Append(dst []byte) []byte { return b.AppendAs(dst, TypeBatch) }
+
+// AppendAs appends a Batch or a Recalled.
+func (b Batch) AppendAs(dst []byte, typ byte) []byte {
+	header := append(make([]byte, 0, 1+batchHeader), typ)
 	header = le.AppendUint64(le.AppendUint64(header, uint64(b.Span.From)), uint64(b.Span.To))
 	return wire.AppendFrame(dst, append(header, byte(slices.Index(reasons[:], b.Before))), b.Runs)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -104,25 +103,6 @@ func TestShownAlertOutlivesItsMachineAndItsData(t *testing.T) {
 		if len(r.alerts) != 3 {
 			r.Errorf("%d alerts are left of 3", len(r.alerts))
 		}
-	})
-}
-
-func TestLosingCopies(t *testing.T) {
-	twoDeaths := func(apart sample.Time) *script {
-		s := small(everything)
-		s.edges, s.turbines = 5, 4
-		s.trip(everything, 1, 1, 22*second)
-		s.add(fault{kind: powerOff, at: 20*second - apart, length: never, farm: 1, machine: 1}, fault{kind: powerOff, at: 20 * second, length: never, farm: 1, machine: 2})
-		return s
-	}
-	t.Run("one after the other", func(t *testing.T) { play(t, twoDeaths(3*second), nil, allComplete) })
-	t.Run("both at once", func(t *testing.T) {
-		play(t, twoDeaths(0), nil, func(r *run) {
-			partialFor(report.CopiesLost)(r)
-			if progress := r.picture(r.alerts[0]).Progress; progress.Whole < progress.Streams/2 {
-				r.Errorf("two of five edges took %+v with them", progress)
-			}
-		})
 	})
 }
 

@@ -122,27 +122,61 @@ func (r *run) faultSpans(farm int, after sample.Time, kinds ...faultKind) (spans
 // mayLose returns the times of which every copy of a turbine's samples may be gone.
 func (r *run) mayLose(farmID, turbine int) (spans sample.Spans) {
 	for _, t := range r.troubles(farmID) {
-		var last sample.Time
-		for _, f := range t.faults {
-			if f.is(forgets...) {
-				last = r.origin + f.at
-			}
+		spans = spans.Union(r.lostIn(t, farmID, turbine))
+	}
+	return spans
+}
+
+func (r *run) lostIn(t trouble, farmID, turbine int) (spans sample.Spans) {
+	var last sample.Time
+	for _, f := range t.faults {
+		if f.is(forgets...) {
+			last = r.origin + f.at
 		}
-		// What was only in memory, a stage's look-back included. The disks have what was wanted before that.
-		inMemory := sample.Span{From: t.From - farm.History - 15*second, To: last + second}
-		disks := t.count(wipe, oldDisk, retire, fullDisk, slowDisk) > 0 || slices.ContainsFunc(t.faults, func(f fault) bool { return f.length == never })
-		switch n := t.count(forgets...); {
-		case disks && (n > 1 || t.count(blackout) > 0):
-			spans = spans.Add(sample.Span{To: inMemory.To})
-		case n > 1:
+	}
+	// What was only in memory, a stage's look-back included. The disks have what was wanted before that.
+	inMemory := sample.Span{From: t.From - farm.History - 15*second, To: last + second}
+	disks := t.count(wipe, oldDisk, retire, fullDisk, slowDisk) > 0 || slices.ContainsFunc(t.faults, func(f fault) bool { return f.length == never })
+	switch n := t.count(forgets...); {
+	case disks && (n > 1 || t.count(blackout) > 0):
+		spans = spans.Add(sample.Span{To: inMemory.To})
+	case n > 1:
+		spans = spans.Add(inMemory)
+	case t.count(blackout) > 0:
+		// Gateways send their last two minutes again, if they still have them.
+		spans = spans.Add(inMemory.Clip(sample.Span{To: t.To - 2*minute}))
+		if r.sourceSpans(farmID, turbine, 0, sim.Reboot, sim.Death, sim.Outage).Meets(inMemory.Hull(t.Span)) {
 			spans = spans.Add(inMemory)
-		case t.count(blackout) > 0:
-			// Gateways send their last two minutes again, if they still have them.
-			spans = spans.Add(inMemory.Clip(sample.Span{To: t.To - 2*minute}))
-			if r.sourceSpans(farmID, turbine, 0, sim.Reboot, sim.Death, sim.Outage).Meets(inMemory.Hull(t.Span)) {
-				spans = spans.Add(inMemory)
+		}
+	}
+	return spans
+}
+
+// goneForGood returns the part of mayLose that an alert's cut could not get from the gateway either.
+func (r *run) goneForGood(alert api.Alert, farm, turbine int) (spans sample.Spans) {
+	hindered := r.sourceSpans(farm, turbine, recovery, sim.Outage)
+	for _, f := range r.faults {
+		ownFarm := f.farm == farm && f.is(hurts...)
+		relay := alert.Farm != farm && (f.is(hurts...) || f.is(linkDown, linkDeaf, linkMute))
+		if ownFarm || relay {
+			hindered = hindered.Add(sample.Span{From: r.origin + f.at - recovery, To: r.origin + f.at + f.length%never + recovery})
+		}
+	}
+	for _, t := range r.troubles(farm) {
+		asked := max(sample.Time(alert.Raised), t.From)
+		for _, span := range hindered {
+			if span.Has(asked) {
+				asked = span.To
 			}
 		}
+		answered := asked + recovery
+		forgotten := sample.Span{To: answered - 2*minute}
+		for _, e := range r.model.Turbine(farm, turbine).Events() {
+			if (e.Type == sim.Reboot || e.Type == sim.Death) && e.At < answered {
+				forgotten.To = max(forgotten.To, e.At)
+			}
+		}
+		spans = spans.Union(r.lostIn(t, farm, turbine).Clip(forgotten))
 	}
 	return spans
 }

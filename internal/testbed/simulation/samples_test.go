@@ -39,8 +39,8 @@ func (a *audit) checkReasons(p *api.Picture) {
 		case reason == report.SourceSilent, reason == picture.SequenceGap, reason == picture.SourceRestarted:
 		case reason == report.CopiesLost:
 			// A farm that was dark can't know whether a source that is gone sent anything meanwhile.
-			if lost := a.mayLose(farm, turbine); len(lost) > 0 || len(a.faultSpans(farm, 0, blackout)) > 0 {
-				excuse = excuse.Union(lost)
+			if len(a.mayLose(farm, turbine)) > 0 || len(a.faultSpans(farm, 0, blackout)) > 0 {
+				excuse = excuse.Union(a.goneForGood(p.Alert, farm, turbine))
 			} else {
 				excuse = nil
 			}

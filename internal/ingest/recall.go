@@ -1,0 +1,57 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// recall is the connection's Source.Recall. With one old batch under way at most, a live
+// one never waits long behind them.
+func (g *gateway) recall(ctx context.Context, after sample.Time) (Batch, error) {
+	select {
+	case <-ctx.Done(): // A connection that has ended is never free to write again.
+		return Batch{}, ctx.Err()
+	case g.writing <- struct{}{}:
+	}
+	err := g.send(protocol.AppendTimes(nil, protocol.TypeRecall, after))
+	if <-g.writing; err != nil {
+		return Batch{}, err
+	}
+	select {
+	case <-ctx.Done():
+		return Batch{}, ctx.Err()
+	case b := <-g.recalled:
+		return b, nil
+	}
+}
+
+// takeRecalled passes on the answer to a recall. A batch that breaks a rule counts as none,
+// since to refuse it would interrupt the live ones each time that it was asked for.
+func (g *gateway) takeRecalled(body []byte) error {
+	if err := g.Credentials.Revoked(g.peer); err != nil {
+		return protocol.Errorf(protocol.CodeForbidden, "%v", err)
+	}
+	var answer Batch
+	if len(body) > 0 {
+		alone := checker{latest: make([][]sample.Time, len(g.checker.latest))}
+		for kind, sensors := range g.checker.latest {
+			alone.latest[kind] = make([]sample.Time, len(sensors))
+		}
+		if b, err := protocol.ParseBatch(slices.Clone(body)); err != nil {
+			g.Counters.Add("batch", protocol.CodeMalformed, 1)
+		} else if _, refusal := alone.check(&b, sample.Now()); refusal != nil {
+			g.Counters.Add("batch", refusal.Code, 1)
+		} else {
+			answer = Batch{Span: b.Span, Before: b.Before, Runs: b.Runs}
+		}
+	}
+	select {
+	case g.recalled <- answer:
+		return nil
+	default:
+		return malformed("a recalled batch was not asked for")
+	}
+}
