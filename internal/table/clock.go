@@ -109,10 +109,10 @@ func (c *Clock) judgeNumbers(first float64) {
 		}
 	}
 	if (c.unit == 0 || c.unit == day) && first > 30000 && first < 70000 {
-		if c.unit == day || dateHeading.MatchString(name) || c.stepsInDays() {
+		if c.unit == day || dateHeading.MatchString(name) || onlyDays(c.firstStep()) {
 			c.unit, c.Absolute, c.epoch = day, true, -25569*day // A spreadsheet's days since 1899-12-30.
 		} else {
-			c.unclear = !secondsHeading.MatchString(name) && c.allWhole()
+			c.unclear = !secondsHeading.MatchString(name) && (c.allWhole() || usualInDays(c.firstStep()))
 		}
 	}
 	if c.unit == 0 {
@@ -131,18 +131,31 @@ func (c *Clock) allWhole() bool {
 	return true
 }
 
-// stepsInDays tells a spreadsheet's dates from seconds since midnight, which are of
-// the same size: it is so if the first step is round only as a part of a day.
-func (c *Clock) stepsInDays() bool {
+// firstStep is the second row's time less the first's, or zero.
+func (c *Clock) firstStep() float64 {
 	data, column := c.r.layout.data, c.Columns[0]
 	if len(data) < 2 {
-		return false
+		return 0
 	}
 	first, _ := parseNumber(cellAt(data[0].cells, column), pointOnlyOr(c.r.marks[column]))
 	second, _ := parseNumber(cellAt(data[1].cells, column), pointOnlyOr(c.r.marks[column]))
+	return second - first
+}
+
+// onlyDays tells a spreadsheet's dates from seconds since midnight, which are of
+// the same size: it is so if the step is round only as a part of a day.
+func onlyDays(step float64) bool {
 	round := func(v, slack float64) bool { return math.Abs(v-math.Round(v)) < slack }
-	step := second - first
 	return step > 0 && (step < 1e-4 || step < 0.05 && !round(step*1e4, 0.01) && !round(1/step, 0.01) || round(step*144, 1e-3) && step < 0.01)
+}
+
+// usualInDays reports whether a step, taken as days, is an interval at which people log.
+// Half an hour is also the step of 48 Hz in seconds. A spreadsheet may keep only four decimals.
+func usualInDays(step float64) bool {
+	return slices.ContainsFunc([]float64{1. / 6, 1. / 4, 1. / 3, 1. / 2, 1, 2, 3, 5, 10, 15, 20, 30, 60, 120, 180, 240, 360, 720}, func(minutes float64) bool {
+		days := minutes / (24 * 60)
+		return math.Abs(step-days) < min(1e-4, days/100)
+	})
 }
 
 // Time returns the time of the reader's current row.

@@ -93,7 +93,7 @@ func findLayout(start []byte, isHeader func([]string) bool) (layout, error) {
 var (
 	unitPattern = regexp.MustCompile(`^([(\[].*[)\]]|[kMGmµu]?(W|Wh|V|A|Hz|N|N[-·]?m|Pa|bar|[vV][aA][rR]?|m|g|s)|°.?|[CFK%$€£-]|\pL{1,4}/\pL{1,3}\^?[23²³]?|` +
 		`(?i:deg ?[cf]?|degrees|rad|rpm|sec|seconds|min|utc|units?|ts|rn|smp|avg|text|count|yyyy.*|hh:.*))$`)
-	unitInHeading = regexp.MustCompile(`^(.*\S)\s*(?:\(([^()]*)\)|\[([^\[\]]*)\])$`)
+	unitInHeading = regexp.MustCompile(`^(.*\S)\s*(?:[(（]([^()（）]*)[)）]|\[([^\[\]]*)\])$`)
 )
 
 func isValue(cell string) bool {
@@ -150,8 +150,11 @@ func (l *layout) columns() []Column {
 		}
 		heading = strings.Join(strings.Fields(heading), " ")
 		c := Column{Heading: heading, Name: heading, Unit: strings.Trim(cellAt(l.units.cells, i), "()[] ")}
-		if m := unitInHeading.FindStringSubmatch(heading); m != nil && c.Unit == "" && strings.Trim(m[2]+m[3], "0123456789") != "" {
-			c.Name, c.Unit = m[1], strings.TrimSpace(m[2]+m[3])
+		if m := unitInHeading.FindStringSubmatch(heading); m != nil {
+			// Brackets are part of the name if they hold a number, or the row of units says otherwise.
+			if unit := strings.TrimSpace(m[2] + m[3]); strings.Trim(m[2]+m[3], "0123456789") != "" && slices.Contains([]string{"", "-", unit}, c.Unit) {
+				c.Name, c.Unit = m[1], unit
+			}
 		}
 		if c.Unit == "-" {
 			c.Unit = ""

@@ -70,6 +70,7 @@ func savedForms() map[string]string {
 		"titles":          "Export,,\nSite,North,\nMade,2024-01-02,\n,,\n" + clean + ",,\n",
 		"unit row":        "time,power,temp\n(s),kW,\xb0C\n0,1234.5,-3\n0.05,NaN,20.25\n",
 		"units in header": "time [ms],power (kW),temp (°C)\n0,1234.5 kW,-3\n50,,20.25\n",
+		"units twice":     "time [ms],power (kW),temp（°C）\n-,kW,-\n0,1234.5 kW,-3\n50,,20.25\n",
 		"odd units":       "time,power,temp\n,horses,notches\n0,1234.5,-3\n0.05,,20.25\n",
 		"no units":        "time,power,temp\n,-,-\n-,,\n0,1234.5,-3\n0.05,,20.25\n",
 		"padding":         "time , power , temp,\n\n 0 , 1234.5 , -3,\n# note\ntime , power , temp,\n0.05,,20.25\n",
@@ -118,6 +119,8 @@ func TestEvidenceSettlesTwoReadings(t *testing.T) {
 		{"date,x\n45376,1\n45377,2\n", Options{}, "2024-03-25T00:00:00Z x=1;2024-03-26T00:00:00Z x=2;"},
 		{"time (s),x\n45376,1\n45377,2\n", Options{}, "45376 x=1;45377 x=2;"},
 		{"time,x\n45376.5,1\n45376.533333,2\n", Options{}, "45376.5 x=1;45376.533333 x=2;"},
+		{"time,x\n45376.5,1\n45376.52,2\n", Options{}, "45376.5 x=1;45376.52 x=2;"},
+		{"date,x\n45376,1\n45376.0208333333,2\n", Options{}, "2024-03-25T00:00:00Z x=1;2024-03-25T00:30:00Z x=2;"},
 		{"time,x,remark\n1,(2),checked\n2,3-,\n", Options{}, "1 x=-2;2 x=-3;"},
 		{"time,x\n23:59:59,1\n00:00:01,2\n", Options{}, "86399 x=1;86401 x=2;"},
 	} {
@@ -145,6 +148,18 @@ func TestFaultsNameTheirCause(t *testing.T) {
 	} {
 		if _, err := render(file, Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+func TestASpreadsheetsDatesAreNeverTakenForSeconds(t *testing.T) {
+	for _, minutes := range []float64{0.5, 1, 5, 10, 15, 30, 60, 360} {
+		for _, decimals := range []int{6, 10} {
+			file := fmt.Sprintf("time,x\n45376,1\n%.*f,2\n", decimals, 45376+minutes/(24*60))
+			got, err := render(file, Options{})
+			if !strings.HasPrefix(got, "2024-03-25T") && !strings.Contains(fmt.Sprint(err), "could be seconds or a spreadsheet's date") {
+				t.Errorf("%q: got %q, %v", file, got, err)
+			}
 		}
 	}
 }
