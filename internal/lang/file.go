@@ -56,7 +56,10 @@ func Split(file string) []Source {
 			}
 			continue
 		}
-		first, _, _ := strings.Cut(strings.ToLower(strings.TrimLeftFunc(bare, isQuote)), " ")
+		first := strings.ToLower(strings.TrimLeftFunc(bare, isQuote))
+		if end := strings.IndexFunc(first, blank); end >= 0 {
+			first = first[:end]
+		}
 		begins := stepWords.meanings[first] == "read"
 		// After a gap, a misspelt "read" must not make its rule part of the one before.
 		stray := len(held) > 0 && nearest(first, []string{"read"}) != ""

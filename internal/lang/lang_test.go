@@ -61,6 +61,15 @@ func TestSampleRulesNeedNoQuestion(t *testing.T) {
 	}
 }
 
+func TestAnyBlankAfterReadBeginsARule(t *testing.T) {
+	for _, space := range []string{" ", "\t", "\u00a0", "\u3000"} {
+		rules := Split(strings.ReplaceAll("read power | alert if below 1\nread power | alert if above 9\n", " ", space))
+		if len(rules) != 2 || checked(t, rules[1].Text, fleet).Tidy != "read power | alert if above 9 kW" {
+			t.Errorf("%q: got %+v", space, rules)
+		}
+	}
+}
+
 func TestSampleSlips(t *testing.T) {
 	for line := range strings.Lines(readFile(t, "testdata/slips.jsonl")) {
 		var slip struct{ Slip, Typed, Outcome, As string }
