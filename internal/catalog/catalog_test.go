@@ -134,6 +134,7 @@ func TestFaultsNameTheirRow(t *testing.T) {
 		{"B_front;B_rear", "B_front", "line 2: there are 1 tags for 2 sensors"},
 		{"P_avg", "b_rear", `line 4: "b_rear" is already a name or tag of "bearing temp"`},
 		{"door,", "=door,", "line 5: the name \"=door\" can't begin"},
+		{"V112,yes", "V112,yes\nTotal,,7,,31", `line 6, column "name": "Total" looks like a row of totals`},
 		{"switch", "swich", `line 5: the kind "swich"`},
 		{"3,°C", "3,°F", "line 3: another model has"},
 		{"V112,yes", "V121,yes", `line 5: no turbine in the layout is of the model "V121"`},

@@ -24,6 +24,8 @@ var sensorForm = form{
 
 const defaultComponent = "general"
 
+var totalName = regexp.MustCompile(`^((grand |sub ?)?totals?|sum|summe|gesamt):?$`)
+
 // sensorRow is a kind as the sheet gives it.
 type sensorRow struct {
 	Kind
@@ -53,6 +55,9 @@ func (im *importer) readSensors(in io.Reader) {
 		}
 		if t := Fold(s.text("turbine")); t != "" && t != "all" {
 			s.fault("turbine", "sensors belong to a model, not to one turbine: name the model here under 'models', and give each turbine its model in the layout")
+		}
+		if totalName.MatchString(Fold(k.Name)) && k.Unit == "" && s.text("component") == "" {
+			s.fault("name", "%q looks like a row of totals: delete the row or, if it is a sensor, give its unit or component", k.Name)
 		}
 		if len(im.faults) == before {
 			for _, reason := range k.faults() {
