@@ -15,14 +15,9 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"github.com/windsnap/windsnap/internal/must"
+)
 
 // output runs a command that must succeed, and returns its standard output.
 func output(t *testing.T, cmd *exec.Cmd) string {
@@ -57,15 +52,15 @@ func TestRelease(t *testing.T) {
 		run(t, dist, "dpkg-deb", "--extract", "windsnap_1.2.3-rc1_"+arch+".deb", filepath.Join(fromDeb, arch))
 		run(t, dist, "tar", "xzf", "windsnap-1.2.3-rc1-linux-"+arch+".tar.gz", "-C", fromArchive)
 		run(t, dist, "diff", "-r", filepath.Join(fromDeb, arch, "usr"), filepath.Join(fromArchive, "windsnap-1.2.3-rc1-linux-"+arch, "usr"))
-		program := must(elf.NewFile(bytes.NewReader(must(os.ReadFile(filepath.Join(fromDeb, arch, "usr/bin/windsnap"))))))
+		program := must.Get(elf.NewFile(bytes.NewReader(must.Get(os.ReadFile(filepath.Join(fromDeb, arch, "usr/bin/windsnap"))))))
 		if program.Machine != machine || program.Section(".interp") != nil {
 			t.Errorf("the program for %s is for %v, or is not static", arch, program.Machine)
 		}
 		wants := []string{"== Go ", "== preact ", "Apache License", "Redistribution and use"}
-		for _, module := range must(buildinfo.ReadFile(filepath.Join(fromDeb, arch, "usr/bin/windsnap"))).Deps {
+		for _, module := range must.Get(buildinfo.ReadFile(filepath.Join(fromDeb, arch, "usr/bin/windsnap"))).Deps {
 			wants = append(wants, "== "+module.Path+" "+module.Version)
 		}
-		licences := string(must(os.ReadFile(filepath.Join(fromDeb, arch, noticesPath))))
+		licences := string(must.Get(os.ReadFile(filepath.Join(fromDeb, arch, noticesPath))))
 		for _, want := range wants {
 			if !strings.Contains(licences, want) {
 				t.Errorf("the notices for %s lack %q", arch, want)
@@ -83,7 +78,7 @@ func TestRelease(t *testing.T) {
 // A clone has only what is committed.
 func TestACloneRunsTheDemo(t *testing.T) {
 	dir, bin := t.TempDir(), t.TempDir()
-	run(t, dir, "git", "clone", "--quiet", "file://"+must(filepath.Abs("..")), "clone")
+	run(t, dir, "git", "clone", "--quiet", "file://"+must.Get(filepath.Abs("..")), "clone")
 	install := exec.CommandContext(t.Context(), "go", "install", "-trimpath", "./cmd/windsnap")
 	install.Dir, install.Env = filepath.Join(dir, "clone"), append(os.Environ(), "GOBIN="+bin, "CGO_ENABLED=0")
 	output(t, install)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -51,7 +52,7 @@ func (h *host) setUp(code string, args ...string) {
 
 // background starts a process that ends with the test at the latest.
 func (h *host) background(cmd *exec.Cmd) {
-	log := must(os.OpenFile(filepath.Join(h.dir, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
+	log := must.Get(os.OpenFile(filepath.Join(h.dir, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
 	defer log.Close()
 	cmd.Stderr = log
 	if err := cmd.Start(); err != nil {
@@ -60,7 +61,7 @@ func (h *host) background(cmd *exec.Cmd) {
 	h.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		if _ = cmd.Wait(); h.Failed() && cmd == h.service {
-			h.Logf("%s:\n%s", h.name, must(os.ReadFile(log.Name())))
+			h.Logf("%s:\n%s", h.name, must.Get(os.ReadFile(log.Name())))
 		}
 	})
 }
@@ -129,7 +130,7 @@ func rollingRestart(t *testing.T, program string) {
 	hq := hosts[0]
 	hq.setUp("", "init")
 	hq.await()
-	if err := os.WriteFile(filepath.Join(hq.dir, "catalog.json"), must(json.Marshal(sim.Fleet(1, 1, *turbines, false))), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(hq.dir, "catalog.json"), must.Get(json.Marshal(sim.Fleet(1, 1, *turbines, false))), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	hq.do("catalog", "set", "catalog.json")
@@ -145,7 +146,7 @@ func rollingRestart(t *testing.T, program string) {
 		h.setUp(codes[h.role], "join", "--farm", farm, "--hq", hq.address+":9400")
 	}
 	gateway := hq.command("sim", "--data", "scada", "--turbines", fmt.Sprint(*turbines), "--edges", strings.Join(ingest, ","), "--history", "35s", "--stdin")
-	script := must(gateway.StdinPipe())
+	script := must.Get(gateway.StdinPipe())
 	hq.background(gateway)
 	for _, h := range hosts {
 		h.await()

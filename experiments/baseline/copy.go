@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/trust"
 )
@@ -52,42 +53,42 @@ func schedule(snapshots []*snapshot, farm int) (jobs []*job) {
 // connect opens TLS over TCP across a new link.
 func connect(l *link.Link, algorithm string) (farm, hq net.Conn) {
 	inFarm, inHQ, err := l.Tunnel("", "")
-	check(err)
+	must.Do(err)
 	var listener net.Listener
-	check(inHQ(func() (err error) { listener, err = net.Listen("tcp", link.HQIP+":0"); return err }))
+	must.Do(inHQ(func() (err error) { listener, err = net.Listen("tcp", link.HQIP+":0"); return err }))
 	defer listener.Close()
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {
-			check(syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, algorithm))
-			check(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, notSentLowWater, 64<<10))
+			must.Do(syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, algorithm))
+			must.Do(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, notSentLowWater, 64<<10))
 		})
 	}}
-	check(inFarm(func() (err error) {
+	must.Do(inFarm(func() (err error) {
 		farm, err = dialer.Dial("tcp", listener.Addr().String())
 		// The connection keeps its window over a rest. The setting is the namespace's own.
 		return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle", []byte("0"), 0))
 	}))
-	authority := must(trust.NewAuthority())
-	client := must(authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge"})).ClientConfig()
-	server := must(authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq"})).ServerConfig()
-	return tls.Client(farm, client), tls.Server(must(listener.Accept()), server)
+	authority := must.Get(trust.NewAuthority())
+	client := must.Get(authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge"})).ClientConfig()
+	server := must.Get(authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq"})).ServerConfig()
+	return tls.Client(farm, client), tls.Server(must.Get(listener.Accept()), server)
 }
 
 // copyAll plays one farm's jobs in real time over a warm connection, and notes when
 // each is on disk. It gives up at limit.
 func copyAll(jobs []*job, algorithm string, seed uint64, limit time.Duration) {
-	l := must(link.New(link.Standard(), seed))
+	l := must.Get(link.New(link.Standard(), seed))
 	defer l.Close()
 	farm, hq := connect(l, algorithm)
 	defer farm.Close()
 	defer hq.Close()
-	go func() { must(farm.Write(make([]byte, warmUp))) }()
-	must(io.CopyN(io.Discard, hq, warmUp))
+	go func() { must.Get(farm.Write(make([]byte, warmUp))) }()
+	must.Get(io.CopyN(io.Discard, hq, warmUp))
 	start := time.Now().Add(2 * time.Second)
-	check(hq.SetDeadline(start.Add(limit)))
+	must.Do(hq.SetDeadline(start.Add(limit)))
 	go send(farm, jobs, start)
 
-	dir := must(os.MkdirTemp("", "baseline"))
+	dir := must.Get(os.MkdirTemp("", "baseline"))
 	defer os.RemoveAll(dir)
 	for range jobs {
 		var header struct{ Job, Size uint32 }
@@ -98,7 +99,7 @@ func copyAll(jobs []*job, algorithm string, seed uint64, limit time.Duration) {
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
-		check(err)
+		must.Do(err)
 		jobs[header.Job].synced = time.Since(start)
 	}
 }
@@ -122,7 +123,7 @@ func send(to net.Conn, jobs []*job, start time.Time) {
 }
 
 func save(dir string, from io.Reader, size int64) error {
-	f := must(os.CreateTemp(dir, "*.parquet"))
+	f := must.Get(os.CreateTemp(dir, "*.parquet"))
 	defer f.Close()
 	if _, err := io.CopyN(f, from, size); err != nil {
 		return err

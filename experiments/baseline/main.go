@@ -15,17 +15,6 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
-func check(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
 // limits end a run that would take too long.
 var limits = map[string]time.Duration{"bbr": 20 * time.Minute, "cubic": 10 * time.Minute}
 

@@ -10,6 +10,7 @@ import (
 	"github.com/parquet-go/parquet-go/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -62,7 +63,7 @@ func (f format) encode(groups []turbineRuns) []byte {
 	var values []parquet.Value
 	for i, g := range groups {
 		if i > 0 && g.Kind != groups[i-1].Kind {
-			check(w.Flush())
+			must.Do(w.Flush())
 		}
 		columns := w.ColumnWriters()
 		for run := range sample.Runs(g.runs) {
@@ -80,13 +81,13 @@ func (f format) encode(groups []turbineRuns) []byte {
 					for row := range int64(rows) {
 						values = append(values, parquet.Int64Value(first[column]+row*step).Level(0, 0, column))
 					}
-					must(columns[column].WriteRowValues(values))
+					must.Get(columns[column].WriteRowValues(values))
 				}
-				must(columns[len(labels)].WriteRowValues(f.appendValues(values[:0], run, sensor)))
+				must.Get(columns[len(labels)].WriteRowValues(f.appendValues(values[:0], run, sensor)))
 			}
 		}
 	}
-	check(w.Close())
+	must.Do(w.Close())
 	return out.Bytes()
 }
 

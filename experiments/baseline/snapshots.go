@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -45,9 +46,9 @@ type file struct {
 
 // tell returns a scenario's signals and snapshots, by rising time.
 func tell(name string, seed uint64) (*sim.Model, []*snapshot) {
-	s := must(story.New(name, story.Options{Seed: seed}))
+	s := must.Get(story.New(name, story.Options{Seed: seed}))
 	cat := s.Catalog()
-	model := must(sim.New(seed, cat, s.Script(origin)...))
+	model := must.Get(sim.New(seed, cat, s.Script(origin)...))
 	plans := map[string]*plan.Plan{}
 	var snapshots []*snapshot
 	for _, alert := range s.Alerts {

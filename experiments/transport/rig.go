@@ -4,29 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"log"
 	"net"
 	"os"
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/transport"
 	"github.com/windsnap/windsnap/internal/trust"
 )
 
 const hqAddr = link.HQIP + ":7300"
-
-func check(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
 
 // rig is one connection across a link of its own, between two private namespaces.
 type rig struct {
@@ -54,12 +43,12 @@ type group struct {
 func newRig(ctx context.Context, kind string, loss float64, seed uint64) *rig {
 	conditions := link.Standard()
 	conditions.Loss = loss
-	r := &rig{link: must(link.New(conditions, seed)), ctx: ctx}
+	r := &rig{link: must.Get(link.New(conditions, seed)), ctx: ctx}
 	inFarm, inHQ, err := r.link.Tunnel("", "")
-	check(err)
-	authority := must(trust.NewAuthority())
-	edge := must(authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge"}))
-	hq := must(authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq"}))
+	must.Do(err)
+	authority := must.Get(trust.NewAuthority())
+	edge := must.Get(authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge"}))
+	hq := must.Get(authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq"}))
 	if kind == "udp" {
 		r.connectUDP(inFarm, inHQ, edge, hq)
 	} else {
@@ -75,26 +64,26 @@ func newRig(ctx context.Context, kind string, loss float64, seed uint64) *rig {
 
 func (r *rig) connectUDP(inFarm, inHQ link.Namespace, edge, hq *trust.Credentials) {
 	var listener transport.Listener
-	check(inHQ(func() (err error) { listener, err = transport.Listen(hqAddr, hq); return err }))
-	check(inFarm(func() (err error) { r.farm, err = transport.Dial(r.ctx, hqAddr, edge, transport.Options{}); return err }))
-	r.hq = must(listener.Accept(r.ctx))
+	must.Do(inHQ(func() (err error) { listener, err = transport.Listen(hqAddr, hq); return err }))
+	must.Do(inFarm(func() (err error) { r.farm, err = transport.Dial(r.ctx, hqAddr, edge, transport.Options{}); return err }))
+	r.hq = must.Get(listener.Accept(r.ctx))
 }
 
 func (r *rig) connectTCP(inFarm, inHQ link.Namespace, edge, hq *trust.Credentials, algorithm string) {
 	var listener net.Listener
-	check(inHQ(func() (err error) { listener, err = net.Listen("tcp", hqAddr); return err }))
+	must.Do(inHQ(func() (err error) { listener, err = net.Listen("tcp", hqAddr); return err }))
 	defer listener.Close()
 	// TCP gets its best chance: it keeps its window over a rest. The setting is the namespace's own.
-	check(inFarm(func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle", []byte("0"), 0) }))
+	must.Do(inFarm(func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle", []byte("0"), 0) }))
 	var near, far [classes]*tls.Conn
 	var handshakes sync.WaitGroup
 	for class := range classes {
 		var socket net.Conn
-		check(inFarm(func() (err error) { socket, err = net.Dial("tcp", hqAddr); return err }))
-		near[class], far[class] = tls.Client(socket, edge.ClientConfig()), tls.Server(must(listener.Accept()), hq.ServerConfig())
+		must.Do(inFarm(func() (err error) { socket, err = net.Dial("tcp", hqAddr); return err }))
+		near[class], far[class] = tls.Client(socket, edge.ClientConfig()), tls.Server(must.Get(listener.Accept()), hq.ServerConfig())
 		for _, lane := range []*tls.Conn{near[class], far[class]} {
-			check(tune(lane, algorithm))
-			handshakes.Go(func() { check(lane.Handshake()) })
+			must.Do(tune(lane, algorithm))
+			handshakes.Go(func() { must.Do(lane.Handshake()) })
 		}
 	}
 	handshakes.Wait()
@@ -108,7 +97,7 @@ func (r *rig) record() {
 		if r.ctx.Err() != nil {
 			return
 		}
-		check(err)
+		must.Do(err)
 		r.mu.Lock()
 		r.received += int64(len(msg))
 		if msg[0] > 0 {
@@ -136,7 +125,7 @@ func (r *rig) every(gap time.Duration, count int, class transport.Class, sizes f
 			msg := make([]byte, size)
 			msg[0] = s.index
 			binary.BigEndian.PutUint32(msg[1:], uint32(i))
-			check(r.farm.Send(msg, class, 0))
+			must.Do(r.farm.Send(msg, class, 0))
 		}
 		time.Sleep(gap)
 	}
@@ -182,5 +171,5 @@ func (r *rig) use(span time.Duration) float64 {
 func (r *rig) fade(bits float64) {
 	c := r.link.Conditions()
 	c.Bits = bits
-	check(r.link.Set(c))
+	must.Do(r.link.Set(c))
 }

@@ -13,30 +13,24 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/wire"
 )
 
-func sure[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // realMachines starts machines on loopback TLS and real files.
 func realMachines(t testing.TB, dirs ...string) (machines []*Archive) {
-	authority, peers := sure(trust.NewAuthority()), map[string]string{}
+	authority, peers := must.Get(trust.NewAuthority()), map[string]string{}
 	var nets []*wire.TLS
 	for i := range dirs {
 		name := fmt.Sprint("hq-", i)
-		nets = append(nets, sure(wire.NewTLS("127.0.0.1:0", sure(authority.Issue(trust.Identity{Role: trust.HQ, Name: name})))))
+		nets = append(nets, must.Get(wire.NewTLS("127.0.0.1:0", must.Get(authority.Issue(trust.Identity{Role: trust.HQ, Name: name})))))
 		peers[name] = nets[i].Addr().String()
 	}
 	for i, dir := range dirs {
-		a := sure(Open(Config{Name: fmt.Sprint("hq-", i), Peers: peers, Dir: dir, FS: vfs.Default, Net: nets[i]}))
+		a := must.Get(Open(Config{Name: fmt.Sprint("hq-", i), Peers: peers, Dir: dir, FS: vfs.Default, Net: nets[i]}))
 		t.Cleanup(func() { a.Close(); nets[i].Close() })
 		machines = append(machines, a)
 	}
@@ -50,10 +44,10 @@ func realMachines(t testing.TB, dirs ...string) (machines []*Archive) {
 
 func TestBackupWithRealFilesAndSockets(t *testing.T) {
 	a, saved, restored := realMachines(t, t.TempDir())[0], t.TempDir(), t.TempDir()
-	sure(a.Write(t.Context(), &Batch{Pieces: []FarmPiece{piece(1, 0), piece(1, 1)}}))
+	must.Get(a.Write(t.Context(), &Batch{Pieces: []FarmPiece{piece(1, 0), piece(1, 1)}}))
 	dial := func(ctx context.Context, addr string) (net.Conn, error) { return a.cfg.Net.Dial(ctx, addr, Service) }
-	sure(Backup(t.Context(), dial, []string{a.cfg.Peers[a.cfg.Name]}, vfs.Default, saved))
-	sure(Restore(t.Context(), vfs.Default, saved, restored))
+	must.Get(Backup(t.Context(), dial, []string{a.cfg.Peers[a.cfg.Name]}, vfs.Default, saved))
+	must.Get(Restore(t.Context(), vfs.Default, saved, restored))
 	for _, a := range realMachines(t, t.TempDir(), restored, t.TempDir()) {
 		if err := holds(t.Context(), a, 1, 0, 2); err != nil {
 			t.Error(err)
@@ -91,7 +85,7 @@ func BenchmarkWrite(b *testing.B) {
 							batch.Pieces = append(batch.Pieces, FarmPiece{Farm: farm, Piece: report.Piece{Group: group, Span: seconds(i, i+1), Data: data}})
 						}
 						start := time.Now()
-						sure(machines[farm%c.machines].Write(b.Context(), batch))
+						must.Get(machines[farm%c.machines].Write(b.Context(), batch))
 						times[i] = time.Since(start)
 					}
 				})

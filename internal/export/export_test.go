@@ -17,6 +17,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/picture/picturetest"
 	"github.com/windsnap/windsnap/internal/plan"
@@ -79,10 +80,10 @@ func TestParquetGivesBackWhatWasSent(t *testing.T) {
 	j := scene(t)
 	e := unpack(t, j, Options{Format: Parquet}).open()
 	for i := range e.Tables {
-		for _, track := range must(e.sheet(&e.Tables[i])).tracks {
+		for _, track := range must.Get(e.sheet(&e.Tables[i])).tracks {
 			var want []sample.Point
 			if track.ID.Step > 0 {
-				want = must(j.Picture.Reader().Points(nil, idOf(track.ID)))
+				want = must.Get(j.Picture.Reader().Points(nil, idOf(track.ID)))
 			} else {
 				for _, r := range sent(j.Picture.Catalog, sample.KindID(track.ID.Kind)) {
 					r = r.Clip(spanOf(track.Span))
@@ -195,7 +196,7 @@ func TestAnExportIsRepeatableAndLeavesNothingRunning(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			j := scene(t)
 			j.Format = CSV
-			must(0, j.Write(t.Context(), &zips[i]))
+			must.Do(j.Write(t.Context(), &zips[i]))
 			if err := j.Write(t.Context(), brokenWriter{}); !errors.Is(err, io.ErrClosedPipe) || len(j.Cores) > 0 {
 				t.Errorf("got %v, with %d cores taken", err, len(j.Cores))
 			}
@@ -210,7 +211,7 @@ func TestASlowReaderHoldsFewTablesAndNoCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var made atomic.Int32
 		cores := make(chan struct{}, 16)
-		must(0, inOrder(t.Context(), cores, 100, func(i int) (int, error) { made.Add(1); return i, nil }, func(i int) error {
+		must.Do(inOrder(t.Context(), cores, 100, func(i int) (int, error) { made.Add(1); return i, nil }, func(i int) error {
 			if synctest.Wait(); int(made.Load()) > i+mostAhead || len(cores) > 0 {
 				t.Fatalf("at table %d, %d are made and %d cores taken", i, made.Load(), len(cores))
 			}
@@ -228,8 +229,8 @@ func TestReplay(t *testing.T) {
 		"read oil temp | alert if silent for 5s": "0 alerts",
 	} {
 		var out, notes strings.Builder
-		job := replay.Job{Rules: replay.File{Reader: strings.NewReader(rule)}, Fleet: must(e.Catalog()), Out: &out, Notes: &notes}
-		job.Source = must(e.Source(job.Fleet, &notes))
+		job := replay.Job{Rules: replay.File{Reader: strings.NewReader(rule)}, Fleet: must.Get(e.Catalog()), Out: &out, Notes: &notes}
+		job.Source = must.Get(e.Source(job.Fleet, &notes))
 		if err := job.Run(t.Context()); err != nil {
 			t.Fatal(err, notes.String())
 		}
@@ -261,7 +262,7 @@ func BenchmarkExport(b *testing.B) {
 			j.Cores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 			var size int64
 			for b.Loop() {
-				must(0, j.Write(b.Context(), counter{&size}))
+				must.Do(j.Write(b.Context(), counter{&size}))
 			}
 			b.ReportMetric(float64(samples*b.N)/1e6/b.Elapsed().Seconds(), "Msamples/s")
 			b.ReportMetric(float64(size)/float64(samples*b.N), "B/sample")

@@ -14,6 +14,7 @@ import (
 	"testing/fstest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -28,7 +29,7 @@ func python(t *testing.T, module string, j *Job, args ...string) string {
 		t.Skipf("%s can't import %s: install it, or set WINDSNAP_PYTHON", program, module)
 	}
 	var data, complaints bytes.Buffer
-	must(0, j.Write(t.Context(), &data))
+	must.Do(j.Write(t.Context(), &data))
 	cmd := exec.CommandContext(t.Context(), program, append([]string{"testdata/read.py", module, t.TempDir()}, args...)...)
 	cmd.Stdin, cmd.Stderr = &data, &complaints
 	out, err := cmd.Output()
@@ -112,10 +113,10 @@ func TestLibreOfficeSeesNumbersAndNoFormula(t *testing.T) {
 	for language, o := range map[string]Options{"44,34,76,1,,1033": {Format: Excel}, "59,34,76,1,,1031": {Format: Excel, DecimalComma: true}} {
 		f, dir := unpack(t, j, o), t.TempDir()
 		var alerts strings.Builder
-		must(0, NewAlertSheet(&alerts, o).Add([]api.Alert{{Value: -1.5, RuleName: "=1+1", Message: "@SUM(1)", Ack: &api.Ack{By: "+1", Note: "a\n=2+2"}}}))
+		must.Do(NewAlertSheet(&alerts, o).Add([]api.Alert{{Value: -1.5, RuleName: "=1+1", Message: "@SUM(1)", Ack: &api.Ack{By: "+1", Note: "a\n=2+2"}}}))
 		f.put("alerts.csv", alerts.String())
 		f.put("control.csv", "=1+1\n")
-		must(0, os.CopyFS(dir, fstest.MapFS(f)))
+		must.Do(os.CopyFS(dir, fstest.MapFS(f)))
 		// The options after the language ask it to detect dates, and to evaluate formulas.
 		cmd := exec.CommandContext(t.Context(), "soffice", "-env:UserInstallation=file://"+filepath.ToSlash(dir)+"/profile", "--headless",
 			"--infilter=CSV:"+language+",false,true,false,false,false,0,true", "--convert-to", "fods", "csv/farm1-turbine1-10Hz.csv", "alerts.csv", "control.csv")
@@ -123,7 +124,7 @@ func TestLibreOfficeSeesNumbersAndNoFormula(t *testing.T) {
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Fatal(err, string(out))
 		}
-		read := func(name string) string { return string(must(os.ReadFile(filepath.Join(dir, name+".fods")))) }
+		read := func(name string) string { return string(must.Get(os.ReadFile(filepath.Join(dir, name+".fods")))) }
 		wantIn(t, read("control"), "table:formula=")
 		if wantIn(t, read("alerts"), "=1+1", `office:value="-1.5"`); strings.Contains(read("alerts"), "table:formula=") {
 			t.Error("a user's text became a formula")

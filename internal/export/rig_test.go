@@ -15,6 +15,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/picture/picturetest"
 	"github.com/windsnap/windsnap/internal/plan"
@@ -50,13 +51,6 @@ var (
 	// lost is the gap of a partial scene.
 	lost = sample.Span{From: alertTime + 2*sample.Second, To: alertTime + 3*sample.Second}
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // sent is what turbine 1 sends. Its voltage has a bad sample, a NaN, minus infinity and both zeros
 // just after the alert. Its wind speed is a float64 with uneven times, from a wrong
@@ -98,7 +92,7 @@ func sent(cat *catalog.Catalog, kind sample.KindID) []sample.Run {
 // scene is an alert of hotRule that saves everything of turbine 1. The kinds that are
 // given lack the span lost.
 func scene(t testing.TB, lacking ...sample.KindID) *Job {
-	cat := must(catalog.InRows(strings.NewReader(sensors), 1, 2))
+	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
 	rule := picturetest.Rule(t, cat, 1, hotRule+" | snapshot everything from this turbine")
 	alert := &report.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1}, Severity: plan.Alert, Time: alertTime}
 	scope := picture.NewScope(alert, rule, cat)
@@ -124,7 +118,7 @@ func scene(t testing.TB, lacking ...sample.KindID) *Job {
 
 // jobOf fills in as much of the status as an export reads.
 func jobOf(scope *picture.Scope, source picture.PieceFunc) *Job {
-	pic, a := must(picture.Assemble(scope, source, nil)), scope.Alert
+	pic, a := must.Get(picture.Assemble(scope, source, nil)), scope.Alert
 	status := &api.Picture{Headline: "A test", Provenance: api.Provenance{Rule: api.Rule{Text: scope.Rule.Text}}, Alert: api.Alert{
 		ID: a.ID().String(), Farm: a.Farm, Key: publicID(picture.StreamID{Key: a.Key}).Key, Rule: a.Rule,
 		Severity: a.Severity.String(), Time: api.Time(a.Time), State: api.Complete,
@@ -149,19 +143,19 @@ type files fstest.MapFS
 func unpack(t testing.TB, j *Job, o Options) files {
 	var data bytes.Buffer
 	j.Options = o
-	must(0, j.Write(t.Context(), &data))
-	z, out := must(zip.NewReader(bytes.NewReader(data.Bytes()), int64(data.Len()))), files{}
+	must.Do(j.Write(t.Context(), &data))
+	z, out := must.Get(zip.NewReader(bytes.NewReader(data.Bytes()), int64(data.Len()))), files{}
 	for _, f := range z.File {
-		out[f.Name] = &fstest.MapFile{Data: must(fs.ReadFile(z, f.Name))}
+		out[f.Name] = &fstest.MapFile{Data: must.Get(fs.ReadFile(z, f.Name))}
 	}
 	return out
 }
 
-func (f files) open() *Export           { return must(OpenFS(fstest.MapFS(f))) }
+func (f files) open() *Export           { return must.Get(OpenFS(fstest.MapFS(f))) }
 func (f files) text(name string) string { return string(f[name].Data) }
 func (f files) put(name, text string)   { f[name] = &fstest.MapFile{Data: []byte(text)} }
 
-func (f files) verify(t testing.TB) *Report { return must(f.open().Verify(t.Context())) }
+func (f files) verify(t testing.TB) *Report { return must.Get(f.open().Verify(t.Context())) }
 
 // forge edits the manifest, and gives it the checksums that the files have now.
 func (f files) forge(edit func(*Manifest)) {
@@ -172,14 +166,14 @@ func (f files) forge(edit func(*Manifest)) {
 		sum := sha256.Sum256(f[file.Name].Data)
 		m.Files[i] = File{file.Name, int64(len(f[file.Name].Data)), hex.EncodeToString(sum[:])}
 	}
-	f.put(manifestFile, string(must(json.Marshal(m))))
+	f.put(manifestFile, string(must.Get(json.Marshal(m))))
 }
 
 // forgeSamples edits a stream's samples, and makes every count and checksum agree.
 func (f files) forgeSamples(stream string, edit func([]point) []point) {
 	e := f.open()
 	for i := range e.Tables {
-		s := must(e.sheet(&e.Tables[i]))
+		s := must.Get(e.sheet(&e.Tables[i]))
 		for j := range s.tracks {
 			if t := &s.tracks[j]; t.ID.String() == stream {
 				points := edit(t.points())
@@ -188,7 +182,7 @@ func (f files) forgeSamples(stream string, edit func([]point) []point) {
 					t.add(p)
 				}
 				b := &bundle{}
-				must(0, writeParquet(b, s))
+				must.Do(writeParquet(b, s))
 				f.put(s.exactFile(), string(b.entries[0].body))
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"testing/fstest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -106,16 +107,16 @@ func TestOpen(t *testing.T) {
 	j, dir := scene(t), t.TempDir()
 	f := unpack(t, j, Options{Format: CSV})
 	f.put("my notes.txt", "")
-	must(0, os.CopyFS(filepath.Join(dir, "outer", "inner"), fstest.MapFS(f)))
+	must.Do(os.CopyFS(filepath.Join(dir, "outer", "inner"), fstest.MapFS(f)))
 	var data bytes.Buffer
-	must(0, j.Write(t.Context(), &data))
+	must.Do(j.Write(t.Context(), &data))
 	for name, content := range map[string][]byte{"whole.zip": data.Bytes(), "cut.zip": data.Bytes()[:data.Len()-99], "text.csv": []byte("time,a\n")} {
-		must(0, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}
 	for _, name := range []string{"whole.zip", "outer", "outer/inner", "outer/inner/manifest.json"} {
-		e := must(Open(filepath.Join(dir, name)))
-		wantIn(t, must(e.Verify(t.Context())).String(), "Verified. The snapshot is complete.")
-		must(0, e.Close())
+		e := must.Get(Open(filepath.Join(dir, name)))
+		wantIn(t, must.Get(e.Verify(t.Context())).String(), "Verified. The snapshot is complete.")
+		must.Do(e.Close())
 	}
 	if _, err := Open(filepath.Join(dir, "cut.zip")); err == nil || !strings.Contains(err.Error(), "cut short") {
 		t.Errorf("half a zip gave %v", err)
@@ -143,7 +144,7 @@ func FuzzVerify(f *testing.F) {
 		changed, start := maps.Clone(honest), int(at%uint(len(text)))
 		changed.put(manifestFile, text[:start]+with+text[min(len(text), start+len(with)):])
 		if e, err := OpenFS(fstest.MapFS(changed)); err == nil {
-			if r := must(e.Verify(t.Context())); len(r.Problems) == 0 && r.Samples == 0 && len(e.Tables) > 0 {
+			if r := must.Get(e.Verify(t.Context())); len(r.Problems) == 0 && r.Samples == 0 && len(e.Tables) > 0 {
 				t.Errorf("verified with no samples:\n%s", r)
 			}
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/hq"
 	"github.com/windsnap/windsnap/internal/install"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/trust"
 )
@@ -28,13 +29,6 @@ import (
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	os.Exit(m.Run())
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 // site runs machines on real sockets and disks, each at a loopback address of its own.
@@ -55,10 +49,10 @@ func newSite(t *testing.T) *site {
 	t.Parallel()
 	s := &site{T: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))}
 	s.hq = s.machine("hq1", 0)
-	must(install.Init(s.hq.Machine))
+	must.Get(install.Init(s.hq.Machine))
 	s.start(s.hq)
 	s.ready(s.hq)
-	must(s.hq.api.ImportCatalog(t.Context(), api.CatalogImport{Layout: []byte("farm,turbine\n1,1\n1,2\n2,1\n")}))
+	must.Get(s.hq.api.ImportCatalog(t.Context(), api.CatalogImport{Layout: []byte("farm,turbine\n1,1\n1,2\n2,1\n")}))
 	return s
 }
 
@@ -72,10 +66,10 @@ func (s *site) machine(name string, farm int) *machine {
 
 func (m *machine) at(offset int) string { return fmt.Sprint(m.Address, ":", m.Port+offset) }
 
-func (m *machine) creds() *trust.Credentials { return must(trust.Load(m.Data)) }
+func (m *machine) creds() *trust.Credentials { return must.Get(trust.Load(m.Data)) }
 
 func (s *site) code(request api.JoinCode) enrol.Code {
-	return must(enrol.ParseCode(must(s.hq.api.AddJoinCode(s.Context(), request)).Code))
+	return must.Get(enrol.ParseCode(must.Get(s.hq.api.AddJoinCode(s.Context(), request)).Code))
 }
 
 func (s *site) join(m *machine, code enrol.Code, replace bool) error {
@@ -94,7 +88,7 @@ func (s *site) add(name string, farm int) *machine {
 
 func (s *site) start(machines ...*machine) {
 	for _, m := range machines {
-		in := must(install.Find(m.Dir))
+		in := must.Get(install.Find(m.Dir))
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		running.Go(func() {
@@ -108,7 +102,7 @@ func (s *site) start(machines ...*machine) {
 				s.Errorf("%s: %v", m.Name, err)
 			}
 		})
-		m.api = must(client.NewAPI(must(must(client.LoadProfile(filepath.Join(m.Dir, install.ProfileFile))).Options())))
+		m.api = must.Get(client.NewAPI(must.Get(must.Get(client.LoadProfile(filepath.Join(m.Dir, install.ProfileFile))).Options())))
 		m.stop = func() { cancel(); running.Wait() }
 		s.Cleanup(m.stop)
 	}

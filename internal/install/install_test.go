@@ -25,6 +25,7 @@ import (
 	"github.com/windsnap/windsnap/internal/enrol"
 	"github.com/windsnap/windsnap/internal/ingest/protocol"
 	"github.com/windsnap/windsnap/internal/install"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/task"
@@ -57,16 +58,16 @@ func TestACodeAdmitsOnlyWhatItWasMadeFor(t *testing.T) {
 	if err := s.join(second, code, false); err != nil {
 		t.Fatal(err)
 	}
-	if must(install.Find(first.Dir)).Join || !must(install.Find(second.Dir)).Join {
+	if must.Get(install.Find(first.Dir)).Join || !must.Get(install.Find(second.Dir)).Join {
 		t.Error("the first edge, and only that, must found the farm")
 	}
 	s.refused(s.join(s.machine("e3", 1), code, false), "admitted all its machines")
 
 	brief := s.code(api.JoinCode{Farm: 1, Expires: api.At(time.Now().Add(2 * time.Second))})
-	s.eventually("the code expired", func() bool { return len(must(s.hq.api.JoinCodes(t.Context()))) == 0 })
+	s.eventually("the code expired", func() bool { return len(must.Get(s.hq.api.JoinCodes(t.Context()))) == 0 })
 	s.refused(s.join(s.machine("e3", 1), brief, false), "has expired")
 
-	foreign := enrol.NewCode(must(trust.NewAuthority()).Certificate())
+	foreign := enrol.NewCode(must.Get(trust.NewAuthority()).Certificate())
 	s.refused(s.join(s.machine("e3", 1), foreign, false), "The code was not sent")
 
 	_, err := enrol.NewClient(first.creds(), s.hq.at(0)).StartTest(t.Context(), enrol.TestRequest{Farm: 2})
@@ -78,7 +79,7 @@ func TestACodeIsNotToldToAnEdgeOfTheSameFleet(t *testing.T) {
 	edge := s.add("e1", 1)
 	cert := edge.creds().Certificate()
 	cert.Certificate = append(cert.Certificate, edge.creds().Authority().Raw)
-	l := must(tls.Listen("tcp", edge.at(enrol.ThirdOffset), &tls.Config{Certificates: []tls.Certificate{cert}}))
+	l := must.Get(tls.Listen("tcp", edge.at(enrol.ThirdOffset), &tls.Config{Certificates: []tls.Certificate{cert}}))
 	defer l.Close()
 	go func() {
 		_ = http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the code was sent") }))
@@ -114,7 +115,7 @@ func TestTheAuthorityOutlivesTheFirstMachine(t *testing.T) {
 
 func (s *site) hasCatalogue(m *machine) {
 	s.Helper()
-	if s.ready(m); must(m.api.Catalog(s.Context())).Farm(2) == nil {
+	if s.ready(m); must.Get(m.api.Catalog(s.Context())).Farm(2) == nil {
 		s.Errorf("%s has begun an empty headquarters", m.Name)
 	}
 }
@@ -153,12 +154,12 @@ func TestABackupIsRestoredOnAMachineThatJoined(t *testing.T) {
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		return wire.DialTLS(ctx, s.hq.creds(), addr, archive.Service)
 	}
-	must(archive.Backup(t.Context(), dial, []string{s.hq.at(0)}, vfs.Default, backup))
+	must.Get(archive.Backup(t.Context(), dial, []string{s.hq.at(0)}, vfs.Default, backup))
 	for _, m := range all {
 		s.empty(m)
 	}
-	must(archive.Restore(t.Context(), vfs.Default, backup, filepath.Join(all[2].Data, "archive")))
-	must(enrol.BeginAlone(must(install.Find(all[2].Dir)).Node))
+	must.Get(archive.Restore(t.Context(), vfs.Default, backup, filepath.Join(all[2].Data, "archive")))
+	must.Get(enrol.BeginAlone(must.Get(install.Find(all[2].Dir)).Node))
 	s.start(all...)
 	for _, m := range all {
 		s.hasCatalogue(m)
@@ -169,11 +170,11 @@ func TestExpiredCertificatesRenewByThemselves(t *testing.T) {
 	s := newSite(t)
 	edge := s.add("e1", 1)
 	s.hq.stop()
-	authority := must(trust.LoadAuthority(s.hq.Data))
+	authority := must.Get(trust.LoadAuthority(s.hq.Data))
 	for _, m := range []*machine{s.hq, edge} {
 		creds := m.creds()
 		old := creds.Certificate()
-		if err := errors.Join(creds.Renew(must(authority.Sign(creds.Identity(), old.Leaf.PublicKey, -time.Hour, m.Address)), old.PrivateKey), creds.Save(m.Data)); err != nil {
+		if err := errors.Join(creds.Renew(must.Get(authority.Sign(creds.Identity(), old.Leaf.PublicKey, -time.Hour, m.Address)), old.PrivateKey), creds.Save(m.Data)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -226,17 +227,17 @@ func TestAFarmShutsOutARevokedLeader(t *testing.T) {
 
 func TestRevocationEndsLiveConnections(t *testing.T) {
 	s := newSite(t)
-	edge, key := s.add("e1", 1), must(trust.NewRequest())
-	cert := must(s.hq.api.AddGateway(t.Context(), api.GatewayRequest{Name: "plc", Farm: 1, Turbines: []int{2}, Request: key.DER}))
-	config := must(key.Credentials(cert.DER, cert.Authority)).ClientConfig()
+	edge, key := s.add("e1", 1), must.Get(trust.NewRequest())
+	cert := must.Get(s.hq.api.AddGateway(t.Context(), api.GatewayRequest{Name: "plc", Farm: 1, Turbines: []int{2}, Request: key.DER}))
+	config := must.Get(key.Credentials(cert.DER, cert.Authority)).ClientConfig()
 	s.start(edge)
 	s.ready(edge)
 	_, err := client.Publish(t.Context(), client.PublishOptions{Edges: []string{edge.at(enrol.ThirdOffset)}, TLS: config, Turbine: 1})
 	s.refused(err, "may not send for turbine 1")
 
-	conn := must(tls.Dial("tcp", edge.at(enrol.ThirdOffset), config))
+	conn := must.Get(tls.Dial("tcp", edge.at(enrol.ThirdOffset), config))
 	defer conn.Close()
-	must(conn.Write(protocol.AppendTimes(protocol.AppendJSON(nil, protocol.TypeHello, protocol.Hello{Version: protocol.Version, Turbine: 2}), protocol.TypeOpen)))
+	must.Get(conn.Write(protocol.AppendTimes(protocol.AppendJSON(nil, protocol.TypeHello, protocol.Hello{Version: protocol.Version, Turbine: 2}), protocol.TypeOpen)))
 	heard := make(chan string, 1)
 	go func() { all, _ := io.ReadAll(conn); heard <- string(all) }()
 	s.eventually("the gateway is counted", func() bool { return strings.Contains(s.metrics(edge), "windsnap_ingest_sources 1\n") })
@@ -261,29 +262,29 @@ func TestRevocationEndsLiveConnections(t *testing.T) {
 }
 
 func (s *site) metrics(m *machine) string {
-	request := must(http.NewRequestWithContext(s.Context(), http.MethodGet, m.api.Address()+"/metrics", nil))
-	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(must(os.ReadFile(filepath.Join(m.Dir, "admin.token"))))))
+	request := must.Get(http.NewRequestWithContext(s.Context(), http.MethodGet, m.api.Address()+"/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(m.Dir, "admin.token"))))))
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		s.Fatal(err)
 	}
 	defer response.Body.Close()
-	return string(must(io.ReadAll(response.Body)))
+	return string(must.Get(io.ReadAll(response.Body)))
 }
 
 func TestTheExampleAlertRulesNameRealMetrics(t *testing.T) {
 	s := newSite(t)
 	edge := s.add("e1", 1)
-	must(s.hq.api.AddGateway(t.Context(), api.GatewayRequest{Name: "plc", Farm: 1, Request: must(trust.NewRequest()).DER}))
+	must.Get(s.hq.api.AddGateway(t.Context(), api.GatewayRequest{Name: "plc", Farm: 1, Request: must.Get(trust.NewRequest()).DER}))
 	s.start(edge)
 	s.ready(edge)
-	conn := must(net.Dial("tcp", edge.at(enrol.ThirdOffset)))
+	conn := must.Get(net.Dial("tcp", edge.at(enrol.ThirdOffset)))
 	defer conn.Close()
-	must(conn.Write([]byte("this is not TLS")))
+	must.Get(conn.Write([]byte("this is not TLS")))
 	s.eventually("the refusal is counted", func() bool { return strings.Contains(s.metrics(edge), `reason="handshake"} 1`) })
 
 	served, names := s.metrics(edge), 0
-	words := bufio.NewScanner(strings.NewReader(strings.NewReplacer("(", " ", ")", " ", "[", " ").Replace(string(must(os.ReadFile("../../docs/prometheus-rules.yml"))))))
+	words := bufio.NewScanner(strings.NewReader(strings.NewReplacer("(", " ", ")", " ", "[", " ").Replace(string(must.Get(os.ReadFile("../../docs/prometheus-rules.yml"))))))
 	for words.Split(bufio.ScanWords); words.Scan(); {
 		if name := words.Text(); strings.HasPrefix(name, "windsnap_") {
 			if names++; !strings.Contains(served, "\n"+name+" ") && !strings.Contains(served, "\n"+name+"{") {
@@ -307,14 +308,14 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 	_, err := install.PlanWipe(edge.Dir, "")
 	s.refused(err, "seems to be running")
 	edge.stop()
-	if loss := must(install.PlanWipe(edge.Dir, "")).Loss; loss != "" {
+	if loss := must.Get(install.PlanWipe(edge.Dir, "")).Loss; loss != "" {
 		t.Errorf("an idle edge would lose: %s", loss)
 	}
 	other := filepath.Join(edge.Data, "notes.txt")
 	if err := errors.Join(os.WriteFile(filepath.Join(edge.Data, "samples", "outbox-000000001"), make([]byte, 2e6), 0o600), os.WriteFile(other, nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	wipe := must(install.PlanWipe(edge.Dir, ""))
+	wipe := must.Get(install.PlanWipe(edge.Dir, ""))
 	if !strings.Contains(wipe.Loss, "2.0 MB of snapshots") {
 		t.Errorf("the warning is %q", wipe.Loss)
 	}
@@ -322,13 +323,13 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(edge.Data, "shown-alerts"), report.Marshal([]task.Shown{{}}), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if wipe = must(install.PlanWipe(edge.Dir, "")); !strings.Contains(wipe.Loss, "alerts that its farm has not recorded") {
+	if wipe = must.Get(install.PlanWipe(edge.Dir, "")); !strings.Contains(wipe.Loss, "alerts that its farm has not recorded") {
 		t.Errorf("with an alert shown, the warning is %q", wipe.Loss)
 	}
 	if err := wipe.Do(); err != nil {
 		t.Fatal(err)
 	}
-	if left := must(filepath.Glob(filepath.Join(filepath.Dir(edge.Data), "*", "*"))); !slices.Equal(left, []string{other}) {
+	if left := must.Get(filepath.Glob(filepath.Join(filepath.Dir(edge.Data), "*", "*"))); !slices.Equal(left, []string{other}) {
 		t.Errorf("left: %v", left)
 	}
 	if err := s.join(edge, s.code(api.JoinCode{Farm: 1}), true); err != nil {

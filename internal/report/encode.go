@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/squeeze"
 )
 
@@ -17,20 +18,13 @@ const (
 )
 
 var (
-	encoding = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, NaNConvert: cbor.NaNConvertNone}.EncMode())
-	decoding = must(cbor.DecOptions{MaxArrayElements: 1 << 26, MaxMapPairs: 1 << 26, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
+	encoding = must.Get(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, NaNConvert: cbor.NaNConvertNone}.EncMode())
+	decoding = must.Get(cbor.DecOptions{MaxArrayElements: 1 << 26, MaxMapPairs: 1 << 26, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // Marshal encodes a record with its format version. Equal records give equal bytes.
 func Marshal(record any) []byte {
-	return append([]byte{version}, must(encoding.Marshal(record))...)
+	return append([]byte{version}, must.Get(encoding.Marshal(record))...)
 }
 
 // Pack is Marshal with compression, for the link.

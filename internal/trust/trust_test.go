@@ -9,19 +9,14 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"github.com/windsnap/windsnap/internal/must"
+)
 
 // shake returns who the server saw, and the errors of both sides.
 func shake(t *testing.T, server, client *tls.Config) (Identity, error) {
 	t.Helper()
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	done := make(chan error, 1)
 	go func() {
@@ -32,7 +27,7 @@ func shake(t *testing.T, server, client *tls.Config) (Identity, error) {
 		}
 		done <- err
 	}()
-	s := tls.Server(must(l.Accept()), server)
+	s := tls.Server(must.Get(l.Accept()), server)
 	defer s.Close()
 	_, err := s.Write([]byte{1})
 	if err := errors.Join(err, <-done); err != nil {
@@ -42,10 +37,10 @@ func shake(t *testing.T, server, client *tls.Config) (Identity, error) {
 }
 
 func TestHandshake(t *testing.T) {
-	ca, other := must(NewAuthority()), must(NewAuthority())
+	ca, other := must.Get(NewAuthority()), must.Get(NewAuthority())
 	id := Identity{Role: Gateway, Farm: 3, Name: "gate & 17/ü", Turbines: []int{17, 18}}
-	edge := must(ca.Issue(Identity{Role: Edge, Farm: 3, Name: "e1"}, "127.0.0.1"))
-	gateway := must(ca.Issue(id))
+	edge := must.Get(ca.Issue(Identity{Role: Edge, Farm: 3, Name: "e1"}, "127.0.0.1"))
+	gateway := must.Get(ca.Issue(id))
 
 	seen, err := shake(t, edge.ServerConfig(Identity{Farm: 3}), gateway.ClientConfig(Identity{Role: Edge, Farm: 3}))
 	if err != nil || !reflect.DeepEqual(seen, id) {
@@ -59,7 +54,7 @@ func TestHandshake(t *testing.T) {
 		t.Errorf("a client that checks the host: %v", err)
 	}
 
-	stranger := must(other.Issue(id)).Certificate()
+	stranger := must.Get(other.Issue(id)).Certificate()
 	forged := gateway.ClientConfig()
 	forged.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &stranger, nil }
 	for want, sides := range map[string][2]*tls.Config{
@@ -76,9 +71,9 @@ func TestHandshake(t *testing.T) {
 }
 
 func TestRevokeAndRenewReachEarlierConfigurations(t *testing.T) {
-	ca := must(NewAuthority())
-	hq := must(ca.Issue(Identity{Role: HQ, Name: "h1"}))
-	edge := must(ca.Issue(Identity{Role: Edge, Farm: 1, Name: "e1"}))
+	ca := must.Get(NewAuthority())
+	hq := must.Get(ca.Issue(Identity{Role: HQ, Name: "h1"}))
+	edge := must.Get(ca.Issue(Identity{Role: Edge, Farm: 1, Name: "e1"}))
 	server, client := hq.ServerConfig(), edge.ClientConfig()
 
 	old := edge.Certificate()
@@ -89,7 +84,7 @@ func TestRevokeAndRenewReachEarlierConfigurations(t *testing.T) {
 		t.Fatalf("revoked: %v", err)
 	}
 	for lifetime, works := range map[int]bool{-1: false, 1: true} {
-		leaf := must(ca.Sign(id, old.Leaf.PublicKey, Lifetime*time.Duration(lifetime)))
+		leaf := must.Get(ca.Sign(id, old.Leaf.PublicKey, Lifetime*time.Duration(lifetime)))
 		if err := edge.Renew(leaf, old.PrivateKey); err != nil {
 			t.Fatal(err)
 		}
@@ -104,17 +99,17 @@ func TestRevokeAndRenewReachEarlierConfigurations(t *testing.T) {
 
 func TestSaveAndLoad(t *testing.T) {
 	dir := t.TempDir()
-	if err := must(NewAuthority()).Save(dir); err != nil {
+	if err := must.Get(NewAuthority()).Save(dir); err != nil {
 		t.Fatal(err)
 	}
-	edge := must(must(LoadAuthority(dir)).Issue(Identity{Role: Edge, Farm: 1, Name: "e1"}))
+	edge := must.Get(must.Get(LoadAuthority(dir)).Issue(Identity{Role: Edge, Farm: 1, Name: "e1"}))
 	if err := edge.Save(dir); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := shake(t, must(Load(dir)).ServerConfig(), edge.ClientConfig(edge.Identity())); err != nil {
+	if _, err := shake(t, must.Get(Load(dir)).ServerConfig(), edge.ClientConfig(edge.Identity())); err != nil {
 		t.Error(err)
 	}
-	if mode := must(os.Stat(NodeFile(dir))).Mode().Perm(); mode != 0o600 {
+	if mode := must.Get(os.Stat(NodeFile(dir))).Mode().Perm(); mode != 0o600 {
 		t.Errorf("the key's mode is %o", mode)
 	}
 }

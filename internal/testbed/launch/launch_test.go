@@ -11,16 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/trust"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func prepareText(t *testing.T, text string) (*Layout, error) {
 	t.Helper()
@@ -55,7 +49,7 @@ func TestWrongFleetFilesAreRefusedInPlainWords(t *testing.T) {
 }
 
 func TestNodesAreDealtToHosts(t *testing.T) {
-	prepared := must(prepareText(t, `
+	prepared := must.Get(prepareText(t, `
 hq = 3
 farms = 2
 edges = 2
@@ -67,18 +61,18 @@ place = [
   {nodes = "*-edge-*", hosts = ["edge{08..11}"]},
   {nodes = "*", hosts = ["a", "b"]},
 ]`))
-	l := must(Open(prepared.Dir))
+	l := must.Get(Open(prepared.Dir))
 	edge := l.Node("f2-edge-2")
-	s := must(settings.Load[settings.Edge](l.Path(edge, settingsFile)))
+	s := must.Get(settings.Load[settings.Edge](l.Path(edge, settingsFile)))
 	if edge.URL() != "https://edge11:7401" || s.Listen != ":7400" || s.Peers["f2-edge-1"] != "edge10:7400" || len(s.Peers) != 2 || s.HQ[2] != "10.0.0.3:7400" {
 		t.Errorf("%s has the settings %+v", edge.URL(), s)
 	}
-	if err := must(trust.Load(s.Data)).Certificate().Leaf.VerifyHostname("edge11"); err != nil {
+	if err := must.Get(trust.Load(s.Data)).Certificate().Leaf.VerifyHostname("edge11"); err != nil {
 		t.Error(err)
 	}
 	var turbines []int
 	for _, n := range l.Find(Generator, 2) {
-		turbines = append(turbines, must(trust.Load(l.Path(n, dataDir))).Identity().Turbines...)
+		turbines = append(turbines, must.Get(trust.Load(l.Path(n, dataDir))).Identity().Turbines...)
 	}
 	if !slices.Equal(turbines, []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}) || l.Node("f2-sim-1").Host != "b" {
 		t.Errorf("the generators have the turbines %v", turbines)
@@ -97,7 +91,7 @@ func TestTwoClustersNeverShareAPort(t *testing.T) {
 	}
 	taken := map[string]bool{}
 	for range 2 * blockSize {
-		taken[must(a.take())], taken[must(b.take())] = true, true
+		taken[must.Get(a.take())], taken[must.Get(b.take())] = true, true
 	}
 	if len(taken) != 4*blockSize {
 		t.Errorf("%d ports differ, of %d", len(taken), 4*blockSize)
@@ -111,8 +105,8 @@ func TestCutOffStopsFlowsToAndFromANode(t *testing.T) {
 	}
 	var free ports
 	defer free.release()
-	port := Port{Bind: must(free.take()), Dial: must(free.take())}
-	streams, packets := must(net.Listen("tcp", port.Bind)), must(net.ListenPacket("udp", port.Bind))
+	port := Port{Bind: must.Get(free.take()), Dial: must.Get(free.take())}
+	streams, packets := must.Get(net.Listen("tcp", port.Bind)), must.Get(net.ListenPacket("udp", port.Bind))
 	defer streams.Close()
 	defer packets.Close()
 	go func() {
@@ -136,18 +130,18 @@ func TestCutOffStopsFlowsToAndFromANode(t *testing.T) {
 	s.follow("bystander", os.Getppid())
 
 	answers := func(conn net.Conn, within time.Duration) bool {
-		must(conn.Write([]byte{1}))
+		must.Get(conn.Write([]byte{1}))
 		_ = conn.SetReadDeadline(time.Now().Add(within))
 		_, err := conn.Read(make([]byte, 1))
 		return err == nil
 	}
 	for _, node := range []string{"caller", "echo", "bystander"} {
 		for _, network := range []string{"tcp", "udp"} {
-			old := must(net.Dial(network, port.Dial))
+			old := must.Get(net.Dial(network, port.Dial))
 			if !answers(old, time.Minute) || s.setCut(node, true) != nil {
 				t.Fatalf("%s does not pass", network)
 			}
-			fresh := must(net.Dial(network, port.Dial))
+			fresh := must.Get(net.Dial(network, port.Dial))
 			passes, wait := node == "bystander", 100*time.Millisecond
 			if passes {
 				wait = time.Minute

@@ -14,17 +14,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/must"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func start(t *testing.T, c Conditions) *Link {
-	l := must(New(c, 1))
+	l := must.Get(New(c, 1))
 	t.Cleanup(l.Close)
 	return l
 }
@@ -86,22 +81,22 @@ func roundTrip(t *testing.T, c net.Conn, text string) {
 	defer c.Close()
 	began, buf := time.Now(), make([]byte, mtu)
 	_ = c.SetDeadline(began.Add(20 * time.Second))
-	must(io.WriteString(c, text))
+	must.Get(io.WriteString(c, text))
 	if n, err := c.Read(buf); err != nil || string(buf[:n]) != text || time.Since(began) < quick.RoundTrip {
 		t.Errorf("got %q after %v: %v", buf[:n], time.Since(began), err)
 	}
 }
 
 func TestUDPRelayAndControl(t *testing.T) {
-	l, hq := start(t, quick), must(net.ListenPacket("udp", "127.0.0.1:0"))
+	l, hq := start(t, quick), must.Get(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer hq.Close()
 	go echoUDP(hq)
-	relay := must(l.RelayUDP("127.0.0.1:0", hq.LocalAddr().String())).String()
-	roundTrip(t, must(net.Dial("udp", relay)), "one")
-	roundTrip(t, must(net.Dial("udp", relay)), "two")
+	relay := must.Get(l.RelayUDP("127.0.0.1:0", hq.LocalAddr().String())).String()
+	roundTrip(t, must.Get(net.Dial("udp", relay)), "one")
+	roundTrip(t, must.Get(net.Dial("udp", relay)), "two")
 
-	client := Client{Addr: must(l.ServeControl("127.0.0.1:0")).String()}
-	if got := must(client.Stats(t.Context())); got.Up.Bytes != 2*(3+UDPHeaders) || got.Down.Packets != 2 {
+	client := Client{Addr: must.Get(l.ServeControl("127.0.0.1:0")).String()}
+	if got := must.Get(client.Stats(t.Context())); got.Up.Bytes != 2*(3+UDPHeaders) || got.Down.Packets != 2 {
 		t.Errorf("counted %+v", got)
 	}
 	fade := func(bits float64) error { return client.patch(t.Context(), map[string]float64{"bits": bits}) }
@@ -113,7 +108,7 @@ func TestUDPRelayAndControl(t *testing.T) {
 	}
 	want := Standard()
 	want.Bits, want.CutDown = 1e6, true
-	if got := must(call[Conditions](t.Context(), client, http.MethodGet, "conditions", nil)); got != want {
+	if got := must.Get(call[Conditions](t.Context(), client, http.MethodGet, "conditions", nil)); got != want {
 		t.Errorf("the conditions are %+v", got)
 	}
 	if _, err := l.ServeControl(":0"); err == nil {
@@ -124,22 +119,22 @@ func TestUDPRelayAndControl(t *testing.T) {
 func TestTCPRelayLosesNothing(t *testing.T) {
 	c := quick
 	c.Loss, c.Jitter = 0.2, 10*time.Millisecond
-	l, hq := start(t, c), must(net.Listen("tcp", "127.0.0.1:0"))
+	l, hq := start(t, c), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer hq.Close()
 	go func() {
-		conn := must(hq.Accept())
+		conn := must.Get(hq.Accept())
 		defer conn.Close()
 		_, _ = io.Copy(conn, conn)
 	}()
-	farm := must(net.Dial("tcp", must(l.RelayTCP("127.0.0.1:0", hq.Addr().String())).String()))
+	farm := must.Get(net.Dial("tcp", must.Get(l.RelayTCP("127.0.0.1:0", hq.Addr().String())).String()))
 	defer farm.Close()
 	sent := make([]byte, 1<<20)
-	must(rand.NewChaCha8([32]byte{}).Read(sent))
+	must.Get(rand.NewChaCha8([32]byte{}).Read(sent))
 	go func() {
 		_, _ = farm.Write(sent)
 		_ = farm.(*net.TCPConn).CloseWrite()
 	}()
-	if got := must(io.ReadAll(farm)); !bytes.Equal(got, sent) || l.Stats().Up.ByteLevelBytes < 1<<20 {
+	if got := must.Get(io.ReadAll(farm)); !bytes.Equal(got, sent) || l.Stats().Up.ByteLevelBytes < 1<<20 {
 		t.Errorf("%d bytes came back: %+v", len(got), l.Stats())
 	}
 }
