@@ -43,8 +43,8 @@ type lane struct {
 type path struct {
 	lane *lane     // Nil for the usual conditions.
 	cut  time.Time // When it was cut. Zero if it is whole.
-	// stall is the longest that a stream on it goes unread.
-	stall time.Duration
+	// The longest that a stream on it goes unread, and is then read freely.
+	stall, flow time.Duration
 }
 
 // New returns a world whose paths take 100 µs each way.
@@ -81,11 +81,12 @@ func (w *World) Share(from, to []string, c Conditions) {
 }
 
 // Starve makes each stream in one direction stall and flow by turns, as if its reader were
-// short of processor time. Each turn is random, and lasts for longest at most. Zero ends it.
-func (w *World) Starve(from, to string, longest time.Duration) {
+// short of processor time. Each turn is random, and lasts for stall or flow at most. Zeros end it.
+func (w *World) Starve(from, to string, stall, flow time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.path(from, to).stall = longest
+	p := w.path(from, to)
+	p.stall, p.flow = stall, flow
 }
 
 // Cut stops one direction until Mend or Heal.

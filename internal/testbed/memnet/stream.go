@@ -60,9 +60,9 @@ func (c *conn) Read(p []byte) (int, error) {
 
 // due returns when the first segment can be read.
 func (c *conn) due() time.Time {
-	if longest, rng := int64(c.other.out.stall), c.host.world.rng; longest > 0 && time.Now().After(c.stalls) {
-		c.flows = time.Now().Add(time.Duration(rng.Int64N(longest)))
-		c.stalls = c.flows.Add(time.Duration(rng.Int64N(longest)))
+	if p, rng := c.other.out, c.host.world.rng; p.stall > 0 && time.Now().After(c.stalls) {
+		c.flows = time.Now().Add(time.Duration(rng.Int64N(int64(p.stall))))
+		c.stalls = c.flows.Add(time.Duration(rng.Int64N(int64(p.flow))))
 	}
 	if c.flows.After(c.inbox[0].at) {
 		return c.flows

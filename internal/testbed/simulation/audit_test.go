@@ -76,7 +76,7 @@ func (r *run) doubtful(farm, rule, turbine int, at sample.Time, clocked bool) bo
 	if r.rules[rule-1].isAcross() {
 		turbine = 0
 	}
-	return r.blind(farm, turbine).Meets(reach) || clocked && r.sourceSpans(farm, turbine, 3*second, sim.Outage).Meets(reach)
+	return r.blind(farm, turbine).Meets(reach) || clocked && r.sourceSpans(farm, turbine, 3*second, sim.Outage).Union(r.owed(farm, turbine)).Meets(reach)
 }
 
 // checkAlerts matches headquarters' alerts, one for one, with those that the data causes.
@@ -151,7 +151,7 @@ func (a *audit) checkTimes() {
 			a.fail("promise 8: no feed showed %s", a.describe(alert))
 			continue
 		}
-		if limit, ok := a.alertingLimit(alert); ok && (h.atFarm == 0 || h.atFarm-at > limit) {
+		if limit, ok := a.alertingLimit(alert); ok && (h.atFarm == 0 || h.atFarm-at > limit+a.injectedDelay(alert.Farm, sample.Span{From: at, To: h.atFarm})) {
 			a.fail("promise 7: %s was shown at the farm after %.3f s", a.describe(alert), (h.atFarm - at).Seconds())
 		}
 		from := sample.Time(alert.Raised)
@@ -187,7 +187,7 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 			}
 		}
 	}
-	return limit + r.injectedDelay(alert.Farm, near), !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
+	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
 }
 

@@ -17,6 +17,8 @@ const (
 	briefSeeds = 4000
 	// Those after the well fed ones have machines that are short of processor time, and two more rules.
 	wellFedSeeds = 200_000
+	// Those after the peckish ones starve for longer, with hardly a break.
+	peckishSeeds = 201_000
 )
 
 // drawer makes a seed's script. A change here changes what every seed means.
@@ -103,10 +105,16 @@ func (d *drawer) starvation() (alone bool) {
 	d.addRule(farmTotal)
 	d.addRule(brieflySilent)
 	longest := pick(d, 0.3, 0.8, 1.5, 3)
+	if d.relentless = d.seed > peckishSeeds; d.relentless {
+		longest = pick(d, longest, 3)
+	}
 	for range 1 + d.IntN(2) {
 		f := fault{
 			kind: pick(d, starve, starve, starve, stutter, lateGateway), at: max(milli, d.moment()-d.between(0, 10*second)),
 			length: d.between(5*second, 50*second), farm: d.farm(), value: longest,
+		}
+		if d.relentless && d.IntN(2) == 0 {
+			f.at, f.length = d.between(milli, 5*second), busy
 		}
 		if f.kind == lateGateway {
 			f.turbine = pick(d, 0, d.turbine())

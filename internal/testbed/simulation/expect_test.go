@@ -194,6 +194,19 @@ func (r *run) unsent(farm, turbine int) (spans sample.Spans) {
 	return spans
 }
 
+// owed returns the times of the samples that a gateway had yet to send to a farm that had
+// been dark, when it was cut off. Rules on the clock go on without those too.
+func (r *run) owed(farm, turbine int) (spans sample.Spans) {
+	for _, dark := range r.faultSpans(farm, 5*second, blackout) {
+		for _, outage := range r.sourceSpans(farm, turbine, 0, sim.Outage) {
+			if dark.Has(outage.From) {
+				spans = spans.Add(sample.Span{From: dark.From, To: outage.From})
+			}
+		}
+	}
+	return spans
+}
+
 // cameBackFromTheDead reports whether an alert's turbine was unheard for so long that
 // farms had stopped holding other turbines' samples for it.
 func (r *run) cameBackFromTheDead(alert api.Alert) bool {

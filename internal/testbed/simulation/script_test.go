@@ -33,9 +33,11 @@ type script struct {
 	jitter, sync time.Duration
 	// gatewayBits, if set, limits what a gateway sends to one edge from the origin on, so that replays take time.
 	gatewayBits float64
-	rules       []rule
-	events      []sim.Event
-	faults      []fault
+	// relentless stalls leave an eighth as much time between them.
+	relentless bool
+	rules      []rule
+	events     []sim.Event
+	faults     []fault
 }
 
 // small is the least that can lose a machine.

@@ -40,6 +40,14 @@ func (p paths) String() string {
 
 func (f fault) longest() sample.Time { return sample.Time(f.value * float64(second)) }
 
+// respite is the longest time between two stalls.
+func (s *script) respite(longest sample.Time) sample.Time {
+	if s.relentless {
+		return longest / 8
+	}
+	return longest
+}
+
 func (w *world) starve(f *fault) (undo []func()) {
 	g := w.groups[f.farm]
 	g.starved = append(g.starved, f)
@@ -52,21 +60,24 @@ func (w *world) starve(f *fault) (undo []func()) {
 
 // shapeStalls puts a farm's paths under the faults that are in force.
 func (w *world) shapeStalls(g *group) {
-	longest := func(machine int, p paths) (d time.Duration) {
+	longest := func(machine int, p paths) (d sample.Time) {
 		for _, f := range g.starved {
 			if f.paths&p != 0 && (f.machine == 0 || f.machine == machine+1) {
-				d = max(d, time.Duration(f.longest()))
+				d = max(d, f.longest())
 			}
 		}
 		return d
 	}
+	set := func(from, to string, stall sample.Time) {
+		w.net.Starve(from, to, time.Duration(stall), time.Duration(w.respite(stall)))
+	}
 	for i, m := range g.machines {
 		for turbine := 1; turbine <= w.turbines; turbine++ {
-			w.net.Starve(gatewayAddr(g.farm, turbine), m.addr(), longest(i, fromGateways))
-			w.net.Starve(m.addr(), gatewayAddr(g.farm, turbine), longest(i, toGateways))
+			set(gatewayAddr(g.farm, turbine), m.addr(), longest(i, fromGateways))
+			set(m.addr(), gatewayAddr(g.farm, turbine), longest(i, toGateways))
 		}
 		for j, other := range g.machines {
-			w.net.Starve(m.addr(), other.addr(), max(longest(i, toPeers), longest(j, fromPeers)))
+			set(m.addr(), other.addr(), max(longest(i, toPeers), longest(j, fromPeers)))
 		}
 	}
 }
@@ -74,9 +85,9 @@ func (w *world) shapeStalls(g *group) {
 // stalls returns when a fault holds up one of its machines or gateways.
 func (s *script) stalls(f *fault, who int) (spans sample.Spans) {
 	rng := rand.New(rand.NewPCG(s.seed, uint64(f.at)+uint64(who))) //nolint:gosec // A seed's script must repeat.
-	turn := func() sample.Time { return 1 + sample.Time(rng.Int64N(int64(f.longest()))) }
-	for at, end := f.at, f.at+f.length; at < end; at += turn() {
-		stall := sample.Span{From: at, To: min(at+turn(), end)}
+	turn := func(longest sample.Time) sample.Time { return 1 + sample.Time(rng.Int64N(int64(longest))) }
+	for at, end := f.at, f.at+f.length; at < end; at += turn(s.respite(f.longest())) {
+		stall := sample.Span{From: at, To: min(at+turn(f.longest()), end)}
 		spans, at = spans.Add(stall), stall.To
 	}
 	return spans
@@ -111,15 +122,23 @@ func (r *run) dawdle(farm, turbine int) func() {
 	}
 }
 
-// injectedDelay is the most that stalls can have added to an alert's way.
-func (r *run) injectedDelay(farm int, near sample.Span) (delay sample.Time) {
+// injectedDelay is the most that stalls can have added to an alert's way, which took a span.
+func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 	// A batch goes to an edge, a holder and a task. After a move, each of those takes a round trip first.
-	hops := map[faultKind]sample.Time{lateGateway: 1, starve: 6, stutter: 6}
+	hops := map[faultKind]sample.Time{lateGateway: 1, starve: 6, stutter: 1}
+	way = sample.Span{From: way.From - r.origin, To: way.To - r.origin}
 	for _, f := range r.faults {
-		added := hops[f.kind] * f.longest()
-		if f.farm == farm && !near.Clip(sample.Span{From: r.origin + f.at - added, To: r.origin + f.at + f.length + added}).Empty() {
-			delay += added
+		if f.farm != farm || way.Clip(sample.Span{From: f.at, To: f.at + f.length + 3*second}).Empty() {
+			continue
 		}
+		delay += hops[f.kind] * f.longest()
+		var paused sample.Spans
+		for i := range r.groups[farm].machines {
+			if f.kind == stutter && (f.machine == 0 || f.machine == i+1) {
+				paused = paused.Union(r.stalls(&f, i))
+			}
+		}
+		delay += paused.Clip(way).Len()
 	}
 	return delay
 }
