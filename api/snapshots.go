@@ -113,10 +113,12 @@ type Revision struct {
 
 // Provenance is what made an alert and its derived streams.
 type Provenance struct {
-	Rule     Rule   `json:"rule"`
-	DataFrom Time   `json:"data_from"` // The rule read nothing up to here.
-	Seals    []Seal `json:"seals,omitempty"`
-	Skips    []Skip `json:"skips,omitempty"`
+	Rule     Rule `json:"rule"`
+	DataFrom Time `json:"data_from"` // The rule read nothing up to here.
+	// LeadNS is how many nanoseconds before the window its report-on-change streams start.
+	LeadNS int64  `json:"lead_ns,omitempty"`
+	Seals  []Seal `json:"seals,omitempty"`
+	Skips  []Skip `json:"skips,omitempty"`
 }
 
 // Seal is the farm's record of one step's window.

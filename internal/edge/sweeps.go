@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -45,7 +47,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 				cutsAt, next.Pinned = s.CutsAt, s.Pinned()
 			}
 			if s.RoutingAt != routingAt {
-				routingAt, next.LookBack = s.RoutingAt, s.LookBacks()
+				routingAt, next.LookBack, next.Leads = s.RoutingAt, s.LookBacks(), leads(s.Catalog())
 			}
 			horizon := s.Horizon(next.Now)
 			horizon.HoldFor(s, shown)
@@ -58,6 +60,16 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		chans.Signal(e.flush)
 		time.Sleep(sweepPause)
 	}
+}
+
+func leads(cat *catalog.Catalog) map[sample.KindID]sample.Time {
+	out := map[sample.KindID]sample.Time{}
+	for _, kind := range cat.Kinds {
+		if kind.OnChange {
+			out[kind.ID] = plan.Lead
+		}
+	}
+	return out
 }
 
 // runFlushes has a goroutine of its own, so that a slow disk holds up nothing else.

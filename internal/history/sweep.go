@@ -24,6 +24,8 @@ type Retention struct {
 	// memory. Unread is lagging tasks' own input, which they need to raise their alerts,
 	// so when the hold is full it goes to the outbox, until that is half full.
 	Unread, Held map[sample.Group]sample.Time
+	// Leads is how much earlier a cut would start some kinds. They stay, or are held, that much longer.
+	Leads map[sample.KindID]sample.Time
 }
 
 // need is a Retention for one group.
@@ -33,12 +35,13 @@ type need struct {
 }
 
 func (r *Retention) need(g sample.Group) need {
-	n := need{r.Pinned[g], r.Now - max(r.History, r.LookBack[g]), sample.Forever, sample.Forever}
+	lead := r.Leads[g.Kind]
+	n := need{r.Pinned[g], r.Now - max(r.History, r.LookBack[g]) - lead, sample.Forever, sample.Forever}
 	if from, ok := r.Unread[g]; ok {
-		n.unread = from
+		n.unread = from - lead
 	}
 	if from, ok := r.Held[g]; ok {
-		n.held = from
+		n.held = from - lead
 	}
 	return n
 }

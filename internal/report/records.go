@@ -50,6 +50,7 @@ type Alert struct {
 	Value         float64
 	Raised        sample.Time // When the detector fired.
 	DataFrom      sample.Time // For plan.Scope.
+	Lead          sample.Time `cbor:",omitempty"` // For plan.ReachBack: what its farm's cut asked for.
 	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
 	Shelved       bool        `cbor:",omitempty"`
 

@@ -1,0 +1,36 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Lead is how long before a window a report-on-change stream starts. Such a stream is
+// complete only if it shows a value that soon, so it has the one in force at the window's start.
+const Lead = 2 * Stale
+
+// ReachBack starts the report-on-change streams of a Scope a lead before its window, and
+// reports whether it has any. The first part that holds a group still has its longest span.
+func ReachBack(cat *catalog.Catalog, scope []Part, window sample.Span, lead sample.Time) (parts []Part, onChange bool) {
+	changes := func(id sample.KindID) bool { return cat.Kinds[id].OnChange }
+	if lead == 0 || !slices.ContainsFunc(scope, func(p Part) bool { return slices.ContainsFunc(p.Kinds, changes) }) {
+		return scope, false
+	}
+	for i, part := range scope {
+		early := part
+		early.Span.From = min(part.Span.From, window.From-lead)
+		switch periodic := slices.DeleteFunc(slices.Clone(part.Kinds), changes); {
+		case len(periodic) == len(part.Kinds):
+			parts = append(parts, part)
+		case len(periodic) == 0 || i == 0: // The causes stay one part.
+			parts = append(parts, early)
+		default:
+			early.Kinds = slices.DeleteFunc(slices.Clone(part.Kinds), func(id sample.KindID) bool { return !changes(id) })
+			part.Kinds = periodic
+			parts = append(parts, part, early)
+		}
+	}
+	return parts, true
+}
