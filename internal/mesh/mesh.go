@@ -261,17 +261,6 @@ func (m *Mesh) SendRecord(to string, kind Kind, record any) {
 // Generation rises whenever a message may have been lost, before any later one arrives.
 func (m *Mesh) Generation() uint64 { return m.generation.Load() }
 
-// Backlog returns the most bytes that wait for any one reachable peer.
-func (m *Mesh) Backlog() int {
-	most := 0
-	for _, p := range *m.peers.Load() {
-		if p.reachable.Load() {
-			most = max(most, int(p.lanes[0].size.Load()))
-		}
-	}
-	return most
-}
-
 // Reachable reports whether this edge and that one hear each other.
 func (m *Mesh) Reachable(name string) bool {
 	p := (*m.peers.Load())[name]

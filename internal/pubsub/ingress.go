@@ -18,11 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-const (
-	maxUnacked = 128 << 20 // Bytes a session.
-	// slowAbove is the backlog to a peer at which a gateway's replay is slowed down.
-	slowAbove = 4 << 20
-)
+const maxUnacked = 128 << 20 // Bytes a session.
 
 var errUnacked = errors.New("no second machine has taken this turbine's samples for too long")
 
@@ -188,9 +184,7 @@ func (s *session) route(r *Routing) {
 
 // Append implements ingest.Session.
 func (s *session) Append(b *ingest.Batch) error {
-	for waited := 0; s.node.Mesh.Backlog() > slowAbove && waited < 40; waited++ {
-		time.Sleep(5 * time.Millisecond)
-	}
+	s.awaitWindow(b.Span)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil && s.bytes > maxUnacked {

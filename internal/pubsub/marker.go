@@ -59,7 +59,7 @@ func (n *Node) mark(shard history.Shard, h *held, pick func(*marked) bool) {
 	head := n.head(shard, h)
 	for i := range h.alerts {
 		m := &h.alerts[i]
-		if mark, due := cut.Due(m.alert, m.time, head, h.ended()); due && pick(m) {
+		if mark, due := cut.Due(m.alert, m.time, head, n.ended(shard, h)); due && pick(m) {
 			if markers == nil {
 				markers = map[string][]cut.Mark{}
 			}

@@ -31,6 +31,7 @@ const (
 	kindPull
 	kindLacks
 	kindResend
+	kindPulse
 	// NextKind is the first kind that this package leaves to others.
 	NextKind
 )
@@ -70,6 +71,8 @@ type Node struct {
 	held     map[history.Shard]*held
 	routedAt time.Time
 	outage   outage
+	pulses   pulses
+	judged   time.Time // How far the farm had carried its batches at the last look for silence.
 	faults   []fault
 
 	ingress
@@ -83,6 +86,8 @@ func New(opts Options) *Node {
 	n.lastStream.Store(uint64(sample.Now())) // An acknowledgement for an earlier process matches nothing.
 	n.ends.Store(&map[int][]sample.Time{})
 	n.resends.Store(&resends{})
+	n.pulses = pulses{started: time.Now(), heard: map[string]*pulse{}}
+	n.Mesh.Handle(kindPulse, n.receivePulse)
 	n.Mesh.Handle(kindResend, n.receiveResend)
 	n.Mesh.Handle(kindEntry, n.receiveEntry)
 	n.Mesh.Handle(kindAck, n.receiveAck)
@@ -124,6 +129,7 @@ func (n *Node) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			n.sendPulses()
 			n.watchSources()
 			n.resendAll()
 		}

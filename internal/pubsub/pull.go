@@ -116,7 +116,7 @@ func (n *Node) await(ctx context.Context, shard history.Shard, until sample.Time
 	n.mu.Lock()
 	h := n.hold(shard)
 	stalled := h.route == nil || n.faulty(stallChannels, shard)
-	if stalled || h.through >= until || h.ended() && (h.through > 0 || h.quiet > firstPatience) {
+	if stalled || h.through >= until || n.ended(shard, h) && (h.through > 0 || h.quiet > firstPatience) {
 		n.mu.Unlock()
 		return !stalled
 	}

@@ -66,8 +66,6 @@ func (h *held) repeat(now time.Time, end sample.Time) {
 
 func (s *silence) patience() time.Duration { return min(leastPatience+s.rhythm, mostLag) }
 
-func (s *silence) ended() bool { return s.quiet > endedAfter+s.rhythm }
-
 // outage is the last while for which the whole farm could take no samples.
 type outage struct {
 	began, ended time.Time
@@ -88,6 +86,13 @@ func (o *outage) note(r *Routing, healthy bool, now time.Time) {
 	}
 }
 
+// round is one look at all of an edge's shards.
+type round struct {
+	carried time.Time   // See pulses.
+	settled bool        // No edge has lately come, gone or stood still.
+	usual   sample.Time // How far most sources have come.
+}
+
 // watchSources tells subscribers of silent sources, and sends the markers that are due again.
 func (n *Node) watchSources() {
 	r, now, steady := n.routing.Load(), time.Now(), n.Mesh.Steady()
@@ -95,52 +100,86 @@ func (n *Node) watchSources() {
 	settled := healthy && !slices.ContainsFunc(r.Live, func(edge string) bool { return !n.Mesh.Reachable(edge) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.outage.note(r, healthy, now)
-	// Counting ticks, not time, leaves out any while for which this machine was paused.
-	settled = settled && now.Sub(steady) > 5*mesh.Beat && now.Sub(n.routedAt) > 5*mesh.Beat
+	if n.outage.note(r, healthy, now); r == nil {
+		return
+	}
+	at := round{
+		carried: n.carried(r, now), usual: n.usualProgress(),
+		settled: settled && now.Sub(steady) > 5*mesh.Beat && now.Sub(n.routedAt) > 5*mesh.Beat,
+	}
+	// Counting ticks leaves out any while for which this machine was paused, or the farm's queues stood still.
+	passed := min(max(at.carried.Sub(n.judged), 0), noticeEvery)
+	n.judged = at.carried
 	for shard, h := range n.held {
 		if h.route == nil {
 			continue
 		}
-		if settled || healthy && h.skipped > h.through {
-			if h.quiet += noticeEvery; h.primary && h.quiet == askAfter+h.rhythm.Truncate(noticeEvery) {
+		if at.settled || healthy && h.skipped > h.through {
+			if ask := askAfter + h.rhythm; h.primary && h.quiet < ask && h.quiet+passed >= ask {
 				chans.Signal(n.mend)
 			}
+			h.quiet += passed
 		}
 		if h.primary && !n.faulty(stallChannels, shard) {
 			if healthy {
-				n.declareSilence(shard, h, now, settled)
+				n.declareSilence(shard, h, &at)
 			}
 			n.mark(shard, h, func(*marked) bool { return true })
 		}
 	}
 }
 
-func (n *Node) declareSilence(shard history.Shard, h *held, now time.Time, settled bool) {
-	patience, wait := h.patience(), mostLag
-	if h.through == 0 && h.skipped == 0 && n.head(shard, h) == 0 || h.skipped <= h.through && h.arrived.Before(n.outage.ended) {
-		patience = firstPatience
+// usualProgress returns the median progress of the sources that are sending.
+func (n *Node) usualProgress() sample.Time {
+	var progress []sample.Time
+	for _, h := range n.held {
+		if h.route != nil && h.through != 0 && h.quiet < mostLag && h.skipped <= h.through {
+			progress = append(progress, h.through)
+		}
 	}
-	// A source that stops in the middle of a replay is most likely moving to another edge.
+	if len(progress) == 0 {
+		return sample.Forever
+	}
+	slices.Sort(progress)
+	return progress[len(progress)/2]
+}
+
+// replaying reports whether a source was sending old batches when it was last heard. If it
+// has stopped, it is most likely moving to another edge.
+func (n *Node) replaying(shard history.Shard, h *held) bool {
 	// Batches that were only slow to reach this edge are no replay: others have later ones,
 	// or this edge read them on waking from a pause, before it became a holder again.
 	late := sample.At(h.arrived.Add(-endedAfter - h.rhythm))
-	replaying := h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
-	heard := h.arrived
+	return h.repeated.After(h.arrived) || h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
+}
+
+// ended reports whether a cut should stop waiting for a source.
+func (n *Node) ended(shard history.Shard, h *held) bool {
+	return h.quiet > endedAfter+h.rhythm && (h.quiet > mostLag || !n.replaying(shard, h))
+}
+
+func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
+	now, patience := at.carried, h.patience()
+	if h.through == 0 && h.skipped == 0 && n.head(shard, h) == 0 || h.skipped <= h.through && h.arrived.Before(n.outage.ended) {
+		patience = firstPatience
+	}
+	heard, replaying := h.arrived, n.replaying(shard, h)
 	if h.repeated.After(heard) {
-		heard, replaying = h.repeated, true
+		heard = h.repeated
 	}
 	if replaying {
 		patience = mostLag
 	}
+	// When most sources are behind, it is the farm that is slow, and none of them is left out.
+	until := min(sample.At(now), at.usual) - sample.Time(mostLag)
 	switch {
 	case h.quiet > patience || h.skipped > h.through && now.Sub(heard) > patience:
-		wait = h.patience()
-	case !settled || h.through == 0 || now.Sub(h.since) < mostLag || now.Sub(n.Mesh.Steady()) < mostLag:
+		until = sample.At(now.Add(-h.patience()))
+	case !at.settled || h.through == 0 || now.Sub(h.since) < mostLag || now.Sub(n.Mesh.Steady()) < mostLag:
 		return
 	}
 	head := n.head(shard, h)
-	span := sample.Span{From: max(head, h.skipped), To: sample.At(now.Add(-wait))}
+	span := sample.Span{From: max(head, h.skipped), To: until}
 	if !h.arrived.After(h.since) { // What it got as a holder before says nothing of the time between.
 		span.From = max(span.From, sample.At(h.since))
 	}
