@@ -127,6 +127,9 @@ type Seal struct {
 	Through Time   `json:"through"`
 	Sum     string `json:"sum"`
 	Ended   bool   `json:"ended,omitempty"` // A source fell silent before the window's end.
+	// Rebuilt says that a failover left the farm unable to vouch for the step. It is then
+	// calculated from the snapshot's samples alone, and Sum is not of it.
+	Rebuilt bool `json:"rebuilt,omitempty"`
 }
 
 // Skip is input that the rule went on without, and so did not calculate from.

@@ -144,6 +144,10 @@ func (c *causeCheck) checkSeal(r *Report, step int, streams []stage.Stream) {
 		r.note("Step %d was not compared with the farm's seal, for the reasons in %s.", step+1, missingFile)
 		return
 	}
+	if seal.Rebuilt {
+		r.note("Step %d was not compared with the farm's seal, which was made after a failover from other input.", step+1)
+		return
+	}
 	for i := range streams {
 		streams[i].Points = slices.DeleteFunc(streams[i].Points, func(p sample.Point) bool { return p.Time > sample.Time(seal.Through) })
 	}

@@ -16,10 +16,11 @@ const keptAlerts = 20_000
 type Alert struct {
 	report.Alert
 	Watch    int
-	AtHQ     bool         `cbor:",omitempty"` // Headquarters has some Rev of it.
-	State    report.State `cbor:",omitempty"`
-	Revision int          `cbor:",omitempty"`
-	Saved    sample.Time  `cbor:",omitempty"`
+	Skips    []report.Skip `cbor:",omitempty"` // Of the event that raised it.
+	AtHQ     bool          `cbor:",omitempty"` // Headquarters has some Rev of it.
+	State    report.State  `cbor:",omitempty"`
+	Revision int           `cbor:",omitempty"`
+	Saved    sample.Time   `cbor:",omitempty"`
 }
 
 // Sent says that headquarters has acknowledged one revision of an alert.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/cut"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -32,12 +31,7 @@ type Event struct {
 	Value     float64       `cbor:"8,keyasint,omitempty"`
 	Found     sample.Time   `cbor:"9,keyasint,omitempty"`  // When the detector found it.
 	Shown     bool          `cbor:"10,keyasint,omitempty"` // It has been announced with its snapshot id pending.
-}
-
-// Seals is all of one alert's seals so far.
-type Seals struct {
-	Alert report.AlertID
-	Seals []report.Seal
+	Skips     []report.Skip `cbor:"11,keyasint,omitempty"` // With Raise: what its task had gone without.
 }
 
 // AlertOf returns the alert that an event raises, as yet with no snapshot.
@@ -115,7 +109,7 @@ func (a *applier) event(e *Event) {
 // raise commits an alert, unless it is known, gives it a snapshot and widens that one's cut.
 func (a *applier) raise(w *Watch, e *Event) (id report.AlertID, isNew bool) {
 	rule, cat := a.RuleOf(w.ID)
-	alert := &Alert{Alert: AlertOf(a.Farm, rule, w.DataFrom, e), Watch: w.ID}
+	alert := &Alert{Alert: AlertOf(a.Farm, rule, w.DataFrom, e), Watch: w.ID, Skips: e.Skips}
 	id = alert.ID()
 	if a.Alerts[id] != nil {
 		return id, false
@@ -138,28 +132,5 @@ func (a *applier) raise(w *Watch, e *Event) (id report.AlertID, isNew bool) {
 func (a *applier) clearAlerts(ids []report.AlertID, at sample.Time, by string) {
 	for _, id := range ids {
 		a.revise(id, func(alert *Alert) { alert.Cleared, alert.ClearedBy, alert.Unchecked = at, by, false })
-	}
-}
-
-func (a *applier) seal(s Seals) {
-	if !a.Unsealed[s.Alert] {
-		return
-	}
-	alert := a.Alerts[s.Alert]
-	// One task's seals are kept together, because they share its skips.
-	later := len(s.Seals) > len(alert.Seals)
-	for step, have := range alert.Seals {
-		if step >= len(s.Seals) || cut.Later(have, s.Seals[step]) {
-			return
-		}
-		later = later || cut.Later(s.Seals[step], have)
-	}
-	if !later {
-		return
-	}
-	a.revise(s.Alert, func(alert *Alert) { alert.Seals = s.Seals })
-	if cut.Sealed(&a.Alerts[s.Alert].Alert, len(a.Rules[alert.Watch].Plan.Steps)) {
-		delete(a.Unsealed, s.Alert)
-		a.Changes.Sealing = true
 	}
 }

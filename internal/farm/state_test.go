@@ -82,6 +82,26 @@ func TestOneAlertAnEpisode(t *testing.T) {
 	l.wantAlerts("shown by a fenced edge", 3)
 }
 
+func TestSealsDescribeTheInputThatRaisedTheAlert(t *testing.T) {
+	skip := func(turbine int, from, to sample.Time) report.Skip {
+		return report.Skip{Group: sample.Group{Turbine: turbine}, Span: sample.Span{From: t0 + from*second, To: t0 + to*second}}
+	}
+	alert := &Alert{Alert: report.Alert{Time: t0 + 10*second}, Skips: []report.Skip{skip(1, 5, 10)}}
+	for name, c := range map[string]struct {
+		sealed, want []report.Skip
+		rebuilt      bool
+	}{
+		"the same task":    {[]report.Skip{skip(1, 5, 20), skip(2, 12, 13)}, []report.Skip{skip(1, 5, 20), skip(2, 12, 13)}, false},
+		"a replay of more": {nil, alert.Skips, true},
+		"a replay of less": {[]report.Skip{skip(1, 5, 10), skip(2, 0, 20)}, []report.Skip{skip(1, 5, 10), skip(2, 10, 20)}, true},
+	} {
+		got := alert.asRaised([]report.Seal{{Through: t0 + 40*second, Skips: c.sealed}})[0]
+		if got.Rebuilt != c.rebuilt || !slices.Equal(got.Skips, c.want) {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
 func TestShownAlertOutlivesItsRule(t *testing.T) {
 	l, away := newLedger(t), Member{Role: Down}
 	l.apply(second, Command{View: &ViewChange{Epoch: 1, Edges: map[string]Member{"a": live, "b": away}}})

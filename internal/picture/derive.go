@@ -92,7 +92,7 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 	sealed := sample.Span{From: span.From, To: min(span.To, max(span.From, seal.Through))}
 
 	consumed, lacks := make([][]stage.Input, len(streams)), make([][]Missing, len(streams))
-	checkable := !sealed.Empty()
+	checkable := !sealed.Empty() && !seal.Rebuilt
 	for i := range streams {
 		streams[i].Points = within(streams[i].Points, sample.Spans{sealed})
 		consumed[i] = stage.Consumed(d.cond, d.Catalog, d.Alert.Farm, step, streams[i].Key)

@@ -92,6 +92,9 @@ type Seal struct {
 	Sum     uint64      // stage.Sum of the stage's outputs.
 	// Ended says that Through is short of the window's end because a source fell silent.
 	Ended bool `cbor:",omitempty"`
+	// Rebuilt says that the task that sealed it had other input than the one that raised the
+	// alert, or no longer had the outputs. Sum then stands for nothing in the snapshot.
+	Rebuilt bool `cbor:",omitempty"`
 	// Skips is the input that the task went on without. The last seal's list covers all stages.
 	Skips []Skip `cbor:",omitempty"`
 }

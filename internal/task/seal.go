@@ -20,7 +20,9 @@ type sealing struct {
 	*cut.Sealing[history.Shard]
 	key    plan.Key
 	window sample.Span
-	causes []sample.Group
+	// rebuilt says that the task had let go of some of the window's outputs when the ledger
+	// committed the alert, which another edge had shown.
+	rebuilt bool
 }
 
 // Follow matches each task's unsealed alerts, and the outputs that it keeps, to the ledger.
@@ -53,6 +55,7 @@ func (r *Runner) Follow(s *farm.State, layout history.Layout) {
 		}
 		from = max(from, t.done-keepLimit)
 		t.stages.Keep(from)
+		t.kept = max(t.kept, from)
 		needed := sample.Span{From: from - t.rule.Plan.LookBack(), To: sample.Forever}
 		maps.DeleteFunc(t.skips, func(_ sample.Group, skips *skipped) bool {
 			skips.silent, skips.lost = skips.silent.Clip(needed), skips.lost.Clip(needed)
@@ -64,16 +67,14 @@ func (r *Runner) Follow(s *farm.State, layout history.Layout) {
 func (t *task) newSealing(alert *report.Alert, layout history.Layout) *sealing {
 	condition, window := &t.rule.Plan.Condition, plan.Window(alert.Time)
 	inputs := make([][]history.Shard, len(condition.Steps))
-	var causes []sample.Group
 	for step := range inputs {
 		part := condition.Causes(t.catalog, t.farm, alert.Key, window, t.dataFrom)
 		part.Kinds = condition.InputKinds(alert.Key, step+1)
-		causes = part.Groups(t.catalog)
-		for _, g := range causes {
+		for _, g := range part.Groups(t.catalog) {
 			inputs[step] = append(inputs[step], layout.Shard(g))
 		}
 	}
-	return &sealing{cut.NewSealing(alert.Time, inputs, t.clocked), alert.Key, window, causes}
+	return &sealing{cut.NewSealing(alert.Time, inputs, t.clocked), alert.Key, window, window.From < t.kept}
 }
 
 // seal records the windows of the stages that their markers have reached.
@@ -89,19 +90,32 @@ func (t *task) seal() []farm.Seals {
 		if seals == nil {
 			continue
 		}
-		span := sample.Span{From: s.window.From - condition.LookBack(), To: seals[0].Through}
-		last := &seals[len(seals)-1]
-		for _, g := range s.causes {
-			if skips := t.skips[g]; skips != nil {
-				for _, part := range skips.silent.Clip(span) {
-					last.Skips = append(last.Skips, report.Skip{Group: g, Span: part})
-				}
-				for _, part := range skips.lost.Clip(span) {
-					last.Skips = append(last.Skips, report.Skip{Group: g, Span: part, Lost: true})
-				}
+		for i := range seals {
+			seals[i].Rebuilt = s.rebuilt
+		}
+		seals[len(seals)-1].Skips = t.skipped(s.key, s.window, seals[0].Through)
+		out = append(out, farm.Seals{Alert: id, Seals: seals})
+	}
+	return out
+}
+
+// skipped lists what the task has gone without, of the causes of a key's window up to a time.
+func (t *task) skipped(key plan.Key, window sample.Span, through sample.Time) (out []report.Skip) {
+	condition := &t.rule.Plan.Condition
+	if len(t.skips) == 0 || len(condition.Steps) == 0 {
+		return nil
+	}
+	span := sample.Span{From: window.From - condition.LookBack(), To: through}
+	causes := condition.Causes(t.catalog, t.farm, key, window, t.dataFrom)
+	for _, g := range causes.Groups(t.catalog) {
+		if skips := t.skips[g]; skips != nil {
+			for _, part := range skips.silent.Clip(span) {
+				out = append(out, report.Skip{Group: g, Span: part})
+			}
+			for _, part := range skips.lost.Clip(span) {
+				out = append(out, report.Skip{Group: g, Span: part, Lost: true})
 			}
 		}
-		out = append(out, farm.Seals{Alert: id, Seals: seals})
 	}
 	return out
 }

@@ -31,6 +31,7 @@ type task struct {
 	clocked bool
 	inputs  []*input
 	done    sample.Time // It has consumed all input up to here.
+	kept    sample.Time // It has the outputs for any window that starts here or later.
 	found   []stage.Event
 	resumed []stage.Episode          // As the ledger had them at its start.
 	latest  map[plan.Key]sample.Time // The time of each key's last event.
@@ -72,7 +73,8 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 	}
 	t.done = max(w.DataFrom, earliest-farm.Reach(condition))
 	t.stages = stage.New(condition, cat, s.Farm, p, t.done)
-	t.stages.Keep(plan.Window(earliest).From)
+	t.kept = plan.Window(earliest).From
+	t.stages.Keep(t.kept)
 	t.clocked = t.stages.Clocked()
 
 	var episodes []stage.Episode
@@ -232,7 +234,7 @@ func (t *task) advance() (events []pending, moved bool) {
 			Clear: e.Type == stage.Cleared, Unchecked: e.Type == stage.Unchecked, Missing: []byte(e.Missing),
 		}}
 		if e.Type == stage.Raised {
-			event.Raise = e.Severity
+			event.Raise, event.Skips = e.Severity, t.skipped(e.Key, plan.Window(e.Time), e.Time)
 			if alert := farm.AlertOf(t.farm, t.rule, t.dataFrom, &event.Event); !t.rule.Trial {
 				event.Alert = &alert
 			}

@@ -166,7 +166,7 @@ func provenanceOf(scope *picture.Scope) api.Provenance {
 	out := api.Provenance{Rule: ruleOf(scope.Rule), DataFrom: api.Time(scope.Alert.DataFrom)}
 	var skips []report.Skip
 	for i, seal := range scope.Alert.Seals {
-		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended})
+		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt})
 		skips = seal.Skips
 	}
 	for _, skip := range skips {
