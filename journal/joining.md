@@ -71,6 +71,8 @@ It took 37 s through the 4 Mbps link, of which 30 s is the window.
 
 The site was 3 HQ machines, 4 edges and a gateway, each in its own network and mount namespace with the package installed,
 behind NAT and a shaped link. Services ran as the package's user, but not under systemd.
+The release test has `systemd-analyze verify` read both units from the unpacked package; it catches a misspelt key and a missing program.
+In a traced `slow-marker --small`, the edges and headquarters made 57 kinds of system call, all within the units' `@system-service` filter.
 
 | Found | Fix |
 |---|---|

@@ -24,7 +24,7 @@ and not sums of squares; a script checks a spread of 0.001 on 900,000.
 
 Go may fuse a multiply and an add, and package math's sine would then differ too. Every product has an explicit conversion, and
 directions use our own short series. The package's arm64 assembly has 33 multiplies and no fused one, and a pinned checksum passes with
-`GOAMD64=v3`, which fuses. It has not been run on arm64.
+`GOAMD64=v3`, which fuses. It passes under an arm64 emulator too.
 
 ## When a step gives an output
 

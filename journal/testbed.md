@@ -65,3 +65,14 @@ So ports come in blocks of 64 below the ephemeral range, and a launcher owns a b
 `busy` gave a lone alerts' latency p99 of 3.1 s beside a six-farm run, with the slow ones all in the minutes that the two overlapped. A quarter of an hour later it gave 0.025 s, at a load average near 40.
 The codec and other parts had changed in between, so the load is not proved to be the whole cause. But `fleet --farms 6` at a load average of up to 400 had every alert complete and right,
 and nearly all of them late. Report latency only with the machine's load beside it.
+
+## On arm64
+
+Derived samples are recomputed at headquarters and compared bit for bit, so a fleet that mixes processors depends on both giving the same bits. Under `qemu-aarch64`:
+
+| Run | Result |
+|---|---|
+| `chaos --small`, seed 41: arm64 edges, amd64 headquarters and checker | 4.4 M saved samples and 43,819 recomputed ones were right, as were all 461 alerts. 387 were late: an emulated edge is about ten times slower |
+| `storm --small`, seed 42: arm64 headquarters, amd64 edges | No violation |
+
+CI runs the codec's and the stages' pinned checksums that way. No real arm64 machine has been tried.

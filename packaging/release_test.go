@@ -44,6 +44,16 @@ func demo(t *testing.T, program string) {
 	}
 }
 
+// verifyUnits checks the services in an unpacked package, and that their program is in it.
+func verifyUnits(t *testing.T, root string) {
+	// The package does not hold the system's own units, and some faults are only warnings.
+	out, err := exec.CommandContext(t.Context(), "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "--man=no",
+		"windsnap-edge.service", "windsnap-hq.service").CombinedOutput()
+	if err != nil || len(out) > 0 {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 func TestRelease(t *testing.T) {
 	dist, fromDeb, fromArchive := t.TempDir(), t.TempDir(), t.TempDir()
 	run(t, "..", "go", "run", "./packaging", "-version", "1.2.3-rc1", "-out", dist)
@@ -71,6 +81,7 @@ func TestRelease(t *testing.T) {
 	if got := run(t, dist, program, "version"); !strings.HasPrefix(got, "windsnap 1.2.3-rc1 linux/") {
 		t.Errorf("the version is %q", got)
 	}
+	t.Run("systemd accepts the units", func(t *testing.T) { verifyUnits(t, filepath.Join(fromDeb, runtime.GOARCH)) })
 	t.Run("the package runs the demo", func(t *testing.T) { demo(t, program) })
 	t.Run("a rolling restart misses no alert", func(t *testing.T) { rollingRestart(t, program) })
 }

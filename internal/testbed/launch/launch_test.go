@@ -138,8 +138,11 @@ func TestCutOffStopsFlowsToAndFromANode(t *testing.T) {
 	for _, node := range []string{"caller", "echo", "bystander"} {
 		for _, network := range []string{"tcp", "udp"} {
 			old := must.Get(net.Dial(network, port.Dial))
-			if !answers(old, time.Minute) || s.setCut(node, true) != nil {
+			if !answers(old, time.Minute) {
 				t.Fatalf("%s does not pass", network)
+			}
+			if err := s.setCut(node, true); err != nil {
+				t.Fatal(err)
 			}
 			fresh := must.Get(net.Dial(network, port.Dial))
 			passes, wait := node == "bystander", 100*time.Millisecond
