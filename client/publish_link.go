@@ -20,6 +20,9 @@ import (
 const (
 	watchEvery  = 100 * time.Millisecond
 	silentTicks = 6
+	// An edge that answers late is short of processor time, and probably so are the others.
+	// Moving only costs more late answers, so for a while the gateway allows twice that delay.
+	slowFor, maxSilentTicks = 10 * sample.Second, 60
 	// Acknowledgements stop for a second or two whenever any holder of the turbine
 	// fails, and moving would not help. The wait doubles after each move in vain.
 	stalledTicks, maxStalledTicks = 30, 300
@@ -42,6 +45,8 @@ type edgeLink struct {
 
 	patience   int // Ticks.
 	nextSurvey sample.Time
+	slowest    int // Ticks.
+	slowUntil  sample.Time
 }
 
 func newEdgeLink(options PublishOptions) *edgeLink {
@@ -135,6 +140,21 @@ func (l *edgeLink) run(ctx context.Context, e *edgeConn) {
 	}
 }
 
+// silentLimit is the ticks without a message after which an edge has failed.
+func (l *edgeLink) silentLimit() int {
+	if l.clock.uptime() > l.slowUntil {
+		l.slowest = 0
+	}
+	return min(max(silentTicks, 2*l.slowest), maxSilentTicks)
+}
+
+// noteDelay takes the ticks for which a working edge has kept the gateway waiting.
+func (l *edgeLink) noteDelay(ticks int) {
+	if ticks >= silentTicks && 4*ticks >= l.silentLimit() {
+		l.slowest, l.slowUntil = max(l.slowest, ticks), l.clock.uptime()+slowFor
+	}
+}
+
 // Why a session ends, besides an error on its connection.
 var (
 	errEdgeSilent    = errors.New("it has gone silent")
@@ -167,11 +187,11 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 	var heard, acked int64
 	trouble := func() error {
 		switch {
-		case silent >= silentTicks && s.heard.Load() == heard:
+		case silent >= l.silentLimit() && s.heard.Load() == heard:
 			return errEdgeSilent
 		case unhealthy >= silentTicks:
 			return errEdgeUnhealthy
-		case stalled >= l.patience:
+		case stalled >= max(l.patience, 2*l.silentLimit()):
 			return errEdgeStalled
 		}
 		return nil
@@ -190,10 +210,11 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 			return nil, err
 		case e := <-found:
 			searching, nextSearch = false, ticks+searchTicks
-			why := trouble()
 			if e == nil {
 				continue
 			}
+			l.noteDelay(int(time.Duration(e.clock.roundTrip) / watchEvery))
+			why := trouble()
 			if why == nil && !homing {
 				e.raw.Close()
 				continue
@@ -208,6 +229,9 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		nowHeard, nowAcked := s.heard.Load(), s.acked.Load()
 		if nowAcked != acked {
 			l.patience = stalledTicks
+		}
+		if nowHeard != heard {
+			l.noteDelay(silent)
 		}
 		silent, unhealthy = count(silent, nowHeard == heard), count(unhealthy, s.unhealthy.Load())
 		stalled = count(stalled, nowAcked == acked && !s.unhealthy.Load() && !l.queue.drained())
