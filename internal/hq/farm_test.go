@@ -254,3 +254,18 @@ func TestAnyMachineCanAskAFarm(t *testing.T) {
 		}
 	})
 }
+
+// A farm dials every machine at once, and more than one may answer.
+func TestAConnectionThatSaysNothingReplacesNone(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		f := r.farm(1)
+		f.connect(r.machines[0], report.Hello{})
+		for _, m := range r.machines {
+			r.farm(1).dial(m)
+		}
+		f.wait(20 * time.Second)
+		if f.pipe.isClosed() {
+			r.Error("the connection in use was closed")
+		}
+	})
+}

@@ -69,20 +69,31 @@ func (h *HQ) accept() {
 			_ = conn.Close()
 			continue
 		}
-		s := &session{
-			HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
-			told: make(chan func() error), wake: make(chan struct{}, 1), turns: semaphore.NewWeighted(turnsPerFarm),
-		}
-		s.ctx, s.end = context.WithCancelCause(h.ctx)
-		s.heard.Store(int64(s.opened))
-		h.mu.Lock()
-		if old := h.sessions[s.farm]; old != nil {
-			old.end(errReplaced)
-		}
-		h.sessions[s.farm] = s
-		h.mu.Unlock()
-		h.work.Go(s.run)
+		h.work.Go(func() { h.attend(conn) })
 	}
+}
+
+// attend runs a session from the farm's first message on. A farm dials several machines
+// at once, and says nothing on the connections that it drops. Those must not replace the one it keeps.
+func (h *HQ) attend(conn transport.Conn) {
+	first, err := conn.Receive(h.ctx)
+	if err != nil {
+		_ = conn.Close()
+		return
+	}
+	s := &session{
+		HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
+		told: make(chan func() error), wake: make(chan struct{}, 1), turns: semaphore.NewWeighted(turnsPerFarm),
+	}
+	s.ctx, s.end = context.WithCancelCause(h.ctx)
+	s.heard.Store(int64(s.opened))
+	h.mu.Lock()
+	if old := h.sessions[s.farm]; old != nil {
+		old.end(errReplaced)
+	}
+	h.sessions[s.farm] = s
+	h.mu.Unlock()
+	s.run(first)
 }
 
 func (h *HQ) session(farm int) *session {
@@ -103,9 +114,9 @@ func (h *HQ) dropSessions(why error) {
 	}
 }
 
-func (s *session) run() {
+func (s *session) run(first []byte) {
 	s.log.Info("farm connected", "farm", s.farm, "edge", s.conn.Peer().Name)
-	s.work.Go(func() { s.end(s.receive()) })
+	s.work.Go(func() { s.end(s.receive(first)) })
 	s.end(s.serve())
 	_ = s.conn.Close()
 	s.work.Wait()
@@ -118,14 +129,10 @@ func (s *session) run() {
 	s.recordDown()
 }
 
-// receive gives each message a goroutine, so that none waits for another.
-func (s *session) receive() error {
+// receive gives each message, from the first on, a goroutine, so that none waits for another.
+func (s *session) receive(first []byte) (err error) {
 	budget := semaphore.NewWeighted(workBudget)
-	for {
-		data, err := s.conn.Receive(s.ctx)
-		if err != nil {
-			return err
-		}
+	for data := first; err == nil; data, err = s.conn.Receive(s.ctx) {
 		s.heard.Store(int64(sample.Now()))
 		s.mu.Lock()
 		s.received[s.farm] += int64(len(data))
@@ -144,6 +151,7 @@ func (s *session) receive() error {
 			}
 		})
 	}
+	return err
 }
 
 // handle stores one message, and only then acknowledges it. After an error the
