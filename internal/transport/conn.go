@@ -77,6 +77,12 @@ func (c *conn) Rate() float64 {
 	return 8 * c.session.pacer.usable()
 }
 
+func (c *conn) Silence() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(time.Since(c.start)-c.session.heardAt, 0)
+}
+
 func (c *conn) Close() error {
 	c.mu.Lock()
 	c.session.fail(ErrClosed)

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/trust"
 )
@@ -63,6 +64,8 @@ type Conn interface {
 	Queued(class Class, rank int64) int
 	// Rate returns the estimate of the link's rate from this end, in bits a second.
 	Rate() float64
+	// Silence returns how long the other end has gone unheard. It sends at least every 250 ms.
+	Silence() time.Duration
 	// Peer returns who is at the other end.
 	Peer() trust.Identity
 	// Close ends the connection at once, and drops what has not been sent.

@@ -9,10 +9,8 @@ package uplink
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
@@ -65,73 +63,6 @@ func New(opts Options) *Uplink { return &Uplink{Options: opts, changed: make(cha
 
 // Changed tells the uplink that the ledger's alerts, cuts or shelves have changed.
 func (u *Uplink) Changed() { chans.Signal(u.changed) }
-
-// Run keeps a connection whenever this edge leads, until ctx ends.
-func (u *Uplink) Run(ctx context.Context) {
-	const soon, atMost = 100 * time.Millisecond, 20 * time.Second
-	refused := soon // A handshake costs the link tens of kilobytes, so refusals are spaced out.
-	var last string // The machine of the last connection.
-	for failing := false; ; {
-		wait := soon
-		if u.Farm.Leader() == u.Self {
-			began := time.Now()
-			conn, addr, err := u.dial(ctx, last)
-			if err == nil {
-				last = addr
-				u.Log.Info("connected to headquarters", "machine", conn.Peer().Name)
-				failing, err = false, u.serve(ctx, conn)
-			}
-			if errors.Is(err, transport.ErrSilent) || errors.Is(err, errDeposed) || time.Since(began) > 10*time.Second {
-				refused = soon
-			} else {
-				wait, refused = refused, min(2*refused, atMost)
-			}
-			if !failing && ctx.Err() == nil {
-				u.Log.Warn("no connection to headquarters", "error", err)
-			}
-			failing = true
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(wait):
-		}
-	}
-}
-
-// dial tries all of headquarters' machines at once, since any of them may be down. The
-// one whose connection has just ended starts late: it may answer first, and refuse again.
-func (u *Uplink) dial(ctx context.Context, last string) (first transport.Conn, at string, err error) {
-	const handicap = 300 * time.Millisecond
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	conns, errs := make([]transport.Conn, len(u.HQ)), make([]error, len(u.HQ))
-	var work sync.WaitGroup
-	for i, addr := range u.HQ {
-		work.Go(func() {
-			if addr == last && len(u.HQ) > 1 {
-				time.Sleep(handicap)
-			}
-			if conns[i], errs[i] = u.Dial(ctx, addr); errs[i] == nil {
-				cancel()
-			}
-		})
-	}
-	work.Wait()
-	for i, conn := range conns {
-		switch {
-		case errs[i] != nil:
-		case first == nil:
-			first, at = conn, u.HQ[i]
-		default:
-			_ = conn.Close()
-		}
-	}
-	if first == nil {
-		return nil, "", errors.Join(append(errs, errors.New("no machine answered"))...)
-	}
-	return first, at, nil
-}
 
 // Link is the state of the link, as the edge that runs it knows it.
 type Link struct {
