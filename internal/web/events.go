@@ -104,7 +104,7 @@ func (l *listener) restate() error {
 	return nil
 }
 
-// send writes one api.Batch, joining the JSON that each event keeps.
+// send writes one api.Batch, joining the JSON of its events.
 func (l *listener) send(cursor string, events []*event) error {
 	head := api.Batch{Cursor: cursor, Now: api.Time(sample.Now()), Events: []api.Event{}}
 	if len(events) == 0 {
@@ -118,18 +118,22 @@ func (l *listener) send(cursor string, events []*event) error {
 	}
 	b = append(append(b, "data: "...), mustJSON(head)...)
 	b = b[:len(b)-len("]}")]
+	feed, encode := l.Backend.Feed(), l.eventJSON
 	for i, e := range events {
-		e.encode.Do(func() { e.json = mustJSON(api.Event{Type: e.kind, Alert: l.alertOf(&e.alert)}) })
 		if i > 0 {
 			b = append(b, ',')
 		}
-		b = append(b, e.json...)
+		b = append(b, feed.text(e, encode)...)
 	}
 	l.buffer = append(b, "]}\n\n"...)
 	if _, err := l.Write(l.buffer); err != nil {
 		return err
 	}
 	return http.NewResponseController(l.w).Flush()
+}
+
+func (s *Server) eventJSON(e *event) []byte {
+	return mustJSON(api.Event{Type: e.kind, Alert: s.alertOf(&e.alert)})
 }
 
 // mustJSON encodes a type of package api, which can't fail.

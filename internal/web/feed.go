@@ -6,12 +6,18 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/api"
 )
 
-// feedSize holds the raising, saving and clearing of three storms.
-const feedSize = 1 << 16
+const (
+	// feedSize holds the raising, saving and clearing of three storms.
+	feedSize = 1 << 16
+	// textsKept is how many events' JSON is kept for the listeners to share. It is a storm's
+	// worth, and twice the size of the events themselves.
+	textsKept = 1 << 13
+)
 
 // Feed broadcasts the changes of alerts. It keeps the latest in a ring that every
 // listener reads at its own pace, so publishing never waits for anyone.
@@ -19,6 +25,7 @@ type Feed struct {
 	name string // Tells this feed's cursors from another machine's, or an earlier run's.
 
 	counts *alertCounts
+	texts  [textsKept]atomic.Pointer[text] // That of event n is at n % textsKept, unless another's is.
 
 	mu   sync.Mutex
 	ring []*event // Event n is at n % feedSize.
@@ -30,9 +37,24 @@ type Feed struct {
 type event struct {
 	kind  string
 	alert Alert
+	n     uint64 // Its number in the feed.
+}
 
-	encode sync.Once // The first listener encodes it for all.
-	json   []byte
+// text is an event's JSON. The first listener encodes it for all.
+type text struct {
+	of   *event
+	json func() []byte
+}
+
+// text returns what encode gives for an event, or gave for it lately.
+func (f *Feed) text(e *event, encode func(*event) []byte) []byte {
+	slot := &f.texts[e.n%textsKept]
+	t := slot.Load()
+	if t == nil || t.of != e {
+		t = &text{e, sync.OnceValue(func() []byte { return encode(e) })}
+		slot.Store(t)
+	}
+	return t.json()
 }
 
 // NewFeed returns an empty feed. It starts no goroutine.
@@ -47,7 +69,7 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	defer f.mu.Unlock()
 	add := func(changed bool, kind string) {
 		if changed {
-			f.push(&event{kind: kind, alert: after})
+			f.push(&event{kind: kind, alert: after, n: f.next})
 		}
 	}
 	add(before == nil, api.EventRaised)
