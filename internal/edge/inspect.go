@@ -155,6 +155,14 @@ type uplinkFarm struct{ *Edge }
 
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 
+func (f uplinkFarm) Pending(visit func(report.AlertID, *report.Alert)) {
+	f.replica.mu.RLock()
+	defer f.replica.mu.RUnlock()
+	for id, p := range f.replica.pending {
+		visit(id, &p.Alert.Alert)
+	}
+}
+
 func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error) {
 	return f.node.Pull(ctx, g, span)
 }

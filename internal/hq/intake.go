@@ -33,8 +33,8 @@ const (
 )
 
 // changeRows edits some of the farm's alerts in one batch. edit returns nil to leave
-// a row alone, and finish, if set, adds to the batch last. The farm then hears the
-// verdicts that the rows already had.
+// a row alone, and finish, if set, adds to the batch last, given the rows that now get their
+// snapshot ids. The farm then hears the verdicts that the rows already had.
 func (s *session) changeRows(ids []report.AlertID,
 	edit func(i int, row index.Record[index.Row], b *archive.Batch) (*index.Row, error), finish func(*archive.Batch, []*index.Row) error,
 ) error {
@@ -55,7 +55,7 @@ func (s *session) changeRows(ids []report.AlertID,
 				return err
 			}
 			if known.add(row); after != nil {
-				if index.PutRow(b, row, after); row.Value == nil {
+				if index.PutRow(b, row, after); after.Committed() && !row.Value.Committed() {
 					added = append(added, after)
 				}
 			}
@@ -98,10 +98,10 @@ func (s *session) storeAlerts(alerts []report.Alert) error {
 	for ids := range slices.Chunk(ids, rowsPerBatch) {
 		batches.Go(func() error {
 			return s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-				if row.Value == nil {
-					return s.newRow(latest[ids[i]])
+				if row.Value.Committed() {
+					return revisedRow(row.Value, latest[ids[i]]), nil
 				}
-				return revisedRow(row.Value, latest[ids[i]]), nil
+				return s.newRow(latest[ids[i]], row.Value)
 			}, func(b *archive.Batch, added []*index.Row) error {
 				hook.QueueRaised(b, s.Policy(), added)
 				return s.addCuts(b, added)
@@ -118,10 +118,21 @@ func supersedes(a, old *report.Alert) bool {
 	return a.Rev > old.Rev
 }
 
-func (s *session) newRow(a *report.Alert) (*index.Row, error) {
+// newRow makes an alert's row, in place of the one that it had while pending, if any.
+// The ledger may have committed another edge's finding of it, and that is what the farm captures.
+func (s *session) newRow(a *report.Alert, pending *index.Row) (*index.Row, error) {
+	if pending != nil && a.Snapshot == "" {
+		return nil, nil
+	}
 	now := sample.Now()
 	began := min(max(a.Time, a.Raised-lateDetector), now)
 	row := &index.Row{Alert: *a, Received: now, Due: max(began, s.opened) + recordWithin, Open: true}
+	if pending != nil {
+		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
+	}
+	if a.Snapshot == "" {
+		return row, nil
+	}
 	switch _, _, err := s.ruleOf(a); {
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.
@@ -140,19 +151,21 @@ func revisedRow(old *index.Row, a *report.Alert) *index.Row {
 	}
 	row := *old
 	have := &row.Alert
-	if have.Snapshot == "" {
-		have.Snapshot, have.Shelved = a.Snapshot, a.Shelved
-	}
 	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked, have.Ack = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked, a.Ack
 	// A complete record keeps the seals that it was checked against.
 	if old.Latest().State != report.Complete && !judge.SameSeals(have.Seals, a.Seals) {
 		have.Seals = a.Seals
 		row.Open = row.Open || old.Latest().Derived != nil
 	}
-	row.Actions = slices.DeleteFunc(slices.Clone(row.Actions), func(action report.Action) bool {
+	row.Actions = undone(row.Actions, a)
+	return &row
+}
+
+// undone returns the actions that the farm's record of an alert does not show yet.
+func undone(actions []report.Action, a *report.Alert) []report.Action {
+	return slices.DeleteFunc(slices.Clone(actions), func(action report.Action) bool {
 		return action.Clear && a.Cleared != 0 || !action.Clear && a.Ack != nil
 	})
-	return &row
 }
 
 // storePieces decodes and checks each piece, and stores it with its summary.

@@ -2,7 +2,6 @@ package hq
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -47,7 +46,7 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 		if !rule.Plan.SavesOtherFarms() {
 			continue
 		}
-		id := cmp.Or(row.Alert.Snapshot, row.Alert.ID().String())
+		id := row.Alert.Snapshot
 		for _, part := range picture.NewScope(&row.Alert, rule, cat).Parts {
 			if part.Farm == s.farm || len(part.Turbines) == 0 {
 				continue

@@ -32,6 +32,8 @@ type rig struct {
 
 	mu      sync.Mutex
 	state   *farm.State
+	pending map[report.AlertID]*report.Alert
+	copies  []report.Alert // All that arrived.
 	arrived map[report.AlertID]sample.Time
 	hellos  []string // The machines that got one, in turn.
 	dials   int
@@ -95,6 +97,7 @@ func (r *rig) acknowledge(addr string, conn transport.Conn) {
 		if up.Hello != nil {
 			r.hellos, down.Welcome = append(r.hellos, addr), &report.Welcome{}
 		}
+		r.copies = append(r.copies, up.Alerts...)
 		for i := range up.Alerts {
 			if id := up.Alerts[i].ID(); r.arrived[id] == 0 {
 				r.arrived[id] = sample.Now()
@@ -148,6 +151,14 @@ func (r *rig) Read(f func(*farm.State)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f(r.state)
+}
+
+func (r *rig) Pending(f func(report.AlertID, *report.Alert)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, a := range r.pending {
+		f(id, a)
+	}
 }
 
 func (r *rig) Commit(_ context.Context, c farm.Command) error {

@@ -111,8 +111,9 @@ func (s *session) number(meaning unsaved) uint64 {
 	return s.lastN
 }
 
-// sendAlerts sends each alert as soon as the ledger has it, and again when it changes.
+// sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
 func (s *session) sendAlerts(ctx context.Context) error {
+	var told map[report.AlertID]bool // The pending ones that have been sent.
 	for {
 		var fresh, revised []report.Alert
 		var shelves []report.Shelf
@@ -137,6 +138,13 @@ func (s *session) sendAlerts(ctx context.Context) error {
 			}
 			s.newCuts = true
 		})
+		pending := map[report.AlertID]bool{}
+		s.Farm.Pending(func(id report.AlertID, alert *report.Alert) {
+			if pending[id] = true; !told[id] {
+				fresh = append(fresh, *alert)
+			}
+		})
+		told = pending
 		err := errors.Join(s.sendList(fresh, transport.Urgent), s.sendList(revised, transport.Tail))
 		if err == nil && len(shelves) > 0 {
 			err = s.conn.Send(report.Pack(report.Up{Shelves: shelves}), transport.Tail, 0)
@@ -158,7 +166,9 @@ func (s *session) sendList(alerts []report.Alert, class transport.Class) error {
 	for batch := range slices.Chunk(alerts, alertsAMessage) {
 		var meaning unsaved
 		for i := range batch {
-			meaning.alerts = append(meaning.alerts, farm.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
+			if batch[i].Snapshot != "" { // A pending alert must go again with its snapshot id.
+				meaning.alerts = append(meaning.alerts, farm.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
+			}
 		}
 		s.mu.Lock()
 		n := s.number(meaning)

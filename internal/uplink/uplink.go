@@ -25,6 +25,8 @@ type Farm interface {
 	Leader() string
 	// Read calls f with the ledger's state, which f must not keep.
 	Read(f func(*farm.State))
+	// Pending calls f with each alert that the farm shows, and the ledger has not committed.
+	Pending(f func(report.AlertID, *report.Alert))
 	Commit(ctx context.Context, c farm.Command) error
 	Pull(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error)
 	// Rate returns a group's declared samples a second.
@@ -61,7 +63,7 @@ type Uplink struct {
 // New returns an uplink that does nothing until Run.
 func New(opts Options) *Uplink { return &Uplink{Options: opts, changed: make(chan struct{}, 1)} }
 
-// Changed tells the uplink that the ledger's alerts, cuts or shelves have changed.
+// Changed tells the uplink that the farm's alerts, cuts or shelves have changed.
 func (u *Uplink) Changed() { chans.Signal(u.changed) }
 
 // Link is the state of the link, as the edge that runs it knows it.

@@ -7,6 +7,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // These tests run in virtual time, so the machine's speed plays no part.
@@ -39,6 +43,32 @@ func (r *rig) storm() {
 
 func TestAStormCrossesALossyLinkInOneTrip(t *testing.T) {
 	within(t, 2*oneWay, 1, 0.02, (*rig).storm)
+}
+
+func TestAPendingAlertDoesNotWaitForTheLedger(t *testing.T) {
+	within(t, 2*oneWay, 1, 0.02, func(r *rig) {
+		a := &report.Alert{Farm: 1, Rule: 1, Time: sample.Now(), Raised: sample.Now()}
+		r.Read(func(*farm.State) { r.pending = map[report.AlertID]*report.Alert{a.ID(): a} })
+		for range 3 {
+			r.uplink.Changed()
+			time.Sleep(100 * time.Millisecond)
+		}
+		// The link is down as it is committed, so only the pending copy is acknowledged.
+		time.Sleep(oneWay / 3)
+		r.world.Cut(r.sockets[0], r.greeted()[0])
+		r.Read(func(s *farm.State) {
+			committed := &farm.Alert{Alert: *a}
+			committed.Snapshot, r.pending = "s1", nil
+			s.Alerts[a.ID()], s.Unsent[a.ID()] = committed, true
+		})
+		r.uplink.Changed()
+		time.Sleep(10 * time.Second)
+		r.Read(func(s *farm.State) {
+			if len(r.copies) != 2 || r.copies[0].Snapshot != "" || r.copies[1].Snapshot != "s1" || len(s.Unsent) > 0 {
+				r.t.Errorf("headquarters got %+v, and the ledger has %d unsent", r.copies, len(s.Unsent))
+			}
+		})
+	})
 }
 
 func TestAlertsSoonGoRoundADeadMachine(t *testing.T) {

@@ -41,6 +41,10 @@ type Revision struct {
 	Awaits  bool     `cbor:"5,keyasint,omitempty"` // Some of the missing samples may yet come.
 }
 
+// Committed reports whether there is a row, and its alert has a snapshot id. Until then the
+// alert is only shown: it has no record, asks nothing of other farms and sends no webhook.
+func (r *Row) Committed() bool { return r != nil && r.Alert.Snapshot != "" }
+
 // Latest is the newest revision, or a zero one.
 func (r *Row) Latest() Revision {
 	if len(r.Revisions) == 0 {

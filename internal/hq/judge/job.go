@@ -43,6 +43,9 @@ type job struct {
 
 // row takes in the latest of an alert.
 func (j *Judge) row(row index.Record[index.Row]) {
+	if !row.Value.Committed() {
+		return
+	}
 	id := report.AlertID(index.Number(row.Key))
 	old := j.jobs[id]
 	if old != nil && len(old.row.Value.Revisions) == 0 {
