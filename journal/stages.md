@@ -42,7 +42,7 @@ The price is that `take` on 10 Hz data repeats each value ten times, and that an
 - **A full window** needs input at both ends. Needing it throughout would blind a one-hour mean for an hour after a 4 s dropout.
   The cost is an echo: the output is unknown again while the window's start crosses a gap. The check reads 3 s before the window, so `Reach` grew by that much.
 - **A merge goes on without a silent member**, or one broken probe would blind a farm for good. That would make a stalled gateway look like a loss of
-  20 MW, so `change` straight after a total is unknown unless the same members were missing at both ends.
+  20 MW, so `change` straight after a total [compares the same members](#the-change-of-a-total) at both ends.
 - **`N times in`** ends when the count falls below N. Ending 10 s after the last excursion would raise a new alert for each later start of the same pump.
 
 Timers depend on samples alone, and episodes sit on top. That is what lets a restarted task take episodes from the ledger and warm only its timers.
@@ -65,6 +65,38 @@ A highest under a lower limit still fires a minute after its top member leaves: 
 On real processes, nine turbines each had one probe that never reported and one that ran hot and then stopped. One edge of three was killed and restarted meanwhile.
 All nine alerts cleared exactly 10 s after the hot probe came back cool, and a farm total that lost a turbine raised nothing. That run also showed two wrong reports:
 one silent turbine made a farm-wide rule's coverage say that it watched none, and an alert for 30 s of silence read as "30 °C".
+
+## The change of a total
+
+`change` straight after a total used to be unknown unless the same members lacked data at both ends. So one turbine of 90 coming or going blinded
+the rule for a whole window, and `bench chaos` missed a farm's trip that came within 5 s of a gateway's return.
+
+Dropping the guard was not enough. The two filled-in totals fill both ends alike, so when busy turbines leave as idle ones come, the fillings cancel and all three
+results agree on a fall. That bug was already there behind a `rolling` step: a script with three such swaps raised a critical alert of -1,320 kW on steady turbines.
+Each result is now moved outwards by the room of the members that came, which gives the exact bounds straight after a total.
+
+What to save as the output was weighed on paper:
+
+| Output when members differ | Against it |
+|---|---|
+| Still unknown, with the tests on the bounds alone | An alert with no sample behind it, and a hole in the chart at the event |
+| The step in the total | Shows -60 MW when a gateway of 30 turbines stalls, and a later step takes that in |
+| The bound nearest zero | A figure from the catalogue and not from the farm, and zero for real moves |
+| **The change in the members with data at both ends** | Reads the members as well as the total, and keeps two values for each member and tick: 72 kB for 90 turbines over 5 s, but 52 MB over an hour |
+
+With the same members at both ends it is still the plain subtraction, so those bits are as before. A snapshot that was sealed earlier, with a member coming or
+going in its window, no longer matches its seal at that step.
+
+A member that lacks data at both ends still counts as unchanged. Bounding it too would put 2.6 MW of doubt on the rule for each turbine that is off, for as long as it is off.
+Behind a rolling mean, the room is averaged too. Counting every member that came in full would turn a short stall of 30 turbines into 78 MW of doubt for the whole window.
+
+**Extremes had the same fault.** `take highest | alert if below` waited a minute after any member left, so one turbine going quiet hid a 200 ms dip in the whole farm's voltage.
+The wait now covers only as much as the member moved the merge. Waiting only for a member that led was the other idea, but among like turbines noise makes each lead in turn.
+
+Left as they are: an average fires on the members that it has, and an episode stays open, "no longer checked", while a member from its start is missing.
+
+Ten of the eleven new scripts failed before. 2,000 random rules, and 1,000 more that all take the change of a merge, agree with the reference evaluator.
+The checker's oracle had no bounds at all, and now works them out from the manual.
 
 ## Slow sensors
 

@@ -22,7 +22,13 @@ func (t *Task) addShadows(i int) {
 	if first && !adds {
 		return
 	}
-	for side := range 2 {
+	var turns *turnover
+	if c, ok := s.calculator.(*change); ok {
+		if turns = newTurnover(t, i, c); turns != nil {
+			s.calculator = turns
+		}
+	}
+	for side, outward := range [...]float64{-1, 1} {
 		sh, own := shadow{out: t.newOutput(i)}, s.calculator
 		if !first {
 			out := sh.out
@@ -31,6 +37,9 @@ func (t *Task) addShadows(i int) {
 			}
 			sh.calculator = t.newCalculator(i, t.steps[i-1].shadows[side].out, out)
 			own = sh.calculator
+		}
+		if turns != nil {
+			sh.calculator = &turnoverShadow{own.(*change), turns, outward}
 		}
 		if total, ok := own.(*take); ok && adds {
 			total.filled[side] = sh.out
@@ -68,8 +77,9 @@ func (l *layout) memberRange(step int) (low, high float64) {
 }
 
 // fill sets a key's total with each of its missing members at one end of its range,
-// or at the most extreme member's value if that lies further out.
-func (s *take) fill(key, missing int) {
+// or at the most extreme member's value if that lies further out. It returns the
+// distance between those ends.
+func (s *take) fill(key, missing int) (room float64) {
 	low, high := s.low, s.high
 	if missing > 0 && s.fn == plan.Total && len(s.values) > 0 {
 		low, high = min(low, slices.Min(s.values)), max(high, slices.Max(s.values))
@@ -79,6 +89,7 @@ func (s *take) fill(key, missing int) {
 			out.value[key] = s.out.value[key] + float64(float64(missing)*each)
 		}
 	}
+	return high - low
 }
 
 // bounds returns the least and the most that a column's value v could be, had no

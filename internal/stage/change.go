@@ -5,43 +5,50 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// delay holds a row of values for each tick of a window.
+type delay struct {
+	ticks, width int
+	rows         []float64
+}
+
+func newDelay(window sample.Time, width int) delay {
+	ticks := int(window / plan.Tick)
+	return delay{ticks, width, filled(ticks*width, unknown)}
+}
+
+// row returns the values of a window before t. The caller replaces them with those of t.
+func (d *delay) row(t sample.Time) []float64 { return d.rows[slot(t, d.ticks)*d.width:][:d.width] }
+
 // change gives the latest value less the one a window ago, or the rate of that.
 type change struct {
 	plan    *plan.Step
 	in, out *stream
-	ticks   int
-	past    []float64 // By slot, then key.
-
-	// A total that loses or regains a member has not changed by that member's value.
-	absent, pastAbsent []uint64 // Nil unless the input is a total or a count.
+	past    delay
 }
 
-func newChange(s *plan.Step, before calculator, in, out *stream) *change {
-	c := &change{plan: s, in: in, out: out, ticks: int(s.Window / plan.Tick)}
-	c.past = filled(c.ticks*len(in.keys), unknown)
-	if total, ok := before.(*take); ok && total.plan.Adds() {
-		c.absent, c.pastAbsent = total.absent, make([]uint64, len(c.past))
-	}
-	return c
+func newChange(s *plan.Step, in, out *stream) *change {
+	return &change{plan: s, in: in, out: out, past: newDelay(s.Window, len(in.keys))}
 }
 
 func (c *change) calculate(t sample.Time) {
-	row := slot(t, c.ticks) * len(c.in.keys)
-	for key := range c.in.keys {
+	past := c.past.row(t)
+	for key := range past {
 		now := c.in.latest(key, t)
-		v := subtract(now, c.past[row+key], c.plan.Wraps)
-		c.past[row+key] = now
-		if c.plan.Op == plan.Rate {
-			v *= float64(c.plan.Per) / float64(c.plan.Window)
-		}
+		v := inUnit(c.plan, subtract(now, past[key], c.plan.Wraps))
+		past[key] = now
 		if c.in.openSince(key, t) > t-c.plan.Window {
 			v = unknown
 		}
-		if c.absent != nil && c.pastAbsent[row+key] != c.absent[key] {
-			v, c.pastAbsent[row+key] = unknown, c.absent[key]
-		}
 		c.out.value[key] = v
 	}
+}
+
+// inUnit turns a difference across a step's window into the step's output.
+func inUnit(s *plan.Step, difference float64) float64 {
+	if s.Op == plan.Rate {
+		return float64(difference * (float64(s.Per) / float64(s.Window)))
+	}
+	return difference
 }
 
 func (c *change) idle(span sample.Span) {

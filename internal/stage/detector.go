@@ -171,7 +171,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	}
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
-		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.roll.doubts(d.cond, test, key, t) {
+		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
 			continue
 		}
 		if test.Severity > e.Severity {
@@ -193,6 +193,13 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		e.Severity = 0
 	}
 	return false
+}
+
+// doubts reports whether a key's value may meet a test only because its members changed.
+func (d *detector) doubts(test *plan.Test, key int, t sample.Time) bool {
+	size := d.roll.doubt(test, key, t)
+	v := d.instances[d.members[key][0]].value // A key with several has no doubt, or an infinite one.
+	return size > 0 && !surelyBeyond(test, v-size, v+size)
 }
 
 // valueOf returns the value of the key's first member whose verdict has a bit.

@@ -123,6 +123,26 @@ func randomCondition(rng *rand.Rand) *plan.Condition {
 	return c
 }
 
+// randomChangeOfAMerge gives a sort of rule that randomCondition seldom draws.
+func randomChangeOfAMerge(rng *rand.Rand) *plan.Condition {
+	c := randomCondition(rng)
+	steps := []plan.Step{{
+		Op: plan.Take, Func: oneOf(rng, plan.Total, plan.Total, plan.Total, plan.CountAbove, plan.Max, plan.Min, plan.Spread),
+		Limit: 1, Group: oneOf(rng, plan.Turbine, plan.Feeder, plan.Farm),
+	}}
+	for range oneOf(rng, 0, 0, 0, 1, 1, 2) {
+		steps = append(steps, plan.Step{Op: plan.Rolling, Func: oneOf(rng, plan.Mean, plan.Mean, plan.Max, plan.RMS), Window: oneOf(rng, 700*ms, 2*second)})
+	}
+	steps = append(steps, plan.Step{Op: oneOf(rng, plan.Change, plan.Rate), Window: oneOf(rng, 1300*ms, 5*second), Per: second})
+	for i := range c.Tests {
+		c.Tests[i].Group = ""
+	}
+	if c.Steps = steps; rng.IntN(4) == 0 {
+		c.Steps = slices.Insert(steps, oneOf(rng, 0, len(steps)), plan.Step{Op: plan.Rolling, Func: plan.Mean, Window: 700 * ms})
+	}
+	return c
+}
+
 // world is the input of a test: every sensor's samples, and what the task skips.
 type world struct {
 	cat    *catalog.Catalog

@@ -99,7 +99,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 			met = outside
 		default:
 			outside = !(test.Check == plan.Below || high <= test.High) || !(test.Check == plan.Above || low >= test.Low)
-			surely := test.Check != plan.Below && low > test.High || test.Check != plan.Above && high < test.Low
+			surely := surelyBeyond(test, low, high)
 			met, unsure = holds[i].lasted(surely, t, test.For), outside && !surely
 		}
 		if test.Times > 0 && !unsure { // Like a gap, doubt doesn't end an excursion.
@@ -129,6 +129,11 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	was := m.verdict
 	m.verdict, m.resting = now, m.resting && now == calm
 	return now != was
+}
+
+// surelyBeyond reports whether every value from low to high is beyond a test's limit.
+func surelyBeyond(test *plan.Test, low, high float64) bool {
+	return test.Check != plan.Below && low > test.High || test.Check != plan.Above && high < test.Low
 }
 
 // current returns a column's verdict, unless it has lapsed by t.

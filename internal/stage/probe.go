@@ -76,14 +76,19 @@ func (t *Task) whyHeld(column int) string {
 		if test.Check == plan.Stuck || test.Check == plan.Silent {
 			continue
 		}
-		if d.roll.doubts(t.cond, test, key, t.now) {
+		if size := d.roll.doubt(test, key, t.now); straddles(test, v-size, v+size) {
 			return "part of the group has just lost or regained its value"
 		}
-		if test.Check != plan.Below && (low > test.High) != (high > test.High) || test.Check != plan.Above && (low < test.Low) != (high < test.Low) {
+		if straddles(test, low, high) {
 			return "part of the group has no data, and could put it on either side of the limit"
 		}
 	}
 	return ""
+}
+
+// straddles reports whether a test's limit lies between low and high.
+func straddles(test *plan.Test, low, high float64) bool {
+	return test.Check != plan.Below && (low > test.High) != (high > test.High) || test.Check != plan.Above && (low < test.Low) != (high < test.Low)
 }
 
 // Tested reports whether the task's tests have had anything to judge since it started.

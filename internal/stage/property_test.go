@@ -67,12 +67,18 @@ func (f *farmRun) outputs(key plan.Key, step int, span sample.Span) []stage.Stre
 
 func keepAll(task *stage.Task) { task.Keep(0) }
 
-func TestRandomRules(t *testing.T) {
-	for seed := range *seeds {
+func TestRandomRules(t *testing.T) { tryRandomRules(t, *seeds, randomCondition) }
+
+func TestRandomRulesOnTheChangeOfAMerge(t *testing.T) {
+	tryRandomRules(t, *seeds/2, randomChangeOfAMerge)
+}
+
+func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Condition) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(uint64(seed), 1))
-			c := randomCondition(rng)
+			c := draw(rng)
 			t.Logf("%+v", *c)
 			w := randomWorld(rng, smallFleet(), c, c.WarmUp()+40*second)
 			ref, live := newReference(w, c), play(rng, c, w, w.span.From, keepAll)
@@ -130,16 +136,13 @@ func checkSteps(t *testing.T, rng *rand.Rand, ref *reference, live *farmRun, key
 				if !ref.ready(step, key, o, p.Time) {
 					want = nan
 				}
-				if step > 0 && (s.Op == plan.Change || s.Op == plan.Rate) {
-					if total := &ref.c.Steps[step-1]; slices.Contains([]plan.Func{plan.Total, plan.CountAbove, plan.CountBelow}, total.Func) &&
-						!slices.Equal(ref.absent(total, earlier[key], p.Time), ref.absent(total, earlier[key], p.Time-s.Window)) {
-						want = nan
-					}
-				}
+				want = ref.likeForLike(step, earlier[key], p.Time, want)
 				if !agree(s, p.Value, want) {
 					t.Fatalf("step %d of %v at %d: got %v, want %v", step, key, p.Time, p.Value, want)
 				}
-				if got := ref.value(s, key, consumedOnly(o, inputs, p.Time), p.Time); good(p) && !agree(s, p.Value, got) {
+				got := ref.value(s, key, consumedOnly(o, inputs, p.Time), p.Time)
+				got = ref.likeForLike(step, consumedOnly(earlier[key], inputs, p.Time), p.Time, got)
+				if good(p) && !agree(s, p.Value, got) {
 					t.Fatalf("step %d of %v at %d: its consumed ranges give %v, not %v", step, key, p.Time, got, p.Value)
 				}
 			}
@@ -152,12 +155,17 @@ func checkSteps(t *testing.T, rng *rand.Rand, ref *reference, live *farmRun, key
 }
 
 func consumedOnly(o *operands, inputs []stage.Input, t sample.Time) *operands {
+	if o == nil {
+		return nil
+	}
 	out := *o
 	out.in, out.raw = map[plan.Key][]sample.Point{}, map[plan.Key][]sample.Point{}
 	for _, in := range inputs {
 		switch in.Role {
 		case stage.Value, stage.Peer:
-			out.in[in.Key] = in.Range(o.in[in.Key], t)
+			if in.Step == o.step-1 {
+				out.in[in.Key] = in.Range(o.in[in.Key], t)
+			}
 		case stage.Partner:
 			out.raw[in.Key] = in.Range(o.raw[in.Key], t)
 		}

@@ -87,6 +87,13 @@ func Consumed(c *plan.Condition, cat *catalog.Catalog, farm, step int, key plan.
 		}
 		out = append(out, Input{step - 1, before[i], role, back, earlier})
 	}
+	if (s.Op == plan.Change || s.Op == plan.Rate) && step > 0 && c.Steps[step-1].Adds() {
+		total, members := &l.levels[step-1], l.before(step-1)
+		back += total.period
+		for _, i := range total.inputs[column] {
+			out = append(out, Input{step - 2, members[i], Value, back, always})
+		}
+	}
 	if partner, ok := l.partner(key, s.Other); ok {
 		out = append(out, Input{Step: Raw, Key: partner, Role: Partner})
 	}

@@ -211,7 +211,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		for n, test := range r.c.Tests {
 			first := slices.IndexFunc(now, func(f *finding) bool { return f.met[n] })
 			switch {
-			case calls.doubts(r.c, &test, m.t):
+			case calls.doubts(r.c, &test, m.t, now):
 			case isSilent(test) && m.tick == 1 && quiet.met[n]:
 				event.Severity, event.Value = test.Severity, r.silentFor(test).Seconds()
 			case first >= 0 && (test.Check != plan.Stuck || !slices.ContainsFunc(now, func(f *finding) bool { return !f.met[n] })):

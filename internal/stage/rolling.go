@@ -3,6 +3,7 @@ package stage
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -30,12 +31,11 @@ type rolling struct {
 	live []bool    // Like ring: whether the key had input at that tick.
 }
 
-func newRolling(l *layout, step int, in, out *stream) *rolling {
-	window := l.cond.Steps[step].Window
+func newRolling(g aggregate, window sample.Time, inputs [][]int, in, out *stream) *rolling {
 	panes, keys := int(window/plan.Tick), len(out.keys)
 	r := &rolling{
-		aggregate: newAggregate(l, step), in: in, out: out, inputs: l.levels[step].inputs, window: window, panes: panes,
-		merges: l.cond.Steps[step].Group != "",
+		aggregate: g, in: in, out: out, inputs: inputs, window: window, panes: panes,
+		merges: !slices.Equal(in.keys, out.keys),
 		pane:   make([]partial, len(in.keys)), good: filled(len(in.keys), never),
 		head: make([]partial, keys), ring: make([]partial, panes*keys), live: make([]bool, panes*keys),
 	}

@@ -15,11 +15,13 @@ type take struct {
 	out    *stream
 	inputs [][]int
 	values []float64
-	// absent is, by key, a fingerprint of the members that a total had to go without.
-	absent []uint64
 
-	filled    [2]*stream // The total with those members as low, and as high, as they could be. May be nil.
+	filled    [2]*stream // The total with the members that lack data as low, and as high, as they could be. May be nil.
 	low, high float64
+
+	// By member, and nil unless a turnover follows.
+	shares []float64 // What it adds. Unknown if it lacks data.
+	room   *stream   // How much more it adds to the high total than to the low. Unknown if they are.
 }
 
 func newTake(l *layout, step int, in, out *stream) *take {
@@ -27,45 +29,74 @@ func newTake(l *layout, step int, in, out *stream) *take {
 	low, high := l.memberRange(step)
 	return &take{
 		aggregate: newAggregate(l, step), plan: s, picker: newPicker(s, in), out: out,
-		inputs: l.levels[step].inputs, absent: make([]uint64, len(out.keys)), low: low, high: high,
+		inputs: l.levels[step].inputs, low: low, high: high,
 	}
 }
 
 func (s *take) calculate(t sample.Time) {
 	for key, inputs := range s.inputs {
-		s.values, s.absent[key] = s.values[:0], 0
+		s.values = s.values[:0]
 		missing := 0
-		for place, i := range inputs {
-			if v := s.picker.pick(i, t); known(v) {
+		for _, i := range inputs {
+			v := s.picker.pick(i, t)
+			if in := s.picker.in; known(v) {
+				v = s.share(v)
 				s.values = append(s.values, v)
-			} else if in := s.picker.in; in.gates == nil || in.openSince(i, t) <= t || in.gates[i].blind(t) {
-				s.absent[key] = mix(s.absent[key], uint64(place)+1)
+			} else if in.gates == nil || in.openSince(i, t) <= t || in.gates[i].blind(t) {
 				missing++
+			} else {
+				v = 0
+			}
+			if s.shares != nil {
+				s.shares[i] = v
 			}
 		}
 		s.out.value[key] = s.merge(s.values)
-		s.fill(key, missing)
+		if room := s.fill(key, missing); s.room != nil {
+			s.noteRoom(key, room)
+		}
+	}
+	if s.room != nil && s.room.sink != nil {
+		s.room.publish(t)
 	}
 }
 
-func (s *take) merge(values []float64) float64 {
+// share is what a member's value brings to the merge.
+func (s *take) share(v float64) float64 {
+	switch {
+	case s.fn == plan.CountAbove && v > s.plan.Limit, s.fn == plan.CountBelow && v < s.plan.Limit:
+		return 1
+	case s.fn == plan.CountAbove, s.fn == plan.CountBelow:
+		return 0
+	}
+	return v
+}
+
+func (s *take) noteRoom(key int, room float64) {
+	var none float64
+	if !known(finite(s.out.value[key])) {
+		none, room = unknown, unknown
+	}
+	for _, i := range s.inputs[key] {
+		if s.room.value[i] = none; !known(s.shares[i]) {
+			s.room.value[i] = room
+		}
+	}
+}
+
+// merge may reorder and change the shares.
+func (s *take) merge(shares []float64) float64 {
 	if s.fn == plan.Spread {
-		if len(values) < 2 {
+		if len(shares) < 2 {
 			return unknown
 		}
 		if s.plan.Wraps {
-			unroll(values)
+			unroll(shares)
 		}
-		return slices.Max(values) - slices.Min(values)
+		return slices.Max(shares) - slices.Min(shares)
 	}
 	var p partial
-	for _, v := range values {
-		switch {
-		case s.fn == plan.CountAbove && v > s.plan.Limit, s.fn == plan.CountBelow && v < s.plan.Limit:
-			v = 1
-		case s.fn == plan.CountAbove, s.fn == plan.CountBelow:
-			v = 0
-		}
+	for _, v := range shares {
 		s.add(&p, v)
 	}
 	return s.value(p)

@@ -84,17 +84,13 @@ func (t *Task) newCalculator(i int, in, out *stream) calculator {
 	case s.Op == plan.Take:
 		return newTake(t.layout, i, in, out)
 	case s.Op == plan.Rolling:
-		r := newRolling(t.layout, i, in, out)
+		r := newRolling(newAggregate(t.layout, i), s.Window, t.levels[i].inputs, in, out)
 		if i == 0 && r.form == sums && in.gates == nil {
 			t.source.summer = r
 		}
 		return r
 	case s.Op == plan.Change || s.Op == plan.Rate:
-		var before calculator
-		if i > 0 {
-			before = t.steps[i-1].calculator
-		}
-		return newChange(s, before, in, out)
+		return newChange(s, in, out)
 	case s.Peers != "":
 		return newPeers(t.layout, i, in, out)
 	default:

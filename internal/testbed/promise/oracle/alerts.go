@@ -22,10 +22,13 @@ type Alert struct {
 
 // Alerts lists the alerts of the keys among the turbines that within stands for.
 func (r *Run) Alerts(within api.Key) (alerts []Alert) {
-	seen := map[api.Key]bool{}
+	seen, sides := map[api.Key]bool{}, []*Run{}
+	if slices.ContainsFunc(r.Steps, adds) {
+		sides = []*Run{r.filledIn(0), r.filledIn(1)}
+	}
 	for _, key := range r.Keys(len(r.Steps), within) {
 		if key = r.merged(key, r.Tests[0].Group); !seen[key] {
-			alerts, seen[key] = append(alerts, r.episodes(key)...), true
+			alerts, seen[key] = append(alerts, r.episodes(key, sides)...), true
 		}
 	}
 	return alerts
@@ -44,21 +47,26 @@ func (r *Rule) Silent() bool {
 // member follows one of the streams that a key's tests see.
 type member struct {
 	*stream
-	last   Point
-	steady sample.Time // Since when there has been no break.
-	equal  sample.Time // Since when the value has not changed.
-	good   sample.Time // Of the last good sample.
-	tests  []excursions
+	sides     []*stream // The same, with missing members filled in.
+	last      Point
+	low, high float64     // The least and the most that last could be.
+	steady    sample.Time // Since when there has been no break.
+	equal     sample.Time // Since when the value has not changed.
+	tests     []excursions
 }
 
 // excursions follows one member against one limit.
 type excursions struct {
-	beyond bool
+	sure   sample.Time // Of the last good sample that left no doubt.
+	beyond bool        // At that sample.
+	since  sample.Time // Since when no sample has left doubt.
 	began  []sample.Time
 }
 
-func beyond(check plan.Check, low, high, v float64) bool {
-	return v > high && (check == plan.Above || check == plan.Outside) || v < low && (check == plan.Below || check == plan.Outside)
+// beyond reports whether all values from least to most are beyond a limit, and whether none is.
+func beyond(check plan.Check, low, high, least, most float64) (all, none bool) {
+	above, below := check == plan.Above || check == plan.Outside, check == plan.Below || check == plan.Outside
+	return above && least > high || below && most < low, (!above || most <= high) && (!below || least >= low)
 }
 
 // see takes the member's next sample.
@@ -70,21 +78,31 @@ func (m *member) see(tests []plan.Test) {
 	if m.steady == p.Time || p.Value != m.last.Value {
 		m.equal = p.Time
 	}
-	m.points, m.last = m.points[1:], p
+	before := m.last.Time
+	m.points, m.last, m.low, m.high = m.points[1:], p, p.Value, p.Value
 	if !known(p.Value) {
 		return
 	}
+	for _, side := range m.sides {
+		m.low, m.high = min(m.low, side.latest(p.Time)), max(m.high, side.latest(p.Time))
+	}
 	for i, test := range tests {
 		e := &m.tests[i]
-		was := e.beyond && p.Time-m.good <= recall && opening <= m.good
-		if e.beyond = beyond(test.Check, test.Low, test.High, p.Value); e.beyond && !was {
+		all, none := beyond(test.Check, test.Low, test.High, m.low, m.high)
+		if !all && !none {
+			continue
+		}
+		if e.sure != before {
+			e.since = p.Time
+		}
+		was := e.beyond && p.Time-e.sure <= recall && opening <= e.sure
+		if e.beyond, e.sure = all, p.Time; all && !was {
 			e.began = append(e.began, p.Time)
 		}
 		if test.Times > 0 {
 			e.began = slices.DeleteFunc(e.began, func(t sample.Time) bool { return t < opening || t <= p.Time-test.Within })
 		}
 	}
-	m.good = p.Time
 }
 
 // judge says whether a member meets a test that is not of silence, and whether it is back from it.
@@ -93,12 +111,13 @@ func (m *member) judge(test *plan.Test, e *excursions, clear plan.Clear) (met, b
 		met = m.last.Time-m.equal >= test.For
 		return met, !met
 	}
-	often := test.Times > 0 && len(e.began) >= test.Times
-	met = e.beyond && (often || test.Times == 0 && m.last.Time-max(m.steady, e.began[len(e.began)-1]) >= test.For)
+	sure, often := e.sure == m.last.Time, test.Times > 0 && len(e.began) >= test.Times
+	met = sure && e.beyond && (often || test.Times == 0 && m.last.Time-max(m.steady, e.since, e.began[len(e.began)-1]) >= test.For)
 	if clear.Check != "" {
-		return met, beyond(clear.Check, clear.Limit, clear.Limit, m.last.Value)
+		back, _ = beyond(clear.Check, clear.Limit, clear.Limit, m.low, m.high)
+		return met, back
 	}
-	return met, !e.beyond && !often
+	return met, sure && !e.beyond && !often
 }
 
 // heard returns a stream with the times at which any of a key's sensors sent something.
@@ -117,11 +136,15 @@ func (r *Run) heard(key api.Key) *stream {
 	return &all
 }
 
-func (r *Run) episodes(key api.Key) (alerts []Alert) {
+func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	var members []*member
 	if !r.OnlySilent() {
-		for _, s := range r.streams(len(r.Steps), r.Members(len(r.Steps), key)) {
-			members = append(members, &member{stream: s, last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))})
+		for _, k := range r.Members(len(r.Steps), key) {
+			m := &member{stream: r.stream(len(r.Steps), k), last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))}
+			for _, side := range sides {
+				m.sides = append(m.sides, side.stream(len(r.Steps), k))
+			}
+			members = append(members, m)
 		}
 	}
 	gate, heard, nextTick := r.gate(key), &stream{}, sample.Forever

@@ -149,7 +149,8 @@ type Run struct {
 	// Read returns the samples of a sensor (step 0), or the outputs of a step, by rising time.
 	Read func(step int, key api.Key) []Point
 
-	gates map[api.Key]sample.Spans
+	gates  map[api.Key]sample.Spans
+	filled bool // Its totals and counts lack no member.
 }
 
 // stream is the samples of one key that were taken while its gate was open.

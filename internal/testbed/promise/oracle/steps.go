@@ -138,23 +138,30 @@ func rolling(s *plan.Step, members []*stream, gate sample.Spans, span sample.Spa
 
 func (r *Run) change(step int, key api.Key, in *stream) func(sample.Time) float64 {
 	s := &r.Steps[step-1]
-	var counted []*stream
-	if step > 1 && slices.Contains([]plan.Func{plan.Total, plan.CountAbove, plan.CountBelow}, r.Steps[step-2].Func) {
-		counted = r.streams(step-2, r.Members(step-2, key))
+	var counted *total
+	if step > 1 && adds(r.Steps[step-2]) && !r.filled {
+		counted = r.total(step-1, key)
 	}
-	// A member whose gate is closed is left out on purpose, and does not lack data.
-	lacks := func(m *stream, t sample.Time) bool { return opened(m.gate, t) <= t && !known(m.latest(t)) }
 	return func(t sample.Time) float64 {
-		if opened(in.gate, t) > t-s.Window ||
-			slices.ContainsFunc(counted, func(m *stream) bool { return lacks(m, t) != lacks(m, t-s.Window) }) {
+		v := minus(s.Wraps, in.latest(t), in.latest(t-s.Window))
+		if opened(in.gate, t) > t-s.Window || !known(v) {
 			return unknown
 		}
-		v := minus(s.Wraps, in.latest(t), in.latest(t-s.Window))
-		if s.Op == plan.Rate {
-			return v / s.Window.Seconds() * s.Per.Seconds()
+		if counted != nil {
+			if ofSome, allAlike := counted.ofThoseAtBothEnds(t-s.Window, t); !allAlike {
+				v = ofSome
+			}
 		}
-		return v
+		return perWindow(s, v)
 	}
+}
+
+// perWindow makes a change into a rate, if the step is one.
+func perWindow(s *plan.Step, change float64) float64 {
+	if s.Op == plan.Rate {
+		return change / s.Window.Seconds() * s.Per.Seconds()
+	}
+	return change
 }
 
 // partner returns the second sensor that a step pairs a key with.
