@@ -21,7 +21,7 @@ type edgeSession struct {
 	*edgeConn
 
 	position chan sample.Time
-	recall   chan sample.Time
+	recall   chan protocol.Recall
 	ping     chan struct{}
 	readings chan clockReading
 
@@ -35,7 +35,7 @@ type edgeSession struct {
 // run returns why the session ended, and the edge to move to if it has found one.
 func (s *edgeSession) run(ctx context.Context) (*edgeConn, error) {
 	s.position, s.ping, s.readings = make(chan sample.Time, 1), make(chan struct{}, 1), make(chan clockReading, 1)
-	s.recall = make(chan sample.Time, 1)
+	s.recall = make(chan protocol.Recall, 1)
 	s.unhealthy.Store(!s.welcome.Healthy)
 	ctx, cancel := context.WithCancel(ctx)
 	failed := make(chan error, 2)
@@ -105,8 +105,8 @@ func (s *edgeSession) write(ctx context.Context) error {
 				return ctx.Err()
 			case <-s.link.queue.pushed:
 				continue
-			case after := <-s.recall:
-				if b, ok := s.link.queue.after(after); ok {
+			case recall := <-s.recall:
+				if b, ok := s.link.queue.recall(recall); ok {
 					out = b.AppendAs(out, protocol.TypeRecalled)
 				} else {
 					out = protocol.AppendTimes(out, protocol.TypeRecalled)
@@ -150,9 +150,10 @@ func (s *edgeSession) read() error {
 			err = protocol.ParseTimes(body, &through)
 			offer(s.position, through)
 		case protocol.TypeRecall:
-			var after sample.Time
-			err = protocol.ParseTimes(body, &after)
-			offer(s.recall, after)
+			var recall protocol.Recall
+			if recall, err = protocol.ParseRecall(body); err == nil {
+				offer(s.recall, recall)
+			}
 		case protocol.TypeWelcome:
 			var welcome protocol.Welcome
 			if err = json.Unmarshal(body, &welcome); err == nil {

@@ -93,6 +93,8 @@ type Facts struct {
 	Watched sample.Spans `cbor:",omitempty"`
 	Gaps    []report.Gap `cbor:",omitempty"` // Declared by the source.
 	Skipped sample.Spans `cbor:",omitempty"` // Tasks on the clock went on without these.
+	// Forgotten is what the source was asked for, and can't send again.
+	Forgotten sample.Spans `cbor:",omitempty"`
 }
 
 // kept is a group's segments, by rising span. They don't overlap.
@@ -225,6 +227,8 @@ func (f *Facts) Merge(o Facts) {
 	f.Gaps = narrowGaps(slices.Concat(f.Gaps, o.Gaps), f.Through, f.Heard, o.Through, o.Heard)
 	f.Through, f.Heard, f.Skipped = max(f.Through, o.Through), max(f.Heard, o.Heard), f.Skipped.Union(o.Skipped)
 	f.Skipped = f.Skipped[max(0, len(f.Skipped)-maxGaps):]
+	f.Forgotten = f.Forgotten.Union(o.Forgotten)
+	f.Forgotten = f.Forgotten[max(0, len(f.Forgotten)-maxGaps):]
 	f.Watched = f.Watched.Union(o.Watched)
 	f.Watched = f.Watched[max(0, len(f.Watched)-maxGaps):]
 }

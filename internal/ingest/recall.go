@@ -8,15 +8,15 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// recall is the connection's Source.Recall. With one old batch under way at most, a live
-// one never waits long behind them.
-func (g *gateway) recall(ctx context.Context, after sample.Time) (Batch, error) {
+// recall is the connection's Source.Recall. With one answer under way at most, live batches
+// never wait long behind old ones.
+func (g *gateway) recall(ctx context.Context, span sample.Span, kinds []sample.KindID) (Batch, error) {
 	select {
 	case <-ctx.Done(): // A connection that has ended is never free to write again.
 		return Batch{}, ctx.Err()
 	case g.writing <- struct{}{}:
 	}
-	err := g.send(protocol.AppendTimes(nil, protocol.TypeRecall, after))
+	err := g.send(protocol.Recall{Span: span, Kinds: kinds}.Append(nil))
 	if <-g.writing; err != nil {
 		return Batch{}, err
 	}

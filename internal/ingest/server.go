@@ -172,7 +172,9 @@ func (g *gateway) greet(reader *protocol.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return protocol.Errorf(protocol.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	g.source.Turbine, g.source.Resends, g.source.Recall = hello.Turbine, true, g.recall
+	if g.source.Turbine = hello.Turbine; hello.Recalls {
+		g.source.Recall = g.recall
+	}
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
 	}

@@ -43,12 +43,10 @@ type Position struct {
 type Source struct {
 	Turbine    int
 	Components []string // Nil for all.
-	// Resends says that it keeps its last two minutes of batches. The farm may then end
-	// its session, and open the next at an earlier position, to get back what it has lost.
-	Resends bool
-	// Recall, if set, gets the source's first batch that ends after a time, or one with an empty
-	// span. Calls must not overlap. It may wait until ctx ends.
-	Recall func(ctx context.Context, after sample.Time) (Batch, error)
+	// Recall, if set, asks for some kinds of a span again. The answer starts with the source's first
+	// batch that ends after the span's start, and may end anywhere. With no such batch, its span is
+	// empty. Calls must not overlap. It may wait until ctx ends.
+	Recall func(ctx context.Context, span sample.Span, kinds []sample.KindID) (Batch, error)
 }
 
 // Errors from a Sink.

@@ -27,7 +27,6 @@ type ingress struct {
 	lastStream atomic.Uint64
 	sessionsMu sync.Mutex
 	sessions   map[uint64]*session // By stream.
-	resends    atomic.Pointer[resends]
 }
 
 // session sends one source's batches to the holders of its shards, and keeps each
@@ -39,11 +38,8 @@ type session struct {
 	writer uint64 // A holder takes batches only from the highest writer that it knows.
 	acked  func(batches int)
 
-	open    context.Context // Ends when it is closed.
-	close   func()
-	opened  time.Time
-	resumed sample.Time // Where the source was told to start.
-	resends *resends    // As it last saw them.
+	open  context.Context // Ends when it is closed.
+	close func()
 
 	mu         sync.Mutex
 	err        error
@@ -52,9 +48,8 @@ type session struct {
 	generation uint64
 	shards     []history.Shard
 	targets    []target
-	enough     bool        // The targets are two machines, or the farm has only one.
-	safe       int         // Batches acknowledged. The rest are in unacked.
-	safeTo     sample.Time // The end of the last of them.
+	enough     bool // The targets are two machines, or the farm has only one.
+	safe       int  // Batches acknowledged. The rest are in unacked.
 	unacked    []batch
 	end        sample.Time // Of the last batch.
 	bytes      int
@@ -106,7 +101,6 @@ func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batche
 			return nil, position, err
 		}
 		if highest == s.writer {
-			position.Through = s.resume(position.Through)
 			s.routing = nil // The first Append starts a stream.
 			s.open, s.close = context.WithCancel(context.WithoutCancel(ctx))
 			return s, position, nil
@@ -189,9 +183,6 @@ func (s *session) Append(b *ingest.Batch) error {
 	defer s.mu.Unlock()
 	if s.err == nil && s.bytes > maxUnacked {
 		s.err = errUnacked
-	}
-	if s.err == nil && s.mustResend() {
-		s.err = errResend
 	}
 	if s.err != nil {
 		return s.err
@@ -329,7 +320,6 @@ func (n *Node) receiveAck(from string, body []byte) {
 			s.spare = append(s.spare, b.Runs)
 		}
 	}
-	s.safeTo = s.unacked[safe-s.safe-1].Span.To
 	s.unacked, s.safe = slices.Delete(s.unacked, 0, safe-s.safe), safe
 	s.acked(safe)
 }

@@ -30,10 +30,16 @@ const (
 	kindRead
 	kindPull
 	kindLacks
-	kindResend
+	_ // Older edges ask for a resend with it.
 	kindPulse
 	// NextKind is the first kind that this package leaves to others.
 	NextKind
+)
+
+// These lie apart, so that the kinds from NextKind on keep their numbers.
+const (
+	kindHoles mesh.Kind = 192 + iota
+	kindRefill
 )
 
 // Subscriber takes what primaries publish for this edge's tasks. It must be quick.
@@ -85,10 +91,8 @@ func New(opts Options) *Node {
 	n.sessions = map[uint64]*session{}
 	n.lastStream.Store(uint64(sample.Now())) // An acknowledgement for an earlier process matches nothing.
 	n.ends.Store(&map[int][]sample.Time{})
-	n.resends.Store(&resends{})
 	n.pulses = pulses{started: time.Now(), heard: map[string]*pulse{}}
 	n.Mesh.Handle(kindPulse, n.receivePulse)
-	n.Mesh.Handle(kindResend, n.receiveResend)
 	n.Mesh.Handle(kindEntry, n.receiveEntry)
 	n.Mesh.Handle(kindAck, n.receiveAck)
 	n.Mesh.Handle(kindPush, n.receivePush)

@@ -96,8 +96,9 @@ func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span) (rep
 			limit = farm.HorizonLimit
 		}
 		gap.Open = gap.Open && sample.Now()-gap.Span.To < limit
-		if (gap.Reason == report.CopiesLost || gap.Reason == report.HistoryExpired) && sample.Now()-gap.Span.To < GatewayKeeps {
-			gap.Open = true // A refill may bring it.
+		if gap.Reason == report.CopiesLost || gap.Reason == report.HistoryExpired { // A refill may bring it.
+			kept := gap.Span.Clip(sample.Span{From: sample.Now() - GatewayKeeps, To: sample.Forever})
+			gap.Open = gap.Open || len(got.Facts.Forgotten.Holes(kept)) > 0
 		}
 	}
 	runs := got.Found[0].Runs()

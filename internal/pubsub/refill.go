@@ -9,83 +9,95 @@ import (
 
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/ingest"
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// These lie apart from the others, so that the kinds from NextKind on keep their numbers.
 const (
-	kindHoles mesh.Kind = 128 + iota
-	kindRefill
+	// GatewayKeeps is how far back a gateway can send again.
+	GatewayKeeps = 2 * sample.Minute
+	// A cut's holes are recalled cutStep at a time, since live batches wait behind an answer,
+	// and at cutBytes a second from all of an edge's gateways.
+	cutStep  = 200 * sample.Millisecond
+	cutBytes = 16 << 20
 )
 
-const (
-	// refillAtOnce is how much is recalled before the holders get it.
-	refillAtOnce = sample.Second
-	// refillBytes is how much an edge recalls in a second, from all its gateways.
-	refillBytes = 16 << 20
-)
-
-// holes is what cuts want of some groups, and no edge in reach has.
+// holes is what no edge in reach has of some groups.
 type holes map[sample.Group]sample.Spans
 
-// refill is a span that a gateway has sent again, for one holder.
+// wanted is the holes that tasks wait for, and those that only cuts want.
+type wanted struct{ Tasks, Cuts holes }
+
+// refill is a gateway's answer, for one holder.
 type refill struct {
 	Span   sample.Span
 	Groups []sample.Group
 	Runs   [][]byte // One for each group.
-	// Gap is what the source declared just before the span, if it has shown both sides of that.
-	Gap report.Gap
+	// Facts explain what the answer leaves out before Span.
+	Facts history.Facts
 }
 
 // refills is an edge's part in getting holes filled by the gateways, beside their live batches.
 type refills struct {
-	reported chan holes
+	reported chan wanted
 	store    *mesh.Method[refill, struct{}]
 
 	mu     sync.Mutex
-	open   map[*session]holes // What each session's goroutine has yet to recall.
-	freeAt time.Time          // When the bytes so far will have been paid for.
+	open   map[*session]wanted // What each session's goroutine has yet to recall.
+	freeAt time.Time           // When the cuts' bytes so far will have been paid for.
 }
 
 func (n *Node) registerRefills() {
-	n.refills.reported, n.refills.open = make(chan holes, 64), map[*session]holes{}
+	n.refills.reported, n.refills.open = make(chan wanted, 1024), map[*session]wanted{}
 	n.refills.store = mesh.NewMethod(n.Mesh, kindRefill, n.answerRefill)
 	n.Mesh.Handle(kindHoles, func(from string, body []byte) {
-		var reported holes
-		if err := report.Unmarshal(body, &reported); err != nil {
+		var w wanted
+		if err := report.Unmarshal(body, &w); err != nil {
 			n.Log.Error("unreadable list of holes", "from", from, "error", err)
 			return
 		}
 		select {
-		case n.refills.reported <- reported:
-		default: // The next repair reports them again.
+		case n.refills.reported <- w:
+		default: // Holes are reported until they are filled.
 		}
 	})
 }
 
-// reportHoles takes what a repair has not found. It tells every edge of the part that a
-// cut wants and a gateway may still have, since the gateway may be on any of them.
+// Recall asks gateways for holes that a task waits for. The holders get either the samples
+// or Facts.Forgotten, unless something fails on the way, so ask again while neither has come.
+func (n *Node) Recall(lost map[sample.Group]sample.Spans) { n.report(wanted{Tasks: lost}) }
+
+// report tells every edge, since a gateway may be on any of them.
+func (n *Node) report(w wanted) {
+	for edge := range n.Mesh.Statuses() {
+		n.Mesh.SendRecord(edge, kindHoles, w)
+	}
+}
+
+// reportHoles takes what a repair has not found, and asks for the part that a cut wants.
 func (n *Node) reportHoles(r *Routing, lacks []lack) {
 	found, pinned := holes{}, n.retention.Load().Pinned
 	kept := sample.Span{From: sample.Now() - GatewayKeeps, To: sample.Forever}
 	for _, l := range lacks {
+		if r.Primary(l.Shard) != n.Self {
+			continue
+		}
+		forgotten := n.Store.Facts(l.Shard).Forgotten
 		for k, kind := range l.Kinds {
 			g := sample.Group{Turbine: l.Shard.Turbine, Kind: kind}
-			if wanted := l.Spans[k].Clip(kept).Minus(pinned[g].Holes(kept)); len(wanted) > 0 && r.Primary(l.Shard) == n.Self {
-				found[g] = wanted
+			if spans := l.Spans[k].Clip(kept).Minus(pinned[g].Holes(kept)).Minus(forgotten); len(spans) > 0 {
+				found[g] = spans
 			}
 		}
 	}
 	if len(found) > 0 {
-		for edge := range n.Mesh.Statuses() {
-			n.Mesh.SendRecord(edge, kindHoles, found)
-		}
+		n.report(wanted{Cuts: found})
 	}
 }
 
-// runRefills gives reported holes to the sessions that can fill them.
+// runRefills gives reported holes to the sessions of their sources.
 func (n *Node) runRefills(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -93,12 +105,12 @@ func (n *Node) runRefills(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case reported := <-n.refills.reported:
+		case w := <-n.refills.reported:
 			n.sessionsMu.Lock()
 			sessions := slices.Collect(maps.Values(n.sessions))
 			n.sessionsMu.Unlock()
 			for _, s := range sessions {
-				if own := s.own(reported); len(own) > 0 && n.refills.add(s, own) {
+				if own := (wanted{s.own(w.Tasks), s.own(w.Cuts)}); len(own.Tasks)+len(own.Cuts) > 0 && n.refills.add(s, own) {
 					work.Go(func() { s.refill(ctx) })
 				}
 			}
@@ -108,16 +120,12 @@ func (n *Node) runRefills(ctx context.Context) {
 
 // own returns the holes that are the session's source's, and that its live batches have passed.
 func (s *session) own(reported holes) holes {
+	own := holes{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.source.Recall == nil {
-		return nil
-	}
-	own := holes{}
-	for _, shard := range s.shards {
-		for _, kind := range s.routing.routes[shard].kinds {
-			g := sample.Group{Turbine: shard.Turbine, Kind: kind}
-			if spans := reported[g].Clip(sample.Span{To: s.safeTo}); len(spans) > 0 {
+	for g, spans := range reported {
+		if layout := s.routing.Layout; g.Turbine == s.source.Turbine && int(g.Kind) < len(layout) && slices.Contains(s.shards, layout.Shard(g)) {
+			if spans = spans.Clip(sample.Span{To: s.end}); len(spans) > 0 {
 				own[g] = spans
 			}
 		}
@@ -126,36 +134,30 @@ func (s *session) own(reported holes) holes {
 }
 
 // add reports whether the session needs a goroutine for its holes.
-func (f *refills) add(s *session, own holes) (idle bool) {
+func (f *refills) add(s *session, w wanted) (idle bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if idle = f.open[s] == nil; idle {
-		f.open[s] = holes{}
+	open, busy := f.open[s]
+	if !busy {
+		f.open[s] = w
+		return true
 	}
-	maps.Copy(f.open[s], own)
-	return idle
+	for g, spans := range w.Tasks {
+		open.Tasks[g] = open.Tasks[g].Union(spans)
+	}
+	maps.Copy(open.Cuts, w.Cuts) // A repair reports all of a group's.
+	return false
 }
 
-// next strikes off a span, and returns the start of the session's earliest hole and the
-// groups that lack something there. With no groups, the session's goroutine must end.
-func (f *refills) next(s *session, done sample.Span) (span sample.Span, groups []sample.Group) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	open := f.open[s]
-	span.From = sample.Forever
-	for g := range open {
-		if open[g] = open[g].Minus(sample.Spans{}.Add(done)); len(open[g]) == 0 {
-			delete(open, g)
-		} else if first := open[g][0]; first.From < span.From {
-			span = first
+// earliest returns the first hole, cut to a length, and the groups that lack something in it.
+func (h holes) earliest(length sample.Time) (span sample.Span, groups []sample.Group) {
+	for _, spans := range h {
+		if span.Empty() || spans[0].From < span.From {
+			span = spans[0]
 		}
 	}
-	if len(open) == 0 {
-		delete(f.open, s)
-		return span, nil
-	}
-	span.To = min(span.To, span.From+refillAtOnce)
-	for g, spans := range open {
+	span.To = min(span.To, span.From+length)
+	for g, spans := range h {
 		if spans.Meets(span) {
 			groups = append(groups, g)
 		}
@@ -163,93 +165,126 @@ func (f *refills) next(s *session, done sample.Span) (span sample.Span, groups [
 	return span, groups
 }
 
-// pay returns how long to wait after recalling some bytes.
+func (h holes) strike(span sample.Span, groups []sample.Group) {
+	for _, g := range groups {
+		if h[g] = h[g].Minus(sample.Spans{span}); len(h[g]) == 0 {
+			delete(h, g)
+		}
+	}
+}
+
+// next strikes off what is done, and returns what to recall: for tasks first, and oldest first,
+// as a gateway forgets that first. With no groups, the session's goroutine must end.
+func (f *refills) next(s *session, done sample.Span, of []sample.Group) (span sample.Span, groups []sample.Group, urgent bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	open := f.open[s]
+	open.Tasks.strike(done, of)
+	open.Cuts.strike(done, of)
+	if urgent = len(open.Tasks) > 0; urgent {
+		span, groups = open.Tasks.earliest(GatewayKeeps)
+	} else {
+		span, groups = open.Cuts.earliest(cutStep)
+	}
+	if groups == nil {
+		delete(f.open, s)
+	}
+	return span, groups, urgent
+}
+
+// pay returns how long to wait after recalling some bytes for cuts.
 func (f *refills) pay(bytes int) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	wait := max(0, time.Until(f.freeAt)) + time.Duration(bytes)*time.Second/refillBytes
+	wait := max(0, time.Until(f.freeAt)) + time.Duration(bytes)*time.Second/cutBytes
 	f.freeAt = time.Now().Add(wait)
 	return wait
 }
 
-// refill recalls the session's holes, oldest first, as the gateway forgets those first.
+// refill recalls the session's holes until none is left. Once it is closed, each fails at once.
 func (s *session) refill(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.open, cancel)()
 	var done sample.Span
-	var last sample.Time // The end of the batch before.
+	var groups []sample.Group
+	var last sample.Time // The end of the answer before.
 	for {
-		span, groups := s.node.refills.next(s, done)
-		if groups == nil {
+		var urgent bool
+		if done, groups, urgent = s.node.refills.next(s, done, groups); groups == nil {
 			return
 		}
-		got, err := s.recall(ctx, span, groups, last)
-		if err != nil || got.Span.Empty() {
+		b, err := s.recall(ctx, done, groups)
+		if err != nil {
 			done = sample.Span{To: sample.Forever}
 			continue
 		}
+		got := refill{Span: b.Span, Groups: groups, Runs: split(b.Runs, groups)}
+		left := sample.Span{From: done.From, To: b.Span.From}
+		got.Facts.Forgotten = sample.Spans{}.Add(left)
+		if b.Before != "" && left.From == last && !left.Empty() { // The source has shown both sides of its gap.
+			got.Facts.Gaps, got.Facts.Watched = []report.Gap{{Span: left, Reason: b.Before}}, sample.Spans{left}
+		}
 		s.node.deliver(ctx, got)
-		done, last = sample.Span{From: span.From, To: got.Span.To}, got.Span.To
+		if done.To, last = b.Span.To, b.Span.To; !urgent {
+			chans.Sleep(ctx, s.node.refills.pay(len(b.Runs)))
+		}
 	}
 }
 
-// recall gets batches until it has passed a span, or come to a gap.
-func (s *session) recall(ctx context.Context, span sample.Span, groups []sample.Group, last sample.Time) (refill, error) {
-	got, runs := refill{Groups: groups}, make([]sample.Builder, len(groups))
+// recall returns a batch that ends after the span's start. If the source has nothing of
+// the span, that may be an empty one at the end of what it has sent.
+func (s *session) recall(ctx context.Context, span sample.Span, groups []sample.Group) (b ingest.Batch, err error) {
 	s.mu.Lock()
-	passed := s.safeTo
+	end := s.end
 	s.mu.Unlock()
-	for at := span.From; at < span.To; at = got.Span.To {
-		b, err := s.source.Recall(ctx, at)
-		if err != nil {
-			return got, err
+	if s.source.Recall != nil {
+		kinds := make([]sample.KindID, len(groups))
+		for i, g := range groups {
+			kinds[i] = g.Kind
 		}
-		if b.Span.To <= at || b.Span.To > passed || at > span.From && b.Span.From != at {
-			break
-		}
-		if at == last && b.Span.From > at && b.Before != "" {
-			got.Gap = report.Gap{Span: sample.Span{From: at, To: b.Span.From}, Reason: b.Before}
-		}
-		got.Span = got.Span.Hull(b.Span)
-		for r := range sample.Runs(b.Runs) {
-			if i := slices.Index(groups, sample.Group{Turbine: s.source.Turbine, Kind: r.Kind}); i >= 0 {
-				runs[i].Add(r)
-			}
-		}
-		if !chans.Sleep(ctx, s.node.refills.pay(len(b.Runs))) {
-			return got, ctx.Err()
-		}
+		b, err = s.source.Recall(ctx, span, kinds)
 	}
-	for i := range runs {
-		got.Runs = append(got.Runs, runs[i].Bytes())
+	if b.Span.To <= span.From {
+		b = ingest.Batch{Span: sample.Span{From: end, To: end}}
 	}
-	return got, nil
+	return b, err
 }
 
-// deliver gives each holder its groups. One that misses them copies or reports them at its next repair.
+func split(runs []byte, groups []sample.Group) [][]byte {
+	builders, out := make([]sample.Builder, len(groups)), make([][]byte, len(groups))
+	for r := range sample.Runs(runs) {
+		if i := slices.IndexFunc(groups, func(g sample.Group) bool { return g.Kind == r.Kind }); i >= 0 {
+			builders[i].Add(r)
+			out[i] = builders[i].Bytes()
+		}
+	}
+	return out
+}
+
+// deliver gives each holder its groups.
 func (n *Node) deliver(ctx context.Context, got refill) {
 	r, byHolder := n.routing.Load(), map[string]refill{}
 	for i, g := range got.Groups {
 		if rt := r.routes[r.Layout.Shard(g)]; rt != nil {
 			for _, edge := range rt.holders {
 				part := byHolder[edge]
-				byHolder[edge] = refill{got.Span, append(part.Groups, g), append(part.Runs, got.Runs[i]), got.Gap}
+				byHolder[edge] = refill{got.Span, append(part.Groups, g), append(part.Runs, got.Runs[i]), got.Facts}
 			}
 		}
 	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for edge, part := range byHolder {
-		if _, err := n.refills.store.Call(ctx, edge, part); err != nil {
-			n.Log.Debug("a holder has missed a refill", "error", err)
-		}
+		calls.Go(func() { _, _ = n.refills.store.Call(ctx, edge, part) }) // A holder that misses it lacks it at its next repair.
 	}
 }
 
 func (n *Node) answerRefill(_ context.Context, got refill) (struct{}, error) {
 	r := n.routing.Load()
 	for i, g := range got.Groups {
-		if !got.Gap.Span.Empty() && r != nil && int(g.Kind) < len(r.Layout) {
-			n.Store.Learn(r.Layout.Shard(g), history.Facts{Gaps: []report.Gap{got.Gap}, Watched: sample.Spans{got.Gap.Span}})
+		if r != nil && int(g.Kind) < len(r.Layout) {
+			n.Store.Learn(r.Layout.Shard(g), got.Facts)
 		}
 		n.Store.Put(g, []history.Extract{{Span: got.Span, Runs: got.Runs[i]}})
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/report"
@@ -75,4 +76,16 @@ func TestRefillDelaysNoAlert(t *testing.T) {
 			r.Fail()
 		}
 	})
+}
+
+func TestRuleWaitsForASlowGateway(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := twoDeaths(0)
+			s.seed, s.rules, s.events, s.relentless = seed, []rule{rolling}, nil, true
+			s.trip(rolling, 1, 0, 13*second) // The mean passes its limit just after the deaths.
+			s.add(fault{kind: starve, at: 20 * second, length: 30 * second, farm: 1, value: 1.5, paths: fromGateways | toGateways})
+			play(t, s, nil, allComplete)
+		})
+	}
 }

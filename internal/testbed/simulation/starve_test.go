@@ -138,6 +138,9 @@ func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 				paused = paused.Union(r.stalls(&f, i))
 			}
 		}
+		if f.machine == 0 && f.paths&(fromPeers|toPeers) != 0 { // Some path between edges is nearly always stalled.
+			paused = sample.Spans{{From: f.at, To: f.at + f.length}}
+		}
 		delay += paused.Clip(way).Len()
 	}
 	return delay
