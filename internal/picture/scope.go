@@ -21,7 +21,8 @@ type Scope struct {
 // NewScope works out an alert's scope.
 func NewScope(alert *report.Alert, rule *report.Rule, cat *catalog.Catalog) *Scope {
 	window := plan.Window(alert.Time)
-	return &Scope{alert, rule, cat, window, rule.Plan.Scope(cat, alert.Farm, alert.Key, window, alert.DataFrom)}
+	parts, _ := plan.ReachBack(cat, rule.Plan.Scope(cat, alert.Farm, alert.Key, window, alert.DataFrom), window, alert.Lead)
+	return &Scope{alert, rule, cat, window, parts}
 }
 
 // Union is the raw streams of several alerts, which must be close in time, as one

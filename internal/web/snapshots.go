@@ -163,7 +163,7 @@ func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (
 }
 
 func provenanceOf(scope *picture.Scope) api.Provenance {
-	out := api.Provenance{Rule: ruleOf(scope.Rule), DataFrom: api.Time(scope.Alert.DataFrom)}
+	out := api.Provenance{Rule: ruleOf(scope.Rule), DataFrom: api.Time(scope.Alert.DataFrom), LeadNS: int64(scope.Alert.Lead)}
 	var skips []report.Skip
 	for i, seal := range scope.Alert.Seals {
 		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt})
