@@ -79,12 +79,12 @@ func TestRefillDelaysNoAlert(t *testing.T) {
 }
 
 func TestRuleWaitsForASlowGateway(t *testing.T) {
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for other := 2; other <= 5; other++ {
+		t.Run(fmt.Sprint("edges 1 and ", other), func(t *testing.T) {
 			s := twoDeaths(0)
-			s.seed, s.rules, s.events, s.relentless = seed, []rule{rolling}, nil, true
+			s.rules, s.events, s.relentless, s.faults[1].machine = []rule{rolling}, nil, true, other
 			s.trip(rolling, 1, 0, 13*second) // The mean passes its limit just after the deaths.
-			s.add(fault{kind: starve, at: 20 * second, length: 30 * second, farm: 1, value: 1.5, paths: fromGateways | toGateways})
+			s.add(fault{kind: starve, at: 20 * second, length: 30 * second, farm: 1, value: 3, paths: toGateways})
 			play(t, s, nil, allComplete)
 		})
 	}
