@@ -120,6 +120,20 @@ Replay lost its special case. Its tests give the same alerts.
 
 The guess before measuring was 300 M samples/s for the first row. It left out the work for each key and tick, which the profile put at a third of the time.
 
+A later profile of small batches put 15% of the time in finding a run's inlet, in a map keyed by a struct, and 5% in copying the run to its queue.
+These are the best of 15 alternating runs, in µs for 100 ms of 90 turbines. Medians were up to 1.9 times as long, with the last column lowest in every row.
+
+| Rule | Before | A one-word key | And one copy |
+|---|---:|---:|---:|
+| The gearbox rule | 28.9 | 23.3 | 22.4 |
+| A limit on one 10 Hz sensor | 6.7 | 5.8 | 5.3 |
+| `rolling rms` with `only while` | 130 | 130 | 124 |
+| `take lowest` of three 100 Hz sensors | 100 | 100 | 94 |
+| `take total`, then `change` | 17.2 | 15.7 | 15.3 |
+| `compare with farm` | 10.2 | 8.4 | 8.2 |
+
+`Coverage` built two maps for each step. Walking the sorted keys took it from 458 to 118 ns for the gearbox rule, and from 45 to 1.9 µs for a farm's total (medians of five).
+
 Replay, with a 10 s mean on every column, on three public recordings repeated to 9 to 26 M samples, in M samples/s of wall time:
 
 | | 72 columns, 4 digits | 8 columns, 17 digits | 112 columns, 17 digits |

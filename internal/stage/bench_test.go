@@ -112,3 +112,15 @@ func TestARunningTaskDoesNotAllocate(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkCoverage(b *testing.B) {
+	for _, c := range loads {
+		b.Run(c.name, func(b *testing.B) {
+			l := newLoad(b, c.rule, c.turbines, 0)
+			b.ReportAllocs()
+			for b.Loop() {
+				l.tasks[0].Coverage()
+			}
+		})
+	}
+}

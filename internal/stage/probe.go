@@ -17,24 +17,7 @@ func (t *Task) Coverage() (watched []int, blind map[string][]int) {
 	// The first level at which a turbine has no known value gives its reason.
 	reasons := map[int]string{}
 	for step := range len(t.steps) + 1 {
-		in, seen, first := t.input(step), map[int]bool{}, map[int]int{}
-		for column, key := range in.keys {
-			ok := known(in.latest(column, t.now))
-			if !t.detector.judging {
-				ok = t.whyClosed(key) == ""
-			}
-			for _, id := range t.turbinesOf(key) {
-				if _, found := first[id]; !found {
-					first[id] = column
-				}
-				seen[id] = seen[id] || ok
-			}
-		}
-		for id, column := range first {
-			if !seen[id] && reasons[id] == "" {
-				reasons[id] = t.whyUnknown(step, column)
-			}
-		}
+		t.explainUnknown(step, reasons)
 	}
 	t.explainMissing(reasons)
 	blind = map[string][]int{}
@@ -46,6 +29,33 @@ func (t *Task) Coverage() (watched []int, blind map[string][]int) {
 		}
 	}
 	return watched, blind
+}
+
+// explainUnknown gives a reason to each turbine that has none, if it has no value in the
+// stream that a step reads.
+func (t *Task) explainUnknown(step int, reasons map[int]string) {
+	in := t.input(step)
+	hasValue := func(column int) bool {
+		if !t.detector.judging {
+			return t.whyClosed(in.keys[column]) == ""
+		}
+		return known(in.latest(column, t.now))
+	}
+	// Keys are sorted, so those that stand for the same turbines are adjacent.
+	for first, end := 0, 0; first < len(in.keys); first = end {
+		key, seen := in.keys[first], false
+		for ; end < len(in.keys) && in.keys[end].Turbine == key.Turbine && in.keys[end].Feeder == key.Feeder; end++ {
+			seen = seen || hasValue(end)
+		}
+		if seen {
+			continue
+		}
+		for _, id := range t.turbinesOf(key) {
+			if reasons[id] == "" {
+				reasons[id] = t.whyUnknown(step, first)
+			}
+		}
+	}
 }
 
 // explainMissing gives a reason to each turbine that has none, if missing members hold

@@ -107,7 +107,9 @@ func (in *inlet) push(r *sample.Run) {
 	if n == cap(in.queue) && in.head > n/2 {
 		in.queue, in.head = slices.Delete(in.queue, 0, in.head), 0
 	}
-	in.queue = append(in.queue, queued{Run: *r})
+	in.queue = slices.Grow(in.queue, 1)[:len(in.queue)+1] // Appending would copy the run twice.
+	q := &in.queue[len(in.queue)-1]
+	q.Run, q.next = *r, 0
 }
 
 // skip drops the input in a span, whether it is queued already or comes later.

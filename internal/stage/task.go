@@ -19,7 +19,7 @@ type Task struct {
 	keep      sample.Time
 	forgetful bool
 
-	inlets   map[sample.Group][]*inlet
+	inlets   map[groupID][]*inlet
 	readers  []*reader // All of them, those of gates included.
 	source   *reader   // The sensors that the rule reads.
 	partners []*reader
@@ -31,6 +31,11 @@ type Task struct {
 
 	settling sample.Time // How long after its last input the task can still change.
 }
+
+// groupID is a group in one word, which a map finds faster. IDs rise by turbine, then kind.
+type groupID uint64
+
+func idOf(g sample.Group) groupID { return groupID(g.Turbine)<<16 | groupID(g.Kind) }
 
 // calculator sets a step's outputs for t, which is each multiple of its period in turn.
 type calculator interface{ calculate(t sample.Time) }
@@ -61,7 +66,7 @@ func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sa
 func newTask(l *layout, from sample.Time) *Task {
 	t := &Task{
 		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever,
-		inlets: map[sample.Group][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read, l.cond.Read),
+		inlets: map[groupID][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read, l.cond.Read),
 	}
 	t.source.gates = t.gatesOf(l.read)
 	t.connect(t.source)
@@ -115,7 +120,8 @@ func (t *Task) connect(r *reader) {
 		t.settling = max(t.settling, stale+plan.Tick+sample.Time(len(t.levels))*(plan.Stale+plan.Tick))
 	}
 	for _, in := range r.inlets {
-		t.inlets[in.group] = append(t.inlets[in.group], in)
+		id := idOf(in.group)
+		t.inlets[id] = append(t.inlets[id], in)
 	}
 }
 
@@ -155,9 +161,11 @@ func (t *Task) gateOf(key plan.Key) *gate {
 
 // Inputs lists the groups that the task reads, by turbine and kind.
 func (t *Task) Inputs() []sample.Group {
-	return slices.SortedFunc(maps.Keys(t.inlets), func(a, b sample.Group) int {
-		return cmp.Or(a.Turbine-b.Turbine, int(a.Kind)-int(b.Kind))
-	})
+	var groups []sample.Group
+	for _, id := range slices.Sorted(maps.Keys(t.inlets)) {
+		groups = append(groups, t.inlets[id][0].group)
+	}
+	return groups
 }
 
 // Clocked reports whether the task should go on without a silent source. If not,
@@ -169,7 +177,7 @@ func (t *Task) Clocked() bool {
 // Feed queues a run. Each sensor's times must rise, and rows up to the last Advance
 // are ignored. The task keeps the run's byte slices, but not r.
 func (t *Task) Feed(turbine int, r *sample.Run) {
-	for _, in := range t.inlets[sample.Group{Turbine: turbine, Kind: r.Kind}] {
+	for _, in := range t.inlets[idOf(sample.Group{Turbine: turbine, Kind: r.Kind})] {
 		in.feed(r, t.now)
 	}
 }
@@ -178,7 +186,7 @@ func (t *Task) Feed(turbine int, r *sample.Run) {
 // Samples in that span are ignored, even if they are fed.
 func (t *Task) Skip(s report.Skip) {
 	s.Span.From = max(s.Span.From, t.now)
-	for _, in := range t.inlets[s.Group] {
+	for _, in := range t.inlets[idOf(s.Group)] {
 		in.skip(s.Span, s.Lost, t.now)
 	}
 }
