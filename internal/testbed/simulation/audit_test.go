@@ -41,6 +41,9 @@ func (r *run) audit(last bool) []string {
 		return []string{"headquarters lists no alerts: " + err.Error()}
 	}
 	slices.Reverse(r.alerts)
+	if len(r.clearedByHand()) > 0 {
+		r.expect()
+	}
 	a.checkAlerts()
 	a.checkFeeds()
 	stride := len(r.alerts)/16 + 1
@@ -85,7 +88,7 @@ func (a *audit) checkAlerts() {
 	take := func(e expectation, early, late sample.Time) bool {
 		i := slices.IndexFunc(left, func(got api.Alert) bool {
 			off := sample.Time(got.Time) - e.Time
-			return got.Farm == e.farm && got.Rule == e.rule && got.Turbine == e.Key.Turbine && got.Sensor == e.Key.Sensor && -early <= off && off <= late
+			return e.isOf(got) && -early <= off && off <= late
 		})
 		if i >= 0 {
 			left = slices.Delete(left, i, i+1)
@@ -93,6 +96,9 @@ func (a *audit) checkAlerts() {
 		return i >= 0
 	}
 	missed := slices.DeleteFunc(slices.Clone(a.expected), func(e expectation) bool {
+		if e.again {
+			return take(e, 200*milli, second+a.injectedDelay(e.farm, instant(e.Time)))
+		}
 		if len(a.sourceSpans(e.farm, 0, 0, sim.Clock)) > 0 {
 			return take(e, 200*milli, 200*milli) // Farm time is then a measurement.
 		}
@@ -187,7 +193,7 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 			}
 		}
 	}
-	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near) &&
+	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near.Hull(instant(at+limit))) &&
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -19,6 +20,8 @@ const (
 	wellFedSeeds = 200_000
 	// Those after the peckish ones starve for longer, with hardly a break.
 	peckishSeeds = 201_000
+	// Those after the unattended ones have clears by hand and report-on-change sensors, and only half of them starve.
+	unattendedSeeds = 210_000
 )
 
 // drawer makes a seed's script. A change here changes what every seed means.
@@ -44,7 +47,10 @@ func draw(seed uint64) *script {
 	}
 	d.fresh = d.IntN(12) == 0
 	d.anomalies()
-	if seed > wellFedSeeds && d.starvation() {
+	if seed > unattendedSeeds {
+		d.attendance()
+	}
+	if seed > wellFedSeeds && (seed <= unattendedSeeds || d.IntN(2) == 0) && d.starvation() {
 		return d.script
 	}
 	for range d.IntN(4) {
@@ -97,6 +103,18 @@ func (d *drawer) addRule(r rule) {
 		}
 		d.trip(r, d.farm(), turbine, at)
 		d.moments = append(d.moments, at)
+	}
+}
+
+func (d *drawer) attendance() {
+	for range d.IntN(4) {
+		d.add(fault{kind: clearByHand, at: pick(d, d.moments...) + d.between(0, 14*second), farm: d.farm()})
+	}
+	first := len(d.moments)
+	d.addRule(savesSwitch)
+	d.switchings = []sample.Time{d.between(-minute, busy)}
+	for _, at := range d.moments[first:] {
+		d.switchings = append(d.switchings, at-plan.Before+d.between(0, second), at+d.between(-plan.Before, plan.After))
 	}
 }
 

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/stage"
@@ -18,13 +20,15 @@ type expectation struct {
 	farm, rule int
 	// clocked rules go on without a source that is late, so their alerts can move.
 	clocked bool
+	// again says that a person has just cleared it. Its task must hear of that first.
+	again bool
 }
 
 // expect works out the alerts from the sources' signals, with each rule in one task
 // that never stops and misses nothing.
 func (r *run) expect() {
 	r.expected = nil
-	cat, end := r.model.Catalog(), r.origin+minute
+	cat, end := r.wholeCatalog(), r.origin+minute
 	for _, e := range r.events {
 		end = max(end, r.origin+e.At+min(e.For, 2*sample.Hour)+minute)
 	}
@@ -32,21 +36,46 @@ func (r *run) expect() {
 		condition := &lang.Check(rule.text, cat, nil).Plan.Condition
 		for farm := 1; farm <= r.farms; farm++ {
 			for _, p := range stage.Partitions(condition, cat, farm) {
-				task := stage.New(condition, cat, farm, p, r.dataFrom)
-				task.Keep(sample.Forever)
-				for _, g := range task.Inputs() {
-					for run := range sample.Runs(r.model.Turbine(farm, g.Turbine).AppendRuns(nil, g.Kind, sample.Span{From: r.dataFrom, To: end})) {
-						task.Feed(g.Turbine, run)
+				raised := func(after sample.Time) (found []expectation) {
+					task := stage.New(condition, cat, farm, p, r.dataFrom)
+					task.Keep(sample.Forever)
+					task.Resume(after, nil)
+					for _, g := range task.Inputs() {
+						for run := range sample.Runs(r.model.Turbine(farm, g.Turbine).AppendRuns(nil, g.Kind, sample.Span{From: r.dataFrom, To: end})) {
+							task.Feed(g.Turbine, run)
+						}
+					}
+					for _, e := range task.Advance(end, nil) {
+						if e.Type == stage.Cleared || e.Type == stage.Raised && (task.Clocked() || !r.sourceIs(farm, e.Key.Turbine, e.Time, 0, sim.Death)) {
+							found = append(found, expectation{e, farm, i + 1, task.Clocked(), e.Time <= after+plan.Tick})
+						}
+					}
+					return found
+				}
+				found := raised(r.dataFrom)
+				for _, c := range r.clearedByHand() {
+					at := sample.Time(c.Cleared)
+					overtaken := func(e expectation) bool { return e.isOf(c) && sample.Time(c.Time) < e.Time && e.Time <= at }
+					if c.Farm == farm && c.Rule == i+1 && !slices.ContainsFunc(found, overtaken) { // Its key starts afresh.
+						found = slices.DeleteFunc(found, func(e expectation) bool { return e.isOf(c) && e.Time > at })
+						found = append(found, slices.DeleteFunc(raised(at), func(e expectation) bool { return !e.isOf(c) })...)
 					}
 				}
-				for _, e := range task.Advance(end, nil) {
-					if e.Type == stage.Raised && (task.Clocked() || !r.sourceIs(farm, e.Key.Turbine, e.Time, 0, sim.Death)) {
-						r.expected = append(r.expected, expectation{e, farm, i + 1, task.Clocked()})
-					}
-				}
+				r.expected = append(r.expected, slices.DeleteFunc(found, func(e expectation) bool { return e.Type != stage.Raised })...)
 			}
 		}
 	}
+}
+
+func (e expectation) isOf(a api.Alert) bool {
+	return a.Farm == e.farm && a.Rule == e.rule && a.Turbine == e.Key.Turbine && a.Sensor == e.Key.Sensor
+}
+
+// clearedByHand returns the alerts that headquarters lists as cleared by the operator, in that order.
+func (r *run) clearedByHand() []api.Alert {
+	cleared := slices.DeleteFunc(slices.Clone(r.alerts), func(a api.Alert) bool { return a.ClearedBy != operator })
+	slices.SortFunc(cleared, func(a, b api.Alert) int { return cmp.Compare(a.Cleared, b.Cleared) })
+	return cleared
 }
 
 // sourceSpans returns when a turbine, or with zero any of a farm's, has one of some
@@ -243,7 +272,23 @@ func (r *run) overrun(farm, turbine int) sample.Spans {
 
 // blind returns the times at which a rule may have had no copy of a turbine's samples to read.
 func (r *run) blind(farm, turbine int) sample.Spans {
-	spans := r.mayLose(farm, turbine).Union(r.unsent(farm, turbine))
+	spans, held := r.unsent(farm, turbine), r.faultSpans(farm, recovery, stallRule, stallChannels)
+	for _, t := range r.troubles(farm) {
+		// A rule waits for its gateway to send that again, unless the gateway is silent or has forgotten.
+		lost, waiting := r.lostIn(t, farm, turbine), sample.Span{From: t.From - minute, To: t.From}
+		for _, f := range t.faults {
+			waiting.To = max(waiting.To, r.origin+f.at+f.length%never+recovery)
+		}
+		for _, stall := range held {
+			if !stall.Clip(waiting).Empty() {
+				waiting = waiting.Hull(stall)
+			}
+		}
+		if !r.sourceSpans(farm, turbine, 0, sim.Outage, sim.Silence, sim.Reboot, sim.Death).Meets(waiting) {
+			lost = lost.Clip(sample.Span{To: waiting.To - 2*minute})
+		}
+		spans = spans.Union(lost)
+	}
 	if r.overBudget(report.OutboxFull) {
 		spans = spans.Union(r.faultSpans(farm, 0, stallRule, stallChannels)).Union(r.sourceSpans(farm, turbine, 0, sim.Outage))
 		for _, t := range r.troubles(farm) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
@@ -47,6 +48,7 @@ const (
 	stallChannels   faultKind = api.FaultStallChannels
 	suppressMarkers faultKind = api.FaultSuppressMarkers
 
+	clearByHand faultKind = "clear by hand" // The farm's newest active alert.
 	editRule    faultKind = "edit a rule"
 	editCatalog faultKind = "edit the catalogue"
 )
@@ -114,6 +116,14 @@ func (w *world) strike(f *fault) (undo []func()) {
 		text := fmt.Sprintf("%s | message \"edited at %d\"", w.rules[f.rule-1].text, f.at/milli)
 		w.insist(func() error {
 			_, err := w.groups[0].api.ChangeRule(w.ctx, f.rule, api.RuleRequest{Text: text, Confirm: true})
+			return err
+		})
+	case clearByHand:
+		w.insist(func() error {
+			active, err := g.api.Alerts(w.ctx, client.AlertSearch{Active: new(true), Limit: 1})
+			if len(active) > 0 {
+				_, err = g.api.Clear(w.ctx, api.Action{Alerts: []string{active[0].ID}})
+			}
 			return err
 		})
 	case editCatalog:
@@ -198,7 +208,7 @@ func (w *world) requests(f *fault) (all []api.Fault) {
 		}
 		return all
 	}
-	for _, request.Component = range []string{"gearbox", "generator", "grid", "weather", "nacelle"} {
+	for _, request.Component = range components {
 		for _, request.Turbine = range or(f.turbine, w.turbines) {
 			if f.component == "" || f.component == request.Component {
 				all = append(all, request)

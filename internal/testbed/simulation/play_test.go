@@ -87,7 +87,7 @@ func (r *run) configure() {
 	defer cancel()
 	hq := r.groups[0].api
 	r.check(hq.WaitReady(ctx))
-	_, err := hq.SetCatalog(ctx, r.catalog())
+	_, err := hq.SetCatalog(ctx, r.wholeCatalog())
 	r.check(err)
 	for _, g := range r.groups[1:] {
 		r.check(g.api.WaitReady(ctx))
@@ -150,6 +150,9 @@ func (r *run) startGateway(g *group, turbine int) {
 		if f.kind == addEdge && f.farm == g.farm {
 			publish.Edges = append(publish.Edges, ipOf(g.farm, len(publish.Edges)+1)+port)
 		}
+	}
+	if r.switchings != nil {
+		publish.Components = r.startSwitch(publish, turbine)
 	}
 	gateways, err := sim.NewGateways(sim.Options{
 		Model: r.model, Farm: g.farm, Turbines: []int{turbine}, Start: r.dataFrom, Publish: publish, Dawdle: r.dawdle(g.farm, turbine),

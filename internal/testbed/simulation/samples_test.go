@@ -28,7 +28,9 @@ func (a *audit) checkReasons(p *api.Picture) {
 	for _, m := range p.Missing {
 		farm, turbine, span := m.Stream.Farm, m.Stream.Turbine, spanOf(m.Span)
 		var excuse sample.Spans
-		if m.Stream.Step == 0 {
+		if m.Stream.Step == 0 && m.Stream.Kind >= a.switchKind() {
+			excuse = sample.Spans{{To: a.dataFrom}}
+		} else if m.Stream.Step == 0 {
 			excuse = a.model.Turbine(farm, turbine).Lost(sample.KindID(m.Stream.Kind), sample.Span{To: sample.Forever}).
 				Add(sample.Span{To: a.dataFrom}).Union(a.unsent(farm, turbine))
 		}
@@ -102,12 +104,18 @@ func (a *audit) checkSamples(alert api.Alert) {
 		if have[key] {
 			fail(6, s.Stream, at, "is there twice")
 		}
-		if have[key] = true; listed(s.Stream, at, 0) {
+		if have[key] = true; listed(s.Stream, at, 0) && s.Quality&api.Restated == 0 {
 			fail(4, s.Stream, at, "is there, and listed as missing")
 		}
 		if s.Stream.Step > 0 {
 			derived[s.Stream]++
 			consumed = append(consumed, *s)
+			return nil
+		}
+		if s.Stream.Kind == a.switchKind() {
+			if !a.isSwitching(s) {
+				fail(6, s.Stream, at, "is not what was sent")
+			}
 			return nil
 		}
 		t, kind := a.model.Turbine(s.Stream.Farm, s.Stream.Turbine), sample.KindID(s.Stream.Kind)
@@ -137,7 +145,7 @@ func (a *audit) checkSamples(alert api.Alert) {
 		if span := spanOf(part.Span); span.Clip(window(alert)) != window(alert) {
 			fail(6, api.Stream{Farm: part.Farm}, span.From, "doesn't span the alert's window")
 		}
-		a.eachDue(part, func(key numbered, at, within sample.Time, sent bool) {
+		a.eachDue(part, window(alert), func(key numbered, at, within sample.Time, sent bool) {
 			if (!sent || !have[key]) && !listed(key.stream, at, within) {
 				fail(4, key.stream, at, "is neither there nor listed as missing")
 			}
@@ -147,7 +155,7 @@ func (a *audit) checkSamples(alert api.Alert) {
 
 // eachDue visits every sample that a part should have, whether or not its source sent it.
 // Its farm time is within some distance of at.
-func (r *run) eachDue(part api.Part, visit func(key numbered, at, within sample.Time, sent bool)) {
+func (r *run) eachDue(part api.Part, window sample.Span, visit func(key numbered, at, within sample.Time, sent bool)) {
 	for _, turbine := range part.Turbines {
 		t, span, within := r.model.Turbine(part.Farm, turbine), spanOf(part.Span), sample.Time(0)
 		if len(r.sourceSpans(part.Farm, turbine, 0, sim.Clock)) > 0 {
@@ -155,6 +163,9 @@ func (r *run) eachDue(part api.Part, visit func(key numbered, at, within sample.
 		}
 		for _, id := range part.Kinds {
 			kind := sample.KindID(id)
+			if id == r.switchKind() && r.switchings != nil {
+				r.eachSwitching(api.Stream{Farm: part.Farm, Key: api.Key{Turbine: turbine, Kind: id, Sensor: 1}}, window, visit)
+			}
 			if !slices.Contains(t.Kinds(), kind) {
 				continue
 			}

@@ -37,6 +37,8 @@ type script struct {
 	relentless bool
 	rules      []rule
 	events     []sim.Event
+	// switchings is when each turbine's report-on-change sensor changes. Nil leaves it out.
+	switchings []sample.Time
 	faults     []fault
 }
 
@@ -44,6 +46,8 @@ type script struct {
 func small(rules ...rule) *script {
 	return &script{seed: 1, hq: 1, farms: 1, edges: 3, turbines: 3, rules: rules}
 }
+
+var components = []string{"gearbox", "generator", "grid", "weather", "nacelle"}
 
 // catalog has turbines with 14 of the reference sensors, in 5 components.
 func (s *script) catalog() *catalog.Catalog {
@@ -111,6 +115,9 @@ func (s *script) String() string {
 	}
 	if s.outboxMB != nil {
 		fmt.Fprintf(&b, "; outbox %d MB", *s.outboxMB)
+	}
+	for _, at := range s.switchings {
+		fmt.Fprintf(&b, "; switching at %.3f s", at.Seconds())
 	}
 	for i, r := range s.rules {
 		fmt.Fprintf(&b, "\nrule %d: %s", i+1, r.text)

@@ -171,3 +171,14 @@ func TestEditsThatEndARule(t *testing.T) {
 		}
 	})
 }
+
+func TestClearByHandRaisesAgain(t *testing.T) {
+	s := small(rolling)
+	s.trip(rolling, 1, 1, second)
+	s.add(fault{kind: clearByHand, at: 13 * second, farm: 1})
+	play(t, s, nil, func(r *run) {
+		if allComplete(r); len(r.alerts) != 2 || len(r.clearedByHand()) != 1 {
+			r.Errorf("got %+v", r.alerts)
+		}
+	})
+}

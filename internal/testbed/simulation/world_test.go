@@ -33,6 +33,8 @@ const (
 	dataDir       = "/data"
 	ingestService = "ingest/1"
 	webService    = "web/1"
+	// operator is whom the API takes the holder of the set-up token for.
+	operator = "setup"
 	// linkPorts is how many sockets an edge uses in turn for each headquarters machine.
 	linkPorts = 2
 )
