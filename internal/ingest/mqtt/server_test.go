@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 	paho3 "github.com/eclipse/paho.mqtt.golang"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -51,7 +52,8 @@ func connect5(t testing.TB, port *ingesttest.Port, filter string) client5 {
 	conn, err := tls.Dial("tcp", port.Addr, port.Client)
 	must(t, err)
 	c := client5{TB: t, got: make(chan *paho.Publish, 100)}
-	c.Client = paho.NewClient(paho.ClientConfig{Conn: conn, OnPublishReceived: []func(paho.PublishReceived) (bool, error){
+	// Paho writes a packet in several parts, and its first ping at once. On TLS it needs a lock to keep them apart.
+	c.Client = paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(conn), OnPublishReceived: []func(paho.PublishReceived) (bool, error){
 		func(p paho.PublishReceived) (bool, error) { c.got <- p.Packet; return true, nil },
 	}})
 	_, err = c.Connect(t.Context(), &paho.Connect{CleanStart: true, KeepAlive: 30, Password: []byte(ingesttest.Token), PasswordFlag: true})
