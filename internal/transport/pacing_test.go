@@ -74,12 +74,15 @@ func TestAlertsPassBulk(t *testing.T) {
 	}
 }
 
+// At most one burst in a hundred may. Bulk is planned for one in 170, and a seed doesn't fix
+// how messages fall into packets, so it takes thousands of bursts to tell those rates apart.
 func TestBurstsSeldomWaitForASecondTry(t *testing.T) {
 	for _, c := range []struct {
-		class Class
-		busy  bool
-		loss  float64
-	}{{Tail, false, 0.005}, {Tail, true, 0.005}, {Tail, true, 0.02}, {Bulk, false, 0.005}, {Bulk, false, 0.02}} {
+		class  Class
+		busy   bool
+		loss   float64
+		bursts int
+	}{{Tail, false, 0.005, 200}, {Tail, true, 0.005, 200}, {Tail, true, 0.02, 200}, {Bulk, false, 0.005, 2000}, {Bulk, false, 0.02, 2000}} {
 		inBubble(t, fmt.Sprint(c), func(t *testing.T) {
 			b := newBench(t, standard(c.loss), 3).connect(Options{}).record()
 			if c.busy {
@@ -87,7 +90,7 @@ func TestBurstsSeldomWaitForASecondTry(t *testing.T) {
 			}
 			random, late := rand.New(rand.NewPCG(1, 2)), 0
 			var worst time.Duration
-			for range 200 {
+			for range c.bursts {
 				for range 20 {
 					b.send('t', 50+random.IntN(1950), c.class)
 				}
@@ -101,8 +104,8 @@ func TestBurstsSeldomWaitForASecondTry(t *testing.T) {
 				}
 			}
 			t.Logf("%d late, the others within %v; %+v", late, worst, b.link.Stats().Up)
-			if late > 2 {
-				t.Errorf("%d of 200 bursts took longer than one trip", late)
+			if late > c.bursts/100 {
+				t.Errorf("%d of %d bursts took longer than one trip", late, c.bursts)
 			}
 		})
 	}
