@@ -1,11 +1,14 @@
 package edge
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/cut"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/plan"
@@ -16,6 +19,10 @@ const (
 	sweepEvery = time.Second
 	// sweepPause lets a storm's cut take shape before it is swept again.
 	sweepPause = 100 * time.Millisecond
+	// Copying out a picture of hugePicture samples takes the processors that the rest of its
+	// storm's alerts need, so it waits for stormPause. Only a sweep frees samples, so none is lost.
+	hugePicture = 10 * cut.Heavy
+	stormPause  = time.Second
 )
 
 // runSweeps applies the ledger's cuts and horizon to the store: at once for a new cut,
@@ -25,6 +32,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 	defer ticker.Stop()
 	var last history.Retention
 	var routingAt, cutsAt uint64
+	var huge string // The latest such cut.
 	for {
 		select {
 		case <-ctx.Done():
@@ -42,9 +50,10 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		for _, alert := range e.replica.pendingAlerts() {
 			shown = append(shown, alert.Event)
 		}
+		hugeBefore := huge
 		e.Read(func(s *farm.State) {
 			if s.CutsAt != cutsAt {
-				cutsAt, next.Pinned = s.CutsAt, s.Pinned()
+				cutsAt, next.Pinned, huge = s.CutsAt, s.Pinned(), cmp.Or(hugeCut(s, next.Now), huge)
 			}
 			if s.RoutingAt != routingAt {
 				routingAt, next.LookBack, next.Leads = s.RoutingAt, s.LookBacks(), leads(s.Catalog())
@@ -56,10 +65,25 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		})
 		last = next
 		e.node.SetRetention(&next)
+		if huge != hugeBefore {
+			chans.Sleep(ctx, stormPause)
+		}
 		e.store.Sweep(&next)
 		chans.Signal(e.flush)
 		time.Sleep(sweepPause)
 	}
+}
+
+// hugeCut names a cut that wants a huge picture for an alert of the last moment, or is "".
+func hugeCut(s *farm.State, now sample.Time) string {
+	for _, c := range s.CutList() {
+		if slices.ContainsFunc(c.Wants, func(w cut.Want) bool {
+			return w.Weight >= hugePicture && now-(w.Span.To-plan.After) < sample.Time(stormPause)
+		}) {
+			return c.ID
+		}
+	}
+	return ""
 }
 
 func leads(cat *catalog.Catalog) map[sample.KindID]sample.Time {
