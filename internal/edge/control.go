@@ -59,6 +59,13 @@ func (e *Edge) changed(c farm.Changes) {
 	if c.Cuts || len(c.Alerts) > 0 {
 		e.uplink.Changed()
 	}
+	raised := 0
+	for _, change := range c.Alerts {
+		if change.Before == nil {
+			raised++
+		}
+	}
+	e.node.NoteAlerts(raised)
 }
 
 // runControl keeps the routing, the tasks and the markers in step with the ledger.

@@ -40,6 +40,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		case <-ticker.C:
 		case <-e.sweep:
 		}
+		e.node.Yield(ctx)
 		routing := e.node.Routing()
 		if routing == nil || !e.ledger.Ready() {
 			continue // Until the ledger has caught up, it may lack the cuts for what is on disk.

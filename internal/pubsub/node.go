@@ -81,6 +81,7 @@ type Node struct {
 	judged   time.Time // How far the farm had carried its batches at the last look for silence.
 	faults   []fault
 
+	rush
 	ingress
 	refills refills
 }

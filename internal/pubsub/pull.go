@@ -55,6 +55,9 @@ func (n *Node) answerPull(ctx context.Context, request pullRequest) (pullReply, 
 		return pullReply{}, nil
 	}
 	shard := r.Layout.Shard(request.Group)
+	if request.Span.To < sample.Now()-sample.Second { // A picture may be waiting for a later one.
+		n.Yield(ctx)
+	}
 	if !n.await(ctx, shard, request.Span.To) {
 		return pullReply{}, nil
 	}

@@ -138,6 +138,7 @@ func (n *Node) copySpans(ctx context.Context, r *Routing, edge string, shard his
 	chunk := sample.Time(min(max(chunkSamples/r.Rate(shard.Turbine, kind), 1), 60) * float64(sample.Second))
 	for _, span := range spans {
 		for ; !span.Empty(); span.From += chunk {
+			n.Yield(ctx)
 			part := span.Clip(sample.Span{From: span.From, To: span.From + chunk})
 			reply, err := n.read.Call(ctx, edge, readRequest{shard, []sample.KindID{kind}, []sample.Span{part}})
 			if err != nil {
