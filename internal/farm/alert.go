@@ -77,7 +77,8 @@ func (a *applier) act(action report.Action) {
 		for _, line := range a.Lines {
 			if episode := line.Episodes[alert.Key]; slices.Contains(episode.Alerts, action.Alert) {
 				a.clearAlerts(episode.Alerts, a.now, action.By)
-				line.Episodes[alert.Key] = Episode{Time: max(a.now, episode.Time)}
+				episode.Alerts, episode.Ends = nil, max(a.now, episode.Time)
+				line.Episodes[alert.Key] = episode
 				line.ByHand[0]++
 				line.ByHand[alert.Key.Turbine]++
 				a.Changes.Routing = true
@@ -120,6 +121,8 @@ func (a *applier) prune() {
 		}
 	}
 	for id, line := range a.Lines {
-		maps.DeleteFunc(line.Episodes, func(_ plan.Key, e Episode) bool { return e.Severity == 0 && e.Time < lowest[id] })
+		maps.DeleteFunc(line.Episodes, func(_ plan.Key, e Episode) bool {
+			return (e.Severity == 0 || e.Ends != 0) && max(e.Time, e.Ends) < lowest[id]
+		})
 	}
 }

@@ -71,11 +71,14 @@ func (a *applier) event(e *Event) {
 	}
 	line := a.Lines[w.Line]
 	episode := line.Episodes[e.Key]
+	if episode.Ends != 0 && e.Time > episode.Ends {
+		episode = Episode{Time: episode.Time}
+	}
 	waiver, _ := w.waiverOf(e.Key)
 	fresh := w.Span.Has(e.Time) && e.Time > max(waiver.Through, episode.Time)
 	switch {
 	case fresh && e.Raise > episode.Severity:
-		episode.Severity, episode.Unchecked, episode.Missing = e.Raise, false, e.Missing
+		episode.Severity, episode.Unchecked, episode.Missing, episode.Ends = e.Raise, false, e.Missing, 0
 		if a.Rules[w.ID].Trial {
 			line.WouldFire++
 		} else {
@@ -124,7 +127,11 @@ func (a *applier) raise(w *Watch, e *Event) (id report.AlertID, isNew bool) {
 	if len(rule.Plan.Steps) > 0 {
 		a.Unsealed[id], a.Changes.Sealing = true, true
 	}
-	parts := rule.Plan.Scope(cat, a.Farm, e.Key, plan.Window(e.Time), w.DataFrom)
+	window := plan.Window(e.Time)
+	parts, onChange := plan.ReachBack(cat, rule.Plan.Scope(cat, a.Farm, e.Key, window, w.DataFrom), window, plan.Lead)
+	if onChange {
+		alert.Lead = plan.Lead
+	}
 	a.want(alert.Snapshot, rule.ID, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
 	return id, true
 }

@@ -52,6 +52,9 @@ type Episode struct {
 	Unchecked bool
 	Missing   []byte           `cbor:",omitempty"` // The members that its merge lacked when it last rose.
 	Alerts    []report.AlertID `cbor:",omitempty"` // One for each severity that it rose to.
+	// Ends is when a person cleared it. A rule that lags must still find what happened
+	// before then, so the episode goes on up to there, unless it ends or rises first.
+	Ends sample.Time `cbor:",omitempty"`
 }
 
 // Reach is how much input before its waiver a task needs, to carry on and to record

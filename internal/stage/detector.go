@@ -1,6 +1,8 @@
 package stage
 
 import (
+	"cmp"
+
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -31,13 +33,15 @@ type Event struct {
 	Missing  Members // Those that a merge lacked when the episode was last raised.
 }
 
-// Episode is a key's state after its last event, or a manual clear, at Time.
+// Episode is a key's state after its last event, at Time.
 type Episode struct {
 	Key       plan.Key
 	Severity  plan.Severity // Zero when clear.
 	Unchecked bool
 	Time      sample.Time
 	Missing   Members // As in its last event. The episode may end without these.
+	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
+	Ends sample.Time
 }
 
 // detector turns verdicts into episodes. It looks at a key when the verdict of one
@@ -165,6 +169,9 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		}
 	}
 	e := &d.episodes[key]
+	if e.Ends != 0 && t > e.Ends {
+		*e = Episode{Key: e.Key, Time: e.Time}
+	}
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
 	if t <= e.Time {
 		return false
@@ -214,6 +221,9 @@ func (d *detector) valueOf(key int, t sample.Time, bit verdict) float64 {
 
 func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {
 	e.Time, e.Unchecked = t, what == Unchecked
+	if what == Raised || what == Cleared {
+		e.Ends = 0
+	}
 	d.events = append(d.events, Event{Key: e.Key, Type: what, Severity: e.Severity, Time: t, Value: value, Missing: e.Missing})
 }
 
@@ -225,10 +235,12 @@ func (d *detector) stirs(t sample.Time) (last, next sample.Time) {
 		last, next = max(last, d.silence.edge), d.silence.nextEdge(t)
 	}
 	for i := range d.episodes {
-		if at := d.episodes[i].Time; at > t {
-			next = min(next, at)
-		} else {
-			last = max(last, at)
+		for _, at := range [...]sample.Time{d.episodes[i].Time, cmp.Or(d.episodes[i].Ends, never)} {
+			if at > t {
+				next = min(next, at)
+			} else {
+				last = max(last, at)
+			}
 		}
 	}
 	return last, next

@@ -81,7 +81,9 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 	for key, e := range s.Lines[w.Line].Episodes {
 		if t.judges(key) {
 			t.latest[key] = e.Time
-			episodes = append(episodes, stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Unchecked, Time: e.Time, Missing: stage.Members(e.Missing)})
+			episodes = append(episodes, stage.Episode{
+				Key: key, Severity: e.Severity, Unchecked: e.Unchecked, Time: e.Time, Missing: stage.Members(e.Missing), Ends: e.Ends,
+			})
 		}
 	}
 	t.stages.Resume(t.since, episodes)
