@@ -58,6 +58,7 @@ func (r *replica) pendingAlerts() (alerts []task.Shown) {
 // notePending shows alerts here, and keeps this edge's tasks from raising them again.
 func (e *Edge) notePending(alerts []task.Shown) {
 	e.replica.showPending(alerts)
+	e.uplink.Changed()
 	e.runner.NoteShown(alerts)
 }
 
