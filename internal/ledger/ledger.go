@@ -67,8 +67,8 @@ type Config struct {
 	Machine Machine
 	Log     *slog.Logger
 
-	// LogBytes is how far the log grows between snapshots; 2 MiB if zero. Four times
-	// as much stays in memory, for members that are behind.
+	// LogBytes is how far the log grows between snapshots; 2 MiB if zero. Up to four times
+	// as much stays in memory, for members that are away or behind.
 	LogBytes int
 	// Lazy lets Open return before the Machine has been replayed.
 	Lazy bool

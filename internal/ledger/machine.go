@@ -2,14 +2,20 @@ package ledger
 
 import (
 	"fmt"
+	"sort"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/report"
 )
+
+// spareTail is how much of the log before a snapshot is kept while no member lacks any.
+const spareTail = 8 << 20
 
 // snapshot is the data of a Raft snapshot.
 type snapshot struct {
@@ -121,13 +127,31 @@ func (g *Group) takeSnapshot(index uint64) {
 
 		first := must(g.store.FirstIndex())
 		old := g.entriesAfter(first - 1)[:index+1-first]
-		for excess := weigh(old) - 4*g.cfg.LogBytes; excess > 0; old = old[1:] {
+		for excess := weigh(old) - g.tailBytes(old); excess > 0; old = old[1:] {
 			excess -= weigh(old[:1])
 		}
 		if through := index - uint64(len(old)); through >= first {
 			check(g.store.Compact(through))
 		}
 	})
+}
+
+// tailBytes is how much of the entries before a snapshot stays in memory. Only a member
+// that is away or behind can need more than the last of them.
+func (g *Group) tailBytes(old []*pb.Entry) int {
+	most, lacking := 4*g.cfg.LogBytes, 0
+	for _, s := range g.roster.Seats {
+		if s.ID != g.self.ID && (!g.present(s) || g.contacts[s.Name].card.Slow) {
+			return most
+		}
+	}
+	if g.leads() {
+		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, pr tracker.Progress) {
+			has := sort.Search(len(old), func(i int) bool { return old[i].GetIndex() > pr.Match })
+			lacking = max(lacking, weigh(old[has:]))
+		})
+	}
+	return min(most, lacking+spareTail)
 }
 
 // install takes the roster from a snapshot now, and queues the rest for the Machine.
