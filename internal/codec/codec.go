@@ -29,7 +29,7 @@ var errMalformed = errors.New("malformed block of samples")
 
 // Encode compresses encoded runs of one kind, in which each sensor's times rise.
 func Encode(runs []byte) []byte {
-	plain := squeeze.Encode([]byte{formatZstd}, runs)
+	plain := EncodeQuickly(runs)
 	kind, tables := tabulate(runs)
 	c, models := newWriter([]byte{formatModeled}), &tableModels{room: maxValues}
 	c.once(int64(kind))
@@ -50,6 +50,10 @@ func Encode(runs []byte) []byte {
 	}
 	return modeled
 }
+
+// EncodeQuickly is Encode for a block that is neither stored nor sent over the link.
+// It is larger, and takes far less work to make and to decode.
+func EncodeQuickly(runs []byte) []byte { return squeeze.Encode([]byte{formatZstd}, runs) }
 
 // Decode returns encoded runs that hold the same samples as were encoded. They may be
 // divided into runs differently.

@@ -61,7 +61,7 @@ func (n *Node) answerPull(ctx context.Context, request pullRequest) (pullReply, 
 	if !n.await(ctx, shard, request.Span.To) {
 		return pullReply{}, nil
 	}
-	piece, err := n.piece(ctx, request.Group, request.Span)
+	piece, err := n.piece(ctx, request.Group, request.Span, n.encode)
 	return pullReply{&piece}, err
 }
 
@@ -72,7 +72,7 @@ func (n *Node) Recorded(ctx context.Context, g sample.Group, span sample.Span) (
 	if span.To = min(span.To, now); span.Empty() {
 		return nil, nil
 	}
-	piece, err := n.piece(ctx, g, span)
+	piece, err := n.piece(ctx, g, span, codec.EncodeQuickly)
 	piece.Gaps = slices.DeleteFunc(piece.Gaps, func(gap report.Gap) bool {
 		coming := gap.Open && gap.Span.To == span.To && now-gap.Span.From < sample.Time(endedAfter)
 		if coming {
@@ -87,7 +87,7 @@ func (n *Node) Recorded(ctx context.Context, g sample.Group, span sample.Span) (
 }
 
 // piece gathers and compresses what the farm has of a span now.
-func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error) {
+func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span, encode func(runs []byte) []byte) (report.Piece, error) {
 	got, err := n.Gather(ctx, n.routing.Load().Layout.Shard(g), []sample.KindID{g.Kind}, span)
 	if err != nil {
 		return report.Piece{}, err
@@ -104,15 +104,19 @@ func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span) (rep
 			gap.Open = gap.Open || len(got.Facts.Forgotten.Holes(kept)) > 0
 		}
 	}
-	runs := got.Found[0].Runs()
+	if runs := got.Found[0].Runs(); len(runs) > 0 {
+		piece.Data = encode(runs)
+	}
+	return piece, nil
+}
+
+// encode compresses runs for the link. Large ones take turns.
+func (n *Node) encode(runs []byte) []byte {
 	if len(runs) > largeEncode {
 		n.encoding <- struct{}{}
 		defer func() { <-n.encoding }()
 	}
-	if len(runs) > 0 {
-		piece.Data = codec.Encode(runs)
-	}
-	return piece, nil
+	return codec.Encode(runs)
 }
 
 // await reports whether the source has reached a time, or has ended short of it.
