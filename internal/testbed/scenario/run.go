@@ -186,8 +186,11 @@ func (r *Run) play(ctx context.Context) error {
 			return nil
 		})
 	}
+	var keeper sync.WaitGroup
+	heard := make(chan []record.Sighting, 1<<14)
+	keeper.Go(func() { r.keep(heard) })
 	for _, n := range r.watched() {
-		background(func() error { return r.watch(ctx, n) })
+		background(func() error { return r.watch(ctx, n, heard) })
 	}
 	for _, n := range r.Layout.Find(launch.HQ, 0) {
 		background(func() error { return r.pollHealth(ctx, n) })
@@ -213,6 +216,8 @@ func (r *Run) play(ctx context.Context) error {
 		return r.awaitEnd(ctx)
 	})
 	err := group.Wait()
+	close(heard)
+	keeper.Wait()
 	r.Record.Ended = time.Now()
 	return err
 }

@@ -41,22 +41,29 @@ func (r *Run) watched() []*launch.Node {
 	return nodes
 }
 
-func (r *Run) watch(ctx context.Context, n *launch.Node) error {
+func (r *Run) watch(ctx context.Context, n *launch.Node, heard chan<- []record.Sighting) error {
 	machine, err := r.Layout.API(n)
 	if err != nil {
 		return err
 	}
 	defer machine.Close()
 	err = machine.Watch(ctx, client.AlertFilter{}, func(b api.Batch) error {
-		at := time.Now()
-		r.note(func(rec *record.Run) {
-			for _, e := range b.Events {
-				rec.Feed = append(rec.Feed, record.Sighting{Node: n.Name, Farm: n.Farm, At: at, Event: e})
-			}
-		})
+		at, sightings := time.Now(), make([]record.Sighting, len(b.Events))
+		for i, e := range b.Events {
+			sightings[i] = record.Sighting{Node: n.Name, Farm: n.Farm, At: at, Event: e}
+		}
+		heard <- sightings
 		return nil
 	})
 	return fmt.Errorf("watch the feed of %s: %w", n.Name, err)
+}
+
+// keep adds sightings to the record. Growing a long record can take most of a second,
+// and a watcher that waited for that would note its next batches as late.
+func (r *Run) keep(heard <-chan []record.Sighting) {
+	for sightings := range heard {
+		r.note(func(rec *record.Run) { rec.Feed = append(rec.Feed, sightings...) })
+	}
 }
 
 func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
