@@ -97,6 +97,9 @@ func Open(dir string) (*Layout, error) {
 	return l, nil
 }
 
+// TakePort returns one more loopback address that is the cluster's own until Release.
+func (l *Layout) TakePort() (string, error) { return l.ports.take() }
+
 // Release gives up the layout's loopback ports.
 func (l *Layout) Release() { l.ports.release() }
 
