@@ -29,6 +29,7 @@ type Routing struct {
 	working  []string // Live and joining.
 	routes   map[history.Shard]*route
 	turbines map[int][]history.Shard
+	sole     map[int]sample.KindID // By rule: the component that it reads, if it reads only one.
 }
 
 type route struct {
@@ -54,7 +55,7 @@ func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string
 		View: s.View, Member: s.View.Edges[self], Catalog: s.Catalog(),
 		Live:    slices.DeleteFunc(s.View.With(farm.Live), unusable),
 		working: slices.DeleteFunc(s.View.With(farm.Live, farm.Joining), unusable),
-		routes:  map[history.Shard]*route{}, turbines: map[int][]history.Shard{},
+		routes:  map[history.Shard]*route{}, turbines: map[int][]history.Shard{}, sole: map[int]sample.KindID{},
 	}
 	if r.Catalog == nil || len(r.Live) == 0 {
 		return nil
@@ -71,16 +72,28 @@ func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string
 		}
 		r.routes[shard].kinds = append(r.routes[shard].kinds, g.Kind)
 	}
-	for id, w := range s.Watches {
-		rule, cat := s.RuleOf(id)
+	r.subscribe(s)
+	return r
+}
+
+// subscribe places each rule by what its latest version reads, and routes its input there.
+func (r *Routing) subscribe(s *farm.State) {
+	placed := map[int]bool{}
+	for _, w := range slices.Backward(s.WatchList()) {
+		rule, cat := s.RuleOf(w.ID)
 		causes, pace := rule.Plan.Causes(cat, s.Farm, plan.Key{}, w.Span, 0), paceOf(&rule.Plan.Condition)
-		for _, g := range causes.Groups(cat) {
+		groups := causes.Groups(cat)
+		apart := func(g sample.Group) bool { return r.Layout[g.Kind] != r.Layout[groups[0].Kind] }
+		if !placed[rule.ID] && len(groups) > 0 && !slices.ContainsFunc(groups, apart) {
+			r.sole[rule.ID] = r.Layout[groups[0].Kind]
+		}
+		placed[rule.ID] = true
+		for _, g := range groups {
 			rt := r.routes[r.Layout.Shard(g)]
 			rt.pace = max(rt.pace, pace)
 			rt.subscribe(r.Owner(rule.ID, farm.Slot(&rule.Plan.Condition, g.Turbine)), g.Kind)
 		}
 	}
-	return r
 }
 
 // paceOf lets a rule that takes a second or more to fire have its input 25 ms later,
@@ -120,9 +133,13 @@ func (rt *route) subscribe(edge string, kind sample.KindID) {
 }
 
 // Owner returns the edge that runs a rule's tasks for a turbine, or with zero for the
-// whole farm. All of a turbine's tasks share an edge, and so share its pushes.
+// whole farm. A task that reads one shard runs on its primary, which saves a hop. A
+// turbine's other tasks share an edge, and so share its pushes.
 func (r *Routing) Owner(rule, turbine int) string {
 	if turbine != 0 {
+		if component, ok := r.sole[rule]; ok {
+			return r.Primary(history.Shard{Turbine: turbine, Component: component})
+		}
 		return farm.First(r.Live, 1<<48|uint64(turbine))
 	}
 	return farm.First(r.Live, 2<<48|uint64(rule))
