@@ -5,4 +5,4 @@ package wire
 import "net"
 
 // quiet leaves the connection as it is. The race detector needs to see its system calls.
-func quiet(conn net.Conn) net.Conn { return conn }
+func quiet(conn net.Conn) mover { return plainConn{conn} }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/windsnap/windsnap/internal/ingest/field"
+	"github.com/windsnap/windsnap/internal/wire"
 )
 
 const (
@@ -45,7 +46,7 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(inputs.Log.Handler(), slog.LevelInfo),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(netutil.LimitListener(l, maxConnections), config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tls.NewListener(netutil.LimitListener(wire.Sockets(l), maxConnections), config)); !errors.Is(err, http.ErrServerClosed) {
 		inputs.Log.Error("the line protocol server stopped", "error", err)
 	}
 }

@@ -38,7 +38,7 @@ const (
 
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
-	wire.Serve(ctx, netutil.LimitListener(l, maxConnections), func(raw net.Conn) {
+	wire.Serve(ctx, netutil.LimitListener(wire.Sockets(l), maxConnections), func(raw net.Conn) {
 		conn := tls.Server(raw, config)
 		s := &session{inputs: inputs, conn: conn, out: bufio.NewWriter(conn), codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
 		err := s.connect()
