@@ -23,6 +23,7 @@ const (
 	// connection's goroutine is awake anyway. Only an idle one needs its timer.
 	statusEarliest = 150 * sample.Millisecond
 	statusLatest   = 250 * time.Millisecond
+	statusGrid     = 50 * time.Millisecond
 	// patience is for a handshake, a write, and a gateway that has gone quiet.
 	patience = 30 * time.Second
 	// complainEvery spaces the errors about unknown sensors.
@@ -274,7 +275,9 @@ func (g *gateway) send(message []byte) error {
 	}
 	_, err := g.conn.Write(message)
 	if err == nil && g.heartbeat != nil {
-		g.heartbeat.Reset(statusLatest)
+		// A timer that has been put off still wakes the process at its first time. So that
+		// is one at which the edge wakes anyway.
+		g.heartbeat.Reset(statusLatest - time.Duration(time.Now().UnixNano())%statusGrid)
 	}
 	return err
 }

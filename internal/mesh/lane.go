@@ -38,11 +38,14 @@ type lane struct {
 	wake    chan struct{}
 	size    atomic.Int64
 	soon    atomic.Bool // It has a message for the next step.
-	wrote   atomic.Bool // Since the last beat.
+	hurried atomic.Bool // It has sent a message ahead of the beat, since the last.
 
 	mu    sync.Mutex
 	queue []byte // Starts with room for the frame's header.
 	conn  net.Conn
+
+	delivering sync.Mutex // Orders an edge's frames to itself.
+	delivered  []byte     // The last of them, as a spare buffer.
 }
 
 func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
@@ -55,8 +58,9 @@ func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 	case size > maxQueue:
 		l.mesh.log.Warn("an edge takes messages too slowly; they will be sent again", "edge", l.peer.name)
 		l.drop(nil)
+	case pace == Now && l.peer.name == l.mesh.self && l.mesh.leaveToDispatcher():
 	case pace == Now || size > flushAbove:
-		chans.Signal(l.wake)
+		l.hurry()
 	case pace == Soon:
 		l.soon.Store(true)
 		if !l.mesh.stepping.Swap(true) {
@@ -75,9 +79,15 @@ func appendMessage(frame []byte, kind Kind, write func([]byte) []byte) []byte {
 	return frame
 }
 
-// flush sends what waits, or a heartbeat if nothing has gone since the last beat.
-func (l *lane) flush() {
-	if !l.wrote.Swap(false) || l.size.Load() > 0 {
+func (l *lane) hurry() {
+	l.hurried.Store(true)
+	chans.Signal(l.wake)
+}
+
+// flush sends what waits, or else a heartbeat. A lane that has sent since the last beat
+// sits this one out, unless forced: sources are regular, so it will soon send again.
+func (l *lane) flush(force bool) {
+	if !l.hurried.Swap(false) || force {
 		chans.Signal(l.wake)
 	}
 }
@@ -140,17 +150,42 @@ func (l *lane) run(ctx context.Context) {
 }
 
 func (l *lane) loopBack(ctx context.Context) {
-	var frame []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wake:
-		}
-		if frame, _ = l.take(nil, frame); len(frame) > 0 {
-			l.mesh.dispatch(ctx, l.peer, bytes.Clone(frame[frameHeader:]))
+			l.deliver(ctx)
 		}
 	}
+}
+
+// deliver dispatches what this edge has sent itself.
+func (l *lane) deliver(ctx context.Context) {
+	l.delivering.Lock()
+	defer l.delivering.Unlock()
+	if l.delivered, _ = l.take(nil, l.delivered); len(l.delivered) > 0 {
+		l.mesh.dispatch(ctx, l.peer, bytes.Clone(l.delivered[frameHeader:]))
+	}
+}
+
+// leaveToDispatcher reports whether a goroutine that is dispatching a peer's frame will
+// next deliver this edge's own messages. That saves waking another thread.
+func (m *Mesh) leaveToDispatcher() bool {
+	m.ownDue.Store(true)
+	return m.dispatching.Load() > 0
+}
+
+// receive dispatches a peer's frame, and what its handlers have sent to this edge.
+func (m *Mesh) receive(ctx context.Context, from *peer, frame []byte) bool {
+	from.handling.Add(1)
+	defer from.handling.Add(-1)
+	m.dispatching.Add(1)
+	ok := m.dispatch(ctx, from, frame)
+	if m.dispatching.Add(-1); m.ownDue.Swap(false) {
+		(*m.peers.Load())[m.self].lanes[0].deliver(ctx)
+	}
+	return ok
 }
 
 func (l *lane) write(ctx context.Context, conn net.Conn) {
@@ -168,8 +203,6 @@ func (l *lane) write(ctx context.Context, conn net.Conn) {
 	for {
 		if len(frame) == 0 {
 			frame = append(frame, make([]byte, frameHeader)...)
-		} else {
-			l.wrote.Store(true)
 		}
 		binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
 		if _, err := conn.Write(frame); err != nil {
@@ -198,7 +231,7 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener) {
 			frame := make([]byte, size) // Handlers keep parts of it.
 			_, err := io.ReadFull(in, frame)
 			p := (*m.peers.Load())[name]
-			if err != nil || p == nil || !m.dispatch(ctx, p, frame) {
+			if err != nil || p == nil || !m.receive(ctx, p, frame) {
 				return
 			}
 			p.missed.Store(0)
@@ -208,8 +241,6 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener) {
 
 // dispatch reports whether the frame was well formed.
 func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
-	from.handling.Add(1)
-	defer from.handling.Add(-1)
 	for len(frame) >= messageHeader {
 		kind, end := Kind(frame[0]), messageHeader+int(binary.LittleEndian.Uint32(frame[1:]))
 		if end > len(frame) {

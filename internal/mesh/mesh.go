@@ -37,8 +37,8 @@ type Pace int
 
 // The paces. Beats and steps fall at the same times on every edge.
 const (
-	OnBeat Pace = iota
-	Soon        // Within 25 ms.
+	OnBeat Pace = iota // Within two beats.
+	Soon               // Within 25 ms.
 	Now
 )
 
@@ -72,12 +72,14 @@ type Mesh struct {
 	handlers [256]func(from string, body []byte)
 	methods  [256]func(ctx context.Context, request []byte) []byte
 
-	peers      atomic.Pointer[map[string]*peer] // Itself included.
-	generation atomic.Uint64
-	step       *time.Timer
-	stepping   atomic.Bool
-	lastCall   atomic.Uint64
-	work       sync.WaitGroup
+	peers       atomic.Pointer[map[string]*peer] // Itself included.
+	generation  atomic.Uint64
+	step        *time.Timer
+	stepping    atomic.Bool
+	dispatching atomic.Int32 // Peers' frames.
+	ownDue      atomic.Bool  // This edge has sent itself something urgent.
+	lastCall    atomic.Uint64
+	work        sync.WaitGroup
 
 	mu      sync.Mutex
 	status  Status
@@ -107,7 +109,7 @@ func New(self string, boot uint64, net wire.Network, log *slog.Logger) *Mesh {
 		m.stepping.Store(false)
 		for _, p := range *m.peers.Load() {
 			if p.lanes[0].soon.Swap(false) {
-				chans.Signal(p.lanes[0].wake)
+				p.lanes[0].hurry()
 			}
 		}
 	})
@@ -148,7 +150,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 			if !p.reachable.Load() && p.missed.Load()%statusEvery == deafAfter {
 				p.reset() // TCP may back off for a long time after the path is back.
 			}
-			p.lanes[0].flush()
+			p.lanes[0].flush(tell)
 		}
 		select {
 		case <-ctx.Done():
