@@ -86,8 +86,11 @@ func (s *Store) copyOut(shard Shard, kinds []sample.KindID, ret *Retention) {
 	s.mu.Lock()
 	r := s.shards[shard]
 	var aged sample.Span
-	if n := r.after(ret.Now - ret.History); n > 0 {
-		aged.To = r.batches[n-1].span.To
+	for _, b := range r.batches { // A search would touch more memory: few batches age at once.
+		if b.span.To > ret.Now-ret.History {
+			break
+		}
+		aged.To = b.span.To
 	}
 	leaving := r.covered.Clip(aged)
 	for _, kind := range kinds {
@@ -120,7 +123,10 @@ func (s *Store) copyOut(shard Shard, kinds []sample.KindID, ret *Retention) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A batch that has filled an old hole meanwhile waits for the next sweep.
-	n := r.after(aged.To)
+	n := 0
+	for n < len(r.batches) && r.batches[n].span.To <= aged.To {
+		n++
+	}
 	stay := slices.DeleteFunc(r.batches[:n], func(b batch) bool {
 		gone := leaving.Covers(b.span)
 		if gone {

@@ -94,10 +94,7 @@ func (n *Node) receiveEntry(from string, body []byte) {
 	w := words(body)
 	stream, count, writer, span := w.next(), w.next(), w.next(), w.span()
 	before, after, newNote := reasons[w.next()], w.time(), note{until: w.time(), body: w.bytes()}
-	pace, now := mesh.OnBeat, time.Now()
-	if len(newNote.body) > 0 {
-		pace = mesh.Now // Its sender's client waits for each acknowledgement.
-	}
+	pace, now := notePace(newNote.until), time.Now()
 
 	n.mu.Lock()
 	for len(w) > 0 {

@@ -54,7 +54,9 @@ type session struct {
 	end        sample.Time // Of the last batch.
 	bytes      int
 	spare      [][]byte
-	parts      [][][]byte // By component: one batch's runs.
+	parts      [][][]byte // By component: one entry's runs.
+	// waiting is since when the last batch has been kept from the idle targets, or zero.
+	waiting time.Time
 }
 
 type batch struct {
@@ -196,7 +198,7 @@ func (s *session) Append(b *ingest.Batch) error {
 	}
 	kept.Runs = append(kept.Runs[:0], b.Runs...)
 	s.unacked, s.bytes = append(s.unacked, kept), s.bytes+len(kept.Runs)+len(kept.Note)
-	s.send(len(s.unacked) - 1)
+	s.sendLatest()
 	return nil
 }
 
@@ -216,6 +218,7 @@ func (s *session) refresh() {
 	if r != s.routing {
 		s.route(r)
 	}
+	s.waiting = time.Time{}
 	// While one holder is gone, the backlog grows, and the others need none of it again.
 	first := s.safe + len(s.unacked)
 	for i := range s.targets {
@@ -227,7 +230,7 @@ func (s *session) refresh() {
 		}
 	}
 	for i := max(first, s.safe) - s.safe; i < len(s.unacked); i++ {
-		s.send(i)
+		s.send(i, i+1, everyTarget)
 	}
 }
 
@@ -237,48 +240,10 @@ func (n *Node) resendAll() {
 	n.sessionsMu.Unlock()
 	for _, s := range sessions {
 		s.mu.Lock()
-		s.refresh()
-		s.mu.Unlock()
-	}
-}
-
-// send gives each target its shards' parts of an unacknowledged batch.
-func (s *session) send(index int) {
-	b := &s.unacked[index]
-	for _, shard := range s.shards {
-		s.parts[shard.Component] = s.parts[shard.Component][:0]
-	}
-	for r, encoded := range sample.Runs(b.Runs) {
-		component := s.routing.Layout[r.Kind]
-		s.parts[component] = append(s.parts[component], encoded)
-	}
-	pace := mesh.OnBeat
-	if b.Note != nil || slices.ContainsFunc((*s.node.ends.Load())[s.source.Turbine], b.Span.Has) {
-		pace = mesh.Now
-	}
-	for i := range s.targets {
-		t := &s.targets[i]
-		if t.away || t.has > s.safe+index {
-			continue
+		if s.refresh(); time.Since(s.waiting) > 2*shortBatch {
+			s.sendWaiting()
 		}
-		s.node.Mesh.Send(t.edge, kindEntry, max(pace, t.pace), func(dst []byte) []byte {
-			dst = appendWords(dst, s.stream, uint64(s.safe+index+1), s.writer, uint64(b.Span.From), uint64(b.Span.To),
-				uint64(slices.Index(reasons[:], b.Before)), uint64(b.after), uint64(b.NoteUntil))
-			var note []byte
-			if t.shards[0] == s.shards[0] {
-				note = b.Note
-			}
-			dst = append(appendWords(dst, uint64(len(note))), note...)
-			for _, shard := range t.shards {
-				dst = appendWords(dst, shardKey(shard), 0)
-				at := len(dst)
-				for _, encoded := range s.parts[shard.Component] {
-					dst = append(dst, encoded...)
-				}
-				le.PutUint64(dst[at-8:], uint64(len(dst)-at))
-			}
-			return dst
-		})
+		s.mu.Unlock()
 	}
 }
 
@@ -329,6 +294,7 @@ func (s *session) Close() {
 	s.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.sendWaiting()
 	s.err = errors.New("the session is closed")
 	s.node.sessionsMu.Lock()
 	defer s.node.sessionsMu.Unlock()

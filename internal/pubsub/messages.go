@@ -85,8 +85,8 @@ func (p *Push) append(dst []byte, kinds []sample.KindID) []byte {
 	for _, kind := range kinds {
 		dst = le.AppendUint16(dst, uint16(kind))
 	}
-	for r, encoded := range sample.Runs(p.Runs) {
-		if slices.Contains(kinds, r.Kind) {
+	for kind, encoded := range sample.Kinds(p.Runs) {
+		if slices.Contains(kinds, kind) {
 			dst = append(dst, encoded...)
 		}
 	}

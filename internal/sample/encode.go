@@ -99,6 +99,23 @@ func Runs(data []byte) iter.Seq2[*Run, []byte] {
 	}
 }
 
+// Kinds is Runs for a caller that only sorts them. It allocates nothing.
+func Kinds(data []byte) iter.Seq2[KindID, []byte] {
+	return func(yield func(KindID, []byte) bool) {
+		var r Run
+		for rest := data; len(rest) > 0; {
+			n, err := r.Parse(rest)
+			if err != nil {
+				panic(err)
+			}
+			if !yield(r.Kind, rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
 // Builder concatenates runs, joining each to the one before where it continues it.
 type Builder struct {
 	data   []byte

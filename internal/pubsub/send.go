@@ -1,0 +1,116 @@
+package pubsub
+
+import (
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// shortBatch is the longest live batch that waits for the next, to share its entries.
+const shortBatch = 125 * time.Millisecond
+
+// An idle target is primary of no shard that a rule reads, so no alert waits for it.
+func idleTarget(t *target) bool { return t.pace == mesh.OnBeat }
+func busyTarget(t *target) bool { return !idleTarget(t) }
+func everyTarget(*target) bool  { return true }
+
+// sendLatest sends the batch that has just come. Idle targets get short batches two at
+// a time, since an entry costs its holder more in bookkeeping than in bytes.
+func (s *session) sendLatest() {
+	last := len(s.unacked) - 1
+	b, waited := &s.unacked[last], !s.waiting.IsZero()
+	s.waiting = time.Time{}
+	switch {
+	case waited && b.Span.From == b.after && b.Before == "" && b.Note == nil:
+		s.send(last, last+1, busyTarget)
+		s.send(last-1, last+1, idleTarget)
+	case waited:
+		s.send(last-1, last, idleTarget)
+		s.send(last, last+1, everyTarget)
+	case s.paceOf(b) == mesh.OnBeat && b.Span.From > sample.Now()-sample.Second && b.Span.Len() <= sample.Time(shortBatch) &&
+		slices.ContainsFunc(s.targets, func(t target) bool { return t.needed && idleTarget(&t) }):
+		s.send(last, last+1, busyTarget)
+		s.waiting = time.Now() // It can't be acknowledged meanwhile, so it stays the last.
+	default:
+		s.send(last, last+1, everyTarget)
+	}
+}
+
+// sendWaiting sends a batch whose successor hasn't come.
+func (s *session) sendWaiting() {
+	if !s.waiting.IsZero() {
+		s.waiting = time.Time{}
+		s.send(len(s.unacked)-1, len(s.unacked), idleTarget)
+	}
+}
+
+// paceOf is the least pace of a batch, whatever its target.
+func (s *session) paceOf(b *batch) mesh.Pace {
+	if slices.ContainsFunc((*s.node.ends.Load())[s.source.Turbine], b.Span.Has) {
+		return mesh.Now
+	}
+	return notePace(b.NoteUntil)
+}
+
+// notePace is the pace of a batch with a note that lasts until a time, or with zero for
+// none, and of its acknowledgement. Such a batch's client waits for that before it sends
+// more. A live one can afford two steps, which every turbine shares, and a backlog can't.
+func notePace(until sample.Time) mesh.Pace {
+	switch {
+	case until == 0:
+		return mesh.OnBeat
+	case until > sample.Now():
+		return mesh.Soon
+	}
+	return mesh.Now
+}
+
+// send gives some targets one entry each, with their shards' parts of the unacknowledged
+// batches from lo up to hi. If there are several, they touch and have no notes.
+func (s *session) send(lo, hi int, pick func(*target) bool) {
+	first, last := &s.unacked[lo], &s.unacked[hi-1]
+	pace, split := s.paceOf(last), false
+	for i := range s.targets {
+		t := &s.targets[i]
+		if t.away || t.has >= s.safe+hi || !pick(t) {
+			continue
+		}
+		if !split {
+			s.split(s.unacked[lo:hi])
+			split = true
+		}
+		s.node.Mesh.Send(t.edge, kindEntry, max(pace, t.pace), func(dst []byte) []byte {
+			dst = appendWords(dst, s.stream, uint64(s.safe+hi), s.writer, uint64(first.Span.From), uint64(last.Span.To),
+				uint64(slices.Index(reasons[:], first.Before)), uint64(first.after), uint64(last.NoteUntil))
+			var note []byte
+			if t.shards[0] == s.shards[0] {
+				note = last.Note
+			}
+			dst = append(appendWords(dst, uint64(len(note))), note...)
+			for _, shard := range t.shards {
+				dst = appendWords(dst, shardKey(shard), 0)
+				at := len(dst)
+				for _, encoded := range s.parts[shard.Component] {
+					dst = append(dst, encoded...)
+				}
+				le.PutUint64(dst[at-8:], uint64(len(dst)-at))
+			}
+			return dst
+		})
+	}
+}
+
+// split sorts the batches' runs into s.parts.
+func (s *session) split(batches []batch) {
+	for _, shard := range s.shards {
+		s.parts[shard.Component] = s.parts[shard.Component][:0]
+	}
+	for i := range batches {
+		for kind, encoded := range sample.Kinds(batches[i].Runs) {
+			component := s.routing.Layout[kind]
+			s.parts[component] = append(s.parts[component], encoded)
+		}
+	}
+}
