@@ -97,7 +97,9 @@ func (a *audit) checkAlerts() {
 	}
 	missed := slices.DeleteFunc(slices.Clone(a.expected), func(e expectation) bool {
 		if e.again {
-			return take(e, 200*milli, second+a.injectedDelay(e.farm, instant(e.Time)))
+			// A farm in trouble may commit the clear only once the episode is over.
+			return take(e, 200*milli, second+a.injectedDelay(e.farm, instant(e.Time))) ||
+				slices.ContainsFunc(a.troubles(e.farm), func(t trouble) bool { return t.Has(e.Time) })
 		}
 		if len(a.sourceSpans(e.farm, 0, 0, sim.Clock)) > 0 {
 			return take(e, 200*milli, 200*milli) // Farm time is then a measurement.
