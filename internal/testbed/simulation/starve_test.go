@@ -141,7 +141,9 @@ func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 		if f.machine == 0 && f.paths&(fromPeers|toPeers) != 0 { // Some path between edges is nearly always stalled.
 			paused = sample.Spans{{From: f.at, To: f.at + f.length}}
 		}
-		delay += paused.Clip(way).Len()
+		if delay += paused.Clip(way).Len(); f.machine == 0 && len(paused) > 0 && f.longest() > second {
+			delay += recovery // The farm has had no quorum, and waits for its gateways as after a start.
+		}
 	}
 	return delay
 }

@@ -182,3 +182,14 @@ func TestClearByHandRaisesAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestClearByHandHidesNothingFromALaggingRule(t *testing.T) {
+	s := small(flapper)
+	s.trip(flapper, 1, 1, second)
+	s.add(fault{kind: stallRule, at: 3500 * milli, length: 20 * second, farm: 1}, fault{kind: clearByHand, at: 11500 * milli, farm: 1})
+	play(t, s, nil, func(r *run) {
+		if allComplete(r); len(r.alerts) != 10 || len(r.clearedByHand()) != 1 {
+			r.Errorf("%d alerts, of which %d were cleared by hand", len(r.alerts), len(r.clearedByHand()))
+		}
+	})
+}

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"testing"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -85,6 +88,30 @@ func (r *run) eachSwitching(stream api.Stream, window sample.Span, visit func(ke
 	for i, at := range changes {
 		if at <= window.To && (i+1 == len(changes) || changes[i+1] > window.From) {
 			visit(numbered{stream, 1, uint64(i)}, max(at, window.From), 0, true)
+		}
+	}
+}
+
+func TestValueFromBeforeTheWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		at     sample.Time
+		faults []fault
+	}{
+		"seconds old":         {at: 10 * second},
+		"minutes old":         {at: 3 * minute},
+		"after a failover":    {minute, []fault{{kind: powerOff, at: 29 * second, length: never, farm: 1, machine: leader}}},
+		"after a blackout":    {minute, []fault{{kind: blackout, at: 25 * second, length: 10 * second, farm: 1}}},
+		"of a rule that lags": {minute, []fault{{kind: stallRule, at: minute - 100*milli, length: 8 * second, farm: 1}}},
+		"of a stalled rule":   {minute, []fault{{kind: stallRule, at: minute - 100*milli, length: 150 * second, farm: 1}}},
+	} {
+		for _, changesAfter := range []sample.Time{110 * milli, 20 * second} {
+			t.Run(fmt.Sprint(name, ", changed after ", changesAfter.Seconds()), func(t *testing.T) {
+				s := small(savesSwitch)
+				s.trip(savesSwitch, 1, 0, c.at)
+				s.switchings = []sample.Time{-40*second - 500*milli, c.at - plan.Before + changesAfter}
+				s.add(c.faults...)
+				play(t, s, nil, allComplete)
+			})
 		}
 	}
 }
