@@ -61,7 +61,7 @@ func (r *run) sendSwitch(options client.PublishOptions) error {
 	if err != nil {
 		return err
 	}
-	defer p.Close(r.ctx) //nolint:errcheck // The run is over, so it doesn't wait.
+	defer p.Close(r.ctx)
 	sensor, err := p.Sensors(switchName)
 	changes, next := r.changes(), 0
 	for through := r.dataFrom + sim.BatchEvery; err == nil && r.ctx.Err() == nil; through += sim.BatchEvery {
