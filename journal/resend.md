@@ -49,11 +49,11 @@ and had headquarters wait for samples that an older farm never sends.
 ## Gateways on a starved farm
 
 The first starved seeds stalled for about half the time, and only 2 of 400 failed. With an eighth as much time between stalls, 8 of 150 did.
-In six, a gateway left its edge after each 600 ms without a status, and sent nothing while it waited for the next edge's position. The farm took it for silent.
+In the one that was traced, a gateway left its edge after each 600 ms without a status, and sent nothing while it waited for the next edge's position. The farm took it for silent.
 A gateway that has seen a working edge answer late now allows twice that delay, for 10 s. Six of the eight then passed.
 
 It is not a whole cure. If an edge dies while every gateway's path stalls for up to 3 s, the move takes three slow round trips,
-and a rule of `silent for 5s` can fire (201166, 210392). The farm has then truly heard nothing for 5 s.
+and a rule of `silent for 5s` can fire (201166, 210392, and at times 201077). The farm has then truly heard nothing for 5 s.
 
 ## A clear by hand
 
