@@ -105,7 +105,7 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 		id := StreamID{d.Alert.Farm, step + 1, s.Key}
 		missing := lacks[i]
 		if mismatch {
-			missing = []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch)}}
+			missing = d.differing(sealed)
 		}
 		if rest := (sample.Span{From: sealed.To, To: span.To}); !rest.Empty() {
 			missing = append(missing, d.unsealed(seal, consumed[i], rest))
@@ -121,6 +121,23 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 }
 
 const causeWords = "Samples that this step is calculated from are missing. "
+
+// differing explains a step that doesn't match its seal. If a silent source has come back,
+// the farm may have sealed the step with samples that are still on their way here.
+func (d *deriver) differing(sealed sample.Span) []Missing {
+	awaited := Missing{Span: sample.Span{From: sealed.To, To: sealed.To}, Reason: CauseMissing, Detail: causeWords + Words(NotArrived), Open: true}
+	for _, holes := range d.holes {
+		for _, h := range holes {
+			if h.Open && h.Reason == report.SourceSilent {
+				awaited.Span.From = min(awaited.Span.From, max(h.Span.From, sealed.From))
+			}
+		}
+	}
+	if awaited.Span.Empty() {
+		return []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch)}}
+	}
+	return []Missing{awaited}
+}
 
 func (d *deriver) unsealed(seal report.Seal, consumed []stage.Input, span sample.Span) Missing {
 	if seal.Ended {

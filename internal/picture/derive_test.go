@@ -154,6 +154,13 @@ func TestStepsWithSomethingWrong(t *testing.T) {
 			},
 			"cause_missing step1/t3 0..9100; cause_missing step2/t2 0..12200; copies_lost 1+1 0..1000",
 		},
+		"a seal overtakes the samples of a source that is back": {
+			func(scope *picture.Scope, s store) {
+				s[oil(scope, 3)][0].Gaps = []report.Gap{{Span: rel(29*second, 30*second), Reason: report.SourceSilent, Open: true}}
+			},
+			"cause_missing step1/t1 29000..30000; cause_missing step1/t2 29000..30000; cause_missing step1/t3 29000..30000; " +
+				"cause_missing step2/t2 29000..30000; source_silent 1+1 29000..30000",
+		},
 		"every source falls silent, and the steps go on": {
 			func(scope *picture.Scope, s store) {
 				scope.Alert.Seals = picturetest.Seals(scope, rel(-sample.Hour, 0), scope.Window.To)
