@@ -32,6 +32,7 @@ func newCauseCheck(r *Report, e *Export, cat *catalog.Catalog) (*causeCheck, err
 		return nil, fmt.Errorf("the manifest's plan can't be read: %w", err)
 	}
 	alert := &report.Alert{Farm: a.Farm, Rule: a.Rule, Key: keyOf(a.Key), Time: sample.Time(a.Time), DataFrom: sample.Time(from.DataFrom)}
+	alert.Lead = sample.Time(from.LeadNS)
 	for _, severity := range []plan.Severity{plan.Warn, plan.Alert, plan.Critical} {
 		if severity.String() == a.Severity {
 			alert.Severity = severity
