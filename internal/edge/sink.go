@@ -30,7 +30,10 @@ func (s sink) Home(turbine int) (name, addr string) {
 	if routing := s.node.Routing(); routing != nil {
 		name = routing.Owner(0, turbine)
 	}
-	return name, s.addresses()[name]
+	if name != s.name {
+		addr = s.addresses()[name]
+	}
+	return name, addr
 }
 
 func (s sink) Noted() map[int]sample.Span { return s.node.Noted() }

@@ -63,7 +63,8 @@ type Sink interface {
 	// A gateway should then prefer another, and stay only if there is none.
 	Healthy() bool
 	// Home names the machine on which a turbine's samples are numbered, for
-	// protocols that don't number them, and gives its address on the farm's network.
+	// protocols that don't number them, and gives its address on the farm's network
+	// unless it is this one.
 	Home(turbine int) (name, addr string)
 	// Noted gives, for each turbine whose notes this machine holds, the span from the
 	// source's progress to their last NoteUntil.

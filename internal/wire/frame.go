@@ -30,6 +30,14 @@ func AppendFrame(dst []byte, parts ...[]byte) []byte {
 	return dst
 }
 
+// BuildFrame appends one frame to dst, whose body write appends to its argument.
+func BuildFrame(dst []byte, write func([]byte) []byte) []byte {
+	at := len(dst)
+	dst = write(append(dst, make([]byte, frameHeader)...))
+	binary.BigEndian.PutUint32(dst[at:], uint32(len(dst)-at-frameHeader))
+	return dst
+}
+
 // WriteFrame sends one frame, made of the parts, in one Write.
 func WriteFrame(w io.Writer, parts ...[]byte) error {
 	_, err := w.Write(AppendFrame(nil, parts...))

@@ -75,7 +75,8 @@ func (in *Inputs) forward(ctx context.Context, name, addr string, m *message) ([
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	var answer reply
 	var data []byte
-	if err = wire.WriteFrame(conn, m.encode()); err == nil {
+	m.encoded = wire.BuildFrame(m.encoded[:0], m.encode)
+	if _, err = conn.Write(m.encoded); err == nil {
 		if data, err = wire.ReadFrame(conn, nil, maxFrame); err == nil {
 			err = report.Unmarshal(data, &answer)
 		}
@@ -133,14 +134,12 @@ func (in *Inputs) serveForwarded(conn net.Conn) {
 	}
 }
 
-func (m *message) encode() []byte {
-	out := m.encoded[:0]
+func (m *message) encode(out []byte) []byte {
 	out = le.AppendUint64(le.AppendUint32(out, uint32(m.turbine)), uint64(m.arrived))
 	for _, r := range m.readings {
 		out = le.AppendUint64(le.AppendUint64(out, uint64(r.Time)), math.Float64bits(r.Value))
 		out = append(le.AppendUint16(le.AppendUint16(out, uint16(r.Kind)), r.Sensor), byte(r.Quality), byte(r.Mode))
 	}
-	m.encoded = out
 	return out
 }
 

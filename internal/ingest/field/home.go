@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -108,7 +109,7 @@ func (h *home) run(ctx context.Context) error {
 	}
 	// A resend adds no batch, and the last home may never have heard of a second copy. So
 	// nothing is acknowledged until the holders have answered this home once.
-	if err := send(&ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}, Note: q.numberingNote(), NoteUntil: q.sealed + noteMargin}); err != nil {
+	if err := send(&ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}, Note: report.Marshal(q.numbering()), NoteUntil: q.sealed + noteMargin}); err != nil {
 		return err
 	}
 	timer := time.NewTimer(idleTick)

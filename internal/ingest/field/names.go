@@ -1,6 +1,7 @@
 package field
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -15,6 +16,8 @@ import (
 // maxSpellings bounds the names that are remembered for one model of turbine.
 const maxSpellings = 1 << 16
 
+const slabSize = 256
+
 // index finds sensors in one version of the catalogue.
 type index struct {
 	cat    *catalog.Catalog
@@ -25,10 +28,14 @@ type index struct {
 type spellings struct {
 	mu    sync.Mutex
 	found map[string]*spelling
+	// The spellings and their text lie in the order in which they came, which is the order
+	// of their use, so that the CPU reads ahead.
+	slab []spelling
+	text []byte
 }
 
 type spelling struct {
-	name   string
+	name   []byte
 	sensor catalog.Sensor
 	next   atomic.Pointer[spelling]
 }
@@ -50,7 +57,7 @@ func (x *index) find(p *Part, name []byte) (catalog.Sensor, bool) {
 	if p.last != nil {
 		s = p.last.next.Load()
 	}
-	if s == nil || s.name != string(name) {
+	if s == nil || !bytes.Equal(s.name, name) {
 		if s = x.search(p.entry, name); s == nil {
 			return catalog.Sensor{}, false
 		}
@@ -78,8 +85,12 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 	if known.found == nil || len(known.found) >= maxSpellings {
 		known.found = map[string]*spelling{}
 	}
-	s := &spelling{name: string(name), sensor: sensor}
-	known.found[s.name] = s
+	if len(known.slab) == 0 || len(known.text) < len(name) {
+		known.slab, known.text = make([]spelling, slabSize), make([]byte, 32*slabSize+len(name))
+	}
+	s := &known.slab[0]
+	s.name, s.sensor = append(known.text[:0:len(name)], name...), sensor
+	known.found[string(name)], known.slab, known.text = s, known.slab[1:], known.text[len(name):]
 	return s
 }
 

@@ -37,7 +37,7 @@ type message struct {
 	turbine  int
 	arrived  sample.Time // When the first edge had it.
 	readings []Reading
-	encoded  []byte // A buffer for encode.
+	encoded  []byte // A buffer for its frame.
 }
 
 // verdict is what became of a reading.

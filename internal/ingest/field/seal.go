@@ -22,47 +22,56 @@ type note struct {
 	Sealed  sample.Time `cbor:",omitempty"`
 	Last    []byte      `cbor:",omitempty"`
 	Doubted [][2]int    `cbor:",omitempty"` // Kind and sensor.
-	// Any other note has samples that are not sealed yet, as runs.
+	// The last note of a flush has the samples that are not sealed yet, as runs.
 	Pending []byte `cbor:",omitempty"`
 }
 
 // flush seals what it can and notes the rest, so that the batches hold all that was taken.
 func (q *sequencer) flush(now sample.Time, send func(*ingest.Batch) error) error {
-	for through := q.sealable(now); q.pending > 0 && q.sealed < through; {
-		b, ok := q.nextSpan(through)
-		if !ok {
-			break
+	through := q.sealable(now)
+	for b, due := q.nextSpan(through); ; {
+		var n note
+		if due {
+			q.runs = q.pack(q.runs, func(s *sensor, points []sample.Point) []sample.Point { return q.sealSensor(s, points, b.Span.To) })
+			q.sealed = b.Span.To
+			b.Runs, b.NoteUntil, n = q.runs, q.sealed+noteMargin, q.numbering()
+		} else {
+			b, n = ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}}, note{Incarnation: q.incarnation, Offset: q.clock.offset}
 		}
-		b.Runs = q.pack(func(s *sensor, points []sample.Point) []sample.Point { return q.sealSensor(s, points, b.Span.To) })
-		q.sealed = b.Span.To
-		q.runs, q.spare = q.spare, q.runs // The note must not be packed over the batch.
-		b.Note, b.NoteUntil = q.numberingNote(), q.sealed+noteMargin
-		if err := send(&b); err != nil {
+		next, more := q.nextSpan(through)
+		if !more { // The last batch takes the rest with it.
+			if q.unsealed = q.pack(q.unsealed, unnoted); len(q.unsealed) > 0 {
+				n.Pending, b.NoteUntil = q.unsealed, q.high+noteMargin
+			} else if !due {
+				return nil
+			}
+		}
+		b.Note = report.Marshal(n)
+		if err := send(&b); err != nil || !more {
 			return err
 		}
+		b = next
 	}
-	runs := q.pack(func(s *sensor, points []sample.Point) []sample.Point {
-		for i := len(s.pending) - 1; s.unnoted != 0 && i >= 0 && s.pending[i].Time >= s.unnoted; i-- {
-			points = append(points, s.pending[i])
-		}
-		s.unnoted = 0
-		slices.Reverse(points)
-		for i := range points {
-			points[i].Seq = uint64(i) // So that they make one run.
-		}
-		return points
-	})
-	if len(runs) == 0 {
-		return nil
+}
+
+// unnoted appends a sensor's pending points that no note holds yet.
+func unnoted(s *sensor, points []sample.Point) []sample.Point {
+	for i := len(s.pending) - 1; s.unnoted != 0 && i >= 0 && s.pending[i].Time >= s.unnoted; i-- {
+		points = append(points, s.pending[i])
 	}
-	return send(&ingest.Batch{
-		Span: sample.Span{From: q.sealed, To: q.sealed},
-		Note: report.Marshal(note{Incarnation: q.incarnation, Offset: q.clock.offset, Pending: runs}), NoteUntil: q.high + noteMargin,
-	})
+	s.unnoted = 0
+	slices.Reverse(points)
+	for i := range points {
+		points[i].Seq = uint64(i) // So that they make one run.
+	}
+	return points
 }
 
 // nextSpan picks at most a second, and steps over a time in which the source was silent.
 func (q *sequencer) nextSpan(through sample.Time) (b ingest.Batch, ok bool) {
+	if q.pending == 0 || q.sealed >= through {
+		return b, false
+	}
 	earliest, step := sample.Forever, sample.Time(0)
 	for s := range q.sensors {
 		if len(s.pending) > 0 && s.pending[0].Time < earliest {
@@ -77,9 +86,9 @@ func (q *sequencer) nextSpan(through sample.Time) (b ingest.Batch, ok bool) {
 	return b, !b.Span.Empty()
 }
 
-// pack returns runs of the points that pick appends for each sensor, until its next call.
-func (q *sequencer) pack(pick func(*sensor, []sample.Point) []sample.Point) []byte {
-	q.runs = q.runs[:0]
+// pack overwrites a buffer with runs of the points that pick appends for each sensor.
+func (q *sequencer) pack(runs []byte, pick func(*sensor, []sample.Point) []sample.Point) []byte {
+	runs = runs[:0]
 	for kind, sensors := range q.kinds {
 		for len(q.columns) < len(sensors) {
 			q.columns = append(q.columns, nil)
@@ -87,9 +96,9 @@ func (q *sequencer) pack(pick func(*sensor, []sample.Point) []sample.Point) []by
 		for i := range sensors {
 			q.columns[i] = pick(&sensors[i], q.columns[i][:0])
 		}
-		q.runs = q.packer.Append(q.runs, sample.KindID(kind), q.columns[:len(sensors)])
+		runs = q.packer.Append(runs, sample.KindID(kind), q.columns[:len(sensors)])
 	}
-	return q.runs
+	return runs
 }
 
 func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.Time) []sample.Point {
@@ -112,9 +121,10 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 	return points
 }
 
-func (q *sequencer) numberingNote() []byte {
+// numbering returns the note of a sealed batch. It is good until the next call.
+func (q *sequencer) numbering() note {
 	n := note{Incarnation: q.incarnation, Offset: q.clock.offset, Sealed: q.sealed}
-	n.Last = q.pack(func(s *sensor, points []sample.Point) []sample.Point {
+	q.last = q.pack(q.last, func(s *sensor, points []sample.Point) []sample.Point {
 		p := s.last
 		if p.Time == 0 {
 			return points
@@ -124,6 +134,7 @@ func (q *sequencer) numberingNote() []byte {
 		}
 		return append(points, p)
 	})
+	n.Last = q.last
 	for kind, sensors := range q.kinds {
 		for i := range sensors {
 			if sensors[i].doubted {
@@ -131,7 +142,7 @@ func (q *sequencer) numberingNote() []byte {
 			}
 		}
 	}
-	return report.Marshal(n)
+	return n
 }
 
 // resume carries on from an earlier home's notes. Without the numbering at the farm's

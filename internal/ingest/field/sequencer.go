@@ -25,9 +25,9 @@ type sequencer struct {
 	watermark    watermark
 	memory       memory
 
-	packer      column.Packer
-	columns     [][]sample.Point
-	runs, spare []byte
+	packer               column.Packer
+	columns              [][]sample.Point
+	runs, last, unsealed []byte
 }
 
 type sensor struct {
@@ -197,7 +197,9 @@ func (s *sensor) number(p *sample.Point, incarnation uint32) {
 		if change := p.Offset - s.last.Offset; change > 0 && p.Time-change > s.last.Time {
 			s.grid += change // Farm time has jumped, but the source's own went on.
 		}
-		steps = max(1, (p.Time-s.grid+s.step/2)/s.step)
+		if past := p.Time - s.grid + s.step/2; past >= 2*s.step {
+			steps = past / s.step
+		}
 		// Following slowly, the grid tracks the source's rate but not one sample's jitter.
 		s.grid += steps * s.step
 		s.grid = min(s.grid+(p.Time-s.grid)/4, p.Time+s.step/2)

@@ -34,10 +34,11 @@ type value struct {
 	err     error
 }
 
-// decode adds a body's samples to a write. Its places count points from 1.
-func decode(w *field.Write, body []byte, unit lineprotocol.Precision) {
+// decode adds a body's samples to a write, with p as room for each point. Its places
+// count points from 1.
+func (p *point) decode(w *field.Write, body []byte, unit lineprotocol.Precision) {
 	d := lineprotocol.NewDecoderWithBytes(bytes.TrimPrefix(body, []byte("\ufeff")))
-	var p point
+	p.stamp = p.stamp[:0] // The last body's may have had another unit.
 	for place := 1; d.Next(); place++ {
 		if err := p.read(d, unit, w.Arrived); err != nil {
 			w.Malformed(place, err)

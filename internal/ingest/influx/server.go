@@ -37,6 +37,7 @@ const (
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
 	h := &handler{inputs: inputs, requests: make(chan struct{}, maxRequests)}
+	h.rooms.New = func() any { return new(room) }
 	mux := http.NewServeMux()
 	mux.Handle("POST /write", h)
 	mux.Handle("POST /api/v2/write", h)
@@ -54,7 +55,13 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 type handler struct {
 	inputs   *field.Inputs
 	requests chan struct{}
-	bodies   sync.Pool
+	rooms    sync.Pool
+}
+
+// room is the buffers of one request.
+type room struct {
+	body  bytes.Buffer
+	point point
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -79,9 +86,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusBadRequest, field.Malformed, errors.New("precision must be ns, us, ms or s"))
 		return
 	}
-	body, _ := h.bodies.Get().(*bytes.Buffer)
-	body = cmp.Or(body, new(bytes.Buffer))
-	defer h.bodies.Put(body)
+	room := h.rooms.Get().(*room)
+	defer h.rooms.Put(room)
+	body := &room.body
 	err = readBody(r, body)
 	_, stalled := errors.AsType[net.Error](err)
 	switch {
@@ -100,7 +107,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusServiceUnavailable, field.NotReady, err)
 		return
 	}
-	decode(write, body.Bytes(), unit)
+	room.point.decode(write, body.Bytes(), unit)
 	switch problems, refused, err := write.Commit(r.Context()); {
 	case err != nil:
 		answer(w, http.StatusServiceUnavailable, err.Error())

@@ -74,8 +74,7 @@ func (c *codec) read() (p packet, err error) {
 	case size > maxPublish:
 		keep, p.tooBig = maxControl, true
 	}
-	data := binary.AppendUvarint(append(make([]byte, 0, 5+keep), first), keep)
-	body := data[len(data) : len(data)+int(keep)]
+	body := make([]byte, keep)
 	if _, err := io.ReadFull(c.reader, body); err != nil {
 		return p, err
 	}
@@ -87,7 +86,9 @@ func (c *codec) read() (p packet, err error) {
 			c.version = 5
 		}
 	}
-	whole := bytes.NewReader(data[:len(data)+len(body)])
+	// Paho would copy a payload several times, so it gets only what comes before that.
+	head := body[:c.payloadAt(first, body)]
+	whole := bytes.NewReader(append(binary.AppendUvarint([]byte{first}, uint64(len(head))), head...))
 	if c.version == 5 {
 		err = p.from5(whole)
 	} else {
@@ -96,8 +97,29 @@ func (c *codec) read() (p packet, err error) {
 	if err != nil || p.qos > 2 {
 		return p, errors.Join(errMalformed, err)
 	}
+	p.payload = body[len(head):]
 	p.tooBig = p.tooBig || len(p.payload) > field.MaxMessage
 	return p, nil
+}
+
+// payloadAt steps over a PUBLISH's topic, packet id and properties. It returns the end
+// of any other packet, and of one that is cut short.
+func (c *codec) payloadAt(first byte, body []byte) int {
+	if first>>4 != v5.PUBLISH || len(body) < 2 {
+		return len(body)
+	}
+	at := 2 + int(binary.BigEndian.Uint16(body))
+	if qos := first >> 1 & 3; qos > 0 {
+		at += 2
+	}
+	if c.version == 5 && at < len(body) {
+		size, n := binary.Uvarint(body[at:])
+		if n <= 0 || size > uint64(len(body)) {
+			return len(body)
+		}
+		at += n + int(size)
+	}
+	return min(at, len(body))
 }
 
 func (p *packet) from5(r io.Reader) error {
@@ -113,7 +135,7 @@ func (p *packet) from5(r io.Reader) error {
 			p.maxSize = *c.Properties.MaximumPacketSize
 		}
 	case *v5.Publish:
-		p.topic, p.qos, p.payload = c.Topic, c.QoS, c.Payload
+		p.topic, p.qos = c.Topic, c.QoS
 	case *v5.Subscribe:
 		for _, s := range c.Subscriptions {
 			p.filters = append(p.filters, s.Topic)
@@ -134,7 +156,7 @@ func (p *packet) from3(r io.Reader) error {
 	case *v3.ConnectPacket:
 		p.clientID, p.password, p.keepAlive, p.code = c.ClientIdentifier, string(c.Password), c.Keepalive, c.Validate()
 	case *v3.PublishPacket:
-		p.topic, p.qos, p.payload = c.TopicName, c.Qos, c.Payload
+		p.topic, p.qos = c.TopicName, c.Qos
 	case *v3.SubscribePacket:
 		p.filters = c.Topics
 	case *v3.UnsubscribePacket:
