@@ -158,12 +158,25 @@ func (k *kept) insert(seg *segment) {
 	k.segments, k.covered = slices.Insert(k.segments, i, seg), k.covered.Add(seg.span)
 }
 
-// Append takes a shard's part of a batch, and keeps runs. Whatever it has already is
-// ignored.
-func (s *Store) Append(shard Shard, span sample.Span, before report.Reason, runs []byte) {
+// Inlet takes one shard's batches, without looking the shard up each time.
+type Inlet struct {
+	store *Store
+	ring  *ring
+}
+
+// Inlet returns a shard's, which is good for the store's life.
+func (s *Store) Inlet(shard Shard) Inlet {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := s.ring(shard)
+	return Inlet{s, s.ring(shard)}
+}
+
+// Append takes the shard's part of a batch, and keeps runs. Whatever it has already is
+// ignored.
+func (in Inlet) Append(span sample.Span, before report.Reason, runs []byte) {
+	s, r := in.store, in.ring
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	was := r.Through
 	if before != "" && span.From > was {
 		r.Merge(Facts{Gaps: []report.Gap{{Span: sample.Span{From: was, To: span.From}, Reason: before}}})

@@ -47,7 +47,7 @@ func open(t *testing.T, disk *memdisk.Disk, holdBudget, outboxBudget int64) *Sto
 func feed(s *Store, from, to sample.Time, r Retention) {
 	for at := from; at < to; at++ {
 		span := seconds(at, at+1)
-		s.Append(shard, span, "", runs(span))
+		s.Inlet(shard).Append(span, "", runs(span))
 		r.Now, r.History, r.Layout = span.To, 40*second, Layout{0}
 		s.Sweep(&r)
 		s.Flush(r.Now)
@@ -71,7 +71,7 @@ func wantLost(t *testing.T, s *Store, span sample.Span, reason report.Reason) {
 func TestRepeatedAndLateBatches(t *testing.T) {
 	s := open(t, memdisk.New(), plenty, plenty)
 	for _, span := range []sample.Span{seconds(4, 8), seconds(6, 10), seconds(0, 2), seconds(0, 10), seconds(4, 8)} {
-		s.Append(shard, span, "", runs(span))
+		s.Inlet(shard).Append(span, "", runs(span))
 	}
 	wantWhole(t, s, seconds(0, 10))
 }

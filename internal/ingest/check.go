@@ -34,15 +34,39 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 
 // checker holds one connection's batches to the rules of Batch.
 type checker struct {
-	through sample.Time     // The end of the last batch; zero before the first.
-	latest  [][]sample.Time // Each sensor's last time, by kind. Nil for a kind that is not the source's.
+	through sample.Time // The end of the last batch; zero before the first.
+	kinds   []progress  // By id. One that is not the source's has no sensors.
+}
+
+// progress is how far a kind's sensors have come.
+type progress struct {
+	all, any sample.Time   // Each has come at least as far as all, and none further than any.
+	each     []sample.Time // Those that are further than all.
+}
+
+// advance reports whether a run comes after its sensors' last. Most have a whole kind,
+// and touch nothing for each sensor.
+func (p *progress) advance(r *sample.Run, end sample.Time) bool {
+	if r.Sensors == len(p.each) {
+		rises := p.any < r.Start
+		p.all, p.any = end, end
+		return rises
+	}
+	for i := r.First; i < r.First+r.Sensors; i++ {
+		if max(p.all, p.each[i]) >= r.Start {
+			return false
+		}
+		p.each[i] = end
+	}
+	p.any = max(p.any, end)
+	return true
 }
 
 func (c *checker) setKinds(kinds []catalog.Kind) {
-	c.latest = nil
+	c.kinds = nil
 	for _, k := range kinds {
-		c.latest = append(c.latest, make([][]sample.Time, int(k.ID)+1-len(c.latest))...)
-		c.latest[k.ID] = make([]sample.Time, k.Count)
+		c.kinds = append(c.kinds, make([]progress, int(k.ID)+1-len(c.kinds))...)
+		c.kinds[k.ID].each = make([]sample.Time, k.Count)
 	}
 }
 
@@ -65,7 +89,7 @@ func (c *checker) check(b *protocol.Batch, now sample.Time) (stray, err *protoco
 		if parseErr != nil {
 			return nil, malformed("the run at byte %d is cut short, is empty or has unknown flags", at)
 		}
-		if int(r.Kind) >= len(c.latest) || r.First+r.Sensors > len(c.latest[r.Kind]) {
+		if int(r.Kind) >= len(c.kinds) || r.First+r.Sensors > len(c.kinds[r.Kind].each) {
 			if stray == nil {
 				stray = protocol.Errorf(protocol.CodeUnknownSensor,
 					"this source has no sensor with index %d of kind %d; the other runs were kept", r.First+r.Sensors-1, r.Kind)
@@ -112,12 +136,8 @@ func (c *checker) checkRun(r *sample.Run, span sample.Span) (problem string) {
 			return "has unknown quality flags"
 		}
 	}
-	latest := c.latest[r.Kind][r.First : r.First+r.Sensors]
-	for i := range latest {
-		if latest[i] >= r.Start {
-			return notRising
-		}
-		latest[i] = end
+	if !c.kinds[r.Kind].advance(r, end) {
+		return notRising
 	}
 	return ""
 }

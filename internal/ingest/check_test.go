@@ -8,6 +8,32 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+func TestTimesRiseAcrossWholeAndPartRuns(t *testing.T) {
+	type run struct{ first, sensors, at int }
+	for _, c := range []struct {
+		runs  []run
+		rises bool
+	}{
+		{[]run{{0, 3, 10}, {0, 3, 11}}, true},
+		{[]run{{0, 3, 10}, {0, 3, 10}}, false},
+		{[]run{{0, 3, 10}, {1, 1, 10}}, false},
+		{[]run{{1, 1, 10}, {0, 3, 10}}, false},
+		{[]run{{1, 1, 10}, {1, 2, 10}}, false},
+		{[]run{{1, 1, 20}, {0, 1, 10}, {0, 3, 15}}, false},
+		{[]run{{1, 2, 20}, {0, 1, 10}, {0, 3, 21}, {2, 1, 22}}, true},
+	} {
+		var check checker
+		check.setKinds([]catalog.Kind{{Count: 3}})
+		b := protocol.Batch{Span: sample.Span{From: 1, To: 100}}
+		for _, r := range c.runs {
+			b.Runs = (&sample.Run{First: r.first, Sensors: r.sensors, Count: 1, Start: sample.Time(r.at), Values: make([]byte, 4*r.sensors)}).Append(b.Runs)
+		}
+		if _, err := check.check(&b, 100); (err == nil) != c.rises {
+			t.Errorf("%v: %v", c.runs, err)
+		}
+	}
+}
+
 // FuzzBatch holds whatever the checker accepts to the promises of Batch, the slow way.
 func FuzzBatch(f *testing.F) {
 	even := sample.Run{Kind: 0, First: 1, Sensors: 2, Count: 2, Start: 110, Step: 10, Values: make([]byte, 16)}
@@ -29,7 +55,7 @@ func FuzzBatch(f *testing.F) {
 			for sensor := r.First; sensor < r.First+r.Sensors; sensor++ {
 				for _, p := range r.AppendPoints(nil, sensor) {
 					key := [2]int{int(r.Kind), sensor}
-					if !b.Span.Has(p.Time) || p.Time <= latest[key] || sensor >= len(c.latest[r.Kind]) {
+					if !b.Span.Has(p.Time) || p.Time <= latest[key] || sensor >= len(c.kinds[r.Kind].each) {
 						t.Fatalf("accepted %+v of %v in %v", p, key, b.Span)
 					}
 					latest[key] = p.Time

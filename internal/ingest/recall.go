@@ -36,9 +36,9 @@ func (g *gateway) takeRecalled(body []byte) error {
 	}
 	var answer Batch
 	if len(body) > 0 {
-		alone := checker{latest: make([][]sample.Time, len(g.checker.latest))}
-		for kind, sensors := range g.checker.latest {
-			alone.latest[kind] = make([]sample.Time, len(sensors))
+		alone := checker{kinds: make([]progress, len(g.checker.kinds))}
+		for kind, p := range g.checker.kinds {
+			alone.kinds[kind].each = make([]sample.Time, len(p.each))
 		}
 		if b, err := protocol.ParseBatch(slices.Clone(body)); err != nil {
 			g.Counters.Add("batch", protocol.CodeMalformed, 1)

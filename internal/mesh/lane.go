@@ -63,9 +63,7 @@ func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 		l.hurry()
 	case pace == Soon:
 		l.soon.Store(true)
-		if !l.mesh.stepping.Swap(true) {
-			l.mesh.step.Reset(untilNext(step))
-		}
+		l.mesh.wantStep()
 	}
 }
 

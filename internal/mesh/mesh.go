@@ -105,15 +105,26 @@ func New(self string, boot uint64, net wire.Network, log *slog.Logger) *Mesh {
 	m := &Mesh{self: self, net: net, log: log, status: Status{Boot: boot}, steady: time.Now(), changed: make(chan struct{}, 1)}
 	m.peers.Store(&map[string]*peer{})
 	m.lastCall.Store(boot)
-	m.step = time.AfterFunc(step, func() {
-		m.stepping.Store(false)
-		for _, p := range *m.peers.Load() {
-			if p.lanes[0].soon.Swap(false) {
-				p.lanes[0].hurry()
-			}
-		}
-	})
+	m.step = time.AfterFunc(step, m.takeStep)
 	return m
+}
+
+// takeStep sends what waits for it. After a busy step it asks for the next at once, since
+// setting a timer later, in a process that is nearly idle, would wake another thread.
+func (m *Mesh) takeStep() {
+	m.stepping.Store(false)
+	for _, p := range *m.peers.Load() {
+		if p.lanes[0].soon.Swap(false) {
+			p.lanes[0].hurry()
+			m.wantStep()
+		}
+	}
+}
+
+func (m *Mesh) wantStep() {
+	if !m.stepping.Swap(true) {
+		m.step.Reset(untilNext(step))
+	}
 }
 
 // Handle sets the receiver of a kind of message. It may keep body, and must be quick.

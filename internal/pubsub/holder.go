@@ -18,6 +18,7 @@ type held struct {
 	route   *route    // Nil while the routing says that others hold it.
 	since   time.Time // When this edge became a holder.
 	primary bool
+	inlet   history.Inlet
 	through sample.Time
 	writer  uint64
 	notes   []note
@@ -40,7 +41,7 @@ type waiter struct {
 func (n *Node) hold(shard history.Shard) *held {
 	h := n.held[shard]
 	if h == nil {
-		h = &held{}
+		h = &held{inlet: n.Store.Inlet(shard)}
 		n.held[shard] = h
 	}
 	return h
@@ -111,7 +112,7 @@ func (n *Node) receiveEntry(from string, body []byte) {
 		if before != "" && after != 0 { // The source has shown both sides of its gap.
 			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{}.Add(sample.Span{From: after, To: span.From})})
 		}
-		if n.Store.Append(shard, span, before, runs); span.To <= h.through {
+		if h.inlet.Append(span, before, runs); span.To <= h.through {
 			h.repeat(now, span.To)
 			h.quiet = 0 // A source that is sending again is not silent.
 			continue

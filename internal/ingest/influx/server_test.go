@@ -115,7 +115,7 @@ func FuzzDecode(f *testing.F) {
 	inputs := ingesttest.NewFarm(f, catalog.Reference(1, 3)).Serve(1).Field("edge-1")
 	f.Fuzz(func(t *testing.T, body []byte) {
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
-		if decode(w, body, lineprotocol.Nanosecond); w.Len() > bytes.Count(body, []byte("=")) {
+		if new(point).decode(w, body, lineprotocol.Nanosecond); w.Len() > bytes.Count(body, []byte("=")) {
 			t.Errorf("%d samples", w.Len())
 		}
 	})
