@@ -97,9 +97,14 @@ func (a *audit) checkAlerts() {
 	}
 	missed := slices.DeleteFunc(slices.Clone(a.expected), func(e expectation) bool {
 		if e.again {
-			// A farm in trouble may commit the clear only once the episode is over.
-			return take(e, 200*milli, second+a.injectedDelay(e.farm, instant(e.Time))) ||
-				slices.ContainsFunc(a.troubles(e.farm), func(t trouble) bool { return t.Has(e.Time) })
+			// A farm in trouble may commit the clear only once the episode is over, or count a silence afresh.
+			if slices.ContainsFunc(a.troubles(e.farm), func(t trouble) bool { return t.Has(e.Time) }) {
+				if !take(e, 200*milli, second+a.injectedDelay(e.farm, instant(e.Time))) && a.rules[e.rule-1].isOnSilence() {
+					take(e, 0, 30*second)
+				}
+				return true
+			}
+			return take(e, 200*milli, second)
 		}
 		if len(a.sourceSpans(e.farm, 0, 0, sim.Clock)) > 0 {
 			return take(e, 200*milli, 200*milli) // Farm time is then a measurement.
