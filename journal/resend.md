@@ -53,7 +53,7 @@ In the one that was traced, a gateway left its edge after each 600 ms without a 
 A gateway that has seen a working edge answer late now allows twice that delay, for 10 s. Six of the eight then passed.
 
 It is not a whole cure. If an edge dies while every gateway's path stalls for up to 3 s, the move takes three slow round trips,
-and a rule of `silent for 5s` can fire (201166, 210392, and at times 201077). The farm has then truly heard nothing for 5 s.
+and a rule of `silent for 5s` can fire (201166, 210392, and at times 201077 and 201089). The farm has then truly heard nothing for 5 s.
 
 ## A clear by hand
 

@@ -119,6 +119,8 @@ func (a *audit) checkAlerts() {
 				late = never
 			}
 			take(e, 15*second, late)
+		} else if i := slices.IndexFunc(left, func(got api.Alert) bool { return a.movedBySkips(e, got) }); i >= 0 {
+			left = slices.Delete(left, i, i+1)
 		} else {
 			a.fail("promise 8: rule %d missed farm %d turbine %d sensor %d at %.3f s", e.rule, e.farm, e.Key.Turbine, e.Key.Sensor, (e.Time - a.origin).Seconds())
 		}

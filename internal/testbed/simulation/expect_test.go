@@ -224,9 +224,15 @@ func (r *run) unsent(farm, turbine int) (spans sample.Spans) {
 }
 
 // owed returns the times of the samples that a gateway had yet to send to a farm that had
-// been dark, when it was cut off. Rules on the clock go on without those too.
+// been dark or had stood still, when it was cut off. Rules on the clock go on without those too.
 func (r *run) owed(farm, turbine int) (spans sample.Spans) {
-	for _, dark := range r.faultSpans(farm, 5*second, blackout) {
+	down := r.faultSpans(farm, 5*second, blackout)
+	for _, f := range r.faults {
+		if f.farm == farm && f.kind == stutter && f.machine == 0 && f.longest() > second {
+			down = down.Add(sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length + 5*second})
+		}
+	}
+	for _, dark := range down {
 		for _, outage := range r.sourceSpans(farm, turbine, 0, sim.Outage) {
 			if dark.Has(outage.From) {
 				spans = spans.Add(sample.Span{From: dark.From, To: outage.From})

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -146,4 +148,33 @@ func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 		}
 	}
 	return delay
+}
+
+// movedBySkips reports whether an alert across turbines is an expected one that came later, by no
+// more than its record says that the rule went without gateways that the script kept away.
+func (r *run) movedBySkips(e expectation, got api.Alert) bool {
+	const patience = 2 * second // The rule waits this long for a laggard.
+	late := sample.Time(got.Time) - e.Time
+	if !r.rules[e.rule-1].isAcross() || !e.isOf(got) || late <= 0 || late > 10*second {
+		return false
+	}
+	picture, err := r.groups[0].api.Picture(r.ctx, got.ID, 0)
+	if err != nil {
+		return false
+	}
+	var skipped sample.Spans
+	for _, skip := range picture.Provenance.Skips {
+		span := spanOf(skip.Span).Clip(sample.Span{From: e.Time - 6*second, To: sample.Time(got.Time)})
+		var away sample.Time
+		for _, f := range r.faults {
+			holdsUp := f.kind == starve && f.paths&fromGateways != 0 || f.kind == lateGateway && (f.turbine == 0 || f.turbine == skip.Turbine)
+			if holdsUp && f.farm == e.farm && !span.Clip(sample.Span{From: r.origin + f.at - second, To: r.origin + f.at + f.length}).Empty() {
+				away += f.longest()
+			}
+		}
+		if away > patience {
+			skipped = skipped.Add(span)
+		}
+	}
+	return len(skipped) > 0 && late <= skipped.Len()+plan.Tick
 }
