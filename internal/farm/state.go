@@ -23,6 +23,8 @@ type State struct {
 	View        View
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
+	// Restarted is the time of the last view that kept no live process of the one before.
+	Restarted sample.Time `cbor:",omitempty"`
 	// RoutingAt and CutsAt are the last ledger indexes that made those Changes.
 	RoutingAt, CutsAt uint64
 

@@ -52,6 +52,10 @@ func (a *applier) changeView(c *ViewChange) {
 	if c.Epoch != a.View.Epoch {
 		return
 	}
+	survives := func(name string) bool { return c.Edges[name] == a.View.Edges[name] }
+	if !slices.ContainsFunc(a.View.With(Live), survives) {
+		a.Restarted = a.now
+	}
 	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 	a.Changes.Routing = true

@@ -88,7 +88,21 @@ func (c *Condition) LookBack() sample.Time {
 
 // WarmUp is how much input must be replayed to rebuild every stage and timer.
 func (c *Condition) WarmUp() sample.Time {
-	var timers sample.Time
+	// A timer starts up to Stale late and ends up to Stale late, and clearing can wait for a test's.
+	return c.LookBack() + c.timers() + c.Clear.For + 3*StaleAfter(c.Read) + Tick
+}
+
+// CalmWarmUp is WarmUp for keys that have no episode to end.
+func (c *Condition) CalmWarmUp() sample.Time {
+	timers, stale := c.timers(), StaleAfter(c.Read)
+	if timers > 0 {
+		timers += stale
+	}
+	return c.LookBack() + timers + stale + Tick
+}
+
+// timers is the longest that a test looks back.
+func (c *Condition) timers() (timers sample.Time) {
 	for _, t := range c.Tests {
 		timers = max(timers, t.For)
 		if t.Times > 0 {
@@ -99,8 +113,7 @@ func (c *Condition) WarmUp() sample.Time {
 			timers = max(timers, left)
 		}
 	}
-	// A timer starts up to Stale late and ends up to Stale late, and clearing can wait for a test's.
-	return c.LookBack() + timers + c.Clear.For + 3*StaleAfter(c.Read) + Tick
+	return timers
 }
 
 // AcrossTurbines reports whether any key's value depends on several turbines.

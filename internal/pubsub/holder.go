@@ -54,6 +54,9 @@ func (n *Node) SetRouting(r *Routing) {
 	if old == nil || !slices.Equal(old.Live, r.Live) {
 		n.routedAt = now
 	}
+	if old != nil && len(r.Live) < len(old.Live) {
+		n.hurry(failoverRush)
+	}
 	// An edge that was out of the farm may have missed batches, even if it never heard so.
 	wasOut := old != nil && old.Member != r.Member && old.Member.Role != farm.Joining
 	changed := sample.At(now)
@@ -79,6 +82,9 @@ func (n *Node) SetRouting(r *Routing) {
 			watched := sample.Span{From: changed, To: sample.Forever}
 			if old == nil && r.founder || old != nil && old.routes[shard] == nil && old.Member == r.Member {
 				watched.From = 0 // The shard is new, so nothing can have been sent before.
+			} else if r.afresh && (old == nil || old.Member != r.Member) {
+				// No edge took a batch while the farm was starting, so none was lost.
+				watched.From = min(changed, max(sample.At(n.pulses.started), changed-sample.Time(firstPatience)))
 			}
 			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{watched}})
 		}

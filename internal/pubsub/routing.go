@@ -25,6 +25,7 @@ type Routing struct {
 	Layout  history.Layout
 
 	founder  bool // This process has been live since the farm could first take samples.
+	afresh   bool // It has been live since the whole farm last restarted.
 	farm     *catalog.Farm
 	working  []string // Live and joining.
 	routes   map[history.Shard]*route
@@ -64,6 +65,7 @@ func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string
 		r.Member = farm.Member{Role: farm.Down}
 	}
 	r.founder = r.Member.Role == farm.Live && r.Member.Since <= s.Started
+	r.afresh = r.Member.Role == farm.Live && r.Member.Since == s.Restarted
 	r.Layout, r.farm = history.LayoutOf(r.Catalog), r.Catalog.Farm(s.Farm)
 	for _, g := range s.AllGroups() {
 		shard := r.Layout.Shard(g)

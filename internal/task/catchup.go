@@ -9,7 +9,10 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-const fetchRetry = 100 * time.Millisecond
+const (
+	fetchRetry = 100 * time.Millisecond
+	shortFetch = 10 * sample.Second
+)
 
 // catchUp fetches what a task has missed, a step at a time, until pushes carry on
 // from its cursors.
@@ -56,10 +59,14 @@ func (t *task) step(routing *pubsub.Routing) sample.Time {
 func (r *Runner) fetch(t *task, spans map[*input]sample.Span) (moved, data bool) {
 	var work sync.WaitGroup
 	for in, span := range spans {
-		r.fetches <- struct{}{}
+		fetches := r.long
+		if span.Len() <= shortFetch {
+			fetches = r.short
+		}
+		fetches <- struct{}{}
 		work.Go(func() {
 			got, err := r.node.Gather(r.ctx, in.shard, in.kinds, span)
-			<-r.fetches
+			<-fetches
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if err != nil || t.stopped {

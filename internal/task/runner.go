@@ -31,8 +31,10 @@ type Runner struct {
 	ctx      context.Context
 	node     *pubsub.Node
 	proposer *Proposer
-	fetches  chan struct{} // Bounds the fetches under way.
-	work     sync.WaitGroup
+	// Each bounds some fetches under way. Short ones have their own, so that a rule with
+	// little to replay is not kept waiting by the others.
+	short, long chan struct{}
+	work        sync.WaitGroup
 
 	mu     sync.Mutex
 	member farm.Member
@@ -51,7 +53,10 @@ type stall struct {
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
 func NewRunner(ctx context.Context, node *pubsub.Node, proposer *Proposer) *Runner {
-	return &Runner{ctx: ctx, node: node, proposer: proposer, fetches: make(chan struct{}, 8), slots: map[slot][]*task{}, announced: announced{}}
+	return &Runner{
+		ctx: ctx, node: node, proposer: proposer, short: make(chan struct{}, 8), long: make(chan struct{}, 8),
+		slots: map[slot][]*task{}, announced: announced{},
+	}
 }
 
 // Wait returns once the runner has stopped. Nothing may be pushed to it meanwhile.

@@ -71,11 +71,6 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 			earliest = min(earliest, alert.Time)
 		}
 	}
-	t.done = max(w.DataFrom, earliest-farm.Reach(condition))
-	t.stages = stage.New(condition, cat, s.Farm, p, t.done)
-	t.kept = plan.Window(earliest).From
-	t.stages.Keep(t.kept)
-	t.clocked = t.stages.Clocked()
 
 	var episodes []stage.Episode
 	for key, e := range s.Lines[w.Line].Episodes {
@@ -86,6 +81,16 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 			})
 		}
 	}
+
+	reach := farm.Reach(condition)
+	if len(condition.Steps) == 0 && !slices.ContainsFunc(episodes, func(e stage.Episode) bool { return e.Severity != 0 }) {
+		reach = condition.CalmWarmUp() // It has no outputs to record either.
+	}
+	t.done = max(w.DataFrom, earliest-reach)
+	t.stages = stage.New(condition, cat, s.Farm, p, t.done)
+	t.kept = plan.Window(earliest).From
+	t.stages.Keep(t.kept)
+	t.clocked = t.stages.Clocked()
 	t.stages.Resume(t.since, episodes)
 	t.resumed = episodes
 
