@@ -43,9 +43,14 @@ func (w Waiver) dead(now sample.Time) bool { return w.Silent && now-w.Through > 
 // Horizon works out what the waivers leave open. On a healthy farm, that is nothing.
 func (s *State) Horizon(now sample.Time) Horizon {
 	h := Horizon{Unread: Since{}, Held: Since{}}
+	// Many lagging tasks ask for the same streams. A farm has few different lists of them.
+	type list struct {
+		cat         *catalog.Catalog
+		first, last int // Turbines.
+	}
+	shared := map[list][]plan.Part{}
 	for id, w := range s.Watches {
 		rule, cat := s.RuleOf(id)
-		var shared []plan.Part // Parts that several of the lagging tasks ask for.
 		for turbine, waiver := range w.Waivers {
 			if waiver.Through >= w.Span.To {
 				continue
@@ -63,13 +68,16 @@ func (s *State) Horizon(now sample.Time) Horizon {
 				if waiver.dead(now) {
 					part.Turbines = []int{turbine}
 				}
-				if part.Farm == s.Farm && !rule.Trial {
-					shared = plan.AddPart(shared, part)
+				if n := len(part.Turbines); n > 0 && part.Farm == s.Farm && !rule.Trial {
+					l := list{cat, part.Turbines[0], part.Turbines[n-1]}
+					shared[l] = plan.AddPart(shared[l], part)
 				}
 			}
 		}
-		for i := range shared {
-			h.Held.lower(cat, &shared[i], shared[i].Span.From)
+	}
+	for l, parts := range shared {
+		for i := range parts {
+			h.Held.lower(l.cat, &parts[i], parts[i].Span.From)
 		}
 	}
 	s.holdForOtherFarms(now, h.Held)

@@ -229,15 +229,15 @@ func (p *Plan) Scope(cat *catalog.Catalog, farm int, key Key, window sample.Span
 }
 
 func (p *Plan) withOwnComponent(cat *catalog.Catalog, key Key, kinds []sample.KindID) []sample.KindID {
-	own := map[string]bool{}
+	own := make([]string, 0, 4)
 	for _, s := range p.Read {
 		if key.Sensor == 0 || s.Kind == key.Kind {
-			own[cat.Kinds[s.Kind].Component] = true
+			own = append(own, cat.Kinds[s.Kind].Component)
 		}
 	}
-	var out []sample.KindID
+	out := make([]sample.KindID, 0, 2*len(kinds))
 	for i := range cat.Kinds {
-		if k := &cat.Kinds[i]; own[k.Component] || slices.Contains(kinds, k.ID) {
+		if k := &cat.Kinds[i]; slices.Contains(own, k.Component) || slices.Contains(kinds, k.ID) {
 			out = append(out, k.ID)
 		}
 	}
