@@ -61,10 +61,15 @@ func (r *run) expect() {
 						found = append(found, slices.DeleteFunc(raised(at), func(e expectation) bool { return !e.isOf(c) })...)
 					}
 				}
-				r.expected = append(r.expected, slices.DeleteFunc(found, func(e expectation) bool { return e.Type != stage.Raised })...)
+				r.expected = append(r.expected, slices.DeleteFunc(found, func(e expectation) bool {
+					return e.Type != stage.Raised || e.Time < r.origin-setUp // The wind alone can trip a rule before it exists.
+				})...)
 			}
 		}
 	}
+	// Those whose times are less sure come last, so that they take no other's alert.
+	again := slices.DeleteFunc(slices.Clone(r.expected), func(e expectation) bool { return !e.again })
+	r.expected = append(slices.DeleteFunc(r.expected, func(e expectation) bool { return e.again }), again...)
 }
 
 func (e expectation) isOf(a api.Alert) bool {
