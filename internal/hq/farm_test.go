@@ -80,6 +80,27 @@ func TestAlertsArriveInAnyOrder(t *testing.T) {
 	})
 }
 
+func TestAPendingAlertIsShownAtOnceAndJudgedAsCommitted(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
+		scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
+		pending := *scope.Alert
+		pending.Snapshot, pending.DataFrom = "", pending.Time-sample.Second // Another edge's finding is committed.
+		f.send(report.Up{Alerts: []report.Alert{pending}, Pieces: r.pieces(scope, 1, always)})
+		shown, err := r.any().Alert(r.Context(), pending.ID())
+		r.check(err)
+		f.wait(time.Minute)
+		f.noVerdict(scope)
+
+		f.raise(scope)
+		f.awaitVerdict(scope, report.Complete, 1, time.Second)
+		got, err := r.any().Alert(r.Context(), pending.ID())
+		if err != nil || got.Snapshot != scope.Alert.Snapshot || got.DataFrom != scope.Alert.DataFrom || got.Received != shown.Received {
+			r.Errorf("it was shown as %+v, and is %+v (%v)", shown, got, err)
+		}
+	})
+}
+
 func TestConfigurationReachesFarmsAndKeepsItsHistory(t *testing.T) {
 	inBubble(t, 3, 2, func(r *rig) {
 		old, f := r.rule(oilRule), r.farm(1)
