@@ -20,6 +20,11 @@ const (
 	probeTime = 150 * time.Millisecond
 	// overshoot is the most queue that a misled probe should cause.
 	overshoot = 300 * time.Millisecond
+
+	// A rate under doubtful times the highest may be left over from a fade or a misread probe.
+	// An idle sender tests it, after a pause that doubles from firstDoubt to lastDoubt.
+	doubtful              = 0.7
+	firstDoubt, lastDoubt = time.Second, 16 * time.Second
 )
 
 // pacer decides when packets may go. It sends at the gauge's rate, a little faster or
@@ -36,6 +41,8 @@ type pacer struct {
 
 	probe     *probe
 	promising bool // The next probe is a long one.
+
+	testedAt, doubtPause time.Duration
 }
 
 type probe struct {
@@ -118,6 +125,19 @@ func (p *pacer) probeSize() int {
 		length = longProbe
 	}
 	return max(int(p.rate*length.Seconds()), 4*maxBody)
+}
+
+// doubts reports whether an idle sender should probe now, and notes that it does.
+// Otherwise a storm's alerts would be the first to find that the link is faster.
+func (p *pacer) doubts(now time.Duration) bool {
+	if p.rate >= doubtful*p.highest || p.promising {
+		p.doubtPause = firstDoubt
+	}
+	if p.rate >= doubtful*p.highest || p.probe != nil || p.queue >= 2*emptyQueue || now < p.testedAt+p.doubtPause {
+		return false
+	}
+	p.testedAt, p.doubtPause = now, min(2*p.doubtPause, lastDoubt)
+	return true
 }
 
 // offer says that a packet is about to go from a backlog of that many bytes.

@@ -177,3 +177,29 @@ func TestSmallMessagesSharePackets(t *testing.T) {
 		}
 	})
 }
+
+// A fade, or a machine that stalls during a probe, leaves a low estimate behind.
+func TestAnIdleLinkForgetsALowRate(t *testing.T) {
+	for name, slowFor := range map[string]time.Duration{"a bad first probe": time.Second, "a long fade": 5 * time.Minute} {
+		for seed := range uint64(10) {
+			inBubble(t, name, func(t *testing.T) {
+				slow := standard(0.02)
+				slow.Bits = 1e6
+				b := newBench(t, slow, seed).connect(Options{}).record()
+				time.Sleep(slowFor)
+				if up := b.link.Stats().Up; up.Bytes > 400_000 {
+					t.Errorf("waiting for a faster link cost %d bytes", up.Bytes)
+				}
+				b.change(func(c *link.Conditions) { c.Bits = 4e6 })
+				time.Sleep(min(10*slowFor, 40*time.Second))
+				rate := b.farm.Rate()
+				b.send('s', 100_000, Urgent)
+				time.Sleep(3 * time.Second)
+				delay := b.takeDelays('s')[0]
+				if t.Logf("rate %.2f Mbps, storm %v", rate/1e6, delay); delay > 700*time.Millisecond {
+					t.Error("the storm's alerts were held back")
+				}
+			})
+		}
+	}
+}

@@ -39,7 +39,8 @@ type session struct {
 	pacer     pacer
 	protector [classes]protector
 	peerFull  bool
-	padding   int // Bytes that may still be sent only to find the rate.
+	sounds    bool // This end may send padding.
+	padding   int  // Bytes that may still be sent only to find the rate.
 
 	heardAt     time.Duration // When the peer was last heard.
 	heartbeatAt time.Duration
@@ -58,9 +59,9 @@ func newSession(id uint32, write, read *key, roundTrip time.Duration, opts Optio
 	}
 }
 
-// sound fills the first probe with padding where data is lacking, so that the rate is
+// sound fills the next probe with padding where data is lacking, so that the rate is
 // known before the first burst needs it.
-func (s *session) sound() { s.padding = s.pacer.probeSize() }
+func (s *session) sound() { s.sounds, s.padding = true, s.pacer.probeSize() }
 
 func (s *session) heard() bool { return s.arrivals.bytes > 0 }
 
@@ -136,6 +137,9 @@ func (s *session) next(now time.Duration, buf []byte) (datagram []byte, wakeAt t
 			p.body = []byte{1}
 		}
 		return s.emit(now, buf, &p, nil), never
+	}
+	if s.sounds && s.queue.unsent() == 0 && s.pacer.doubts(now) {
+		s.sound()
 	}
 	wakeAt = min(s.heardAt+silence, s.heartbeatAt, s.ackAt, s.pingAt)
 	for class := range Class(classes) {
