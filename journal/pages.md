@@ -36,7 +36,10 @@ The zoom now lives with the plots, and the list of spans is worked out only when
 
 **The farm was slow in the server.** An edge keeps no summaries, so it decodes whatever it checks. Checking only the alert's own turbine was meant to be enough, but took 0.78 s on every poll, on a machine with two cores that is busy alerting.
 For a large snapshot it now checks only the causes, and the page says how many streams it has not counted.
-Zooming the vibration plots at a farm still misses the goal, at 461-810 ms. Each request fetches its groups twice, once to check them and once to read them; that is the likely cause, but it was not profiled.
+Zooming the vibration plots at a farm took 461-810 ms. Each request fetches its groups twice, once to check them and once to read them, and each fetch ran the link's codec, in turn with the upload's encoding.
+The farm's own pages now get plain zstd. With 12 turbines and the link down, the medians of three sets of three rounds went from 344-360 ms to 179-206 ms zooming in, and from 201-224 ms to 201-220 ms zooming out.
+At full size during the upload they were 281 and 159 ms, against 240 and 167 ms at headquarters in the same run; 16 vibration streams took the edge 64-115 ms.
+The browser shared six cores with the cluster, at load averages of 60 to 120, and every other zoom took about 200 ms too. So the goal is not shown to be met. The second fetch remains.
 
 **A wrong guess.** The 16 vibration lines are a solid zigzag, and we expected filled pixel columns to be far quicker than stroking it. A repaint took a median of 33 ms against 38 ms, and the see-through fill was fainter at the peaks. The line stayed.
 

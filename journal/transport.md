@@ -109,6 +109,7 @@ Without a short rest every 10 s, the median alert took 0.68 s in the third minut
 - **Trusting a probe.** A probe's result is a true lower bound only if the link has a fixed rate. A token bucket with a 125 kB allowance passed a whole probe.
   The sender sped up far beyond the link, payload fell to 3.21 Mbps, and an alert took 1.63 s. Rates beyond the highest so far are now taken in steps that cause at most 300 ms of queue:
   3.7 Mbps and at most 0.85 s. On a 20 Mbps link this costs one point of payload in the first minute.
+- **Probing only with a backlog.** An idle link kept a low rate until a storm came. [late-alerts.md](late-alerts.md) has that story, and [reconnecting.md](reconnecting.md) that of the 3 s timeout.
 
 ## Known weaknesses
 
