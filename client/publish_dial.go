@@ -122,7 +122,7 @@ func (l *edgeLink) greet(ctx context.Context, e *edgeConn) error {
 	}
 	e.reader.From = e.conn
 	sent := l.clock.uptime()
-	hello := protocol.Hello{Version: protocol.Version, Turbine: l.Turbine, Components: l.Components, Recalls: true}
+	hello := protocol.Hello{Version: protocol.Version, Turbine: l.Turbine, Components: l.Components, Recalls: true, Flushed: l.queue.flushed()}
 	if err := e.send(protocol.AppendJSON(nil, protocol.TypeHello, hello)); err != nil {
 		return err
 	}

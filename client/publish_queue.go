@@ -142,6 +142,12 @@ func (q *batchQueue) drained() bool {
 	return q.indexAfter(q.safe) == len(q.batches)
 }
 
+func (q *batchQueue) flushed() sample.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.end
+}
+
 func (q *batchQueue) status() PublisherStatus {
 	q.mu.Lock()
 	defer q.mu.Unlock()

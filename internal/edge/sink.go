@@ -38,6 +38,8 @@ func (s sink) Home(turbine int) (name, addr string) {
 
 func (s sink) Noted() map[int]sample.Span { return s.node.Noted() }
 
+func (s sink) Expect(source ingest.Source, flushed sample.Time) { s.node.Expect(source, flushed) }
+
 func (s sink) Open(ctx context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
 	return s.intake.count(s.node.Open(ctx, source, acked))
 }

@@ -182,6 +182,7 @@ func (g *gateway) greet(reader *protocol.Reader) error {
 	if err := g.welcome(g.sink.Catalog()); err != nil {
 		return err
 	}
+	g.sink.Expect(g.source, hello.Flushed)
 	return g.conn.SetReadDeadline(time.Time{})
 }
 

@@ -69,6 +69,9 @@ type Sink interface {
 	// Noted gives, for each turbine whose notes this machine holds, the span from the
 	// source's progress to their last NoteUntil.
 	Noted() map[int]sample.Span
+	// Expect says that a source is connecting, with batches up to a time. However slowly
+	// it gets through, it is then not taken for silent.
+	Expect(source Source, flushed sample.Time)
 	// Open starts a session, and ends any other of the same source. Each time more
 	// of the session's batches are safe, acked is called with how many are, in all.
 	// It must not block or call the Sink.

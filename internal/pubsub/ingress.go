@@ -154,14 +154,10 @@ func (s *session) claim(ctx context.Context) (position ingest.Position, highest 
 }
 
 func (s *session) route(r *Routing) {
-	s.routing, s.shards, s.targets = r, nil, nil
+	s.routing, s.shards, s.targets = r, r.shardsOf(s.source), nil
 	s.enough = len(r.Live) >= min(copies, len(r.View.Edges))
 	s.parts = make([][][]byte, len(r.Layout))
-	for _, shard := range r.turbines[s.source.Turbine] {
-		if s.source.Components != nil && !slices.Contains(s.source.Components, r.Catalog.Kinds[shard.Component].Component) {
-			continue
-		}
-		s.shards = append(s.shards, shard)
+	for _, shard := range s.shards {
 		rt := r.routes[shard]
 		for rank, edge := range rt.holders {
 			i := slices.IndexFunc(s.targets, func(t target) bool { return t.edge == edge })

@@ -30,16 +30,12 @@ const (
 	kindRead
 	kindPull
 	kindLacks
-	_ // Older edges ask for a resend with it.
+	kindExpect
 	kindPulse
+	kindHoles
+	kindRefill
 	// NextKind is the first kind that this package leaves to others.
 	NextKind
-)
-
-// These lie apart, so that the kinds from NextKind on keep their numbers.
-const (
-	kindHoles mesh.Kind = 192 + iota
-	kindRefill
 )
 
 // Subscriber takes what primaries publish for this edge's tasks. It must be quick.
@@ -93,6 +89,7 @@ func New(opts Options) *Node {
 	n.lastStream.Store(uint64(sample.Now())) // An acknowledgement for an earlier process matches nothing.
 	n.ends.Store(&map[int][]sample.Time{})
 	n.pulses = pulses{started: time.Now(), heard: map[string]*pulse{}}
+	n.Mesh.Handle(kindExpect, n.receiveExpect)
 	n.Mesh.Handle(kindPulse, n.receivePulse)
 	n.Mesh.Handle(kindEntry, n.receiveEntry)
 	n.Mesh.Handle(kindAck, n.receiveAck)

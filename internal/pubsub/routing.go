@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/ingest"
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -145,6 +146,12 @@ func (r *Routing) Owner(rule, turbine int) string {
 		return farm.First(r.Live, 1<<48|uint64(turbine))
 	}
 	return farm.First(r.Live, 2<<48|uint64(rule))
+}
+
+func (r *Routing) shardsOf(source ingest.Source) []history.Shard {
+	return slices.DeleteFunc(slices.Clone(r.turbines[source.Turbine]), func(shard history.Shard) bool {
+		return source.Components != nil && !slices.Contains(source.Components, r.Catalog.Kinds[shard.Component].Component)
+	})
 }
 
 // Primary returns the edge that publishes a shard.

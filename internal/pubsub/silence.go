@@ -34,7 +34,7 @@ const (
 // edge is ever taken for a silent source.
 type silence struct {
 	arrived time.Time
-	// repeated is when the source last sent an old batch again. What is new waits behind those.
+	// repeated is when the source last sent an old batch again, or said that it has new ones.
 	repeated time.Time
 	// rhythm is the pause that a source makes again and again, such as a collector that
 	// flushes every ten seconds.

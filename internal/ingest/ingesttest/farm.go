@@ -129,6 +129,9 @@ func (e *Edge) Home(int) (name, addr string) {
 	return name, name
 }
 
+// Expect implements ingest.Sink. This farm takes no source for silent.
+func (e *Edge) Expect(ingest.Source, sample.Time) {}
+
 // Noted implements ingest.Sink.
 func (e *Edge) Noted() map[int]sample.Span {
 	e.mu.Lock()

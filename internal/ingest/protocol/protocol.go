@@ -50,6 +50,8 @@ type Hello struct {
 	Turbine    int      `json:"turbine"`
 	Components []string `json:"components,omitempty"`
 	Recalls    bool     `json:"recalls,omitempty"` // It answers a Recall.
+	// Flushed is the end of its last batch, sent or not.
+	Flushed sample.Time `json:"flushed,string,omitempty"`
 }
 
 // Welcome answers Hello, and is sent again when the catalogue changes.
