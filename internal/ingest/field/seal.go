@@ -14,6 +14,9 @@ import (
 // last batches, and the next home starts from the one that is furthest behind.
 const noteMargin = 3 * sample.Second
 
+// keepRoomFor bounds the room that a sensor keeps after long messages, for the next.
+const keepRoomFor = 3 * sample.Second
+
 // note is what another home needs in order to carry on.
 type note struct {
 	Incarnation uint32
@@ -110,6 +113,9 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 		s.number(&points[len(points)-1], q.incarnation)
 	}
 	q.pending -= len(points)
+	if size := cap(s.pending); size > cap(s.room) && s.step > 0 && sample.Time(size) <= keepRoomFor/s.step {
+		s.room = s.pending[:0]
+	}
 	if s.pending = s.pending[len(points):]; len(s.pending) <= cap(s.room) {
 		s.pending = append(s.room, s.pending...)
 	}
