@@ -79,3 +79,32 @@ The load average was 43 to 53. Builds ran alternately, twice each. In millions o
 **The goal is missed by a factor of two or more.** We had guessed that the client hid a passing figure, but making the second copy costs more than the client did.
 With a line a sample, the profile gives 25% to parsing, 15% to the sequencer, 23% to the farm's own messages, 14% to the scheduler, and 15% to HTTP and TLS.
 No part is large enough to close the gap alone. The first two changes were kept. The third halves the batches, but showed no gain and complicates `flush`, so it was dropped.
+
+### A whole farm
+
+`windsnap bench field` now makes that measurement repeatable, on ten edges and 90 turbines with the gearbox rule. On ten edges, each message had gone to nine holders
+at once, as two batches. Only the two holders of the note answered at once, so the hurry bought little.
+
+- A live message's batch and its acknowledgements now wait for the 25 ms step that all turbines share. The slowest answer stayed near 0.1 s. A backlog still goes at once.
+- The unsealed samples go with the last sealed batch after all, and `flush` was rewritten around that.
+- Buffers that grew anew for each message are kept: a line's fields, the frame to the home, and each sensor's pending samples.
+  Paho copied an MQTT payload several times, so it now gets only the packet's head.
+
+In millions of samples a CPU-second, with 100 ms messages. The first two columns are three runs each, in turn, on 32 cores beside three other farms. The last is one run
+on six cores of a machine with a load average of 70 to 90, where the old build gave 0.45 with a line a row.
+
+| | Before | With the step, and the changes of [hot-path.md](hot-path.md) | With one batch and fewer copies too |
+|---|---|---|---|
+| Line protocol, a line a row | 0.44, 0.44, 0.43 | 0.59, 0.64, 0.52 | 0.69 |
+| Line protocol, a line a sample | 0.39, 0.40, 0.37 | 0.49, 0.54, 0.45 | 0.57 |
+| MQTT, JSON | 0.43, 0.44, 0.41 | 0.65, 0.61, 0.60 | 0.71 |
+| Sparkplug B | 0.46, 0.46, 0.44 | 0.56, 0.69, 0.61 | 0.78 |
+
+We expected messages of 500 ms to pass easily, and they gave only 0.69 to 0.89. A sensor had room for a sixth of a second, and allocated the rest for every message.
+Keeping that room took a line a row from 0.84 to 0.96. A line a sample stayed at 0.69, in a run whose gateways fell 10 s behind while the load average passed 180.
+
+With 1 s messages, one run each on the busy machine gave 1.02 for a line a row, 1.02 for JSON and 1.05 for Sparkplug. A 100 Hz turbine's second at a line a sample is over the
+4 MiB limit. **So the goal is just met with 1 s messages, and missed with 100 ms ones and with a line a sample.** The last two sets of runs measured 10 s after only 12 s of warm-up,
+so they include the holders' asking for history that doesn't exist yet.
+
+At 100 ms, decoding is 22% of the profile and the sequencer 18%. The rest is HTTP or MQTT, the hop to the home, the two copies and the runtime.

@@ -35,14 +35,51 @@ over the limit of 1 GiB, against about 850. And one machine's death would move a
 The 10 ms step doubled the latency of limits on raw samples, and its fullest edge took 1,030 MiB. The chosen design leaves those limits alone, and delays by 25 ms
 only rules that take a second or more to fire anyway. Both losers are in experiments/placement.
 
+## The second round: cache misses
+
+The kernel's profiler showed what Go's had not. Small functions were costly in themselves: storing one shard's part of a batch took over a microsecond.
+An edge touches each of its 300 shards once in 100 ms, and by then we take it to have left the CPU's cache. These machines have no counters to confirm that.
+An edge's threads also went to sleep about 500 times a second. So we looked for fewer things to touch, and fewer frames:
+
+- A task that reads one shard runs on that shard's primary, and its input crosses the network once. The price is that the loss of both holders takes the task too,
+  which then needs its gateway for the warm-up.
+- A holder that is primary of nothing that a rule reads gets two batches in one entry. That halves its bookkeeping, and the pointers that the collector follows.
+- A lane that has sent since the last heartbeat sits the next out. With the change above, the oldest unacknowledged batch went from 0.4 to 0.6 s old to 0.6 to 0.75 s.
+- Sockets borrow their buffers, a handler's messages to its own edge wake no other thread, and a run of a whole kind is checked without a time for each sensor.
+
+`ingest-one-rule`, in millions of samples a CPU-second. No run had a violation. Every machine was busy, so the figures are lower than a quiet one's. Compare only within a row.
+
+| Conditions | Before | After | Gain |
+|---|---|---|---|
+| All but the last two small changes; 32 cores, beside three other farms; the builds in turn | 7.5, 8.5, 7.8 | 9.6, 10.2, 9.2 | 28%, 21%, 19% |
+| All changes; both builds at once on six cores of a machine with a load average near 100 | 8.3, 7.9, 7.3 | 10.5, 9.3, 8.8 | 26%, 17%, 20% |
+
+**The goal of 16 M is still missed.** The new build has not been run alone on a quiet machine. The same gain on the earlier 10.4 to 11.5 would give 12.5 to 14.
+We did not measure each change by itself, since one run's noise was larger than most of them.
+
+`ingest` gains little, because its one rule reads every shard. Under the first row's conditions it went from 3.7, 3.9 and 3.7 to 4.0, 4.2 and 3.7, in 865 to 874 MiB.
+On the busy machine's six cores it went from 3.6 to 3.8. So it is no worse, but these runs don't show its goal of 5 M.
+One run of `single` with each build, there, had an alert p99 of 124 ms before and 78 ms after, and a median of 18 and 15 ms. One pair shows no more than that it isn't plainly worse.
+
+### Tried and dropped
+
+Each is one pair of runs, at once on the busy machine.
+
+| Idea | Without | With | Why it was dropped |
+|---|---:|---:|---|
+| One thread for Go code | 8.4 | 9.9 | An encoding or a collection would then hold up alerts |
+| Huge pages for the heap | 9.2 | 9.6 | We had expected far more. It needs a loop over the process's mappings, and took 18 MiB more |
+| No 25 ms step when a batch has only one primary to hurry to | 11.3 | 10.7 | The timer that it saves costs less than the wake-ups that it adds |
+
+Three farms at once on six shared cores gave no figures: their gateways kept reconnecting.
+
 ## What is left
 
-The one-rule goal of 16 M is missed. The profile is flat: 21% scheduler, 26% reading peers' frames, 17% writing them, 16% the gateways' connections, 3% sweeping history,
-and 7% in `memmove` across all of those. Next to try:
+The profile is flat again: 27% reading peers' frames and acting on them, 20% the gateways' connections, 14% writing frames, 16% the scheduler and its monitor, 8% the ledger,
+3% sweeping and 3% collecting. Across those, copying and cryptography are about a fifth.
 
-- Send slow rules' input on the 100 ms heartbeat, which would remove most of the remaining wake-ups but add up to 0.1 s to their alerts.
-- Write a frame from the goroutine that made it, without waking the connection's own.
-- Let the gateway's edge push straight to the task's. That saves a hop, but markers would no longer follow the data on one channel.
+The one large step that we can see is to put a turbine's gateway, primaries and tasks on one edge, with turbines dealt out evenly. That would halve the bytes between edges,
+and leave only heartbeats. It was not built, because it gives up the spreading of a turbine's components over machines, on which the design rests.
 
 The cost does grow with rules: a farm takes about 0.75 of a core with one rule at 9 M samples a second, and 1.5 to 2.1 with 500 rules at 1.8 M. Most of that
 is again messages, since with 500 rules nearly every shard has a reader. The stages themselves were under a tenth of it.
@@ -51,3 +88,6 @@ is again messages, since with 500 rules nearly every shard has a reader. The sta
 
 - That TLS would matter. AES-GCM is 6%.
 - That an encoding storm would be spread thinly over ten edges and so be harmless. See journal/scheduler.md.
+- That the cost was in address translation, and huge pages would remove it. They gave 4%.
+- That a profile of a run's first 40 s is the steady state. Until history is full, holders ask each other every 2 s for the time before the start, which took 9%.
+- That a profile of only the edges' processes is true. It showed switching threads at 13%, and one of their cores as a whole showed 5%.
