@@ -24,6 +24,8 @@ const (
 	endedAfter = 5 * time.Second
 	// firstPatience lets gateways find a farm that has just started, or regained its quorum.
 	firstPatience = 10 * time.Second
+	// oneFailover is how long the loss of one edge unsettles a farm, which leastPatience covers.
+	oneFailover = 2 * time.Second
 	// givenUpAfter is when a source that hasn't come back is no longer expected to
 	// resend what a restarted farm has lost from memory.
 	givenUpAfter = time.Minute
@@ -166,6 +168,10 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 	heard, replaying := h.arrived, n.replaying(shard, h)
 	if h.repeated.After(heard) {
 		heard = h.repeated
+	}
+	// The longer the farm was unsettled, the longer a gateway may need to find its way back.
+	if unsettled := min(now.Sub(heard), now.Sub(h.since)) - h.quiet; h.skipped <= h.through {
+		patience = max(patience, min(h.patience()+unsettled-oneFailover, firstPatience))
 	}
 	if replaying {
 		patience = mostLag

@@ -131,6 +131,9 @@ func (in *input) take(p *pubsub.Push) {
 		in.takeSilence(p)
 		return
 	}
+	if in.task.clocked && p.Span.From < in.cursor {
+		in.takeLate(p)
+	}
 	if n := len(in.early); n > 0 && in.early[n-1].Span.To != p.Span.From {
 		in.early = nil
 	} else if n == keep {
@@ -138,6 +141,22 @@ func (in *input) take(p *pubsub.Push) {
 	}
 	in.early = append(in.early, *p)
 	in.takeEarly()
+}
+
+// takeLate tells the stages of the samples that the task has gone on without.
+func (in *input) takeLate(p *pubsub.Push) {
+	t := in.task
+	for r := range sample.Runs(p.Runs) {
+		skips := t.skips[sample.Group{Turbine: in.shard.Turbine, Kind: r.Kind}]
+		if skips == nil {
+			continue
+		}
+		for _, span := range skips.silent.Clip(p.Span) {
+			if late := r.Clip(span); late.Count > 0 {
+				t.stages.HeardLate(in.shard.Turbine, &late)
+			}
+		}
+	}
 }
 
 func (in *input) takeEarly() {
