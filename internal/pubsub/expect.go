@@ -29,6 +29,6 @@ func (n *Node) receiveExpect(_ string, body []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if h := n.held[shard]; h != nil && flushed > n.head(shard, h) && now.Sub(h.arrived) < mostLag {
-		h.repeated, h.quiet = now, 0
+		h.expected, h.greeted, h.quiet = flushed, now, 0
 	}
 }

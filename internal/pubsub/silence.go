@@ -36,8 +36,11 @@ const (
 // edge is ever taken for a silent source.
 type silence struct {
 	arrived time.Time
-	// repeated is when the source last sent an old batch again, or said that it has new ones.
+	// repeated is when the source last sent an old batch again.
 	repeated time.Time
+	// expected is how far its batches went when it was last connecting, at greeted.
+	expected sample.Time
+	greeted  time.Time
 	// rhythm is the pause that a source makes again and again, such as a collector that
 	// flushes every ten seconds.
 	rhythm, lastPause time.Duration
@@ -146,13 +149,25 @@ func (n *Node) usualProgress() sample.Time {
 	return progress[len(progress)/2]
 }
 
+// heard returns when a source last sent a batch, or said that it has some that the farm lacks.
+func (n *Node) heard(shard history.Shard, h *held) time.Time {
+	heard := h.arrived
+	if h.repeated.After(heard) {
+		heard = h.repeated
+	}
+	if h.greeted.After(heard) && h.expected > n.head(shard, h) {
+		heard = h.greeted
+	}
+	return heard
+}
+
 // replaying reports whether a source was sending old batches when it was last heard. If it
 // has stopped, it is most likely moving to another edge.
 func (n *Node) replaying(shard history.Shard, h *held) bool {
 	// Batches that were only slow to reach this edge are no replay: others have later ones,
 	// or this edge read them on waking from a pause, before it became a holder again.
 	late := sample.At(h.arrived.Add(-endedAfter - h.rhythm))
-	return h.repeated.After(h.arrived) || h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
+	return n.heard(shard, h).After(h.arrived) || h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
 }
 
 // ended reports whether a cut should stop waiting for a source.
@@ -165,10 +180,7 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 	if h.through == 0 && h.skipped == 0 && n.head(shard, h) == 0 || h.skipped <= h.through && h.arrived.Before(n.outage.ended) {
 		patience = firstPatience
 	}
-	heard, replaying := h.arrived, n.replaying(shard, h)
-	if h.repeated.After(heard) {
-		heard = h.repeated
-	}
+	heard, replaying := n.heard(shard, h), n.replaying(shard, h)
 	// The longer the farm was unsettled, the longer a gateway may need to find its way back.
 	if unsettled := min(now.Sub(heard), now.Sub(h.since)) - h.quiet; h.skipped <= h.through {
 		patience = max(patience, min(h.patience()+unsettled-oneFailover, firstPatience))
