@@ -79,6 +79,7 @@ func (a *applier) act(action report.Action) {
 				a.clearAlerts(episode.Alerts, a.now, action.By)
 				episode.Alerts, episode.Ends = nil, max(a.now, episode.Time)
 				line.Episodes[alert.Key] = episode
+				a.Clears++
 				line.ByHand[0]++
 				line.ByHand[alert.Key.Turbine]++
 				a.Changes.Routing = true

@@ -17,6 +17,9 @@ type Progress struct {
 	Events  []Event  `cbor:",omitempty"`
 	Seals   []Seals  `cbor:",omitempty"`
 	Waivers []Waiver `cbor:",omitempty"`
+	// Clears is the ledger's count when the waivers were made. A task that hasn't heard of a
+	// clear by hand would waive the time in which its successor must raise the alert again.
+	Clears int `cbor:",omitempty"`
 }
 
 // Event is a change of one key's episode.
@@ -54,7 +57,9 @@ func (a *applier) progress(p *Progress) {
 		for _, seals := range p.Seals {
 			a.seal(seals)
 		}
-		a.waive(p.Waivers)
+		if p.Clears == a.Clears {
+			a.waive(p.Waivers)
+		}
 	}
 	a.prune()
 }

@@ -34,6 +34,7 @@ type State struct {
 	Watches   map[int]*Watch
 	Lines     map[int]*Line
 	LastWatch int
+	Clears    int `cbor:",omitempty"` // Counts the episodes that people have cleared.
 	// Ended has the watches under which an edge may yet turn out to have shown an alert.
 	Ended map[int]Ended `cbor:",omitempty"`
 

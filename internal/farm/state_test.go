@@ -82,6 +82,17 @@ func TestOneAlertAnEpisode(t *testing.T) {
 	l.wantAlerts("shown by a fenced edge", 3)
 }
 
+func TestAWaiverFromBeforeAClearByHandHidesNoAlert(t *testing.T) {
+	l := newLedger(t)
+	l.report(live, second, Event{Raise: plan.Critical})
+	l.apply(5*second, Command{Actions: []report.Action{{Alert: l.Order[0], Clear: true}}})
+	l.apply(6*second, Command{Progress: &Progress{Edge: "a", As: live, Waivers: []Waiver{{Watch: 1, Turbine: 1, Through: t0 + 6*second}}}})
+	l.report(live, 5*second+plan.Tick, Event{Raise: plan.Critical, Shown: true})
+	if l.wantAlerts("still beyond its limit", 2); l.Alerts[l.Order[1]].Cleared != 0 {
+		t.Error("the new alert is not active")
+	}
+}
+
 func TestSealsDescribeTheInputThatRaisedTheAlert(t *testing.T) {
 	skip := func(turbine int, from, to sample.Time) report.Skip {
 		return report.Skip{Group: sample.Group{Turbine: turbine}, Span: sample.Span{From: t0 + from*second, To: t0 + to*second}}

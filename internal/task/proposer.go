@@ -64,6 +64,7 @@ type Proposer struct {
 	mu      sync.Mutex
 	as      farm.Member
 	fences  int
+	clears  int // See farm.Progress.
 	events  []pending
 	shown   int // How many events, from the first, are marked as shown.
 	changes int // Rises when those change.
@@ -101,6 +102,16 @@ func (p *Proposer) fence(as farm.Member) {
 	p.fences++
 	clear(p.seals)
 	clear(p.waivers)
+}
+
+// noteClears drops the waivers that were made before a clear by hand.
+func (p *Proposer) noteClears(clears int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if clears != p.clears {
+		p.clears = clears
+		clear(p.waivers)
+	}
 }
 
 func (p *Proposer) addEvents(events []pending) {
@@ -151,7 +162,7 @@ func (p *Proposer) propose(ctx context.Context) {
 	p.mu.Lock()
 	count, fences := min(len(p.events), maxEvents), p.fences
 	shown := min(p.shown, count)
-	progress := &farm.Progress{Edge: p.opts.Self, As: p.as, Seals: slices.Collect(maps.Values(p.seals))}
+	progress := &farm.Progress{Edge: p.opts.Self, As: p.as, Clears: p.clears, Seals: slices.Collect(maps.Values(p.seals))}
 	for _, e := range p.events[:count] {
 		progress.Events = append(progress.Events, e.Event)
 	}

@@ -71,6 +71,7 @@ func (r *Runner) Place(s *farm.State, routing *pubsub.Routing) {
 		r.member = routing.Member
 		r.proposer.fence(r.member)
 	}
+	r.proposer.noteClears(s.Clears)
 	r.slots, r.inputs = map[slot][]*task{}, map[history.Shard][]*input{}
 	for _, w := range s.WatchList() {
 		rule, cat := s.RuleOf(w.ID)
