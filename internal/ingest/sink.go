@@ -20,6 +20,7 @@ type Batch struct {
 	Span sample.Span
 	// Before says why the source has nothing just before Span: it has only now
 	// started (report.SourceSilent), or it ran out of room (report.SourceDropped).
+	// With report.CopiesLost it doesn't know, and the farm takes nothing as its word.
 	Before report.Reason
 	// Runs is encoded runs, checked against the catalogue, with each sensor's times
 	// rising. It is not used after Append returns.
@@ -37,6 +38,9 @@ type Position struct {
 	// acknowledged, so a source resumes from its last acknowledgement if that is earlier.
 	Through sample.Time
 	Notes   [][]byte // Oldest first.
+	// Unsure is zero if Notes are the latest. Otherwise later ones may have been lost with
+	// their holders, and with them samples up to this time.
+	Unsure sample.Time
 }
 
 // Source is one gateway's part of one turbine. Two sources never share a component.

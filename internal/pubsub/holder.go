@@ -152,8 +152,11 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var reply openReply
-	for _, shard := range request.Shards {
+	for i, shard := range request.Shards {
 		h := n.hold(shard)
+		if i == 0 {
+			reply.Unsure = n.unsure(shard, h)
+		}
 		h.writer = max(h.writer, request.Writer)
 		var notes [][]byte
 		for _, x := range h.notes {
@@ -162,6 +165,22 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 		reply.Through, reply.Notes, reply.Writer = append(reply.Through, h.through), append(reply.Notes, notes), max(reply.Writer, h.writer)
 	}
 	return reply, nil
+}
+
+// unsure returns how far a source may have come in notes that this edge lacks, or zero
+// if it has the latest. What it kept from an earlier time as a holder may be long out of date.
+func (n *Node) unsure(shard history.Shard, h *held) (until sample.Time) {
+	if h.route != nil && h.arrived.After(h.since) {
+		return 0
+	}
+	facts := n.Store.Facts(shard)
+	if holes := facts.Watched.Holes(sample.Span{From: h.through, To: sample.Now()}); len(holes) > 0 {
+		until = holes[len(holes)-1].To
+	}
+	if facts.Heard > h.through {
+		until = max(until, facts.Heard+sample.Time(endedAfter)) // Notes run ahead of batches.
+	}
+	return until
 }
 
 // Noted implements ingest.Sink's method of that name.

@@ -84,6 +84,8 @@ type openReply struct {
 	Through []sample.Time
 	Notes   [][][]byte
 	Writer  uint64 // The highest that it knows.
+	// Unsure is ingest.Position's field of that name, for the first shard.
+	Unsure sample.Time `cbor:",omitempty"`
 }
 
 // Open implements part of ingest.Sink.
@@ -131,12 +133,16 @@ func (s *session) claim(ctx context.Context) (position ingest.Position, highest 
 		}()
 	}
 	through, highest := map[history.Shard]sample.Time{}, s.writer
+	position.Unsure = sample.Now()
 	for range s.targets {
 		a := <-answers
 		if a.err != nil {
 			continue
 		}
 		highest = max(highest, a.reply.Writer)
+		if a.target.shards[0] == s.shards[0] { // It holds the notes.
+			position.Unsure = min(position.Unsure, a.reply.Unsure)
+		}
 		for i, shard := range a.target.shards {
 			have, known := through[shard]
 			t := a.reply.Through[i]

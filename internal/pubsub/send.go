@@ -72,6 +72,7 @@ func notePace(until sample.Time) mesh.Pace {
 func (s *session) send(lo, hi int, pick func(*target) bool) {
 	first, last := &s.unacked[lo], &s.unacked[hi-1]
 	pace, split := s.paceOf(last), false
+	before := max(0, slices.Index(reasons[:], first.Before)) // A gap with no reason reads as lost copies.
 	for i := range s.targets {
 		t := &s.targets[i]
 		if t.away || t.has >= s.safe+hi || !pick(t) {
@@ -83,7 +84,7 @@ func (s *session) send(lo, hi int, pick func(*target) bool) {
 		}
 		s.node.Mesh.Send(t.edge, kindEntry, max(pace, t.pace), func(dst []byte) []byte {
 			dst = appendWords(dst, s.stream, uint64(s.safe+hi), s.writer, uint64(first.Span.From), uint64(last.Span.To),
-				uint64(slices.Index(reasons[:], first.Before)), uint64(first.after), uint64(last.NoteUntil))
+				uint64(before), uint64(first.after), uint64(last.NoteUntil))
 			var note []byte
 			if t.shards[0] == s.shards[0] {
 				note = last.Note

@@ -21,6 +21,7 @@ const keepRoomFor = 3 * sample.Second
 type note struct {
 	Incarnation uint32
 	Offset      sample.Time
+	Unsure      sample.Time `cbor:",omitempty"` // As in sequencer.
 	// A sealed batch's note has its end, and each sensor's last point as runs.
 	Sealed  sample.Time `cbor:",omitempty"`
 	Last    []byte      `cbor:",omitempty"`
@@ -39,7 +40,7 @@ func (q *sequencer) flush(now sample.Time, send func(*ingest.Batch) error) error
 			q.sealed = b.Span.To
 			b.Runs, b.NoteUntil, n = q.runs, q.sealed+noteMargin, q.numbering()
 		} else {
-			b, n = ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}}, note{Incarnation: q.incarnation, Offset: q.clock.offset}
+			b, n = ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}}, note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure}
 		}
 		next, more := q.nextSpan(through)
 		if !more { // The last batch takes the rest with it.
@@ -77,13 +78,26 @@ func (q *sequencer) nextSpan(through sample.Time) (b ingest.Batch, ok bool) {
 	}
 	earliest, step := sample.Forever, sample.Time(0)
 	for s := range q.sensors {
-		if len(s.pending) > 0 && s.pending[0].Time < earliest {
+		if len(s.pending) > 0 && (s.pending[0].Time < earliest || s.pending[0].Time == earliest && step == 0) {
 			earliest, step = s.pending[0].Time, s.step
 		}
 	}
 	b.Span.From = q.sealed
-	if earliest-q.sealed > max(silentAfter, 2*step) {
+	switch {
+	case q.unsure > q.sealed && earliest > q.inherited:
+		// What comes before may have been acknowledged and lost. A change can be older than
+		// that loss, so only a periodic sample shows where the source has carried on.
+		if b.Span.From = min(earliest-1, q.unsure); b.Span.From > q.sealed {
+			b.Before = report.CopiesLost
+		}
+		if step == 0 || earliest > b.Span.From+1 {
+			through = min(through, b.Span.From+1)
+		}
+	case earliest-q.sealed > max(silentAfter, 2*step):
 		b.Span.From, b.Before = earliest-1, report.SourceSilent
+	}
+	if earliest <= q.inherited {
+		through = min(through, q.inherited)
 	}
 	b.Span.To = min(through, b.Span.From+column.RestateEvery)
 	return b, !b.Span.Empty()
@@ -112,7 +126,9 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 		points = append(points, p)
 		s.number(&points[len(points)-1], q.incarnation)
 	}
-	q.pending -= len(points)
+	if q.pending -= len(points); len(points) > 0 && s.step > 0 && through > q.inherited {
+		q.unsure = 0
+	}
 	if size := cap(s.pending); size > cap(s.room) && s.step > 0 && sample.Time(size) <= keepRoomFor/s.step {
 		s.room = s.pending[:0]
 	}
@@ -129,7 +145,7 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 
 // numbering returns the note of a sealed batch. It is good until the next call.
 func (q *sequencer) numbering() note {
-	n := note{Incarnation: q.incarnation, Offset: q.clock.offset, Sealed: q.sealed}
+	n := note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure, Sealed: q.sealed}
 	q.last = q.pack(q.last, func(s *sensor, points []sample.Point) []sample.Point {
 		p := s.last
 		if p.Time == 0 {
@@ -151,8 +167,8 @@ func (q *sequencer) numbering() note {
 	return n
 }
 
-// resume carries on from an earlier home's notes. Without the numbering at the farm's
-// position, it keeps its own new incarnation.
+// resume carries on from an earlier home's notes. If they may not be the latest, it takes
+// only their samples: it keeps its own new incarnation, and vouches for no last value.
 func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 	q.sealed, q.high = position.Through, position.Through
 	q.watermark.hear(now, q.lateness)
@@ -163,10 +179,17 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 		if err := report.Unmarshal(data, n); err != nil {
 			return fmt.Errorf("read the last home's note: %w", err)
 		}
-		q.clock.offset = n.Offset
+		q.clock.offset, q.unsure = n.Offset, n.Unsure
 		if n.Last != nil && n.Sealed >= q.sealed && (numbering == nil || n.Sealed <= numbering.Sealed) {
 			numbering = n
 		}
+	}
+	if numbering != nil {
+		// A shard may be further behind than the notes reach. What it lacks was sent, and is no silence.
+		q.sealed, q.high = numbering.Sealed, numbering.Sealed
+	}
+	if q.unsure = max(q.unsure, position.Unsure); position.Unsure != 0 {
+		numbering = nil
 	}
 	if numbering != nil {
 		q.incarnation = numbering.Incarnation
@@ -187,9 +210,12 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 				q.insert(s, at, p)
 				q.memory.add(&r)
 				s.expect(p.Time, q.watermark.active)
-				s.doubted = false
+				s.doubted = position.Unsure != 0 && s.step == 0
 			}
 		})
+	}
+	if position.Unsure != 0 {
+		q.inherited = q.high
 	}
 	if numbering != nil {
 		q.watermark.returned -= q.lateness // The note has said which sensors report.

@@ -20,10 +20,14 @@ type sequencer struct {
 	kinds       [][]sensor // By id. Nil for a kind that is not the source's.
 
 	sealed, high sample.Time // The end of the last batch, and the latest sample's time.
-	pending      int
-	clock        sourceClock
-	watermark    watermark
-	memory       memory
+	// After notes were lost, unsure is how far their samples may have reached, until the
+	// source has carried on. Pending samples up to inherited are from before the loss.
+	unsure, inherited sample.Time
+
+	pending   int
+	clock     sourceClock
+	watermark watermark
+	memory    memory
 
 	packer               column.Packer
 	columns              [][]sample.Point

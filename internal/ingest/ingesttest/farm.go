@@ -31,6 +31,7 @@ type Farm struct {
 	sessions map[string]*session
 	holding  bool
 	opens    int
+	unsure   sample.Time
 }
 
 // NewFarm returns an empty farm.
@@ -63,6 +64,20 @@ func (f *Farm) Blackout() {
 	defer f.mu.Unlock()
 	clear(f.batches)
 	clear(f.sessions)
+}
+
+// Lose ends every session, and forgets the batches that end after a time.
+// The next session is told that the notes may not be the latest.
+func (f *Farm) Lose(after sample.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for turbine, batches := range f.batches {
+		if i := slices.IndexFunc(batches, func(b ingest.Batch) bool { return b.Span.To > after }); i >= 0 {
+			f.batches[turbine] = batches[:i]
+		}
+	}
+	clear(f.sessions)
+	f.unsure = sample.Now()
 }
 
 // Opens counts the sessions so far.
@@ -152,7 +167,8 @@ func (e *Edge) Open(_ context.Context, source ingest.Source, acked func(int)) (i
 	s := &session{farm: e.Farm, key: fmt.Sprint(source), turbine: source.Turbine, acked: acked}
 	e.sessions[s.key] = s
 	e.opens++
-	var position ingest.Position
+	position := ingest.Position{Unsure: e.unsure}
+	e.unsure = 0
 	for _, b := range e.batches[source.Turbine] {
 		position.Through = max(position.Through, b.Span.To)
 	}

@@ -1,0 +1,58 @@
+package pubsub
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// An edge holds a shard, gives it up, and gets it back when those that took over are lost.
+func TestAFormerHolderKnowsThatItsNotesAreOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := history.Shard{Turbine: 1}
+		n := startAlone(t, shard)
+		time.Sleep(time.Second)
+		send := func(batches ...ingest.Batch) ingest.Position {
+			session, position, err := n.Open(t.Context(), ingest.Source{Turbine: 1}, func(int) {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer session.Close()
+			for _, b := range batches {
+				if b.Note, b.NoteUntil = []byte{1}, b.Span.To+sample.Second; session.Append(&b) != nil {
+					t.Fatal("a batch was refused")
+				}
+			}
+			time.Sleep(time.Second)
+			return position
+		}
+		lost := sample.Span{From: sample.Now()}
+		send(ingest.Batch{Span: sample.Span{From: lost.From - sample.Second, To: lost.From}})
+		if p := send(); p.Unsure != 0 || len(p.Notes) != 1 {
+			t.Errorf("while it is a holder: %+v", p)
+		}
+
+		holding := *n.Routing()
+		without := holding
+		without.routes, without.View.At = map[history.Shard]*route{shard: {holders: []string{"other"}, live: 1}}, sample.Now()
+		n.SetRouting(&without)
+		time.Sleep(20 * time.Second)
+		lost.To = sample.Now()
+		n.SetRouting(&holding)
+		time.Sleep(time.Second)
+		p := send(ingest.Batch{Span: sample.Span{From: lost.From, To: lost.From}},
+			ingest.Batch{Span: sample.Span{From: lost.To, To: sample.Now()}, Before: report.CopiesLost})
+		if p.Unsure != lost.To {
+			t.Errorf("unsure until %d, not %d", p.Unsure, lost.To)
+		}
+		got := Gathered{Found: []history.Found{n.Store.Read(shard, 0, lost)}, Facts: n.Store.Facts(shard), span: lost}
+		if gaps := got.Gaps(0); len(gaps) != 1 || gaps[0].Span != lost || gaps[0].Reason != report.CopiesLost {
+			t.Errorf("%v is explained as %+v", lost, gaps)
+		}
+	})
+}
