@@ -162,7 +162,7 @@ func (e *Export) checkView(r *Report, s *sheet) {
 // checkContiguous reports the first break in a raw stream that is not declared: a jump
 // in its sequence numbers, or a silence at either end or beside a declared gap.
 //
-// It shares no code with package picture, which found the gaps, and is more patient:
+// It shares only a limit with package picture, which found the gaps, and is more patient:
 // it sees nothing beyond the stream's span.
 func (t *track) checkContiguous(r *Report, cat *catalog.Catalog) {
 	if t.ID.Step > 0 {
@@ -204,7 +204,7 @@ func (p *point) follows(last *point) bool {
 func (t *track) patience(cat *catalog.Catalog) sample.Time {
 	kind := sample.KindID(t.ID.Kind)
 	if cat.Kinds[kind].OnChange {
-		return 2*plan.Stale + 1
+		return picture.RestateWithin + 1
 	}
 	var last point
 	shortest, longest, spacings := sample.Forever, sample.Time(0), 0

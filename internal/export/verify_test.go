@@ -13,8 +13,12 @@ import (
 	"testing/fstest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/picture/picturetest"
+	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -28,6 +32,26 @@ func TestHonestExportsVerify(t *testing.T) {
 			}
 			if len(r.Problems) > 0 || r.Recomputed < 700 || r.Seals != seals || len(r.Notes) != 2-seals || (r.State == api.Complete) != (lacking == nil) {
 				t.Errorf("%s, lacking %v:\n%s", format, lacking, r)
+			}
+		}
+	}
+}
+
+// Wherever a report-on-change sensor stops being restated, headquarters and Verify agree.
+func TestAForgottenValueIsADeclaredGap(t *testing.T) {
+	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
+	rule := picturetest.Rule(t, cat, 1, "read oil temp | alert if above 5 | snapshot only door")
+	scope := picture.NewScope(&report.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1, Kind: oil}, Severity: plan.Alert, Time: alertTime}, rule, cat)
+	for _, from := range []sample.Time{-50, -36, -5, 23, 24} {
+		for _, to := range []sample.Time{from + 5, from + 12, 99} {
+			unknown := sample.Span{From: alertTime + from*sample.Second, To: alertTime + to*sample.Second}
+			j := jobOf(scope, func(place picture.Place, _ sample.Span) ([]report.Piece, error) {
+				runs := slices.DeleteFunc(sent(cat, place.Kind), func(r sample.Run) bool { return r.Kind == door && unknown.Has(r.Start) })
+				return []report.Piece{picturetest.Piece(place.Group, held, runs...)}, nil
+			})
+			r := unpack(t, j, Options{Format: Parquet}).verify(t)
+			if len(r.Problems) > 0 || to == 99 && (r.State == api.Complete) != (from == 24) {
+				t.Errorf("unknown from %d s to %d s:\n%s", from, to, r)
 			}
 		}
 	}

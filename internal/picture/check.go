@@ -15,9 +15,11 @@ const (
 	jitterSpacings = 3
 	// enoughSpacings is how many it takes to know how irregular a sensor's times can be.
 	enoughSpacings = 50
-	// restateWithin is how soon a report-on-change sensor must show its value in a window.
-	restateWithin = 2 * plan.Stale
 )
+
+// RestateWithin is the longest that a report-on-change sensor may go without showing its
+// value. After that, nobody can tell whether it has changed.
+const RestateWithin = 2 * plan.Stale
 
 // check finds every flaw within the track's filled spans.
 func (t *Track) check(place Place, want shape) {
@@ -87,7 +89,7 @@ func newChecker(list []stretch, want shape) *checker {
 func (c *checker) due(s *stretch) sample.Time {
 	switch {
 	case c.onChange:
-		return restateWithin
+		return RestateWithin
 	case !c.exact:
 		return jitterSpacings * c.usual
 	case s != nil && s.Max > 0:
@@ -151,10 +153,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 	case last != nil && next != nil && !last.followedBy(next):
 		return c.broken(last, next, h), true
 	case c.onChange:
-		// Only a window that starts in the span, and stays silent, has no value in force.
-		h.Test = Test{After: span.From, Before: span.To - restateWithin, Since: span.From}
-		h.Detail = "The sensor reported no value."
-		return h, h.Test.Before > span.From
+		h.Test.After, h.Test.Before = span.From+RestateWithin, span.To-RestateWithin
+		h.Detail = "The sensor's value is not known: it was neither reported nor restated."
+		return h, span.Len() > RestateWithin
 	case last != nil && next != nil:
 		spacing := next.Start - last.End
 		spacing = min(spacing, max(0, spacing-next.Offset+last.Offset)) // A corrected clock loses nothing.

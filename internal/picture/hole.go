@@ -71,7 +71,7 @@ func (m *Missing) Awaited() bool {
 type Test struct {
 	_             struct{} `cbor:",toarray"`
 	After, Before sample.Time
-	// Since spares windows that start before it: they hold the value in force.
+	// Since spares windows that start before it. Only sheets saved by older versions set it.
 	Since sample.Time
 }
 

@@ -335,7 +335,9 @@ func TestReportOnChange(t *testing.T) {
 		"two changes":        {story(0, 5*second), "", []sample.Time{-sample.Hour, 300 * ms, 5300 * ms}},
 		"a change lost":      {without(story(0), rel(0, second)), "sequence_gap 1+6 -700..1300", nil},
 		"no value in force":  {without(story(0), rel(-sample.Hour, 0)), "source_silent 1+6 -30000..300", []sample.Time{300 * ms}},
-		"no more restating":  {without(story(), rel(-20*second, sample.Hour)), "", []sample.Time{-sample.Hour}},
+		"no more restating":  {without(story(), rel(-20*second, sample.Hour)), "source_silent 1+6 -20700..30000", []sample.Time{-sample.Hour}},
+		"a short pause":      {without(story(), rel(0, 4*second)), "", []sample.Time{-sample.Hour}},
+		"a long pause":       {without(story(), rel(0, 10*second)), "source_silent 1+6 -700..10300", []sample.Time{-sample.Hour}},
 		"never a value":      {nil, "source_silent 1+6 -30000..30000", nil},
 		"a value long since": {without(story(), rel(-35*second, sample.Hour)), "source_silent 1+6 -30000..30000", nil},
 	} {
