@@ -29,6 +29,25 @@ A new home can't simply open all its turbines, since that would end the sessions
 empty message when it has unsealed samples that haven't changed for a second. On real processes, one edge of three took every message for nine turbines, and was
 killed straight after the last, which had a spike that couldn't yet be sealed. All nine alerts were raised, the one that we timed after 4.1 s.
 
+## When the notes are lost
+
+Runs on real processes that lost two edges at once showed acknowledged samples listed as `source_silent`, and one false `silent` alert. From the code, we found three ways there:
+
+- The notes died with their holders, and the new home sealed over the unsealed samples' span as if nothing had come.
+- One shard lost both holders, so the farm's position was a former holder's, 24 s old. The home called the jump a silence, and holders take a gap with both sides shown as the source's word.
+- A former holder still had old notes. The home carried on from them, and restated a report-on-change value that had since changed.
+
+A holder now says whether its notes are the latest, and if not, until when nobody was watching. The home steps over that span without giving a reason, which
+already read as `copies_lost`, so the holders' messages didn't change. Only a periodic sample ends the doubt, since a birth can carry a change from an hour before.
+Of outdated notes it keeps the samples, but not the numbers or last values.
+
+We didn't put last values on disk. A stored value is safe only if every later change reached the disk before its acknowledgement, on enough machines that a reader
+can't miss it. That would put a sync in front of each answer, and Telegraf's next samples would wait behind it. This was judged on paper, not measured.
+Sparkplug nodes are asked for a rebirth instead, and other gateways must repeat their values.
+
+Headquarters had called a report-on-change stream whole if it had a value at the window's start, while `verify` wanted one every 6 s. `verify` was right:
+once restating stops, a change can be missing. Both now use `picture.RestateWithin`.
+
 ## A clock that is behind looks like a backlog
 
 There is no round trip to measure. A clock that is ahead is plain at once, if most sensors agree. One that is behind is believed only when the samples'

@@ -30,8 +30,9 @@ const (
 var le = binary.LittleEndian
 
 type reply struct {
-	Verdicts []byte `cbor:",omitempty"`
-	Error    string `cbor:",omitempty"`
+	Verdicts []byte      `cbor:",omitempty"`
+	Error    string      `cbor:",omitempty"`
+	Forgot   sample.Time `cbor:",omitempty"`
 }
 
 // write takes a message to its turbine's home, wherever that is now. Trying again is
@@ -85,6 +86,7 @@ func (in *Inputs) forward(ctx context.Context, name, addr string, m *message) ([
 	if err == nil && answer.Error != "" {
 		err = errors.New(answer.Error)
 	}
+	m.forgot = answer.Forgot
 	return answer.Verdicts, err
 }
 
@@ -128,7 +130,7 @@ func (in *Inputs) serveForwarded(conn net.Conn) {
 		if answer.Verdicts, err = in.writeHere(in.ctx, &m); err != nil {
 			answer.Error = err.Error()
 		}
-		if wire.WriteFrame(conn, report.Marshal(answer)) != nil {
+		if answer.Forgot = m.forgot; wire.WriteFrame(conn, report.Marshal(answer)) != nil {
 			return
 		}
 	}

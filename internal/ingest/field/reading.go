@@ -38,6 +38,8 @@ type message struct {
 	arrived  sample.Time // When the first edge had it.
 	readings []Reading
 	encoded  []byte // A buffer for its frame.
+	// forgot comes back from the home. It is the sequencer's field of that name.
+	forgot sample.Time
 }
 
 // verdict is what became of a reading.

@@ -22,6 +22,7 @@ type note struct {
 	Incarnation uint32
 	Offset      sample.Time
 	Unsure      sample.Time `cbor:",omitempty"` // As in sequencer.
+	Forgot      sample.Time `cbor:",omitempty"` // Likewise.
 	// A sealed batch's note has its end, and each sensor's last point as runs.
 	Sealed  sample.Time `cbor:",omitempty"`
 	Last    []byte      `cbor:",omitempty"`
@@ -40,7 +41,7 @@ func (q *sequencer) flush(now sample.Time, send func(*ingest.Batch) error) error
 			q.sealed = b.Span.To
 			b.Runs, b.NoteUntil, n = q.runs, q.sealed+noteMargin, q.numbering()
 		} else {
-			b, n = ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}}, note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure}
+			b, n = ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}}, q.note()
 		}
 		next, more := q.nextSpan(through)
 		if !more { // The last batch takes the rest with it.
@@ -143,9 +144,14 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 	return points
 }
 
+// note returns what every note has.
+func (q *sequencer) note() note {
+	return note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure, Forgot: q.forgot}
+}
+
 // numbering returns the note of a sealed batch. It is good until the next call.
 func (q *sequencer) numbering() note {
-	n := note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure, Sealed: q.sealed}
+	n := q.note()
 	q.last = q.pack(q.last, func(s *sensor, points []sample.Point) []sample.Point {
 		p := s.last
 		if p.Time == 0 {
@@ -156,7 +162,7 @@ func (q *sequencer) numbering() note {
 		}
 		return append(points, p)
 	})
-	n.Last = q.last
+	n.Sealed, n.Last = q.sealed, q.last
 	for kind, sensors := range q.kinds {
 		for i := range sensors {
 			if sensors[i].doubted {
@@ -179,7 +185,7 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 		if err := report.Unmarshal(data, n); err != nil {
 			return fmt.Errorf("read the last home's note: %w", err)
 		}
-		q.clock.offset, q.unsure = n.Offset, n.Unsure
+		q.clock.offset, q.unsure, q.forgot = n.Offset, n.Unsure, n.Forgot
 		if n.Last != nil && n.Sealed >= q.sealed && (numbering == nil || n.Sealed <= numbering.Sealed) {
 			numbering = n
 		}
@@ -215,7 +221,7 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 		})
 	}
 	if position.Unsure != 0 {
-		q.inherited = q.high
+		q.inherited, q.forgot = q.high, min(position.Unsure, now)
 	}
 	if numbering != nil {
 		q.watermark.returned -= q.lateness // The note has said which sensors report.

@@ -23,6 +23,8 @@ type sequencer struct {
 	// After notes were lost, unsure is how far their samples may have reached, until the
 	// source has carried on. Pending samples up to inherited are from before the loss.
 	unsure, inherited sample.Time
+	// forgot is when last values were last lost with the notes, or zero.
+	forgot sample.Time
 
 	pending   int
 	clock     sourceClock
@@ -93,7 +95,7 @@ func (q *sequencer) sensors(yield func(*sensor) bool) {
 
 // take accepts a message. It returns a verdict for each reading, or nil if all were kept.
 func (q *sequencer) take(m *message, now sample.Time) []verdict {
-	if len(m.readings) == 0 {
+	if m.forgot = q.forgot; len(m.readings) == 0 {
 		return nil
 	}
 	q.watermark.hear(now, q.lateness)

@@ -32,6 +32,9 @@ const (
 type Write struct {
 	// Arrived is the time for samples that come without one.
 	Arrived sample.Time
+	// Forgot, after Commit, is when the farm last lost the values of report-on-change sensors
+	// on one of the turbines, or zero. Those reported before then must be reported again.
+	Forgot sample.Time
 
 	in       *Inputs
 	protocol string
@@ -119,7 +122,7 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
 		if i < 0 {
 			p := w.in.parts.Get().(*Part)
-			*p = Part{message: message{id, w.Arrived, p.readings[:0], p.encoded}, entry: entry, places: p.places[:0]}
+			*p = Part{message: message{turbine: id, arrived: w.Arrived, readings: p.readings[:0], encoded: p.encoded}, entry: entry, places: p.places[:0]}
 			i, w.parts = len(w.parts), append(w.parts, p)
 		}
 		w.parts[i].name = string(name)
@@ -177,6 +180,7 @@ func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, er
 				w.explain(p, j, v)
 			}
 		}
+		w.Forgot = max(w.Forgot, p.forgot)
 		w.in.parts.Put(p)
 	}
 	w.parts = nil

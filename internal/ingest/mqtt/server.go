@@ -197,7 +197,7 @@ func (s *session) handle(ctx context.Context, group []packet) error {
 			return err
 		}
 	}
-	s.sparkplug.askForBirths(s)
+	s.sparkplug.askForBirths(s, w.Forgot)
 	return nil
 }
 

@@ -247,6 +247,33 @@ func TestSparkplugSequenceAndDeaths(t *testing.T) {
 	}
 }
 
+func TestSparkplugIsAskedForValuesThatTheFarmLost(t *testing.T) {
+	t.Parallel()
+	port := start(t)
+	c := connect5(t, port, "spBv1.0/farm/NCMD/+")
+	send := func(typ string, seq int64, name string) {
+		time.Sleep(2 * time.Millisecond) // Each has a time of its own.
+		if reason := c.send("spBv1.0/farm/"+typ+"/T1", appendMetric(appendNumber(nil, payloadSeq, seq), name, 7, time.Now().UnixMilli(), 1)); reason != "" {
+			t.Fatal(reason)
+		}
+	}
+	send("NBIRTH", 0, "stop command")
+	send("NDATA", 1, "")
+	if send("NDATA", 2, ""); len(c.got) > 0 {
+		t.Fatal("a rebirth was asked for with nothing lost")
+	}
+	port.Lose(0)
+	// The home learns of the loss when it next has something to send.
+	for seq := int64(3); len(c.got) == 0; seq++ {
+		if send("NDATA", seq, ""); seq == 250 {
+			t.Fatal("no rebirth was asked for")
+		}
+	}
+	if got := <-c.got; !bytes.Contains(got.Payload, []byte("Node Control/Rebirth")) {
+		t.Errorf("the node was sent %q", got.Payload)
+	}
+}
+
 func FuzzPayloads(f *testing.F) {
 	f.Add("spBv1.0/farm/NBIRTH/T1", tahuBirth)
 	f.Add("spBv1.0/farm/NDATA/T1", tahuData)

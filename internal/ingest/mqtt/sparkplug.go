@@ -30,10 +30,10 @@ type sparkplug struct {
 }
 
 type edgeNode struct {
-	devices map[string]*device // "" is the node itself. Nil before its birth.
-	seq     uint8
-	needed  bool // A new birth is.
-	asked   sample.Time
+	devices     map[string]*device // "" is the node itself. Nil before its birth.
+	seq         uint8
+	needed      bool // A new birth is.
+	born, asked sample.Time
 }
 
 type device struct {
@@ -92,7 +92,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload [
 		if node.devices, node.needed = nil, false; typ == "NDEATH" {
 			return nil
 		}
-		node.devices = map[string]*device{}
+		node.devices, node.born = map[string]*device{}, w.Arrived
 	case typ[1:] != "BIRTH" && typ[1:] != "DATA" && typ != "DDEATH":
 		return fmt.Errorf("an edge machine takes births, deaths and data, not %.20q", typ)
 	case node.devices == nil:
@@ -267,9 +267,10 @@ func (sp *sparkplug) hangUp(ctx context.Context, s *session) {
 	_, _, _ = w.Commit(ctx) // A failure is counted, and there is nobody left to tell.
 }
 
-func (sp *sparkplug) askForBirths(s *session) {
+// askForBirths asks the nodes that need one, and those born before the farm forgot their values.
+func (sp *sparkplug) askForBirths(s *session, forgot sample.Time) {
 	for key, node := range sp.nodes {
-		if node.needed && sp.heard-node.asked >= askEvery {
+		if node.needed = node.needed || node.devices != nil && node.born < forgot; node.needed && sp.heard-node.asked >= askEvery {
 			node.asked = sp.heard
 			s.publish(namespace+key[0]+"/NCMD/"+key[1], rebirthCommand(sp.heard))
 		}
