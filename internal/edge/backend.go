@@ -8,15 +8,21 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// commitPatience is how long a person waits for a farm that has no quorum.
-const commitPatience = 5 * time.Second
+const (
+	// commitPatience is how long a person waits for a farm that has no quorum.
+	commitPatience = 5 * time.Second
+	// startPatience is how long a machine that has started waits to hear that there is none.
+	startPatience = 10 * time.Second
+)
 
 // backend is the edge as a web.Backend.
 type backend struct{ *Edge }
@@ -56,7 +62,21 @@ func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]report
 	return b.probeRule(ctx, rule, turbine)
 }
 
-func (b backend) Alert(_ context.Context, id report.AlertID) (web.Alert, error) {
+// awaitLedger keeps a machine that has restarted from showing an alert in an older state
+// than it has shown before. Only a farm with no quorum answers from its disk alone.
+func (b backend) awaitLedger(ctx context.Context) error {
+	for !b.replica.current.Load() && (time.Since(b.started) < startPatience || b.ledger.Leader() != "" && !b.ledger.Stalled()) {
+		if !chans.Sleep(ctx, mesh.Beat/4) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (b backend) Alert(ctx context.Context, id report.AlertID) (web.Alert, error) {
+	if err := b.awaitLedger(ctx); err != nil {
+		return web.Alert{}, err
+	}
 	b.replica.mu.RLock()
 	defer b.replica.mu.RUnlock()
 	if alert := b.replica.State.Alerts[id]; alert != nil {
@@ -68,7 +88,10 @@ func (b backend) Alert(_ context.Context, id report.AlertID) (web.Alert, error) 
 	return web.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", web.ErrNotFound, id)
 }
 
-func (b backend) Alerts(_ context.Context, q web.Query) ([]web.Alert, error) {
+func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
+	if err := b.awaitLedger(ctx); err != nil {
+		return nil, err
+	}
 	b.replica.mu.RLock()
 	committed := make([]*farm.Alert, 0, len(b.replica.State.Alerts))
 	for _, alert := range b.replica.State.Alerts {

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,12 +59,13 @@ type Options struct {
 
 // Edge is a running edge machine.
 type Edge struct {
-	opts Options
-	name string
-	boot uint64
-	stop context.CancelFunc
-	work sync.WaitGroup
-	disk *slowDisk
+	opts    Options
+	name    string
+	boot    uint64
+	started time.Time
+	stop    context.CancelFunc
+	work    sync.WaitGroup
+	disk    *slowDisk
 
 	replica  *replica
 	ledger   *ledger.Group
@@ -93,7 +95,7 @@ func Start(opts Options) (*Edge, error) {
 	var boot [8]byte
 	_, _ = rand.Read(boot[:]) // It never fails.
 	set := opts.Settings
-	e := &Edge{opts: opts, name: set.Name, boot: binary.LittleEndian.Uint64(boot[:]), control: newControl()}
+	e := &Edge{opts: opts, name: set.Name, boot: binary.LittleEndian.Uint64(boot[:]), started: time.Now(), control: newControl()}
 	if set.Faults {
 		e.disk = &slowDisk{FS: opts.FS}
 		e.opts.FS = e.disk

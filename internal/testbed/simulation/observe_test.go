@@ -54,10 +54,11 @@ type feeds struct {
 	mu         sync.Mutex
 	alerts     map[string]*history
 	violations []string
+	older      []string // Each time that one machine went back to an earlier revision.
 }
 
 func (r *run) follow(m *machine) {
-	log := r.log.of(m.name)
+	log, revisions := r.log.of(m.name), map[string]int{}
 	r.work.Go(func() {
 		_ = m.api.Watch(r.ctx, client.AlertFilter{}, func(b api.Batch) error { // It ends with the run.
 			for _, e := range b.Events {
@@ -65,6 +66,12 @@ func (r *run) follow(m *machine) {
 					log.Info("feed", "event", e.Type, "alert", r.describe(a), "state", a.State, "revision", a.Revision)
 				}
 				r.feeds.see(m.farm == 0, e.Alert)
+				if e.Alert.Revision < revisions[e.Alert.ID] {
+					r.feeds.mu.Lock()
+					r.feeds.older = append(r.feeds.older, m.name+" went back on "+r.describe(e.Alert))
+					r.feeds.mu.Unlock()
+				}
+				revisions[e.Alert.ID] = e.Alert.Revision
 			}
 			return nil
 		})
