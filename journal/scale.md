@@ -48,15 +48,14 @@ and it reported about 200 in each, none over 66 ms. The allowance was not raised
 ## Chaos at full size
 
 The goal was 20 new seeds with no violation. Nineteen finished (601 to 607, 798 to 807, 809 and 810), and only 804 was clean.
-[docs/promises.md](../docs/promises.md#known-breaches) lists what the others broke. The build lacked the last engine fix, 528f1ce.
+The build lacked the last engine fix, 528f1ce.
 
 Each run had 13 processes and the generators on one 8-core machine, while the 14-farm fleet loaded the same hosts. That was a poor design for the lateness:
 it can't tell a slow failover from a starved machine. Seeds 24 to 26, on a quieter machine, had no late alert, and their slowest failovers took 0.74 to 1.04 s.
 Starvation doesn't excuse the seven runs with missed, false or mislabelled results, since a slow machine may cost time but never a right answer.
 An earlier build's 14 seeds had lateness too, and three false alerts.
 
-None is diagnosed. A guess, not tested: the rules across turbines and the `silent` rules wait a fixed time for input, and a starved machine outlasts that wait.
-The simulation can't show this, since work takes no time there. Giving its machines a processor budget is the next thing to try.
+[overload.md](overload.md) has the causes and the fixes.
 
 ## Not done
 

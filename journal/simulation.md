@@ -31,8 +31,8 @@ after 4,000 add faults of minutes and slow replays. Each step found bugs that th
 | 1 to 700, and 1,001 to 8,600 | Changing, as each bug was fixed | 61 of the first 700, mostly from wrong checks and bug 1; then 22 |
 | 8,601 to 9,900 | With fixes 1 to 25 | 1, which was bug 27 |
 | 10,214 from 10,001 on | With fixes 1 to 17 and 25 | 20 |
-| 10,294 between 30,008 and 42,000 | With fixes 1 to 25, and no excuse for a breach | 12; all but 41861 were mended later |
-| 10,170 between 100,009 and 112,700 | With every fix below | 1, which is open: 108145 |
+| 10,294 between 30,008 and 42,000 | With fixes 1 to 25, and no excuse for a breach | 12; all but 41861, a stated limit, were mended later |
+| 10,170 between 100,009 and 112,700 | With every fix up to the starved seeds | 1: 108145 |
 
 The link was down for 24 virtual hours (527 s of real time), with a blackout near the end: all 10 snapshots came complete from disk.
 A sensor flapped for an hour: 1,800 alerts, all complete. Both passed twice, the second time with fixes 1 to 25.
@@ -112,32 +112,22 @@ and a long window would have been blind for its whole length after a loss of one
 The last row was found by reading, after overloaded real processes had raised a false `silent` alert. Stories that killed two edges did not reproduce it,
 and the overloaded run was not repeated. An invented `take total | change over 5s` alert from such a run was not traced.
 
-## Limits that remain
+## Starved machines, and later seeds
 
-- An episode can still give two alerts if the edge that takes over its task has lost samples, and hasn't heard of the pending alert.
-- **A task waits for a gateway, but not for a machine.** If both holders of a span are away and its source can't send it again (a field protocol, a gateway
-  that is cut off or has rebooted, or a span over two minutes old), the task goes on. An alert there is missed although a copy may come back.
-- **Only a task asks a gateway to resend,** and only from where its alerts could change. Any other hole stays lost, though a gateway may still have it (3463).
-- A gateway uses only the edges on its own list. If all of those fail, its turbine is silent, however many edges have been added.
-- When a wrong clock is put right at the very end of a window, its offset returns to zero, which could still move the last sample outside. No seed has shown it.
-- A pending alert is lost if its farm loses every memory and every disk that had it at once. It is shown even if no disk will take it, since alerting comes first.
-- The transport doesn't connect at 15 kbit/s with a queue of half a second. It does at 50 kbit/s.
+Seeds above 200,000 stall connections, edges and gateways for up to 3 s again and again. Those above 210,000 add clears by hand and report-on-change sensors.
+With the code changing, 2 of the first 400 failed, 18 of 450 harsher ones, and 18 of 2,100 with the additions. [overload.md](overload.md) and [resend.md](resend.md) have the designs.
 
-## Open failures
-
-One failure from each of the last two large runs is not mended.
-
-| Seeds | What the audit saw | Likely cause |
+| Seeds | What went wrong | Fix |
 |---|---|---|
-| 41861 | `compare with farm` missed an alert in a blackout | One of four gateways was cut off just as the power returned, and kept that span for 2 minutes more. The rule went on without it, and needs three other turbines |
-| 108145 | A false `silent` alert was shown, and headquarters lacks it | Two faults, below |
+| 108145 | **A false `silent` alert.** An edge woke from a pause, still took itself for the primary, and read its own pause as the source's silence | A notice of silence tells any edge how far the source came |
+| 108145 | **That alert never reached headquarters,** because a catalogue edit had ended its watch | Ended watches are kept while any edge is away |
+| 3463, stories | A hole stayed `copies_lost`, though the gateway had it | It is recalled |
+| 210083, 210090, 210128, 210168 | **A clear by hand hid a lagging rule's later episodes** | The episode goes on for the rule until the time of the clear |
+| 201077, 201134 | Gateways hopped between starved edges | They allow twice the delay that they have seen |
+| 201089 | A false `silent` alert while a gateway moved over a stalling path: 3 runs in 8 | Its hello says how far it has come: none in 12 |
+| 211047, 211817 | A `silent` alert was early, because late samples had counted as silence | They count as heard |
 
-108145 failed in every one of its repeats. An edge was paused for 32 s and evicted, and was cut off 0.7 s after it woke. Before it learnt of its eviction,
-its old task raised a `silent` alert 10 s into the pause. The first guess was that the edge had declared the source silent itself, but a trace showed no such notice from it then.
-How the task came to take the pause for silence is not known.
-
-The second fault is traced. A catalogue edit had replaced the rule's watch during the pause, and the ledger had dropped the old one. `applier.event` ignores an event whose watch is gone,
-even one that was shown. To mend it, the ledger must keep enough of a dropped watch to raise such an alert, or the event must name its rule.
+200008 and 210255 each failed once, passed when run again, and are not diagnosed. 201256 and 211211 still fail, and are among the [known limits](../docs/promises.md#known-breaches).
 
 ## Where the checks were wrong
 
@@ -160,4 +150,4 @@ Each of these failed, and the check or the script was changed, not the system.
 ## What it can't show
 
 A paused machine's timers go on, so a pause is a cut that holds its traffic. All clocks but the sources' agree. Work takes no time, so
-overload is left to the real-process scenarios. No seed has the field protocols, manual clears, or more than 4 turbines a farm.
+overload appears only as stalls. No seed has the field protocols, or more than 4 turbines a farm.

@@ -1,0 +1,63 @@
+# Right answers on starved machines
+
+## The problem
+
+Nineteen full-size `chaos` runs on overloaded machines gave one clean run, and seven with a wrong answer: missed or invented farm-total alerts, false `silent` alerts,
+an alert whose saved steps gave another value, `seal_mismatch`, and untrue `copies_lost`. The guess was one cause, that rules wait a fixed time for input.
+Running the same seeds again on 4 to 8 cores, and reading the gateways' logs, showed six causes. The guess was one of them, and not the worst.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 805, 809 | **The replay after a blackout collapsed.** 90 gateways sent two minutes each at once, and acknowledgements queued behind the data. After 3 s without one, a gateway moved and began again: some 450 moves in 70 s, with gateways 80 s behind and 2.8 GB in an edge | A replay may run only 2 s and 256 kB ahead of its acknowledgements |
+| 805, 809 | The farm took its own queues for a source's silence, and left out every source that was 20 s behind the clock | Pulses, and lag measured from the median source |
+| 805 | A total's `change` was unknown for 5 s whenever one of 90 turbines came or went. This needs no overload: the moment of a gateway's return decided whether a trip was seen | [stages.md](stages.md) |
+| 809 | A task that replayed after the blackout sealed an alert from 88 turbines, where the one that raised it had read 90 | The alert carries its own skips |
+| 802, 805 | A gateway came back, and the new seal reached headquarters before its last second of samples | A difference waits while a cause's silence is open |
+| 800 | A dead turbine's span between the restart and the first view was "lost", though the farm had taken nothing then | A farm that starts afresh has watched since it started |
+
+## Pacing a replay
+
+| Option | Result |
+|---|---|
+| Wait up to 200 ms while 4 MB is queued for any peer (the first design) | It doesn't see what is in sockets or with the holder. On six cores: 906 MiB in an edge, lone alerts up to 11.6 s late |
+| **A window on unacknowledged batches, for old batches only** | On the same cores and story: no gateway moved, 551 MiB, 9.6 s. The window is in seconds of data, so all turbines advance together, which rules across turbines need |
+| Resume 45 s back, and recall the rest on demand | Not built. Any rule with a window of a minute recalls all of it anyway, and later |
+
+On eight busy cores a restarted farm still takes 15 to 18 s to catch up, against a limit of 16. No single cost stands out: the horizon was 7.5% and is now a third of that.
+
+## Telling silence from delay
+
+A primary can't tell a source that has stopped from a batch that is waiting in another edge's queue.
+
+| Option | Verdict |
+|---|---|
+| A longer fixed wait | Every rule across turbines is that much later whenever a turbine dies, and a slower machine outlasts any wait |
+| Ask every edge before declaring | Calls have their own connection, so the answer overtakes the batches. Some 400 calls a second for one dead turbine |
+| Flag an edge as strained above a threshold | A farm that is always a little strained would never see a silence |
+| **Pulses behind the batches** | Chosen. Silence is counted in the time that the slowest lane has carried, so it runs late by just the lane's delay |
+
+Pulses say nothing of the gateway's own path. The starved simulation then found three more cases there. A gateway now says in its hello how far its batches go.
+A sample that comes after the rule went on still counts as heard. The wait grows with the time for which the farm was unsettled.
+The first version of the hello's fix believed a paused edge's stale greeting for 20 s, and made a true `silent` alert 15 s late.
+
+## A second look, not built
+
+A rule across turbines goes on without a gateway that is cut off, and doesn't judge that span again when the gateway replays. Judging it again needs every stream
+that such an alert would save to be held for two minutes whenever any turbine falls silent: about 1.6 GB for a whole farm. The hold must stay all but empty with a dead turbine,
+so this stays a stated limit. Seed 41861 is a case of it, and the simulation's check was changed to say so.
+
+## Alerts before bulk work
+
+In a storm on six cores, 16% of the time went to copying the cut out, and up to 21% to encoding. In a failover, 22% went to replays, among which a plain limit replayed 30 s and waited its turn.
+Bulk work now stands aside for up to 1.5 s, and a limit with no open episode replays 3 s through fetches of its own.
+
+| Slowest alert | Before, s | After, s |
+|---|---|---|
+| Two storms on six cores, two seeds, builds side by side | 1.76, 1.77 | 0.92, 1.40 |
+| Four failovers on eight cores, one run each | 1.12 | 0.95 |
+
+## Mistakes in the measuring
+
+- Two runs' "lateness" was the recorder, which stopped all its feeds for 0.8 s to grow a slice.
+- Checking a run takes about 500 CPU-seconds. With checks at low priority and the next runs started at once, six farms piled up on 16 cores.
+  That was useless for timing, but it found a restarted edge showing a saved alert as still collecting, for the two seconds before its ledger caught up.
