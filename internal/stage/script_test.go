@@ -16,6 +16,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -55,15 +56,8 @@ const longestSignal = 2 * sample.Hour
 
 var changeLine = regexp.MustCompile(`^(\S+) (.+) = (\S+)(?: (rising|swinging|pulsing|bad|restated)(?: ([-\d.]+))?)?(?: on (\d+)(?:-(\d+))?)?$`)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func duration(text string) sample.Time { return sample.Time(must(time.ParseDuration(text))) }
-func number(text string) float64       { return must(strconv.ParseFloat(text, 64)) }
+func duration(text string) sample.Time { return sample.Time(must.Get(time.ParseDuration(text))) }
+func number(text string) float64       { return must.Get(strconv.ParseFloat(text, 64)) }
 
 func check(tb testing.TB, rule string, cat *catalog.Catalog) *plan.Condition {
 	tb.Helper()
@@ -253,8 +247,8 @@ func (s *script) describe(tasks []*stage.Task, line string) (out []string) {
 }
 
 func TestScripts(t *testing.T) {
-	for _, file := range must(filepath.Glob("testdata/scripts/*.txt")) {
-		for i, text := range strings.Split(string(must(os.ReadFile(file))), "\n\n") {
+	for _, file := range must.Get(filepath.Glob("testdata/scripts/*.txt")) {
+		for i, text := range strings.Split(string(must.Get(os.ReadFile(file))), "\n\n") {
 			t.Run(fmt.Sprint(filepath.Base(file), "/", i+1), func(t *testing.T) {
 				t.Parallel()
 				parseScript(t, text).run(t)
@@ -264,8 +258,8 @@ func TestScripts(t *testing.T) {
 }
 
 func TestEverySampleRuleHasAScriptThatFires(t *testing.T) {
-	scripts := strings.Split(string(must(os.ReadFile("testdata/scripts/rules.txt"))), "\n\n")
-	rules := lang.Split(string(must(os.ReadFile("testdata/rules.txt"))))
+	scripts := strings.Split(string(must.Get(os.ReadFile("testdata/scripts/rules.txt"))), "\n\n")
+	rules := lang.Split(string(must.Get(os.ReadFile("testdata/rules.txt"))))
 	if len(rules) != 39 {
 		t.Errorf("found %d rules", len(rules))
 	}

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/trust"
@@ -93,7 +94,7 @@ func TestOrderAndQueued(t *testing.T) {
 		}
 		var order []byte
 		for range 7 {
-			order = append(order, must(b.hq.Receive(t.Context()))[0])
+			order = append(order, must.Get(b.hq.Receive(t.Context()))[0])
 		}
 		if string(order) != "utxyYz!" {
 			t.Errorf("arrived as %s", order)
@@ -107,10 +108,10 @@ func TestConnectsInOneRoundTripDespiteLoss(t *testing.T) {
 		creds := b.fleet.edge(7)
 		for range 100 {
 			start := time.Now()
-			farm := must(b.dial(newSocket(b.link.Up), creds, Options{}))
+			farm := must.Get(b.dial(newSocket(b.link.Up), creds, Options{}))
 			_ = farm.Send([]byte("alert"), Urgent, 0)
-			hq := must(b.listener.Accept(t.Context()))
-			if msg := must(hq.Receive(t.Context())); string(msg) != "alert" || time.Since(start) > 1200*time.Millisecond {
+			hq := must.Get(b.listener.Accept(t.Context()))
+			if msg := must.Get(hq.Receive(t.Context())); string(msg) != "alert" || time.Since(start) > 1200*time.Millisecond {
 				t.Fatalf("%q arrived %v after dialling", msg, time.Since(start))
 			}
 			if hq.Peer().Farm != 7 || farm.Peer().Role != trust.HQ {
@@ -128,10 +129,10 @@ func TestRefusesStrangers(t *testing.T) {
 		if _, err := b.dial(newSocket(b.link.Up), newFleet().edge(1), Options{}); err == nil {
 			t.Error("an edge accepted another fleet's headquarters")
 		}
-		gateway := must(b.fleet.authority.Issue(trust.Identity{Role: trust.Gateway, Farm: 1, Name: "gateway"}))
-		notAnEdge := must(b.fleet.authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq-2"}))
+		gateway := must.Get(b.fleet.authority.Issue(trust.Identity{Role: trust.Gateway, Farm: 1, Name: "gateway"}))
+		notAnEdge := must.Get(b.fleet.authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq-2"}))
 		for _, creds := range []*trust.Credentials{gateway, notAnEdge} {
-			_, err := must(b.dial(newSocket(b.link.Up), creds, Options{})).Receive(t.Context())
+			_, err := must.Get(b.dial(newSocket(b.link.Up), creds, Options{})).Receive(t.Context())
 			if err == nil || !strings.Contains(err.Error(), "refused") {
 				t.Errorf("%v: got %v", creds.Identity(), err)
 			}
@@ -166,8 +167,8 @@ func TestNothingIsReadableOrChangeableOnTheLine(t *testing.T) {
 			}
 			send(data, deliver)
 		}
-		_ = must(b.dial(socket, b.fleet.edge(1), Options{})).Send(secret, Bulk, 0)
-		if got := must(must(b.listener.Accept(t.Context())).Receive(t.Context())); !bytes.Equal(got, secret) {
+		_ = must.Get(b.dial(socket, b.fleet.edge(1), Options{})).Send(secret, Bulk, 0)
+		if got := must.Get(must.Get(b.listener.Accept(t.Context())).Receive(t.Context())); !bytes.Equal(got, secret) {
 			t.Error("the message changed")
 		}
 	})
@@ -230,11 +231,11 @@ func TestASlowReaderHoldsBackAllButUrgent(t *testing.T) {
 		}
 		b.send('a', 100, Urgent)
 		time.Sleep(time.Second)
-		if tag := must(b.hq.Receive(t.Context()))[0]; tag != 'a' {
+		if tag := must.Get(b.hq.Receive(t.Context()))[0]; tag != 'a' {
 			t.Errorf("the first message is %c", tag)
 		}
 		for range 30 {
-			must(b.hq.Receive(t.Context()))
+			must.Get(b.hq.Receive(t.Context()))
 		}
 	})
 }
@@ -244,14 +245,14 @@ func TestOneSocketServesAHundredFarms(t *testing.T) {
 		b := newBench(t, link.Conditions{Bits: 1e9, RoundTrip: 600 * time.Millisecond, QueueBytes: 1e8, Loss: 0.005}, 1)
 		for farm := 1; farm <= 100; farm++ {
 			go func() {
-				_ = must(b.dial(newSocket(b.link.Up), b.fleet.edge(farm), Options{})).Send(stamped(byte(farm), 50_000), Bulk, 0)
+				_ = must.Get(b.dial(newSocket(b.link.Up), b.fleet.edge(farm), Options{})).Send(stamped(byte(farm), 50_000), Bulk, 0)
 			}()
 		}
 		seen := map[int]bool{}
 		for range 100 {
-			c := must(b.listener.Accept(t.Context()))
+			c := must.Get(b.listener.Accept(t.Context()))
 			seen[c.Peer().Farm] = true
-			if msg := must(c.Receive(t.Context())); int(msg[0]) != c.Peer().Farm {
+			if msg := must.Get(c.Receive(t.Context())); int(msg[0]) != c.Peer().Farm {
 				t.Errorf("farm %d's message came from %v", msg[0], c.Peer())
 			}
 		}
@@ -263,11 +264,11 @@ func TestOneSocketServesAHundredFarms(t *testing.T) {
 
 func overLoopback(t testing.TB) (farm, hq Conn) {
 	f := newFleet()
-	listener := must(Listen("127.0.0.1:0", f.hq()))
+	listener := must.Get(Listen("127.0.0.1:0", f.hq()))
 	t.Cleanup(func() { _ = listener.Close() })
-	farm = must(Dial(t.Context(), listener.Addr().String(), f.edge(1), Options{}))
+	farm = must.Get(Dial(t.Context(), listener.Addr().String(), f.edge(1), Options{}))
 	t.Cleanup(func() { _ = farm.Close() })
-	return farm, must(listener.Accept(t.Context()))
+	return farm, must.Get(listener.Accept(t.Context()))
 }
 
 func TestTheLargestMessageOverRealSockets(t *testing.T) {
@@ -302,7 +303,7 @@ func BenchmarkLoopback(b *testing.B) {
 	}
 	for b.Loop() {
 		_ = farm.Send(msg, Bulk, 0)
-		must(hq.Receive(b.Context()))
+		must.Get(hq.Receive(b.Context()))
 	}
 }
 
@@ -314,8 +315,8 @@ func TestFollowsTheFarmToANewAddress(t *testing.T) {
 		listener := ListenOver(hq.ListenPacket(), f.hq())
 		socket := &movingSocket{}
 		socket.moveTo(nat.ListenPacket())
-		farm := must(DialOver(t.Context(), socket, listener.Addr(), f.edge(1), Options{}))
-		accepted := must(listener.Accept(t.Context()))
+		farm := must.Get(DialOver(t.Context(), socket, listener.Addr(), f.edge(1), Options{}))
+		accepted := must.Get(listener.Accept(t.Context()))
 		socket.moveTo(moved.ListenPacket())
 		exchange(t, accepted, farm, 1, 20)
 		_, _ = farm.Close(), listener.Close()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/trust"
 )
@@ -18,14 +19,14 @@ import (
 // fleet makes credentials.
 type fleet struct{ authority *trust.Authority }
 
-func newFleet() fleet { return fleet{must(trust.NewAuthority())} }
+func newFleet() fleet { return fleet{must.Get(trust.NewAuthority())} }
 
 func (f fleet) hq() *trust.Credentials {
-	return must(f.authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq-1"}))
+	return must.Get(f.authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq-1"}))
 }
 
 func (f fleet) edge(farm int) *trust.Credentials {
-	return must(f.authority.Issue(trust.Identity{Role: trust.Edge, Farm: farm, Name: "edge-1"}))
+	return must.Get(f.authority.Issue(trust.Identity{Role: trust.Edge, Farm: farm, Name: "edge-1"}))
 }
 
 // testSocket is a PacketConn in memory. It is its own address.
@@ -89,7 +90,7 @@ func standard(loss float64) link.Conditions {
 }
 
 func newBench(t *testing.T, c link.Conditions, seed uint64) *bench {
-	b := &bench{t: t, link: must(link.New(c, seed)), fleet: newFleet(), delays: map[byte][]time.Duration{}}
+	b := &bench{t: t, link: must.Get(link.New(c, seed)), fleet: newFleet(), delays: map[byte][]time.Duration{}}
 	b.listener = ListenOver(newSocket(b.link.Down), b.fleet.hq())
 	t.Cleanup(func() {
 		_ = b.listener.Close()
@@ -107,8 +108,8 @@ func (b *bench) dial(socket *testSocket, creds *trust.Credentials, opts Options)
 }
 
 func (b *bench) connect(opts Options) *bench {
-	b.farm = must(b.dial(newSocket(b.link.Up), b.fleet.edge(1), opts))
-	b.hq = must(b.listener.Accept(b.t.Context()))
+	b.farm = must.Get(b.dial(newSocket(b.link.Up), b.fleet.edge(1), opts))
+	b.hq = must.Get(b.listener.Accept(b.t.Context()))
 	return b
 }
 

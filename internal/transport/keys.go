@@ -11,6 +11,8 @@ import (
 	"fmt"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/windsnap/windsnap/internal/must"
 )
 
 // keyLife is how many packets one key protects: half the limit for AES-GCM in RFC 9001, 6.6.
@@ -57,11 +59,11 @@ func (k *key) expand(label string, size int) []byte {
 	}
 	label = "tls13 " + label
 	info := append(append([]byte{0, byte(size), byte(len(label))}, label...), 0)
-	return must(hkdf.Expand(h, k.secret, string(info), size))
+	return must.Get(hkdf.Expand(h, k.secret, string(info), size))
 }
 
 // successor is the key update of RFC 9001, section 6.1.
-func (k *key) successor() *key { return must(newKey(k.suite, k.expand("quic ku", len(k.secret)))) }
+func (k *key) successor() *key { return must.Get(newKey(k.suite, k.expand("quic ku", len(k.secret)))) }
 
 func (k *key) nonce(number uint32) []byte {
 	nonce := k.iv
@@ -115,12 +117,4 @@ func (c *keyChain) open(datagram []byte) (number uint32, plain []byte, ok bool) 
 	}
 	c.reach(number)
 	return number, plain, true
-}
-
-// must is for calls that fail only if this package passes wrong sizes.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

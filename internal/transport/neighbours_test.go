@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 )
 
@@ -22,8 +23,8 @@ func (b *bench) connectThrough(filter func(size int, pass func())) *bench {
 		defer mu.Unlock()
 		filter(len(data)+ipHeaders, func() { send(data, deliver) })
 	}
-	b.farm = must(b.dial(socket, b.fleet.edge(1), Options{}))
-	b.hq = must(b.listener.Accept(b.t.Context()))
+	b.farm = must.Get(b.dial(socket, b.fleet.edge(1), Options{}))
+	b.hq = must.Get(b.listener.Accept(b.t.Context()))
 	return b
 }
 

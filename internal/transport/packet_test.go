@@ -8,15 +8,17 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/must"
 )
 
 func testKey(seed byte) *key {
-	return must(newKey(tls.TLS_AES_128_GCM_SHA256, bytes.Repeat([]byte{seed}, 32)))
+	return must.Get(newKey(tls.TLS_AES_128_GCM_SHA256, bytes.Repeat([]byte{seed}, 32)))
 }
 
 // The figures are the example of RFC 9001, appendix A.5.
 func TestKeysFollowTheStandard(t *testing.T) {
-	k := must(newKey(tls.TLS_CHACHA20_POLY1305_SHA256, must(hex.DecodeString("9ac312a7f877468ebe69422748ad00a15443f18203a07d6060f688f30f21632b"))))
+	k := must.Get(newKey(tls.TLS_CHACHA20_POLY1305_SHA256, must.Get(hex.DecodeString("9ac312a7f877468ebe69422748ad00a15443f18203a07d6060f688f30f21632b"))))
 	sealed := k.aead.Seal(nil, k.nonce(654360564), []byte{1}, []byte{0x42, 0x00, 0xbf, 0xf4})
 	if got := hex.EncodeToString(sealed); got != "655e5cd55c41f69080575d7999c25a5bfb" {
 		t.Errorf("sealed as %s", got)
@@ -123,7 +125,7 @@ func FuzzPackets(f *testing.F) {
 func FuzzGreeter(f *testing.F) {
 	fleet := newFleet()
 	hq := fleet.hq()
-	h := must(startHandshake(1, tls.QUICClient, fleet.edge(1).ClientConfig()))
+	h := must.Get(startHandshake(1, tls.QUICClient, fleet.edge(1).ClientConfig()))
 	hello := h.say(kindHello)
 	h.close()
 	f.Add(hello[0], hello[1], append(appendHeader(nil, kindFinish, 1), 0, 1, 0, 0))

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/klauspost/reedsolomon"
+
+	"github.com/windsnap/windsnap/internal/must"
 )
 
 const (
@@ -122,7 +124,7 @@ func repairsFor(class Class, packets int, measured float64) int {
 }
 
 func newCode(sources, repairs int) reedsolomon.Encoder {
-	return must(reedsolomon.New(sources, repairs,
+	return must.Get(reedsolomon.New(sources, repairs,
 		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
 }
 

@@ -12,13 +12,14 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 func stormAt(t testing.TB, site *webtest.Site, count int) []web.Alert {
-	return webtest.Storm(must(site.AddRule(t.Context(), api.RuleRequest{Text: hot})), "s1", count)
+	return webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot})), "s1", count)
 }
 
 // watch follows the feed, and returns once it has begun.
@@ -110,7 +111,7 @@ func TestFeedMissesNothingAcrossAFailover(t *testing.T) {
 
 func TestFeedEndsWithItsToken(t *testing.T) {
 	_, site := headquarters(t)
-	c := webtest.Client(t, must(site.AddToken(t.Context(), api.Token{Name: "wall"})).Secret, site.URL)
+	c := webtest.Client(t, must.Get(site.AddToken(t.Context(), api.Token{Name: "wall"})).Secret, site.URL)
 	revoked := false
 	refused(t, c.Watch(t.Context(), client.AlertFilter{}, func(api.Batch) error {
 		if revoked = !revoked; revoked {
@@ -129,14 +130,14 @@ func TestClientLeavesDeadFrozenAndLaggingMachines(t *testing.T) {
 	behind.With(func(s *webtest.State) { s.CutOff = errors.New("catching up") })
 	_, dead := headquarters(t)
 	dead.Server.Close()
-	frozen := must(net.Listen("tcp", "127.0.0.1:0")) // The kernel accepts, and nobody answers.
+	frozen := must.Get(net.Listen("tcp", "127.0.0.1:0")) // The kernel accepts, and nobody answers.
 	defer frozen.Close()
 
 	c := webtest.Client(t, webtest.Token, dead.URL, frozen.Addr().String(), lagging.URL, good.URL)
-	equal(t, "alert", must(c.Alert(t.Context(), a.ID().String())).Snapshot, "s1")
+	equal(t, "alert", must.Get(c.Alert(t.Context(), a.ID().String())).Snapshot, "s1")
 	equal(t, "stays with", c.Address(), good.URL)
 	c = webtest.Client(t, webtest.Token, dead.URL, lagging.URL, good.URL)
-	must(c.AddToken(t.Context(), api.Token{Name: "once"}))
+	must.Get(c.AddToken(t.Context(), api.Token{Name: "once"}))
 	equal(t, "a change that gets one try goes to", c.Address(), good.URL)
 }
 
@@ -166,12 +167,12 @@ func TestAcknowledgeAndClear(t *testing.T) {
 	ctx, storm := t.Context(), stormAt(t, site, 100)
 	backend.Put(storm...)
 	one := api.Action{Alerts: []string{storm[0].ID().String()}, Note: "crew sent"}
-	equal(t, "one", must(site.Acknowledge(ctx, one)).Count, 1)
-	equal(t, "the rest", must(site.Acknowledge(ctx, api.Action{Snapshot: "s1"})).Count, 99)
-	a := must(site.Alert(ctx, one.Alerts[0]))
+	equal(t, "one", must.Get(site.Acknowledge(ctx, one)).Count, 1)
+	equal(t, "the rest", must.Get(site.Acknowledge(ctx, api.Action{Snapshot: "s1"})).Count, 99)
+	a := must.Get(site.Alert(ctx, one.Alerts[0]))
 	equal(t, "the first note stays, and the alert is active", fmt.Sprint(a.Ack.By, " ", a.Ack.Note, " ", a.Active), "setup crew sent true")
-	must(site.Clear(ctx, one))
-	equal(t, "active", len(must(site.Alerts(ctx, client.AlertSearch{Active: new(true)}))), 99)
+	must.Get(site.Clear(ctx, one))
+	equal(t, "active", len(must.Get(site.Alerts(ctx, client.AlertSearch{Active: new(true)}))), 99)
 	refused(t, errOf(site.Clear(ctx, api.Action{})), api.CodeBadRequest, "either alerts or a snapshot")
 }
 
@@ -187,10 +188,10 @@ func TestShelves(t *testing.T) {
 	} {
 		refused(t, errOf(hq.Shelve(ctx, shelf)), api.CodeBadRequest, words)
 	}
-	shelf := must(farm.Shelve(ctx, api.Shelf{Turbine: 4, Reason: "crew", Until: until}))
-	equal(t, "subject", must(hq.Shelves(ctx))[0].Subject(), "farm 2, turbine 4")
+	shelf := must.Get(farm.Shelve(ctx, api.Shelf{Turbine: 4, Reason: "crew", Until: until}))
+	equal(t, "subject", must.Get(hq.Shelves(ctx))[0].Subject(), "farm 2, turbine 4")
 	equal(t, "unshelve", farm.Unshelve(ctx, shelf.ID), nil)
-	equal(t, "shelves", len(must(hq.Shelves(ctx))), 0)
+	equal(t, "shelves", len(must.Get(hq.Shelves(ctx))), 0)
 }
 
 // BenchmarkStormFeed times 6,030 events from being published until a client has decoded them.

@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/access"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/web"
@@ -37,11 +38,11 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 	_, site := headquarters(t)
 	tokens := map[api.Role]string{}
 	for _, role := range []api.Role{api.Viewer, api.Operator} {
-		tokens[role] = must(site.AddToken(t.Context(), api.Token{Name: string(role), Role: role})).Secret
+		tokens[role] = must.Get(site.AddToken(t.Context(), api.Token{Name: string(role), Role: role})).Secret
 	}
 	refused(t, errOf(site.AddToken(t.Context(), api.Token{Name: "g", Role: api.Gateway})), api.CodeBadRequest, "needs its farm")
 	refused(t, errOf(site.AddToken(t.Context(), api.Token{Name: "g", Farm: 1})), api.CodeBadRequest, "only a gateway's")
-	tokens[api.Gateway] = must(site.AddToken(t.Context(), api.Token{Name: "g", Role: api.Gateway, Farm: 1, Turbines: []int{17}})).Secret
+	tokens[api.Gateway] = must.Get(site.AddToken(t.Context(), api.Token{Name: "g", Role: api.Gateway, Farm: 1, Turbines: []int{17}})).Secret
 	b := newBrowser(t)
 	for _, route := range site.Server.AllRoutes() {
 		method, path, _ := strings.Cut(regexp.MustCompile(`\{[^}]*}`).ReplaceAllString(route.Pattern, "1"), " ")
@@ -68,7 +69,7 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 func TestSessions(t *testing.T) {
 	backend, hq1 := headquarters(t)
 	ctx, hq2, b := t.Context(), webtest.Serve(t, backend, web.Options{}), newBrowser(t)
-	must(hq1.AddUser(ctx, api.User{Name: "Åsa", Role: api.Operator, Password: password}))
+	must.Get(hq1.AddUser(ctx, api.User{Name: "Åsa", Role: api.Operator, Password: password}))
 
 	equal(t, "wrong password", b.signIn(hq1, "Åsa", "wrong"), 401)
 	equal(t, "signed in by a wrong password", b.signedIn(hq1), false)
@@ -79,9 +80,9 @@ func TestSessions(t *testing.T) {
 	equal(t, "from another site", b.do("POST", hq1.URL+"/api/v1/rules", rule, "Sec-Fetch-Site", "cross-site").status, 403)
 	equal(t, "from another port", b.do("POST", hq1.URL+"/api/v1/rules", rule, "Origin", hq2.URL).status, 403)
 	equal(t, "from its own page", b.do("POST", hq1.URL+"/api/v1/rules", rule, "Sec-Fetch-Site", "same-origin").status, 200)
-	must(hq1.ChangeUser(ctx, api.User{Name: "Åsa", Role: api.Viewer}))
+	must.Get(hq1.ChangeUser(ctx, api.User{Name: "Åsa", Role: api.Viewer}))
 	equal(t, "after losing the role", b.do("POST", hq1.URL+"/api/v1/rules", rule).status, 403)
-	must(hq1.ChangeUser(ctx, api.User{Name: "Åsa", Password: password}))
+	must.Get(hq1.ChangeUser(ctx, api.User{Name: "Åsa", Password: password}))
 	equal(t, "after a new password", b.signedIn(hq2), false)
 
 	signedIn := b.do("POST", hq1.URL+"/api/v1/session", `{"name":"Åsa","password":"`+password+`"}`)
@@ -93,7 +94,7 @@ func TestSessions(t *testing.T) {
 
 func TestSigningInAtAMachineThatIsCutOff(t *testing.T) {
 	backend, hq := headquarters(t)
-	must(hq.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
+	must.Get(hq.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
 	edge, b := webtest.Serve(t, backend, web.Options{Farm: 1}), newBrowser(t)
 	backend.With(func(s *webtest.State) { s.CutOff = errors.New("out of touch with its farm") })
 	equal(t, "sign in", b.signIn(edge, "ann", password), 200)
@@ -105,7 +106,7 @@ func TestSigningInAtAMachineThatIsCutOff(t *testing.T) {
 
 func TestWrongPasswordsAreThrottled(t *testing.T) {
 	_, site := headquarters(t)
-	must(site.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
+	must.Get(site.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
 	b := newBrowser(t)
 	for range 5 {
 		equal(t, "wrong", b.signIn(site, "ann", "wrong"), 401)
@@ -115,7 +116,7 @@ func TestWrongPasswordsAreThrottled(t *testing.T) {
 
 func TestLinkWorksOnce(t *testing.T) {
 	_, site := headquarters(t)
-	link, first, second := must(site.SignInLink(t.Context(), "/alerts?x=1")), newBrowser(t), newBrowser(t)
+	link, first, second := must.Get(site.SignInLink(t.Context(), "/alerts?x=1")), newBrowser(t), newBrowser(t)
 	equal(t, "goes on to", first.do("GET", link, "").header.Get("Location"), "/alerts?x=1")
 	equal(t, "first", first.signedIn(site), true)
 	equal(t, "second", second.do("GET", link, "").status, 401)
@@ -131,16 +132,16 @@ func TestTokens(t *testing.T) {
 	refused(t, site.RevokeToken(ctx, "setup"), api.CodeConflict, "no admin")
 	refused(t, errOf(site.AddToken(ctx, api.Token{Name: "Setup"})), api.CodeBadRequest, "taken")
 	refused(t, errOf(site.AddToken(ctx, api.Token{Name: "old", Expires: api.At(time.Now().Add(-time.Second))})), api.CodeBadRequest, "past")
-	equal(t, "default role", must(site.AddToken(ctx, api.Token{Name: "plain"})).Role, api.Viewer)
+	equal(t, "default role", must.Get(site.AddToken(ctx, api.Token{Name: "plain"})).Role, api.Viewer)
 
-	admin := webtest.Client(t, must(site.AddToken(ctx, api.Token{Name: "ops", Role: api.Admin})).Secret, site.URL)
+	admin := webtest.Client(t, must.Get(site.AddToken(ctx, api.Token{Name: "ops", Role: api.Admin})).Secret, site.URL)
 	equal(t, "revoke the set-up token", admin.RevokeToken(ctx, "setup"), nil)
 	refused(t, errOf(site.Node(ctx)), api.CodeSignIn, "not known")
 	refused(t, admin.RevokeToken(ctx, "ops"), api.CodeConflict, "no admin")
 
 	fresh := access.NewToken()
 	equal(t, "write", access.WriteSetup(site.Server.Node.Data, fresh), nil)
-	equal(t, "a new set-up token", must(webtest.Client(t, fresh, site.URL).Node(ctx)).You.Role, api.Admin)
+	equal(t, "a new set-up token", must.Get(webtest.Client(t, fresh, site.URL).Node(ctx)).You.Role, api.Admin)
 }
 
 func TestNoSecretIsLoggedStoredOrListed(t *testing.T) {
@@ -148,10 +149,10 @@ func TestNoSecretIsLoggedStoredOrListed(t *testing.T) {
 	backend := webtest.NewBackend(catalog.Reference(1, 1))
 	site := webtest.Serve(t, backend, web.Options{Log: slog.New(slog.NewTextHandler(&seen, &slog.HandlerOptions{Level: slog.LevelDebug}))})
 	ctx, b := t.Context(), newBrowser(t)
-	must(site.AddUser(ctx, api.User{Name: "ann", Password: password}))
-	token := must(site.AddToken(ctx, api.Token{Name: "script"}))
-	hook := must(site.AddWebhook(ctx, api.Webhook{URL: "https://me:PASS@example.invalid/PATHSECRET"}))
-	link := must(site.SignInLink(ctx, "/"))
+	must.Get(site.AddUser(ctx, api.User{Name: "ann", Password: password}))
+	token := must.Get(site.AddToken(ctx, api.Token{Name: "script"}))
+	hook := must.Get(site.AddWebhook(ctx, api.Webhook{URL: "https://me:PASS@example.invalid/PATHSECRET"}))
+	link := must.Get(site.SignInLink(ctx, "/"))
 	cookie := strings.Split(strings.Split(b.do("GET", link, "").header.Get("Set-Cookie"), ";")[0], "=")[1]
 	b.signIn(site, password, "ann")
 
@@ -175,20 +176,20 @@ type public struct{ net.Listener }
 func (public) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
 
 func TestBeyondLoopbackIsTLSOnly(t *testing.T) {
-	listen := func() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
+	listen := func() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }
 	o := web.Options{Backend: webtest.NewBackend(catalog.Reference(1, 1)), Node: settings.Node{Data: t.TempDir()}, Listener: public{listen()}}
 	if _, err := web.Start(o); err == nil || !strings.Contains(err.Error(), "needs a certificate") {
 		t.Fatalf("without a certificate: %v", err)
 	}
 	listener := listen()
-	o.Listener, o.Creds = public{listener}, must(must(trust.NewAuthority()).Issue(trust.Identity{Role: trust.HQ, Name: "hq1"}, "127.0.0.1"))
+	o.Listener, o.Creds = public{listener}, must.Get(must.Get(trust.NewAuthority()).Issue(trust.Identity{Role: trust.HQ, Name: "hq1"}, "127.0.0.1"))
 	equal(t, "write", access.WriteSetup(o.Node.Data, webtest.Token), nil)
-	defer must(web.Start(o)).Close()
+	defer must.Get(web.Start(o)).Close()
 
 	equal(t, "plain HTTP", newBrowser(t).do("GET", "http://"+listener.Addr().String()+"/healthz", "").status, 400)
-	c := must(client.NewAPI(client.APIOptions{Addresses: []string{"https://" + listener.Addr().String()}, Token: webtest.Token, RootCAs: o.Creds.Pool()}))
+	c := must.Get(client.NewAPI(client.APIOptions{Addresses: []string{"https://" + listener.Addr().String()}, Token: webtest.Token, RootCAs: o.Creds.Pool()}))
 	defer c.Close()
-	equal(t, "over TLS", must(c.Node(t.Context())).You.Name, "setup")
+	equal(t, "over TLS", must.Get(c.Node(t.Context())).You.Name, "setup")
 	if _, err := client.NewAPI(client.APIOptions{Addresses: []string{"http://example.invalid"}}); err == nil {
 		t.Error("the client would send its token unencrypted")
 	}
@@ -198,7 +199,7 @@ func TestSessionsAndTokensExpire(t *testing.T) {
 	data := t.TempDir()
 	equal(t, "write", access.WriteSetup(data, webtest.Token), nil)
 	synctest.Test(t, func(t *testing.T) {
-		server := must(web.Start(web.Options{Backend: webtest.NewBackend(catalog.Reference(1, 1)), Node: settings.Node{Data: data}}))
+		server := must.Get(web.Start(web.Options{Backend: webtest.NewBackend(catalog.Reference(1, 1)), Node: settings.Node{Data: data}}))
 		defer server.Close()
 		do := func(method, path, body, header, value string) *httptest.ResponseRecorder {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(method, path, strings.NewReader(body))

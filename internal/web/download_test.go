@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/codec"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/report"
@@ -36,7 +37,7 @@ const (
 var held = sample.Span{From: webtest.Epoch - 50*sample.Second, To: webtest.Epoch + 50*sample.Second}
 
 func decode[T any](text string) (v T) {
-	must(0, json.Unmarshal([]byte(text), &v))
+	must.Do(json.Unmarshal([]byte(text), &v))
 	return v
 }
 
@@ -81,7 +82,7 @@ func fill(backend *webtest.Backend, spoil func(*report.Piece) error) {
 
 // sealed adds a rule and one alert of it, whose steps have been sealed.
 func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text string) *web.Alert {
-	a := webtest.Storm(must(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
+	a := webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
 	rule, cat := backend.Rule(a.Rule, a.Version)
 	window := plan.Window(a.Time)
 	read := func(g sample.Group) []byte { return sent(&cat.Kinds[g.Kind]) }
@@ -95,7 +96,7 @@ func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text str
 // download fetches both formats, and checks that they hold the same samples.
 func download(t *testing.T, c *client.API, req client.SampleRequest) (api.Manifest, map[api.Stream][]api.Sample) {
 	t.Helper()
-	d := must(c.Download(t.Context(), req))
+	d := must.Get(c.Download(t.Context(), req))
 	defer d.Close()
 	fromBinary, fromLines := map[api.Stream][]api.Sample{}, map[api.Stream][]api.Sample{}
 	keep := func(into map[api.Stream][]api.Sample, s api.Sample) {
@@ -108,9 +109,9 @@ func download(t *testing.T, c *client.API, req client.SampleRequest) (api.Manife
 	}
 	equal(t, "read", d.Each(func(s *api.Sample) error { keep(fromBinary, *s); return nil }), nil)
 
-	body := must(c.OpenSamples(t.Context(), req, "jsonl"))
+	body := must.Get(c.OpenSamples(t.Context(), req, "jsonl"))
 	defer body.Close()
-	lines := slices.Collect(strings.Lines(string(must(io.ReadAll(body)))))
+	lines := slices.Collect(strings.Lines(string(must.Get(io.ReadAll(body)))))
 	equal(t, "first line", strings.HasPrefix(lines[0], `{"manifest":{"format":1,`), true)
 	equal(t, "last line", lines[len(lines)-1], fmt.Sprintf("{\"end\":{\"samples\":%d}}\n", len(lines)-2))
 	for _, line := range lines[1 : len(lines)-1] {
@@ -205,12 +206,12 @@ func TestSnapshotIsItsMembersUnion(t *testing.T) {
 		}
 		return nil
 	})
-	storm := webtest.Storm(must(site.AddRule(t.Context(), api.RuleRequest{Text: hot + " | snapshot gearbox oil temp"})), "s1", 3)
+	storm := webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot + " | snapshot gearbox oil temp"})), "s1", 3)
 	for i, state := range []report.State{report.Complete, report.Partial, ""} {
 		storm[i].State = state
 	}
 	backend.Put(storm...)
-	equal(t, "while one collects", must(site.Snapshot(t.Context(), "s1")).State, api.Collecting)
+	equal(t, "while one collects", must.Get(site.Snapshot(t.Context(), "s1")).State, api.Collecting)
 	storm[2].State = report.Complete
 	backend.Put(storm...)
 
@@ -224,11 +225,11 @@ func TestSnapshotIsItsMembersUnion(t *testing.T) {
 	last := streams[m.Stream][len(streams[m.Stream])-1]
 	equal(t, "samples end where the gap begins", last.Time, m.After)
 
-	atFarm := must(webtest.Serve(t, backend, web.Options{Farm: 1}).Snapshot(t.Context(), "s1"))
+	atFarm := must.Get(webtest.Serve(t, backend, web.Options{Farm: 1}).Snapshot(t.Context(), "s1"))
 	equal(t, "the farm leaves a saved snapshot to headquarters", atFarm.AtHQ, true)
 
-	must(site.Review(t.Context(), "s1", api.ReviewRequest{Hold: new(true)}))
-	review := must(site.Review(t.Context(), "s1", api.ReviewRequest{Verdict: new("Real fault")}))
+	must.Get(site.Review(t.Context(), "s1", api.ReviewRequest{Hold: new(true)}))
+	review := must.Get(site.Review(t.Context(), "s1", api.ReviewRequest{Verdict: new("Real fault")}))
 	equal(t, "review", fmt.Sprint(review.Verdict, " ", review.Hold), "real fault true")
 }
 
@@ -236,7 +237,7 @@ func TestFarmThatNoLongerHoldsTheSamples(t *testing.T) {
 	backend, hq := headquarters(t)
 	fill(backend, func(*report.Piece) error { return web.ErrAtHQ })
 	farm, id := webtest.Serve(t, backend, web.Options{Farm: 1}), sealed(t, backend, hq, hot).ID().String()
-	p := must(farm.Picture(t.Context(), id, 0))
+	p := must.Get(farm.Picture(t.Context(), id, 0))
 	equal(t, "claims nothing about the samples", p.AtHQ && p.Missing == nil && p.Progress == nil, true)
 	refused(t, errOf(farm.Download(t.Context(), client.SampleRequest{Alert: id})), api.CodeHQOnly, "headquarters has this snapshot")
 }
@@ -254,7 +255,7 @@ func TestDownloadThatFailsHalfWayIsNotWhole(t *testing.T) {
 	})
 	req := client.SampleRequest{Alert: sealed(t, backend, site, hot).ID().String()}
 	for _, format := range []string{"jsonl", "binary"} {
-		body := must(site.OpenSamples(t.Context(), req, format))
+		body := must.Get(site.OpenSamples(t.Context(), req, format))
 		equal(t, format, errors.Is(errOf(io.ReadAll(body)), io.ErrUnexpectedEOF), true)
 		body.Close()
 	}
@@ -287,15 +288,15 @@ func BenchmarkDownload(b *testing.B) {
 		b.Run(format, func(b *testing.B) {
 			backend, site := headquarters(b)
 			fill(backend, nil)
-			rule := must(site.AddRule(b.Context(), api.RuleRequest{Text: hot + " | snapshot everything", Confirm: true}))
+			rule := must.Get(site.AddRule(b.Context(), api.RuleRequest{Text: hot + " | snapshot everything", Confirm: true}))
 			backend.Put(webtest.Storm(rule, "s1", turbines)...)
 			var size, perTurbine int64
 			for _, kind := range backend.Config().Catalog.Kinds {
 				perTurbine += int64(kind.Count) * int64(60*kind.Hz)
 			}
 			for b.Loop() {
-				body := must(site.OpenSamples(b.Context(), client.SampleRequest{Snapshot: "s1"}, format))
-				size = must(io.Copy(io.Discard, body))
+				body := must.Get(site.OpenSamples(b.Context(), client.SampleRequest{Snapshot: "s1"}, format))
+				size = must.Get(io.Copy(io.Discard, body))
 				body.Close()
 			}
 			samples := float64(perTurbine) * float64(turbines)

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/export"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
@@ -42,11 +43,11 @@ func TestExportRoutes(t *testing.T) {
 		{client.SampleRequest{Snapshot: "s1"}, "parquet", "PARTIAL. It has 1 gap"},
 		{client.SampleRequest{Snapshot: "s1", Kinds: []string{"power"}}, "comtrade", "3,001 samples in 1 stream"},
 	} {
-		body := must(site.Export(t.Context(), c.request, client.ExportOptions{Format: c.format}))
-		data := must(io.ReadAll(body))
+		body := must.Get(site.Export(t.Context(), c.request, client.ExportOptions{Format: c.format}))
+		data := must.Get(io.ReadAll(body))
 		body.Close()
-		e := must(export.OpenFS(must(zip.NewReader(bytes.NewReader(data), int64(len(data))))))
-		if r := must(e.Verify(t.Context())); len(r.Problems) > 0 || r.State != api.Partial || e.Options.Format != c.format || !strings.Contains(r.String(), c.want) {
+		e := must.Get(export.OpenFS(must.Get(zip.NewReader(bytes.NewReader(data), int64(len(data))))))
+		if r := must.Get(e.Verify(t.Context())); len(r.Problems) > 0 || r.State != api.Partial || e.Options.Format != c.format || !strings.Contains(r.String(), c.want) {
 			t.Errorf("%+v: want a sound partial with %q, got:\n%s", c.request, c.want, r)
 		}
 	}
@@ -76,7 +77,7 @@ func TestAnExportThatFailsHalfWayIsBrokenOff(t *testing.T) {
 		}
 	})
 	id := sealed(t, backend, site, "read gearbox bearing temp | alert if above 95").ID().String()
-	body := must(site.Export(t.Context(), client.SampleRequest{Alert: id}, client.ExportOptions{}))
+	body := must.Get(site.Export(t.Context(), client.SampleRequest{Alert: id}, client.ExportOptions{}))
 	defer body.Close()
 	if data, err := io.ReadAll(body); err == nil || len(data) == 0 {
 		t.Errorf("got %d bytes and %v, want some and then an error", len(data), err)
@@ -86,13 +87,13 @@ func TestAnExportThatFailsHalfWayIsBrokenOff(t *testing.T) {
 func TestAlertsAsCSV(t *testing.T) {
 	backend := webtest.NewBackend(catalog.Reference(1, 90))
 	site := webtest.Serve(t, backend, web.Options{})
-	rule := must(site.AddRule(t.Context(), api.RuleRequest{Text: `read gearbox bearing temp | alert if above 95 | message "=1+1"`, Confirm: true}))
+	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: `read gearbox bearing temp | alert if above 95 | message "=1+1"`, Confirm: true}))
 	backend.Put(webtest.Storm(rule, "s1", 10_800)...)
 	for turbine, want := range map[int]int{0: 10_800, 7: 120, 91: 0} {
-		body := must(site.ExportAlerts(t.Context(), client.AlertSearch{AlertFilter: client.AlertFilter{Turbine: turbine}}, client.ExportOptions{Decimal: "comma"}))
+		body := must.Get(site.ExportAlerts(t.Context(), client.AlertSearch{AlertFilter: client.AlertFilter{Turbine: turbine}}, client.ExportOptions{Decimal: "comma"}))
 		reader := csv.NewReader(body)
 		reader.Comma = ';'
-		rows, ids := must(reader.ReadAll()), map[string]bool{}
+		rows, ids := must.Get(reader.ReadAll()), map[string]bool{}
 		body.Close()
 		for _, row := range rows[1:] {
 			if ids[row[19]] = true; row[6] != "96,2" || row[11] != "'=1+1" {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
@@ -33,9 +34,9 @@ func TestACloseZoomIsTheDownload(t *testing.T) {
 	fill(backend, nil)
 	a := sealed(t, backend, site, "read gearbox bearing temps | rolling mean 2s | alert if above 95")
 	_, all := download(t, site.API, client.SampleRequest{Alert: a.ID().String()})
-	trigger := must(get[api.Picture](t, site, "/alerts/"+a.ID().String()+"/snapshot")).Trigger
+	trigger := must.Get(get[api.Picture](t, site, "/alerts/"+a.ID().String()+"/snapshot")).Trigger
 	for _, stream := range slices.Concat(trigger.Inputs, trigger.Tested) {
-		got := must(get[[]api.Series](t, site, fmt.Sprintf("/alerts/%s/plot?stream=%s&from=-2&to=3", a.ID(), stream)))[0]
+		got := must.Get(get[[]api.Series](t, site, fmt.Sprintf("/alerts/%s/plot?stream=%s&from=-2&to=3", a.ID(), stream)))[0]
 		want := slices.DeleteFunc(all[stream], func(s api.Sample) bool {
 			return sample.Time(s.Time) < a.Time-2*sample.Second || sample.Time(s.Time) > a.Time+3*sample.Second
 		})
@@ -55,12 +56,12 @@ func TestTriggerSaysWhatWasTested(t *testing.T) {
 		meanRule: "1 inputs, same scale true, hold 3: [{warn true 85} {alert true 95} {clear false 80}]",
 		"read gearbox bearing temps 2 to 3 | group by turbine | take spread | alert if outside 1 to 9": "2 inputs, same scale false, hold 0: [{alert true 9} {alert false 1}]",
 	} {
-		a := webtest.Storm(must(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
+		a := webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
 		if a.Key.Sensor = 2; strings.Contains(text, "group by") {
 			a.Key.Sensor = 0
 		}
 		backend.Put(a)
-		got := must(get[api.Picture](t, site, "/alerts/"+a.ID().String()+"/snapshot")).Trigger
+		got := must.Get(get[api.Picture](t, site, "/alerts/"+a.ID().String()+"/snapshot")).Trigger
 		equal(t, text, fmt.Sprintf("%d inputs, same scale %t, hold %g: %v", len(got.Inputs), got.SameScale, got.Hold, got.Limits), want)
 	}
 }
@@ -79,20 +80,20 @@ func TestAPlotShowsGapsAndReadsOnlyItsOwnStreams(t *testing.T) {
 	path := "/alerts/" + sealed(t, backend, hq, hot+" | snapshot everything from whole farm").ID().String()
 	farm := webtest.Serve(t, backend, web.Options{Farm: 1})
 	for _, site := range []*webtest.Site{hq, farm} {
-		got := must(get[[]api.Series](t, site, path+"/plot?stream=farm1.turbine77.kind6.sensor3&buckets=50"))[0]
+		got := must.Get(get[[]api.Series](t, site, path+"/plot?stream=farm1.turbine77.kind6.sensor3&buckets=50"))[0]
 		equal(t, "gaps", fmt.Sprint(got.Gaps), "[[5 7]]")
 		equal(t, "a break in the line", slices.ContainsFunc(got.Values, math.IsNaN), true)
 		equal(t, "samples", got.Count, 6001-200)
 		equal(t, "groups read", len(read), 1)
 	}
 
-	quick := must(get[api.Picture](t, farm, path+"/snapshot?quick=true"))
+	quick := must.Get(get[api.Picture](t, farm, path+"/snapshot?quick=true"))
 	equal(t, "streams checked", quick.Progress.Streams, 6)
 	equal(t, "streams left out", quick.Unchecked, 89_994)
 	equal(t, "turbines offered", len(quick.Models[0].Turbines), 90)
 	equal(t, "groups read", len(read), 2)
 
-	extremes := must(get[[]api.Series](t, hq, path+"/extremes?turbine=9"))
+	extremes := must.Get(get[[]api.Series](t, hq, path+"/extremes?turbine=9"))
 	equal(t, "streams of a turbine", len(extremes), 1000)
 	equal(t, "extremes", fmt.Sprint(extremes[0].Min, extremes[0].Max, len(extremes[0].Times)), "1 2.5 0")
 

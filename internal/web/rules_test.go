@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
@@ -19,7 +20,7 @@ func TestSpotsCountAsABrowserDoes(t *testing.T) {
 	_, site := headquarters(t)
 	text := "# 🔥 °C\nread gearbox bearing temp | alert if above warm"
 	units := utf16.Encode([]rune(text))
-	check := must(site.CheckRule(t.Context(), api.CheckRequest{Text: text, Cursor: new(len(utf16.Encode([]rune("# 🔥 °C\nread gearbox bea"))))}))
+	check := must.Get(site.CheckRule(t.Context(), api.CheckRequest{Text: text, Cursor: new(len(utf16.Encode([]rune("# 🔥 °C\nread gearbox bea"))))}))
 	equal(t, "outcome", check.Outcome, api.Stop)
 	equal(t, "spot", string(utf16.Decode(units[check.Spot.Start:check.Spot.End])), "warm")
 	first := check.Completions[0]
@@ -33,26 +34,26 @@ func TestRuleLife(t *testing.T) {
 	refused(t, errOf(site.AddRule(ctx, api.RuleRequest{Text: "read nonsense | alert if above 1", Confirm: true})), api.CodeRuleRefused, "nonsense")
 	doubtful := api.RuleRequest{Text: "read gearbox bearing temp | alert if above 950"}
 	refused(t, errOf(site.AddRule(ctx, doubtful)), api.CodeNeedsConfirm, "950")
-	equal(t, "rules after refusals", len(must(site.Rules(ctx))), 0)
+	equal(t, "rules after refusals", len(must.Get(site.Rules(ctx))), 0)
 
 	doubtful.Confirm = true
-	rule := must(site.AddRule(ctx, doubtful))
-	equal(t, "the same again", must(site.AddRule(ctx, doubtful)).ID, rule.ID)
-	changed := must(site.ChangeRule(ctx, rule.ID, api.RuleRequest{Text: hot, Version: 1}))
+	rule := must.Get(site.AddRule(ctx, doubtful))
+	equal(t, "the same again", must.Get(site.AddRule(ctx, doubtful)).ID, rule.ID)
+	changed := must.Get(site.ChangeRule(ctx, rule.ID, api.RuleRequest{Text: hot, Version: 1}))
 	equal(t, "a made-up name follows the text: "+changed.Name, strings.Contains(changed.Name, "950"), false)
 	refused(t, errOf(site.ChangeRule(ctx, rule.ID, api.RuleRequest{Name: "Hot", Version: 1})), api.CodeConflict, "now at version 2")
-	equal(t, "undo", must(site.UndoRule(ctx, rule.ID)).Text, doubtful.Text)
-	equal(t, "trial", must(site.ChangeRule(ctx, rule.ID, api.RuleRequest{Name: "Hot", Trial: new(true)})).Trial, true)
+	equal(t, "undo", must.Get(site.UndoRule(ctx, rule.ID)).Text, doubtful.Text)
+	equal(t, "trial", must.Get(site.ChangeRule(ctx, rule.ID, api.RuleRequest{Name: "Hot", Trial: new(true)})).Trial, true)
 	refused(t, errOf(site.AddRule(ctx, api.RuleRequest{Name: "hot", Text: hot})), api.CodeConflict, "already named")
 
 	equal(t, "remove", site.RemoveRule(ctx, rule.ID), nil)
 	refused(t, errOf(site.Rule(ctx, rule.ID)), api.CodeNotFound, "in force")
-	equal(t, "an id is not reused", must(site.AddRule(ctx, api.RuleRequest{Text: hot})).ID, rule.ID+1)
-	equal(t, "undo the removal", must(site.UndoRule(ctx, rule.ID)).Name, "Hot")
-	equal(t, "undo the adding", must(site.UndoRule(ctx, rule.ID+1)).What, web.RuleRemoved)
+	equal(t, "an id is not reused", must.Get(site.AddRule(ctx, api.RuleRequest{Text: hot})).ID, rule.ID+1)
+	equal(t, "undo the removal", must.Get(site.UndoRule(ctx, rule.ID)).Name, "Hot")
+	equal(t, "undo the adding", must.Get(site.UndoRule(ctx, rule.ID+1)).What, web.RuleRemoved)
 
 	var story []string
-	for _, change := range must(site.RuleHistory(ctx, rule.ID)) {
+	for _, change := range must.Get(site.RuleHistory(ctx, rule.ID)) {
 		story = append(story, fmt.Sprint(change.Version, " ", change.What, " by ", change.By))
 	}
 	equal(t, "history", strings.Join(story, ", "),
@@ -64,22 +65,24 @@ func TestEditsOnTwoMachinesAllLand(t *testing.T) {
 	sites := []*webtest.Site{hq1, webtest.Serve(t, backend, web.Options{})}
 	var all sync.WaitGroup
 	for i := range 20 {
-		all.Go(func() { must(sites[i%2].AddRule(t.Context(), api.RuleRequest{Name: fmt.Sprint("r", i), Text: hot})) })
+		all.Go(func() {
+			must.Get(sites[i%2].AddRule(t.Context(), api.RuleRequest{Name: fmt.Sprint("r", i), Text: hot}))
+		})
 	}
 	all.Wait()
-	rules := must(hq1.Rules(t.Context()))
+	rules := must.Get(hq1.Rules(t.Context()))
 	equal(t, "rules", len(rules), 20)
 	equal(t, "last id", rules[19].ID, 20)
 }
 
 func TestCoverageCountsWhatNoFarmReports(t *testing.T) {
 	backend, site := headquarters(t)
-	rule := must(site.AddRule(t.Context(), api.RuleRequest{Text: hot}))
+	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot}))
 	backend.With(func(s *webtest.State) {
 		status := report.RuleStatus{Rule: rule.ID, Version: 1, Watched: 88, Blind: map[string][]int{"silent": {4, 5}}}
 		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []report.RuleStatus{status}}}
 	})
-	coverage := must(site.Rule(t.Context(), rule.ID)).Coverage
+	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage
 	equal(t, "summary", coverage.Summary, "watching 88 of 180 turbines; no link to farm 2")
 	equal(t, "blind on farm 2", len(coverage.Farms[1].Blind[0].Turbines), 90)
 }
@@ -87,20 +90,20 @@ func TestCoverageCountsWhatNoFarmReports(t *testing.T) {
 func TestCatalogChangeKeepsEveryRuleWorking(t *testing.T) {
 	_, site := headquarters(t)
 	ctx := t.Context()
-	rule := must(site.AddRule(ctx, api.RuleRequest{Text: hot}))
-	equal(t, "the same catalogue", must(site.SetCatalog(ctx, must(site.Catalog(ctx)))).Changed, false)
+	rule := must.Get(site.AddRule(ctx, api.RuleRequest{Text: hot}))
+	equal(t, "the same catalogue", must.Get(site.SetCatalog(ctx, must.Get(site.Catalog(ctx)))).Changed, false)
 
-	lacking := must(site.Catalog(ctx))
+	lacking := must.Get(site.Catalog(ctx))
 	lacking.Models[0].Kinds = slices.Delete(lacking.Models[0].Kinds, 0, 1)
 	problems := refused(t, errOf(site.SetCatalog(ctx, lacking)), api.CodeConflict, "would break 1 rule").Problems
 	equal(t, problems[0], strings.HasPrefix(problems[0], "rule 1 "), true)
 
 	files := api.CatalogImport{Layout: catalog.Reference(3, 10).LayoutSheet(), DryRun: true}
-	equal(t, "dry run", must(site.ImportCatalog(ctx, files)).Turbines, 30)
-	equal(t, "farms after a dry run", len(must(site.Catalog(ctx)).Farms), 2)
+	equal(t, "dry run", must.Get(site.ImportCatalog(ctx, files)).Turbines, 30)
+	equal(t, "farms after a dry run", len(must.Get(site.Catalog(ctx)).Farms), 2)
 	files.DryRun = false
-	change := must(site.ImportCatalog(ctx, files))
-	now := must(site.Rule(ctx, rule.ID))
+	change := must.Get(site.ImportCatalog(ctx, files))
+	now := must.Get(site.Rule(ctx, rule.ID))
 	equal(t, "rule", [3]int{now.Version, now.Catalog, now.Coverage.Turbines}, [3]int{2, change.Version, 30})
 
 	files.Layout = []byte("farm,turbine\n1,one too many\n")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -19,14 +20,6 @@ const hot = "read gearbox bearing temp | alert if above 95"
 func headquarters(t testing.TB) (*webtest.Backend, *webtest.Site) {
 	b := webtest.NewBackend(catalog.Reference(2, 90))
 	return b, webtest.Serve(t, b, web.Options{})
-}
-
-// must is for calls whose failure is not what the test is about.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func errOf[T any](_ T, err error) error { return err }
@@ -51,7 +44,7 @@ func refused(t testing.TB, err error, code, words string) api.Error {
 type browser struct{ http.Client }
 
 func newBrowser(t testing.TB) *browser {
-	b := &browser{http.Client{Jar: must(cookiejar.New(nil)), Transport: &http.Transport{}}}
+	b := &browser{http.Client{Jar: must.Get(cookiejar.New(nil)), Transport: &http.Transport{}}}
 	b.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	t.Cleanup(b.CloseIdleConnections)
 	return b
@@ -64,7 +57,7 @@ type answer struct {
 }
 
 func (b *browser) do(method, url, body string, header ...string) answer {
-	req := must(http.NewRequest(method, url, strings.NewReader(body)))
+	req := must.Get(http.NewRequest(method, url, strings.NewReader(body)))
 	for i := 0; i < len(header); i += 2 {
 		req.Header.Set(header[i], header[i+1])
 	}
@@ -73,7 +66,7 @@ func (b *browser) do(method, url, body string, header ...string) answer {
 		panic(err)
 	}
 	defer resp.Body.Close()
-	return answer{resp.StatusCode, resp.Header, string(must(io.ReadAll(resp.Body)))}
+	return answer{resp.StatusCode, resp.Header, string(must.Get(io.ReadAll(resp.Body)))}
 }
 
 func asAdmin(t testing.TB, site *webtest.Site, method, path, body string) answer {
@@ -112,11 +105,11 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 func TestFarmSendsEditsToHeadquarters(t *testing.T) {
 	b, hq := headquarters(t)
 	ctx, farm := t.Context(), webtest.Serve(t, b, web.Options{Farm: 1, Faults: true})
-	rule := must(hq.AddRule(ctx, api.RuleRequest{Text: hot}))
+	rule := must.Get(hq.AddRule(ctx, api.RuleRequest{Text: hot}))
 	refused(t, errOf(farm.AddRule(ctx, api.RuleRequest{Text: hot})), api.CodeHQOnly, "this is farm 1")
 	refused(t, farm.RemoveRule(ctx, rule.ID), api.CodeHQOnly, "headquarters")
 	refused(t, errOf(farm.SetCatalog(ctx, catalog.Reference(1, 1))), api.CodeHQOnly, "headquarters")
-	equal(t, "turbines at the farm", must(farm.Rules(ctx))[0].Coverage.Turbines, 90)
+	equal(t, "turbines at the farm", must.Get(farm.Rules(ctx))[0].Coverage.Turbines, 90)
 
 	refused(t, farm.Inject(ctx, api.Fault{Type: api.FaultStallRule, Seconds: 45}), api.CodeBadRequest, "needs a rule")
 	fault := api.Fault{Type: api.FaultStallRule, Rule: rule.ID, Seconds: 45}

@@ -8,23 +8,17 @@ import (
 	"net"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/must"
 	"github.com/windsnap/windsnap/internal/trust"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func TestWhoMayTalk(t *testing.T) {
-	fleet, otherFleet := must(trust.NewAuthority()), must(trust.NewAuthority())
+	fleet, otherFleet := must.Get(trust.NewAuthority()), must.Get(trust.NewAuthority())
 	edge := func(farm int, name string) trust.Identity {
 		return trust.Identity{Role: trust.Edge, Farm: farm, Name: name}
 	}
 	hq := trust.Identity{Role: trust.HQ, Name: "hq-1"}
-	server := must(NewTLS("127.0.0.1:0", must(fleet.Issue(edge(1, "server")))))
+	server := must.Get(NewTLS("127.0.0.1:0", must.Get(fleet.Issue(edge(1, "server")))))
 	defer server.Close()
 
 	anyone := func(trust.Identity) bool { return true }
@@ -51,7 +45,7 @@ func TestWhoMayTalk(t *testing.T) {
 		{"named by the listener only", fleet, hq, "open/1", nil, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			conn, err := DialTLS(ctx, must(c.authority.Issue(c.id)), server.Addr().String(), c.service, c.also...)
+			conn, err := DialTLS(ctx, must.Get(c.authority.Issue(c.id)), server.Addr().String(), c.service, c.also...)
 			if (err == nil) != c.admitted {
 				t.Fatalf("got %v", err)
 			}
