@@ -97,14 +97,14 @@ func (a *audit) checkAlerts() {
 	}
 	missed := slices.DeleteFunc(slices.Clone(a.expected), func(e expectation) bool {
 		if e.again {
-			// A farm in trouble may commit the clear only once the episode is over, or count a silence afresh.
-			if slices.ContainsFunc(a.troubles(e.farm), func(t trouble) bool { return t.Has(e.Time) }) {
-				if !take(e, 200*milli, second+a.injectedDelay(e.farm, instant(e.Time))) && a.rules[e.rule-1].isOnSilence() {
-					take(e, 0, 30*second)
-				}
-				return true
+			delay := a.clearDelay(e.farm, e.Time)
+			// Silence is counted afresh once every copy of what came before is gone.
+			afresh := a.rules[e.rule-1].isOnSilence() && a.mayLose(e.farm, e.Key.Turbine).Meets(sample.Span{From: e.Time - 10*second, To: e.Time + delay})
+			if afresh {
+				delay = 30 * second
 			}
-			return take(e, 200*milli, second)
+			// A farm in trouble may commit the clear only once the episode is over.
+			return take(e, 200*milli, delay) || afresh || delay > second && !e.lasts
 		}
 		if len(a.sourceSpans(e.farm, 0, 0, sim.Clock)) > 0 {
 			return take(e, 200*milli, 200*milli) // Farm time is then a measurement.

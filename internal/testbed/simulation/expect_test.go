@@ -22,6 +22,8 @@ type expectation struct {
 	clocked bool
 	// again says that a person has just cleared it. Its task must hear of that first.
 	again bool
+	// lasts says that its episode goes on, with its test met, when a farm in trouble must have heard of the clear.
+	lasts bool
 }
 
 // expect works out the alerts from the sources' signals, with each rule in one task
@@ -47,7 +49,7 @@ func (r *run) expect() {
 					}
 					for _, e := range task.Advance(end, nil) {
 						if e.Type == stage.Cleared || e.Type == stage.Raised && (task.Clocked() || !r.sourceIs(farm, e.Key.Turbine, e.Time, 0, sim.Death)) {
-							found = append(found, expectation{e, farm, i + 1, task.Clocked(), e.Time <= after+plan.Tick})
+							found = append(found, expectation{Event: e, farm: farm, rule: i + 1, clocked: task.Clocked(), again: e.Time <= after+plan.Tick})
 						}
 					}
 					return found
@@ -58,7 +60,14 @@ func (r *run) expect() {
 					overtaken := func(e expectation) bool { return e.isOf(c) && sample.Time(c.Time) < e.Time && e.Time <= at }
 					if c.Farm == farm && c.Rule == i+1 && !slices.ContainsFunc(found, overtaken) { // Its key starts afresh.
 						found = slices.DeleteFunc(found, func(e expectation) bool { return e.isOf(c) && e.Time > at })
-						found = append(found, slices.DeleteFunc(raised(at), func(e expectation) bool { return !e.isOf(c) })...)
+						heard, afresh := at+r.clearDelay(farm, at), raised(at)
+						lasts := slices.ContainsFunc(raised(heard), func(e expectation) bool { return e.isOf(c) && e.again }) &&
+							!slices.ContainsFunc(afresh, func(e expectation) bool { return e.isOf(c) && e.Type == stage.Cleared && e.Time <= heard })
+						for _, e := range afresh {
+							if e.lasts = lasts; e.isOf(c) {
+								found = append(found, e)
+							}
+						}
 					}
 				}
 				r.expected = append(r.expected, slices.DeleteFunc(found, func(e expectation) bool {
@@ -70,6 +79,17 @@ func (r *run) expect() {
 	// Those whose times are less sure come last, so that they take no other's alert.
 	again := slices.DeleteFunc(slices.Clone(r.expected), func(e expectation) bool { return !e.again })
 	r.expected = append(slices.DeleteFunc(r.expected, func(e expectation) bool { return e.again }), again...)
+}
+
+// clearDelay is how long a rule may take to hear of a clear by hand.
+func (r *run) clearDelay(farm int, at sample.Time) sample.Time {
+	delay := second + r.injectedDelay(farm, instant(at))
+	for _, t := range r.troubles(farm) {
+		if t.Has(at) {
+			delay += second
+		}
+	}
+	return delay
 }
 
 func (e expectation) isOf(a api.Alert) bool {
@@ -121,7 +141,7 @@ type trouble struct {
 func (r *run) troubles(farm int) (all []trouble) {
 	faults := slices.SortedFunc(slices.Values(r.faults), func(a, b fault) int { return int(a.at - b.at) })
 	for _, f := range faults {
-		if f.farm != farm || !f.is(hurts...) {
+		if f.farm != farm || !f.is(hurts...) || f.isMild() {
 			continue
 		}
 		span := sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + recovery}
@@ -231,16 +251,16 @@ func (r *run) unsent(farm, turbine int) (spans sample.Spans) {
 // owed returns the times of the samples that a gateway had yet to send to a farm that had
 // been dark or had stood still, when it was cut off. Rules on the clock go on without those too.
 func (r *run) owed(farm, turbine int) (spans sample.Spans) {
-	down := r.faultSpans(farm, 5*second, blackout)
-	for _, f := range r.faults {
-		if f.farm == farm && f.kind == stutter && f.machine == 0 && f.longest() > second {
-			down = down.Add(sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length + 5*second})
-		}
-	}
-	for _, dark := range down {
-		for _, outage := range r.sourceSpans(farm, turbine, 0, sim.Outage) {
+	for _, outage := range r.sourceSpans(farm, turbine, 0, sim.Outage) {
+		for _, dark := range r.faultSpans(farm, 5*second, blackout) {
 			if dark.Has(outage.From) {
 				spans = spans.Add(sample.Span{From: dark.From, To: outage.From})
+			}
+		}
+		for _, f := range r.faults {
+			still := sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length + 5*second}
+			if f.farm == farm && f.kind == stutter && f.machine == 0 && f.longest() > second && still.Has(outage.From) {
+				spans = spans.Add(still.Clip(sample.Span{From: outage.From - recovery, To: outage.From})) // It catches up between stalls.
 			}
 		}
 	}

@@ -87,6 +87,9 @@ func (a *audit) checkSamples(alert api.Alert) {
 	defer d.Close()
 	p, before := d.Manifest.Picture, len(a.violations)
 	a.checkReasons(p)
+	if len(a.troubles(alert.Farm)) == 0 && slices.ContainsFunc(p.Provenance.Seals, func(s api.Seal) bool { return s.Rebuilt }) {
+		a.fail("promise 5: %s has a seal that is not compared, and its farm had no failover", a.describe(alert))
+	}
 	fail := func(promise int, stream api.Stream, at sample.Time, what string) {
 		if len(a.violations) == before {
 			a.fail("promise %d: %s, %s: %v at %.3f s %s", promise, a.describe(alert), p.Alert.State, stream, (at - a.origin).Seconds(), what)

@@ -42,6 +42,9 @@ func (p paths) String() string {
 
 func (f fault) longest() sample.Time { return sample.Time(f.value * float64(second)) }
 
+// isMild reports whether a fault's stalls are too short for any edge to be taken for dead.
+func (f fault) isMild() bool { return f.is(starve, stutter) && f.longest() < 400*milli }
+
 // respite is the longest time between two stalls.
 func (s *script) respite(longest sample.Time) sample.Time {
 	if s.relentless {
@@ -140,7 +143,7 @@ func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 				paused = paused.Union(r.stalls(&f, i))
 			}
 		}
-		if f.machine == 0 && f.paths&(fromPeers|toPeers) != 0 { // Some path between edges is nearly always stalled.
+		if f.machine == 0 && f.paths&(fromPeers|toPeers) != 0 && !f.isMild() { // Some path between edges nearly always seems dead.
 			paused = sample.Spans{{From: f.at, To: f.at + f.length}}
 		}
 		if delay += paused.Clip(way).Len(); f.machine == 0 && len(paused) > 0 && f.longest() > second {
