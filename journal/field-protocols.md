@@ -41,6 +41,9 @@ A holder now says whether its notes are the latest, and if not, until when nobod
 already read as `copies_lost`, so the holders' messages didn't change. Only a periodic sample ends the doubt, since a birth can carry a change from an hour before.
 Of outdated notes it keeps the samples, but not the numbers or last values.
 
+The first fix still left 3 s of wrong reasons on real processes. When one shard had lost both holders, the home went back to its oldest note and sealed that span again,
+but a note has only what was unsealed at the time. It now starts from the shards that kept a holder.
+
 We didn't put last values on disk. A stored value is safe only if every later change reached the disk before its acknowledgement, on enough machines that a reader
 can't miss it. That would put a sync in front of each answer, and Telegraf's next samples would wait behind it. This was judged on paper, not measured.
 Sparkplug nodes are asked for a rebirth instead, and other gateways must repeat their values.

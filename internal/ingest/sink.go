@@ -37,7 +37,10 @@ type Position struct {
 	// Through is the end of what the farm holds, or zero. It may not all have been
 	// acknowledged, so a source resumes from its last acknowledgement if that is earlier.
 	Through sample.Time
-	Notes   [][]byte // Oldest first.
+	// Kept is like Through, but leaves out the components that have lost their holders.
+	// A source that can't resend what was acknowledged resumes from here.
+	Kept  sample.Time
+	Notes [][]byte // Oldest first.
 	// Unsure is zero if Notes are the latest. Otherwise later ones may have been lost with
 	// their holders, and with them samples up to this time.
 	Unsure sample.Time

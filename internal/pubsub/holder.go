@@ -152,11 +152,9 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var reply openReply
-	for i, shard := range request.Shards {
+	for _, shard := range request.Shards {
 		h := n.hold(shard)
-		if i == 0 {
-			reply.Unsure = n.unsure(shard, h)
-		}
+		reply.Unsure = append(reply.Unsure, n.unsure(shard, h))
 		h.writer = max(h.writer, request.Writer)
 		var notes [][]byte
 		for _, x := range h.notes {
@@ -167,7 +165,7 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 	return reply, nil
 }
 
-// unsure returns how far a source may have come in notes that this edge lacks, or zero
+// unsure returns how far a source may have come in batches and notes that this edge lacks, or zero
 // if it has the latest. What it kept from an earlier time as a holder may be long out of date.
 func (n *Node) unsure(shard history.Shard, h *held) (until sample.Time) {
 	if h.route != nil && h.arrived.After(h.since) {

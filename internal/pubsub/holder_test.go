@@ -56,3 +56,26 @@ func TestAFormerHolderKnowsThatItsNotesAreOld(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatLostItsHoldersIsLeftOutOfWhatIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		whole, lost := history.Shard{Turbine: 1}, history.Shard{Turbine: 1, Component: 1}
+		n, end := startAlone(t, whole), sample.Now()
+		time.Sleep(time.Second)
+		r := *n.Routing()
+		r.Layout, r.turbines = history.Layout{0, 1}, map[int][]history.Shard{1: {whole, lost}}
+		for _, holder := range []string{"other", n.Self} {
+			next := r
+			next.View.At, next.routes = sample.Now(), map[history.Shard]*route{whole: r.routes[whole], lost: {holders: []string{holder}, live: 1}}
+			n.SetRouting(&next)
+		}
+		n.receiveEntry(n.Self, appendWords(nil, 1, 1, 1, uint64(end-sample.Second), uint64(end), 0, 0, 0, 0, shardKey(whole), 0))
+		session, p, err := n.Open(t.Context(), ingest.Source{Turbine: 1}, func(int) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if session.Close(); p.Through != 0 || p.Kept != end || p.Unsure != 0 {
+			t.Errorf("got %+v, with one shard kept through %d", p, end)
+		}
+	})
+}

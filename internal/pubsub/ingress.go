@@ -83,9 +83,8 @@ type openRequest struct {
 type openReply struct {
 	Through []sample.Time
 	Notes   [][][]byte
-	Writer  uint64 // The highest that it knows.
-	// Unsure is ingest.Position's field of that name, for the first shard.
-	Unsure sample.Time `cbor:",omitempty"`
+	Writer  uint64        // The highest that it knows.
+	Unsure  []sample.Time // By shard: see Node.unsure.
 }
 
 // Open implements part of ingest.Sink.
@@ -133,6 +132,7 @@ func (s *session) claim(ctx context.Context) (position ingest.Position, highest 
 		}()
 	}
 	through, highest := map[history.Shard]sample.Time{}, s.writer
+	kept := map[history.Shard]bool{}
 	position.Unsure = sample.Now()
 	for range s.targets {
 		a := <-answers
@@ -140,8 +140,11 @@ func (s *session) claim(ctx context.Context) (position ingest.Position, highest 
 			continue
 		}
 		highest = max(highest, a.reply.Writer)
-		if a.target.shards[0] == s.shards[0] { // It holds the notes.
-			position.Unsure = min(position.Unsure, a.reply.Unsure)
+		for i, until := range a.reply.Unsure {
+			shard := a.target.shards[i]
+			if kept[shard] = kept[shard] || until == 0; shard == s.shards[0] { // It has the notes.
+				position.Unsure = min(position.Unsure, until)
+			}
 		}
 		for i, shard := range a.target.shards {
 			have, known := through[shard]
@@ -156,6 +159,10 @@ func (s *session) claim(ctx context.Context) (position ingest.Position, highest 
 		return position, highest, ingest.ErrNotReady
 	}
 	position.Through = slices.Min(slices.Collect(maps.Values(through)))
+	position.Kept = position.Through
+	if maps.DeleteFunc(through, func(shard history.Shard, _ sample.Time) bool { return !kept[shard] }); len(through) > 0 {
+		position.Kept = slices.Min(slices.Collect(maps.Values(through)))
+	}
 	return position, highest, nil
 }
 

@@ -176,7 +176,7 @@ func (q *sequencer) numbering() note {
 // resume carries on from an earlier home's notes. If they may not be the latest, it takes
 // only their samples: it keeps its own new incarnation, and vouches for no last value.
 func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
-	q.sealed, q.high = position.Through, position.Through
+	q.sealed, q.high = position.Kept, position.Kept
 	q.watermark.hear(now, q.lateness)
 	notes := make([]note, len(position.Notes))
 	var numbering *note

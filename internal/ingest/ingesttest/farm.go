@@ -177,6 +177,7 @@ func (e *Edge) Open(_ context.Context, source ingest.Source, acked func(int)) (i
 			position.Notes = append(position.Notes, b.Note)
 		}
 	}
+	position.Kept = position.Through
 	return s, position, nil
 }
 
