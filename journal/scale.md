@@ -57,6 +57,18 @@ An earlier build's 14 seeds had lateness too, and three false alerts.
 
 [overload.md](overload.md) has the causes and the fixes.
 
+## A hundred farms at once, on a busy machine
+
+`BenchmarkBacklog` has 100 farms return with 90,000 alerts, over links with no limit. On six cores of a machine with a load average of 60 to 250:
+
+| Headquarters | All acknowledged, s | All complete, s | Slowest lone alert beside them, to its acknowledgement, s |
+|---|---|---|---|
+| One machine | 15.2, 15.4 | 20.6, 21.7 | 0.25, 0.42 |
+| Three, in the same six cores | 11.7, 16.4 | 17.0, 23.9 | 0.84, 0.84 |
+
+With three machines it also hung twice in three further runs. A write that waits 15 s makes headquarters hang up, after which a real farm dials again and resends.
+The benchmark's farms did not. Now they do: on four cores, with 15 and 18 redials, all was acknowledged in 17 and 19 s, and complete in 26 and 29 s.
+
 ## Not done
 
 The 14 farms were not run on one machine: six already took it to a load of 400 beside other work. Goroutine counts were not recorded in the soak.

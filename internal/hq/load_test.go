@@ -61,16 +61,37 @@ func backlogs(r *rig, alerts, filled int) []*backlog {
 	return all
 }
 
-// reconnect has every farm return at once, and waits for all acknowledgements.
-func reconnect(r *rig, all []*backlog) {
+// reconnect has every farm return at once, and waits for all acknowledgements. Headquarters
+// hangs up on a write that takes too long. A farm then dials again, and resends the rest.
+func reconnect(r *rig, all []*backlog) (redials int64) {
 	var work sync.WaitGroup
+	var dials atomic.Int64
 	for i, l := range all {
 		work.Go(func() {
-			l.dial(r.machines[i%len(r.machines)])
-			l.sendAll(l.messages)
+			for left := l.messages; len(left) > 0; dials.Add(1) {
+				l.dial(r.machines[i%len(r.machines)])
+				left = l.sendWhileConnected(left)
+			}
 		})
 	}
 	work.Wait()
+	return dials.Load() - int64(len(all))
+}
+
+// sendWhileConnected returns the messages that had no acknowledgement when the connection ended.
+func (f *farm) sendWhileConnected(ups []report.Up) (left []report.Up) {
+	first := f.sent + 1
+	for _, up := range ups {
+		f.post(up)
+	}
+	for i, up := range ups {
+		n := first + uint64(i)
+		f.r.await("an acknowledgement", 5*time.Minute, func() bool { return f.isSaved(n) || f.pipe.isClosed() })
+		if !f.isSaved(n) {
+			left = append(left, up)
+		}
+	}
+	return left
 }
 
 // BenchmarkBacklog has 100 farms return at once, each with a day's 900 alerts, and the
@@ -85,7 +106,7 @@ func BenchmarkBacklog(b *testing.B) {
 				all, other := backlogs(r, alerts, filled), newBystander(r)
 				before, start := heap(), time.Now()
 				other.during(func() {
-					reconnect(r, all)
+					b.ReportMetric(float64(reconnect(r, all)), "redials")
 					b.ReportMetric(time.Since(start).Seconds(), "acknowledged-s")
 					for _, l := range all {
 						for _, scope := range l.scopes[:filled] {
