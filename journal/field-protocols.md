@@ -42,7 +42,7 @@ already read as `copies_lost`, so the holders' messages didn't change. Only a pe
 Of outdated notes it keeps the samples, but not the numbers or last values.
 
 The first fix still left 3 s of wrong reasons on real processes. When one shard had lost both holders, the home went back to its oldest note and sealed that span again,
-but a note has only what was unsealed at the time. It now starts from the shards that kept a holder.
+but a note has only what was unsealed at the time. That could also undo a change of a report-on-change sensor, in a snapshot called complete. It now starts from the shards that kept a holder.
 
 We didn't put last values on disk. A stored value is safe only if every later change reached the disk before its acknowledgement, on enough machines that a reader
 can't miss it. That would put a sync in front of each answer, and Telegraf's next samples would wait behind it. This was judged on paper, not measured.

@@ -79,3 +79,24 @@ func TestAnOutdatedNoteVouchesForNoValue(t *testing.T) {
 		}
 	})
 }
+
+func TestOneComponentsLossUndoesNoChangeOfAnother(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, sample.Now(), 4))
+		s.steady(5 * time.Second)
+		every(time.Second, func(now sample.Time, n int) {
+			readings := []reading{at(oil, now, 60), at(pressure, now, 3)}
+			if n == 0 { // It is sealed at once, so no note has it as pending.
+				readings = append(readings, at(inlet, now, 5))
+			}
+			s.keep(readings...)
+		})
+		s.Behind.Store(true)
+		s.SetHome("edge-2")
+		s.steady(3 * time.Second)
+		s.expect(oil, 90, 0)
+		if rows := s.Points(1, inlet, 0); rows[len(rows)-1].Value != 5 {
+			s.Errorf("the value changed to 5, and the farm has %+v", rows)
+		}
+	})
+}

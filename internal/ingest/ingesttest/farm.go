@@ -25,6 +25,8 @@ type Farm struct {
 	home    atomic.Pointer[string]
 	// Discard, set before use, keeps no batches. It is for benchmarks.
 	Discard bool
+	// Behind makes Position.Through zero, as when one component has lost its holders.
+	Behind atomic.Bool
 
 	mu       sync.Mutex
 	batches  map[int][]ingest.Batch // By turbine, as they came.
@@ -177,7 +179,9 @@ func (e *Edge) Open(_ context.Context, source ingest.Source, acked func(int)) (i
 			position.Notes = append(position.Notes, b.Note)
 		}
 	}
-	position.Kept = position.Through
+	if position.Kept = position.Through; e.Behind.Load() {
+		position.Through = 0
+	}
 	return s, position, nil
 }
 
