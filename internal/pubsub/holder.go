@@ -101,7 +101,7 @@ func (n *Node) receiveEntry(from string, body []byte) {
 	w := words(body)
 	stream, count, writer, span := w.next(), w.next(), w.next(), w.span()
 	before, after, newNote := reasons[w.next()], w.time(), note{until: w.time(), body: w.bytes()}
-	pace, now := notePace(newNote.until), time.Now()
+	pace, now := batchPace(span, newNote.until), time.Now()
 
 	n.mu.Lock()
 	for len(w) > 0 {

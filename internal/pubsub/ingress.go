@@ -57,6 +57,8 @@ type session struct {
 	parts      [][][]byte // By component: one entry's runs.
 	// waiting is since when the last batch has been kept from the idle targets, or zero.
 	waiting time.Time
+	// gathered is how many of the last batches, all replayed, wait to share an entry.
+	gathered int
 }
 
 type batch struct {
@@ -227,7 +229,7 @@ func (s *session) refresh() {
 	if r != s.routing {
 		s.route(r)
 	}
-	s.waiting = time.Time{}
+	s.waiting, s.gathered = time.Time{}, 0
 	// While one holder is gone, the backlog grows, and the others need none of it again.
 	first := s.safe + len(s.unacked)
 	for i := range s.targets {

@@ -19,11 +19,14 @@ func everyTarget(*target) bool  { return true }
 // sendLatest sends the batch that has just come. Idle targets get short batches two at
 // a time, since an entry costs its holder more in bookkeeping than in bytes.
 func (s *session) sendLatest() {
+	if s.gather() {
+		return
+	}
 	last := len(s.unacked) - 1
 	b, waited := &s.unacked[last], !s.waiting.IsZero()
 	s.waiting = time.Time{}
 	switch {
-	case waited && b.Span.From == b.after && b.Before == "" && b.Note == nil:
+	case waited && b.follows():
 		s.send(last, last+1, busyTarget)
 		s.send(last-1, last+1, idleTarget)
 	case waited:
@@ -38,8 +41,12 @@ func (s *session) sendLatest() {
 	}
 }
 
-// sendWaiting sends a batch whose successor hasn't come.
+// follows reports whether a batch can share an entry with the one before.
+func (b *batch) follows() bool { return b.Span.From == b.after && b.Before == "" && b.Note == nil }
+
+// sendWaiting sends the batches whose successor hasn't come.
 func (s *session) sendWaiting() {
+	s.sendGathered(len(s.unacked))
 	if !s.waiting.IsZero() {
 		s.waiting = time.Time{}
 		s.send(len(s.unacked)-1, len(s.unacked), idleTarget)
@@ -51,14 +58,16 @@ func (s *session) paceOf(b *batch) mesh.Pace {
 	if slices.ContainsFunc((*s.node.ends.Load())[s.source.Turbine], b.Span.Has) {
 		return mesh.Now
 	}
-	return notePace(b.NoteUntil)
+	return batchPace(b.Span, b.NoteUntil)
 }
 
-// notePace is the pace of a batch with a note that lasts until a time, or with zero for
-// none, and of its acknowledgement. Such a batch's client waits for that before it sends
-// more. A live one can afford two steps, which every turbine shares, and a backlog can't.
-func notePace(until sample.Time) mesh.Pace {
+// batchPace is the pace of a batch, with a note that lasts until a time or with zero for
+// none, and of its acknowledgement. A replay, and a noted batch's client, wait for that before
+// they send more. A live one can afford two steps, which every turbine shares, and a backlog can't.
+func batchPace(span sample.Span, until sample.Time) mesh.Pace {
 	switch {
+	case until == 0 && replayed(span):
+		return mesh.Soon
 	case until == 0:
 		return mesh.OnBeat
 	case until > sample.Now():

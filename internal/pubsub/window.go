@@ -11,16 +11,20 @@ import (
 const (
 	replayWindow = 2 * sample.Second
 	replayBytes  = 256 << 10
-	replayPoll   = 5 * time.Millisecond
+	// replayEntry is how much of a replay goes to the holders at once.
+	replayEntry = replayWindow / 2
+	replayPoll  = 5 * time.Millisecond
 	// replayPatience bounds one batch's wait, so that a holder's failure stops nothing.
 	replayPatience = 500 * time.Millisecond
 )
+
+func replayed(span sample.Span) bool { return span.To <= sample.Now()-replayWindow }
 
 // awaitWindow slows a replay to the pace of its holders. Without it, a farm's replays fill
 // every queue, the acknowledgements come too late, and the gateways move and start again.
 // A live batch never waits.
 func (s *session) awaitWindow(span sample.Span) {
-	if span.To > sample.Now()-replayWindow {
+	if !replayed(span) {
 		return
 	}
 	for start := time.Now(); s.windowFull() && time.Since(start) < replayPatience; {
@@ -36,4 +40,28 @@ func (s *session) windowFull() bool {
 	}
 	// Nothing is acknowledged until a holder that is out of reach has been replaced.
 	return !slices.ContainsFunc(s.targets, func(t target) bool { return t.needed && !s.node.Mesh.Reachable(t.edge) })
+}
+
+// gather reports whether it has taken the latest batch into a replay's next entry. Holders
+// and tasks pay for each entry, so a second of batches costs little more than one.
+func (s *session) gather() bool {
+	last := len(s.unacked) - 1
+	b := &s.unacked[last]
+	if !replayed(b.Span) || !b.follows() || !s.waiting.IsZero() {
+		s.sendGathered(last)
+		return false
+	}
+	s.gathered++
+	if b.Span.To-s.unacked[last+1-s.gathered].Span.From >= replayEntry {
+		s.sendGathered(last + 1)
+	}
+	return true
+}
+
+// sendGathered sends the gathered batches, which come just before an index of s.unacked.
+func (s *session) sendGathered(end int) {
+	if s.gathered > 0 {
+		s.send(end-s.gathered, end, everyTarget)
+		s.gathered = 0
+	}
 }
