@@ -69,6 +69,27 @@ An earlier build's 14 seeds had lateness too, and three false alerts.
 With three machines it also hung twice in three further runs. A write that waits 15 s makes headquarters hang up, after which a real farm dials again and resends.
 The benchmark's farms did not. Now they do: on four cores, with 15 and 18 redials, all was acknowledged in 17 and 19 s, and complete in 26 and 29 s.
 
+## An hour's soak
+
+`windsnap bench soak --seed 7101` on `a3bb251`, on ten cores shared with other work (the machine's load average was 40 to 250). A storm of 6,030 alerts comes in each quarter.
+All 24,320 alerts were complete, with no violation. Lone alerts had a picture p99 of 0.55 s, and an alert p99 of 112 ms.
+
+| The most in one process, by quarter | 1 | 2 | 3 | 4 |
+|---|---:|---:|---:|---:|
+| Edge: memory, MiB | 330 | 366 | 397 | 420 |
+| Edge: disk, MiB | 12 | 14 | 17 | 17 |
+| Edge: ledger, MiB | 3.7 | 6.0 | 8.5 | 9.1 |
+| Edge: goroutines | 145 | 154 | 154 | 138 |
+| Headquarters: memory, MiB | 206 | 264 | 324 | 315 |
+| Headquarters: disk, MiB | 38 | 47 | 62 | 82 |
+| Headquarters: ledger, MiB | 24.1 | 26.4 | 27.6 | 28.3 |
+| Headquarters: goroutines | 51 | 50 | 50 | 49 |
+
+- Goroutines are flat. Headquarters' ledger fills and is cut back, under its 32 MiB. Its disk grows because it keeps every snapshot.
+- Headquarters' memory stopped rising in the last quarter. An earlier build's went on to 502 MiB: see [hq-memory.md](hq-memory.md). After the story, while the checker downloaded every snapshot, it reached 591 MiB.
+- **An edge's memory and ledger are not shown to be flat.** They rise with each storm. That fits the 20,000 alerts that a farm remembers, which it reaches only in the
+  fourth storm, where the ledger's rise slows. It would take a second hour to show that they stop.
+
 ## Not done
 
-The 14 farms were not run on one machine: six already took it to a load of 400 beside other work. Goroutine counts were not recorded in the soak.
+The 14 farms were not run on one machine: six already took it to a load of 400 beside other work. No soak has been longer than an hour.
