@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -154,6 +155,9 @@ func (c *tcpConn) Rate() (bits float64) {
 	})
 	return bits
 }
+
+// Silence is zero, since TCP sends no heartbeats to judge by.
+func (c *tcpConn) Silence() time.Duration { return 0 }
 
 func (c *tcpConn) Peer() trust.Identity {
 	id, _ := trust.Peer(c.lanes[0].ConnectionState())
