@@ -97,3 +97,82 @@ Three more runs sent line protocol while edges failed: 161 alerts, none missed o
 The audit's own first four runs reported hundreds of wrong values. They were its mistake: the client sends a float32 where that loses nothing.
 
 With the strict checks, 599 of 600 new seeds passed before the last fixes (from 70,001; the other was the clock's step), and all of 396 at `1fa257a` (from 71,001).
+
+## A second independent check
+
+It covers the changes from `3b55698` to `849077e`: recall from gateways, paced replays, starved machines, a total's change, clears by hand and the field protocols.
+
+### Checks that were changed
+
+Five checks of the simulation were too lax, and are now stricter. No kept seed needed the wider excuses, nor did some 400 new ones from 220,001.
+
+| Check | What it let pass | Now |
+|---|---|---|
+| An alert that is due again after a clear by hand | It could be missed during any fault, and for 15 s after | It is required if its episode outlasts the clear's delay |
+| Silence that is counted afresh after such a clear | Any fault excused it | Only the loss of every copy does |
+| Starvation | Two faults with stalls of 0.3 s lifted every time limit, and one limit grew with the delay that it judged | Stalls that short add only their own bound |
+| A cut-off gateway's backlog on a stuttering farm | The whole stutter | Its last 15 s |
+| `rebuilt` seals | Nothing checked them, so a farm could have marked them all | The farm must have had a fault |
+
+The first version of the first row was wrong: in seed 210183 it took a flapper's next episode for the same one.
+
+| Sound | Why |
+|---|---|
+| `TestDamagedIndex` leaves empty tables alone | They have no bit to flip. It fails if no other table exists |
+| `TestBurstsSeldomWaitForASecondTry` sends 2,000 bursts, not 200 | The limit is still 1%. A true rate of 1.5% would pass about 4% of runs, where it passed 42% |
+| The MQTT tests lock their connection | The client library requires it. No assertion changed |
+| The recorder queues what the feeds show | The time is still taken on arrival |
+| The checker works out the bounds for missing members | It wants exactly the alerts that `docs/stages.md` gives, no more and no fewer |
+| An alert across turbines may move by what it skipped | The record must declare the skip, and the script must have caused it. It may not be missed or repeated |
+| A gateway cut off with its backlog after a blackout (41861) | Such a rule goes on without a laggard by design. It remains a limit of promise 8 |
+| Losing two edges must end complete; rules must wait for a gateway | Both are stricter |
+
+Seed 201089 was taken out of the quick set while it still failed. That was sound only for a known breach. The system was then changed for it, in `9d302f4`.
+
+### The runs
+
+A new throwaway program used `windsnap up --console`, the public client, the HTTP API and `windsnap verify`, with 3 HQ machines and 5 edges.
+Nine turbines sent the batch protocol, two line protocol and one MQTT: about 55,000 samples/s in all. Two of the nine fell silent now and then.
+
+Its 11 rules had limits, rolling steps, a gate, report-on-change sensors, silence, a manual clear and the change of a farm's total. It worked out the alerts from what it had sent,
+compared every downloaded raw sample, and recomputed the derived ones. Operators cleared alerts on any machine, and rules were edited or removed every few seconds.
+HQ machines and the link failed throughout. At the end every machine was killed, and every record was read again with one HQ machine still dead.
+
+Seventeen runs on earlier versions found these:
+
+| Finding | Seen at | Afterwards |
+|---|---|---|
+| After a clear by hand on a slow farm, the new alert was committed as cleared, or never raised. A standing critical fault then had no active alert | `fccdab0` | Mended in `95e46cb`. `TestStandingFaultIsActiveAfterAClearByHand` covers it |
+| With two edges lost, MQTT numbering went back, and an outdated value was restated. Three complete records had it | `90eae66` | Mended in `bc3aa98` |
+| With two edges lost, ten complete records lacked a switch's change that came by line protocol, and its old value raised a false alert | `26b2103` | Mended in `ad63eba` |
+| Acknowledged samples of the field protocols were listed as `source_silent` or `sequence_gap` when lost, and raised false `silent` alerts | `fccdab0` | Mended for periodic sensors, in those two |
+| `verify` failed partial records that HQ had saved, over a report-on-change sensor that was no longer restated | `fccdab0` | Mended in `26b2103` |
+
+The simulation had missed them all. It sends no field protocol, and it didn't ask whether an alert was active.
+
+The last eight runs were at `849077e`, on new seeds, with 84 s of faults each:
+
+| Faults of the edges | Runs | Alerts | Slowest plain limit's alert | Violations |
+|---|---:|---:|---:|---|
+| One killed, paused, cut off or wiped | 1 | 684 | 0.5 s | None |
+| Stalls of up to 1.5 s, of edges or gateways | 1 | 762 | 2.0 s | None |
+| Slow disks, stalled rules, a pause and then a cut-off | 1 | 697 | 5.3 s | None |
+| Two lost while a gateway is cut off | 1 | 733 | 1.2 s | None |
+| Two lost within 0.4 s | 2 | 1,377 | 1.6 s | Field protocols only |
+| Three of the five lost | 1 | 697 | 6.9 s | Field protocols only |
+| Blackouts | 1 | 701 | 8.3 s | Field protocols only |
+
+Those times are of the batch protocol's turbines, and include the faults themselves. The 5,651 alerts had 98 M downloaded samples, of which 2.1 M were derived and recomputed.
+No value differed, no complete record lacked a sample, no alert vanished or was invented, and no download changed after the restart. Each had a record within 47 s.
+229 alerts were shown as pending, 55 had a `rebuilt` seal, and all 720 exports passed `verify`. The batch protocol's turbines had no violation.
+
+What remains concerns MQTT and line protocol, after a farm has lost both copies:
+
+| Promise | What happened | Count |
+|---|---|---:|
+| 8 | A rule whose `only while` reads a report-on-change sensor missed alerts until that sensor reported again. `docs/gateways.md` says so. A gateway that resent its values every 3 s missed none | 32 alerts |
+| 8 | For the same reason, an alert never cleared | 3 alerts |
+| 8 | A rolling step started afresh, so an alert's time was 0.9 to 1.4 s late. Two of these snapshots were complete, so a copy had existed | 3 alerts |
+| 4 | A report-on-change sensor's gap was called `source_silent` or `source_restarted`, though the source had done neither | 174 records |
+
+Not checked: full load, power loss, Sparkplug B, several farms, the bytes on the link, and missed alerts of the one rule that was being removed and restored.
