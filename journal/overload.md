@@ -23,7 +23,9 @@ Running the same seeds again on 4 to 8 cores, and reading the gateways' logs, sh
 | **A window on unacknowledged batches, for old batches only** | On the same cores and story: no gateway moved, 551 MiB, 9.6 s. The window is in seconds of data, so all turbines advance together, which rules across turbines need |
 | Resume 45 s back, and recall the rest on demand | Not built. Any rule with a window of a minute recalls all of it anyway, and later |
 
-On eight busy cores a restarted farm still takes 15 to 18 s to catch up, against a limit of 16. No single cost stands out: the horizon was 7.5% and is now a third of that.
+On eight busy cores a restarted farm still took 15 to 18 s to catch up, against a limit of 16. That was put down to the processors, and the horizon's 7.5% was cut to a third.
+But with cores to spare it took as long, at a steady nine times real time: the window waited for acknowledgements that were in no hurry. A replay's now leave within 25 ms,
+and it goes to the holders a second at a time. No run compared the two on equal cores.
 
 ## Telling silence from delay
 

@@ -127,7 +127,7 @@ With the code changing, 2 of the first 400 failed, 18 of 450 harsher ones, and 1
 | 201089 | A false `silent` alert while a gateway moved over a stalling path: 3 runs in 8 | Its hello says how far it has come: none in 12 |
 | 211047, 211817 | A `silent` alert was early, because late samples had counted as silence | They count as heard |
 
-200008 and 210255 each failed once, passed when run again, and are not diagnosed. 201256 and 211211 still fail, and are among the [known limits](../docs/promises.md#known-breaches).
+201089 takes 17 s and depends on the order of goroutines, so it is not in the quick set. 200008 and 210255 each failed once, passed when run again, and are not diagnosed. 201013 and 201256 still fail, and 211211 did once. They are among the [known limits](../docs/promises.md#known-breaches).
 
 ## Where the checks were wrong
 
