@@ -84,7 +84,7 @@ func (n *Node) SetRouting(r *Routing) {
 				watched.From = 0 // The shard is new, so nothing can have been sent before.
 			} else if r.afresh && (old == nil || old.Member != r.Member) {
 				// No edge took a batch while the farm was starting, so none was lost.
-				watched.From = min(changed, max(sample.At(n.pulses.started), changed-sample.Time(firstPatience)))
+				watched.From = min(changed, max(n.Started, changed-sample.Time(firstPatience)))
 			}
 			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{watched}})
 		}

@@ -51,7 +51,9 @@ type Options struct {
 	Store *history.Store
 	// Led reports whether this edge has lately heard from a leader of the ledger.
 	Led func() bool
-	Log *slog.Logger
+	// Started is when the edge began to start, before it read its disk.
+	Started sample.Time
+	Log     *slog.Logger
 }
 
 // Node is one edge's part in moving samples. It is safe for concurrent use.
