@@ -103,6 +103,12 @@ func (a *audit) checkAlerts() {
 			if afresh {
 				delay = 30 * second
 			}
+			// Nor can a farm count the time for which it had no power. The alert is still due, 10 s at most after that.
+			for _, dark := range a.faultSpans(e.farm, 0, blackout) {
+				if a.rules[e.rule-1].isOnSilence() && dark.To <= e.Time && take(e, 200*milli, dark.To+10*second+delay-e.Time) {
+					return true
+				}
+			}
 			// A farm in trouble may commit the clear only once the episode is over.
 			return take(e, 200*milli, delay) || afresh || delay > second && !e.lasts
 		}
