@@ -142,6 +142,8 @@ Each of these failed, and the check or the script was changed, not the system.
   Both made a gateway truly silent for 10 s in the story of a slow replay. Each gateway now has its own path, and bytes trickle.
 - For a while it also excused seeds 2693, 12003, 15616, 16550 and 17338. That was a mistake, since they are breaches of the promises and
   not wrong checks. The excuses are gone. All five are mended, and in the quick set.
+- It wanted a `silent` alert again at once after a clear by hand, a second after a blackout (210513, 4 runs in 24). It allowed no time for the farm's longer wait for a source
+  that had been stalling when it died (201083, 2 runs in 12). Shortening that wait would have traded false alerts for time.
 - Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
 - **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
 - The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at

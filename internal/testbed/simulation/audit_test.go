@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/lang"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -100,14 +101,17 @@ func (a *audit) checkAlerts() {
 			delay := a.clearDelay(e.farm, e.Time)
 			// Silence is counted afresh once every copy of what came before is gone.
 			afresh := a.rules[e.rule-1].isOnSilence() && a.mayLose(e.farm, e.Key.Turbine).Meets(sample.Span{From: e.Time - 10*second, To: e.Time + delay})
+			// Nor can a farm count the time for which it had no power.
+			if rule := a.rules[e.rule-1]; rule.isOnSilence() {
+				quiet := lang.Check(rule.text, a.model.Catalog(), nil).Plan.Tests[0].For
+				for _, dark := range a.faultSpans(e.farm, 0, blackout) {
+					if dark.To <= e.Time && take(e, 200*milli, dark.To+quiet+delay-e.Time) {
+						return true
+					}
+				}
+			}
 			if afresh {
 				delay = 30 * second
-			}
-			// Nor can a farm count the time for which it had no power. The alert is still due, 10 s at most after that.
-			for _, dark := range a.faultSpans(e.farm, 0, blackout) {
-				if a.rules[e.rule-1].isOnSilence() && dark.To <= e.Time && take(e, 200*milli, dark.To+10*second+delay-e.Time) {
-					return true
-				}
 			}
 			// A farm in trouble may commit the clear only once the episode is over.
 			return take(e, 200*milli, delay) || afresh || delay > second && !e.lasts
@@ -196,7 +200,8 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 	if rule := r.rules[alert.Rule-1]; rule.isAcross() || rule.isOnSilence() {
 		turbine = 0
 		if r.sourceSpans(alert.Farm, 0, 3*second, stopped...).Meets(near) {
-			limit += 3 * second // They wait that long for a source that has stopped.
+			// They wait that long for a source that has stopped, and as long again as it had been pausing.
+			limit += 3*second + r.pausesBefore(alert.Farm, near, stopped)
 		}
 	} else if r.sourceIs(alert.Farm, turbine, at, margin, stopped...) {
 		return 0, false // A window has run on past the last sample. The others wait for their source.
@@ -210,6 +215,20 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 	}
 	return limit, !r.faultSpans(alert.Farm, 2*second, stallRule, stallChannels).Meets(near.Hull(instant(at+limit))) &&
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
+}
+
+// pausesBefore is the longest stall of gateways' paths that was in force when a source stopped,
+// if it is still stopped in a span and the stalls are over by then. injectedDelay has the others.
+func (r *run) pausesBefore(farm int, span sample.Span, stopped []sim.Type) (longest sample.Time) {
+	for _, down := range r.sourceSpans(farm, 0, 0, stopped...) {
+		for _, f := range r.faults {
+			stalls := sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
+			if f.farm == farm && f.kind == starve && f.paths&fromGateways != 0 && stalls.Has(down.From) && stalls.To <= span.From && down.To > span.From {
+				longest = max(longest, f.longest())
+			}
+		}
+	}
+	return longest
 }
 
 // checkMachines checks that every machine that runs has recovered, and that farms owe nothing.
