@@ -63,3 +63,13 @@ Bulk work now stands aside for up to 1.5 s, and a limit with no open episode rep
 - Two runs' "lateness" was the recorder, which stopped all its feeds for 0.8 s to grow a slice.
 - Checking a run takes about 500 CPU-seconds. With checks at low priority and the next runs started at once, six farms piled up on 16 cores.
   That was useless for timing, but it found a restarted edge showing a saved alert as still collecting, for the two seconds before its ledger caught up.
+
+## Afterwards
+
+| Seeds | Conditions | Result |
+|---|---|---|
+| 1001 to 1012 | Two to six farms on 16 cores of a busy machine, with the fixes coming in | 1002 was clean, and the rest had late alerts. No alert was missed or invented. 1005, 1006 and 1012 each had one other breach |
+| 1021 to 1027, 1031, 1032 | One farm on 16 cores, with every fix but the last | Six were clean. 1024 and 1027 had part of a storm late, the second while tests shared its cores. 1026 called 0.1 s `copies_lost` |
+
+In 1026 a restarted edge counted itself as watching only once it had read its disk, 0.2 s after it started. It now counts from its start; no full-size run has followed that change.
+Why 1024's last alerts took a second longer than the rest to reach headquarters is not known. Separate machines could not be had for these runs.

@@ -201,7 +201,7 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 		turbine = 0
 		if r.sourceSpans(alert.Farm, 0, 3*second, stopped...).Meets(near) {
 			// They wait that long for a source that has stopped, and as long again as it had been pausing.
-			limit += 3*second + r.pausesBefore(alert.Farm, near, stopped)
+			limit += 3*second + r.pausesBefore(alert, near, stopped)
 		}
 	} else if r.sourceIs(alert.Farm, turbine, at, margin, stopped...) {
 		return 0, false // A window has run on past the last sample. The others wait for their source.
@@ -217,10 +217,18 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
 }
 
-// pausesBefore is the longest stall of gateways' paths that was in force when a source stopped,
+// pausesBefore is the longest stall of gateways' paths that was in force when one of an alert's
+// sources stopped,
 // if it is still stopped in a span and the stalls are over by then. injectedDelay has the others.
-func (r *run) pausesBefore(farm int, span sample.Span, stopped []sim.Type) (longest sample.Time) {
-	for _, down := range r.sourceSpans(farm, 0, 0, stopped...) {
+func (r *run) pausesBefore(alert api.Alert, span sample.Span, stopped []sim.Type) (longest sample.Time) {
+	farm := alert.Farm
+	var downs []sample.Span
+	for id := 1; id <= r.turbines; id++ {
+		if id == alert.Turbine || r.rules[alert.Rule-1].isAcross() {
+			downs = append(downs, r.sourceSpans(farm, id, 0, stopped...)...)
+		}
+	}
+	for _, down := range downs {
 		for _, f := range r.faults {
 			stalls := sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
 			if f.farm == farm && f.kind == starve && f.paths&fromGateways != 0 && stalls.Has(down.From) && stalls.To <= span.From && down.To > span.From {
