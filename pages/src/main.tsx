@@ -47,7 +47,7 @@ function Frame({ node }: { node: Node }) {
   const down = fleet ? troubles(fleet, atHQ) : [];
   const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
   return (
-    <SiteContext.Provider value={{ node, fleet, atHQ, operates: node.you.role !== "viewer", showDialog }}>
+    <SiteContext.Provider value={{ node, fleet, atHQ, dead: !!error, operates: node.you.role !== "viewer", showDialog }}>
       <div class="top">
         <nav>
           <Brand />

@@ -92,7 +92,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
-  useTitle(deadSince ? "Not live" : unseen?.length ? `(${unseen.length}) Alerts` : "Alerts");
+  useTitle(unseen?.length ? `(${unseen.length}) Alerts` : "Alerts", !!deadSince);
   return (
     <>
       <div class="title">

@@ -1,5 +1,6 @@
 // The address bar as state. Links within the pages change it without a reload.
 import { useEffect, useState } from "preact/hooks";
+import { useSite } from "./site";
 
 export function go(to: string, replace = false) {
   const moved = new URL(to, location.href).pathname !== location.pathname;
@@ -32,6 +33,8 @@ export function useAddress(): URL {
   return new URL(href);
 }
 
-export function useTitle(title: string) {
-  useEffect(() => void (document.title = `${title} · windsnap`), [title]);
+/** Names the tab. A page that is out of date says so there, because its tab may be all that is in sight. */
+export function useTitle(title: string, stale = false) {
+  const shown = useSite()?.dead || stale ? "Not live" : title;
+  useEffect(() => void (document.title = `${shown} · windsnap`), [shown]);
 }

@@ -7,6 +7,8 @@ export interface Site {
   node: Node;
   fleet?: Fleet;
   atHQ: boolean;
+  /** The machine has stopped answering. */
+  dead: boolean;
   /** The person may handle alerts and, at headquarters, edit rules. */
   operates: boolean;
   /** Opens a dialog, or closes it. It stays open even if the live row that asked for it moves or goes. */

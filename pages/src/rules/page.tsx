@@ -1,5 +1,5 @@
 // One rule: its editor and read-back, and beside them how it is doing.
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { call, useLoad } from "../lib/api";
 import { Card, Field, FormDialog, Problem, Tag, useAction } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
@@ -78,7 +78,7 @@ function Form({ base, first, saved, touched }: { base?: Rule; first: string; sav
   const { check, current, error: checkError } = useCheck(text);
   const { busy, error, run } = useAction();
   const newText = text !== base?.text, newName = name !== (base?.name ?? ""), dirty = newText || newName;
-  useEffect(() => touched?.(dirty), [dirty]);
+  useLayoutEffect(() => touched?.(dirty), [dirty]);
   const asks = current?.outcome === "ask" && newText;
   const ready = !busy && current && current.outcome !== "stop" && (!asks || confirmed === text);
   const save = (trial: boolean) => () => run(async () => {
