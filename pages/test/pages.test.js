@@ -1,21 +1,26 @@
 // One shift's work, in Chromium against a real cluster. Each test goes on from the one before.
+// A page draws a moment after it is acted on, so a check of what it should come to show waits, with see, shows or soon.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { after, afterEach, before, test } from "node:test";
+import { after, afterEach, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { launchBrowser, until, up } from "./site.js";
+import { launchBrowser, until, up, within } from "./site.js";
 
 const password = "correct horse battery";
 const name = "=1+1 <img src=x> <b>hot</b>";
 const message = "=SUM(A1) <script>document.title='run'</script> & <i>call</i>";
 const hotRule = `read gearbox temps | group by turbine | rolling mean 2s | alert if above 95 | clear manually | snapshot gearbox from neighbours | message "${message}"`;
 
+const patienceMs = 90_000;
+const limit = { timeout: 240_000 };
+const test = (title, body) => nodeTest(title, limit, body);
+
 let site, browser, page, hot, fullHistory;
 const faults = [];
 
 async function newPage() {
   const context = await browser.newContext({ viewport: { width: 1440, height: 900 }, permissions: ["clipboard-read", "clipboard-write"] });
-  context.setDefaultTimeout(90_000);
+  context.setDefaultTimeout(patienceMs);
   context.on("weberror", (e) => faults.push(e.error().stack));
   context.on("console", (m) => /Content Security Policy/i.test(m.text()) && faults.push(m.text()));
   context.on("request", (r) => [site.hq, site.farm].includes(new URL(r.url()).origin) || faults.push(`asked for ${r.url()}`));
@@ -30,6 +35,20 @@ async function signIn(on, url, who) {
   await on.locator("nav").waitFor();
 }
 
+/** Waits until check's assertions hold, or fails as they last did. */
+async function soon(check) {
+  for (const end = Date.now() + patienceMs; ; await sleep(100)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (!(error instanceof assert.AssertionError) || Date.now() > end) throw error;
+    }
+  }
+}
+
+const shows = (element, text) => soon(async () => (text instanceof RegExp ? assert.match : assert.equal)(await element.innerText(), text));
+const rows = (count) => soon(async () => assert.equal(await page.locator(".alert-row").count(), count));
+const cannotStart = () => page.getByRole("button", { name: "Start rule", disabled: true }).waitFor();
 const see = (text, on = page) => on.getByText(text).first().waitFor();
 const press = (label, on = page) => on.getByRole("button", { name: label, exact: typeof label === "string" }).first().click();
 const editor = () => page.getByRole("textbox", { name: "Rule", exact: true });
@@ -43,20 +62,29 @@ const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".p
 const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary === "watching 3 of 3 turbines");
 
 before(async () => {
-  [site, browser] = await Promise.all([up({ fleet: "turbines = 3\n" }), launchBrowser()]);
+  browser = await launchBrowser();
+  site = await up({ fleet: "turbines = 3\n" });
   await site.api("POST", "/users", { name: "ann", role: "operator", password });
   await site.api("POST", "/users", { name: "vic", role: "viewer", password });
   page = await newPage();
   // Until the turbines have sent a whole window and its lead-up, every snapshot is partial.
   fullHistory = sleep(37_000);
-});
+}, { timeout: 600_000 }); // It builds the program.
 
-after(() => Promise.all([browser?.close(), site?.stop()]));
+after(async () => {
+  try {
+    await site?.stop();
+  } finally {
+    await browser?.close();
+  }
+}, limit);
 
 afterEach(async () => {
+  await site.mend();
   assert.deepEqual(faults.splice(0), []);
-  assert.equal(await page.locator("main :is(img, script), main b:text-is('hot'), main i:text-is('call')").count(), 0, "a person's text became markup");
-});
+  const markup = page.locator("main :is(img, script), main b:text-is('hot'), main i:text-is('call')");
+  assert.equal(await within(30, "the page to answer", markup.count()), 0, "a person's text became markup");
+}, limit);
 
 test("a wrong password is refused, and the right one opens the page that was asked for", async () => {
   await page.goto(`${site.hq}/rules`);
@@ -72,18 +100,18 @@ test("the editor suggests names, marks a slip, fixes it, and asks about an unlik
   await page.getByRole("link", { name: "New rule" }).click();
   await editor().pressSequentially("read rotor sp");
   await page.getByRole("option", { name: /rotor speed/ }).click();
-  assert.equal(await editor().innerText(), "read rotor speed");
+  await shows(editor(), "read rotor speed");
 
   await write("# 🌬 °C\nread gerbox temps | alert if above 95");
   await see("No sensor is called 'gerbox temps'");
-  assert.equal(await page.locator(".spot").innerText(), "gerbox temps");
-  assert.ok(await page.getByRole("button", { name: "Start rule" }).isDisabled());
+  await shows(page.locator(".spot"), "gerbox temps");
+  await cannotStart();
   await press("Use this");
   await see("21 sensors in all");
 
   await write("read gearbox temps | alert if above 950");
   await see("Did you mean 95°C?");
-  assert.ok(await page.getByRole("button", { name: "Start rule" }).isDisabled());
+  await cannotStart();
   await page.getByLabel("Yes, I mean it").check();
   await page.getByRole("button", { name: "Start rule" }).click({ trial: true });
 });
@@ -100,8 +128,8 @@ test("a rule goes on trial, starts, changes, and is changed back", async () => {
   await see("Version 3");
   await press("Undo last change");
   await see("Version 4");
-  await until("the earlier text", async () => (await editor().innerText()) === hotRule);
-  assert.equal(await page.locator("h1").innerText(), `Rules / ${name}`);
+  await shows(editor(), hotRule);
+  await shows(page.locator("h1"), `Rules / ${name}`);
 
   await watching(1);
   await page.getByLabel("Turbine").fill("2");
@@ -128,7 +156,7 @@ test("alerts arrive live, a flood is one row, and another alert keeps its own", 
   await site.command("overheat 1 2");
   await see("Flood of 192 alerts: dip");
   await see(message);
-  assert.equal(await page.locator(".alert-row").count(), 2);
+  await rows(2);
   await page.waitForFunction(() => window.rang);
   [hot] = await alerts("rule=1");
 });
@@ -141,7 +169,7 @@ test("a dialog outlasts its row's clearing, and a flood is acknowledged at once"
   await see("All cleared");
   await press("Acknowledge", page.getByRole("dialog"));
   await see("Seen by ann");
-  assert.deepEqual((await alerts("acked=false")).map((a) => a.id), [hot.id]);
+  await soon(async () => assert.deepEqual((await alerts("acked=false")).map((a) => a.id), [hot.id]));
 
   await press("Details", row);
   await press("Verdict…", row);
@@ -155,7 +183,7 @@ test("a search narrows the list, and survives a reload", async () => {
   await page.getByLabel("Turbine").fill("3");
   await page.reload();
   await see("Flood of 64 alerts");
-  assert.equal(await page.locator(".alert-row").count(), 1);
+  await rows(1);
   const [sheet] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "CSV" }).click()]);
   assert.equal(readFileSync(await sheet.path(), "utf8").trim().split("\n").length, 1 + 64);
   await page.getByLabel("To (UTC)").fill("2001-01-01T00:00");
@@ -168,8 +196,8 @@ test("a snapshot fills in until it is complete, and its plots agree with its sam
   await page.getByRole("link", { name }).click();
   await page.locator(".status strong", { hasText: "Complete" }).waitFor();
   await drawn();
-  assert.match(await page.locator("h1").innerText(), /^Farm 1, turbine 2: .* \(limit 95\)$/);
-  assert.equal(Number(await page.locator(".legend .strong b").innerText()), Number(hot.value.toPrecision(6)));
+  await shows(page.locator("h1"), /^Farm 1, turbine 2: .* \(limit 95\)$/);
+  await soon(async () => assert.equal(Number(await page.locator(".legend .strong b").innerText()), Number(hot.value.toPrecision(6))));
   await see("matches the farm's checksum");
 });
 
@@ -180,13 +208,16 @@ test("plots share a cursor and a zoom, and a link keeps the zoom", async () => {
   await page.mouse.down();
   await page.mouse.move(x + width / 2, y + 50, { steps: 4 });
   await page.mouse.up();
+  await page.waitForURL(/from=/);
   await drawn();
-  const cursors = await page.locator(".plot .u-cursor-x").evaluateAll((all) => all.map((c) => c.style.transform));
-  assert.ok(cursors.length > 10 && new Set(cursors).size === 1, String(cursors));
+  await soon(async () => {
+    const cursors = await page.locator(".plot .u-cursor-x").evaluateAll((all) => all.map((c) => c.style.transform));
+    assert.ok(cursors.length > 10 && new Set(cursors).size === 1, String(cursors));
+  });
   await press("Copy link");
   await see("Link copied");
   await page.goto(await page.evaluate(() => navigator.clipboard.readText()));
-  assert.match(await page.locator(".readout").innerText(), /^−1(5|4\.9|5\.0)\d* s to [−+]?0/);
+  await shows(page.locator(".readout"), /^−1(5|4\.9|5\.0)\d* s to [−+]?0/);
 });
 
 test("the picker finds a tag, gives its figures and overlays neighbours", async () => {
@@ -194,7 +225,7 @@ test("the picker finds a tag, gives its figures and overlays neighbours", async 
   await page.getByLabel("Find a stream").fill("gear_oil");
   const row = page.locator(".picker tbody");
   await press("Neighbours", row);
-  assert.match(await row.innerText(), /Gearbox oil temp.*°C.*Hz\s+[\d.]+\s+11[45][\d.]*\s+[\d,]+/s);
+  await shows(row, /Gearbox oil temp.*°C.*Hz\s+[\d.]+\s+11[45][\d.]*\s+[\d,]+/s);
   await page.locator(".legend", { hasText: /T2.*T1/s }).waitFor();
 });
 
@@ -204,7 +235,7 @@ test("a verdict, a shelf and a clearing are kept, and exports download", async (
   await press("Save verdict");
   await see("Saved by ann");
   await page.reload();
-  assert.equal(await page.getByLabel("Note").inputValue(), message);
+  await soon(async () => assert.equal(await page.getByLabel("Note").inputValue(), message));
 
   for (const format of ["Excel", "Parquet"]) {
     const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: format, exact: true }).click()]);
@@ -227,8 +258,8 @@ test("a storm opens as an overview, on its first alert", async () => {
   const first = (await alerts("rule=2&limit=1000")).at(-1);
   await page.goto(`${site.hq}/snapshots/${first.snapshot}`);
   await page.getByRole("img", { name: "Alerts by turbine and time" }).waitFor();
-  assert.ok(page.url().endsWith(first.id));
-  assert.match(await page.locator(".lead").innerText(), new RegExp(`^19\\d alerts on 3 turbines.*The first was ${first.sensor_name} on turbine ${first.turbine} `));
+  await page.waitForURL((url) => url.href.endsWith(first.id));
+  await shows(page.locator(".lead"), new RegExp(`^19\\d alerts on 3 turbines.*The first was ${first.sensor_name} on turbine ${first.turbine} `));
   await press("List them");
   await see("Tied");
 });
@@ -261,29 +292,42 @@ test("with the link down the farm's pages work, and headquarters shows the alert
 });
 
 test("a partial snapshot says what is missing and why, and shows no value in the gap", async () => {
+  await page.goto(site.hq);
   await page.getByRole("link", { name: "Farm 1, turbine 3" }).click();
   await page.locator(".status strong", { hasText: "Partial" }).waitFor();
   const reason = page.locator(".reason", { hasText: "The farm got nothing from the source." }).first();
   await reason.locator("summary").click();
-  assert.match(await reason.innerText(), /gearbox oil temp\s+Farm 1, turbines? [\d–, ]+\s+\+[\d.]+ s to \+30 s/);
+  await shows(reason, /gearbox oil temp\s+Farm 1, turbines? [\d–, ]+\s+\+[\d.]+ s to \+30 s/);
   await drawn();
   const plot = page.locator(".plot .u-over").first();
   await plot.hover({ position: { x: (await plot.boundingBox()).width - 5, y: 50 } });
   await until("no values", async () => (await page.locator(".legend b").allInnerTexts()).every((value) => value === "–"), 10);
   await see("This snapshot is not complete, and the manifest says so.");
-  await page.goBack();
 });
 
 test("a machine that is down, and a dead connection, can't be missed", async () => {
+  await page.goto(site.hq);
   await site.command("pause f1-edge-3");
   await see("f1-edge-3 is down.");
   await site.command("resume f1-edge-3");
+  const tabs = [page];
+  for (const path of [`/alerts/${hot.id}`, "/rules", "/rules/1", "/fleet"]) {
+    const tab = await page.context().newPage();
+    await tab.goto(site.hq + path);
+    await tab.locator("h1").waitFor();
+    tabs.push(tab);
+  }
   await site.command("pause hq-1");
-  await see("No connection to hq-1");
-  assert.match(await page.title(), /^Not live/);
+  for (const tab of tabs) {
+    await see("No connection to hq-1", tab);
+    await soon(async () => assert.match(await tab.title(), /^Not live/));
+  }
   await site.command("resume hq-1");
-  await page.locator(".stale").first().waitFor({ state: "detached" });
-  await page.waitForFunction(() => !document.title.startsWith("Not live"));
+  for (const tab of tabs) {
+    await tab.locator(".stale").first().waitFor({ state: "detached" });
+    await soon(async () => assert.doesNotMatch(await tab.title(), /^Not live/));
+    if (tab !== page) await tab.close();
+  }
 });
 
 test("a removed rule can be brought back, and signing out ends the session", async () => {

@@ -24,13 +24,22 @@ export async function until(what, find, seconds = 120) {
   throw new Error(`waited ${seconds} s for ${what}`);
 }
 
+/** Gives up on work that has no limit of its own. */
+export function within(seconds, what, work) {
+  let timer;
+  const late = new Promise((_, fail) => (timer = setTimeout(() => fail(new Error(`waited ${seconds} s for ${what}`)), seconds * 1000)));
+  return Promise.race([work, late]).finally(() => clearTimeout(timer));
+}
+
 export function apiOf(url, token) {
   return async (method, path, body) => {
-    const response = await fetch(`${url}/api/v1${path}`, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
+    const response = await fetch(`${url}/api/v1${path}`, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body), signal: AbortSignal.timeout(60_000) });
     if (!response.ok) throw new Error(`${method} ${path}: ${await response.text()}`);
     return response.status === 204 ? undefined : response.json();
   };
 }
+
+const cures = { pause: "resume", "link-down": "link-up" };
 
 /** Starts a fleet file's cluster, which is kept if dir is given. WINDSNAP names a program to use in place of building one. */
 export async function up({ fleet = "", dir }) {
@@ -50,20 +59,37 @@ export async function up({ fleet = "", dir }) {
       if (pattern.test(value[0])) return text;
     }
   };
-  const greeting = await readTo(/^Ready/);
+  const stop = async () => {
+    child.kill("SIGINT");
+    try {
+      await within(30, "windsnap up to stop", exited);
+    } finally {
+      child.kill("SIGKILL"); // Its nodes end with it.
+      rmSync(temp, { recursive: true, force: true, maxRetries: 5 });
+    }
+  };
+  const owed = new Set();
+  const command = async (line) => {
+    child.stdin.write(`${line}\n`);
+    const answer = await within(30, `an answer to "${line}"`, readTo(/^(Done|Not done)/));
+    if (answer.includes("Not done")) throw new Error(answer);
+    const [verb, target] = line.split(" ");
+    if (cures[verb]) owed.add(`${cures[verb]} ${target}`);
+    owed.delete(line);
+  };
+  const greeting = await within(180, "windsnap up to be ready", readTo(/^Ready/)).catch(async (error) => {
+    await stop();
+    throw error;
+  });
   const hq = /headquarters +(\S+)/.exec(greeting)[1], token = readFileSync(join(folder, "admin/token"), "utf8").trim();
   return {
     hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], token, api: apiOf(hq, token),
     /** Types a line of the console, such as "overheat 1 3". */
-    async command(line) {
-      child.stdin.write(`${line}\n`);
-      const answer = await readTo(/^(Done|Not done)/);
-      if (answer.includes("Not done")) throw new Error(answer);
+    command,
+    /** Resumes every node that is still paused, and brings up every link that is still down. */
+    async mend() {
+      for (const line of owed) await command(line);
     },
-    async stop() {
-      child.kill("SIGINT");
-      await exited;
-      rmSync(temp, { recursive: true });
-    },
+    stop,
   };
 }

@@ -53,6 +53,20 @@ func TestAKilledLauncherLeavesNoProcess(t *testing.T) {
 	eventually(t, "the nodes to end", func() bool { return nodesIn(dir) == 0 })
 }
 
+func TestCtrlCEndsPausedNodes(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := start(t, "up", "--dir", dir, "--console")
+	s.await("Ready.", 1)
+	for _, node := range []string{"hq-1", "f1-link-1", "f1-edge-2", "f1-sim-1"} {
+		s.command("pause " + node)
+	}
+	s.signal(syscall.SIGINT)
+	if status, left := s.status(), nodesIn(dir); status != 0 || left != 0 {
+		t.Errorf("status %d, with %d processes left", status, left)
+	}
+}
+
 func TestUpStartsAgainOnItsFolder(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
