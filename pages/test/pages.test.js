@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { launchBrowser, until, up, within } from "./site.js";
+import { launchBrowser, newTab, until, up, within } from "./site.js";
 
 const password = "correct horse battery";
 const name = "=1+1 <img src=x> <b>hot</b>";
@@ -24,7 +24,7 @@ async function newPage() {
   context.on("weberror", (e) => faults.push(e.error().stack));
   context.on("console", (m) => /Content Security Policy/i.test(m.text()) && faults.push(m.text()));
   context.on("request", (r) => [site.hq, site.farm].includes(new URL(r.url()).origin) || faults.push(`asked for ${r.url()}`));
-  return context.newPage();
+  return newTab(context);
 }
 
 async function signIn(on, url, who) {
@@ -99,7 +99,8 @@ test("a wrong password is refused, and the right one opens the page that was ask
 test("the editor suggests names, marks a slip, fixes it, and asks about an unlikely limit", async () => {
   await page.getByRole("link", { name: "New rule" }).click();
   await editor().pressSequentially("read rotor sp");
-  await page.getByRole("option", { name: /rotor speed/ }).click();
+  // The list for an earlier keystroke stays in sight, and ignores clicks, until the next has come.
+  await page.locator(".cm-tooltip-autocomplete:not(.cm-tooltip-autocomplete-disabled)").getByRole("option", { name: /rotor speed/ }).click();
   await shows(editor(), "read rotor speed");
 
   await write("# 🌬 °C\nread gerbox temps | alert if above 95");
@@ -146,7 +147,7 @@ test("an edit never overwrites someone else's", async () => {
 });
 
 test("alerts arrive live, a flood is one row, and another alert keeps its own", async () => {
-  const dip = await site.api("POST", "/rules", { name: "dip", text: "read converter module voltages | critical if below 620 V | snapshot only power", confirm: true });
+  const dip = await site.api("POST", "/rules", { name: "dip", text: "read converter module voltages | critical if below 620 V | clear manually | snapshot only power", confirm: true });
   await Promise.all([watching(1), watching(dip.id), fullHistory]);
   await page.getByRole("link", { name: "Alerts", exact: true }).click();
   await see("No active alerts.");
@@ -166,6 +167,7 @@ test("a dialog outlasts its row's clearing, and a flood is acknowledged at once"
   await press("Details", row);
   await press("Acknowledge…", row);
   await page.getByLabel("Note").fill(name);
+  await site.api("POST", "/alerts/clear", { alerts: (await alerts("rule=2&limit=1000")).map((a) => a.id) });
   await see("All cleared");
   await press("Acknowledge", page.getByRole("dialog"));
   await see("Seen by ann");
@@ -301,7 +303,7 @@ test("a partial snapshot says what is missing and why, and shows no value in the
   await drawn();
   const plot = page.locator(".plot .u-over").first();
   await plot.hover({ position: { x: (await plot.boundingBox()).width - 5, y: 50 } });
-  await until("no values", async () => (await page.locator(".legend b").allInnerTexts()).every((value) => value === "–"), 10);
+  await soon(async () => assert.deepEqual(new Set(await page.locator(".legend b").allInnerTexts()), new Set(["–"])));
   await see("This snapshot is not complete, and the manifest says so.");
 });
 
@@ -312,7 +314,7 @@ test("a machine that is down, and a dead connection, can't be missed", async () 
   await site.command("resume f1-edge-3");
   const tabs = [page];
   for (const path of [`/alerts/${hot.id}`, "/rules", "/rules/1", "/fleet"]) {
-    const tab = await page.context().newPage();
+    const tab = await newTab(page.context());
     await tab.goto(site.hq + path);
     await tab.locator("h1").waitFor();
     tabs.push(tab);

@@ -15,6 +15,18 @@ export function launchBrowser() {
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }
 
+/** WINDSNAP_SLOWDOWN=8 makes a tab that many times slower, and delays each request by 20 ms as many times. It brings out races. */
+export async function newTab(context) {
+  const tab = await context.newPage(), rate = Number(process.env.WINDSNAP_SLOWDOWN);
+  if (rate) {
+    const tools = await context.newCDPSession(tab);
+    await tools.send("Emulation.setCPUThrottlingRate", { rate });
+    await tools.send("Network.enable");
+    await tools.send("Network.emulateNetworkConditions", { offline: false, latency: 20 * rate, downloadThroughput: -1, uploadThroughput: -1 });
+  }
+  return tab;
+}
+
 /** Calls find until it gives something. */
 export async function until(what, find, seconds = 120) {
   for (const end = Date.now() + seconds * 1000; Date.now() < end; await sleep(250)) {

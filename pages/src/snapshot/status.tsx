@@ -75,7 +75,7 @@ function Reason({ picture, missing }: { picture: Picture; missing: Missing[] }) 
 
 export function Status({ picture: p }: { picture: Picture }) {
   const [tone, word, words] = inWords(p, useSite());
-  const reasons = useMemo(() => [...Map.groupBy(p.missing ?? [], (m) => `${m.detail} ${m.open}`).values()].map((missing) => <Reason picture={p} missing={missing} />), [p]);
+  const reasons = useMemo(() => [...Map.groupBy(p.missing ?? [], (m) => `${m.detail} ${m.open}`)].map(([key, missing]) => <Reason key={key} picture={p} missing={missing} />), [p]);
   const newest = p.revisions.at(-1);
   return (
     <section class={`card status ${tone}`} aria-label="Status">
