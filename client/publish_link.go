@@ -29,6 +29,7 @@ const (
 	searchTicks                   = 10  // Between searches that found nothing.
 	homesickTicks                 = 600 // Between tries to return to the first choice.
 	pingTicks                     = 50
+	idleTicks                     = 5 // With nothing to send. A ping then shows the farm that a resend is over.
 
 	maxRetry    = time.Second
 	surveyEvery = sample.Minute
@@ -183,7 +184,7 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 	}()
 	helpers.Go(func() { s.keepTime(ctx) })
 
-	var ticks, silent, unhealthy, stalled, nextSearch int
+	var ticks, silent, unhealthy, stalled, idle, nextSearch int
 	var heard, acked int64
 	trouble := func() error {
 		switch {
@@ -235,8 +236,9 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		}
 		silent, unhealthy = count(silent, nowHeard == heard), count(unhealthy, s.unhealthy.Load())
 		stalled = count(stalled, nowAcked == acked && !s.unhealthy.Load() && !l.queue.drained())
+		idle = count(idle, nowAcked == acked && l.queue.drained())
 		heard, acked = nowHeard, nowAcked
-		if ticks%pingTicks == 0 {
+		if ticks%pingTicks == 0 || idle == idleTicks {
 			s.askTime()
 		}
 		if why := trouble(); why != nil && !searching && ticks >= nextSearch {

@@ -126,6 +126,9 @@ func (g *gateway) serve(ctx context.Context) error {
 	var session Session
 	for {
 		typ, body, err := reader.Next()
+		if typ == protocol.TypePing || errors.Is(err, io.EOF) {
+			g.noteRest()
+		}
 		if err != nil {
 			return err
 		}
@@ -156,6 +159,14 @@ func (g *gateway) serve(ctx context.Context) error {
 		if now-sample.Time(g.told.Load()) >= statusEarliest {
 			g.beat()
 		}
+	}
+}
+
+// noteRest tells the farm where a resend has ended. A gateway that pings or hangs up with
+// all its batches acknowledged has no more, however old the last one is.
+func (g *gateway) noteRest() {
+	if end := g.batch.Span.To; g.batches > 0 && g.batches == int(g.acked.Load()) && sample.Now()-end > protocol.ClockTolerance {
+		g.sink.Expect(g.source, end)
 	}
 }
 

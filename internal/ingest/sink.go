@@ -76,8 +76,8 @@ type Sink interface {
 	// Noted gives, for each turbine whose notes this machine holds, the span from the
 	// source's progress to their last NoteUntil.
 	Noted() map[int]sample.Span
-	// Expect says that a source is connecting, with batches up to a time. However slowly
-	// it gets through, it is then not taken for silent.
+	// Expect says how far a source's batches go. However slowly they get through, it is not
+	// taken for silent until they have all come, nor for replaying after that.
 	Expect(source Source, flushed sample.Time)
 	// Open starts a session, and ends any other of the same source. Each time more
 	// of the session's batches are safe, acked is called with how many are, in all.

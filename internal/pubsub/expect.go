@@ -28,7 +28,11 @@ func (n *Node) receiveExpect(_ string, body []byte) {
 	shard, flushed, now := w.shard(), w.time(), time.Now()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.held[shard]; h != nil && flushed > n.head(shard, h) && now.Sub(h.arrived) < mostLag {
+	switch h := n.held[shard]; {
+	case h == nil:
+	case flushed == h.through:
+		h.rested = flushed
+	case flushed > n.head(shard, h) && now.Sub(h.arrived) < mostLag:
 		h.expected, h.greeted, h.quiet = flushed, now, 0
 	}
 }

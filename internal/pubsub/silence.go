@@ -22,7 +22,8 @@ const (
 	mostLag = 20 * time.Second
 	// endedAfter is the silence after which a cut stops waiting for a source.
 	endedAfter = 5 * time.Second
-	// firstPatience lets gateways find a farm that has just started, or regained its quorum.
+	// firstPatience lets gateways find a farm that has just started, or regained its quorum,
+	// and lets one that stops in mid-replay find another edge.
 	firstPatience = 10 * time.Second
 	// oneFailover is how long the loss of one edge unsettles a farm, which leastPatience covers.
 	oneFailover = 2 * time.Second
@@ -41,6 +42,8 @@ type silence struct {
 	// expected is how far its batches went when it was last connecting, at greeted.
 	expected sample.Time
 	greeted  time.Time
+	// rested is a batch after which it had no more to send.
+	rested sample.Time
 	// rhythm is the pause that a source makes again and again, such as a collector that
 	// flushes every ten seconds.
 	rhythm, lastPause time.Duration
@@ -167,7 +170,7 @@ func (n *Node) replaying(shard history.Shard, h *held) bool {
 	// Batches that were only slow to reach this edge are no replay: others have later ones,
 	// or this edge read them on waking from a pause, before it became a holder again.
 	late := sample.At(h.arrived.Add(-endedAfter - h.rhythm))
-	return n.heard(shard, h).After(h.arrived) || h.arrived.After(h.since) && h.through < late && n.head(shard, h) < late
+	return n.heard(shard, h).After(h.arrived) || h.arrived.After(h.since) && h.through != h.rested && h.through < late && n.head(shard, h) < late
 }
 
 // ended reports whether a cut should stop waiting for a source.
@@ -186,7 +189,7 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 		patience = max(patience, min(h.patience()+unsettled-oneFailover, firstPatience))
 	}
 	if replaying {
-		patience = mostLag
+		patience = max(patience, firstPatience)
 	}
 	// When most sources are behind, it is the farm that is slow, and none of them is left out.
 	until := min(sample.At(now), at.usual) - sample.Time(mostLag)
