@@ -39,6 +39,7 @@ func init() {
 	flags.Uint64Var(&f.Seed, "seed", 1, "picks the signals, the alerts and the faults")
 	flags.BoolVar(&f.Small, "small", false, "a size for two cores, whose figures are not results")
 	flags.IntVar(&f.Farms, "farms", 0, "how many farms the fleet scenario has (14)")
+	flags.IntVar(&f.Turbines, "turbines", 0, "how many turbines a farm has (90), for a machine that can't carry them all")
 	flags.DurationVar(&f.length, "length", 0, "how long the soak scenario lasts (1h)")
 	flags.StringVar(&f.dir, "dir", "", "keep the cluster and the run's record in this `folder`")
 	flags.StringVar(&f.prepare, "prepare", "", "start nothing, and write the cluster into --dir for the hosts of this fleet `file`")

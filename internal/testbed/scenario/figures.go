@@ -23,6 +23,7 @@ type Figures struct {
 	Scenario   string `json:"scenario"`
 	Seed       uint64 `json:"seed"`
 	Small      bool   `json:"small"`
+	Turbines   int    `json:"turbines"` // In each farm.
 	Farms      int    `json:"farms"`
 	Violations int    `json:"violations"`
 	// Late counts the violations that are only late alerts, which an overloaded machine causes too.
@@ -85,7 +86,7 @@ func (r *Run) Figures() (*Figures, error) {
 	}
 	alerts := rec.Alerts()
 	f := &Figures{
-		Scenario: s.Name, Seed: s.Seed, Small: s.Small, Farms: s.Farms, Violations: len(rec.Violations),
+		Scenario: s.Name, Seed: s.Seed, Small: s.Small, Farms: s.Farms, Turbines: s.Turbines, Violations: len(rec.Violations),
 		Headline: s.Rules[0].Class, Classes: map[story.Class]*ClassFigures{},
 	}
 	for _, v := range rec.Violations {

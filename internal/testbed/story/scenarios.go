@@ -78,7 +78,7 @@ func everySensor() trouble {
 
 // ingest has one anomaly, to show that the rule is doing its work.
 func ingest(t *teller, tr trouble) {
-	t.AllFast, t.Turbines, t.Length = true, size(t, 90, 3), size(t, 60*second, 0)
+	t.AllFast, t.Turbines, t.Length = true, cmp.Or(t.options.Turbines, size(t, 90, 3)), size(t, 60*second, 0)
 	t.cause(tr, 1, t.sound(t.dice(drawPlace))[0], tr.sensors, 10*second)
 }
 

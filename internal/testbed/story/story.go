@@ -32,9 +32,10 @@ type Options struct {
 	Seed uint64 `json:"seed"`
 	// Small gives a size that fits two cores. Its figures are not results.
 	Small bool `json:"small"`
-	// Farms sets the size of "fleet", and Length the length of "soak". Zero is the default.
-	Farms  int         `json:"farms,omitempty"`
-	Length sample.Time `json:"length,omitempty"`
+	// Farms sets the size of "fleet", Turbines that of each farm, and Length the length of "soak". Zero is the default.
+	Farms    int         `json:"farms,omitempty"`
+	Turbines int         `json:"turbines,omitempty"`
+	Length   sample.Time `json:"length,omitempty"`
 }
 
 // Story is one scenario for one seed.
@@ -161,11 +162,13 @@ func New(name string, o Options) (*Story, error) {
 		return nil, fmt.Errorf("%s has a fixed size: only the fleet scenarios take a number of farms, and only soak a length", name)
 	case o.Farms < 0, o.Farms > 100:
 		return nil, fmt.Errorf("a fleet has from 1 to 100 farms, not %d", o.Farms)
+	case o.Turbines != 0 && (o.Turbines < 12 || o.Turbines > 90):
+		return nil, fmt.Errorf("a scenario's farm has from 12 to 90 turbines, not %d", o.Turbines)
 	case o.Length != 0 && (o.Length < 10*second || o.Length > 24*sample.Hour):
 		return nil, fmt.Errorf("a soak lasts from 10 seconds to 24 hours")
 	}
 	t := &teller{Story: &Story{Name: name, Seed: o.Seed, Small: o.Small, HQ: 1, Farms: 1}, options: o}
-	t.Edges, t.Turbines = size(t, 10, 3), size(t, 90, 6)
+	t.Edges, t.Turbines = size(t, 10, 3), cmp.Or(o.Turbines, size(t, 90, 6))
 	tell(t)
 	slices.SortStableFunc(t.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(t.Alerts, func(a, b Alert) int { return cmp.Compare(a.At, b.At) })
