@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 
 // Run is one playing of a story.
 type Run struct {
-	// Record grows during Play. Read it afterwards, or in Observe.
+	// Record grows during Play. Read it afterwards, or all but its Feed in Observe.
 	Record *record.Run
 	Layout *launch.Layout
 	HQ     *client.API
@@ -34,7 +35,10 @@ type Run struct {
 	Observe func(ctx context.Context, alerts []*record.Alert)
 
 	cluster *launch.Cluster // Nil if the nodes were started by hand, on their hosts.
-	mu      sync.Mutex      // Guards Record during Play.
+	mu      sync.Mutex      // Guards Record and heard during Play.
+	// heard is the feeds' batches, which are joined only at the end. Growing one long slice
+	// holds up the garbage collector, and with it every watcher, for a second.
+	heard [][]record.Sighting
 }
 
 // fleetOf gives a fleet the shape that a story needs.
@@ -186,11 +190,8 @@ func (r *Run) play(ctx context.Context) error {
 			return nil
 		})
 	}
-	var keeper sync.WaitGroup
-	heard := make(chan []record.Sighting, 1<<14)
-	keeper.Go(func() { r.keep(heard) })
 	for _, n := range r.watched() {
-		background(func() error { return r.watch(ctx, n, heard) })
+		background(func() error { return r.watch(ctx, n) })
 	}
 	for _, n := range r.Layout.Find(launch.HQ, 0) {
 		background(func() error { return r.pollHealth(ctx, n) })
@@ -216,9 +217,8 @@ func (r *Run) play(ctx context.Context) error {
 		return r.awaitEnd(ctx)
 	})
 	err := group.Wait()
-	close(heard)
-	keeper.Wait()
 	r.Record.Ended = time.Now()
+	r.Record.Feed, r.heard = slices.Concat(r.heard...), nil
 	return err
 }
 

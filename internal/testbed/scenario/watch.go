@@ -41,7 +41,7 @@ func (r *Run) watched() []*launch.Node {
 	return nodes
 }
 
-func (r *Run) watch(ctx context.Context, n *launch.Node, heard chan<- []record.Sighting) error {
+func (r *Run) watch(ctx context.Context, n *launch.Node) error {
 	machine, err := r.Layout.API(n)
 	if err != nil {
 		return err
@@ -52,18 +52,12 @@ func (r *Run) watch(ctx context.Context, n *launch.Node, heard chan<- []record.S
 		for i, e := range b.Events {
 			sightings[i] = record.Sighting{Node: n.Name, Farm: n.Farm, At: at, Event: e}
 		}
-		heard <- sightings
+		if len(sightings) > 0 {
+			r.note(func(*record.Run) { r.heard = append(r.heard, sightings) })
+		}
 		return nil
 	})
 	return fmt.Errorf("watch the feed of %s: %w", n.Name, err)
-}
-
-// keep adds sightings to the record. Growing a long record can take most of a second,
-// and a watcher that waited for that would note its next batches as late.
-func (r *Run) keep(heard <-chan []record.Sighting) {
-	for sightings := range heard {
-		r.note(func(rec *record.Run) { rec.Feed = append(rec.Feed, sightings...) })
-	}
 }
 
 func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
@@ -93,14 +87,14 @@ func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
 func (r *Run) awaitEnd(ctx context.Context) error {
 	end := r.Record.Time(r.Record.Story.Length)
 	var tally record.Tally
-	for time.Since(end) < overtime {
+	for read := 0; time.Since(end) < overtime; {
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return err
 		}
-		// A copy, so that summing up does not delay the times at which events are recorded.
-		var sofar record.Run
-		r.note(func(rec *record.Run) { sofar.Rules, sofar.Feed = rec.Rules, rec.Feed })
-		alerts := tally.Update(&sofar)
+		var rules []record.Rule
+		var fresh [][]record.Sighting
+		r.note(func(rec *record.Run) { rules, fresh, read = rec.Rules, r.heard[read:], len(r.heard) })
+		alerts := tally.Add(rules, fresh...)
 		if r.Observe != nil {
 			r.Observe(ctx, alerts)
 		}
