@@ -35,6 +35,7 @@ type Event struct {
 	Found     sample.Time   `cbor:"9,keyasint,omitempty"`  // When the detector found it.
 	Shown     bool          `cbor:"10,keyasint,omitempty"` // It has been announced with its snapshot id pending.
 	Skips     []report.Skip `cbor:"11,keyasint,omitempty"` // With Raise: what its task had gone without.
+	Again     bool          `cbor:"12,keyasint,omitempty"` // With Raise: it is a new fault, in an episode that a missing member keeps open.
 }
 
 // AlertOf returns the alert that an event raises, as yet with no snapshot.
@@ -68,6 +69,7 @@ func (a *applier) progress(p *Progress) {
 // is later than all that the ledger knows of the key, and follows from its state.
 func (a *applier) event(e *Event) {
 	if e.Shown && e.Raise != 0 {
+		e = a.underItsVersion(*e)
 		a.revive(e)
 	}
 	w := a.Watches[e.Watch]
@@ -82,8 +84,9 @@ func (a *applier) event(e *Event) {
 	waiver, _ := w.waiverOf(e.Key)
 	fresh := w.Span.Has(e.Time) && e.Time > max(waiver.Through, episode.Time)
 	switch {
-	case fresh && e.Raise > episode.Severity:
-		episode.Severity, episode.Unchecked, episode.Missing, episode.Ends = e.Raise, false, e.Missing, 0
+	case fresh && (e.Raise > episode.Severity || e.Again && episode.Unchecked):
+		a.setUnchecked(&episode, false)
+		episode.Severity, episode.Missing, episode.Ends = e.Raise, e.Missing, 0
 		if a.Rules[w.ID].Trial {
 			line.WouldFire++
 		} else {
@@ -95,7 +98,11 @@ func (a *applier) event(e *Event) {
 			// An alert that anyone has seen must not disappear, even where another edge,
 			// with other data, opened the episode at another time.
 			if id, isNew := a.raise(w, e); isNew {
-				a.clearAlerts([]report.AlertID{id}, e.Time, "another machine had judged that time already")
+				if a.inForce(w.ID, e.Key, sample.Forever) == nil {
+					a.clearAlerts([]report.AlertID{id}, max(e.Time, w.Span.To), ruleGone)
+				} else {
+					a.clearAlerts([]report.AlertID{id}, e.Time, "another machine had judged that time already")
+				}
 			}
 		}
 		return
@@ -105,13 +112,29 @@ func (a *applier) event(e *Event) {
 		a.clearAlerts(episode.Alerts, e.Time, "")
 		episode = Episode{}
 	default:
-		episode.Unchecked = e.Unchecked
-		for _, id := range episode.Alerts {
-			a.revise(id, func(alert *Alert) { alert.Unchecked = e.Unchecked })
-		}
+		a.setUnchecked(&episode, e.Unchecked)
 	}
 	episode.Time = e.Time
 	line.Episodes[e.Key] = episode
+}
+
+func (a *applier) setUnchecked(episode *Episode, unchecked bool) {
+	if episode.Unchecked == unchecked {
+		return
+	}
+	episode.Unchecked = unchecked
+	for _, id := range episode.Alerts {
+		a.revise(id, func(alert *Alert) { alert.Unchecked = unchecked })
+	}
+}
+
+// underItsVersion moves an alert to the version of its rule that judges its time. An edge
+// that is cut off goes on with the last version that it heard of.
+func (a *applier) underItsVersion(e Event) *Event {
+	if w := a.inForce(e.Watch, e.Key, e.Time); w != nil {
+		e.Watch = w.ID
+	}
+	return &e
 }
 
 // raise commits an alert, unless it is known, gives it a snapshot and widens that one's cut.

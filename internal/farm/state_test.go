@@ -133,12 +133,45 @@ func TestShownAlertOutlivesItsRule(t *testing.T) {
 	if len(l.Cuts) != 1 || l.Watches[1] == nil {
 		t.Fatalf("%d cuts, and the watch is %v", len(l.Cuts), l.Watches[1])
 	}
+	if alert := l.Alerts[l.Order[0]]; alert.ClearedBy != ruleGone || alert.Cleared != t0+10*second {
+		t.Errorf("it was cleared at %v s, because %q", (alert.Cleared - t0).Seconds(), alert.ClearedBy)
+	}
 
 	waive(2 * sample.Hour)
 	l.apply(2*sample.Hour, Command{View: &ViewChange{Epoch: 2, Edges: map[string]Member{"a": live}}})
 	prune(3 * sample.Hour)
 	if len(l.Watches)+len(l.Lines)+len(l.Ended) > 0 {
 		t.Errorf("%d watches, %d lines and %d ended watches are left", len(l.Watches), len(l.Lines), len(l.Ended))
+	}
+}
+
+// An edge that is cut off hasn't heard of an edit that keeps the condition.
+func TestShownAlertTakesTheVersionOfItsTime(t *testing.T) {
+	l := newLedger(t)
+	edited := l.Config.Rules[0]
+	edited.Version++
+	l.apply(10*second, Command{Config: &report.Config{Version: 2, Catalog: l.Catalog(), Rules: []report.Rule{edited}}})
+	l.report(Member{Role: Down}, 15*second, Event{Raise: plan.Alert, Shown: true})
+	l.apply(16*second, Command{Progress: &Progress{Edge: "a", As: live, Events: []Event{{Watch: 2, Key: l.key, Time: t0 + 15*second, Raise: plan.Alert}}}})
+	l.wantAlerts("found under both versions", 1)
+	if alert := l.Alerts[l.Order[0]]; alert.Version != 2 || alert.Cleared != 0 {
+		t.Errorf("it has version %d, and was cleared because %q", alert.Version, alert.ClearedBy)
+	}
+}
+
+func TestNewFaultInAnEpisodeThatIsNoLongerChecked(t *testing.T) {
+	l := newLedger(t)
+	l.report(live, second, Event{Raise: plan.Alert})
+	l.report(live, 2*second, Event{Raise: plan.Alert, Again: true})
+	l.wantAlerts("while it is checked", 1)
+	l.report(live, 3*second, Event{Unchecked: true})
+	l.report(live, 4*second, Event{Raise: plan.Alert, Again: true})
+	if l.wantAlerts("once it isn't", 2); l.Alerts[l.Order[0]].Unchecked || l.Alerts[l.Order[1]].Cleared != 0 {
+		t.Error("the two are not both active and checked")
+	}
+	l.report(live, 5*second, Event{Clear: true})
+	if l.Alerts[l.Order[0]].Cleared == 0 || l.Alerts[l.Order[1]].Cleared == 0 {
+		t.Error("the two did not end together")
 	}
 }
 

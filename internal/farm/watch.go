@@ -14,6 +14,9 @@ import (
 // headStart is how much history a new rule reads, to have its windows full sooner.
 const headStart = 35 * sample.Second
 
+// ruleGone is who is said to have cleared an alert whose condition no longer runs.
+const ruleGone = "the rule was changed or removed"
+
 // Watch is one version of a rule at work. It judges the samples in Span.
 type Watch struct {
 	ID   int
@@ -156,6 +159,22 @@ func sameCondition(a, b *report.Rule) bool {
 	return a.Trial == b.Trial && bytes.Equal(report.Marshal(x), report.Marshal(y))
 }
 
+// inForce returns the watch that judges a key at a time, by the same rule and condition as
+// some watch. That may be nil, or the same one.
+func (s *State) inForce(watch int, key plan.Key, at sample.Time) *Watch {
+	if w := s.Watches[watch]; w != nil && w.Span.Has(at) {
+		return w
+	}
+	if rule := s.Rules[watch]; rule != nil {
+		for _, w := range s.WatchList() {
+			if other := s.Rules[w.ID]; other.ID == rule.ID && w.Span.Has(at) && w.covers(key) && sameCondition(other, rule) {
+				return w
+			}
+		}
+	}
+	return nil
+}
+
 func (a *applier) waive(waivers []Waiver) {
 	for _, waiver := range waivers {
 		w := a.Watches[waiver.Watch]
@@ -206,7 +225,7 @@ func (a *applier) endEpisodes(w, next *Watch) {
 	line := a.Lines[w.Line]
 	for key, episode := range line.Episodes {
 		if next == nil || !next.covers(key) {
-			a.clearAlerts(episode.Alerts, w.Span.To, "the rule was changed or removed")
+			a.clearAlerts(episode.Alerts, w.Span.To, ruleGone)
 			delete(line.Episodes, key)
 		}
 	}

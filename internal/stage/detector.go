@@ -31,6 +31,7 @@ type Event struct {
 	Time     sample.Time
 	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
 	Missing  Members // Those that a merge lacked when the episode was last raised.
+	Again    bool    // With Raised: a test is met anew, in an episode that a missing member keeps open.
 }
 
 // Episode is a key's state after its last event, at Time.
@@ -176,18 +177,21 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	if t <= e.Time {
 		return false
 	}
+	// A fault among the members that are left must not go unseen behind one that may never return.
+	waits := e.Unchecked && d.roll.lacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
 			continue
 		}
-		if test.Severity > e.Severity {
+		if waits || test.Severity > e.Severity {
 			value := quietFor(d.cond, test).Seconds()
 			if test.Check != plan.Silent {
 				value = d.valueOf(key, t, bit)
 			}
 			e.Severity, e.Missing = test.Severity, d.roll.missing(key)
 			d.emit(e, Raised, t, value)
+			d.events[len(d.events)-1].Again = waits
 		}
 		return false
 	}
@@ -199,7 +203,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
 		e.Severity = 0
 	}
-	return false
+	return waits
 }
 
 // doubts reports whether a key's value may meet a test only because its members changed.

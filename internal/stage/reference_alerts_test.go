@@ -222,10 +222,11 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
 		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
 		held := ends && severity != 0 && calls.lacks(excused, m.t-r.c.Clear.For)
-		closed = closed || held
+		waits := unchecked && calls.lacks(excused, m.t) && r.opened(key, m.t) <= m.t-plan.Tick
+		closed = closed || held || waits
 		switch {
-		case event.Severity > severity:
-			event.Type, severity, excused = stage.Raised, event.Severity, calls.missing()
+		case event.Severity > severity || waits && event.Severity > 0:
+			event.Type, event.Again, severity, excused = stage.Raised, waits, event.Severity, calls.missing()
 		case severity == 0:
 			continue
 		case ends && !held:

@@ -261,6 +261,7 @@ func (t *task) advance() (events []pending, moved bool) {
 		}}
 		if e.Type == stage.Raised {
 			event.Raise, event.Skips = e.Severity, t.skipped(e.Key, plan.Window(e.Time), e.Time)
+			event.Again = e.Again
 			if alert := farm.AlertOf(t.farm, t.rule, t.dataFrom, &event.Event); !t.rule.Trial {
 				event.Alert = &alert
 			}
