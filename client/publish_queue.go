@@ -103,6 +103,16 @@ func (q *batchQueue) after(t sample.Time) (protocol.Batch, bool) {
 	return protocol.Batch{}, false
 }
 
+// before returns the last batch that ends by t.
+func (q *batchQueue) before(t sample.Time) (protocol.Batch, bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := q.indexAfter(t); i > 0 {
+		return q.batches[i-1], true
+	}
+	return protocol.Batch{}, false
+}
+
 // recall joins the batches that are asked for into one, up to the first gap between them.
 func (q *batchQueue) recall(request protocol.Recall) (protocol.Batch, bool) {
 	first, ok := q.after(request.Span.From)

@@ -88,6 +88,12 @@ func (s *edgeSession) write(ctx context.Context) error {
 			if !ok {
 				break
 			}
+			if !started && b.Before == report.SourceSilent {
+				// A farm takes a silence on the source's word only if it is shown both ends.
+				if last, ok := s.link.queue.before(sent); ok {
+					b = last
+				}
+			}
 			if started && b.Span.From > sent && b.Before == "" {
 				return errors.New("the resend fell behind the two minutes that are kept")
 			}

@@ -22,7 +22,6 @@ import (
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/pubsub"
 	"github.com/windsnap/windsnap/internal/report"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/task"
 	"github.com/windsnap/windsnap/internal/trust"
@@ -120,7 +119,7 @@ func Start(opts Options) (*Edge, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
 	e.mesh = mesh.New(e.name, e.boot, opts.Net, opts.Log)
-	e.node = pubsub.New(pubsub.Options{Self: e.name, Mesh: e.mesh, Store: e.store, Led: e.led.Load, Started: sample.At(e.started), Log: opts.Log})
+	e.node = pubsub.New(pubsub.Options{Self: e.name, Mesh: e.mesh, Store: e.store, Led: e.led.Load, Started: e.started, Log: opts.Log})
 	e.runner = task.NewRunner(ctx, e.node, proposer)
 	e.node.Subscribe(e.runner)
 	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, Dial: opts.Dial, Farm: uplinkFarm{e}, Log: opts.Log})

@@ -3,10 +3,15 @@ package pubsub
 import (
 	"time"
 
+	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/ingest"
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
 )
+
+// greetings is how far each shard's source has said that it has come, to an edge whose
+// farm has not been settled since. The holders may not have heard, or may have changed.
+type greetings map[history.Shard]sample.Time
 
 // Expect implements ingest.Sink's method of that name.
 func (n *Node) Expect(source ingest.Source, flushed sample.Time) {
@@ -14,15 +19,34 @@ func (n *Node) Expect(source ingest.Source, flushed sample.Time) {
 	if r == nil {
 		return
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	for _, shard := range r.shardsOf(source) {
-		for _, edge := range r.routes[shard].holders {
+		n.greetings[shard] = flushed
+		n.sendExpect(r, shard, flushed)
+	}
+}
+
+func (n *Node) sendExpect(r *Routing, shard history.Shard, flushed sample.Time) {
+	if rt := r.routes[shard]; rt != nil {
+		for _, edge := range rt.holders {
 			n.Mesh.Send(edge, kindExpect, mesh.Now, func(dst []byte) []byte { return appendWords(dst, shardKey(shard), uint64(flushed)) })
 		}
 	}
 }
 
+// repeatGreetings passes on what gateways said while the farm was unsettled.
+func (n *Node) repeatGreetings(r *Routing, settled bool) {
+	for shard, flushed := range n.greetings {
+		n.sendExpect(r, shard, flushed)
+	}
+	if settled {
+		clear(n.greetings)
+	}
+}
+
 // receiveExpect takes a source that is connecting with new batches to be late, and not
-// silent. One that has brought none for mostLag is no longer believed.
+// silent. One that has brought a working farm none for mostLag is no longer believed.
 func (n *Node) receiveExpect(_ string, body []byte) {
 	w := words(body)
 	shard, flushed, now := w.shard(), w.time(), time.Now()
@@ -32,7 +56,7 @@ func (n *Node) receiveExpect(_ string, body []byte) {
 	case h == nil:
 	case flushed == h.through:
 		h.rested = flushed
-	case flushed > n.head(shard, h) && now.Sub(h.arrived) < mostLag:
-		h.expected, h.greeted, h.quiet = flushed, now, 0
+	case flushed > n.head(shard, h) && h.stale < mostLag:
+		h.expected, h.greeted, h.quiet = max(h.expected, flushed), now, 0
 	}
 }

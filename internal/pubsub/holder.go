@@ -78,13 +78,13 @@ func (n *Node) SetRouting(r *Routing) {
 		}
 		h := n.hold(shard)
 		if h.route == nil {
-			h.since, h.quiet = now, 0
+			h.since, h.quiet, h.stale = now, 0, 0
 			watched := sample.Span{From: changed, To: sample.Forever}
 			if old == nil && r.founder || old != nil && old.routes[shard] == nil && old.Member == r.Member {
 				watched.From = 0 // The shard is new, so nothing can have been sent before.
 			} else if r.afresh && (old == nil || old.Member != r.Member) {
 				// No edge took a batch while the farm was starting, so none was lost.
-				watched.From = min(changed, max(n.Started, changed-sample.Time(firstPatience)))
+				watched.From = min(changed, max(sample.At(n.Started), changed-sample.Time(firstPatience)))
 			}
 			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{watched}})
 		}

@@ -52,7 +52,7 @@ type Options struct {
 	// Led reports whether this edge has lately heard from a leader of the ledger.
 	Led func() bool
 	// Started is when the edge began to start, before it read its disk.
-	Started sample.Time
+	Started time.Time
 	Log     *slog.Logger
 }
 
@@ -71,13 +71,14 @@ type Node struct {
 	pull   *mesh.Method[pullRequest, pullReply]
 	offers *mesh.Method[[]lack, []offer]
 
-	mu       sync.Mutex // Guards what follows, and orders a shard's pushes and markers.
-	held     map[history.Shard]*held
-	routedAt time.Time
-	outage   outage
-	pulses   pulses
-	judged   time.Time // How far the farm had carried its batches at the last look for silence.
-	faults   []fault
+	mu        sync.Mutex // Guards what follows, and orders a shard's pushes and markers.
+	held      map[history.Shard]*held
+	routedAt  time.Time
+	outage    outage
+	pulses    pulses
+	judged    time.Time // How far the farm had carried its batches at the last look for silence.
+	faults    []fault
+	greetings greetings
 
 	rush
 	ingress
@@ -90,7 +91,7 @@ func New(opts Options) *Node {
 	n.sessions = map[uint64]*session{}
 	n.lastStream.Store(uint64(sample.Now())) // An acknowledgement for an earlier process matches nothing.
 	n.ends.Store(&map[int][]sample.Time{})
-	n.pulses = pulses{started: time.Now(), heard: map[string]*pulse{}}
+	n.pulses, n.greetings = pulses{}, greetings{}
 	n.Mesh.Handle(kindExpect, n.receiveExpect)
 	n.Mesh.Handle(kindPulse, n.receivePulse)
 	n.Mesh.Handle(kindEntry, n.receiveEntry)

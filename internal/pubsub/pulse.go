@@ -16,10 +16,7 @@ const (
 // pulses tells how far behind the farm's own queues are. Each edge sends every other a pulse
 // behind its batches. A batch that reached any edge before the oldest of the latest pulses
 // has arrived here, so a source is taken for silent only up to then.
-type pulses struct {
-	started time.Time
-	heard   map[string]*pulse
-}
+type pulses map[string]*pulse
 
 type pulse struct {
 	boot uint64
@@ -29,14 +26,14 @@ type pulse struct {
 }
 
 func (n *Node) sendPulses() {
-	r, uptime := n.routing.Load(), time.Since(n.pulses.started)
+	r, uptime := n.routing.Load(), time.Since(n.Started)
 	if r == nil {
 		return
 	}
 	for _, edge := range r.working {
 		if n.Mesh.Reachable(edge) {
 			n.Mesh.Send(edge, kindPulse, mesh.OnBeat, func(dst []byte) []byte {
-				return appendWords(dst, uint64(n.pulses.started.UnixNano()), uint64(uptime))
+				return appendWords(dst, uint64(n.Started.UnixNano()), uint64(uptime))
 			})
 		}
 	}
@@ -45,13 +42,13 @@ func (n *Node) sendPulses() {
 func (n *Node) receivePulse(from string, body []byte) {
 	w := words(body)
 	boot, uptime := w.next(), time.Duration(w.next())
-	lead := time.Since(n.pulses.started) - uptime
+	lead := time.Since(n.Started) - uptime
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	p := n.pulses.heard[from]
+	p := n.pulses[from]
 	if p == nil || p.boot != boot {
 		p = &pulse{boot: boot, lead: lead}
-		n.pulses.heard[from] = p
+		n.pulses[from] = p
 	}
 	p.lead = min(p.lead+clockDrift, lead)
 	p.sent = uptime + p.lead
@@ -61,8 +58,8 @@ func (n *Node) receivePulse(from string, body []byte) {
 func (n *Node) carried(r *Routing, now time.Time) time.Time {
 	carried := now
 	for _, edge := range r.working {
-		if p := n.pulses.heard[edge]; p != nil && n.Mesh.Reachable(edge) {
-			if t := n.pulses.started.Add(p.sent + pulseSlack); t.Before(carried) {
+		if p := n.pulses[edge]; p != nil && n.Mesh.Reachable(edge) {
+			if t := n.Started.Add(p.sent + pulseSlack); t.Before(carried) {
 				carried = t
 			}
 		}

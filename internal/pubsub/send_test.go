@@ -82,7 +82,7 @@ func startAlone(t *testing.T, shard history.Shard) *Node {
 	log := slog.New(slog.DiscardHandler)
 	store := must.Get(history.Open(history.Options{FS: vfs.NewMem(), Dir: "data", Log: log}))
 	m := mesh.New(self, 1, memnet.New(1).Host(self, trust.Identity{Role: trust.Edge, Farm: 1, Name: self}), log)
-	n := New(Options{Self: self, Mesh: m, Store: store, Led: func() bool { return true }, Log: log})
+	n := New(Options{Self: self, Mesh: m, Store: store, Led: func() bool { return true }, Started: time.Now(), Log: log})
 	n.SetRouting(&Routing{
 		Member: farm.Member{Role: farm.Live}, Live: []string{self}, Layout: history.Layout{0},
 		routes: map[history.Shard]*route{shard: {holders: []string{self}, live: 1}}, turbines: map[int][]history.Shard{shard.Turbine: {shard}},

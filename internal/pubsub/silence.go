@@ -49,7 +49,8 @@ type silence struct {
 	rhythm, lastPause time.Duration
 	pausedAt          time.Time
 	skipped           sample.Time // Tasks on the clock have been told to go on up to here.
-	quiet             time.Duration
+	// The time for which a working farm has had no sign of it, and no new batch.
+	quiet, stale time.Duration
 }
 
 func (s *silence) arrive(now time.Time) {
@@ -61,7 +62,7 @@ func (s *silence) arrive(now time.Time) {
 	case now.Sub(s.pausedAt) > mostLag/2:
 		s.rhythm, s.lastPause = 0, 0
 	}
-	s.arrived, s.quiet = now, 0
+	s.arrived, s.quiet, s.stale = now, 0, 0
 }
 
 // repeat notes a batch that was here already. A failover sends the last few again, which
@@ -115,6 +116,9 @@ func (n *Node) watchSources() {
 		carried: n.carried(r, now), usual: n.usualProgress(),
 		settled: settled && now.Sub(steady) > 5*mesh.Beat && now.Sub(n.routedAt) > 5*mesh.Beat,
 	}
+	if healthy {
+		n.repeatGreetings(r, at.settled)
+	}
 	// Counting ticks leaves out any while for which this machine was paused, or the farm's queues stood still.
 	passed := min(max(at.carried.Sub(n.judged), 0), noticeEvery)
 	n.judged = at.carried
@@ -126,7 +130,7 @@ func (n *Node) watchSources() {
 			if ask := askAfter + h.rhythm; h.primary && h.quiet < ask && h.quiet+passed >= ask {
 				chans.Signal(n.mend)
 			}
-			h.quiet += passed
+			h.quiet, h.stale = h.quiet+passed, h.stale+passed
 		}
 		if h.primary && !n.faulty(stallChannels, shard) {
 			if healthy {
@@ -185,7 +189,7 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 	}
 	heard, replaying := n.heard(shard, h), n.replaying(shard, h)
 	// The longer the farm was unsettled, the longer a gateway may need to find its way back.
-	if unsettled := min(now.Sub(heard), now.Sub(h.since)) - h.quiet; h.skipped <= h.through {
+	if unsettled := min(now.Sub(heard), now.Sub(n.awaitedSince(shard, h))) - h.quiet; h.skipped <= h.through {
 		patience = max(patience, min(h.patience()+unsettled-oneFailover, firstPatience))
 	}
 	if replaying {
@@ -216,6 +220,20 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 	for _, standby := range h.route.holders[1:] {
 		n.Mesh.Send(standby, kindPush, mesh.OnBeat, func(dst []byte) []byte { return notice.append(dst, nil) })
 	}
+}
+
+// awaitedSince returns when this edge became a holder or, if the holders before it could not
+// declare a silence that was overdue, when that fell due. The farm has been unsettled since.
+func (n *Node) awaitedSince(shard history.Shard, h *held) time.Time {
+	if h.arrived.After(h.since) {
+		return h.since
+	}
+	facts, head := n.Store.Facts(shard), n.head(shard, h)
+	overdue := sample.Span{From: head + sample.Time(leastPatience), To: sample.At(h.since)}
+	if head == 0 || overdue.Empty() || !facts.Watched.Covers(overdue) || facts.Skipped.Meets(sample.Span{From: head, To: sample.Forever}) {
+		return h.since
+	}
+	return overdue.From.UTC()
 }
 
 // head is the end of a shard's data. If the source has sent nothing since this edge

@@ -28,7 +28,7 @@ func TestRepeatedBatchesAreNoSilence(t *testing.T) {
 			t.Fatal(err)
 		}
 		m := mesh.New(self, 1, memnet.New(1).Host(self, trust.Identity{Role: trust.Edge, Farm: 1, Name: self}), log)
-		n := New(Options{Self: self, Mesh: m, Store: store, Led: func() bool { return true }, Log: log})
+		n := New(Options{Self: self, Mesh: m, Store: store, Led: func() bool { return true }, Started: time.Now(), Log: log})
 		n.SetRouting(&Routing{
 			Member: farm.Member{Role: farm.Live}, Live: []string{self},
 			routes: map[history.Shard]*route{shard: {holders: []string{self}, live: 1}},
