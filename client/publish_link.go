@@ -23,6 +23,8 @@ const (
 	// An edge that answers late is short of processor time, and probably so are the others.
 	// Moving only costs more late answers, so for a while the gateway allows twice that delay.
 	slowFor, maxSilentTicks = 10 * sample.Second, 60
+	// It greets the other edges sooner than that, so that the farm doesn't take it for silent.
+	greetTicks = 15
 	// Acknowledgements stop for a second or two whenever any holder of the turbine
 	// fails, and moving would not help. The wait doubles after each move in vain.
 	stalledTicks, maxStalledTicks = 30, 300
@@ -241,10 +243,10 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		if ticks%pingTicks == 0 || idle == idleTicks {
 			s.askTime()
 		}
-		if why := trouble(); why != nil && !searching && ticks >= nextSearch {
+		if why := trouble(); (why != nil || silent >= greetTicks) && !searching && ticks >= nextSearch {
 			searching, homing = true, false
 			helpers.Go(func() {
-				e, _ := l.search(ctx, l.others(s.addr), !errors.Is(why, errEdgeSilent))
+				e, _ := l.search(ctx, l.others(s.addr), why != nil && !errors.Is(why, errEdgeSilent))
 				found <- e
 			})
 		} else if !searching && ticks%homesickTicks == 0 && s.addr != l.order[0] {
