@@ -22,7 +22,7 @@ func (n *Node) Expect(source ingest.Source, flushed sample.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, shard := range r.shardsOf(source) {
-		n.greetings[shard] = flushed
+		n.greetings[shard] = max(n.greetings[shard], flushed)
 		n.sendExpect(r, shard, flushed)
 	}
 }
