@@ -69,7 +69,8 @@ func Default() Fleet {
 	}
 }
 
-// LoadFleet reads a fleet file. What the file leaves out is as in Default.
+// LoadFleet reads a fleet file. What the file leaves out is as in Default. Prepare
+// checks it, since a scenario may first change its shape.
 func LoadFleet(file string) (Fleet, error) {
 	f := Default()
 	if err := settings.Read(file, &f); err != nil {
@@ -77,9 +78,6 @@ func LoadFleet(file string) (Fleet, error) {
 	}
 	if f.Script != "" && !filepath.IsAbs(f.Script) {
 		f.Script = filepath.Join(filepath.Dir(file), f.Script)
-	}
-	if err := f.validate(); err != nil {
-		return f, fmt.Errorf("%s: %w", file, err)
 	}
 	return f, nil
 }
