@@ -6,7 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,7 +47,11 @@ type machine struct {
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	s := &site{T: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))}
+	// The addresses are this test's for as long as it holds the port that names them.
+	claim := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { claim.Close() })
+	port := claim.Addr().(*net.TCPAddr).Port
+	s := &site{T: t, subnet: fmt.Sprintf("127.%d.%d.", port>>8, port&255)}
 	s.hq = s.machine("hq1", 0)
 	must.Get(install.Init(s.hq.Machine))
 	s.start(s.hq)
