@@ -55,10 +55,7 @@ type session struct {
 	bytes      int
 	spare      [][]byte
 	parts      [][][]byte // By component: one entry's runs.
-	// waiting is since when the last batch has been kept from the idle targets, or zero.
-	waiting time.Time
-	// gathered is how many of the last batches, all replayed, wait to share an entry.
-	gathered int
+	pile       pile
 }
 
 type batch struct {
@@ -229,7 +226,7 @@ func (s *session) refresh() {
 	if r != s.routing {
 		s.route(r)
 	}
-	s.waiting, s.gathered = time.Time{}, 0
+	s.pile = pile{}
 	// While one holder is gone, the backlog grows, and the others need none of it again.
 	first := s.safe + len(s.unacked)
 	for i := range s.targets {
@@ -251,8 +248,8 @@ func (n *Node) resendAll() {
 	n.sessionsMu.Unlock()
 	for _, s := range sessions {
 		s.mu.Lock()
-		if s.refresh(); time.Since(s.waiting) > 2*shortBatch {
-			s.sendWaiting()
+		if s.refresh(); time.Since(s.pile.since) > 2*shortBatch {
+			s.sendPile(len(s.unacked))
 		}
 		s.mu.Unlock()
 	}
@@ -305,7 +302,7 @@ func (s *session) Close() {
 	s.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sendWaiting()
+	s.sendPile(len(s.unacked))
 	s.err = errors.New("the session is closed")
 	s.node.sessionsMu.Lock()
 	defer s.node.sessionsMu.Unlock()

@@ -16,41 +16,62 @@ func idleTarget(t *target) bool { return t.pace == mesh.OnBeat }
 func busyTarget(t *target) bool { return !idleTarget(t) }
 func everyTarget(*target) bool  { return true }
 
-// sendLatest sends the batch that has just come. Idle targets get short batches two at
-// a time, since an entry costs its holder more in bookkeeping than in bytes.
+// pile is the last batches of a session, while they wait to share an entry. An entry costs
+// holders and tasks more in bookkeeping than in bytes. Idle targets get short live batches
+// two at a time, and every target gets a replay a second at a time.
+type pile struct {
+	count  int // None can be acknowledged meanwhile, so they stay the last.
+	replay bool
+	since  time.Time // Zero for a replay.
+}
+
+// sendLatest sends the batch that has just come, or adds it to the pile.
 func (s *session) sendLatest() {
-	if s.gather() {
-		return
-	}
 	last := len(s.unacked) - 1
-	b, waited := &s.unacked[last], !s.waiting.IsZero()
-	s.waiting = time.Time{}
+	b, p := &s.unacked[last], &s.pile
+	replay := replayed(b.Span) && b.follows()
+	if !b.follows() || p.replay && !replay {
+		s.sendPile(last)
+	}
 	switch {
-	case waited && b.follows():
-		s.send(last, last+1, busyTarget)
-		s.send(last-1, last+1, idleTarget)
-	case waited:
-		s.send(last-1, last, idleTarget)
-		s.send(last, last+1, everyTarget)
-	case s.paceOf(b) == mesh.OnBeat && b.Span.From > sample.Now()-sample.Second && b.Span.Len() <= sample.Time(shortBatch) &&
-		slices.ContainsFunc(s.targets, func(t target) bool { return t.needed && idleTarget(&t) }):
-		s.send(last, last+1, busyTarget)
-		s.waiting = time.Now() // It can't be acknowledged meanwhile, so it stays the last.
+	case p.count > 0:
+	case replay:
+		p.replay = true
+	case s.mayWait(b):
+		p.since = time.Now()
 	default:
 		s.send(last, last+1, everyTarget)
+		return
+	}
+	p.count++
+	full := b.Span.To-s.unacked[last+1-p.count].Span.From >= replayEntry
+	if !p.replay {
+		s.send(last, last+1, busyTarget)
+		full = p.count == 2
+	}
+	if full {
+		s.sendPile(last + 1)
 	}
 }
 
 // follows reports whether a batch can share an entry with the one before.
 func (b *batch) follows() bool { return b.Span.From == b.after && b.Before == "" && b.Note == nil }
 
-// sendWaiting sends the batches whose successor hasn't come.
-func (s *session) sendWaiting() {
-	s.sendGathered(len(s.unacked))
-	if !s.waiting.IsZero() {
-		s.waiting = time.Time{}
-		s.send(len(s.unacked)-1, len(s.unacked), idleTarget)
+// mayWait reports whether a live batch can be kept from the idle targets until the next comes.
+func (s *session) mayWait(b *batch) bool {
+	return s.paceOf(b) == mesh.OnBeat && b.Span.From > sample.Now()-sample.Second && b.Span.Len() <= sample.Time(shortBatch) &&
+		slices.ContainsFunc(s.targets, func(t target) bool { return t.needed && idleTarget(&t) })
+}
+
+// sendPile sends the pile, which ends just before an index of s.unacked.
+func (s *session) sendPile(end int) {
+	switch p := s.pile; {
+	case p.replay:
+		s.send(end-p.count, end, everyTarget)
+	case p.count > 0:
+		s.send(end-p.count, end, idleTarget)
 	}
+	s.pile = pile{}
 }
 
 // paceOf is the least pace of a batch, whatever its target.

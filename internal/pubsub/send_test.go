@@ -29,15 +29,19 @@ func TestWaitingBatchIsNeverLeftBehind(t *testing.T) {
 	for name, c := range map[string]struct {
 		ends   []sample.Time // In batches.
 		closes bool
+		behind sample.Time // How long before the session the first batch starts.
 	}{
-		"a pair":           {ends: []sample.Time{1, 2}},
-		"an odd one":       {ends: []sample.Time{1, 2, 3}},
-		"a gap after it":   {ends: []sample.Time{1, 3, 4}},
-		"the session ends": {ends: []sample.Time{1}, closes: true},
+		"a pair":              {ends: []sample.Time{1, 2}},
+		"an odd one":          {ends: []sample.Time{1, 2, 3}},
+		"a gap after it":      {ends: []sample.Time{1, 3, 4}},
+		"a short replay":      {ends: []sample.Time{1, 2, 3}, behind: 5 * sample.Second},
+		"a replay with a gap": {ends: []sample.Time{1, 2, 3, 5, 6}, behind: 5 * sample.Second},
+		"a replay catches up": {ends: []sample.Time{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}, behind: 2350 * sample.Millisecond},
+		"the session ends":    {ends: []sample.Time{1}, closes: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				shard, start := history.Shard{Turbine: 1}, sample.Now()+sample.Second
+				shard, start := history.Shard{Turbine: 1}, sample.Now()+sample.Second-c.behind
 				n := startAlone(t, shard)
 				time.Sleep(time.Second)
 				var acked atomic.Int64

@@ -41,27 +41,3 @@ func (s *session) windowFull() bool {
 	// Nothing is acknowledged until a holder that is out of reach has been replaced.
 	return !slices.ContainsFunc(s.targets, func(t target) bool { return t.needed && !s.node.Mesh.Reachable(t.edge) })
 }
-
-// gather reports whether it has taken the latest batch into a replay's next entry. Holders
-// and tasks pay for each entry, so a second of batches costs little more than one.
-func (s *session) gather() bool {
-	last := len(s.unacked) - 1
-	b := &s.unacked[last]
-	if !replayed(b.Span) || !b.follows() || !s.waiting.IsZero() {
-		s.sendGathered(last)
-		return false
-	}
-	s.gathered++
-	if b.Span.To-s.unacked[last+1-s.gathered].Span.From >= replayEntry {
-		s.sendGathered(last + 1)
-	}
-	return true
-}
-
-// sendGathered sends the gathered batches, which come just before an index of s.unacked.
-func (s *session) sendGathered(end int) {
-	if s.gathered > 0 {
-		s.send(end-s.gathered, end, everyTarget)
-		s.gathered = 0
-	}
-}
