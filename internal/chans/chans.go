@@ -1,4 +1,4 @@
-// Package chans has the two ways in which windsnap's loops wait and are woken.
+// Package chans has the ways in which windsnap's loops wait and are woken.
 package chans
 
 import (
@@ -21,4 +21,27 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// UntilNext returns the time until the clock is next at a multiple of d.
+func UntilNext(d time.Duration) time.Duration { return d - time.Duration(time.Now().UnixNano())%d }
+
+// Every returns a channel that is signalled whenever the clock is at a multiple of d, until
+// ctx ends. Like a ticker, it drops what its reader is too slow for. Waking up costs an edge
+// more than most of its loops do, and this way they all wake together.
+func Every(ctx context.Context, d time.Duration) <-chan struct{} {
+	c := make(chan struct{}, 1)
+	var tick func()
+	tick = func() {
+		if ctx.Err() == nil {
+			wait := UntilNext(d)
+			if wait < d/10 { // The clock is a little behind the timer, and this is that multiple.
+				wait += d
+			}
+			time.AfterFunc(wait, tick)
+			Signal(c)
+		}
+	}
+	time.AfterFunc(UntilNext(d), tick)
+	return c
 }

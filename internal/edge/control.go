@@ -70,8 +70,7 @@ func (e *Edge) changed(c farm.Changes) {
 
 // runControl keeps the routing, the tasks and the markers in step with the ledger.
 func (e *Edge) runControl(ctx context.Context) {
-	ticker := mesh.NewBeats()
-	defer ticker.Stop()
+	beats := chans.Every(ctx, mesh.Beat)
 	var unled, led int // Beats in a row.
 	var waived int64
 	var outOfReach []string
@@ -83,7 +82,7 @@ func (e *Edge) runControl(ctx context.Context) {
 			return
 		case <-e.wake:
 		case <-e.mesh.Changed():
-		case <-ticker.C:
+		case <-beats:
 			unled, led = unled+1, led+1
 			// Every edge waives on the same beat, so that the ledger syncs them together.
 			if second := time.Now().Unix(); second != waived {

@@ -124,14 +124,13 @@ func (e *Edge) runSaves(ctx context.Context) {
 // runAdoptions commits the alerts that stay pending although the farm has a leader. The
 // edge that raised them may be gone for good, and with it the data to raise them again.
 func (e *Edge) runAdoptions(ctx context.Context) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
+	ticks := chans.Every(ctx, time.Second)
 	var told map[string]mesh.Status
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticks:
 		}
 		told = e.tellNewcomers(told)
 		if !e.led.Load() {

@@ -28,8 +28,7 @@ const (
 // runSweeps applies the ledger's cuts and horizon to the store: at once for a new cut,
 // and every second.
 func (e *Edge) runSweeps(ctx context.Context) {
-	ticker := time.NewTicker(sweepEvery)
-	defer ticker.Stop()
+	ticks := chans.Every(ctx, sweepEvery)
 	var last history.Retention
 	var routingAt, cutsAt uint64
 	var huge string // The latest such cut.
@@ -37,7 +36,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticks:
 		case <-e.sweep:
 		}
 		e.node.Yield(ctx)

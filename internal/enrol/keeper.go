@@ -46,15 +46,14 @@ func (k Keeper) Run(ctx context.Context) {
 			work.Go(func() { k.ask(ctx, client, news) })
 		}
 	}
-	ticker := time.NewTicker(followEvery)
-	defer ticker.Stop()
+	ticks := chans.Every(ctx, followEvery)
 	for version := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case list := <-news:
 			k.learn(list)
-		case <-ticker.C:
+		case <-ticks:
 			if config := k.Config(); config != nil && config.Version != version {
 				version = config.Version
 				if state, err := access.Decode(config.Access); err != nil {

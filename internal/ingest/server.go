@@ -23,7 +23,7 @@ const (
 	// connection's goroutine is awake anyway. Only an idle one needs its timer.
 	statusEarliest = 150 * sample.Millisecond
 	statusLatest   = 250 * time.Millisecond
-	statusGrid     = 50 * time.Millisecond
+	statusGrid     = 100 * time.Millisecond
 	// patience is for a handshake, a write, and a gateway that has gone quiet.
 	patience = 30 * time.Second
 	// complainEvery spaces the errors about unknown sensors.

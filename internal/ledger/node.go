@@ -182,26 +182,38 @@ func (g *Group) route(m *pb.Message) {
 }
 
 func (g *Group) runClock() {
-	// Members that start together would tick together, and split their votes again and again.
-	ticker, first := time.NewTicker(1+rand.N(tick)), true
-	defer ticker.Stop()
+	clock := clock{due: time.Now().Add(1 + rand.N(tick))}
+	timer := time.NewTimer(time.Until(clock.due))
+	defer timer.Stop()
+	onTick := func() {
+		g.tick()
+		timer.Reset(clock.next(time.Now(), g.unled()))
+	}
 	for event := g.review; ; {
 		g.mu.Lock()
 		event()
 		g.advance()
 		g.mu.Unlock()
 		select {
-		case <-ticker.C:
-			if event = g.tick; first {
-				ticker.Reset(tick)
-				first = false
-			}
+		case <-timer.C:
+			event = onTick
 		case <-g.wake:
 			event = func() {}
 		case <-g.ctx.Done():
 			return
 		}
 	}
+}
+
+// unled returns for how long this member has heard nothing from a leader, or forever if it knows none.
+func (g *Group) unled() time.Duration {
+	if g.leads() {
+		return 0
+	}
+	if s := g.roster.byID(g.lead); s != nil && g.contacts[s.Name] != nil {
+		return time.Since(g.contacts[s.Name].stepped)
+	}
+	return forever
 }
 
 func age(t time.Time) time.Duration {

@@ -38,6 +38,7 @@ type lane struct {
 	wake    chan struct{}
 	size    atomic.Int64
 	soon    atomic.Bool // It has a message for the next step.
+	due     atomic.Bool // It has a message for the next beat.
 	hurried atomic.Bool // It has sent a message ahead of the beat, since the last.
 
 	mu    sync.Mutex
@@ -53,6 +54,9 @@ func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 	l.queue = appendMessage(l.queue, kind, write)
 	size := len(l.queue)
 	l.size.Store(int64(size))
+	if pace == NextBeat {
+		l.due.Store(true)
+	}
 	l.mu.Unlock()
 	switch {
 	case size > maxQueue:
@@ -83,9 +87,9 @@ func (l *lane) hurry() {
 }
 
 // flush sends what waits, or else a heartbeat. A lane that has sent since the last beat
-// sits this one out, unless forced: sources are regular, so it will soon send again.
+// sits this one out, unless forced or due: sources are regular, so it will soon send again.
 func (l *lane) flush(force bool) {
-	if !l.hurried.Swap(false) || force {
+	if !l.hurried.Swap(false) || force || l.due.Load() {
 		chans.Signal(l.wake)
 	}
 }
@@ -121,6 +125,7 @@ func (l *lane) take(conn net.Conn, spare []byte) ([]byte, bool) {
 	}
 	frame := l.queue
 	l.queue = spare[:0]
+	l.due.Store(false)
 	l.size.Store(0)
 	return frame, true
 }

@@ -37,8 +37,9 @@ type Pace int
 
 // The paces. Beats and steps fall at the same times on every edge.
 const (
-	OnBeat Pace = iota // Within two beats.
-	Soon               // Within 25 ms.
+	OnBeat   Pace = iota // Within two beats.
+	NextBeat             // Within one.
+	Soon                 // Within 25 ms.
 	Now
 )
 
@@ -123,7 +124,7 @@ func (m *Mesh) takeStep() {
 
 func (m *Mesh) wantStep() {
 	if !m.stepping.Swap(true) {
-		m.step.Reset(untilNext(step))
+		m.step.Reset(chans.UntilNext(step))
 	}
 }
 
@@ -137,8 +138,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		listener := m.net.Listen(service)
 		m.work.Go(func() { m.serve(ctx, listener) })
 	}
-	ticker := NewBeats()
-	defer ticker.Stop()
+	beats := chans.Every(ctx, Beat)
 	last := time.Now()
 	var told Status
 	var strain float64 // Rises with each late beat, and fades.
@@ -166,19 +166,10 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-beats:
 		}
 	}
 }
-
-// NewBeats returns a ticker that is in step with the clock. When all of a farm's timed
-// work and heartbeats fall together, each machine wakes up less often.
-func NewBeats() *time.Ticker {
-	time.Sleep(untilNext(Beat))
-	return time.NewTicker(Beat)
-}
-
-func untilNext(d time.Duration) time.Duration { return d - time.Duration(time.Now().UnixNano())%d }
 
 func (m *Mesh) appendStatus(dst []byte) []byte {
 	m.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/mesh"
@@ -127,13 +128,12 @@ func (n *Node) Run(ctx context.Context) {
 	defer work.Wait()
 	work.Go(func() { n.runRepairs(ctx) })
 	work.Go(func() { n.runRefills(ctx) })
-	ticker := time.NewTicker(noticeEvery)
-	defer ticker.Stop()
+	ticks := chans.Every(ctx, noticeEvery)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticks:
 			n.sendPulses()
 			n.watchSources()
 			n.resendAll()

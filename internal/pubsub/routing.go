@@ -99,11 +99,17 @@ func (r *Routing) subscribe(s *farm.State) {
 	}
 }
 
-// paceOf lets a rule that takes a second or more to fire have its input 25 ms later,
-// which halves the messages that it costs.
+// paceOf lets the input of a slow rule wait for other messages, which saves most of what it
+// costs: for 25 ms if the rule looks at a second or more, and for 100 ms if at ten.
 func paceOf(c *plan.Condition) mesh.Pace {
-	if slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return s.Window >= sample.Second }) ||
-		!slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For < sample.Second }) {
+	takes := func(least sample.Time) bool {
+		return slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return s.Window >= least }) ||
+			!slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For < least })
+	}
+	switch {
+	case takes(10 * sample.Second):
+		return mesh.NextBeat
+	case takes(sample.Second):
 		return mesh.Soon
 	}
 	return mesh.Now

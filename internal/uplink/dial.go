@@ -35,7 +35,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	refused := leaderEvery
 	var last string // The machine of the last connection.
 	for failing := false; ; {
-		wait := leaderEvery
+		wait := chans.UntilNext(leaderEvery)
 		if u.Farm.Leader() == u.Self {
 			began := time.Now()
 			next, err := u.dial(ctx, u.HQ, last)
