@@ -139,7 +139,8 @@ func (a *audit) checkAlerts() {
 		at := sample.Time(got.Time)
 		// A gateway that is cut off, or that takes its samples with it, is silent as far as a farm can tell.
 		cutOff := a.sourceSpans(got.Farm, got.Turbine, 3*second, sim.Outage).Union(a.unsent(got.Farm, got.Turbine))
-		if !a.rules[got.Rule-1].isOnSilence() || !cutOff.Meets(sample.Span{From: at - 10*second, To: at}) {
+		unheard := a.rules[got.Rule-1].isOnSilence() && cutOff.Meets(sample.Span{From: at - 10*second, To: at})
+		if !unheard && !a.followsAnEarlyEnd(got) {
 			a.fail("promise 8: nothing caused %s", a.describe(got))
 		}
 	}
@@ -201,7 +202,17 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 		turbine = 0
 		if r.sourceSpans(alert.Farm, 0, 3*second, stopped...).Meets(near) {
 			// They wait that long for a source that has stopped, and as long again as it had been pausing.
-			limit += 3*second + r.pausesBefore(alert, near, stopped)
+			// One that stopped while the farm had no quorum gets as long as after a start.
+			var pause, afresh sample.Time
+			for _, f := range r.stoppedUnder(alert, near, stopped) {
+				if f.kind == starve && f.paths&fromGateways != 0 {
+					pause = max(pause, f.longest())
+				}
+				if f.stopsFarm() {
+					afresh = max(afresh, r.origin+f.at+f.length+recovery-at)
+				}
+			}
+			limit = max(limit+3*second+pause, afresh)
 		}
 	} else if r.sourceIs(alert.Farm, turbine, at, margin, stopped...) {
 		return 0, false // A window has run on past the last sample. The others wait for their source.
@@ -217,26 +228,23 @@ func (r *run) alertingLimit(alert api.Alert) (limit sample.Time, ok bool) {
 		!r.sourceSpans(alert.Farm, turbine, 5*second, sim.Outage).Meets(near)
 }
 
-// pausesBefore is the longest stall of gateways' paths that was in force when one of an alert's
-// sources stopped,
-// if it is still stopped in a span and the stalls are over by then. injectedDelay has the others.
-func (r *run) pausesBefore(alert api.Alert, span sample.Span, stopped []sim.Type) (longest sample.Time) {
-	farm := alert.Farm
-	var downs []sample.Span
+// stoppedUnder returns the faults that were in force when one of an alert's sources stopped, if it is
+// still stopped in a span and they are over by then. injectedDelay has the others.
+func (r *run) stoppedUnder(alert api.Alert, span sample.Span, stopped []sim.Type) (faults []fault) {
 	for id := 1; id <= r.turbines; id++ {
-		if id == alert.Turbine || r.rules[alert.Rule-1].isAcross() {
-			downs = append(downs, r.sourceSpans(farm, id, 0, stopped...)...)
+		if id != alert.Turbine && !r.rules[alert.Rule-1].isAcross() {
+			continue
 		}
-	}
-	for _, down := range downs {
-		for _, f := range r.faults {
-			stalls := sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
-			if f.farm == farm && f.kind == starve && f.paths&fromGateways != 0 && stalls.Has(down.From) && stalls.To <= span.From && down.To > span.From {
-				longest = max(longest, f.longest())
+		for _, down := range r.sourceSpans(alert.Farm, id, 0, stopped...) {
+			for _, f := range r.faults {
+				during := sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
+				if f.farm == alert.Farm && during.Has(down.From) && during.To <= span.From && down.To > span.From {
+					faults = append(faults, f)
+				}
 			}
 		}
 	}
-	return longest
+	return faults
 }
 
 // checkMachines checks that every machine that runs has recovered, and that farms owe nothing.

@@ -30,30 +30,12 @@ type expectation struct {
 // that never stops and misses nothing.
 func (r *run) expect() {
 	r.expected = nil
-	cat, end := r.wholeCatalog(), r.origin+minute
-	for _, e := range r.events {
-		end = max(end, r.origin+e.At+min(e.For, 2*sample.Hour)+minute)
-	}
+	cat := r.wholeCatalog()
 	for i, rule := range r.rules {
 		condition := &lang.Check(rule.text, cat, nil).Plan.Condition
 		for farm := 1; farm <= r.farms; farm++ {
 			for _, p := range stage.Partitions(condition, cat, farm) {
-				raised := func(after sample.Time) (found []expectation) {
-					task := stage.New(condition, cat, farm, p, r.dataFrom)
-					task.Keep(sample.Forever)
-					task.Resume(after, nil)
-					for _, g := range task.Inputs() {
-						for run := range sample.Runs(r.model.Turbine(farm, g.Turbine).AppendRuns(nil, g.Kind, sample.Span{From: r.dataFrom, To: end})) {
-							task.Feed(g.Turbine, run)
-						}
-					}
-					for _, e := range task.Advance(end, nil) {
-						if e.Type == stage.Cleared || e.Type == stage.Raised && (task.Clocked() || !r.sourceIs(farm, e.Key.Turbine, e.Time, 0, sim.Death)) {
-							found = append(found, expectation{Event: e, farm: farm, rule: i + 1, clocked: task.Clocked(), again: e.Time <= after+plan.Tick})
-						}
-					}
-					return found
-				}
+				raised := func(after sample.Time) []expectation { return r.evaluate(condition, farm, i+1, p, after) }
 				found := raised(r.dataFrom)
 				for _, c := range r.clearedByHand() {
 					at := sample.Time(c.Cleared)
@@ -79,6 +61,47 @@ func (r *run) expect() {
 	// Those whose times are less sure come last, so that they take no other's alert.
 	again := slices.DeleteFunc(slices.Clone(r.expected), func(e expectation) bool { return !e.again })
 	r.expected = append(slices.DeleteFunc(r.expected, func(e expectation) bool { return e.again }), again...)
+}
+
+// evaluate returns the raises and clears of one task that has no episode open at a time.
+func (r *run) evaluate(condition *plan.Condition, farm, rule int, p stage.Partition, after sample.Time) (found []expectation) {
+	end := r.origin + minute
+	for _, e := range r.events {
+		end = max(end, r.origin+e.At+min(e.For, 2*sample.Hour)+minute)
+	}
+	task := stage.New(condition, r.wholeCatalog(), farm, p, r.dataFrom)
+	task.Keep(sample.Forever)
+	task.Resume(after, nil)
+	for _, g := range task.Inputs() {
+		for run := range sample.Runs(r.model.Turbine(farm, g.Turbine).AppendRuns(nil, g.Kind, sample.Span{From: r.dataFrom, To: end})) {
+			task.Feed(g.Turbine, run)
+		}
+	}
+	for _, e := range task.Advance(end, nil) {
+		if e.Type == stage.Cleared || e.Type == stage.Raised && (task.Clocked() || !r.sourceIs(farm, e.Key.Turbine, e.Time, 0, sim.Death)) {
+			found = append(found, expectation{Event: e, farm: farm, rule: rule, clocked: task.Clocked(), again: e.Time <= after+plan.Tick})
+		}
+	}
+	return found
+}
+
+// followsAnEarlyEnd reports whether a farm total's alert is exactly the one that the data causes once
+// the episode before it has ended. That one may have ended early, if every copy of a member's samples
+// was lost as it began: a member that the rule never saw leave casts no doubt.
+func (r *run) followsAnEarlyEnd(got api.Alert) bool {
+	var last api.Alert
+	for _, a := range r.alerts {
+		if a.Farm == got.Farm && a.Rule == got.Rule && a.Time < got.Time && a.Time > last.Time {
+			last = a
+		}
+	}
+	if r.rules[got.Rule-1] != farmTotal || last.Cleared == 0 || !r.doubtful(got.Farm, got.Rule, 0, sample.Time(last.Time), false) {
+		return false
+	}
+	cat := r.wholeCatalog()
+	condition := &lang.Check(farmTotal.text, cat, nil).Plan.Condition
+	next := r.evaluate(condition, got.Farm, got.Rule, stage.Partitions(condition, cat, got.Farm)[0], sample.Time(last.Cleared))
+	return len(next) > 0 && !next[0].again && next[0].Time == sample.Time(got.Time)
 }
 
 // clearDelay is how long a rule may take to hear of a clear by hand.

@@ -45,6 +45,11 @@ func (f fault) longest() sample.Time { return sample.Time(f.value * float64(seco
 // isMild reports whether a fault's stalls are too short for any edge to be taken for dead.
 func (f fault) isMild() bool { return f.is(starve, stutter) && f.longest() < 400*milli }
 
+// stopsFarm reports whether a fault's stalls leave a farm without a quorum.
+func (f fault) stopsFarm() bool {
+	return f.machine == 0 && f.longest() > second && (f.kind == stutter || f.paths&(fromPeers|toPeers) != 0)
+}
+
 // respite is the longest time between two stalls.
 func (s *script) respite(longest sample.Time) sample.Time {
 	if s.relentless {
@@ -146,7 +151,7 @@ func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 		if f.machine == 0 && f.paths&(fromPeers|toPeers) != 0 && !f.isMild() { // Some path between edges nearly always seems dead.
 			paused = sample.Spans{{From: f.at, To: f.at + f.length}}
 		}
-		if delay += paused.Clip(way).Len(); f.machine == 0 && len(paused) > 0 && f.longest() > second {
+		if delay += paused.Clip(way).Len(); f.stopsFarm() {
 			delay += recovery // The farm has had no quorum, and waits for its gateways as after a start.
 		}
 	}
