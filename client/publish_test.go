@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,9 +30,10 @@ const (
 type probe struct {
 	*testing.T
 	*Publisher
-	site *ingesttest.Site
-	oil  SensorSet
-	sent int
+	site  *ingesttest.Site
+	oil   SensorSet
+	sent  int
+	dials atomic.Int32
 }
 
 func must(t *testing.T, err error) {
@@ -46,7 +48,11 @@ func withProbe(t *testing.T, options PublishOptions, story func(*probe)) {
 		cat := catalog.Reference(1, 3)
 		cat.Kinds[2].OnChange = true
 		p := &probe{T: t, site: ingesttest.NewFarm(t, cat).Serve(3)}
-		options.Edges, options.Dial, options.Turbine, options.Log = p.site.Addrs, p.site.Dial, 1, slog.New(slog.DiscardHandler)
+		options.Edges, options.Turbine, options.Log = p.site.Addrs, 1, slog.New(slog.DiscardHandler)
+		options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			p.dials.Add(1)
+			return p.site.Dial(ctx, addr)
+		}
 		var err error
 		p.Publisher, err = Publish(t.Context(), options)
 		must(t, err)
@@ -139,6 +145,44 @@ func TestPublisherMovesSlowlyWhenNothingIsAcknowledged(t *testing.T) {
 		p.expectAll(0)
 		if s := p.Status(); s.Edge != p.link.order[0] || s.Flushed.Sub(s.Acknowledged) > 3*tenth {
 			p.Errorf("it has not come home and caught up: %+v", s)
+		}
+	})
+}
+
+func TestPublisherGreetsOtherEdgesWhileItWaitsForASlowOne(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		p.send(time.Second)
+		first := p.Status().Edge
+		pauseAll := func(paused bool) {
+			for _, host := range p.site.Hosts {
+				host.Pause(paused)
+			}
+		}
+		pauseAll(true)
+		p.send(2500 * time.Millisecond)
+		pauseAll(false)
+		p.send(2 * time.Second)
+
+		p.site.Hosts[first].Pause(true)
+		dials := p.dials.Load()
+		if p.send(2 * time.Second); p.dials.Load() == dials || p.Status().Edge != first {
+			p.Errorf("it has dialled %d times, and is on %q after %q", p.dials.Load()-dials, p.Status().Edge, first)
+		}
+	})
+}
+
+func TestPublisherShowsANewEdgeBothEndsOfASilence(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		p.send(time.Second)
+		time.Sleep(time.Second)
+		p.site.Hosts[p.Status().Edge].Close()
+		time.Sleep(5 * time.Second)
+		before := p.site.Batches(1)
+		must(t, p.Resume(p.clock.read()))
+		p.send(time.Second)
+		since := p.site.Batches(1)[len(before):]
+		if last := before[len(before)-1].Span; since[0].Span != last || since[1].Before != report.SourceSilent {
+			p.Errorf("after %v it sent %v, and then %v after %q", last, since[0].Span, since[1].Span, since[1].Before)
 		}
 	})
 }

@@ -1,0 +1,57 @@
+package pubsub
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/history"
+	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Other edges have held a shard, whose source was last heard half a minute ago.
+func TestANewHolderTakesOverTheWaitForASource(t *testing.T) {
+	shard, source := history.Shard{Turbine: 1}, ingest.Source{Turbine: 1}
+	for name, c := range map[string]struct {
+		declared, greets bool
+		wait             time.Duration
+	}{
+		"they had declared it silent":     {declared: true, wait: leastPatience},
+		"they were too unsettled to":      {wait: firstPatience},
+		"its gateway had greeted an edge": {declared: true, greets: true, wait: firstPatience},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := startAlone(t, shard)
+				holding, away := *n.Routing(), *n.Routing()
+				away.Member, away.routes = farm.Member{Role: farm.Down}, map[history.Shard]*route{shard: {holders: []string{"other"}, live: 1}}
+				n.SetRouting(&away)
+				unheard := sample.Span{From: sample.Now()}
+				time.Sleep(30 * time.Second)
+				if c.greets {
+					n.Expect(source, sample.Now())
+				}
+				unheard.To = sample.Now()
+				facts := history.Facts{Heard: unheard.From, Watched: sample.Spans{unheard}}
+				if c.declared {
+					facts.Skipped = sample.Spans{unheard}
+				}
+				n.Store.Learn(shard, facts)
+				holding.View.At = sample.Now()
+				n.SetRouting(&holding)
+
+				declared := func() bool {
+					return n.Store.Facts(shard).Skipped.Meets(sample.Span{From: unheard.To, To: sample.Forever})
+				}
+				if time.Sleep(c.wait - noticeEvery); declared() {
+					t.Errorf("it waited less than %v", c.wait)
+				}
+				if time.Sleep(time.Second + noticeEvery); !declared() {
+					t.Errorf("it waited more than %v", c.wait)
+				}
+			})
+		})
+	}
+}
