@@ -94,6 +94,8 @@ Behind a rolling mean, the room is averaged too. Counting every member that came
 The wait now covers only as much as the member moved the merge. Waiting only for a member that led was the other idea, but among like turbines noise makes each lead in turn.
 
 Left as they are: an average fires on the members that it has, and an episode stays open, "no longer checked", while a member from its start is missing.
+That hid every later fault of the group until someone cleared the alert by hand, so a test that is met in that state now raises a new alert.
+Ending the old episode first was the other way, but nothing had shown that its fault was over.
 
 Ten of the eleven new scripts failed before. 2,000 random rules, and 1,000 more that all take the change of a merge, agree with the reference evaluator.
 The checker's oracle had no bounds at all, and now works them out from the manual.

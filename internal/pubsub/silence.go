@@ -66,9 +66,12 @@ func (s *silence) arrive(now time.Time) {
 }
 
 // repeat notes a batch that was here already. A failover sends the last few again, which
-// says nothing of the source.
+// says nothing of the source. Once a resend has caught up, no newer batch is waiting behind it.
 func (h *held) repeat(now time.Time, end sample.Time) {
-	if end < h.through-sample.Time(leastPatience) {
+	switch {
+	case end == h.through:
+		h.repeated = time.Time{}
+	case end < h.through-sample.Time(leastPatience):
 		h.repeated, h.quiet = now, 0
 	}
 }
