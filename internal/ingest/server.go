@@ -1,7 +1,8 @@
 package ingest
 
 import (
-	"context"
+	"cmp"
+"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -79,6 +80,7 @@ type gateway struct {
 	checker    checker
 	batch      Batch
 	batches    int
+	flushed    sample.Time // As its hello said.
 	complained sample.Time
 	recalled   chan Batch
 
@@ -165,7 +167,7 @@ func (g *gateway) serve(ctx context.Context) error {
 // noteRest tells the farm where a resend has ended. A gateway that pings or hangs up with
 // all its batches acknowledged has no more, however old the last one is.
 func (g *gateway) noteRest() {
-	if end := g.batch.Span.To; g.batches > 0 && g.batches == int(g.acked.Load()) && sample.Now()-end > protocol.ClockTolerance {
+	if end := cmp.Or(g.batch.Span.To, g.flushed); end != 0 && g.batches == int(g.acked.Load()) && sample.Now()-end > protocol.ClockTolerance {
 		g.sink.Expect(g.source, end)
 	}
 }
@@ -193,7 +195,8 @@ func (g *gateway) greet(reader *protocol.Reader) error {
 	if err := g.welcome(g.sink.Catalog()); err != nil {
 		return err
 	}
-	g.sink.Expect(g.source, hello.Flushed)
+	g.flushed = hello.Flushed
+	g.sink.Expect(g.source, g.flushed)
 	return g.conn.SetReadDeadline(time.Time{})
 }
 

@@ -54,7 +54,7 @@ func (n *Node) receiveExpect(_ string, body []byte) {
 	defer n.mu.Unlock()
 	switch h := n.held[shard]; {
 	case h == nil:
-	case flushed == h.through:
+	case flushed == h.through || flushed == n.head(shard, h):
 		h.rested = flushed
 	case flushed > n.head(shard, h) && h.stale < mostLag:
 		h.expected, h.greeted, h.quiet = max(h.expected, flushed), now, 0

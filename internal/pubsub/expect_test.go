@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,16 +12,23 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+type lastPush struct{ behind atomic.Int64 }
+
+func (l *lastPush) Push(p Push) { l.behind.Store(int64(p.Behind)) }
+func (*lastPush) Marker(Marker) {}
+
 // Other edges have held a shard, whose source was last heard half a minute ago.
 func TestANewHolderTakesOverTheWaitForASource(t *testing.T) {
 	shard, source := history.Shard{Turbine: 1}, ingest.Source{Turbine: 1}
 	for name, c := range map[string]struct {
-		declared, greets bool
-		wait             time.Duration
+		declared, greets, rests bool
+		wait                    time.Duration
+		excused                 bool // The half minute is not called silent.
 	}{
 		"they had declared it silent":     {declared: true, wait: leastPatience},
-		"they were too unsettled to":      {wait: firstPatience},
-		"its gateway had greeted an edge": {declared: true, greets: true, wait: firstPatience},
+		"they were too unsettled to":      {wait: firstPatience, excused: true},
+		"but its gateway has no more":     {rests: true, wait: firstPatience},
+		"its gateway had greeted an edge": {declared: true, greets: true, wait: firstPatience, excused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -28,6 +36,9 @@ func TestANewHolderTakesOverTheWaitForASource(t *testing.T) {
 				holding, away := *n.Routing(), *n.Routing()
 				away.Member, away.routes = farm.Member{Role: farm.Down}, map[history.Shard]*route{shard: {holders: []string{"other"}, live: 1}}
 				n.SetRouting(&away)
+				var notices lastPush
+				n.Subscribe(&notices)
+				holding.routes = map[history.Shard]*route{shard: {holders: []string{n.Self}, live: 1, subs: []subscription{{edge: n.Self}}}}
 				unheard := sample.Span{From: sample.Now()}
 				time.Sleep(30 * time.Second)
 				if c.greets {
@@ -41,6 +52,9 @@ func TestANewHolderTakesOverTheWaitForASource(t *testing.T) {
 				n.Store.Learn(shard, facts)
 				holding.View.At = sample.Now()
 				n.SetRouting(&holding)
+				if c.rests {
+					n.Expect(source, unheard.From)
+				}
 
 				declared := func() bool {
 					return n.Store.Facts(shard).Skipped.Meets(sample.Span{From: unheard.To, To: sample.Forever})
@@ -50,6 +64,9 @@ func TestANewHolderTakesOverTheWaitForASource(t *testing.T) {
 				}
 				if time.Sleep(time.Second + noticeEvery); !declared() {
 					t.Errorf("it waited more than %v", c.wait)
+				}
+				if behind := sample.Time(notices.behind.Load()); c.excused != (behind > unheard.To-sample.Second) {
+					t.Errorf("tasks are to count its silence from %d, and the edge took over at %d", behind, unheard.To)
 				}
 			})
 		})

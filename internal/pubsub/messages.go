@@ -58,7 +58,7 @@ type Push struct {
 	// Through is as far as there is data. It is short of Span.To in a notice of silence.
 	Through sample.Time
 	// Behind, in a notice, is when the source was last heard, if it was then still sending
-	// older data. Up to there it was late, and not silent.
+	// older data, or when the farm could hear it again. Up to there it was late, and not silent.
 	Behind sample.Time
 	Runs   []byte // Only the kinds that the sender takes the receiving edge to read.
 	kinds  []byte

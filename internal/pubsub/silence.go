@@ -44,6 +44,8 @@ type silence struct {
 	greeted  time.Time
 	// rested is a batch after which it had no more to send.
 	rested sample.Time
+	// resumed is when the farm could listen again, if this silence began while it long could not.
+	resumed sample.Time
 	// rhythm is the pause that a source makes again and again, such as a collector that
 	// flushes every ten seconds.
 	rhythm, lastPause time.Duration
@@ -62,7 +64,7 @@ func (s *silence) arrive(now time.Time) {
 	case now.Sub(s.pausedAt) > mostLag/2:
 		s.rhythm, s.lastPause = 0, 0
 	}
-	s.arrived, s.quiet, s.stale = now, 0, 0
+	s.arrived, s.quiet, s.stale, s.resumed = now, 0, 0, 0
 }
 
 // repeat notes a batch that was here already. A failover sends the last few again, which
@@ -192,7 +194,9 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 	}
 	heard, replaying := n.heard(shard, h), n.replaying(shard, h)
 	// The longer the farm was unsettled, the longer a gateway may need to find its way back.
-	if unsettled := min(now.Sub(heard), now.Sub(n.awaitedSince(shard, h))) - h.quiet; h.skipped <= h.through {
+	var unsettled time.Duration
+	if h.skipped <= h.through {
+		unsettled = min(now.Sub(heard), now.Sub(n.awaitedSince(shard, h))) - h.quiet
 		patience = max(patience, min(h.patience()+unsettled-oneFailover, firstPatience))
 	}
 	if replaying {
@@ -214,9 +218,13 @@ func (n *Node) declareSilence(shard history.Shard, h *held, at *round) {
 	if span.Empty() {
 		return
 	}
-	notice := Push{Shard: shard, Span: span, Through: head}
+	// As after a blackout, the time for which the farm was deaf counts only on the source's own word.
+	if unsettled > firstPatience && h.rested != head {
+		h.resumed = sample.At(now.Add(-h.quiet))
+	}
+	notice := Push{Shard: shard, Span: span, Through: head, Behind: h.resumed}
 	if replaying {
-		notice.Behind = sample.At(heard)
+		notice.Behind = max(h.resumed, sample.At(heard))
 	}
 	n.noteSkip(h, &notice)
 	n.push(h, notice)
