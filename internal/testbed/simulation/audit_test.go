@@ -177,7 +177,13 @@ func (a *audit) checkTimes() {
 			a.fail("promise 8: no feed showed %s", a.describe(alert))
 			continue
 		}
-		if limit, ok := a.alertingLimit(alert); ok && (h.atFarm == 0 || h.atFarm-at > limit+a.injectedDelay(alert.Farm, sample.Span{From: at, To: h.atFarm})) {
+		way := sample.Span{From: at, To: h.atFarm}
+		for _, dark := range a.faultSpans(alert.Farm, 0, blackout) {
+			if way.Has(dark.From) { // It is late only if it was overdue by then.
+				way.To = dark.From
+			}
+		}
+		if limit, ok := a.alertingLimit(alert); ok && (h.atFarm == 0 || way.Len() > limit+a.injectedDelay(alert.Farm, way)) {
 			a.fail("promise 7: %s was shown at the farm after %.3f s", a.describe(alert), (h.atFarm - at).Seconds())
 		}
 		from := sample.Time(alert.Raised)
