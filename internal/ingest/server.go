@@ -2,7 +2,7 @@ package ingest
 
 import (
 	"cmp"
-"context"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
