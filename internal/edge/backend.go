@@ -144,6 +144,9 @@ func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Pic
 				}
 			}
 		}
+		for i := range recorded {
+			b.explainUnknown(&recorded[i])
+		}
 		return recorded, err
 	})
 	return picture.Assemble(scope, pieces, func(farmID int) (report.Reason, string) {

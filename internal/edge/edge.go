@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/farm"
 	"github.com/windsnap/windsnap/internal/history"
 	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/ingest/field"
 	"github.com/windsnap/windsnap/internal/ledger"
 	"github.com/windsnap/windsnap/internal/mesh"
 	"github.com/windsnap/windsnap/internal/pubsub"
@@ -75,6 +76,7 @@ type Edge struct {
 	runner   *task.Runner
 	uplink   *uplink.Uplink
 	web      *web.Server
+	inputs   *field.Inputs
 	counters ingest.Counters
 	intake   intake
 

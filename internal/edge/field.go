@@ -23,9 +23,10 @@ import (
 func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
 	inputs := field.Start(field.Options{
-		Name: e.name, Farm: set.Farm, Sink: sink{e}, Net: e.opts.Net, Token: e.gatewayTokens(), Credentials: e.opts.Creds,
+		Name: e.name, Farm: set.Farm, Sink: sink{e}, Ledger: book{e}, Net: e.opts.Net, Token: e.gatewayTokens(), Credentials: e.opts.Creds,
 		Components: set.FieldComponents, Lateness: time.Duration(set.LateMs) * time.Millisecond, Counters: &e.counters, Log: e.opts.Log,
 	})
+	e.inputs = inputs
 	e.work.Go(func() {
 		<-ctx.Done()
 		inputs.Close()
@@ -45,6 +46,9 @@ func (e *Edge) startField(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Inputs returns what a field protocol's server writes to.
+func (e *Edge) Inputs() *field.Inputs { return e.inputs }
 
 // gatewayTokens returns a look-up in the accounts that headquarters last sent.
 func (e *Edge) gatewayTokens() func(token string) (trust.Identity, bool) {

@@ -164,7 +164,9 @@ func (f uplinkFarm) Pending(visit func(report.AlertID, *report.Alert)) {
 }
 
 func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error) {
-	return f.node.Pull(ctx, g, span)
+	piece, err := f.node.Pull(ctx, g, span)
+	f.explainUnknown(&piece)
+	return piece, err
 }
 
 func (f uplinkFarm) Rate(g sample.Group) float64 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/chans"
 	"github.com/windsnap/windsnap/internal/farm"
+	"github.com/windsnap/windsnap/internal/ingest/field"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
@@ -17,12 +18,14 @@ import (
 type entry struct {
 	farm.Command
 	Records []web.Record `cbor:",omitempty"`
+	Page    *field.Page  `cbor:",omitempty"`
 }
 
 // stored is a snapshot of the farm's ledger.
 type stored struct {
 	State   *farm.State
 	Records web.RecordSet
+	Book    field.Book `cbor:",omitempty"`
 }
 
 // replica is this edge's copy of the ledger's state, with the alerts that it shows
@@ -64,6 +67,9 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.mu.Lock()
 	changes := r.State.Apply(index, &e.Command)
 	r.Records.Apply(e.Records)
+	if e.Page != nil {
+		r.Book.Apply(e.Page, e.Now)
+	}
 	r.config.Store(r.State.Config)
 	for _, change := range changes.Alerts {
 		r.announce(change)

@@ -44,12 +44,16 @@ type Position struct {
 	// Unsure is zero if Notes are the latest. Otherwise later ones may have been lost with
 	// their holders, and with them samples up to this time.
 	Unsure sample.Time
+	// Writer is higher than that of any earlier session, as far as the holders and the clock can tell.
+	Writer uint64
 }
 
 // Source is one gateway's part of one turbine. Two sources never share a component.
 type Source struct {
 	Turbine    int
 	Components []string // Nil for all.
+	// Noted says that its batches have notes, which Open must then look for on every edge.
+	Noted bool
 	// Recall, if set, asks for some kinds of a span again. The answer starts with the source's first
 	// batch that ends after the span's start, and may end anywhere. With no such batch, its span is
 	// empty. Calls must not overlap. It may wait until ctx ends.
@@ -89,5 +93,9 @@ type Sink interface {
 type Session interface {
 	// Append never waits for another machine. After an error, Open again.
 	Append(b *Batch) error
+	// Err is the error that Append would return now.
+	Err() error
+	// Confirm returns ErrReplaced if any edge in reach knows of a later session.
+	Confirm(ctx context.Context) error
 	Close()
 }

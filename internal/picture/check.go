@@ -25,12 +25,23 @@ const RestateWithin = 2 * plan.Stale
 func (t *Track) check(place Place, want shape) {
 	t.checked, t.flaws = want, nil
 	t.split(want.sensors)
+	for sensor := range t.lost {
+		if 0 <= sensor && sensor < want.sensors {
+			t.split(sensor)
+			t.split(sensor + 1)
+		}
+	}
 	var before []Hole // The flaws of the lane before, so that like ones are listed once.
 	for _, l := range t.lanes {
 		if l.First >= want.sensors {
 			break
 		}
 		holes := newChecker(l.Stretches, want).holes(t.filled)
+		for i := range holes {
+			if h := &holes[i]; h.Reason != report.CopiesLost && t.lost[l.First].Meets(h.Span) {
+				h.Reason, h.Detail = report.CopiesLost, "The sensor's last value was lost with the edge machines that held it, and it had not reported since."
+			}
+		}
 		if slices.Equal(holes, before) {
 			for i := range holes {
 				t.flaws[len(t.flaws)-1-i].Streams += l.Sensors
@@ -58,6 +69,9 @@ type checker struct {
 }
 
 func newChecker(list []stretch, want shape) *checker {
+	if want.onChange {
+		list = atPauses(list, RestateWithin)
+	}
 	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list)}
 	if c.usual == 0 {
 		c.usual = want.period
@@ -173,6 +187,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 func (c *checker) broken(last, next *stretch, h Hole) Hole {
 	if last.Incarnation != next.Incarnation {
 		h.Reason, h.Detail = SourceRestarted, "The source restarted and began its sequence numbers again."
+		if min(last.Incarnation, next.Incarnation) >= sample.FarmIncarnations {
+			h.Reason, h.Detail = report.CopiesLost, "The edge machines that held the sensor's sequence numbers were lost, so the farm began them again."
+		}
 		return h
 	}
 	h.Reason = SequenceGap

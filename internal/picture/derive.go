@@ -193,7 +193,9 @@ func (d *deriver) input(of *stage.Input) *input {
 		if h.Unfilled {
 			unread = unread.Add(h.Span)
 		}
-		if h.Covers(id) && h.Reason != report.SourceSilent && h.Reason != SourceRestarted {
+		// The rule saw the same silences and restarts, and went without the same last values.
+		seen := h.Reason == report.SourceSilent || h.Reason == SourceRestarted || h.Reason == report.CopiesLost && !h.Unfilled
+		if h.Covers(id) && !seen {
 			in.lacks = append(in.lacks, h.Missing)
 		}
 	}

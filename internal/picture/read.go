@@ -123,7 +123,7 @@ func (r *Reader) Points(dst []sample.Point, id StreamID) ([]sample.Point, error)
 	}
 	first := len(dst)
 	if dst = appendPoints(dst, r.runs, id.Key.Sensor-1); r.flagged {
-		dst = dst[:first+len(restateOnce(dst[first:], p.groups[i].Span.From))]
+		dst = dst[:first+len(restateOnce(dst[first:], p.groups[i].Span.From, p.unfilled[place]))]
 	}
 	return dst, nil
 }
@@ -143,8 +143,8 @@ func appendPoints(dst []sample.Point, runs []byte, sensor int) []sample.Point {
 }
 
 // restateOnce drops, in place, rows that repeat the sample before them. A leading
-// one is moved back to its own time.
-func restateOnce(points []sample.Point, from sample.Time) []sample.Point {
+// one is moved back to its own time, unless that is in a gap before it.
+func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []sample.Point {
 	restated := func(p sample.Point) bool { return p.Quality&sample.Restated != 0 }
 	out := points[:0]
 	for _, p := range points {
@@ -156,6 +156,9 @@ func restateOnce(points []sample.Point, from sample.Time) []sample.Point {
 		source, offset := out[0].Time-out[0].Offset, sample.Time(0)
 		if i := slices.IndexFunc(out, func(p sample.Point) bool { return !restated(p) }); i > 0 {
 			offset = out[i].Offset
+		}
+		if source+offset > from && gaps.Meets(sample.Span{From: from, To: out[0].Time}) {
+			return out
 		}
 		out[0].Time = min(source+offset, from)
 		out[0].Offset = out[0].Time - source

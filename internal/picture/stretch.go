@@ -78,7 +78,7 @@ func joinJittered(list []stretch) []stretch {
 		return list
 	}
 	usual := usualSpacing(list)
-	limit := usual + usual/2
+	limit := min(usual+usual/2, RestateWithin) // A report-on-change sensor's long pauses must keep their places.
 	out := list[:1]
 	for _, next := range list[1:] {
 		if last := &out[len(out)-1]; last.joins(&next) && max(next.Start-last.End, last.Max, next.Max) <= limit {
@@ -86,6 +86,21 @@ func joinJittered(list []stretch) []stretch {
 			continue
 		}
 		out = append(out, next)
+	}
+	return out
+}
+
+// atPauses splits into its rows each regular stretch whose spacing is over a limit.
+func atPauses(list []stretch, limit sample.Time) (out []stretch) {
+	for _, s := range list {
+		if !s.regular() || s.Max <= limit {
+			out = append(out, s)
+			continue
+		}
+		for i := range s.Count {
+			t := s.Start + sample.Time(i)*s.Max
+			out = append(out, stretch{Incarnation: s.Incarnation, Seq: s.Seq + uint64(i), Count: 1, Start: t, End: t, Offset: s.Offset})
+		}
 	}
 	return out
 }

@@ -14,6 +14,8 @@ type Track struct {
 	filled sample.Spans
 	gaps   []report.Gap // They don't overlap one another or filled.
 	lanes  []lane       // By rising sensor, without overlap.
+	// lost is, by sensor, when the farm had lost its last value.
+	lost map[int]sample.Spans
 
 	// flaws caches what check found, for one idea of the group's sensors.
 	flaws   []Hole
@@ -71,6 +73,13 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
 	for _, g := range s.Gaps {
+		if u := g.Unknown; u != nil {
+			if t.lost == nil {
+				t.lost = map[int]sample.Spans{}
+			}
+			t.lost[u.Sensor] = t.lost[u.Sensor].Add(u.Span)
+			continue
+		}
 		spans := t.filled.Holes(g.Span.Clip(s.Span))
 		for _, old := range t.gaps {
 			if g.Open && !old.Open { // Messages overtake one another, and a final gap is the later word.

@@ -158,7 +158,9 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 		h.writer = max(h.writer, request.Writer)
 		var notes [][]byte
 		for _, x := range h.notes {
-			notes = append(notes, x.body)
+			if !request.Brief {
+				notes = append(notes, x.body)
+			}
 		}
 		reply.Through, reply.Notes, reply.Writer = append(reply.Through, h.through), append(reply.Notes, notes), max(reply.Writer, h.writer)
 	}

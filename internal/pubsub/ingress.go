@@ -77,6 +77,7 @@ type target struct {
 type openRequest struct {
 	Shards []history.Shard
 	Writer uint64
+	Brief  bool `cbor:",omitempty"` // It wants no notes.
 }
 
 type openReply struct {
@@ -103,6 +104,9 @@ func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batche
 			return nil, position, err
 		}
 		if highest == s.writer {
+			if position.Writer = s.writer; source.Noted {
+				s.askStandIns(ctx, &position)
+			}
 			s.routing = nil // The first Append starts a stream.
 			s.open, s.close = context.WithCancel(context.WithoutCancel(ctx))
 			return s, position, nil
@@ -126,7 +130,7 @@ func (s *session) claim(ctx context.Context) (position ingest.Position, highest 
 	for i := range s.targets {
 		t, writer := &s.targets[i], s.writer
 		go func() {
-			reply, err := s.node.open.Call(ctx, t.edge, openRequest{t.shards, writer})
+			reply, err := s.node.open.Call(ctx, t.edge, openRequest{Shards: t.shards, Writer: writer})
 			answers <- answer{t, reply, err}
 		}()
 	}
@@ -208,6 +212,13 @@ func (s *session) Append(b *ingest.Batch) error {
 	s.unacked, s.bytes = append(s.unacked, kept), s.bytes+len(kept.Runs)+len(kept.Note)
 	s.sendLatest()
 	return nil
+}
+
+// Err implements ingest.Session.
+func (s *session) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
 }
 
 // refresh starts a new stream if the last can't be trusted.

@@ -136,6 +136,14 @@ type Gap struct {
 	// Open says that the data may yet come. The farm will send the span again, as
 	// samples or as a final gap.
 	Open bool `cbor:",omitempty"`
+	// Unknown, with an empty Span, gives the reason for one sensor's gap, in a piece that has the others' samples.
+	Unknown *Unknown `cbor:",omitempty"`
+}
+
+// Unknown is a span in which a report-on-change sensor may have no value.
+type Unknown struct {
+	Sensor int // From 0.
+	Span   sample.Span
 }
 
 // Piece is every sample of a group in Span, apart from Gaps. It is decoded alone.

@@ -10,6 +10,10 @@ type Point struct {
 	Quality     Quality
 }
 
+// FarmIncarnations is the lowest incarnation that a farm uses where it numbers a source's samples itself.
+// It takes a new one only when it has lost the numbers.
+const FarmIncarnations uint32 = 0xfff00000
+
 // AppendPoints appends to dst the samples of one sensor in a run, if it has any.
 func (r *Run) AppendPoints(dst []Point, sensor int) []Point {
 	column := sensor - r.First

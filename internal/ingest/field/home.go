@@ -1,10 +1,11 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 var (
 	errNotHome = errors.New("another edge machine now numbers this turbine's samples")
 	errNoAck   = errors.New("the farm could not make a second copy")
+	errNoPage  = errors.New("most of the farm's edge machines are down or slow, so a report-on-change sensor's new value could not be stored")
 )
 
 // home runs one turbine's sequencer, while this machine is its home.
@@ -39,6 +41,8 @@ type home struct {
 	waiting []*write
 	sent    int
 	acked   atomic.Int64
+	clerk   clerk
+	recent  recent
 }
 
 type write struct {
@@ -46,6 +50,7 @@ type write struct {
 	verdicts []verdict
 	err      error
 	needs    int // Batches acknowledged; -1 until flushed.
+	revision int // Of the page, which must be stored too.
 	since    sample.Time
 	done     chan struct{}
 }
@@ -87,12 +92,16 @@ func (in *Inputs) writeHere(ctx context.Context, m *message) ([]verdict, error) 
 
 // run ends at the first error. The next home, here or elsewhere, starts from the farm's notes.
 func (h *home) run(ctx context.Context) error {
-	q := &sequencer{lateness: sample.Time(h.Lateness), incarnation: 1 + rand.Uint32N(math.MaxUint32)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	q := &sequencer{lateness: sample.Time(h.Lateness), incarnation: sample.FarmIncarnations | rand.Uint32()}
 	if err := h.refresh(q); err != nil {
 		return err
 	}
 	progress := make(chan struct{}, 1)
-	session, position, err := h.Sink.Open(ctx, h.source(h.turbine), func(n int) {
+	source := h.source(h.turbine)
+	source.Noted, source.Recall = true, h.recent.recall
+	session, position, err := h.Sink.Open(ctx, source, func(n int) {
 		h.acked.Store(int64(n))
 		chans.Signal(progress)
 	})
@@ -105,11 +114,16 @@ func (h *home) run(ctx context.Context) error {
 	}
 	send := func(b *ingest.Batch) error {
 		h.sent++
+		h.recent.add(b)
 		return session.Append(b)
 	}
 	// A resend adds no batch, and the last home may never have heard of a second copy. So
 	// nothing is acknowledged until the holders have answered this home once.
 	if err := send(&ingest.Batch{Span: sample.Span{From: q.sealed, To: q.sealed}, Note: report.Marshal(q.numbering()), NoteUntil: q.sealed + noteMargin}); err != nil {
+		return err
+	}
+	h.clerk = clerk{writer: position.Writer, done: make(chan func(*sequencer) error, 1)}
+	if err := h.awaitPage(ctx, q); err != nil {
 		return err
 	}
 	timer := time.NewTimer(idleTick)
@@ -120,18 +134,30 @@ func (h *home) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ingest.ErrNotReady
 		case <-progress:
+		case finish := <-h.clerk.done:
+			if err := finish(q); err != nil {
+				return err
+			}
 		case w := <-h.writes:
 			if err := h.refresh(q); err != nil {
 				return err
 			}
+			// A home that was paused or cut off must not seal over what another took meanwhile.
+			if q.skipsAhead(w.message, sample.Now()) {
+				if err := session.Confirm(ctx); err != nil {
+					return err
+				}
+			}
 			w.since = sample.Now()
 			w.verdicts, h.waiting = q.take(w.message, w.since), append(h.waiting, w)
+			w.revision = q.follow(w.message, w.since)
 			wait := flushEvery - time.Since(flushed)
 			if due = wait <= 0; !due {
 				timer.Reset(wait)
 			}
 		case <-timer.C:
-			if err := h.refresh(q); err != nil {
+			// A gateway that only resends adds no batch, so no Append would show that the session has ended.
+			if err := cmp.Or(h.refresh(q), session.Err()); err != nil {
 				return err
 			}
 			due = true
@@ -148,7 +174,8 @@ func (h *home) run(ctx context.Context) error {
 				}
 			}
 		}
-		h.answer()
+		h.tendPage(ctx, q)
+		h.answer(q.standing.stored)
 	}
 }
 
@@ -168,16 +195,20 @@ func (h *home) refresh(q *sequencer) error {
 	return err
 }
 
-func (h *home) answer() {
-	for len(h.waiting) > 0 {
-		w := h.waiting[0]
+// answer ends the writes that are safe, given the page's stored revision, and those whose time is up.
+func (h *home) answer(stored int) {
+	h.waiting = slices.DeleteFunc(h.waiting, func(w *write) bool {
+		var err error
 		if w.needs < 0 || int64(w.needs) > h.acked.Load() {
-			if sample.Now()-w.since < ackWithin {
-				return
-			}
-			w.err = errNoAck
+			err = errNoAck
+		} else if w.revision > stored {
+			err = errNoPage
 		}
+		if err != nil && sample.Now()-w.since < ackWithin {
+			return false
+		}
+		w.err = err
 		close(w.done)
-		h.waiting[0], h.waiting = nil, h.waiting[1:]
-	}
+		return true
+	})
 }

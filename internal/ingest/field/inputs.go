@@ -23,6 +23,8 @@ type Options struct {
 	Farm int
 	Sink ingest.Sink
 	Net  wire.Network
+	// Ledger stores the last values of report-on-change sensors.
+	Ledger Ledger
 	// Components are the parts of each turbine that field protocols send. Nil is all.
 	Components []string
 	// Lateness is how long one sensor may lag the rest of its turbine. The default is 1 s.

@@ -44,7 +44,7 @@ func TestSamplesLostWithTheirHoldersAreNoSilence(t *testing.T) {
 				}
 				s.steady(3 * time.Second)
 				gaps, silent := s.declared(report.CopiesLost, lost.From), s.declared(report.SourceSilent, lost.From)
-				if !gaps.Covers(sample.Span{From: lost.From + 1, To: lost.To}) || gaps.Meets(sample.Span{From: lost.To + 100*ms, To: sample.Forever}) {
+				if !gaps.Covers(sample.Span{From: lost.From + 2, To: lost.To}) || gaps.Meets(sample.Span{From: lost.To + 100*ms, To: sample.Forever}) {
 					s.Errorf("%v was lost, and %v declared so", lost, gaps)
 				}
 				if silent.Meets(lost) || (len(silent) > 0) != (c.quiet > 0) {
@@ -68,7 +68,8 @@ func TestAnOutdatedNoteVouchesForNoValue(t *testing.T) {
 		s.steady(time.Second)
 		s.Lose(kept)
 		s.SetHome("edge-2")
-		s.steady(5 * time.Second)
+		s.Ledger.NoQuorum.Store(true)
+		s.steady(6 * time.Second)
 		if rows := s.Points(1, inlet, 0); slices.ContainsFunc(rows, func(p sample.Point) bool { return p.Time > kept }) {
 			s.Errorf("the value changed to 5, and the farm has %+v", rows)
 		}

@@ -4,7 +4,8 @@
 // Any edge takes a gateway's message and forwards it to the turbine's home machine.
 // There one sequencer drops resends, numbers each sensor's samples, declares upstream
 // loss and seals spans. A write returns only when two machines hold its samples, sealed
-// or not, and the numbering, so that another home can carry on.
+// or not, and the numbering, so that another home can carry on. One that changes a
+// report-on-change sensor also waits for the farm's ledger, so that the value outlasts a blackout.
 package field
 
 import "github.com/windsnap/windsnap/internal/sample"

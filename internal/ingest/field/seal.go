@@ -23,6 +23,10 @@ type note struct {
 	Offset      sample.Time
 	Unsure      sample.Time `cbor:",omitempty"` // As in sequencer.
 	Forgot      sample.Time `cbor:",omitempty"` // Likewise.
+	// These three are of its standing. Unstored says that the page may lack a change.
+	Restoring bool        `cbor:",omitempty"`
+	Resumed   sample.Time `cbor:",omitempty"`
+	Unstored  bool        `cbor:",omitempty"`
 	// A sealed batch's note has its end, and each sensor's last point as runs.
 	Sealed  sample.Time `cbor:",omitempty"`
 	Last    []byte      `cbor:",omitempty"`
@@ -146,7 +150,14 @@ func (q *sequencer) sealSensor(s *sensor, points []sample.Point, through sample.
 
 // note returns what every note has.
 func (q *sequencer) note() note {
-	return note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure, Forgot: q.forgot}
+	n := note{Incarnation: q.incarnation, Offset: q.clock.offset, Unsure: q.unsure, Forgot: q.forgot}
+	if st := &q.standing; len(st.sensors) > 0 {
+		n.Unstored = slices.ContainsFunc(st.sensors, func(s held) bool { return s.shown.revision > st.stored })
+		if st.restoring {
+			n.Restoring, n.Resumed = true, st.resumed
+		}
+	}
+	return n
 }
 
 // numbering returns the note of a sealed batch. It is good until the next call.
@@ -179,19 +190,27 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 	q.sealed, q.high = position.Kept, position.Kept
 	q.watermark.hear(now, q.lateness)
 	notes := make([]note, len(position.Notes))
-	var numbering *note
+	var numbering, latest *note
+	last := &note{Unstored: true}
 	for i, data := range position.Notes {
 		n := &notes[i]
 		if err := report.Unmarshal(data, n); err != nil {
 			return fmt.Errorf("read the last home's note: %w", err)
 		}
-		q.clock.offset, q.unsure, q.forgot = n.Offset, n.Unsure, n.Forgot
+		q.clock.offset, q.unsure, q.forgot, last = n.Offset, n.Unsure, n.Forgot, n
 		if n.Last != nil && n.Sealed >= q.sealed && (numbering == nil || n.Sealed <= numbering.Sealed) {
 			numbering = n
+		}
+		if n.Last != nil && (latest == nil || n.Sealed >= latest.Sealed) {
+			latest = n
 		}
 	}
 	if numbering != nil {
 		// A shard may be further behind than the notes reach. What it lacks was sent, and is no silence.
+		// Nor can any of it be sealed again, since the notes have only what was unsealed at the time.
+		if numbering.Sealed > q.sealed {
+			numbering = latest
+		}
 		q.sealed, q.high = numbering.Sealed, numbering.Sealed
 	}
 	if q.unsure = max(q.unsure, position.Unsure); position.Unsure != 0 {
@@ -217,12 +236,14 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 				q.memory.add(&r)
 				s.expect(p.Time, q.watermark.active)
 				s.doubted = position.Unsure != 0 && s.step == 0
+				s.outdated = s.doubted
 			}
 		})
 	}
 	if position.Unsure != 0 {
 		q.inherited, q.forgot = q.high, min(position.Unsure, now)
 	}
+	q.inherit(last, position.Unsure != 0)
 	if numbering != nil {
 		q.watermark.returned -= q.lateness // The note has said which sensors report.
 	}

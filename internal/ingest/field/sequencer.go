@@ -13,6 +13,9 @@ import (
 // afterLoss, in the Incarnation of a point that has no number yet, asks for a gap before it.
 const afterLoss = 1
 
+// gapRoom is the least time after a sample at which the next leaves room to declare a gap between them.
+const gapRoom sample.Time = 2
+
 // sequencer numbers and seals one turbine's samples. It does no I/O and reads no clock.
 type sequencer struct {
 	lateness    sample.Time
@@ -24,12 +27,14 @@ type sequencer struct {
 	// source has carried on. Pending samples up to inherited are from before the loss.
 	unsure, inherited sample.Time
 	// forgot is when last values were last lost with the notes, or zero.
-	forgot sample.Time
+	forgot  sample.Time
+	skipped sample.Time // See skipsAhead.
 
 	pending   int
 	clock     sourceClock
 	watermark watermark
 	memory    memory
+	standing  standing
 
 	packer               column.Packer
 	columns              [][]sample.Point
@@ -52,6 +57,9 @@ type sensor struct {
 
 	room    []sample.Point // Where pending lives when it is short, next to the neighbours'.
 	vouched sample.Time    // The source time of the last sample that an earlier home sealed.
+
+	outdated bool // It is doubted because its last value is from notes that may not be the latest.
+	shown    shown
 }
 
 // setKinds follows the catalogue, and keeps what it knows of sensors that are still in it.
@@ -74,6 +82,7 @@ func (q *sequencer) setKinds(kinds []catalog.Kind) {
 		}
 		q.kinds = append(append(q.kinds, make([][]sensor, int(k.ID)-len(q.kinds))...), sensors)
 	}
+	q.findHeld()
 }
 
 func (q *sequencer) sensor(kind sample.KindID, index int) *sensor {
@@ -91,6 +100,22 @@ func (q *sequencer) sensors(yield func(*sensor) bool) {
 			}
 		}
 	}
+}
+
+// skipsAhead reports whether a message leaves out samples. Either the source has lost those, or it
+// has given them to another home. After one such message, the next second's go unchecked.
+func (q *sequencer) skipsAhead(m *message, now sample.Time) bool {
+	for i := range m.readings {
+		r := &m.readings[i]
+		if s := q.sensor(r.Kind, int(r.Sensor)); s != nil && s.step > 0 && s.latest != 0 {
+			if r.Time+q.clock.offset-s.latest <= s.step+s.step/2 || now-q.skipped < sample.Second {
+				return false
+			}
+			q.skipped = now
+			return true
+		}
+	}
+	return false
 }
 
 // take accepts a message. It returns a verdict for each reading, or nil if all were kept.
@@ -129,10 +154,7 @@ func (q *sequencer) place(r *Reading, arrived sample.Time) verdict {
 		return kept
 	}
 	p := sample.Point{Time: r.Time + q.clock.offset, Offset: q.clock.offset, Value: r.Value, Quality: r.Quality}
-	newest := &s.last
-	if n := len(s.pending); n > 0 {
-		newest = &s.pending[n-1]
-	}
+	newest := s.newest()
 	future := p.Time > arrived+protocol.MaxAhead
 	if !future {
 		s.expect(p.Time, q.watermark.active)
@@ -150,7 +172,7 @@ func (q *sequencer) place(r *Reading, arrived sample.Time) verdict {
 			return tooEarly
 		case s.step == 0 && r.Time > source:
 			// To refuse a change would leave the old value standing. Its source time is kept.
-			p.Time, p.Offset = floor+1, floor+1-r.Time
+			p.Time, p.Offset = floor+gapRoom, floor+gapRoom-r.Time
 		default:
 			at = sort.Search(at, func(i int) bool { return s.pending[i].Time >= p.Time })
 			switch {

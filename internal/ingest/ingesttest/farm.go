@@ -27,6 +27,7 @@ type Farm struct {
 	Discard bool
 	// Behind makes Position.Through zero, as when one component has lost its holders.
 	Behind atomic.Bool
+	Ledger Ledger
 
 	mu       sync.Mutex
 	batches  map[int][]ingest.Batch // By turbine, as they came.
@@ -166,10 +167,10 @@ func (e *Edge) Noted() map[int]sample.Span {
 func (e *Edge) Open(_ context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	s := &session{farm: e.Farm, key: fmt.Sprint(source), turbine: source.Turbine, acked: acked}
+	s := &session{farm: e.Farm, key: fmt.Sprint(source.Turbine, source.Components), turbine: source.Turbine, acked: acked}
 	e.sessions[s.key] = s
 	e.opens++
-	position := ingest.Position{Unsure: e.unsure}
+	position := ingest.Position{Unsure: e.unsure, Writer: uint64(e.opens)}
 	e.unsure = 0
 	for _, b := range e.batches[source.Turbine] {
 		position.Through = max(position.Through, b.Span.To)
@@ -211,6 +212,17 @@ func (s *session) Append(b *ingest.Batch) error {
 	s.acknowledge()
 	return nil
 }
+
+func (s *session) Err() error {
+	s.farm.mu.Lock()
+	defer s.farm.mu.Unlock()
+	if s.farm.sessions[s.key] != s {
+		return ingest.ErrReplaced
+	}
+	return nil
+}
+
+func (s *session) Confirm(context.Context) error { return s.Err() }
 
 func (s *session) check(b *ingest.Batch) {
 	t := s.farm.t

@@ -19,7 +19,7 @@ var Gateway = trust.Identity{Role: trust.Gateway, Farm: 1, Name: "gateway", Turb
 // Field starts an edge's field inputs, until the test ends.
 func (s *Site) Field(edge string) *field.Inputs {
 	in := field.Start(field.Options{
-		Name: edge, Farm: 1, Sink: s.Edges[edge], Net: s.Hosts[edge], Counters: &s.Counters, Log: slog.New(slog.DiscardHandler),
+		Name: edge, Farm: 1, Sink: s.Edges[edge], Ledger: &s.Ledger, Net: s.Hosts[edge], Counters: &s.Counters, Log: slog.New(slog.DiscardHandler),
 		Token: func(token string) (trust.Identity, bool) { return Gateway, token == Token },
 	})
 	s.t.Cleanup(in.Close)

@@ -60,6 +60,8 @@ type world struct {
 	operator  *memnet.Host
 	groups    []*group // Headquarters, and then each farm.
 	traffic   traffic
+	// booted, if set, is told of each edge that starts.
+	booted func(*machine, *memnet.Host, *edge.Edge)
 }
 
 // group is headquarters or a farm.
@@ -217,6 +219,9 @@ func (w *world) boot(m *machine) {
 		})
 		w.check(err)
 		server.Handler, p.close = e.Web().Handler(), e.Close
+		if w.booted != nil {
+			w.booted(m, host, e)
+		}
 	}
 	listener := host.Listen(webService, anyone)
 	w.work.Go(func() { _ = server.Serve(listener) }) // It ends with the host.
