@@ -52,6 +52,7 @@ type held struct {
 // shown is what a report-on-change sensor's last message left it at.
 type shown struct {
 	known    bool
+	through  sample.Time // Of its last point.
 	bits     uint64
 	quality  sample.Quality
 	changed  sample.Time
@@ -66,11 +67,16 @@ func (s *sensor) newest() *sample.Point {
 	return &s.last
 }
 
-// show follows the sensor's value, and reports whether that has changed.
-func (s *sensor) show() bool {
+// show follows the sensor's value, and reports whether that has changed, even if it has changed back.
+func (s *sensor) show() (changed bool) {
 	p, was := s.newest(), s.shown
+	for i := len(s.pending) - 2; i >= 0 && s.pending[i].Time > was.through; i-- {
+		changed = changed || math.Float64bits(s.pending[i].Value) != was.bits
+	}
 	s.shown.known, s.shown.bits, s.shown.quality = p.Time != 0 && !s.doubted, math.Float64bits(p.Value), p.Quality&^sample.Restated
-	return s.shown != was
+	changed = changed || s.shown != was
+	s.shown.through = p.Time
+	return changed
 }
 
 // findHeld lists the report-on-change sensors. Without a periodic one, nothing can show that

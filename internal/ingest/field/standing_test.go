@@ -54,10 +54,10 @@ func (s *site) lostAt(t sample.Time) bool {
 
 func TestAValueOutlastsABlackout(t *testing.T) {
 	withSite(t, func(s *site) {
-		s.keep(at(inlet, sample.Now(), 4))
+		s.keep(at(inlet, sample.Now(), 5))
 		s.steady(time.Minute)
-		changed := sample.Now()
-		s.keep(at(inlet, changed, 5))
+		changed := sample.Now() + ms
+		s.keep(at(inlet, changed-1000, 4), at(inlet, changed, 5))
 		next := s.blackout(20 * time.Second)
 		s.backlog(next, at(inlet, next+10*second, 6))
 		rows := s.Points(1, inlet, 0)
