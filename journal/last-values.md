@@ -61,7 +61,8 @@ The new stories were also run with drawn faults: twice two, three or all edges l
 
 | Finding | Mended by |
 |---|---|
-| With no quorum, two edges stand in for the rest. When those returned, a home resumed from their outdated notes, restated an old value and invented an alert | A home asks every edge in reach for notes. One whose source skips ahead first asks whether it was replaced |
+| With no quorum, two edges stand in for the rest. When those returned, a home resumed from their outdated notes, restated an old value and invented an alert | A home asks every edge in reach for notes. One whose source skips ahead first asks whether it was replaced, and refuses the message if it has nobody to ask |
+| A gateway that sends each request to another edge also reached a home that was cut off. That home sealed what it got, with gaps and an old value, and kept it for its own shards | The same refusal |
 | A replaced home learnt so only from its next batch. A gateway that repeated one request made none, and was refused for ever | The home checks its session four times a second |
 | With one shard far behind, a home went back to its oldest note, and sealed over what came after | It takes the latest |
 | A download moved a restated sample that followed a gap to the start of the window, before the value was true | It stays where it was restated |

@@ -95,7 +95,8 @@ type Session interface {
 	Append(b *Batch) error
 	// Err is the error that Append would return now.
 	Err() error
-	// Confirm returns ErrReplaced if any edge in reach knows of a later session.
+	// Confirm returns ErrReplaced if any edge in reach knows of a later session, and
+	// ErrNotReady if there is none to ask.
 	Confirm(ctx context.Context) error
 	Close()
 }

@@ -49,10 +49,14 @@ func (s *session) Confirm(ctx context.Context) error {
 	s.mu.Lock()
 	request := openRequest{Shards: s.shards, Writer: s.writer, Brief: true}
 	s.mu.Unlock()
-	for _, reply := range s.askAll(ctx, request) {
+	replies := s.askAll(ctx, request)
+	for _, reply := range replies {
 		if reply.Writer > s.writer {
 			return ingest.ErrReplaced
 		}
+	}
+	if len(replies) < min(copies, len(s.node.routing.Load().View.Edges)) {
+		return ingest.ErrNotReady
 	}
 	return nil
 }

@@ -19,6 +19,8 @@ const (
 	// flushEvery bounds the flushes that a flood of small messages can cause.
 	flushEvery = 10 * time.Millisecond
 	idleTick   = 250 * time.Millisecond
+	// confirmEvery bounds what a source that often skips samples costs the other edges.
+	confirmEvery = time.Second
 	// ackWithin outlasts the replacement of a dead holder.
 	ackWithin = 4 * sample.Second
 )
@@ -37,12 +39,13 @@ type home struct {
 	ended   chan struct{}
 	err     error // Why it ended.
 
-	version int // Of the catalogue.
-	waiting []*write
-	sent    int
-	acked   atomic.Int64
-	clerk   clerk
-	recent  recent
+	version   int // Of the catalogue.
+	waiting   []*write
+	sent      int
+	acked     atomic.Int64
+	clerk     clerk
+	recent    recent
+	confirmed time.Time
 }
 
 type write struct {
@@ -143,10 +146,14 @@ func (h *home) run(ctx context.Context) error {
 				return err
 			}
 			// A home that was paused or cut off must not seal over what another took meanwhile.
-			if q.skipsAhead(w.message, sample.Now()) {
-				if err := session.Confirm(ctx); err != nil {
-					return err
+			if q.skipsAhead(w.message) && time.Since(h.confirmed) >= confirmEvery {
+				if w.err = session.Confirm(ctx); errors.Is(w.err, ingest.ErrNotReady) {
+					close(w.done)
+					continue
+				} else if w.err != nil {
+					return w.err
 				}
+				h.confirmed = time.Now()
 			}
 			w.since = sample.Now()
 			w.verdicts, h.waiting = q.take(w.message, w.since), append(h.waiting, w)

@@ -27,8 +27,7 @@ type sequencer struct {
 	// source has carried on. Pending samples up to inherited are from before the loss.
 	unsure, inherited sample.Time
 	// forgot is when last values were last lost with the notes, or zero.
-	forgot  sample.Time
-	skipped sample.Time // See skipsAhead.
+	forgot sample.Time
 
 	pending   int
 	clock     sourceClock
@@ -103,16 +102,12 @@ func (q *sequencer) sensors(yield func(*sensor) bool) {
 }
 
 // skipsAhead reports whether a message leaves out samples. Either the source has lost those, or it
-// has given them to another home. After one such message, the next second's go unchecked.
-func (q *sequencer) skipsAhead(m *message, now sample.Time) bool {
+// has given them to another home.
+func (q *sequencer) skipsAhead(m *message) bool {
 	for i := range m.readings {
 		r := &m.readings[i]
 		if s := q.sensor(r.Kind, int(r.Sensor)); s != nil && s.step > 0 && s.latest != 0 {
-			if r.Time+q.clock.offset-s.latest <= s.step+s.step/2 || now-q.skipped < sample.Second {
-				return false
-			}
-			q.skipped = now
-			return true
+			return r.Time+q.clock.offset-s.latest > s.step+s.step/2
 		}
 	}
 	return false

@@ -62,6 +62,8 @@ type fieldStory struct {
 	faults []fault
 	// drops makes the gateways give up on a request that fails, and on what they read meanwhile.
 	drops bool
+	// roams makes them send each request to the next edge.
+	roams bool
 	// alerts is when each rule must raise one on every turbine.
 	alerts map[int][]sample.Time
 }
@@ -127,7 +129,9 @@ func (f *fieldRun) send(turbine int, from sample.Time) {
 		return response.StatusCode < http.StatusInternalServerError
 	}
 	for edge, next := turbine, from; f.ctx.Err() == nil; {
-		f.sleepUntil(next)
+		if f.sleepUntil(next); f.roams {
+			edge++
+		}
 		var body []byte
 		for end := min(f.now(), next+second-1); next <= end; next += lineStep {
 			body = f.lines(body, turbine, next)
@@ -307,6 +311,14 @@ func TestFieldSamplesOfAFarmWithNoQuorum(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A home that is cut off still gets some of a roaming gateway's requests, and must not take the rest for lost.
+func TestRoamingGatewayAndAHomeThatIsCutOff(t *testing.T) {
+	playField(t, fieldStory{
+		edges: 3, faults: losing(isolate, 14*second, 1), roams: true, taps: []tap{{0, 1}, {45 * second, 0}, {60 * second, 3}, {61 * second, 1}},
+		hot: []sample.Time{58 * second}, alerts: map[int][]sample.Time{tapIsHigh: {60 * second}},
+	})
 }
 
 // These pairs hold both copies of some turbines' oil temperatures, and are not those turbines' homes.
