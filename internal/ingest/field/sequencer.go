@@ -47,6 +47,7 @@ type sensor struct {
 	last     sample.Point // The last that was sealed or restated.
 	grid     sample.Time  // Where last would have been without jitter.
 	doubted  bool
+	outdated bool // It is doubted because its last value is from notes that may not be the latest.
 	ahead    bool // Its latest reading was from the future.
 	reported sample.Time
 
@@ -56,9 +57,7 @@ type sensor struct {
 
 	room    []sample.Point // Where pending lives when it is short, next to the neighbours'.
 	vouched sample.Time    // The source time of the last sample that an earlier home sealed.
-
-	outdated bool // It is doubted because its last value is from notes that may not be the latest.
-	shown    shown
+	shown   *shown         // Nil for a periodic sensor.
 }
 
 // setKinds follows the catalogue, and keeps what it knows of sensors that are still in it.

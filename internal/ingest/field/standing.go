@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -69,12 +70,12 @@ func (s *sensor) newest() *sample.Point {
 
 // show follows the sensor's value, and reports whether that has changed, even if it has changed back.
 func (s *sensor) show() (changed bool) {
-	p, was := s.newest(), s.shown
+	p, was := s.newest(), *s.shown
 	for i := len(s.pending) - 2; i >= 0 && s.pending[i].Time > was.through; i-- {
 		changed = changed || math.Float64bits(s.pending[i].Value) != was.bits
 	}
 	s.shown.known, s.shown.bits, s.shown.quality = p.Time != 0 && !s.doubted, math.Float64bits(p.Value), p.Quality&^sample.Restated
-	changed = changed || s.shown != was
+	changed = changed || *s.shown != was
 	s.shown.through = p.Time
 	return changed
 }
@@ -88,9 +89,9 @@ func (q *sequencer) findHeld() {
 	for kind, sensors := range q.kinds {
 		for i := range sensors {
 			if s := &sensors[i]; s.step == 0 {
-				st.sensors = append(st.sensors, held{s, sample.KindID(kind), i})
+				s.shown, st.sensors = cmp.Or(s.shown, new(shown)), append(st.sensors, held{s, sample.KindID(kind), i})
 			} else {
-				periodic = true
+				s.shown, periodic = nil, true
 			}
 		}
 	}
@@ -291,7 +292,7 @@ func (q *sequencer) nextPage() *Page {
 	if st.restoring { // A change has come before any periodic sample. The other values stay, and are good for no longer.
 		p.Until, p.Values = st.until, slices.DeleteFunc(slices.Clone(st.found), func(v Value) bool {
 			s := q.sensor(v.Kind, v.Sensor)
-			return s == nil || s.shown.known || s.doubted && !s.outdated
+			return s == nil || s.step > 0 || s.shown.known || s.doubted && !s.outdated
 		})
 	}
 	st.renewed, st.lease = q.high/sample.Second, max(st.lease, p.Until)
@@ -317,13 +318,14 @@ func (q *sequencer) endLost() {
 	for i := len(st.lost) - 1; i >= 0; i-- {
 		l := &st.lost[i]
 		s := q.sensor(l.Kind, l.Sensor)
-		if l.Span.To == sample.Forever && s != nil && s.shown.known {
+		gone := s == nil || s.step > 0 // From the catalogue's report-on-change sensors.
+		if l.Span.To == sample.Forever && !gone && s.shown.known {
 			l.Span.To = s.newest().Time
 		}
 		if l.Span.To != sample.Forever {
 			ended++
 		}
-		if s == nil || l.Span.To != sample.Forever && ended > maxLost {
+		if gone || l.Span.To != sample.Forever && ended > maxLost {
 			st.lost = slices.Delete(st.lost, i, i+1)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/ingest/field"
 	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -177,6 +178,25 @@ func TestChatterCostsTheLedgerLittle(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASensorThatBecomesPeriodicLeavesThePage(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, sample.Now(), 4))
+		s.steady(3 * time.Second)
+		s.blackout(5 * time.Second)
+		s.steady(3 * time.Second)
+		edited := catalog.Reference(1, 3)
+		edited.Version = s.cat.Version + 1
+		s.SetCatalog(edited)
+		s.steady(time.Second)
+		edited = catalog.Reference(1, 3)
+		edited.Version, edited.Kinds[4].OnChange = s.cat.Version+2, true
+		s.SetCatalog(edited)
+		if s.steady(time.Second); s.lostAt(sample.Now()) {
+			s.Error("its value is still called lost")
+		}
+	})
 }
 
 func TestAnEarlierHomeOverwritesNothing(t *testing.T) {
