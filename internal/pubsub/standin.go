@@ -90,7 +90,7 @@ func (s *session) askStandIns(ctx context.Context, position *ingest.Position) {
 		if reply.Through[0] > furthest {
 			furthest, position.Notes = reply.Through[0], reply.Notes[0]
 		}
-		if reply.Through[0] < position.Kept {
+		if reply.Through[0] <= position.Kept {
 			behind = append(behind, reply.Notes[0]...)
 		}
 	}
