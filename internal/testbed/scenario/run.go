@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
@@ -133,14 +134,35 @@ func (r *Run) setUp(ctx context.Context) error {
 	const lead = time.Duration(story.Lead)
 	now := time.Now()
 	if r.Record.Story.Small {
-		r.Record.Schedule(now.Add(-lead), now.Add(2*time.Second))
-	} else {
-		r.Record.Schedule(now, now.Add(lead))
+		return r.beginAfterHistory(ctx, now.Add(-lead))
 	}
-	if err := r.Layout.SetScript(r.Record.Start, r.Record.Script); err != nil {
+	r.Record.Schedule(now, now.Add(lead))
+	return r.generate(now, r.Record.Script)
+}
+
+func (r *Run) generate(start time.Time, script []sim.Event) error {
+	if err := r.Layout.SetScript(start, script); err != nil {
 		return err
 	}
 	return r.cluster.StartGenerators()
+}
+
+// beginAfterHistory schedules the story once the farms have taken in all since start.
+// On a busy machine that takes long, and a source that died meanwhile would take its backlog with it.
+func (r *Run) beginAfterHistory(ctx context.Context, start time.Time) error {
+	if err := r.generate(start, nil); err != nil {
+		return err
+	}
+	if err := r.cluster.AwaitData(ctx); err != nil {
+		return err
+	}
+	r.Record.Schedule(start, time.Now().Add(2*time.Second))
+	for _, e := range r.Record.Script {
+		if err := r.cluster.Inject(e); err != nil {
+			return err
+		}
+	}
+	return r.Layout.SetScript(start, r.Record.Script) // For a generator that is started again.
 }
 
 // addRules adds the story's reference rules, or its others, and waits until every edge has them.
