@@ -92,7 +92,8 @@ func longExam(t *testing.T) *story.Story {
 		"pitch angles | group by turbine | take spread | critical if above 30 | clear manually",
 		"grid voltages | group by turbine | take lowest | rolling mean 200 ms | critical if below 400 V",
 		"grid voltages | only turbine 1 | group by turbine | take average | change over 1s | critical if below -200 V",
-		"power | group by farm | take total | change over 1s | alert if outside -150 to 150 kW",
+		// The checker needs rules that the weather never fires. A gust moves the total by up to 530 kW in a second.
+		"power | group by farm | take total | change over 1s | alert if outside -600 to 600 kW",
 		"grid voltages | group by feeder | count below 500 V | alert if above 5",
 		"nacelle direction | rolling mean 2s | compare with farm | alert if outside -40 to 40 degrees",
 		"nacelle direction | rolling std dev 3s | alert if above 20 degrees",
