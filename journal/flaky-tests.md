@@ -9,8 +9,18 @@ Quick packages ran up to 60 times in each way, and the slowest once or a few tim
 | `mqtt`: any test with the MQTT 5 client | 25 of 1,200 | Paho writes a packet in parts and pings as it connects. On TLS it needs a lock, as its documentation says. Without one the ping landed inside another packet | The test gives it one. 0 of 1,200 |
 | `transport`: `TestBurstsSeldomWaitForASecondTry` | 3 of 96 | A limit of 1% was judged on 200 bursts whose true rate is 0.35% | The same limit, on 2,000. In 150 runs, 4 to 12 were late and 20 may be. With the planned risk raised to one in ten, 80 and 106 were |
 | `simulation`: seed 201089 | Often | The system: see [resend.md](resend.md) | Not mended, and no longer among the seeds that every run plays |
+| Browser: a partial snapshot; a dead connection | Once in CI | Both read the page once, before it had drawn. The second had been left on a snapshot, whose tab never said "Not live" | Every check of what a page comes to show waits. Every page's tab says "Not live" |
+| Browser: the run hung for 90 minutes | The same run | The failed test left headquarters paused. The next one's navigation never ended, and Playwright's `count()`, in the hook after it, waits for that with no limit | Faults are undone after each test. Every test, hook and step of CI has a limit |
+| `promise`: the long exam | 1 of 11 | Signals follow the wall clock, and gusts fired a rule on total power (150 kW in a second) 146 times in two hours. One just before the rule was in force opened an episode for the checker alone, so the alert for the next, 8 s later, counted as invented | The limit is 600 kW. At 400,000 random instants of a year the largest gust was 529 kW, and the lowest total 1,608 kW, of which the grid fault takes 60% |
+| `e2e`: `TestSmallScenarios/chaos` | 1 of 19, with all its clusters on four shared cores | The story began 2 s after the generators, while the farm was still taking in 45 s of their past. A source died with its backlog | A small story begins once the farm has that past |
 
 For the bursts, a second repair packet would also have made the test pass. It was not tried: the transport was within its plan of one in 170, and every idle burst would have paid for it.
+
+The hang was first put down to `windsnap up` waiting for its paused node. It stops in under a second with four paused, and a test now holds it to stopping cleanly.
+Reading found four more races that no run showed: a click on the editor's suggestions while it ignores them, a flood that cleared by itself ten seconds into a test,
+an open list of missing spans that could move to another reason, and random loopback addresses that two tests of `install` could share.
+
+With 14 long exams at once on two shared cores, 8 failed: taking in the past took over 20 s, after which a rule goes on without a source and a test of silence fires. That is as designed, and the checker does not allow for it.
 
 The race detector found nothing. Under it the simulation's package did not finish in 15 minutes, so only part of that package has been through it.
 On two busy cores that package took 376 s, and `go test` allows 600.
