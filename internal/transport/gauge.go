@@ -16,6 +16,10 @@ const (
 	targetQueue = 50 * time.Millisecond
 	longQueue   = targetQueue * 3 / 2
 	emptyQueue  = 5 * time.Millisecond
+
+	recent = 500 * time.Millisecond
+	// proof is how long the link must carry the rate, to show that it still has it.
+	proof = 80 * time.Millisecond
 )
 
 // gauge estimates the link's rate, queue and loss from acknowledgements.
@@ -32,6 +36,9 @@ type gauge struct {
 	twoWay  recentLeast
 	points  []point // Of the last half second, and one before.
 	latest  point
+
+	lately   float64       // The rate that the link carried in the last half second.
+	provenAt time.Duration // When it was last seen to carry most of rate.
 
 	slowSince      time.Duration // Since when the link has looked slower than rate, or never.
 	offered, short float64       // Fading sums of the bytes sent, and of those that did not arrive.
@@ -91,14 +98,23 @@ func (g *gauge) measure(now, sentAt time.Duration, sent int64, a *ack) {
 		return
 	}
 	g.points = append(g.points, p)
-	for len(g.points) > 1 && p.arrival-g.points[1].arrival >= 500*time.Millisecond {
+	for len(g.points) > 1 && p.arrival-g.points[1].arrival >= recent {
 		g.points = g.points[1:]
 	}
 	g.queue = p.queue
 	for _, q := range g.since(50 * time.Millisecond)[1:] {
 		g.queue = min(g.queue, q.queue)
 	}
+	if g.lately = g.over(recent); g.over(proof) >= 0.8*g.rate {
+		g.provenAt = sentAt
+	}
 	g.judge(p)
+}
+
+// over returns the rate that the link carried in the last span of arrivals.
+func (g *gauge) over(span time.Duration) float64 {
+	from := g.since(span)[0]
+	return carried(from, g.latest) / max(g.latest.arrival-from.arrival, span).Seconds()
 }
 
 // since returns the points of the last span of arrivals, and the one before them.

@@ -8,6 +8,11 @@ const (
 	// Beyond a round trip's worth, at most slack of the rate and maxSlack bytes are in flight.
 	slack    = 250 * time.Millisecond
 	maxSlack = 2 << 20
+	// The link may have faded unseen once it has not carried the full rate for proofLasts.
+	// Bulk then starts with trial of the rate in flight, and doubles that each round trip
+	// while the queue stays short.
+	proofLasts = 2 * time.Second
+	trial      = 150 * time.Millisecond
 	// drainEvery is how often the modem's queue must be seen empty, or the least delay would creep up.
 	drainEvery = 10 * time.Second
 
@@ -76,10 +81,14 @@ func (p *pacer) count(size int) int64 {
 
 // allowedAt is when a class may next send. Only the pace holds urgent packets back.
 func (p *pacer) allowedAt(class Class) time.Duration {
-	window := p.rate*p.roundTrip().Seconds() + min(p.rate*slack.Seconds(), maxSlack) + 4*maxDatagram
+	window := p.rate*p.roundTrip().Seconds() + min(p.rate*slack.Seconds(), maxSlack)
 	if p.probe != nil {
 		window += min(float64(p.probe.end-p.probe.start.sent), maxSlack) / 2
 	}
+	if class == Bulk && p.latest.sentAt-p.provenAt > proofLasts {
+		window = min(window, p.trialWindow())
+	}
+	window += 4 * maxDatagram
 	switch {
 	case class != Urgent && float64(p.sent-p.latest.sent) >= window:
 		return never
@@ -87,6 +96,14 @@ func (p *pacer) allowedAt(class Class) time.Duration {
 		return max(p.free, p.holdBulk)
 	}
 	return p.free
+}
+
+func (p *pacer) trialWindow() float64 {
+	first := p.rate * trial.Seconds()
+	if p.queue > longQueue {
+		return max(first, p.lately*(p.roundTrip()+slack).Seconds())
+	}
+	return first + 2*p.lately*p.roundTrip().Seconds()
 }
 
 // pace makes room for a packet with a body.

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -198,6 +199,34 @@ func TestAnIdleLinkForgetsALowRate(t *testing.T) {
 				delay := b.takeDelays('s')[0]
 				if t.Logf("rate %.2f Mbps, storm %v", rate/1e6, delay); delay > 700*time.Millisecond {
 					t.Error("the storm's alerts were held back")
+				}
+			})
+		}
+	}
+}
+
+// A fade that comes while little is being sent shows only in the next backlog.
+func TestBacklogFindsAnUnseenFadeWithoutDelayingAlerts(t *testing.T) {
+	for _, trickle := range []int{0, 3000, 6000} { // Bytes in each 100 ms.
+		for seed := range uint64(10) {
+			inBubble(t, fmt.Sprint(trickle), func(t *testing.T) {
+				b := newBench(t, link.Standard(), seed).connect(Options{}).record()
+				for i := range 100 {
+					if time.Sleep(100 * time.Millisecond); i == 60 {
+						b.change(func(c *link.Conditions) { c.Bits = 1e6 })
+					}
+					if trickle > 0 {
+						b.send('t', trickle, Bulk)
+					}
+				}
+				b.flood()
+				for range 100 {
+					b.send('a', 100, Urgent)
+					time.Sleep(50 * time.Millisecond)
+				}
+				worst := slices.Max(b.takeDelays('a'))
+				if t.Logf("the slowest alert took %v", worst); worst > 1300*time.Millisecond {
+					t.Error("the backlog filled the modem's queue")
 				}
 			})
 		}
