@@ -20,7 +20,7 @@ The hang was first put down to `windsnap up` waiting for its paused node. It sto
 Reading found four more races that no run showed: a click on the editor's suggestions while it ignores them, a flood that cleared by itself ten seconds into a test,
 an open list of missing spans that could move to another reason, and random loopback addresses that two tests of `install` could share.
 
-With 14 long exams at once on two shared cores, 8 failed: taking in the past took over 20 s, after which a rule goes on without a source and a test of silence fires. That is as designed, and the checker does not allow for it.
+With 14 long exams at once on two shared cores, 7 failed: taking in the past took over 20 s, after which a rule goes on without a source and a test of silence fires. That is as designed, and the checker does not allow for it.
 
 The race detector found nothing. Under it the simulation's package did not finish in 15 minutes, so only part of that package has been through it.
 On two busy cores that package took 376 s, and `go test` allows 600.
