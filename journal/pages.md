@@ -39,7 +39,9 @@ For a large snapshot it now checks only the causes, and the page says how many s
 Zooming the vibration plots at a farm took 461-810 ms. Each request fetches its groups twice, once to check them and once to read them, and each fetch ran the link's codec, in turn with the upload's encoding.
 The farm's own pages now get plain zstd. With 12 turbines and the link down, the medians of three sets of three rounds went from 344-360 ms to 179-206 ms zooming in, and from 201-224 ms to 201-220 ms zooming out.
 At full size during the upload they were 281 and 159 ms, against 240 and 167 ms at headquarters in the same run; 16 vibration streams took the edge 64-115 ms.
-The browser shared six cores with the cluster, at load averages of 60 to 120, and every other zoom took about 200 ms too. So the goal is not shown to be met. The second fetch remains.
+The browser shared six cores with the cluster, at load averages of 60 to 120, and every other zoom took about 200 ms too.
+On eight cores, still shared, three full-size clusters gave 97, 95 and 89 ms zooming in and 111, 111 and 127 ms zooming out, with no change to the pages or the plot route. A request mostly took 10-60 ms.
+So the 281 ms was the machine's load, and the second fetch was left in.
 
 **A wrong guess.** The 16 vibration lines are a solid zigzag, and we expected filled pixel columns to be far quicker than stroking it. A repaint took a median of 33 ms against 38 ms, and the see-through fill was fainter at the peaks. The line stayed.
 
