@@ -64,15 +64,21 @@ type sensor struct {
 func (q *sequencer) setKinds(kinds []catalog.Kind) {
 	old := q.kinds
 	q.kinds, q.pending = nil, 0
+	rowsOf := func(k catalog.Kind) int { return int(min(k.Hz/6, 32)) + 1 }
+	var count, points int
 	for _, k := range kinds {
-		sensors := make([]sensor, k.Count)
+		count, points = count+k.Count, points+rowsOf(k)*k.Count
+	}
+	// They all lie together, in the order of every pass over them, so that the CPU reads ahead.
+	all, room := make([]sensor, count), make([]sample.Point, points)
+	for _, k := range kinds {
+		sensors, rows := all[:k.Count], rowsOf(k)
+		all = all[k.Count:]
 		if int(k.ID) < len(old) {
 			copy(sensors, old[k.ID])
 		}
-		rows := int(min(k.Hz/6, 32)) + 1
-		room := make([]sample.Point, rows*k.Count)
 		for i := range sensors {
-			sensors[i].room = room[i*rows : i*rows : (i+1)*rows]
+			sensors[i].room, room = room[:0:rows], room[rows:]
 			if sensors[i].step = 0; !k.OnChange && k.Hz > 0 {
 				sensors[i].step = sample.Time(math.Round(float64(sample.Second) / k.Hz))
 			}
