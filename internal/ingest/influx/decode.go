@@ -128,7 +128,7 @@ func (p *point) readTime(stamp []byte, unit, now sample.Time) error {
 
 // readQuality does nothing for a key that is not "quality".
 func (p *point) readQuality(key, text []byte) error {
-	if !bytes.EqualFold(key, []byte("quality")) {
+	if len(key) != len("quality") || !bytes.EqualFold(key, []byte("quality")) {
 		return nil
 	}
 	var ok bool
@@ -139,6 +139,9 @@ func (p *point) readQuality(key, text []byte) error {
 }
 
 func number(kind lineprotocol.ValueKind, text []byte) (float64, error) {
+	if v, ok := field.Decimal(text); ok && kind == lineprotocol.Float {
+		return v, nil
+	}
 	v, err := lineprotocol.NewValueFromBytes(kind, text)
 	switch {
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/buger/jsonparser"
@@ -17,16 +18,26 @@ import (
 
 // jsonMessage reads one payload: a record, an array of records, or a bare value.
 type jsonMessage struct {
-	write *field.Write
-	place int
-	part  *field.Part
-	tag   []byte // From the topic.
+	write  *field.Write
+	place  int
+	part   *field.Part
+	tag    []byte       // From the topic.
+	values []namedValue // Of one record.
 }
+
+type namedValue struct {
+	name []byte
+	scalar
+}
+
+var jsonMessages = sync.Pool{New: func() any { return new(jsonMessage) }}
 
 // decodeJSON takes a payload whose topic, after "windsnap/", is TURBINE or TURBINE/TAG.
 func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 	turbine, tag, _ := strings.Cut(topic, "/")
-	m := jsonMessage{w, place, w.Turbine(place, []byte(turbine)), []byte(tag)}
+	m := jsonMessages.Get().(*jsonMessage)
+	defer jsonMessages.Put(m)
+	*m = jsonMessage{w, place, w.Turbine(place, []byte(turbine)), []byte(tag), m.values}
 	if m.part == nil {
 		return
 	}
@@ -36,19 +47,16 @@ func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 	}
 }
 
-var errTrailing = errors.New("there is more after its end")
+var (
+	errTrailing = errors.New("there is more after its end")
+	errNoObject = errors.New("an array must hold only objects")
+)
 
-func (m *jsonMessage) payload(payload []byte) error {
-	element := func(text []byte, kind jsonparser.ValueType, _ int, _ error) {
-		if kind != jsonparser.Object {
-			m.write.Malformed(m.place, errors.New("an array must hold only objects"))
-		} else if err := m.record(text); err != nil {
-			m.write.Malformed(m.place, err)
-		}
-	}
-	if bytes.HasPrefix(payload, []byte("[")) {
-		last, err := jsonparser.ArrayEach(payload, element)
-		if err == nil && last+1 < len(payload) {
+func (m *jsonMessage) payload(payload []byte) (err error) {
+	in := scanner(payload)
+	if in.peek() == '[' {
+		err = in.each(']', func() error { return m.element(&in) })
+		if err == nil && len(in) > 0 {
 			return errTrailing
 		}
 		return err
@@ -59,34 +67,59 @@ func (m *jsonMessage) payload(payload []byte) error {
 	case end < len(payload):
 		return errTrailing
 	case kind == jsonparser.Object:
-		element(text, kind, 0, nil)
+		return m.element(&in)
 	default:
 		m.add(m.tag, text, kind, field.Reading{Time: m.write.Arrived})
 	}
 	return nil
 }
 
-func (m *jsonMessage) record(record []byte) error {
+// element takes one record. It steps over a wrong one, and fails only if that has no end.
+func (m *jsonMessage) element(in *scanner) error {
+	start, problem := *in, errNoObject
+	if in.peek() == '{' {
+		problem = m.record(in)
+	}
+	if problem != nil {
+		*in = start
+		if _, err := in.value(); err != nil {
+			return err
+		}
+		m.write.Malformed(m.place, problem)
+	}
+	return nil
+}
+
+// record holds its values until its end, since their time may come after them.
+func (m *jsonMessage) record(in *scanner) error {
 	r := field.Reading{Time: m.write.Arrived}
-	var values, value []byte
-	valueKind := jsonparser.NotExist
-	err := jsonparser.ObjectEach(record, func(key, text []byte, kind jsonparser.ValueType, _ int) (err error) {
+	var single scalar
+	many := false
+	err := in.each('}', func() error {
+		key, err := in.key()
+		if err != nil {
+			return err
+		}
+		if string(key) == "values" && in.peek() == '{' {
+			many = true
+			return m.readValues(in)
+		}
+		v, err := in.value()
 		switch {
+		case err != nil:
 		case string(key) == "time":
-			r.Time, err = parseTime(text, kind)
+			r.Time, err = parseTime(v.text, v.kind)
 		case string(key) == "quality":
 			var ok bool
-			if r.Quality, ok = field.ParseQuality(text); !ok {
-				err = fmt.Errorf("the quality must be good, uncertain or bad, not %.40q", text)
+			if r.Quality, ok = field.ParseQuality(v.text); !ok {
+				err = fmt.Errorf("the quality must be good, uncertain or bad, not %.40q", v.text)
 			}
-		case string(key) == "replayed" && kind == jsonparser.Boolean:
-			if text[0] == 't' {
+		case string(key) == "replayed" && v.kind == jsonparser.Boolean:
+			if v.text[0] == 't' {
 				r.Mode = field.Replayed
 			}
-		case string(key) == "values" && kind == jsonparser.Object:
-			values = text
 		case string(key) == "value":
-			value, valueKind = text, kind
+			single = v
 		default:
 			// To skip a key such as "timestamp" would give its samples the wrong time.
 			err = fmt.Errorf(`%.40q is not expected: a record has "time", "quality", "replayed", and "value" or an object of "values"`, key)
@@ -96,15 +129,31 @@ func (m *jsonMessage) record(record []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case (values == nil) == (valueKind == jsonparser.NotExist):
+	case many == (single.kind != jsonparser.NotExist):
 		return errors.New(`a record needs either "value" or "values"`)
-	case values == nil:
-		m.add(m.tag, value, valueKind, r)
+	case !many:
+		m.add(m.tag, single.text, single.kind, r)
 		return nil
 	}
-	return jsonparser.ObjectEach(values, func(name, text []byte, kind jsonparser.ValueType, _ int) error {
-		m.add(name, text, kind, r)
-		return nil
+	for i := range m.values {
+		v := &m.values[i]
+		m.add(v.name, v.text, v.kind, r)
+	}
+	return nil
+}
+
+func (m *jsonMessage) readValues(in *scanner) error {
+	m.values = m.values[:0]
+	return in.each('}', func() (err error) {
+		if len(m.values) == field.MaxReadings {
+			return fmt.Errorf("a record may hold %d values at most", field.MaxReadings)
+		}
+		m.values = append(m.values, namedValue{})
+		v := &m.values[len(m.values)-1]
+		if v.name, err = in.key(); err == nil {
+			v.scalar, err = in.value()
+		}
+		return err
 	})
 }
 
@@ -112,7 +161,10 @@ func (m *jsonMessage) add(name, text []byte, kind jsonparser.ValueType, r field.
 	var err error
 	switch kind {
 	case jsonparser.Number:
-		r.Value, err = strconv.ParseFloat(string(text), 64)
+		var plain bool
+		if r.Value, plain = field.Decimal(text); !plain {
+			r.Value, err = strconv.ParseFloat(string(text), 64)
+		}
 	case jsonparser.Boolean:
 		if text[0] == 't' {
 			r.Value = 1

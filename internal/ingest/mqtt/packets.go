@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	v5 "github.com/eclipse/paho.golang/packets"
 	v3 "github.com/eclipse/paho.mqtt.golang/packets"
@@ -46,6 +48,8 @@ type packet struct {
 	keepAlive          uint16
 	maxSize            uint32 // The largest packet that the client takes, or zero.
 
+	borrowed *[]byte // Where the payload is, if that is from bodies.
+
 	code   byte
 	reason string
 }
@@ -74,7 +78,7 @@ func (c *codec) read() (p packet, err error) {
 	case size > maxPublish:
 		keep, p.tooBig = maxControl, true
 	}
-	body := make([]byte, keep)
+	body := p.room(int(keep))
 	if _, err := io.ReadFull(c.reader, body); err != nil {
 		return p, err
 	}
@@ -100,6 +104,28 @@ func (c *codec) read() (p packet, err error) {
 	p.payload = body[len(head):]
 	p.tooBig = p.tooBig || len(p.payload) > field.MaxMessage
 	return p, nil
+}
+
+// bodies holds the buffers of large packets that have been decoded. A new one for each
+// would be cleared, filled from cold memory, and collected.
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
+func (p *packet) room(size int) []byte {
+	const least, most = 4 << 10, 256 << 10
+	if size < least || size > most {
+		return make([]byte, size)
+	}
+	p.borrowed = bodies.Get().(*[]byte)
+	*p.borrowed = slices.Grow((*p.borrowed)[:0], size)[:size]
+	return *p.borrowed
+}
+
+// release ends the use of a packet's payload.
+func (p *packet) release() {
+	if p.borrowed != nil {
+		bodies.Put(p.borrowed)
+	}
+	p.payload, p.borrowed = nil, nil
 }
 
 // payloadAt steps over a PUBLISH's topic, packet id and properties. It returns the end

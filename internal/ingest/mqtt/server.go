@@ -180,6 +180,7 @@ func (s *session) handle(ctx context.Context, group []packet) error {
 	for place := range group {
 		if p := &group[place]; p.typ == v5.PUBLISH {
 			s.decode(w, place, p)
+			p.release()
 		}
 	}
 	problems, _, err := w.Commit(ctx)

@@ -91,6 +91,10 @@ func TestJSON(t *testing.T) {
 		{"windsnap/1", `{"values":{"power":"3"}}`, "needs a number"},
 		{"windsnap/1", `{"values":{"power":3}`, "not JSON"},
 		{"windsnap/1", "[ ]", ""},
+		{"windsnap/1", `[{"values":{"power":3 "wind speed":4}}]`, "comma"},
+		{"windsnap/1", `[{"values":{"power":3}`, "not JSON"},
+		{"windsnap/1", `{"values":{"power":3x}}`, "needs a number"},
+		{"windsnap/1", `[{"when":{"a":"}"}},{"values":{"power":4},"time":` + stamp(60) + `}]`, `"when" is not expected`},
 		{"windsnap/2", `[{"values":{"power":3}} ]`, ""},
 		{"windsnap/2", `[{"values":{"power":3}}][`, "more after"},
 		{"windsnap/1/power", "3,5", "not JSON"},
@@ -103,8 +107,8 @@ func TestJSON(t *testing.T) {
 			t.Errorf("%s %.60s: %q", m.topic, m.payload, reason)
 		}
 	}
-	p, t0 := port.Await(1, power, 0, 3), sample.At(now)
-	if len(p) != 3 || p[0].Value != 0.1 || p[0].Time != t0 || p[1].Time != t0+20_500_000 || p[1].Quality != sample.Uncertain ||
+	p, t0 := port.Await(1, power, 0, 4), sample.At(now)
+	if len(p) != 4 || p[3].Value != 4 || p[0].Value != 0.1 || p[0].Time != t0 || p[1].Time != t0+20_500_000 || p[1].Quality != sample.Uncertain ||
 		!math.IsNaN(p[2].Value) || p[2].Quality != sample.Bad || p[2].Seq != p[0].Seq+2 {
 		t.Errorf("power is %+v", p)
 	}

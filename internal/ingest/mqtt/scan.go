@@ -1,0 +1,91 @@
+package mqtt
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/buger/jsonparser"
+)
+
+var (
+	errPunctuation = errors.New("a comma, colon or bracket is missing")
+	errKey         = errors.New("a key must be in quotes")
+)
+
+// scanner is the unread rest of some JSON. It enters objects and arrays as it comes to them.
+// jsonparser would first look for their ends, and so read a sample three times.
+type scanner []byte
+
+// scalar is a value as jsonparser gives it: a string is without its quotes.
+type scalar struct {
+	text []byte
+	kind jsonparser.ValueType
+}
+
+// peek returns the next byte that is not white space, or zero at the end.
+func (s *scanner) peek() byte {
+	for ; len(*s) > 0; *s = (*s)[1:] {
+		if c := (*s)[0]; c != ' ' && c != '\n' && c != '\r' && c != '\t' {
+			return c
+		}
+	}
+	return 0
+}
+
+// take steps over the next byte, if it is c.
+func (s *scanner) take(c byte) bool {
+	found := s.peek() == c
+	if found {
+		*s = (*s)[1:]
+	}
+	return found
+}
+
+// each calls read for each element or member of the array or object that comes next, which ends with closer.
+func (s *scanner) each(closer byte, read func() error) error {
+	for *s = (*s)[1:]; !s.take(closer); {
+		if err := read(); err != nil {
+			return err
+		}
+		if !s.take(',') && s.peek() != closer {
+			return errPunctuation
+		}
+	}
+	return nil
+}
+
+// key reads a member's key and its colon.
+func (s *scanner) key() (key []byte, err error) {
+	if s.peek() != '"' {
+		return nil, errKey
+	}
+	if end := bytes.IndexByte((*s)[1:], '"'); end >= 0 && bytes.IndexByte((*s)[1:1+end], '\\') < 0 {
+		key, *s = (*s)[1:1+end], (*s)[end+2:]
+	} else {
+		var escaped scalar
+		if escaped, err = s.value(); err == nil {
+			key, err = jsonparser.Unescape(escaped.text, nil)
+		}
+	}
+	if err == nil && !s.take(':') {
+		err = errPunctuation
+	}
+	return key, err
+}
+
+// value reads any value whole. It only finds a number's end, and leaves checking it to the caller.
+func (s *scanner) value() (scalar, error) {
+	if c := s.peek(); c == '-' || '0' <= c && c <= '9' {
+		rest, end := *s, 1
+		for end < len(rest) && rest[end] > ' ' && rest[end] != ',' && rest[end] != '}' && rest[end] != ']' {
+			end++
+		}
+		*s = rest[end:]
+		return scalar{rest[:end], jsonparser.Number}, nil
+	}
+	text, kind, end, err := jsonparser.Get(*s)
+	if err == nil {
+		*s = (*s)[end:]
+	}
+	return scalar{text, kind}, err
+}
