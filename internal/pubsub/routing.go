@@ -81,7 +81,7 @@ func NewRouting(s *farm.State, self string, boot uint64, usable func(edge string
 
 // subscribe places each rule by what its latest version reads, and routes its input there.
 func (r *Routing) subscribe(s *farm.State) {
-	placed := map[int]bool{}
+	placed, quickest := map[int]bool{}, mesh.OnBeat
 	for _, w := range slices.Backward(s.WatchList()) {
 		rule, cat := s.RuleOf(w.ID)
 		causes, pace := rule.Plan.Causes(cat, s.Farm, plan.Key{}, w.Span, 0), paceOf(&rule.Plan.Condition)
@@ -93,14 +93,20 @@ func (r *Routing) subscribe(s *farm.State) {
 		placed[rule.ID] = true
 		for _, g := range groups {
 			rt := r.routes[r.Layout.Shard(g)]
-			rt.pace = max(rt.pace, pace)
+			rt.pace, quickest = max(rt.pace, pace), max(quickest, pace)
 			rt.subscribe(r.Owner(rule.ID, farm.Slot(&rule.Plan.Condition, g.Turbine)), g.Kind)
+		}
+	}
+	// The longer wait pays only if it lets the edges sleep from one beat to the next.
+	for _, rt := range r.routes {
+		if rt.pace == mesh.NextBeat && quickest > mesh.NextBeat {
+			rt.pace = mesh.Soon
 		}
 	}
 }
 
 // paceOf lets the input of a slow rule wait for other messages, which saves most of what it
-// costs: for 25 ms if the rule looks at a second or more, and for 100 ms if at ten.
+// costs: for 25 ms if the rule looks at a second or more, and for up to 100 ms if at ten.
 func paceOf(c *plan.Condition) mesh.Pace {
 	takes := func(least sample.Time) bool {
 		return slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return s.Window >= least }) ||
