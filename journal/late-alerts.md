@@ -3,7 +3,7 @@
 ## The problem
 
 In one `whole-farm-lossy` run of three, 50 alerts took over 1.3 s from the farm's feed to headquarters'. That run's record was gone, so its own cause is not known.
-Looking for it found four causes. Each was mended.
+Looking for it, and at later `chaos` runs, found five causes. Each was mended.
 
 ## The wrong guess: loss
 
@@ -49,7 +49,31 @@ Sending alerts at the highest known rate, whatever the estimate, was not built: 
 ## 4. The recorder stood still
 
 In another `chaos` run, all 13 feeds and the health polls stopped together for 0.8 s, at sighting 289,611. Go regrows that slice at 289,373, which copied 100 MB under the lock that every watcher took.
-The product was not late. The watchers now hand their timed batches to a goroutine that appends them.
+The product was not late. The first fix handed the batches to a goroutine that appended them, and it didn't work: seed 1027 stopped all feeds for 1.1 s again, and 1,039 alerts
+were recorded as late whose `raised` times were on time. The edges and the relays in the recorder's own process ran on. Copying a slice can't be interrupted, so most likely the collector
+waited for it, and every goroutine that allocated waited for the collector. The batches are now joined only when the run is over. Two earlier "late storms" (1024, 1027) look the same.
+
+## 5. A fade that nobody had noticed
+
+In seed 3029, on 14 turbines, a storm came 2.9 s into a fade from 4 to 1 Mbps, and took 2.4 s to reach headquarters. The link had been all but idle when it faded.
+The next backlog went out at the remembered rate for a whole round trip, and filled the modem's queue. Promise 7 excuses a sudden fade, but the checker excuses only its first 4 s,
+and snapshot work had made this queue. So the sender was changed, and not the checker.
+
+In virtual time, with a backlog that starts 4 s into such a fade (`TestBacklogFindsAnUnseenFadeWithoutDelayingAlerts`, 30 runs):
+
+| Option | Slowest alert, s | 3 MB after a rest on a sound link, s |
+|---|---|---|
+| As it was | 2.3 to 3.0 | 6.6 to 6.9 |
+| After 2 s without proof of the rate, bulk has 150 ms of it in flight, plus twice what was lately carried | 1.4 to 1.7 | |
+| No growth once the queue is long | 1.3 to 1.55 | 7.0 to 7.3 |
+| No probe beside it. It changed little: an alert started the probe | 1.3 to 1.55 | 7.3 to 7.7 |
+| The probe counts against the same limit | 0.9 to 1.25 | 7.3 to 7.6 |
+| **And 80 ms at the full rate is proof** | 0.9 to 1.26 | 7.1 to 7.4 |
+
+We blamed the growth twice before printing the sender's state, which showed a probe sending 143 kB in the first 0.1 s.
+Pairs of full packets in the heartbeat would find the fade with no cost in time. They were not built: they cost 1 to 2% of an idle link, and a shaper's allowance for bursts hides the fade from them.
+
+A storm in a fade is also just bytes. A third of its 79 kB were the nanoseconds of each alert's `raised` time. In milliseconds it takes 52 kB, or 0.42 s at 1 Mbps.
 
 ## What is left
 

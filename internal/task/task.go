@@ -255,8 +255,10 @@ func (t *task) advance() (events []pending, moved bool) {
 		if e.Time > t.until {
 			break
 		}
+		// Finer times would be a third of a storm's bytes on the link.
+		found := sample.Now() / sample.Millisecond * sample.Millisecond
 		event := pending{Event: farm.Event{
-			Watch: t.watch, Key: e.Key, Time: e.Time, Value: e.Value, Found: sample.Now(),
+			Watch: t.watch, Key: e.Key, Time: e.Time, Value: e.Value, Found: found,
 			Clear: e.Type == stage.Cleared, Unchecked: e.Type == stage.Unchecked, Missing: []byte(e.Missing),
 		}}
 		if e.Type == stage.Raised {
