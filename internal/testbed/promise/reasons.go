@@ -9,8 +9,12 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// history is how long an edge keeps samples in memory.
-const history = 40 * second
+const (
+	// history is how long an edge keeps samples in memory.
+	history = 40 * second
+	// startUp is how long after a fault's recorded end its new processes may not be running yet.
+	startUp = 250 * sample.Millisecond
+)
 
 // reasonHolds reports whether the run's faults make the reason for some missing samples true.
 // The last revision must also have all that could still be had.
@@ -58,7 +62,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "source_dropped":
 		return c.droppedBatches()
 	case "copies_lost":
-		return bothCopiesLost
+		return bothCopiesLost || c.twoDown(farm, losesMemory).Meets(sample.Span{From: span.To - startUp, To: span.To})
 	case "hold_full", "history_expired":
 		return c.rec.Story.HoldMB != nil && slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
 			// The samples must have left memory while the alert or its cut was held up.
