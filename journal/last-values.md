@@ -70,4 +70,8 @@ The new stories were also run with drawn faults: twice two, three or all edges l
 A gateway of the batch protocol that never restates could also set headquarters against `verify`. Changes that came at even intervals were summed up as one
 stretch, which hid their pauses, so a snapshot with no value for its first 17 s was called complete. Such stretches are now split.
 
+Some of this remains. As a farm regains its quorum, edges meet one by one, and two homes can both be acknowledged for a second or so.
+A few runs in a hundred still list some acknowledged samples under a source's reason, and one restated an outdated value. In those, three of five edges had been paused or cut off.
+To rule it out, a farm with no quorum would have to refuse these protocols.
+
 We first guessed that acknowledgements would show a home that it had been replaced. They don't: returning edges acknowledge to each other before they meet the stand-ins.

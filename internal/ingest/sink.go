@@ -96,7 +96,7 @@ type Session interface {
 	// Err is the error that Append would return now.
 	Err() error
 	// Confirm returns ErrReplaced if any edge in reach knows of a later session, and
-	// ErrNotReady if there is none to ask.
+	// ErrNotReady if there are too few to ask.
 	Confirm(ctx context.Context) error
 	Close()
 }

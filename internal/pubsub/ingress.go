@@ -105,7 +105,9 @@ func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batche
 		}
 		if highest == s.writer {
 			if position.Writer = s.writer; source.Noted {
-				s.askStandIns(ctx, &position)
+				if err := s.askStandIns(ctx, &position); err != nil {
+					return nil, position, err
+				}
 			}
 			s.routing = nil // The first Append starts a stream.
 			s.open, s.close = context.WithCancel(context.WithoutCancel(ctx))

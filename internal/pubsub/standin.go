@@ -15,10 +15,14 @@ import (
 // While a farm has no quorum, other edges stand in for a shard's holders, which don't know of
 // it when they return. A source that can't send its samples again must therefore ask every edge.
 
-const askWithin = 5 * mesh.Beat
+const (
+	askWithin = 5 * mesh.Beat
+	// minorityAfter is how long the same edges must have been in reach, for fewer than most to be all there are.
+	minorityAfter = 2 * time.Second
+)
 
-// askAll returns the answers of the edges in reach that give one in time.
-func (s *session) askAll(ctx context.Context, request openRequest) map[string]openReply {
+// askAll returns the answers of the edges in reach that give one in time, or an error if they are too few.
+func (s *session) askAll(ctx context.Context, request openRequest) (map[string]openReply, error) {
 	n := s.node
 	away := func(edge string) bool { return !n.Mesh.Reachable(edge) }
 	// An edge that has just returned meets the others one by one.
@@ -41,7 +45,11 @@ func (s *session) askAll(ctx context.Context, request openRequest) map[string]op
 		})
 	}
 	asks.Wait()
-	return replies
+	edges := len(n.routing.Load().View.Edges)
+	if len(replies) < min(copies, edges) || 2*len(replies) <= edges && time.Since(n.Mesh.Steady()) < minorityAfter {
+		return nil, ingest.ErrNotReady
+	}
+	return replies, nil
 }
 
 // Confirm implements ingest.Session.
@@ -49,21 +57,21 @@ func (s *session) Confirm(ctx context.Context) error {
 	s.mu.Lock()
 	request := openRequest{Shards: s.shards, Writer: s.writer, Brief: true}
 	s.mu.Unlock()
-	replies := s.askAll(ctx, request)
+	replies, err := s.askAll(ctx, request)
 	for _, reply := range replies {
 		if reply.Writer > s.writer {
 			return ingest.ErrReplaced
 		}
 	}
-	if len(replies) < min(copies, len(s.node.routing.Load().View.Edges)) {
-		return ingest.ErrNotReady
-	}
-	return nil
+	return err
 }
 
 // askStandIns moves a position on to the furthest that any edge has seen.
-func (s *session) askStandIns(ctx context.Context, position *ingest.Position) {
-	replies := s.askAll(ctx, openRequest{Shards: s.shards, Writer: s.writer})
+func (s *session) askStandIns(ctx context.Context, position *ingest.Position) error {
+	replies, err := s.askAll(ctx, openRequest{Shards: s.shards, Writer: s.writer})
+	if err != nil {
+		return err
+	}
 	kept := sample.Forever
 	for i, shard := range s.shards {
 		through, sure := sample.Time(0), false
@@ -97,4 +105,5 @@ func (s *session) askStandIns(ctx context.Context, position *ingest.Position) {
 	if len(position.Notes) > 0 && furthest >= position.Kept {
 		position.Notes = append(behind, position.Notes...)
 	}
+	return nil
 }
