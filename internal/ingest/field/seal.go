@@ -208,7 +208,7 @@ func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 	if numbering != nil {
 		// A shard may be further behind than the notes reach. What it lacks was sent, and is no silence.
 		// Nor can any of it be sealed again, since the notes have only what was unsealed at the time.
-		if numbering.Sealed > q.sealed {
+		if numbering.Sealed > q.sealed || latest.Sealed-numbering.Sealed > noteMargin {
 			numbering = latest
 		}
 		q.sealed, q.high = numbering.Sealed, numbering.Sealed
