@@ -127,7 +127,38 @@ With the code changing, 2 of the first 400 failed, 18 of 450 harsher ones, and 1
 | 201089 | A false `silent` alert while a gateway moved over a stalling path: 3 runs in 8 | Its hello says how far it has come: none in 12 |
 | 211047, 211817 | A `silent` alert was early, because late samples had counted as silence | They count as heard |
 
-201089 takes 17 s and depends on the order of goroutines, so it is not in the quick set. 200008 and 210255 each failed once, passed when run again, and are not diagnosed. 201013 and 201256 still fail, and 211211 did once. They are among the [known limits](../docs/promises.md#known-breaches).
+## Silence on a farm in trouble
+
+With those fixes, 10 of 1,000 new starved seeds failed (from 202,001 and 213,001). Seven of them had a false, missed or misdated `silent` alert.
+Most came from one mistake: what an edge knew of a gateway was lost when the farm was in trouble, which is when it was needed.
+
+| Seeds | What went wrong | Fix |
+|---|---|---|
+| 210255, 201013 | **A false `silent` alert, and a missed farm total.** A new holder gave a moving gateway 2 s, and ignored its hello because it had never had a batch from it | It takes over the old holder's wait, and believes the hello |
+| 213044, 201256 | A hello was dropped with the mesh, or ignored after 20 s in which the farm could take nothing | Edges repeat it until the farm is settled, and only working time counts |
+| 213044 | **A missed `silent` alert.** The gap ended in a session's first batch, so the farm saw only one end of it, and took it for lost | The gateway first repeats the batch before |
+| 202277, 202449 | A gateway on slow paths waited 6 s for a dead edge, and told nobody | It greets the others after 1.5 s |
+| 202331 | A `silent` alert was dated from the end of a resend that had brought nothing new | A resend that has caught up excuses nothing |
+| 201256, 202510, 202698 | A gateway was cut off before its farm regained a quorum, and its alert was dated from the farm's own failure | Over 10 s of that counts only if the gateway says that it has no more |
+| by reading | **A dead probe hid every later fault of its group** | [stages.md](stages.md#missing-members) |
+| by reading | An alert that a cut-off edge showed under an edited rule was committed as cleared, though its episode went on | It takes the version of its time |
+
+210255 had been put down as a fault of the farm total. It failed 5 runs in 60, and the total was only the first line of the report.
+200008 failed once, and never again in 280 runs on three versions, one of them from the time of that failure. It is not diagnosed.
+
+Afterwards 6 of 2,100 new starved seeds failed (from 203,001 and 214,001), and none of 630 ordinary ones. Nine mended seeds passed 70 runs each, and joined the quick set.
+213044 takes too long for it; its fixes have unit tests.
+
+| Seeds | What still fails | Why it is left |
+|---|---|---|
+| 203297, 202296, 202315 | A false `silent` alert, when a gateway loses its edge and can't connect to another for many seconds | Nothing of it reaches the farm. Here a paused machine drops connection attempts, where a starved process's kernel would take them |
+| 203752 | A `silent` alert 0.6 s early. The rule went on without a late gateway, and then failed over | A replay doesn't count skipped samples as heard. Doing so could hide a true silence just before them |
+| 211211, 203859 | A `pending` alert vanishes with the one edge that showed it, in a farm that is paused nine tenths of the time | Sending it to edges that seem out of reach was tried: it reached none in 8 runs |
+| 202126, 202516, 213507 | A source reboots while its farm has no quorum, and that span is `copies_lost`. At times 202126 instead ends `source_silent` with `seal_mismatch`, though an evicted edge had the unacknowledged samples | An eviction that is committed late makes an edge forget that it was watching. Keeping every declared gap open while an edge is down would leave ordinary records waiting |
+| 214417, 214508 | Late alerts. In the first, a task that starts after an edit waits for its stalling source's next batch | The answers are right |
+| 214620 | A seal is marked `rebuilt` with no failover, in a seed with a clear by hand and budgets of zero | Not traced |
+
+The first four rows are among the [known limits](../docs/promises.md#known-breaches).
 
 ## Where the checks were wrong
 
@@ -144,6 +175,8 @@ Each of these failed, and the check or the script was changed, not the system.
   not wrong checks. The excuses are gone. All five are mended, and in the quick set.
 - It wanted a `silent` alert again at once after a clear by hand, a second after a blackout (210513, 4 runs in 24). It allowed no time for the farm's longer wait for a source
   that had been stalling when it died (201083, 2 runs in 12). Shortening that wait would have traded false alerts for time.
+- It gave no time for the wait for a source that stopped while its farm had no quorum (202331, 213536), and counted a blackout against an alert that stalls had held up until then (202893).
+- It called a farm total's alert invented when lost samples had let the episode before it end sooner (213050). Such an alert must now be exactly the one that the data causes from that end.
 - Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
 - **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
 - The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at
