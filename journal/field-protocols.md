@@ -126,7 +126,31 @@ We expected messages of 500 ms to pass easily, and they gave only 0.69 to 0.89. 
 Keeping that room took a line a row from 0.84 to 0.96. A line a sample stayed at 0.69, in a run whose gateways fell 10 s behind while the load average passed 180.
 
 With 1 s messages, one run each on the busy machine gave 1.02 for a line a row, 1.02 for JSON and 1.05 for Sparkplug. A 100 Hz turbine's second at a line a sample is over the
-4 MiB limit. **So the goal is just met with 1 s messages, and missed with 100 ms ones and with a line a sample.** The last two sets of runs measured 10 s after only 12 s of warm-up,
+4 MiB limit. So under that load, the goal was just met with 1 s messages, and missed with 100 ms ones and with a line a sample. The last two sets of runs measured 10 s after only 12 s of warm-up,
 so they include the holders' asking for history that doesn't exist yet.
 
 At 100 ms, decoding is 22% of the profile and the sequencer 18%. The rest is HTTP or MQTT, the hop to the home, the two copies and the runtime.
+
+### Reaching the goal with 100 ms messages
+
+Much of the miss was the load. On a quiet 32-core machine, with three or four farms side by side, the same build gave 0.94 to 0.98 with a line a row, 0.90 to 0.94 with JSON and 1.01 to 1.06 with Sparkplug.
+Putting the timers on one beat changed that by 1% or less, since these farms' acknowledgements need the 25 ms step. Four changes closed the gap:
+
+- jsonparser finds the end of an object before it enters it, so each sample was scanned three times, which was 12% of the profile. A small scanner now enters records and `values` directly, and leaves the rest to jsonparser.
+- A decimal of up to 15 digits is read with one exact division.
+- MQTT packets of 4 to 256 KiB reuse their buffers.
+- A turbine's sensors, and their room for pending samples, are each one allocation.
+
+Three runs each, in turn, with the three formats side by side. The first "before" run was on a host that kept the machine waiting.
+
+| | Before | After |
+|---|---|---|
+| Line protocol, a line a row | 0.88, 0.97, 0.95 | 1.07, 1.02, 1.09 |
+| MQTT, JSON | 0.87, 0.93, 0.92 | 1.14, 1.10, 1.17 |
+| Sparkplug B | 0.97, 1.06, 1.03 | 1.08, 1.04, 1.10 |
+
+The margin is thin, and we did not measure each change by itself.
+
+Placing a sample is 6% of the profile, most of it on one instruction that copies a point just written. We took that for a failed store forwarding, and copied field by field.
+The share stayed at 6%, so it is a cache miss, and the change was dropped.
+Letting each pair of edges send on alternate steps would halve their frames. It was not built: an answer could then take 75 ms of the client's 100.

@@ -54,7 +54,7 @@ An edge's threads also went to sleep about 500 times a second. So we looked for 
 | All but the last two small changes; 32 cores, beside three other farms; the builds in turn | 7.5, 8.5, 7.8 | 9.6, 10.2, 9.2 | 28%, 21%, 19% |
 | All changes; both builds at once on six cores of a machine with a load average near 100 | 8.3, 7.9, 7.3 | 10.5, 9.3, 8.8 | 26%, 17%, 20% |
 
-**The goal of 16 M is still missed.** The new build has not been run alone on a quiet machine. The same gain on the earlier 10.4 to 11.5 would give 12.5 to 14.
+On a quiet machine that build gave 14.3 M, and so still missed the goal.
 We did not measure each change by itself, since one run's noise was larger than most of them.
 
 `ingest` gains little, because its one rule reads every shard. Under the first row's conditions it went from 3.7, 3.9 and 3.7 to 4.0, 4.2 and 3.7, in 865 to 874 MiB.
@@ -73,15 +73,45 @@ Each is one pair of runs, at once on the busy machine.
 
 Three farms at once on six shared cores gave no figures: their gateways kept reconnecting.
 
+## The third round: one beat
+
+An edge's threads went to sleep about 600 times a second, for 90 batches from gateways and about as many frames from peers. From the runtime's design, we put most of the rest down to timers.
+A timer in an idle Go process wakes the poller, which wakes a second thread to look for work, and the monitor wakes too. We counted these in the code, for one edge and second:
+
+| Timer | Before | After |
+|---|---:|---:|
+| The mesh's steps and beats, and the gateways' statuses | 40 | 10 |
+| Raft's ticks, at a phase of each member's own | 10 | on the beat |
+| The leader's heartbeats, arriving at its phase | 10 | on the beat |
+| The uplink's look at who leads | 10 | on the beat |
+| Silences and pulses; revocations | 8 | 2 more |
+| Sweeps and adoptions | 3 | on the beat |
+
+- The loops tick on multiples of their period (`chans.Every`). Raft's ticks do so only under a leader. A member that misses its leader takes a random phase, chosen so that elections come no sooner or later than before.
+- The input of a rule that looks at 10 s or more waits for the beat, and not for the step. The edge then has no steps at all.
+
+Sleeps fell from 577 to 359 a second. `ingest-one-rule` alone on a quiet 32-core machine, three runs each:
+
+| Design | M samples a CPU-second | The run's one alert, ms |
+|---|---|---|
+| Before | 14.3, 14.3, 14.3 | 10, 25, 29 |
+| Timers on the beat | 14.3, 15.9, 15.96 | 18, 20, 22 |
+| **And slow rules' input on the beat** | 17.9, 18.2, 18.5 | 56, 59, 89 |
+
+So the goal is bought with up to 75 ms on the alerts of such rules. `ingest` went from 5.9, 6.3 and 6.4 to 8.0, 8.0 and 8.1, beside three other farms, in the same memory.
+
+At first a slow rule always waited. In `single`, a sixth of whose alerts are the gearbox rule's, the slowest alert then took 61 and 97 ms, against 51 and 49 on the same seeds.
+Such a farm has steps anyway, and its edges saved only 4 to 5% from all of this round. So the longer wait applies only while every rule in force is that slow. One quicker rule brings back the 25 ms step for all.
+
 ## What is left
 
-The profile is flat again: 27% reading peers' frames and acting on them, 20% the gateways' connections, 14% writing frames, 16% the scheduler and its monitor, 8% the ledger,
-3% sweeping and 3% collecting. Across those, copying and cryptography are about a fifth.
+The profile is flat: 22% reading peers' frames and acting on them, 18% the gateways' connections, 12% writing frames, 20% the scheduler and its monitor, 8% the ledger,
+4% sweeping and 2% collecting. Across those, copying and cryptography are about a fifth.
 
 The one large step that we can see is to put a turbine's gateway, primaries and tasks on one edge, with turbines dealt out evenly. That would halve the bytes between edges,
 and leave only heartbeats. It was not built, because it gives up the spreading of a turbine's components over machines, on which the design rests.
 
-The cost does grow with rules: a farm takes about 0.75 of a core with one rule at 9 M samples a second, and 1.5 to 2.1 with 500 rules at 1.8 M. Most of that
+The cost does grow with rules: a farm takes about 0.5 of a core with one rule at 9 M samples a second, and about 1.9 with 500 rules at 1.8 M. Most of that
 is again messages, since with 500 rules nearly every shard has a reader. The stages themselves were under a tenth of it.
 
 ## Wrong guesses
