@@ -70,8 +70,20 @@ The new stories were also run with drawn faults: twice two, three or all edges l
 A gateway of the batch protocol that never restates could also set headquarters against `verify`. Changes that came at even intervals were summed up as one
 stretch, which hid their pauses, so a snapshot with no value for its first 17 s was called complete. Such stretches are now split.
 
-Some of this remains. As a farm regains its quorum, edges meet one by one, and two homes can both be acknowledged for a second or so.
-A few runs in a hundred still list some acknowledged samples under a source's reason, and one restated an outdated value. In those, three of five edges had been paused or cut off.
-To rule it out, a farm with no quorum would have to refuse these protocols.
+Some of this remains. Edges that return meet the others one by one, and two homes can both be acknowledged for a second or so.
+Of 150 new draws on the last build, one listed an acknowledged sample as a `sequence_gap`, after two of five edges were paused. None had a wrong value or a wrong alert.
+Two changes earlier, one draw with three of five paused had restated an outdated value. It has not recurred, but nothing rules it out
+unless a farm with no quorum refuses these protocols. A farm that is split into two working parts, both of which a gateway reaches, was not tried.
 
 We first guessed that acknowledgements would show a home that it had been replaced. They don't: returning edges acknowledge to each other before they meet the stand-ins.
+
+## Cost
+
+`windsnap bench field influx --edges 4 --turbines 16`, five runs of each build, side by side on a busy machine. These turbines have no report-on-change sensor.
+
+| | Million samples a CPU-second | An edge's peak memory |
+|---|---|---|
+| Before | 1.09, 1.07, 1.08, 0.91, 0.92 | 192 to 197 MB |
+| After | 1.03, 1.07, 1.06, 0.91, 0.93 | 234 to 237 MB |
+
+The memory is the 45 s that a home keeps, about 10 MB a turbine. The time that a change waits for real disks was not measured.
