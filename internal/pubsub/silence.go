@@ -87,6 +87,10 @@ type outage struct {
 }
 
 func (o *outage) note(r *Routing, healthy bool, now time.Time) {
+	// An edge may hear from the leader a moment before it hears that it was evicted.
+	if r != nil && r.Member != o.member && now.Sub(o.ended) < leastPatience {
+		o.ended = time.Time{}
+	}
 	switch {
 	case r == nil:
 	case !healthy && o.began.IsZero():

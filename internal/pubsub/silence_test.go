@@ -61,3 +61,25 @@ func TestRepeatedBatchesAreNoSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnEdgeThatKeptItsStandingSawAnOutage(t *testing.T) {
+	live, evicted := &Routing{Member: farm.Member{Role: farm.Live}}, &Routing{Member: farm.Member{Role: farm.Down, Since: 1}}
+	for name, c := range map[string]struct {
+		then   *Routing
+		after  time.Duration
+		outage bool
+	}{
+		"still live":                   {live, noticeEvery, true},
+		"hears late of its eviction":   {evicted, noticeEvery, false},
+		"evicted for some later fault": {evicted, 2 * leastPatience, true},
+	} {
+		var o outage
+		lost := time.Now()
+		back := lost.Add(7 * time.Second)
+		o.note(live, false, lost)
+		o.note(live, true, back)
+		if o.note(c.then, c.then == live, back.Add(c.after)); o.ended.Equal(back) != c.outage {
+			t.Errorf("%s: the outage ended at %v", name, o.ended)
+		}
+	}
+}
