@@ -177,13 +177,17 @@ func (a *audit) checkTimes() {
 			a.fail("promise 8: no feed showed %s", a.describe(alert))
 			continue
 		}
-		way := sample.Span{From: at, To: h.atFarm}
+		// An alert that a blackout overtakes has its limit up to then, and another from the last restart.
+		way, after := sample.Span{From: at, To: h.atFarm}, sample.Span{}
 		for _, dark := range a.faultSpans(alert.Farm, 0, blackout) {
-			if way.Has(dark.From) { // It is late only if it was overdue by then.
-				way.To = dark.From
+			if at < dark.From && dark.From <= h.atFarm {
+				way.To, after = min(way.To, dark.From), sample.Span{From: dark.To, To: h.atFarm}
 			}
 		}
-		if limit, ok := a.alertingLimit(alert); ok && (h.atFarm == 0 || way.Len() > limit+a.injectedDelay(alert.Farm, way)) {
+		over := func(way sample.Span, limit sample.Time) bool {
+			return way.Len() > limit+a.injectedDelay(alert.Farm, way)
+		}
+		if limit, ok := a.alertingLimit(alert); ok && (h.atFarm == 0 || over(way, limit) || over(after, recovery+second)) {
 			a.fail("promise 7: %s was shown at the farm after %.3f s", a.describe(alert), (h.atFarm - at).Seconds())
 		}
 		from := sample.Time(alert.Raised)

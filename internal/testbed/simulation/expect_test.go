@@ -100,8 +100,9 @@ func (r *run) followsAnEarlyEnd(got api.Alert) bool {
 	}
 	cat := r.wholeCatalog()
 	condition := &lang.Check(farmTotal.text, cat, nil).Plan.Condition
-	next := r.evaluate(condition, got.Farm, got.Rule, stage.Partitions(condition, cat, got.Farm)[0], sample.Time(last.Cleared))
-	return len(next) > 0 && !next[0].again && next[0].Time == sample.Time(got.Time)
+	calmFrom := sample.Time(last.Cleared) - condition.Clear.For
+	next := r.evaluate(condition, got.Farm, got.Rule, stage.Partitions(condition, cat, got.Farm)[0], calmFrom)
+	return calmFrom >= sample.Time(last.Time) && len(next) > 0 && !next[0].again && next[0].Time == sample.Time(got.Time)
 }
 
 // clearDelay is how long a rule may take to hear of a clear by hand.
