@@ -166,13 +166,17 @@ func fleetFaults(t *teller) {
 	t.cause(slow, 1, t.sound(t.dice(drawPlace))[1], 0, 31*second)
 	dice := t.dice(drawFaults)
 	edge := func() int { return 1 + dice.IntN(t.Edges) }
+	killAt := 330 * second
+	if farm(2) == farm(4) { // The paused edge must be back first.
+		killAt = 360 * second
+	}
 	t.Faults = []Fault{
 		{Type: StallRule, Farm: 1, Rule: slow.rule.Name, At: 30 * second, For: 45 * second},
 		{Type: CutOff, Farm: t.Farms, Machine: edge(), At: 110 * second, For: 40 * second},
 		{Type: Blackout, Farm: farm(7), At: 200 * second, For: 20 * second},
 		{Type: LinkDown, Farm: farm(5), At: 290 * second, For: 90 * second},
 		{Type: Pause, Farm: farm(2), Machine: edge(), At: 310 * second, For: 40 * second},
-		{Type: Kill, Farm: farm(4), Machine: edge(), At: 330 * second, For: 80 * second},
+		{Type: Kill, Farm: farm(4), Machine: edge(), At: killAt, For: 80 * second},
 		{Type: Kill, Machine: 1, At: 470 * second},
 	}
 }
