@@ -14,12 +14,19 @@ The machines' network was a tunnel that used their own cores, with round trips o
 | 3 | The same, with more generator machines | `9e068c3` | All 30,652 complete and right. **1,279 late**, by up to 2.1 s. Lone alert p99 0.64 s |
 | 4, 5 | `fleet`, 6 farms, twice side by side: TCP BBR and Reno inside the farm | `1fa257a` | All complete. **58 and 124 late**. Lone alert p99 0.55 and 0.64 s |
 | 6 | `fleet`, 14 farms | With the fix below | All complete, none late. Lone alert p99 26 ms, picture p99 0.44 s |
+| 7 | `fleet-faults`, 6 farms, seed 8101 | `9c87641` | No violation: all 30,652 complete, right and on time. Lone alert p99 43 ms, slowest storm alert 0.31 s |
+| 8 | `fleet`, 6 farms, seed 8102 | `9c87641` | No violation. Lone alert p99 57 ms, picture p99 0.46 s. Storm 1.26 s, wide 7.2 s |
 
 In runs 2 and 3 an edge was cut off for 40 s, a rule stalled for 45 s, and another edge lost power. One farm lost power on all ten machines, with its unsynced
 writes, 5 s into a storm's window: its pictures were complete 13 s after the window. A headquarters machine was destroyed. The checker found no wrong or missing sample or alert.
 
 The faults after the blackout came about 90 s late, because of how they were scheduled from outside. So the link was down for 8 s and not 90, and the paused edge
-stood still for 4 s and not 40. Those two have had their full length only on one machine and in the simulation. `fleet-faults` was not run again after the fix.
+stood still for 4 s and not 40. Run 7 had every fault at its full length, within a second of its schedule: one command now cut a whole farm's power.
+It had 6 farms and 540 generator processes, since a third 14-farm run with faults would have cost more machine time than was left. The hosts' clocks were set to within 2 ms first.
+
+In run 7 the storm that lost its farm's power was complete 15.9 s after its window, and the slow marker's alert 15.0 s after. The wide alert took 90 s, as one of its farms had no link for that long.
+Run 8's storm took 1.26 s against 0.85 to 0.91 in runs 1 and 6, and its alert p99 was twice theirs. Run 7's alert p99 was lower with faults than run 8's without, on the same machines,
+so we put it down to their hosts. That was not shown.
 
 ## The bug: a task that fell behind never caught up
 
@@ -90,6 +97,12 @@ All 24,320 alerts were complete, with no violation. Lone alerts had a picture p9
 - **An edge's memory and ledger are not shown to be flat.** They rise with each storm. That fits the 20,000 alerts that a farm remembers, which it reaches only in the
   fourth storm, where the ledger's rise slows. It would take a second hour to show that they stop.
 
+## 140 edges on one machine
+
+The full load needs about 34 cores: 2 for each farm's edges, and 0.4 for its generator. `windsnap bench fleet --turbines 20` keeps all 14 farms, 140 edge processes and 500 rules, at 5.0 M samples/s.
+On 16 cores of a busy machine (seed 8201, `f8d3cea`) all 1,541 alerts were complete, with no violation. Lone pictures had a p99 of 0.56 s, and alerts 0.19 s.
+The edges took 10.2 cores and 196 MiB each at most. So 22% of the samples cost 36% of the processor time: the rest goes with the number of edges and rules.
+
 ## Not done
 
-The 14 farms were not run on one machine: six already took it to a load of 400 beside other work. No soak has been longer than an hour.
+`fleet-faults` has not been run on 14 farms since the fix for tasks that fell behind.
