@@ -143,7 +143,7 @@ func Start(opts Options) (*Edge, error) {
 	}
 
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
-	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes, e.runSaves, e.runAdoptions} {
+	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes, e.runSaves, e.runAdoptions, e.runTellings} {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {

@@ -125,20 +125,33 @@ func (e *Edge) runSaves(ctx context.Context) {
 // edge that raised them may be gone for good, and with it the data to raise them again.
 func (e *Edge) runAdoptions(ctx context.Context) {
 	ticks := chans.Every(ctx, time.Second)
-	var told map[string]mesh.Status
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		told = e.tellNewcomers(told)
 		if !e.led.Load() {
 			continue
 		}
 		progress := &farm.Progress{Edge: e.name, Events: e.replica.orphans()}
 		for len(progress.Events) > 0 && e.Commit(ctx, farm.Command{Progress: progress}) != nil && ctx.Err() == nil {
 			time.Sleep(time.Second)
+		}
+	}
+}
+
+// runTellings has a goroutine of its own, since an adoption waits for as long as the farm
+// has no quorum. That is when a pending alert most needs more copies.
+func (e *Edge) runTellings(ctx context.Context) {
+	ticks := chans.Every(ctx, time.Second)
+	var told map[string]mesh.Status
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			told = e.tellNewcomers(told)
 		}
 	}
 }
