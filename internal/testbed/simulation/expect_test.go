@@ -254,7 +254,11 @@ func (r *run) goneForGood(alert api.Alert, farm, turbine int) (spans sample.Span
 				forgotten.To = max(forgotten.To, e.At)
 			}
 		}
-		spans = spans.Union(r.lostIn(t, farm, turbine).Clip(forgotten))
+		lost := r.lostIn(t, farm, turbine)
+		spans = spans.Union(lost.Clip(forgotten))
+		for _, span := range hindered { // Nor can a sample be asked for before it is taken.
+			spans = spans.Union(lost.Clip(span.Clip(sample.Span{To: span.To + recovery - 2*minute})))
+		}
 	}
 	return spans
 }
