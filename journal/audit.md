@@ -176,3 +176,82 @@ What remains concerns MQTT and line protocol, after a farm has lost both copies:
 | 4 | A report-on-change sensor's gap was called `source_silent` or `source_restarted`, though the source had done neither | 174 records |
 
 Not checked: full load, power loss, Sparkplug B, several farms, the bytes on the link, and missed alerts of the one rule that was being removed and restored.
+
+## A third independent check
+
+It covers `f897b8f` to `ec858a2`: telling silence from delay, stored report-on-change values, missing members and the shared beat. Unlike the first two, it ran under load.
+
+### What is promised
+
+| Source | Promise |
+|---|---|
+| The nine promises | One id; saved survives; a record in 5 minutes; partial is true and rare; no missing cause; contiguous; alerts within 1 s; one alert an episode; one snapshot a storm |
+| `docs/promises.md` | Alerts resume 2 s after an edge fails and 16 s after a blackout, and reach HQ in 11.3 s. The batch protocol's snapshots stay complete |
+| `docs/gateways.md` | A report-on-change value outlasts both copies if the gateway resends, and is never guessed. Lost samples are `copies_lost`, and no silence |
+| `docs/snapshots.md` | The window has both ends, and the value in force at its start. A revision's samples never change |
+| `docs/stages.md` | A total allows for missing members. A new fault in an episode that one keeps open is a new alert |
+| `docs/ingest.md` | A declared silence is the source's, and a replay is not silence |
+
+### Checks that were changed
+
+| Change | Verdict |
+|---|---|
+| `6426769`: a blackout stops an alert's clock | Too lax: nothing bounded the time after it. `fa06b10` allows 16 s from the restart |
+| `99b37e7`: a farm total's episode may end early | Too lax: it took the clear on trust. `fa06b10` wants calm data for the whole clearing time |
+| `99b37e7`: a source that stops with no quorum; `0d36c3d`: recall beyond two minutes | Sound. Each is bounded by a stated limit |
+| `24fecb3`: `copies_lost` up to 250 ms after a blackout's recorded end | Sound. The record's end is when processes were spawned |
+| `7366363`: the recorder joins its feeds at the end; `0d82a3a`: a small story waits for its history | Sound. Times are still taken on arrival, and no limit moved |
+| `85ce26e`: the exam's limit rises from 150 to 600 kW | Sound. The checker assumes that weather fires no rule |
+| `3a018b1`: a kill comes 30 s later | It removes an overlap of two faults, from two-farm fleets only |
+| `field/loss_test.go`: a gap starts 1 ns later, and an outdated note is tried with no quorum | Sound. With a quorum the ledger now has the value |
+| Browser tests wait for what they assert | Sound. The same values are wanted |
+
+Two older holes remain. `bench` accepts `copies_lost` for any span before a double loss. The simulation sets no time limit for an alert whose sample is close to a blackout.
+
+### The runs
+
+A new throwaway program used `windsnap up --console`, the public client, the HTTP API and `windsnap verify`, with 3 HQ machines and 5 edges.
+Its 18 turbines sent the batch protocol (10), line protocol (4) and JSON over MQTT (4). Five fell silent, three were cut off and replayed, and all had two report-on-change sensors.
+Eight rules had limits, a rolling mean, a merge with a failing member, a gate, silence and farm totals. It worked out their alerts from what it sent.
+
+Built-in turbines gave the load, five more rules and one storm a run. On one 8-core machine, three clusters ran at once, each at 0.64 to 0.77 M samples/s, and used about 70% of it.
+Two runs had the machine alone, at 1.7 and 1.8 M. Each run had 110 s of edge, HQ and link faults. Then every HQ machine was killed, one was wiped, and the downloads were repeated.
+After each run, 15 faults were planted in its record, and all were caught.
+
+There were 19 runs at `fa06b10` and 7 at `ec858a2`, on new seeds:
+
+| Faults of the edges | Runs | Alerts | Slowest plain alert: batch protocol | MQTT and line protocol |
+|---|---:|---:|---:|---:|
+| One killed, paused, cut off or wiped | 6 | 20,531 | 0.7 s | 2.1 s |
+| Two within 0.4 s, or repeated stalls of up to 1.5 s | 7 | 19,916 | 4.1 s | 6.0 s |
+| Three of the five | 4 | 11,360 | 10.9 s | 16.5 s |
+| Blackouts | 4 | 11,364 | 20.9 s | 15.8 s |
+| A mix of these, whose times count above | 5 | 17,627 | | |
+
+The times include the fault itself, and the 2 s that its field gateways took to leave a frozen edge. With no edge failing, the slowest took 0.35 s. With no fault at all, HQ had each alert within 0.6 s more.
+Of the 80,798 alerts, 66,816 were in storms and 13,576 were predicted to the sample. 15,655 were downloaded, with 454 M raw and 22 M derived samples, and 3,430 exports passed `verify`.
+
+No value differed, no restated value was outdated, no complete record lacked a sample, no cause was missing, and no id or download changed. No alert vanished or was repeated, and each had a record within 69 s.
+No alert of the batch protocol's turbines or of a farm total was missed.
+
+### What was found
+
+| Promise | Needs | What happened | Count |
+|---|---|---|---:|
+| 8 | A gateway out of reach | A `silent` rule fired, or fired early. This is a known breach | 143 alerts |
+| Time limits | At most one edge | A `silent` or farm-total alert took 3.1 to 10.1 s. It fits the longer wait for a source that has lately been pausing | 10 alerts |
+| Time limits | Two edges, or stalls | Plain alerts took 2.3 to 6.0 s, and `silent` ones up to 8.8 s | 17 alerts |
+| 4 | Two edges | A batch source's real silence was listed as `copies_lost`. Pausing or cutting off the edges is enough | 24 records |
+| 9 | Two edges, or a blackout | A storm during or just after the fault made two snapshots | 3 of 26 storms |
+| 8 | Field; three edges or a blackout | A silence that overlapped the fault raised no alert, or a later one | 9 alerts |
+| 8 | Field; a silence at the loss | A gate's value was unknown, as `docs/gateways.md` says, so alerts were missed | 6 alerts |
+| 8 | Field; three edges | Rules on a report-on-change sensor missed an alert, or dated it up to 4.4 s late, though the gateway resent all that was unacknowledged | 8 alerts |
+| 8 | Field; two edges or more | A rolling mean's alert was dated from 0.1 s early to 1.3 s late | 6 alerts |
+| 4 | Field; three edges | 0.1 s that was acknowledged only after the fault was listed as `copies_lost` | 26 records |
+| 4 | Field; three edges | A report-on-change value was unknown until the quorum returned | 9 records |
+
+Nine earlier runs, at `24fecb3`, showed two more. With three edges away, 13 records called an unknown value `source_silent`. And one `silent` alert of the batch protocol was missed,
+when a blackout began just before it would have been raised and the source was back first.
+
+Not checked: power loss, slow or full disks, Sparkplug B, several farms, rule edits, clears by hand, wrong clocks, a fading link and the bytes on the link.
+The built-in turbines' values were not compared, and only one storm alert in 40 was downloaded. On the field protocols, `copies_lost` was accepted for nearly any span in the minute before two edges failed.
