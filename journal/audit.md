@@ -240,8 +240,8 @@ No alert of the batch protocol's turbines or of a farm total was missed.
 |---|---|---|---:|
 | 8 | A gateway out of reach | A `silent` rule fired, or fired early. This is a known breach | 143 alerts |
 | Time limits | At most one edge | A `silent` or farm-total alert took 3.1 to 10.1 s. It fits the longer wait for a source that has lately been pausing | 10 alerts |
-| Time limits | Two edges, or stalls | Plain alerts took 2.3 to 6.0 s, and `silent` ones up to 8.8 s | 17 alerts |
-| 4 | Two edges | A batch source's real silence was listed as `copies_lost`. Pausing or cutting off the edges is enough | 24 records |
+| Time limits | Two edges, or stalls | Plain alerts took up to 6.0 s, and `silent` ones up to 8.8 s | 17 alerts |
+| 4 | Two edges | A batch source's real silence was listed as `copies_lost`. Nothing that was sent was lost | 24 records |
 | 9 | Two edges, or a blackout | A storm during or just after the fault made two snapshots | 3 of 26 storms |
 | 8 | Field; three edges or a blackout | A silence that overlapped the fault raised no alert, or a later one | 9 alerts |
 | 8 | Field; a silence at the loss | A gate's value was unknown, as `docs/gateways.md` says, so alerts were missed | 6 alerts |
