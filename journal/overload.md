@@ -73,3 +73,24 @@ Bulk work now stands aside for up to 1.5 s, and a limit with no open episode rep
 
 In 1026 a restarted edge counted itself as watching only once it had read its disk, 0.2 s after it started. It now counts from its start; no full-size run has followed that change.
 Why 1024's last alerts took a second longer than the rest to reach headquarters is not known. Separate machines could not be had for these runs.
+
+## Twenty clean seeds
+
+Running the three failed seeds' stories again, and reading each late alert's own times, showed that none of the lateness was the farm's processors.
+
+| Seed | What it showed | Fix |
+|---|---|---|
+| 1027 | The recorder stood still for 1.1 s. 1024's late storm looked the same | [late-alerts.md](late-alerts.md), part 4 |
+| 1024 | A source fell silent 1 s after a blackout, while its gateway was resending. Its last batch was old, so it looked like a replay that had broken off, and got 20 s. The `silent` alert was 12.7 s late | A ping or a close with every batch acknowledged ends a replay. One that breaks off gets 10 s |
+| 4320 | As 1026: `copies_lost` for 3 ms after a blackout. But the blackout's recorded end was when the processes were spawned, 26 ms before that edge ran | The checker was wrong, and allows such a span to end within 250 ms |
+
+A full run costs 6 cores for 7 minutes, and most of what fails is a coincidence of two faults. Two things found those faster:
+
+- `--turbines 14` keeps every fault and runs six at once on 16 cores. One of 30 seeds failed, and showed the unnoticed fade of [late-alerts.md](late-alerts.md), part 5.
+- Stories are plain data, so 400 seeds were searched for a storm inside a fade, a failover or a slow disk. Of the two that were run, 4233's storm took 1.24 s of its 1.3, which led to packing alerts smaller.
+
+Then full-size runs on consecutive new seeds, all started together in rounds so that one run's check doesn't fall in another's story:
+
+@ROUNDS@
+
+We had believed that a run needs 16 quiet cores. Eight are enough.

@@ -97,6 +97,18 @@ All 24,320 alerts were complete, with no violation. Lone alerts had a picture p9
 - **An edge's memory and ledger are not shown to be flat.** They rise with each storm. That fits the 20,000 alerts that a farm remembers, which it reaches only in the
   fourth storm, where the ledger's rise slows. It would take a second hour to show that they stop.
 
+## A longer soak
+
+`windsnap bench soak --seed 7201 --length 105m` on `f897b8f`, with an 8-core machine to itself: seven storms and 42,560 alerts, all complete, with no violation.
+
+| The most in one process, by quarter | 1 | 2 | 3 | 4 |
+|---|---:|---:|---:|---:|
+| Edge: memory, MiB | 365 | 400 | 413 | 414 |
+| Edge: ledger, MiB | 5.9 | 9.0 | 9.5 | 9.5 |
+| Headquarters: memory, MiB | 263 | 317 | 332 | 323 |
+
+The guess was right: both stop rising once the farm remembers its 20,000 alerts, in the fourth storm. Those peaks come in storms. Between them the mean edge went from 253 MiB to 329 in the first hour, and stayed at 320 to 330.
+
 ## 140 edges on one machine
 
 The full load needs about 34 cores: 2 for each farm's edges, and 0.4 for its generator. `windsnap bench fleet --turbines 20` keeps all 14 farms, 140 edge processes and 500 rules, at 5.0 M samples/s.
