@@ -131,10 +131,10 @@ so they include the holders' asking for history that doesn't exist yet.
 
 At 100 ms, decoding is 22% of the profile and the sequencer 18%. The rest is HTTP or MQTT, the hop to the home, the two copies and the runtime.
 
-### Reaching the goal with 100 ms messages
+### At the goal with 100 ms messages, without a margin
 
 Much of the miss was the load. On a quiet 32-core machine, with three or four farms side by side, the same build gave 0.94 to 0.98 with a line a row, 0.90 to 0.94 with JSON and 1.01 to 1.06 with Sparkplug.
-Putting the timers on one beat changed that by 1% or less, since these farms' acknowledgements need the 25 ms step. Four changes closed the gap:
+Putting the timers on one beat changed that by 1% or less, since these farms' acknowledgements need the 25 ms step. Four changes followed:
 
 - jsonparser finds the end of an object before it enters it, so each sample was scanned three times, which was 12% of the profile. A small scanner now enters records and `values` directly, and leaves the rest to jsonparser.
 - A decimal of up to 15 digits is read with one exact division.
@@ -149,7 +149,9 @@ Three runs each, in turn, with the three formats side by side. The first "before
 | MQTT, JSON | 0.87, 0.93, 0.92 | 1.14, 1.10, 1.17 |
 | Sparkplug B | 0.97, 1.06, 1.03 | 1.08, 1.04, 1.10 |
 
-The margin is thin, and we did not measure each change by itself.
+We did not measure each change by itself. On a later, slower host, with `ingest` beside them, the finished build gave 0.97, 0.97 and 1.04 with a line a row, 1.04, 1.01 and 1.13 with JSON,
+and 1.00, 0.97 and 1.07 with Sparkplug. The old build gave 0.79 to 0.97 there. **So only JSON has met the goal in every run.** The other two are within 4% of it when they miss.
+In between, the change that keeps report-on-change values through the loss of both copies took the fullest edge from 391 to 572 MiB with a line a row.
 
 Placing a sample is 6% of the profile, most of it on one instruction that copies a point just written. We took that for a failed store forwarding, and copied field by field.
 The share stayed at 6%, so it is a cache miss, and the change was dropped.

@@ -98,10 +98,12 @@ Sleeps fell from 577 to 359 a second. `ingest-one-rule` alone on a quiet 32-core
 | Timers on the beat | 14.3, 15.9, 15.96 | 18, 20, 22 |
 | **And slow rules' input on the beat** | 17.9, 18.2, 18.5 | 56, 59, 89 |
 
+On a later, slower host the last row gave 17.1, 16.3 and 18.4, and the first 14.1, 13.8 and 12.4.
 So the goal is bought with up to 75 ms on the alerts of such rules. `ingest` went from 5.9, 6.3 and 6.4 to 8.0, 8.0 and 8.1, beside three other farms, in the same memory.
 
 At first a slow rule always waited. In `single`, a sixth of whose alerts are the gearbox rule's, the slowest alert then took 61 and 97 ms, against 51 and 49 on the same seeds.
 Such a farm has steps anyway, and its edges saved only 4 to 5% from all of this round. So the longer wait applies only while every rule in force is that slow. One quicker rule brings back the 25 ms step for all.
+The slowest alerts of `single` were then 27, 33 and 45 ms, against 45, 41 and 33 before this round.
 
 ## What is left
 
