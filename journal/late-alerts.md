@@ -70,6 +70,8 @@ In virtual time, with a backlog that starts 4 s into such a fade (`TestBacklogFi
 | The probe counts against the same limit | 0.9 to 1.25 | 7.3 to 7.6 |
 | **And 80 ms at the full rate is proof** | 0.9 to 1.26 | 7.1 to 7.4 |
 
+On real processes, with the two builds in turn, it cost `wide` 5%: 7.0, 7.1 and 7.2 s before, and 7.4, 7.4 and 7.8 s after.
+
 We blamed the growth twice before printing the sender's state, which showed a probe sending 143 kB in the first 0.1 s.
 Pairs of full packets in the heartbeat would find the fade with no cost in time. They were not built: they cost 1 to 2% of an idle link, and a shaper's allowance for bursts hides the fade from them.
 
