@@ -91,6 +91,13 @@ A full run costs 6 cores for 7 minutes, and most of what fails is a coincidence 
 
 Then full-size runs on consecutive new seeds, all started together in rounds so that one run's check doesn't fall in another's story:
 
-@ROUNDS@
+| Seeds | Build | Conditions | With a violation |
+|---|---|---|---:|
+| 5001, 5002 | `9f518b7` | Two at once on 16 cores | 0 |
+| 5003, 5004 | `24fecb3` | The same | 0 |
+| 5005 to 5016 | `fa06b10` | Four at once on 32 cores | 0 |
+| 5017 to 5032, 5037 to 5040 | `ec858a2` | The same | 0 |
+
+5033 to 5036 were cut short when the machine was shut down, and gave no result.
 
 We had believed that a run needs 16 quiet cores. Eight are enough.
