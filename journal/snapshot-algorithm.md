@@ -45,4 +45,4 @@ streams are joined only if that delays no picture by more than 50 ms (400 ms for
 - "A rolling mean of 10 s needs 10 s of causes." A report-on-change input needs the value in force before that, so every step reaches 3.1 s further.
 - "An alert's scope can be worked out for each alert." For a whole-farm storm that is 6,030 alerts times 5,130 groups. Both the farm and headquarters
   work on blocks of turbines and kinds, and expand each distinct block once.
-- The first merge rule let an alert that came a minute late join its old snapshot, which might already be complete. A snapshot now closes to members 25 s after its first.
+- The first merge rule let an alert that came a minute late join its old snapshot, which might already be complete. Closing it 25 s after its first member then split storms: see [simulation.md](simulation.md#false-reasons-and-split-storms).

@@ -20,7 +20,7 @@ func TestJoin(t *testing.T) {
 	var open Open
 	made := 0
 	join := func(now, at sample.Time) string {
-		return open.Join(t0+now, t0+at, func() string { made++; return strconv.Itoa(made) })
+		return open.Join(t0+now, t0+at, nil, func() string { made++; return strconv.Itoa(made) })
 	}
 	for i := range sample.Time(6000) {
 		if id := join(300*milli, i*7919%300*milli); id != "1" {
@@ -37,6 +37,53 @@ func TestJoin(t *testing.T) {
 	}
 	if id := join(40*second, 0); id == "1" || id != join(41*second, 100*milli) {
 		t.Errorf("late alerts got snapshot %s, and want a new one to share", id)
+	}
+}
+
+// Each alert is the time of its commit and its own time, in milliseconds.
+func TestStormIsNotSplit(t *testing.T) {
+	type alert struct{ now, at sample.Time }
+	var chain []alert // It spans all but 100 ms of ten seconds.
+	for at := sample.Time(0); at <= 9900; at += 900 {
+		chain = append(chain, alert{at, at})
+	}
+	for name, c := range map[string]struct {
+		before, storm []alert
+		unshipped     bool
+	}{
+		"its first alerts come last":    {before: []alert{{0, 0}}, storm: []alert{{1200, 1200}, {4000, 900}}},
+		"at the end of a long snapshot": {before: chain, storm: []alert{{9950, 9950}, {10250, 10250}}},
+		"the same, in reverse":          {before: chain, storm: []alert{{10250, 10250}, {14000, 9950}}},
+		"after a pause":                 {before: chain, storm: []alert{{10550, 10550}, {14000, 10250}}},
+		"late in a long snapshot":       {before: chain, storm: []alert{{9000, 9000}, {30000, 9300}}},
+		"replayed after a blackout":     {storm: []alert{{60000, 300}, {76000, 0}}},
+		"cut in two by a blackout":      {storm: []alert{{0, 0}, {100000, 300}}, unshipped: true},
+	} {
+		var open Open
+		cuts, made, ids := map[string]*Cut{}, 0, map[string]bool{}
+		for i, a := range slices.Concat(c.before, c.storm) {
+			id := open.Join(t0+a.now*milli, t0+a.at*milli, cuts, func() string { made++; return strconv.Itoa(made) })
+			if c.unshipped {
+				cuts[id] = &Cut{}
+			}
+			if i >= len(c.before) {
+				ids[id] = true
+			}
+		}
+		if len(ids) != 1 {
+			t.Errorf("%s: the storm is in snapshots %v", name, ids)
+		}
+	}
+}
+
+func TestAlertsWithNoPauseMakeBoundedSnapshots(t *testing.T) {
+	var open Open
+	cuts := map[string]*Cut{}
+	for at := t0; at < t0+sample.Hour; at += 100 * milli {
+		cuts[open.Join(at, at, cuts, func() string { return strconv.Itoa(len(cuts)) })] = &Cut{}
+		if s := open[len(open)-1]; s.Last-s.First > 20*second || len(open) > 12 {
+			t.Fatalf("%d snapshots are open, and the last is %+v", len(open), s)
+		}
 	}
 }
 

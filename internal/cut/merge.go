@@ -11,38 +11,59 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// The ledger replays its log through Join, so a change to these rules changes ids that were given.
 const (
 	joinWithin = sample.Second
-	maxSpan    = 10 * sample.Second
-	// joinFor ends well before a snapshot can be complete. Alerts that come later than
-	// that get a new snapshot, which those that come with them may join for joinLateFor.
-	joinFor, joinLateFor = 25 * sample.Second, 2 * sample.Second
+	// A snapshot that spans usualSpan ends at the next pause, or else at maxSpan.
+	usualSpan, maxSpan = 10 * sample.Second, 20 * sample.Second
+	// pause is twice a storm's length, so all of a storm is nearer to the same side of it.
+	pause = 600 * sample.Millisecond
+	// joinFor, from a member's time, ends well before the snapshot can be complete.
+	joinFor = 25 * sample.Second
+	// joinLateFor, from a member's arrival, lets all of a restarted farm's gateways replay.
+	joinLateFor = 20 * sample.Second
+	// joinUnshippedFor is how much longer a snapshot takes members while its cut is open.
+	joinUnshippedFor = 3 * sample.Minute
 )
 
 // Snapshot is a snapshot that alerts can still join.
 type Snapshot struct {
 	ID          string
 	First, Last sample.Time // Its members' times.
-	Until       sample.Time // When it stops taking members.
+	Until       sample.Time // When it stops taking members, if its cut has ended.
+}
+
+// distance returns how far t lies outside the members' times, or sample.Forever if it can't join them.
+func (s *Snapshot) distance(t sample.Time) sample.Time {
+	distance, span := max(s.First-t, t-s.Last, 0), max(s.Last, t)-min(s.First, t)
+	if distance <= joinWithin && span <= usualSpan || distance <= pause && span <= maxSpan {
+		return distance
+	}
+	return sample.Forever
 }
 
 // Open is the snapshots that alerts can still join.
 type Open []Snapshot
 
-// Join returns the snapshot of an alert at t: the one with a member within a second
-// of it, if that keeps it within ten seconds, or else a new one.
-func (open *Open) Join(now, t sample.Time, newID func() string) string {
-	*open = slices.DeleteFunc(*open, func(s Snapshot) bool { return now > s.Until })
+// Join returns the snapshot of an alert at t: the nearest that it can join, or else a new one.
+// After a failover alerts come in any order, so there may be one on either side.
+func (open *Open) Join(now, t sample.Time, cuts map[string]*Cut, newID func() string) string {
+	*open = slices.DeleteFunc(*open, func(s Snapshot) bool {
+		return now > s.Until && (cuts[s.ID] == nil || now > s.Until+joinUnshippedFor)
+	})
+	var s *Snapshot
+	least := sample.Forever
 	for i := range *open {
-		s := &(*open)[i]
-		first, last := min(s.First, t), max(s.Last, t)
-		if s.First-joinWithin <= t && t <= s.Last+joinWithin && last-first <= maxSpan {
-			s.First, s.Last = first, last
-			return s.ID
+		if distance := (*open)[i].distance(t); distance < least {
+			s, least = &(*open)[i], distance
 		}
 	}
-	*open = append(*open, Snapshot{ID: newID(), First: t, Last: t, Until: max(t+joinFor, now+joinLateFor)})
-	return (*open)[len(*open)-1].ID
+	if s == nil {
+		*open = append(*open, Snapshot{ID: newID(), First: t, Last: t})
+		s = &(*open)[len(*open)-1]
+	}
+	s.First, s.Last, s.Until = min(s.First, t), max(s.Last, t), max(s.Until, t+joinFor, now+joinLateFor)
+	return s.ID
 }
 
 // Cut is what one snapshot asks of this farm. It is replaced, never changed.

@@ -145,7 +145,7 @@ func (a *applier) raise(w *Watch, e *Event) (id report.AlertID, isNew bool) {
 	if a.Alerts[id] != nil {
 		return id, false
 	}
-	alert.Snapshot = a.Open.Join(a.now, e.Time, func() string {
+	alert.Snapshot = a.Open.Join(a.now, e.Time, a.Cuts, func() string {
 		a.LastSnapshot++
 		return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
 	})
