@@ -42,6 +42,7 @@ type Runner struct {
 	inputs map[history.Shard][]*input // The subscription index.
 	stalls []stall
 
+	finishing finishing
 	announced announced
 }
 
@@ -70,6 +71,7 @@ func (r *Runner) Place(s *farm.State, routing *pubsub.Routing) {
 	if fenced {
 		r.member = routing.Member
 		r.proposer.fence(r.member)
+		r.stopFinished(true)
 	}
 	r.proposer.noteClears(s.Clears)
 	r.slots, r.inputs = map[slot][]*task{}, map[history.Shard][]*input{}
@@ -81,17 +83,20 @@ func (r *Runner) Place(s *farm.State, routing *pubsub.Routing) {
 				continue
 			}
 			key := slot{w.ID, turbine}
-			if tasks := old[key]; len(tasks) > 0 && !fenced && tasks[0].byHand == s.Lines[w.Line].ByHand[turbine] {
-				r.slots[key] = tasks
+			if tasks := old[key]; len(tasks) > 0 && !fenced {
 				delete(old, key)
-				continue
+				if tasks[0].byHand == s.Lines[w.Line].ByHand[turbine] {
+					r.slots[key] = tasks
+					continue
+				}
+				r.keepToSeal(tasks)
 			}
 			if partitions == nil {
 				partitions = stage.Partitions(&rule.Plan.Condition, cat, s.Farm)
 			}
 			for _, p := range partitions {
 				if p.Turbine == turbine {
-					r.slots[key] = append(r.slots[key], newTask(s, w, p, routing.Layout))
+					r.slots[key] = append(r.slots[key], newTask(s, w, p, routing.Layout, r.finishing))
 				}
 			}
 		}
@@ -99,14 +104,22 @@ func (r *Runner) Place(s *farm.State, routing *pubsub.Routing) {
 	for t := range allTasks(old) {
 		t.stopped = true
 	}
+	r.stopFinished(false)
+	for _, t := range r.finishing {
+		r.subscribe(t)
+	}
 	for t := range allTasks(r.slots) {
 		t.until = s.Watches[t.watch].Span.To
-		for _, in := range t.inputs {
-			r.inputs[in.shard] = append(r.inputs[in.shard], in)
-		}
+		r.subscribe(t)
 		if t.done >= t.until && !t.handedOver {
 			r.handOver(t)
 		}
+	}
+}
+
+func (r *Runner) subscribe(t *task) {
+	for _, in := range t.inputs {
+		r.inputs[in.shard] = append(r.inputs[in.shard], in)
 	}
 }
 
@@ -160,6 +173,10 @@ func (r *Runner) Marker(m pubsub.Marker) {
 func (r *Runner) advance(t *task) {
 	events, moved := t.advance()
 	if !moved {
+		return
+	}
+	if t.replaced {
+		r.proposer.addSeals(t.seal())
 		return
 	}
 	for i := range events {

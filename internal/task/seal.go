@@ -37,31 +37,40 @@ func (r *Runner) Follow(s *farm.State, layout history.Layout) {
 			tasks = r.slots[slot{alert.Watch, 0}]
 		}
 		for _, t := range tasks {
-			if t.sealing[id] == nil && t.judges(alert.Key) {
+			if t.sealing[id] == nil && t.judges(alert.Key) && !r.finishing.seals(id) {
 				t.sealing[id] = t.newSealing(&alert.Alert, layout)
 			}
 		}
 	}
 	for t := range allTasks(r.slots) {
-		w := s.Watches[t.watch]
-		if w == nil {
-			continue
-		}
-		maps.DeleteFunc(t.sealing, func(id report.AlertID, _ *sealing) bool { return !s.Unsealed[id] })
-		// No waiver passes an alert that is uncommitted, so this keeps those too.
-		from := plan.Window(w.Waivers[t.partition.Turbine].Through).From
-		for _, open := range t.sealing {
-			from = min(from, open.window.From)
-		}
-		from = max(from, t.done-keepLimit)
-		t.stages.Keep(from)
-		t.kept = max(t.kept, from)
-		needed := sample.Span{From: from - t.rule.Plan.LookBack(), To: sample.Forever}
-		maps.DeleteFunc(t.skips, func(_ sample.Group, skips *skipped) bool {
-			skips.silent, skips.lost = skips.silent.Clip(needed), skips.lost.Clip(needed)
-			return len(skips.silent)+len(skips.lost) == 0
-		})
+		t.letGo(s)
 	}
+	for _, t := range r.finishing {
+		t.letGo(s)
+	}
+	r.stopFinished(false)
+}
+
+// letGo drops the alerts that are sealed, and the outputs that no alert can need.
+func (t *task) letGo(s *farm.State) {
+	w := s.Watches[t.watch]
+	if w == nil {
+		return
+	}
+	maps.DeleteFunc(t.sealing, func(id report.AlertID, _ *sealing) bool { return !s.Unsealed[id] })
+	// No waiver passes an alert that is uncommitted, so this keeps those too.
+	from := plan.Window(w.Waivers[t.partition.Turbine].Through).From
+	for _, open := range t.sealing {
+		from = min(from, open.window.From)
+	}
+	from = max(from, t.done-keepLimit)
+	t.stages.Keep(from)
+	t.kept = max(t.kept, from)
+	needed := sample.Span{From: from - t.rule.Plan.LookBack(), To: sample.Forever}
+	maps.DeleteFunc(t.skips, func(_ sample.Group, skips *skipped) bool {
+		skips.silent, skips.lost = skips.silent.Clip(needed), skips.lost.Clip(needed)
+		return len(skips.silent)+len(skips.lost) == 0
+	})
 }
 
 func (t *task) newSealing(alert *report.Alert, layout history.Layout) *sealing {

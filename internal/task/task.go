@@ -39,6 +39,7 @@ type task struct {
 	sealing map[report.AlertID]*sealing
 
 	fetching, stopped, handedOver bool
+	replaced                      bool // See finishing.
 }
 
 // input is the channel from one shard.
@@ -57,7 +58,7 @@ type input struct {
 
 type skipped struct{ silent, lost sample.Spans }
 
-func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Layout) *task {
+func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Layout, others finishing) *task {
 	rule, cat := s.RuleOf(w.ID)
 	condition := &rule.Plan.Condition
 	t := &task{
@@ -67,7 +68,7 @@ func newTask(s *farm.State, w *farm.Watch, p stage.Partition, layout history.Lay
 	}
 	earliest := t.since
 	for id := range s.Unsealed {
-		if alert := s.Alerts[id]; alert.Watch == w.ID && t.judges(alert.Key) {
+		if alert := s.Alerts[id]; alert.Watch == w.ID && t.judges(alert.Key) && !others.seals(id) {
 			earliest = min(earliest, alert.Time)
 		}
 	}

@@ -183,6 +183,14 @@ func TestClearByHandRaisesAgain(t *testing.T) {
 	})
 }
 
+func TestClearByHandKeepsTheSealsOfAFullOutbox(t *testing.T) {
+	s := small(rolling)
+	s.holdMB, s.outboxMB = new(int64(0)), new(int64(0))
+	s.trip(rolling, 1, 1, 20*second)
+	s.add(fault{kind: clearByHand, at: 42 * second, farm: 1})
+	play(t, s, nil, allComplete)
+}
+
 func TestClearByHandHidesNothingFromALaggingRule(t *testing.T) {
 	s := small(flapper)
 	s.trip(flapper, 1, 1, second)
