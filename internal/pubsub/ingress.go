@@ -51,6 +51,8 @@ type session struct {
 	enough     bool // The targets are two machines, or the farm has only one.
 	safe       int  // Batches acknowledged. The rest are in unacked.
 	unacked    []batch
+	opened     time.Time
+	found      sample.Time // How far the source had come then.
 	end        sample.Time // Of the last batch.
 	bytes      int
 	spare      [][]byte
@@ -109,13 +111,22 @@ func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batche
 					return nil, position, err
 				}
 			}
-			s.routing = nil // The first Append starts a stream.
 			s.open, s.close = context.WithCancel(context.WithoutCancel(ctx))
+			s.begin(position.Through)
 			return s, position, nil
 		}
 		s.writer = highest + 1
 	}
 	return nil, ingest.Position{}, ingest.ErrReplaced
+}
+
+// begin leaves the first stream to the first Append, unless the source can be recalled without one.
+func (s *session) begin(through sample.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.routing, s.opened, s.found = nil, time.Now(), through; s.vouches() {
+		s.refresh()
+	}
 }
 
 // claim fences the source's earlier sessions, and asks how far they came. A holder

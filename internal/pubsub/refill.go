@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -118,14 +119,19 @@ func (n *Node) runRefills(ctx context.Context) {
 	}
 }
 
-// own returns the holes that are the session's source's, and that its live batches have passed.
+// own returns the holes that are the session's source's, and that its live batches have passed,
+// or all of them if it is resting.
 func (s *session) own(reported holes) holes {
 	own := holes{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	passed := sample.Span{To: s.end}
+	if s.resting() {
+		passed.To = sample.Forever
+	}
 	for g, spans := range reported {
 		if layout := s.routing.Layout; g.Turbine == s.source.Turbine && int(g.Kind) < len(layout) && slices.Contains(s.shards, layout.Shard(g)) {
-			if spans = spans.Clip(sample.Span{To: s.end}); len(spans) > 0 {
+			if spans = spans.Clip(passed); len(spans) > 0 {
 				own[g] = spans
 			}
 		}
@@ -214,17 +220,22 @@ func (s *session) refill(ctx context.Context) {
 		if done, groups, urgent = s.node.refills.next(s, done, groups); groups == nil {
 			return
 		}
+		if end := s.reached(); done.From >= end {
+			s.vouchForRest(ctx, end, groups)
+			done.To = sample.Forever
+			continue
+		}
 		b, err := s.recall(ctx, done, groups)
+		got := refill{Span: b.Span, Groups: groups, Runs: split(b.Runs, groups)}
+		left := sample.Span{From: done.From, To: b.Span.From}
+		if err == nil && b.Before != "" && !left.Empty() {
+			got.Facts, err = s.vouchForGap(ctx, report.Gap{Span: left, Reason: b.Before}, last)
+		}
 		if err != nil {
 			done = sample.Span{To: sample.Forever}
 			continue
 		}
-		got := refill{Span: b.Span, Groups: groups, Runs: split(b.Runs, groups)}
-		left := sample.Span{From: done.From, To: b.Span.From}
 		got.Facts.Forgotten = sample.Spans{}.Add(left)
-		if b.Before != "" && left.From == last && !left.Empty() { // The source has shown both sides of its gap.
-			got.Facts.Gaps, got.Facts.Watched = []report.Gap{{Span: left, Reason: b.Before}}, sample.Spans{left}
-		}
 		s.node.deliver(ctx, got)
 		if done.To, last = b.Span.To, b.Span.To; !urgent {
 			chans.Sleep(ctx, s.node.refills.pay(len(b.Runs)))
@@ -235,9 +246,7 @@ func (s *session) refill(ctx context.Context) {
 // recall returns a batch that ends after the span's start. If the source has nothing of
 // the span, that may be an empty one at the end of what it has sent.
 func (s *session) recall(ctx context.Context, span sample.Span, groups []sample.Group) (b ingest.Batch, err error) {
-	s.mu.Lock()
-	end := s.end
-	s.mu.Unlock()
+	end := s.reached()
 	if s.source.Recall != nil {
 		kinds := make([]sample.KindID, len(groups))
 		for i, g := range groups {
@@ -249,6 +258,13 @@ func (s *session) recall(ctx context.Context, span sample.Span, groups []sample.
 		b = ingest.Batch{Span: sample.Span{From: end, To: end}}
 	}
 	return b, err
+}
+
+// reached returns the end of the session's last batch or, if it has had none, of the farm's.
+func (s *session) reached() sample.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.end, s.found)
 }
 
 func split(runs []byte, groups []sample.Group) [][]byte {
@@ -284,7 +300,8 @@ func (n *Node) answerRefill(_ context.Context, got refill) (struct{}, error) {
 	r := n.routing.Load()
 	for i, g := range got.Groups {
 		if r != nil && int(g.Kind) < len(r.Layout) {
-			n.Store.Learn(r.Layout.Shard(g), got.Facts)
+			shard := r.Layout.Shard(g)
+			n.Store.Learn(shard, n.believed(shard, &got))
 		}
 		n.Store.Put(g, []history.Extract{{Span: got.Span, Runs: got.Runs[i]}})
 	}

@@ -89,3 +89,31 @@ func TestRuleWaitsForASlowGateway(t *testing.T) {
 		})
 	}
 }
+
+func TestSilenceIsNoLossOfCopies(t *testing.T) {
+	for name, silence := range map[string]sample.Span{
+		"over the window's start": {From: -10 * second, To: 5 * second},
+		"over the deaths":         {From: 15 * second, To: 25 * second},
+		"until after the record":  {From: 15 * second, To: 90 * second},
+	} {
+		for other := 2; other <= 4; other++ {
+			t.Run(fmt.Sprint(name, ", edges 1 and ", other), func(t *testing.T) {
+				s := twoDeaths(400 * milli)
+				s.faults[1].machine = other
+				for turbine := 2; turbine <= s.turbines; turbine++ {
+					s.events = append(s.events, sim.Event{Type: sim.Silence, Farm: 1, Turbine: turbine, At: silence.From, For: silence.Len()})
+				}
+				play(t, s, nil, func(r *run) {
+					partialFor(report.SourceSilent)(r)
+					first, err := r.groups[0].api.Picture(r.ctx, r.alerts[0].ID, 1)
+					r.check(err)
+					for _, m := range first.Missing {
+						if m.Reason != string(report.SourceSilent) {
+							r.Errorf("in the first record, %v lacks %s for the reason %s", m.Stream, r.relative(spanOf(m.Span)), m.Reason)
+						}
+					}
+				})
+			})
+		}
+	}
+}
