@@ -21,13 +21,14 @@ type readRequest struct {
 }
 
 type readReply struct {
-	Found []history.Found
-	Facts history.Facts
+	Found   []history.Found
+	Facts   history.Facts
+	Witness witness
 }
 
 func (n *Node) answerRead(_ context.Context, request readRequest) (readReply, error) {
 	// The facts come first: all that they say has been sent is then in what is found.
-	reply := readReply{Facts: n.Store.Facts(request.Shard)}
+	reply := readReply{Facts: n.Store.Facts(request.Shard), Witness: n.witness()}
 	for i, kind := range request.Kinds {
 		reply.Found = append(reply.Found, n.Store.Read(request.Shard, kind, request.Spans[i]))
 	}
@@ -36,10 +37,11 @@ func (n *Node) answerRead(_ context.Context, request readRequest) (readReply, er
 
 // Gathered is all that the farm has of some kinds of a shard in a span.
 type Gathered struct {
-	Found []history.Found // By kind, as asked.
-	Facts history.Facts
-	span  sample.Span
-	down  []string // Members that could not be asked.
+	Found     []history.Found // By kind, as asked.
+	Facts     history.Facts
+	span      sample.Span
+	down      []string // Members that could not be asked.
+	witnesses []witness
 }
 
 // Gather finds a span on whichever edges have it: this one first, then the holders,
@@ -80,6 +82,7 @@ func (n *Node) Gather(ctx context.Context, shard history.Shard, kinds []sample.K
 		}
 		heardPrimary = heardPrimary || edge == order[1]
 		g.Facts.Merge(reply.Facts)
+		g.witnesses = append(g.witnesses, reply.Witness)
 		for k, found := range reply.Found {
 			g.Found[k].Merge(found)
 		}

@@ -49,6 +49,7 @@ func (n *Node) hold(shard history.Shard) *held {
 
 // SetRouting puts a routing in force.
 func (n *Node) SetRouting(r *Routing) {
+	n.past.noteSize(r.View.At, len(r.View.Edges))
 	n.mu.Lock()
 	old, now := n.routing.Swap(r), time.Now()
 	if old == nil || !slices.Equal(old.Live, r.Live) {

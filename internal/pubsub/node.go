@@ -84,6 +84,7 @@ type Node struct {
 	rush
 	ingress
 	refills refills
+	past    past
 }
 
 // New registers the node with its mesh. Call Subscribe before the mesh runs.

@@ -92,6 +92,7 @@ func (n *Node) piece(ctx context.Context, g sample.Group, span sample.Span, enco
 	if err != nil {
 		return report.Piece{}, err
 	}
+	n.past.weigh(got)
 	piece := report.Piece{Group: g, Span: span, Gaps: got.Gaps(0)}
 	for i := range piece.Gaps {
 		gap, limit := &piece.Gaps[i], lostLimit

@@ -125,6 +125,9 @@ func (n *Node) watchSources() {
 		carried: n.carried(r, now), usual: n.usualProgress(),
 		settled: settled && now.Sub(steady) > 5*mesh.Beat && now.Sub(n.routedAt) > 5*mesh.Beat,
 	}
+	if at.settled {
+		n.past.noteSettled(now)
+	}
 	if healthy {
 		n.repeatGreetings(r, at.settled)
 	}
