@@ -104,8 +104,12 @@ func (a *audit) checkAlerts() {
 			// Nor can a farm count the time for which it had no power.
 			if rule := a.rules[e.rule-1]; rule.isOnSilence() {
 				quiet := lang.Check(rule.text, a.model.Catalog(), nil).Plan.Tests[0].For
+				var counted sample.Time // When the count from the last restart ends, unless another blackout comes first.
 				for _, dark := range a.faultSpans(e.farm, 0, blackout) {
-					if dark.To <= e.Time && take(e, 200*milli, dark.To+quiet+delay-e.Time) {
+					if dark.To > e.Time && dark.From >= counted {
+						break
+					}
+					if counted = dark.To + quiet; take(e, 200*milli, counted+delay-e.Time) {
 						return true
 					}
 				}
