@@ -158,7 +158,7 @@ Afterwards 6 of 2,100 new starved seeds failed (from 203,001 and 214,001), and n
 | 214417, 214508 | Late alerts. In the first, a task that starts after an edit waits for its stalling source's next batch | The answers are right |
 | 214620 | A seal is marked `rebuilt` with no failover, in a seed with a clear by hand and budgets of zero | Not traced |
 
-The first four rows are among the [known limits](../docs/promises.md#known-breaches).
+The first three rows are among the [known limits](../docs/promises.md#known-breaches). The fourth and the last were [mended later](#false-reasons-and-split-storms).
 
 ## A later sweep
 
@@ -168,8 +168,55 @@ The first four rows are among the [known limits](../docs/promises.md#known-breac
 | 145609 | A missed `compare with farm` alert. The farm took nothing for 85 s, and one of its four gateways was cut off before it could replay. Two peers are too few | A known limit. It passes with no outage, and with five turbines |
 | 205224 | A `compare with farm` alert 0.2 s early. The rule went without 0.5 s of a stalling gateway's normal samples, so its mean fell sooner | The same limit. The record lists the skip |
 | 205126 | A `pending` alert vanishes, as in 211211. Its one edge was powered off 12 s after showing it, with syncs of 5 s | A known limit |
-| 205382 | A gateway's path and its edge stalled in turn for 3 s, and it rebooted with up to 1.1 s undelivered. The record rightly says `source_silent` | The audit takes stalls of 0.3 s to be harmless, and still fails it |
-| 216236 | A dead turbine's `silent` alert was cleared by hand between two blackouts, and came again 10 s after the second | The audit allows only for a blackout before the clear, and still fails it |
+| 205382 | A gateway's path and its edge stalled in turn for 3 s, and it rebooted with up to 1.1 s undelivered. The record rightly says `source_silent` | The audit takes stalls of 0.3 s to be harmless. It was corrected later |
+| 216236 | A dead turbine's `silent` alert was cleared by hand between two blackouts, and came again 10 s after the second | The audit allows only for a blackout before the clear. It was corrected later |
+
+## False reasons and split storms
+
+[The last audit](audit.md) saw real silences listed as `copies_lost`, and 3 of 26 storms in two snapshots. The first was taken to be the fault of
+202516, and was not: that seed loses no memory, and the audit's runs lost both holders. The simulation had missed both. It excuses any reason
+for a silence next to a double loss, and only its stories count a storm's snapshots.
+
+| Seeds | What went wrong | Fix | Failed before | After |
+|---|---|---|---|---|
+| stories | A recall that began inside a silence saw only its end | The edge searches for the gateway's last batch before it | 21 of 30 | 0 of 60 |
+| stories | A silence that outlasted both holders was `copies_lost` until the source spoke. A gateway that had moved with nothing to send was not recalled at all | The gateway is asked whether it has anything later | 30 of 30 | 0 of 60 |
+| 202516, 213507 | No holder could say that it had watched a span, though at most one edge had lost its memory | A record says `copies_lost` only if two of that time's edges are away or have restarted | 2 of 64 | 0 of 168 |
+| 202126 | The same. Or a declared gap was final while an edge with unacknowledged samples of it was out of reach, and a task read them later | A gap that began on an unsettled farm stays open while an edge is away | 4 of 32 | 0 of 120 |
+| 214620 | A clear by hand replaced a task, and the new one had to replay a window that a full outbox had dropped | The old task goes on until its alerts are sealed | 8 of 8 | 0 of 60 |
+| stories | **A storm made two snapshots** | See below | 40 of 40 | 0 of 80 |
+
+Letting an evicted edge keep its claim to have watched was not built: a paused edge would then call lost samples silent. Nor do tasks use the
+new rule for records, since what a holder has watched also sets its wait for a silent source. The first version of that rule took the farm's
+largest size over a whole piece, and 202516, which adds an edge, still failed 2 runs in 30.
+
+A storm was split in three ways. An alert joined the first snapshot within 1 s, and not the nearest, which matters once alerts come out of order.
+A snapshot ended at exactly 10 s. And it closed 25 s after its first member, or 2 s after a late one. A throwaway model of `Join` alone had 10,000
+storms of 50 alerts in each cell, among other alerts at random times. A failover held up two fifths of the alerts. These shares were split, before and after:
+
+| Other alerts a second | No failover | Held up for 4 s | For 20 s |
+|---:|---|---|---|
+| 0.2 | 0.1%, none | 0.8%, none | 0.6%, none |
+| 1 | 0.4%, none | 8.3%, none | 8.6%, none |
+| 5 | 2.7%, 0.08% | 8.7%, 0.04% | 45%, 0.07% |
+| 20 | 2.6%, 1.2% | 3.0%, 1.1% | 49%, 1.1% |
+
+So the fault needed no failure at all. What is left is mostly a farm that alerts for 20 s with no pause, where a boundary has to fall somewhere.
+Keeping each rule's alerts together would narrow that. It was not built, as it needs more stored state, and a storm can have several rules.
+The price of the longer wait is that a late alert can join a snapshot whose other members are complete.
+
+Afterwards none of 2,500 new ordinary seeds failed (from 160,001), 9 of 2,400 starved ones (from 206,001), and 1 of 900 with clears by hand (from 217,001).
+All ten also fail without these fixes. Only 207028 was traced.
+
+| Seeds | What fails | How often |
+|---|---|---|
+| 207028 | Both holders are lost, after pushing a task 1.5 s of samples that no other edge stored. An edge that stood in had watched that time, so it is `source_silent`, and the step `seal_mismatch` | 9 of 700 runs before, 2 of 700 after |
+| 207945 | `pending` alerts vanish, on a stuttering farm that then loses a disk | Always |
+| 206102 | An alert stays `pending` at headquarters, after a blackout of a starved farm and the loss of an edge | About 1 run in 100 |
+| 207425 | A `compare with farm` alert is 0.2 s early, with every gateway late | Always |
+| 206996 | A dead turbine's `silent` alerts are 13 s late or missed, with late gateways and a starved edge | Always |
+| 207248, 207615 | A farm total's alert comes at a real step in power, within 5 s of another turbine's death. The audit expects none | Always |
+| 206361, 207079, 217724 | Late alerts | Always; 207079 about 1 run in 50 |
 
 ## Where the checks were wrong
 
@@ -189,6 +236,9 @@ Each of these failed, and the check or the script was changed, not the system.
 - It gave no time for the wait for a source that stopped while its farm had no quorum (202331, 213536), and counted a blackout against an alert that stalls had held up until then (202893).
 - It called a farm total's alert invented when lost samples had let the episode before it end sooner (213050). Such an alert must now be exactly the one that the data causes from that end.
 - It had a cut ask its gateway, at the time of the alert, for samples that were not yet taken (144060). A blackout lost 0.2 s of them, and the farm then had no quorum for longer than the gateway keeps them.
+- It allowed for a blackout before a clear by hand, but not for another that interrupts the new count of a silence (216236, 8 runs in 8).
+- It took stalls of 0.3 s to let a gateway deliver everything before it reboots, also where its paths and its edges stall in turn (205382, 7 runs in 64).
+  In all seven, the missing samples were later than its last acknowledgement. That seed is not in the quick set: 2 of 32 earlier runs had a false `silent` alert, as in 203297.
 - Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
 - **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
 - The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at
