@@ -24,6 +24,8 @@ type sourceClock struct {
 	slewed sample.Time
 	// While samples are old: since when, and by how much at first and at least.
 	since, firstAge, leastAge sample.Time
+	// strayed says that they have since been older still, and returned that they have then come back to that age.
+	strayed, returned bool
 }
 
 // followClock changes the offset if a message shows that the source's clock is plainly wrong.
@@ -59,8 +61,12 @@ func (q *sequencer) followClock(m *message) {
 	case age <= protocol.ClockTolerance || age <= plainlyBehind && newest+c.offset > q.sealed:
 		c.since = 0
 	case c.since == 0 || age < c.firstAge-steadyWithin || m.arrived-c.since > 10*steadyFor:
-		c.since, c.firstAge, c.leastAge = m.arrived, age, age
-	case age <= c.firstAge+steadyWithin:
+		c.since, c.firstAge, c.leastAge, c.strayed, c.returned = m.arrived, age, age, false, false
+	case age > c.firstAge+steadyWithin:
+		c.strayed = true
+	case c.strayed && !c.returned: // A backlog that grew passes this age again as it shrinks.
+		c.since, c.returned = m.arrived, true
+	default:
 		if c.leastAge = min(c.leastAge, age); m.arrived-c.since >= steadyFor {
 			q.adopt(c.offset+c.leastAge, newest)
 		}

@@ -289,6 +289,36 @@ func TestABacklogIsNotAWrongClock(t *testing.T) {
 	}
 }
 
+// The gateway repeats one request while the farm is down. Its backlog then passes, once, the age that the request had.
+func TestABacklogThatGrewFirstIsNotAWrongClock(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(2 * time.Second)
+		next := s.sealed() + 100*ms
+		time.Sleep(11 * time.Second)
+		s.keep(at(oil, next, 60))
+		time.Sleep(4 * time.Second)
+		count := 20
+		for end := sample.Now(); next <= end; next, count = next+100*ms, count+1 {
+			s.keep(at(oil, next, 60))
+		}
+		if points := s.expect(oil, count, 0); slices.ContainsFunc(points, func(p sample.Point) bool { return p.Offset != 0 }) {
+			s.Error("it has an offset")
+		}
+	})
+}
+
+func TestASlowClockIsCorrectedThoughSomeMessagesAreDelayed(t *testing.T) {
+	withSite(t, func(s *site) {
+		every(5*time.Second, func(now sample.Time, _ int) {
+			s.send(at(pressure, now-sample.Hour-second, 3))
+			s.send(at(oil, now-sample.Hour, 60))
+		})
+		if behind := sample.Now() - s.sealed(); behind > 2*second {
+			s.Errorf("farm time is %d ms behind", behind/ms)
+		}
+	})
+}
+
 func TestSilenceIsDeclared(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.steady(2 * time.Second)
