@@ -85,6 +85,7 @@ type Mesh struct {
 	mu      sync.Mutex
 	status  Status
 	steady  time.Time
+	alone   time.Time
 	changed chan struct{}
 }
 
@@ -212,7 +213,7 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 // judge counts a beat against every peer, and returns this edge's status.
 func (m *Mesh) judge(paused bool, patience int32) Status {
 	var deaf []string
-	changed := paused
+	changed, inReach := paused, 0
 	for _, p := range *m.peers.Load() {
 		status := p.status.Load()
 		if p.handling.Load() > 0 {
@@ -224,6 +225,9 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 			deaf = append(deaf, p.name)
 		}
 		reachable := p.name == m.self || heard && !slices.Contains(status.Deaf, m.self)
+		if reachable {
+			inReach++
+		}
 		if p.reachable.Swap(reachable) != reachable {
 			changed = true
 			if !reachable {
@@ -236,6 +240,9 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Deaf = deaf
+	if paused || inReach == 1 && len(*m.peers.Load()) > 1 {
+		m.alone = time.Now()
+	}
 	if changed {
 		m.steady = time.Now()
 		chans.Signal(m.changed)
@@ -315,6 +322,13 @@ func (m *Mesh) Steady() time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.steady
+}
+
+// Alone returns when this machine last had peers and reached none, or last stood still.
+func (m *Mesh) Alone() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.alone
 }
 
 // Changed is signalled, for one listener, when a peer comes or goes.

@@ -43,6 +43,7 @@ type session struct {
 
 	mu         sync.Mutex
 	err        error
+	confirmed  time.Time // When the edges were last asked, and knew of no later session.
 	stream     uint64
 	routing    *Routing
 	generation uint64
@@ -90,10 +91,11 @@ type openReply struct {
 // Open implements part of ingest.Sink.
 func (n *Node) Open(ctx context.Context, source ingest.Source, acked func(batches int)) (ingest.Session, ingest.Position, error) {
 	r := n.routing.Load()
-	if r == nil || r.Member.Role == farm.Down {
+	// A claim ends the session before it, even if this one then fails to open.
+	if r == nil || r.Member.Role == farm.Down || source.Noted && n.tooFew(len(n.Mesh.Statuses())) {
 		return nil, ingest.Position{}, ingest.ErrNotReady
 	}
-	s := &session{node: n, source: source, acked: acked, writer: uint64(sample.Now())}
+	s := &session{node: n, source: source, acked: acked, writer: uint64(sample.Now()), confirmed: time.Now()}
 	s.route(r)
 	if len(s.shards) == 0 {
 		return nil, ingest.Position{}, fmt.Errorf("turbine %d has no such sensors in the catalogue", source.Turbine)

@@ -45,11 +45,19 @@ func (s *session) askAll(ctx context.Context, request openRequest) (map[string]o
 		})
 	}
 	asks.Wait()
-	edges := len(n.routing.Load().View.Edges)
-	if len(replies) < min(copies, edges) || 2*len(replies) <= edges && time.Since(n.Mesh.Steady()) < minorityAfter {
+	if n.tooFew(len(replies)) {
 		return nil, ingest.ErrNotReady
 	}
 	return replies, nil
+}
+
+// tooFew reports whether this edge should hear from more than some edges before it trusts their word.
+func (n *Node) tooFew(heard int) bool {
+	edges := len(n.routing.Load().View.Edges)
+	minority := 2*heard <= edges && time.Since(n.Mesh.Steady()) < minorityAfter
+	// Edges that return together may be most of the farm, and yet not have met two that stood in.
+	returning := edges-heard >= copies && time.Since(n.Mesh.Alone()) < minorityAfter
+	return heard < min(copies, edges) || minority || returning
 }
 
 // Confirm implements ingest.Session.
@@ -57,13 +65,27 @@ func (s *session) Confirm(ctx context.Context) error {
 	s.mu.Lock()
 	request := openRequest{Shards: s.shards, Writer: s.writer, Brief: true}
 	s.mu.Unlock()
+	began := time.Now()
 	replies, err := s.askAll(ctx, request)
 	for _, reply := range replies {
 		if reply.Writer > s.writer {
 			return ingest.ErrReplaced
 		}
 	}
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.confirmed = began
+	}
 	return err
+}
+
+// WasAway implements ingest.Session.
+func (s *session) WasAway() bool {
+	alone := s.node.Mesh.Alone()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return alone.After(s.confirmed)
 }
 
 // askStandIns moves a position on to the furthest that any edge has seen.
