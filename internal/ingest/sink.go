@@ -98,5 +98,8 @@ type Session interface {
 	// Confirm returns ErrReplaced if any edge in reach knows of a later session, and
 	// ErrNotReady if there are too few to ask.
 	Confirm(ctx context.Context) error
+	// WasAway reports whether this edge has been cut off or paused since Open, or since Confirm
+	// last succeeded. Holders that were away too may then acknowledge a session that has been replaced.
+	WasAway() bool
 	Close()
 }

@@ -146,7 +146,7 @@ func (h *home) run(ctx context.Context) error {
 				return err
 			}
 			// A home that was paused or cut off must not seal over what another took meanwhile.
-			if q.skipsAhead(w.message) && time.Since(h.confirmed) >= confirmEvery {
+			if q.skipsAhead(w.message) && (time.Since(h.confirmed) >= confirmEvery || session.WasAway()) {
 				if w.err = session.Confirm(ctx); errors.Is(w.err, ingest.ErrNotReady) {
 					close(w.done)
 					continue
@@ -182,8 +182,27 @@ func (h *home) run(ctx context.Context) error {
 			}
 		}
 		h.tendPage(ctx, q)
-		h.answer(q.standing.stored)
+		acked, err := h.trustedAcks(ctx, session)
+		if err != nil {
+			return err
+		}
+		h.answer(acked, q.standing.stored)
 	}
+}
+
+// trustedAcks returns how many batches are safe. Edges that return acknowledge to each other before they
+// meet those that stood in, so a home that was away first makes sure that it was not replaced.
+func (h *home) trustedAcks(ctx context.Context, session ingest.Session) (int, error) {
+	acked := int(h.acked.Load())
+	due := func(w *write) bool { return w.needs >= 0 && w.needs <= acked }
+	if !slices.ContainsFunc(h.waiting, due) || !session.WasAway() {
+		return acked, nil
+	}
+	err := session.Confirm(ctx)
+	if errors.Is(err, ingest.ErrNotReady) {
+		return 0, nil
+	}
+	return acked, err
 }
 
 func (h *home) refresh(q *sequencer) error {
@@ -202,11 +221,11 @@ func (h *home) refresh(q *sequencer) error {
 	return err
 }
 
-// answer ends the writes that are safe, given the page's stored revision, and those whose time is up.
-func (h *home) answer(stored int) {
+// answer ends the writes that are safe, given the safe batches and the page's stored revision, and those whose time is up.
+func (h *home) answer(acked, stored int) {
 	h.waiting = slices.DeleteFunc(h.waiting, func(w *write) bool {
 		var err error
-		if w.needs < 0 || int64(w.needs) > h.acked.Load() {
+		if w.needs < 0 || w.needs > acked {
 			err = errNoAck
 		} else if w.revision > stored {
 			err = errNoPage

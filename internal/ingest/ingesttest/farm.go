@@ -224,6 +224,8 @@ func (s *session) Err() error {
 
 func (s *session) Confirm(context.Context) error { return s.Err() }
 
+func (s *session) WasAway() bool { return false }
+
 func (s *session) check(b *ingest.Batch) {
 	t := s.farm.t
 	if s.through != 0 && (b.Span.From < s.through || b.Span.From > s.through && b.Before == "") || b.Span.To < b.Span.From {
