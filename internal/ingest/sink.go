@@ -30,6 +30,8 @@ type Batch struct {
 	// carry its state over to another machine.
 	Note      []byte
 	NoteUntil sample.Time
+	// Spread gives the note to the holders of every component, and not only of the first.
+	Spread bool
 }
 
 // Position is how far a source had come.
@@ -44,6 +46,8 @@ type Position struct {
 	// Unsure is zero if Notes are the latest. Otherwise later ones may have been lost with
 	// their holders, and with them samples up to this time.
 	Unsure sample.Time
+	// Spare, if Unsure is set, is the notes of another edge that got the source's last batch with its note.
+	Spare [][]byte
 	// Writer is higher than that of any earlier session, as far as the holders and the clock can tell.
 	Writer uint64
 }

@@ -22,6 +22,7 @@ type held struct {
 	through sample.Time
 	writer  uint64
 	notes   []note
+	noted   time.Time // Since when every batch has come with a note, or zero.
 	waiters []waiter
 	alerts  []marked
 	silence
@@ -30,6 +31,7 @@ type held struct {
 type note struct {
 	body  []byte
 	until sample.Time
+	order uint64 // Of its arrival.
 }
 
 // waiter is a pull that waits for the source to reach a time.
@@ -101,7 +103,7 @@ func (n *Node) receiveEntry(from string, body []byte) {
 	w := words(body)
 	stream, count, writer, span := w.next(), w.next(), w.next(), w.span()
 	before, after, newNote := reasons[w.next()], w.time(), note{until: w.time(), body: w.bytes()}
-	pace, now := batchPace(span, newNote.until), time.Now()
+	pace, now, noted := batchPace(span, newNote.until), time.Now(), len(newNote.body) > 0
 
 	n.mu.Lock()
 	for len(w) > 0 {
@@ -113,7 +115,13 @@ func (n *Node) receiveEntry(from string, body []byte) {
 		}
 		h.writer = writer
 		if len(newNote.body) > 0 {
-			h.notes, newNote.body = append(h.notes, note{slices.Clone(newNote.body), newNote.until}), nil
+			n.lastNote++
+			h.notes, newNote.body = append(h.notes, note{slices.Clone(newNote.body), newNote.until, n.lastNote}), nil
+		}
+		if !noted {
+			h.noted = time.Time{}
+		} else if h.noted.IsZero() {
+			h.noted = now
 		}
 		if before != "" && after != 0 { // The source has shown both sides of its gap.
 			n.Store.Learn(shard, history.Facts{Watched: sample.Spans{}.Add(sample.Span{From: after, To: span.From})})
@@ -152,17 +160,20 @@ func (n *Node) answerOpen(_ context.Context, request openRequest) (openReply, er
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var reply openReply
-	for _, shard := range request.Shards {
+	for i, shard := range request.Shards {
 		h := n.hold(shard)
 		reply.Unsure = append(reply.Unsure, n.unsure(shard, h))
 		h.writer = max(h.writer, request.Writer)
 		var notes [][]byte
 		for _, x := range h.notes {
-			if !request.Brief {
+			if !request.Brief && i == 0 {
 				notes = append(notes, x.body)
 			}
 		}
 		reply.Through, reply.Notes, reply.Writer = append(reply.Through, h.through), append(reply.Notes, notes), max(reply.Writer, h.writer)
+	}
+	if request.Spare {
+		reply.Spare, reply.SpareThrough = n.spareNotes(request.Shards)
 	}
 	return reply, nil
 }

@@ -79,6 +79,7 @@ type openRequest struct {
 	Shards []history.Shard
 	Writer uint64
 	Brief  bool `cbor:",omitempty"` // It wants no notes.
+	Spare  bool `cbor:",omitempty"` // It wants openReply.Spare.
 }
 
 type openReply struct {
@@ -86,6 +87,9 @@ type openReply struct {
 	Notes   [][][]byte
 	Writer  uint64        // The highest that it knows.
 	Unsure  []sample.Time // By shard: see Node.unsure.
+	// Spare is its notes of all the shards, oldest first. They reach SpareThrough.
+	Spare        [][]byte    `cbor:",omitempty"`
+	SpareThrough sample.Time `cbor:",omitempty"`
 }
 
 // Open implements part of ingest.Sink.

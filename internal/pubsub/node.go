@@ -74,6 +74,7 @@ type Node struct {
 
 	mu        sync.Mutex // Guards what follows, and orders a shard's pushes and markers.
 	held      map[history.Shard]*held
+	lastNote  uint64
 	routedAt  time.Time
 	outage    outage
 	pulses    pulses

@@ -116,7 +116,7 @@ func (s *session) send(lo, hi int, pick func(*target) bool) {
 			dst = appendWords(dst, s.stream, uint64(s.safe+hi), s.writer, uint64(first.Span.From), uint64(last.Span.To),
 				uint64(before), uint64(first.after), uint64(last.NoteUntil))
 			var note []byte
-			if t.shards[0] == s.shards[0] {
+			if last.Spread || t.shards[0] == s.shards[0] {
 				note = last.Note
 			}
 			dst = append(appendWords(dst, uint64(len(note))), note...)

@@ -90,7 +90,7 @@ func (s *session) WasAway() bool {
 
 // askStandIns moves a position on to the furthest that any edge has seen.
 func (s *session) askStandIns(ctx context.Context, position *ingest.Position) error {
-	replies, err := s.askAll(ctx, openRequest{Shards: s.shards, Writer: s.writer})
+	replies, err := s.askAll(ctx, openRequest{Shards: s.shards, Writer: s.writer, Spare: position.Unsure != 0})
 	if err != nil {
 		return err
 	}
@@ -126,6 +126,11 @@ func (s *session) askStandIns(ctx context.Context, position *ingest.Position) er
 	}
 	if len(position.Notes) > 0 && furthest >= position.Kept {
 		position.Notes = append(behind, position.Notes...)
+	}
+	if spare := s.bestSpare(replies); spare.Spare != nil {
+		if position.Spare = spare.Spare; kept == sample.Forever { // This edge's routing is out of date.
+			position.Kept = max(position.Kept, spare.SpareThrough)
+		}
 	}
 	return nil
 }
