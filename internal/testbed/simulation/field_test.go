@@ -64,6 +64,8 @@ type fieldStory struct {
 	drops bool
 	// roams makes them send each request to the next edge.
 	roams bool
+	// whole says that a copy of everything survives, so no snapshot may lack anything.
+	whole bool
 	// alerts is when each rule must raise one on every turbine.
 	alerts map[int][]sample.Time
 }
@@ -218,7 +220,7 @@ func (f *fieldRun) checkSnapshot(a api.Alert) {
 	for _, m := range d.Manifest.Picture.Missing {
 		span, reason := spanOf(m.Span), report.Reason(m.Reason)
 		dropped := f.drops && m.Stream.Kind != f.tapKind && (reason == report.SourceSilent || reason == picture.SequenceGap)
-		if reason != report.CopiesLost && reason != picture.CauseMissing && span.To > f.origin+second && !dropped {
+		if (f.whole || reason != report.CopiesLost && reason != picture.CauseMissing) && span.To > f.origin+second && !dropped {
 			f.Errorf("promise 4: %s lacks %s, %s: %s", f.describe(a), m.Name, f.relative(span), m.Reason)
 		}
 	}
