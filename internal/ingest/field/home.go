@@ -117,6 +117,7 @@ func (h *home) run(ctx context.Context) error {
 	}
 	send := func(b *ingest.Batch) error {
 		h.sent++
+		b.Spread = len(q.standing.sensors) > 0 // With no quorum, only the notes have the last values.
 		h.recent.add(b)
 		return session.Append(b)
 	}

@@ -184,9 +184,22 @@ func (q *sequencer) numbering() note {
 	return n
 }
 
+// withSpare puts spare notes in the place of those that may not be the latest, if they have the numbering.
+func withSpare(position ingest.Position) ingest.Position {
+	numbers := func(data []byte) bool {
+		var n note
+		return report.Unmarshal(data, &n) == nil && n.Last != nil && n.Sealed >= position.Kept
+	}
+	if slices.ContainsFunc(position.Spare, numbers) {
+		position.Notes, position.Unsure = slices.Concat(position.Notes, position.Spare), 0
+	}
+	return position
+}
+
 // resume carries on from an earlier home's notes. If they may not be the latest, it takes
 // only their samples: it keeps its own new incarnation, and vouches for no last value.
 func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
+	position = withSpare(position)
 	q.sealed, q.high = position.Kept, position.Kept
 	q.watermark.hear(now, q.lateness)
 	notes := make([]note, len(position.Notes))

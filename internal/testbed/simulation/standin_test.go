@@ -26,3 +26,17 @@ func TestAHomeThatReturnsAcknowledgesNothingBehindItsSuccessor(t *testing.T) {
 		})
 	}
 }
+
+// Some turbines lose their home and both holders of their first component. With no quorum the
+// ledger can't give their values back, so the gate stays open only through the other holders' notes.
+func TestReportOnChangeOutlastsMostEdges(t *testing.T) {
+	for _, kind := range []faultKind{pause, isolate, powerOff} {
+		t.Run(string(kind), func(t *testing.T) {
+			hot := []sample.Time{46 * second}
+			playField(t, fieldStory{
+				edges: 5, faults: losing(kind, 12*second, 2, 3, 4), whole: kind != powerOff, taps: []tap{{0, 0}, {39900 * milli, 1}},
+				hot: hot, alerts: map[int][]sample.Time{whileTapped: hot},
+			})
+		})
+	}
+}
