@@ -43,6 +43,7 @@ type home struct {
 	waiting   []*write
 	sent      int
 	acked     atomic.Int64
+	moved     atomic.Int64 // When a batch was last acknowledged, or sent with no other under way.
 	clerk     clerk
 	recent    recent
 	confirmed time.Time
@@ -105,6 +106,7 @@ func (h *home) run(ctx context.Context) error {
 	source := h.source(h.turbine)
 	source.Noted, source.Recall = true, h.recent.recall
 	session, position, err := h.Sink.Open(ctx, source, func(n int) {
+		h.moved.Store(int64(sample.Now()))
 		h.acked.Store(int64(n))
 		chans.Signal(progress)
 	})
@@ -116,6 +118,9 @@ func (h *home) run(ctx context.Context) error {
 		return err
 	}
 	send := func(b *ingest.Batch) error {
+		if h.acked.Load() == int64(h.sent) {
+			h.moved.Store(int64(sample.Now()))
+		}
 		h.sent++
 		b.Spread = len(q.standing.sensors) > 0 // With no quorum, only the notes have the last values.
 		h.recent.add(b)
@@ -157,6 +162,7 @@ func (h *home) run(ctx context.Context) error {
 				h.confirmed = time.Now()
 			}
 			w.since = sample.Now()
+			h.noteStall(q, session, w.since)
 			w.verdicts, h.waiting = q.take(w.message, w.since), append(h.waiting, w)
 			w.revision = q.follow(w.message, w.since)
 			wait := flushEvery - time.Since(flushed)
@@ -168,6 +174,13 @@ func (h *home) run(ctx context.Context) error {
 			if err := cmp.Or(h.refresh(q), session.Err()); err != nil {
 				return err
 			}
+			now := sample.Now()
+			if q.pending > 0 && q.silent(q.watermark.heard, now) {
+				if _, err := stillHome(ctx, session); err != nil {
+					return err
+				}
+			}
+			h.noteStall(q, session, now)
 			due = true
 		}
 		if due {
@@ -189,21 +202,6 @@ func (h *home) run(ctx context.Context) error {
 		}
 		h.answer(acked, q.standing.stored)
 	}
-}
-
-// trustedAcks returns how many batches are safe. Edges that return acknowledge to each other before they
-// meet those that stood in, so a home that was away first makes sure that it was not replaced.
-func (h *home) trustedAcks(ctx context.Context, session ingest.Session) (int, error) {
-	acked := int(h.acked.Load())
-	due := func(w *write) bool { return w.needs >= 0 && w.needs <= acked }
-	if !slices.ContainsFunc(h.waiting, due) || !session.WasAway() {
-		return acked, nil
-	}
-	err := session.Confirm(ctx)
-	if errors.Is(err, ingest.ErrNotReady) {
-		return 0, nil
-	}
-	return acked, err
 }
 
 func (h *home) refresh(q *sequencer) error {

@@ -12,9 +12,10 @@ const (
 )
 
 // watermark bounds the wait for a sensor that lags. Its clock, active, runs only while
-// the source is sending, so an outage makes nothing late.
+// the source is sending and the farm is taking its samples, so an outage makes nothing late.
 type watermark struct {
 	heard, active sample.Time
+	stalled       sample.Time // When the farm last held the source up, or may have sent it to another home.
 	returned      sample.Time // On the active clock: when the source last started.
 	marks         []mark
 	overdue       sample.Time // What the source had reached, a lateness ago.
@@ -25,7 +26,7 @@ type mark struct{ active, high sample.Time }
 
 func (w *watermark) hear(now, lateness sample.Time) {
 	quiet := max(0, now-w.heard)
-	w.heard, w.active = now, w.active+min(quiet, lateness)
+	w.heard, w.active = now, w.active+min(quiet, max(0, now-w.stalled), lateness)
 	if quiet >= max(silentAfter, lateness) {
 		w.returned = w.active
 	}
@@ -43,13 +44,18 @@ func (w *watermark) mark(high, replayedFrom sample.Time) {
 	}
 }
 
+// silent reports whether nothing has come since a time that is long enough ago for the source to have stopped.
+func (q *sequencer) silent(since, now sample.Time) bool {
+	return now-since >= max(silentAfter, q.lateness)
+}
+
 // sealable returns the time through which no more samples are awaited.
 func (q *sequencer) sealable(now sample.Time) sample.Time {
 	w := &q.watermark
 	switch {
-	case now-w.heard >= max(silentAfter, q.lateness) || q.pending > maxPending:
+	case q.silent(max(w.heard, w.stalled), now) || q.pending > maxPending:
 		return q.high
-	case w.active-w.returned < q.lateness:
+	case w.active-w.returned < q.lateness && !q.silent(w.heard, now):
 		return 0 // It is not yet known which sensors report, or whether a backlog follows.
 	}
 	through := q.high

@@ -27,6 +27,8 @@ type Farm struct {
 	Discard bool
 	// Behind makes Position.Through zero, as when one component has lost its holders.
 	Behind atomic.Bool
+	// Away makes every session's edge one that has been cut off, and has too few others to ask.
+	Away   atomic.Bool
 	Ledger Ledger
 
 	mu       sync.Mutex
@@ -222,9 +224,14 @@ func (s *session) Err() error {
 	return nil
 }
 
-func (s *session) Confirm(context.Context) error { return s.Err() }
+func (s *session) Confirm(context.Context) error {
+	if s.WasAway() {
+		return ingest.ErrNotReady
+	}
+	return s.Err()
+}
 
-func (s *session) WasAway() bool { return false }
+func (s *session) WasAway() bool { return s.farm.Away.Load() }
 
 func (s *session) check(b *ingest.Batch) {
 	t := s.farm.t
