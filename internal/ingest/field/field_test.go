@@ -259,6 +259,26 @@ func TestReportOnChange(t *testing.T) {
 	})
 }
 
+// An answer is lost with its edge. The gateway waits for it, and has the other sensor's sample behind it.
+func TestWaitingForALostAnswerMakesNoSensorLate(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(2 * time.Second)
+		next := s.sealed() + 100*ms
+		s.keep(at(oil, next, 60))
+		time.Sleep(2 * time.Second)
+		s.keep(at(oil, next, 60))
+		s.keep(at(pressure, next, 3))
+		s.expect(pressure, 21, 0)
+
+		s.steady(2 * time.Second)
+		next = s.sealed() + 100*ms
+		every(2*time.Second, func(sample.Time, int) { s.keep(at(oil, next, 60)) })
+		if s.sealed() < next {
+			s.Error("a gateway that only resends keeps its last sample from the rules")
+		}
+	})
+}
+
 func TestABacklogIsNotAWrongClock(t *testing.T) {
 	for name, mode := range map[string]field.Mode{"oldest first": field.Live, "after a birth": field.Replayed} {
 		t.Run(name, func(t *testing.T) {

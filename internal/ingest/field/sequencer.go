@@ -2,6 +2,7 @@ package field
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -123,6 +124,7 @@ func (q *sequencer) take(m *message, now sample.Time) []verdict {
 	if m.forgot = q.forgot; len(m.readings) == 0 {
 		return nil
 	}
+	before := q.watermark
 	q.watermark.hear(now, q.lateness)
 	q.followClock(m)
 	var verdicts []verdict
@@ -140,6 +142,7 @@ func (q *sequencer) take(m *message, now sample.Time) []verdict {
 			verdicts[i] = v
 		}
 	}
+	q.watermark.excuse(&before, verdicts != nil && !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != resent }))
 	q.watermark.mark(q.high, replayedFrom)
 	return verdicts
 }

@@ -20,6 +20,7 @@ type watermark struct {
 	marks         []mark
 	overdue       sample.Time // What the source had reached, a lateness ago.
 	replay        mark        // Where the last replayed message began.
+	resent        bool        // The last message had nothing new.
 }
 
 type mark struct{ active, high sample.Time }
@@ -33,6 +34,15 @@ func (w *watermark) hear(now, lateness sample.Time) {
 	for len(w.marks) > 0 && w.marks[0].active <= w.active-lateness {
 		w.overdue, w.marks = w.marks[0].high, w.marks[1:]
 	}
+}
+
+// excuse takes back the time before a resend, which the source spent waiting for an answer. It does
+// so once in a row, or a source that only resends would never have its last samples sealed.
+func (w *watermark) excuse(before *watermark, resent bool) {
+	if resent && !before.resent {
+		w.active, w.returned, w.marks, w.overdue = before.active, min(w.returned, before.active), before.marks, before.overdue
+	}
+	w.resent = resent
 }
 
 func (w *watermark) mark(high, replayedFrom sample.Time) {
