@@ -51,10 +51,26 @@ Sparkplug nodes are asked for a rebirth instead, and other gateways must repeat 
 Headquarters had called a report-on-change stream whole if it had a value at the window's start, while `verify` wanted one every 6 s. `verify` was right:
 once restating stops, a change can be missing. Both now use `picture.RestateWithin`.
 
+## A gateway that the farm holds up
+
+Every earlier story sent a moment's samples in one request. We then drew 300 [failures of edges](last-values.md#edges-that-return-and-a-farm-with-no-quorum) with gateways that send three,
+each after the answer to the last. The wait for a laggard took the farm's own delays for the source's. These count turbines, of 1,800:
+
+| | Acknowledged samples listed as `sequence_gap`, with none refused | Samples refused as `late` |
+|---|---:|---:|
+| Before | 57 | 747 |
+| The wait stops while the home is away, or has had no acknowledgement for 0.5 s | 0 | 601 |
+| It also leaves out the time before one resend | 0 | 499 |
+
+The acknowledged ones were sealed over by a home that was cut off, whose copy then hid its successor's.
+The refusals that are left were not traced one by one. A gateway that spends seconds on dead edges looks like one that has stopped, and a longer wait would delay the alerts
+of a turbine that dies at its anomaly. In 3 of the 300 draws, refused samples made an alert late.
+
 ## A clock that is behind looks like a backlog
 
 There is no round trip to measure. A clock that is ahead is plain at once, if most sensors agree. One that is behind is believed only when the samples'
-age holds for 3 s, since a backlog shrinks. A backlog replayed at exactly its own pace would still fool this. After a step back, those 3 s are refused,
+age holds for 3 s, since a backlog shrinks. If they were older meanwhile, the 3 s start again once, since a backlog that grew passes the same age as it shrinks.
+A backlog replayed at exactly its own pace would still fool this. After a step back, those 3 s are refused,
 and the gap declared. To tell them from resends, which are acknowledged, the sequencer keeps 16 s of fingerprints.
 
 ## Libraries

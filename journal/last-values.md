@@ -70,12 +70,49 @@ The new stories were also run with drawn faults: twice two, three or all edges l
 A gateway of the batch protocol that never restates could also set headquarters against `verify`. Changes that came at even intervals were summed up as one
 stretch, which hid their pauses, so a snapshot with no value for its first 17 s was called complete. Such stretches are now split.
 
-Some of this remains. Edges that return meet the others one by one, and two homes can both be acknowledged for a second or so.
-Of 150 new draws on the last build, one listed an acknowledged sample as a `sequence_gap`, after two of five edges were paused. None had a wrong value or a wrong alert.
+Some of this remained, and the next section takes it up. Edges that return meet the others one by one, and two homes could both be acknowledged for a second or so.
+Of 150 new draws on that build, one listed an acknowledged sample as a `sequence_gap`, after two of five edges were paused. None had a wrong value or a wrong alert.
 Two changes earlier, one draw with three of five paused had restated an outdated value. It has not recurred, but nothing rules it out
 unless a farm with no quorum refuses these protocols. A farm that is split into two working parts, both of which a gateway reaches, was not tried.
 
 We first guessed that acknowledgements would show a home that it had been replaced. They don't: returning edges acknowledge to each other before they meet the stand-ins.
+
+## Edges that return, and a farm with no quorum
+
+A throwaway story drew faults for six turbines on line protocol: two or three of five edges, or one or two of three, paused, cut off or dead for 2 to 16 s.
+They failed up to 0.4 s apart and returned up to 2 s apart, with changes and a gated alert close by. Half the gateways sent each request to another edge.
+We found the causes on draws 1 to 1,000. These are draws 1,001 to 1,600:
+
+| Draws with | Before | After |
+|---|---:|---:|
+| Samples listed under a source's reason | 17 | 0 |
+| An outdated value | 2 | 0 |
+| A missed, late or wrong alert | 50 | 0 |
+| Periodic samples `copies_lost`, though no edge had died | 151 | 2 |
+| `copies_lost` for a sample from after the second edge failed | 195 | 5 |
+
+| Cause | Mended by |
+|---|---|
+| A home that returned took the next request, which skipped nothing, and holders that had been away with it acknowledged that. Its successor then saw a skip, found no later session, and sealed over it | A home that was alone or stood still asks before it acknowledges. For 2 s it wants to hear from all edges but one, since any that stood in are at least two |
+| Such an edge claimed a session before it knew that it could open one, which ended the working home's in mid-flush | It counts the edges in reach first |
+| With the home and both holders of the notes away, only the ledger had the values, and it had no quorum. The next home also began new numbers, which read as 0.1 s of `copies_lost` | A turbine with report-on-change sensors gives its notes to the holders of all its components. An acknowledgement already waited for them all |
+| A held-up request set the age that a slow clock must keep, and the backlog passed that age as it shrank. The turbine's time was moved by 10 s | The 3 s start again when samples first return to that age |
+
+We had put the outdated value down to two homes. The first one that we traced was the clock.
+
+These were judged on paper:
+
+| Option | Why not |
+|---|---|
+| Refuse these protocols with no quorum | Alerting would stop, where now it goes on. It is the only cure for a farm in two working parts |
+| Read the page from the edge's own copy of the ledger | The lost majority may have stored a later change within the same lease |
+| End a session when its edge has been alone | The last edge of three would lose its values and its 45 s, which may be the only copy |
+| Give every turbine's notes to all its holders | The cost below. Turbines with only periodic sensors would gain 0.1 s of a record |
+
+Two cases are left. A batch that was under way reaches some components' holders, and then its home is lost. The next home carries on after it, and drops the resend,
+so a component whose holders missed it lists `copies_lost`. Sealing it again needs proof that the resend has all of the span, and we didn't build that.
+And with no spare notes, a value restored by one home can follow the numbers of an earlier one, which reads as a `sequence_gap` of that sensor.
+That showed in 3 of 400 draws before the notes were spread, and in none of 1,600 since.
 
 ## Cost
 
@@ -87,3 +124,11 @@ We first guessed that acknowledgements would show a home that it had been replac
 | After | 1.03, 1.07, 1.06, 0.91, 0.93 | 234 to 237 MB |
 
 The memory is the 45 s that a home keeps, about 10 MB a turbine. The time that a change waits for real disks was not measured.
+
+Spreading the notes was measured with a build that spreads every turbine's, on `windsnap bench field influx --turbines 24`. The three builds ran side by side on 8 cores of a busy machine, three times.
+
+| | Million samples a CPU-second | An edge's peak memory |
+|---|---|---|
+| Before | 0.85, 0.99, 0.77 | 171 to 174 MB |
+| After, with no report-on-change sensor | 0.84, 1.00, 0.77 | 170 to 174 MB |
+| After, with every turbine's notes spread | 0.79, 0.94, 0.71 | 218 to 222 MB |
