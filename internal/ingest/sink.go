@@ -30,6 +30,8 @@ type Batch struct {
 	// carry its state over to another machine.
 	Note      []byte
 	NoteUntil sample.Time
+	// Spread gives the note to the holders of every component, and not only of the first.
+	Spread bool
 }
 
 // Position is how far a source had come.
@@ -44,6 +46,8 @@ type Position struct {
 	// Unsure is zero if Notes are the latest. Otherwise later ones may have been lost with
 	// their holders, and with them samples up to this time.
 	Unsure sample.Time
+	// Spare, if Unsure is set, is the notes of another edge that got the source's last batch with its note.
+	Spare [][]byte
 	// Writer is higher than that of any earlier session, as far as the holders and the clock can tell.
 	Writer uint64
 }
@@ -98,5 +102,8 @@ type Session interface {
 	// Confirm returns ErrReplaced if any edge in reach knows of a later session, and
 	// ErrNotReady if there are too few to ask.
 	Confirm(ctx context.Context) error
+	// WasAway reports whether this edge has been cut off or paused since Open, or since Confirm
+	// last succeeded. Holders that were away too may then acknowledge a session that has been replaced.
+	WasAway() bool
 	Close()
 }

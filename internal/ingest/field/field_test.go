@@ -259,6 +259,26 @@ func TestReportOnChange(t *testing.T) {
 	})
 }
 
+// An answer is lost with its edge. The gateway waits for it, and has the other sensor's sample behind it.
+func TestWaitingForALostAnswerMakesNoSensorLate(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(2 * time.Second)
+		next := s.sealed() + 100*ms
+		s.keep(at(oil, next, 60))
+		time.Sleep(2 * time.Second)
+		s.keep(at(oil, next, 60))
+		s.keep(at(pressure, next, 3))
+		s.expect(pressure, 21, 0)
+
+		s.steady(2 * time.Second)
+		next = s.sealed() + 100*ms
+		every(2*time.Second, func(sample.Time, int) { s.keep(at(oil, next, 60)) })
+		if s.sealed() < next {
+			s.Error("a gateway that only resends keeps its last sample from the rules")
+		}
+	})
+}
+
 func TestABacklogIsNotAWrongClock(t *testing.T) {
 	for name, mode := range map[string]field.Mode{"oldest first": field.Live, "after a birth": field.Replayed} {
 		t.Run(name, func(t *testing.T) {
@@ -287,6 +307,36 @@ func TestABacklogIsNotAWrongClock(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gateway repeats one request while the farm is down. Its backlog then passes, once, the age that the request had.
+func TestABacklogThatGrewFirstIsNotAWrongClock(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(2 * time.Second)
+		next := s.sealed() + 100*ms
+		time.Sleep(11 * time.Second)
+		s.keep(at(oil, next, 60))
+		time.Sleep(4 * time.Second)
+		count := 20
+		for end := sample.Now(); next <= end; next, count = next+100*ms, count+1 {
+			s.keep(at(oil, next, 60))
+		}
+		if points := s.expect(oil, count, 0); slices.ContainsFunc(points, func(p sample.Point) bool { return p.Offset != 0 }) {
+			s.Error("it has an offset")
+		}
+	})
+}
+
+func TestASlowClockIsCorrectedThoughSomeMessagesAreDelayed(t *testing.T) {
+	withSite(t, func(s *site) {
+		every(5*time.Second, func(now sample.Time, _ int) {
+			s.send(at(pressure, now-sample.Hour-second, 3))
+			s.send(at(oil, now-sample.Hour, 60))
+		})
+		if behind := sample.Now() - s.sealed(); behind > 2*second {
+			s.Errorf("farm time is %d ms behind", behind/ms)
+		}
+	})
 }
 
 func TestSilenceIsDeclared(t *testing.T) {

@@ -43,6 +43,7 @@ type home struct {
 	waiting   []*write
 	sent      int
 	acked     atomic.Int64
+	moved     atomic.Int64 // When a batch was last acknowledged, or sent with no other under way.
 	clerk     clerk
 	recent    recent
 	confirmed time.Time
@@ -105,6 +106,7 @@ func (h *home) run(ctx context.Context) error {
 	source := h.source(h.turbine)
 	source.Noted, source.Recall = true, h.recent.recall
 	session, position, err := h.Sink.Open(ctx, source, func(n int) {
+		h.moved.Store(int64(sample.Now()))
 		h.acked.Store(int64(n))
 		chans.Signal(progress)
 	})
@@ -116,7 +118,11 @@ func (h *home) run(ctx context.Context) error {
 		return err
 	}
 	send := func(b *ingest.Batch) error {
+		if h.acked.Load() == int64(h.sent) {
+			h.moved.Store(int64(sample.Now()))
+		}
 		h.sent++
+		b.Spread = len(q.standing.sensors) > 0 // With no quorum, only the notes have the last values.
 		h.recent.add(b)
 		return session.Append(b)
 	}
@@ -146,7 +152,7 @@ func (h *home) run(ctx context.Context) error {
 				return err
 			}
 			// A home that was paused or cut off must not seal over what another took meanwhile.
-			if q.skipsAhead(w.message) && time.Since(h.confirmed) >= confirmEvery {
+			if q.skipsAhead(w.message) && (time.Since(h.confirmed) >= confirmEvery || session.WasAway()) {
 				if w.err = session.Confirm(ctx); errors.Is(w.err, ingest.ErrNotReady) {
 					close(w.done)
 					continue
@@ -156,6 +162,7 @@ func (h *home) run(ctx context.Context) error {
 				h.confirmed = time.Now()
 			}
 			w.since = sample.Now()
+			h.noteStall(q, session, w.since)
 			w.verdicts, h.waiting = q.take(w.message, w.since), append(h.waiting, w)
 			w.revision = q.follow(w.message, w.since)
 			wait := flushEvery - time.Since(flushed)
@@ -167,6 +174,13 @@ func (h *home) run(ctx context.Context) error {
 			if err := cmp.Or(h.refresh(q), session.Err()); err != nil {
 				return err
 			}
+			now := sample.Now()
+			if q.pending > 0 && q.silent(q.watermark.heard, now) {
+				if _, err := stillHome(ctx, session); err != nil {
+					return err
+				}
+			}
+			h.noteStall(q, session, now)
 			due = true
 		}
 		if due {
@@ -182,7 +196,11 @@ func (h *home) run(ctx context.Context) error {
 			}
 		}
 		h.tendPage(ctx, q)
-		h.answer(q.standing.stored)
+		acked, err := h.trustedAcks(ctx, session)
+		if err != nil {
+			return err
+		}
+		h.answer(acked, q.standing.stored)
 	}
 }
 
@@ -202,11 +220,11 @@ func (h *home) refresh(q *sequencer) error {
 	return err
 }
 
-// answer ends the writes that are safe, given the page's stored revision, and those whose time is up.
-func (h *home) answer(stored int) {
+// answer ends the writes that are safe, given the safe batches and the page's stored revision, and those whose time is up.
+func (h *home) answer(acked, stored int) {
 	h.waiting = slices.DeleteFunc(h.waiting, func(w *write) bool {
 		var err error
-		if w.needs < 0 || int64(w.needs) > h.acked.Load() {
+		if w.needs < 0 || w.needs > acked {
 			err = errNoAck
 		} else if w.revision > stored {
 			err = errNoPage
