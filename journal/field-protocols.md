@@ -63,8 +63,19 @@ each after the answer to the last. The wait for a laggard took the farm's own de
 | It also leaves out the time before one resend | 0 | 499 |
 
 The acknowledged ones were sealed over by a home that was cut off, whose copy then hid its successor's.
-The refusals that are left were not traced one by one. A gateway that spends seconds on dead edges looks like one that has stopped, and a longer wait would delay the alerts
-of a turbine that dies at its anomaly. In 3 of the 300 draws, refused samples made an alert late.
+In 3 of the 300 draws, refused samples made an alert late.
+
+The rest had one cause. A gateway that spends seconds on a dead edge looks like one that has stopped, so the home sealed a moment of which it had a third.
+We first left that, because a longer wait would delay the alerts of every turbine that dies at its anomaly. But the home knows when an edge is down, and need wait only then.
+So while one is, and for 15 s after, its clock runs no faster than the source's own times, and a stopped gateway gets 15 s (the shipped Telegraf settings time out in 10).
+A dead sensor is still given up after a second, because the others' times move on.
+
+| Turbines with samples refused as `late` | Before | After |
+|---|---:|---:|
+| 120 draws, of 720 | 189 | 2 |
+| 300 new draws, of 1,800 | 432 | 0 |
+
+Both that are left had three of five edges away, and were not traced. Keeping a late sample under a shifted time, as a late change is kept, was not built: a periodic sample's time must be the one sent.
 
 ## A clock that is behind looks like a backlog
 

@@ -206,7 +206,7 @@ Keeping each rule's alerts together would narrow that. It was not built, as it n
 The price of the longer wait is that a late alert can join a snapshot whose other members are complete.
 
 Afterwards none of 2,500 new ordinary seeds failed (from 160,001), 9 of 2,400 starved ones (from 206,001), and 1 of 900 with clears by hand (from 217,001).
-All ten also fail without these fixes. Only 207028 was traced.
+All ten also fail without these fixes. Only 207028, 207248 and 207615 were traced.
 
 | Seeds | What fails | How often |
 |---|---|---|
@@ -215,7 +215,7 @@ All ten also fail without these fixes. Only 207028 was traced.
 | 206102 | An alert stays `pending` at headquarters, after a blackout of a starved farm and the loss of an edge | About 1 run in 100 |
 | 207425 | A `compare with farm` alert is 0.2 s early, with every gateway late | Always |
 | 206996 | A dead turbine's `silent` alerts are 13 s late or missed, with late gateways and a starved edge | Always |
-| 207248, 207615 | A farm total's alert comes at a real step in power, within 5 s of another turbine's death. The audit expects none | Always |
+| 207248, 207615 | A farm total's alert comes at a real step in power, within 5 s of another turbine's death. The audit expects none, since its own evaluation sees that turbine leave and holds the alert back. The farm had lost the turbine's last seconds or more, so it lacked data at both ends and counted as unchanged. The alerts are right: the totals fell by 2,982 and 3,304 kW | Always |
 | 206361, 207079, 217724 | Late alerts | Always; 207079 about 1 run in 50 |
 
 ## Where the checks were wrong

@@ -105,5 +105,7 @@ type Session interface {
 	// WasAway reports whether this edge has been cut off or paused since Open, or since Confirm
 	// last succeeded. Holders that were away too may then acknowledge a session that has been replaced.
 	WasAway() bool
+	// WholeSince returns since when all of the farm's edges have been live, or sample.Forever if one is not.
+	WholeSince() sample.Time
 	Close()
 }

@@ -88,6 +88,17 @@ func (s *session) WasAway() bool {
 	return alone.After(s.confirmed)
 }
 
+// WholeSince implements ingest.Session.
+func (s *session) WholeSince() sample.Time {
+	n := s.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := n.routing.Load(); len(r.Live) < len(r.View.Edges) {
+		return sample.Forever
+	}
+	return sample.At(n.routedAt)
+}
+
 // askStandIns moves a position on to the furthest that any edge has seen.
 func (s *session) askStandIns(ctx context.Context, position *ingest.Position) error {
 	replies, err := s.askAll(ctx, openRequest{Shards: s.shards, Writer: s.writer, Spare: position.Unsure != 0})

@@ -41,8 +41,9 @@ func (h *home) trustedAcks(ctx context.Context, session ingest.Session) (int, er
 }
 
 // noteStall stops the wait for a sensor that lags, while its samples may be behind a
-// message that has no answer yet, or with another home.
+// message that has no answer yet, with another home, or on their way to an edge that has failed.
 func (h *home) noteStall(q *sequencer, session ingest.Session, now sample.Time) {
+	q.watermark.detour = min(session.WholeSince(), q.watermark.moved) > now-detourFor
 	if h.acked.Load() < int64(h.sent) && now-sample.Time(h.moved.Load()) >= stalledAfter || session.WasAway() {
 		q.watermark.stalled = now
 	}

@@ -201,7 +201,8 @@ func withSpare(position ingest.Position) ingest.Position {
 func (q *sequencer) resume(position ingest.Position, now sample.Time) error {
 	position = withSpare(position)
 	q.sealed, q.high = position.Kept, position.Kept
-	q.watermark.hear(now, q.lateness)
+	q.watermark.moved = now
+	q.watermark.hear(now, 0, q.lateness)
 	notes := make([]note, len(position.Notes))
 	var numbering, latest *note
 	last := &note{Unstored: true}

@@ -119,13 +119,21 @@ func (q *sequencer) skipsAhead(m *message) bool {
 	return false
 }
 
+// gain returns how far a message goes beyond the latest sample, during a detour.
+func (q *sequencer) gain(m *message) (ahead sample.Time) {
+	for i := 0; q.watermark.detour && i < len(m.readings); i++ {
+		ahead = max(ahead, m.readings[i].Time+q.clock.offset-q.high)
+	}
+	return ahead
+}
+
 // take accepts a message. It returns a verdict for each reading, or nil if all were kept.
 func (q *sequencer) take(m *message, now sample.Time) []verdict {
 	if m.forgot = q.forgot; len(m.readings) == 0 {
 		return nil
 	}
-	before := q.watermark
-	q.watermark.hear(now, q.lateness)
+	before, high := q.watermark, q.high
+	q.watermark.hear(now, q.gain(m), q.lateness)
 	q.followClock(m)
 	var verdicts []verdict
 	replayedFrom := sample.Forever
@@ -144,6 +152,9 @@ func (q *sequencer) take(m *message, now sample.Time) []verdict {
 	}
 	q.watermark.excuse(&before, verdicts != nil && !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != resent }))
 	q.watermark.mark(q.high, replayedFrom)
+	if q.high > high {
+		q.watermark.moved = now
+	}
 	return verdicts
 }
 

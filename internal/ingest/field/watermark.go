@@ -5,6 +5,8 @@ import "github.com/windsnap/windsnap/internal/sample"
 const (
 	// silentAfter is when a source that has stopped gets its last samples sealed.
 	silentAfter = 3 * sample.Second
+	// detourFor is how long a gateway may spend on an edge that has failed, before it tries another.
+	detourFor = 15 * sample.Second
 	// replayFor is how long a returning source's backlog may hold up its live samples.
 	replayFor = 30 * sample.Second
 	// maxPending bounds one turbine's unsealed samples.
@@ -15,19 +17,28 @@ const (
 // the source is sending and the farm is taking its samples, so an outage makes nothing late.
 type watermark struct {
 	heard, active sample.Time
+	moved         sample.Time // When the source's latest time last rose, or this home began.
 	stalled       sample.Time // When the farm last held the source up, or may have sent it to another home.
 	returned      sample.Time // On the active clock: when the source last started.
 	marks         []mark
 	overdue       sample.Time // What the source had reached, a lateness ago.
 	replay        mark        // Where the last replayed message began.
 	resent        bool        // The last message had nothing new.
+	// detour says that an edge has failed, so the gateway may stop between any two messages.
+	// The clock then runs no faster than the source's times.
+	detour bool
 }
 
 type mark struct{ active, high sample.Time }
 
-func (w *watermark) hear(now, lateness sample.Time) {
+// hear takes a message that moves the source's latest time on by gain.
+func (w *watermark) hear(now, gain, lateness sample.Time) {
 	quiet := max(0, now-w.heard)
-	w.heard, w.active = now, w.active+min(quiet, max(0, now-w.stalled), lateness)
+	passed := min(quiet, max(0, now-w.stalled), lateness)
+	if w.detour {
+		passed = min(passed, gain)
+	}
+	w.heard, w.active = now, w.active+passed
 	if quiet >= max(silentAfter, lateness) {
 		w.returned = w.active
 	}
@@ -63,7 +74,7 @@ func (q *sequencer) silent(since, now sample.Time) bool {
 func (q *sequencer) sealable(now sample.Time) sample.Time {
 	w := &q.watermark
 	switch {
-	case q.silent(max(w.heard, w.stalled), now) || q.pending > maxPending:
+	case q.silent(max(w.heard, w.stalled), now) && !w.detour || q.pending > maxPending:
 		return q.high
 	case w.active-w.returned < q.lateness && !q.silent(w.heard, now):
 		return 0 // It is not yet known which sensors report, or whether a backlog follows.

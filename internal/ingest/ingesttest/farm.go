@@ -28,8 +28,10 @@ type Farm struct {
 	// Behind makes Position.Through zero, as when one component has lost its holders.
 	Behind atomic.Bool
 	// Away makes every session's edge one that has been cut off, and has too few others to ask.
-	Away   atomic.Bool
-	Ledger Ledger
+	Away atomic.Bool
+	// EdgeDown says that some other edge is out of the farm.
+	EdgeDown atomic.Bool
+	Ledger   Ledger
 
 	mu       sync.Mutex
 	batches  map[int][]ingest.Batch // By turbine, as they came.
@@ -232,6 +234,13 @@ func (s *session) Confirm(context.Context) error {
 }
 
 func (s *session) WasAway() bool { return s.farm.Away.Load() }
+
+func (s *session) WholeSince() sample.Time {
+	if s.farm.EdgeDown.Load() {
+		return sample.Forever
+	}
+	return 0
+}
 
 func (s *session) check(b *ingest.Batch) {
 	t := s.farm.t
