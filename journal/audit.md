@@ -255,3 +255,87 @@ when a blackout began just before it would have been raised and the source was b
 
 Not checked: power loss, slow or full disks, Sparkplug B, several farms, rule edits, clears by hand, wrong clocks, a fading link and the bytes on the link.
 The built-in turbines' values were not compared, and only one storm alert in 40 was downloaded. On the field protocols, `copies_lost` was accepted for nearly any span in the minute before two edges failed.
+
+## A fourth independent check
+
+It covers `9f64604` to `277a0d0`: storms and silences at a double failure, and field gateways as edges return.
+
+### What is promised
+
+The promises are those of the third check. This one looked hardest at these:
+
+| Source | Promise |
+|---|---|
+| Promises 4 and 9 | A silence or reboot near a fault gets its real reason. A storm makes one snapshot |
+| `docs/promises.md` | The batch protocol's snapshots stay complete when two or more edges fail |
+| `docs/gateways.md` | An acknowledged sample is on two machines. A resend is dropped, and a backlog is not a slow clock. A report-on-change value outlasts both copies if the gateway resends |
+
+### Checks that were changed
+
+| Change | Verdict |
+|---|---|
+| `bfdf3da`: a second blackout may interrupt the count of a silence | Sound. The alert is still wanted, within the same delay of the count's end |
+| `bfdf3da`: `source_silent` for what a starved gateway took with it | Wider than its reason. It accepts all the time in which both stalls were in force before a reboot or death, and doesn't ask what was acknowledged. It excuses no alert |
+| `4e0e521`: a field story may want whole snapshots | Stricter, and unchanged for the other stories |
+| `TestJoin` passes a new argument; the fake farm can be away or lack an edge | No assertion changed |
+
+The other changes add tests, and two kept seeds. The checker of `bench` is unchanged.
+
+### The runs
+
+A new throwaway program used `windsnap up --console`, the public client, the HTTP API and `windsnap verify`, with 3 HQ machines and 5 edges.
+45 built-in turbines gave 0.8 to 1.0 M samples/s and one storm of 3,015 alerts, timed at a fault of the edges.
+
+Its own 34 turbines each had four periodic and two report-on-change sensors, in one component or in six. Of the 14 on the batch protocol, four fell silent near the faults,
+and four rebooted and lost their buffers. Ten sent line protocol and ten JSON over MQTT. Those resent whatever had no answer in 2 s, to the next edge, and four kept ten messages in flight.
+Six rules had limits, a rolling mean, a gate, silence and a farm total. It worked out their alerts from what it sent.
+
+Four times a run, one, two, three or all five edges were killed, paused or cut off within 0.4 s, for 3 to 14 s. A lone edge was also wiped. HQ machines and the link failed meanwhile.
+At the end every machine was killed, and each download was repeated with one HQ machine still dead. 25 faults were planted in each of ten records, and all were caught.
+
+There were 40 runs at `9f64604`, up to three at once on 8 cores, but eight of those with six components ran four at once, which overloaded them.
+There were 24 at `277a0d0`, on new seeds and with 8 cores each. Those had 103,148 alerts, of which 72,360 were in storms and 29,358 were predicted to the sample.
+34,405 were downloaded, with 429 M raw and 6.4 M derived samples, and all 3,938 exports passed `verify`.
+
+In those 24, no value differed, no restated value was outdated, no complete record lacked a sample, and no id or download changed.
+No alert vanished, and each had a record within 58 s. The three runs that failed one edge at a time had no finding.
+Leaving out `silent` rules, no alert of the batch protocol was missed, repeated or mistimed, and none of its samples was lost while its gateway had it.
+Its slowest plain alert took 0.05 s with no edge failing, 0.7 s with one, 1.4 s with two, and 13.3 s with more, which includes the fault.
+
+### What was found
+
+Each cell gives a count, and in brackets the runs that had any. One missing span is in some 20 records, since windows overlap. All of these need two or more edges to fail.
+
+| | One component: before, 24 runs | After, 8 runs | Six components: before, 16 runs | After, 16 runs |
+|---|---:|---:|---:|---:|
+| Storms with more than one snapshot | 7 | 0 | 6 | 0 |
+| Batch: records with a silence as `copies_lost` | 1 (1) | 0 | 2 (1) | 0 |
+| Batch: records with a reboot as `copies_lost` | 286 (8) | 52 (3) | 329 (8) | 266 (7) |
+| Batch: records that lack what the gateway had held | 0 | 0 | 598 (2) | 0 |
+| Batch: records that blame a rebooting source for a moment that it had sent | 0 | 0 | 4 (2) | 0 |
+| `silent` alerts missed or mistimed | 26 (11) | 11 (3) | 24 (8) | 10 (6) |
+| `silent` alerts for a shorter silence, or none | 0 | 0 | 8 (6) | 1 (1) |
+| Field: turbines whose right clock was corrected | 3 (2) | 1 (1) | 6 (4) | 0 |
+| Field: records that blame the source for what it sent | 29 (4) | 3 (1) | 21 (1) | 0 |
+| Field: records that lack samples refused as `late` | 0 | 0 | 139 (5) | 0 |
+| Field: records with a value unknown for over 2.2 s, though all was resent | 1,317 (12) | 281 (5) | 327 (8) | 61 (4) |
+| Field: alerts missed on such a sensor or gate | 55 (11) | 13 (4) | 18 (5) | 1 (1) |
+| Field: records with no value in force, and no span that says so | 0 | 1 (1) | 22 (1) | 0 |
+| Field: records that lack samples acknowledged after the kills | 0 | 0 | 295 (5) | 419 (3) |
+| Field: records with a `copies_lost` span that holds no sample, or under 2.2 s of a value | 3,882 (21) | 1,526 (7) | 3,483 (14) | 1,665 (8) |
+| Field: records with a silence as `copies_lost` | 254 (10) | 100 (2) | 166 (5) | 0 |
+| Field: a rolling mean's alerts with another time or value | 8 (7) | 6 (3) | 2 (2) | 6 (5) |
+| Field: episodes with two alerts | 0 | 0 | 2 (2) | 0 |
+| Field: records whose oldest look-back is `history_expired` | 2 (2) | 1 (1) | 3 (3) | 0 |
+
+The other rows leave out the turbines whose clock was corrected. That fault is **not mended**, and no page had it. In seed 111, three edges were killed, and an MQTT gateway
+resent its ten messages every 2 s with no answer. The farm took it for a slow clock, and added 3.9 s to its times until the next failure, 24 s later.
+Three episodes gave two alerts each, eight more alerts were dated in the future, and one record had `seal_mismatch`. At `9f64604`, one such offset lasted to the end of the run.
+
+596 of the 598 batch records are of one overloaded run. Three edges were killed in a storm, and the gateways had not been asked for everything when their two minutes ran out.
+After the changes, every batch `silent` alert that was missed or mistimed was of a gateway that had rebooted. An unknown value lasted up to 28 s, also after a farm was only paused or cut off.
+With two edges cut off, one alert of a field gateway that then stopped took 9.9 s. No other alert broke a time limit.
+
+Not checked: power loss, slow or full disks, Sparkplug B, several farms, a farm split in two, rule edits, clears by hand, wrong clocks, a fading link and the bytes on the link.
+The built-in turbines' values were not compared, and of a storm's complete records only one in 20 was downloaded. A field gateway's delay was counted from its last resend, and `silent` alerts had no time limit.
+On the field protocols, `copies_lost` was accepted for any sample acknowledged in the 75 s before two edges were killed.
