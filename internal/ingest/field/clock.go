@@ -60,7 +60,8 @@ func (q *sequencer) followClock(m *message) {
 		}
 	case age <= protocol.ClockTolerance || age <= plainlyBehind && newest+c.offset > q.sealed:
 		c.since = 0
-	case c.since == 0 || age < c.firstAge-steadyWithin || m.arrived-c.since > 10*steadyFor:
+	case q.onlyResends(m): // Their age is the gateway's wait for an answer.
+	case c.since <= q.watermark.stalled || age < c.firstAge-steadyWithin || m.arrived-c.since > 10*steadyFor:
 		c.since, c.firstAge, c.leastAge, c.strayed, c.returned = m.arrived, age, age, false, false
 	case age > c.firstAge+steadyWithin:
 		c.strayed = true
@@ -71,6 +72,17 @@ func (q *sequencer) followClock(m *message) {
 			q.adopt(c.offset+c.leastAge, newest)
 		}
 	}
+}
+
+// onlyResends reports whether the farm has had all of a message's periodic samples before.
+func (q *sequencer) onlyResends(m *message) bool {
+	for i := range m.readings {
+		r := &m.readings[i]
+		if s := q.sensor(r.Kind, int(r.Sensor)); s != nil && s.step > 0 && !q.hasHad(s, r) {
+			return false
+		}
+	}
+	return true
 }
 
 // mostAreAhead keeps one sensor's bad times from moving the whole turbine's.

@@ -41,3 +41,8 @@ func (m *memory) add(r *Reading) {
 func (m *memory) has(r *Reading) bool {
 	return slices.Contains(m[uint64(r.Time/bucketSpan)%uint64(len(m))].marks, fingerprint(r))
 }
+
+// hasHad reports whether this home has taken a reading, or an earlier one has lately sealed its time.
+func (q *sequencer) hasHad(s *sensor, r *Reading) bool {
+	return r.Time <= s.vouched && r.Time > s.vouched-rememberFor || q.memory.has(r)
+}

@@ -180,7 +180,7 @@ func (q *sequencer) place(r *Reading, arrived sample.Time) verdict {
 		case r.Time == source && s.step == 0 && math.Float64bits(r.Value) == math.Float64bits(newest.Value):
 			s.doubted, s.reported = false, arrived // It still holds, so nothing was lost.
 			return resent
-		case r.Time <= s.vouched && r.Time > s.vouched-rememberFor || q.memory.has(r):
+		case q.hasHad(s, r):
 			return resent
 		case future:
 			return tooEarly
