@@ -168,7 +168,7 @@ The first three rows are among the [known limits](../docs/promises.md#known-brea
 | 145609 | A missed `compare with farm` alert. The farm took nothing for 85 s, and one of its four gateways was cut off before it could replay. Two peers are too few | A known limit. It passes with no outage, and with five turbines |
 | 205224 | A `compare with farm` alert 0.2 s early. The rule went without 0.5 s of a stalling gateway's normal samples, so its mean fell sooner | The same limit. The record lists the skip |
 | 205126 | A `pending` alert vanishes, as in 211211. Its one edge was powered off 12 s after showing it, with syncs of 5 s | A known limit |
-| 205382 | A gateway's path and its edge stalled in turn for 3 s, and it rebooted with up to 1.1 s undelivered. The record rightly says `source_silent` | The audit takes stalls of 0.3 s to be harmless. It was corrected later |
+| 205382 | A gateway's path and its edge stalled in turn for 3 s, and it rebooted with up to 1.1 s undelivered. The record rightly says `source_silent` | The audit takes stalls of 0.3 s to be harmless, and still fails it in 7 runs of 64. In all seven, the missing samples were unacknowledged. An excuse for it was withdrawn, since it didn't ask that |
 | 216236 | A dead turbine's `silent` alert was cleared by hand between two blackouts, and came again 10 s after the second | The audit allows only for a blackout before the clear. It was corrected later |
 
 ## False reasons and split storms
@@ -237,8 +237,6 @@ Each of these failed, and the check or the script was changed, not the system.
 - It called a farm total's alert invented when lost samples had let the episode before it end sooner (213050). Such an alert must now be exactly the one that the data causes from that end.
 - It had a cut ask its gateway, at the time of the alert, for samples that were not yet taken (144060). A blackout lost 0.2 s of them, and the farm then had no quorum for longer than the gateway keeps them.
 - It allowed for a blackout before a clear by hand, but not for another that interrupts the new count of a silence (216236, 8 runs in 8).
-- It took stalls of 0.3 s to let a gateway deliver everything before it reboots, also where its paths and its edges stall in turn (205382, 7 runs in 64).
-  In all seven, the missing samples were later than its last acknowledgement. That seed is not in the quick set: 2 of 32 earlier runs had a false `silent` alert, as in 203297.
 - Scripts added edges without telling the gateways (5181, 5533, and probably most of the false `silent` alerts in the first run of 10,214), and gave an added edge no old disk (2042).
 - **The API refused every catalogue edit and some stalls in the first 950 seeds, and nothing noticed.** A refused fault now fails the run.
 - The story of an empty outbox cut the link for 30 s, which memory outlasts; it now takes 60 s. The story of a backlog began at

@@ -38,9 +38,7 @@ func (a *audit) checkReasons(p *api.Picture) {
 		switch reason := report.Reason(m.Reason); {
 		case reason == report.SourceSilent && m.Stream.Step > 0:
 			excuse = a.sourceSpans(farm, turbine, 0, sim.Reboot, sim.Silence, sim.Death).Union(a.unsent(farm, turbine))
-		case reason == report.SourceSilent:
-			excuse = excuse.Union(a.heldUp(farm, turbine))
-		case reason == picture.SequenceGap, reason == picture.SourceRestarted:
+		case reason == report.SourceSilent, reason == picture.SequenceGap, reason == picture.SourceRestarted:
 		case reason == report.CopiesLost:
 			// A farm that was dark can't know whether a source that is gone sent anything meanwhile.
 			if len(a.mayLose(farm, turbine)) > 0 || len(a.faultSpans(farm, 0, blackout)) > 0 {

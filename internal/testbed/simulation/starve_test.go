@@ -9,7 +9,6 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Faults of machines that are short of processor time. Each stalls again and again, for
@@ -157,33 +156,6 @@ func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
 		}
 	}
 	return delay
-}
-
-// heldUp returns the times of the samples that a gateway may have taken with it, when it went down
-// while all its paths and all its edges stalled in turn. However short each stall is, nothing need get through.
-func (r *run) heldUp(farm, turbine int) (spans sample.Spans) {
-	const drain = 2 * second // It waits this long for its last acknowledgement.
-	var starved, paused sample.Spans
-	for _, f := range r.faults {
-		during := sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
-		switch {
-		case f.farm != farm || f.machine != 0:
-		case f.kind == starve && f.paths&fromGateways != 0:
-			starved = starved.Add(during)
-		case f.kind == stutter:
-			paused = paused.Add(during)
-		}
-	}
-	for _, down := range r.sourceSpans(farm, turbine, 0, sim.Reboot, sim.Death) {
-		for _, span := range starved {
-			for _, both := range paused.Clip(span) {
-				if both.Has(down.From + drain) {
-					spans = spans.Add(sample.Span{From: both.From, To: down.From})
-				}
-			}
-		}
-	}
-	return spans
 }
 
 // movedBySkips reports whether an alert across turbines is an expected one that came later, by no
