@@ -77,6 +77,17 @@ Pairs of full packets in the heartbeat would find the fade with no cost in time.
 
 A storm in a fade is also just bytes. A third of its 79 kB were the nanoseconds of each alert's `raised` time. In milliseconds it takes 52 kB, or 0.42 s at 1 Mbps.
 
+## All five together
+
+`5673159` against `7662a56`, in turn on 32 quiet cores, three runs each. The later build also has the fixes of [overload.md](overload.md) and [reconnecting.md](reconnecting.md).
+
+| | Before | After |
+|---|---|---|
+| `whole-farm`: slowest alert at headquarters, s | 0.63, 0.70, 0.83 | 0.40, 0.42, 0.44 |
+| `whole-farm`: picture, s | 136, 136, 137 | 136, 136, 137 |
+| `mid-upload`: slowest picture, s | 4.1, 4.3, 5.6 | 1.5, 1.7, 1.7 |
+| `mid-upload`: slowest alert at headquarters, s | 2.3, 4.1, 4.1 | 1.2, 1.3, 1.6 |
+
 ## What is left
 
 Headquarters needs about 0.3 CPU-seconds to store 6,030 alerts. On cores shared with a whole farm, storing one message took up to 0.53 s.
