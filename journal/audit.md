@@ -275,7 +275,7 @@ The promises are those of the third check. This one looked hardest at these:
 | Change | Verdict |
 |---|---|
 | `bfdf3da`: a second blackout may interrupt the count of a silence | Sound. The alert is still wanted, within the same delay of the count's end |
-| `bfdf3da`: `source_silent` for what a starved gateway took with it | Wider than its reason. It accepts all the time in which both stalls were in force before a reboot or death, and doesn't ask what was acknowledged. It excuses no alert |
+| `bfdf3da`: `source_silent` for what a starved gateway took with it | Withdrawn in `c4c3119`, as it was wider than its reason. It accepted all the time in which both stalls were in force before a reboot or death, and didn't ask what was acknowledged |
 | `4e0e521`: a field story may want whole snapshots | Stricter, and unchanged for the other stories |
 | `TestJoin` passes a new argument; the fake farm can be away or lack an edge | No assertion changed |
 
@@ -328,7 +328,7 @@ Each cell gives a count, and in brackets the runs that had any. One missing span
 | Field: episodes with two alerts | 0 | 0 | 2 (2) | 0 |
 | Field: records whose oldest look-back is `history_expired` | 2 (2) | 1 (1) | 3 (3) | 0 |
 
-The other rows leave out the turbines whose clock was corrected. That fault is **not mended**, and no page had it. In seed 111, three edges were killed, and an MQTT gateway
+The other rows leave out the turbines whose clock was corrected. No page had that fault. `35f1939` mends it for resends of the last 16 s ([below](#after-the-clock-fix)). In seed 111, three edges were killed, and an MQTT gateway
 resent its ten messages every 2 s with no answer. The farm took it for a slow clock, and added 3.9 s to its times until the next failure, 24 s later.
 Three episodes gave two alerts each, eight more alerts were dated in the future, and one record had `seal_mismatch`. At `9f64604`, one such offset lasted to the end of the run.
 
@@ -339,3 +339,68 @@ With two edges cut off, one alert of a field gateway that then stopped took 9.9 
 Not checked: power loss, slow or full disks, Sparkplug B, several farms, a farm split in two, rule edits, clears by hand, wrong clocks, a fading link and the bytes on the link.
 The built-in turbines' values were not compared, and of a storm's complete records only one in 20 was downloaded. A field gateway's delay was counted from its last resend, and `silent` alerts had no time limit.
 On the field protocols, `copies_lost` was accepted for any sample acknowledged in the 75 s before two edges were killed.
+
+### After the clock fix
+
+The same program ran 20 new seeds with `35f1939`, three at once on 8 cores, at 0.8 to 1.0 M samples/s. No seed was repeated or left out. Eight had six components.
+
+| Edges that failed | Seeds |
+|---|---|
+| Three killed | 207, 215, 223, 231, 1207, 1215, 1223 |
+| Three killed, paused or cut off | 202, 210, 1202 |
+| One, two, all five, or a mix | 200, 201, 203 to 206, 1203 to 1206 |
+
+They had 85,915 alerts, of which 60,300 were in storms and 24,327 were predicted to the sample. 28,628 were downloaded, with 367 M raw samples,
+and all 3,278 exports passed `verify`. Each alert had a record within 76 s.
+
+The program took any entry in a record's `clocks` for a corrected clock, and so reported 11 turbines in 5 runs. None was: each was a late change of a report-on-change sensor,
+which is given a later time and listed there too. The same records were checked again, counting a clock only if a periodic sample had moved. That still finds the fault in the earlier record of seed 111.
+Five of the six turbines in the table above (six components, before) have offsets that suggest late changes too, but their records are gone.
+
+| | 20 new seeds | Seed 111, once more |
+|---|---:|---:|
+| Right clocks corrected | 0 | 0 |
+| Episodes with two alerts | **2 (2)** | 0 |
+| Samples with a value that was not sent | 0 | 0 |
+| Records with an outdated value in force | **1 (1)** | 0 |
+| False `complete`, changed ids, split storms | 0 | 0 |
+| Field: turbines with a change dated late, by up to 5.3 s | 11 (5) | 0 |
+| Field: records with a value unknown for over 2.2 s, though all was resent | 836 (9) | 87 |
+| Field: alerts missed on such a sensor or gate | 34 (8) | 2 |
+| Field: other alerts with another time or value | 9 (3) | 0 |
+| Field: records that blame the source for what it sent | 17 (1) | 0 |
+| Field: records that lack samples refused as `late` | 51 (1) | 0 |
+| Field: records that lack samples acknowledged after the kills | 230 (6) | 0 |
+| Field: records with a `copies_lost` span that holds no sample, or under 2.2 s of a value | 2,689 (15) | 193 |
+| Field: records with a silence as `copies_lost` | 103 (5) | 0 |
+| Field: records with `history_expired` | 5 (3) | 1 |
+| Batch: records with a reboot as `copies_lost` | 337 (10) | 20 |
+| Batch: records that blame a rebooting source for a moment that it had sent | 0 | 2 |
+| Batch: alerts missed, leaving out `silent` rules | 1 (1) | 0 |
+| `silent` alerts missed or mistimed | 26 (11) | 1 |
+| `silent` alerts for a shorter silence, or none | 2 (2) | 0 |
+
+Both repeats were on MQTT, with three edges killed. In 231, the kills came 0.2 s after the first alert, and the second is dated 0.3 s after it.
+The missed batch alert was a rolling mean's, 2 s after its gateway rebooted with two edges away (201). One of the runs at `9f64604` had the same.
+
+These are of kinds that the runs above didn't show, or hid among the corrected clocks:
+
+- **A resent change was applied again (215).** A value had risen and fallen, and given its alert. Its resend was dated 3.9 s later, and gave a second alert, whose record has the outdated value.
+- A late change appears in `clocks`, which `docs/api.md` gives as "turbines whose clock was wrong".
+- One record has `seal_mismatch` with no clock corrected (231). A plain limit's alert was dated 0.2 s off when all five edges were killed (1203).
+- A batch gateway had a `silent` alert too soon, when it rebooted with the whole farm cut off (203).
+- With one edge wiped, a field alert took 2.02 s, just over the program's limit (200). That was the only finding with one edge failing.
+
+No test became less strict. The withdrawn excuse leaves that check as it was before `bfdf3da`, and the new test of resends fails on the old `clock.go`.
+The fix also ignores time in which the farm holds a gateway up, but the package's tests pass without that part.
+
+Throwaway tests on the package's fake farm, in virtual time, show that **a wrong clock can now stay wrong, and a right one can still be moved**:
+
+| Case | Before | Now |
+|---|---|---|
+| A clock steps back 5 or 8 s, and values vary | Corrected in 3 s | The same |
+| That step, 1 s after another edge took over the numbering, or with a constant value at the same times | Corrected in 3 s | Not corrected in 60 s. The samples pass for resends, so 4 to 8 s of them are acknowledged and dropped, up from 3 s |
+| The same, by 14 s | Corrected in 3 s | Corrected, but 13 or 14 s of samples are acknowledged and dropped |
+| A right clock, and rounds of resends from 9 or 15 s back | Moved by that much | Not moved |
+| The same from 26 s back, beyond the 16 s that the farm remembers | Moved by 25.9 s | The same |
+| A right clock, and a backlog that stays 12 s old for 5 s | Moved by 12 s | The same, as `docs/gateways.md` describes |
