@@ -97,7 +97,10 @@ Then full-size runs on consecutive new seeds, all started together in rounds so 
 | 5003, 5004 | `24fecb3` | The same | 0 |
 | 5005 to 5016 | `fa06b10` | Four at once on 32 cores | 0 |
 | 5017 to 5032, 5037 to 5040 | `ec858a2` | The same | 0 |
+| 5101 to 5106 | `370f9bb` | Two at once on 16 cores | 0 |
+| 5107 to 5120 | `277a0d0`; the last two `c4c3119` | Up to three at once on 24 cores | 0 |
 
+The builds from `370f9bb` on differ only in the field protocols, which `chaos` doesn't use.
 5033 to 5036 were cut short when the machine was shut down, and gave no result.
 
 We had believed that a run needs 16 quiet cores. Eight are enough.
