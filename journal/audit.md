@@ -394,9 +394,9 @@ These are of kinds that the runs above didn't show, or hid among the corrected c
 No test became less strict. The withdrawn excuse leaves that check as it was before `bfdf3da`, and the new test of resends fails on the old `clock.go`.
 The fix also ignores time in which the farm holds a gateway up, but the package's tests pass without that part.
 
-Throwaway tests on the package's fake farm, in virtual time, show that **a wrong clock can now stay wrong, and a right one can still be moved**:
+Throwaway tests on the package's fake farm, in virtual time, showed that with `35f1939` a wrong clock could stay wrong, and a right one could still be moved:
 
-| Case | Before | Now |
+| Case | Before `35f1939` | With `35f1939` |
 |---|---|---|
 | A clock steps back 5 or 8 s, and values vary | Corrected in 3 s | The same |
 | That step, 1 s after another edge took over the numbering, or with a constant value at the same times | Corrected in 3 s | Not corrected in 60 s. The samples pass for resends, so 4 to 8 s of them are acknowledged and dropped, up from 3 s |
@@ -404,3 +404,35 @@ Throwaway tests on the package's fake farm, in virtual time, show that **a wrong
 | A right clock, and rounds of resends from 9 or 15 s back | Moved by that much | Not moved |
 | The same from 26 s back, beyond the 16 s that the farm remembers | Moved by 25.9 s | The same |
 | A right clock, and a backlog that stays 12 s old for 5 s | Moved by 12 s | The same, as `docs/gateways.md` describes |
+
+### After the second change to the clock
+
+`c5270b7` corrects a step back again, but **a right clock was moved once more, in seed 111**. The same program ran nine seeds once each, three at once on 8 cores, at 0.9 to 1.0 M samples/s.
+Seeds 111, 303, 311 and 1303 killed three edges; 304, 300, 1298, 307 and 1310 failed one, two, three, all five and a mix.
+They had 38,638 alerts, of which 12,860 were downloaded, with 168 M raw samples. All 1,519 exports passed `verify`, and each alert had a record within 54 s.
+
+| Finding | Count (runs) |
+|---|---:|
+| Right clocks corrected | **1 (1)** |
+| Episodes with two alerts, all on that turbine | **3 (1)** |
+| Samples with a value that was not sent, and outdated values in force | 0 |
+| False `complete`, changed ids, split storms | 0 |
+
+With three edges killed, an MQTT gateway resent up to ten messages every 2 s, from under 7 s back. Its times were moved by 4.0 s until the next failure, 25 s later, and eight more alerts were dated in the future.
+The record doesn't show which messages the farm took as evidence. Seed 111 has had the fault before `35f1939` and with `c5270b7`, and not with `35f1939`, in one run each.
+
+Seeds 304 and 1298 had no finding. The other findings were of the kinds above, but for two, which are not diagnosed:
+
+- A rolling mean's alert on a field gateway was missed, as one edge was killed and another paused (1310).
+- Three records list 0.1 s of a batch gateway's report-on-change sensor as `source_silent`, when the gateway was neither silent nor rebooting (1303).
+
+The throwaway tests gave this. The last row is new, and is a way to move a right clock that `35f1939` had closed.
+
+| Case | With `35f1939` | With `c5270b7` |
+|---|---|---|
+| A clock steps back 5 or 8 s, and values vary | Corrected in 3 s | The same |
+| A step of 5, 8 or 14 s, after a takeover or with a constant value | Not corrected, or after 13 s or more | Corrected in 3 s. Those 3 s are acknowledged and dropped |
+| A right clock, and rounds of resends from 9 or 15 s back | Not moved | The same |
+| The same from 26 s back | Moved by 25.9 s | The same |
+| A right clock, and a backlog that stays 12 s old for 5 s | Moved by 12 s | The same |
+| A right clock, and resends that keep an age of 4 s: in order at the source's pace, or just two, 3.5 s apart | Not moved | **Moved by 4.0 or 4.1 s**, as before `35f1939` |
