@@ -436,3 +436,5 @@ The throwaway tests gave this. The last row is new, and is a way to move a right
 | The same from 26 s back | Moved by 25.9 s | The same |
 | A right clock, and a backlog that stays 12 s old for 5 s | Moved by 12 s | The same |
 | A right clock, and resends that keep an age of 4 s: in order at the source's pace, or just two, 3.5 s apart | Not moved | **Moved by 4.0 or 4.1 s**, as before `35f1939` |
+
+`c5270b7` was then taken out, so the released engine is that of the 20 seeds above.

@@ -83,8 +83,10 @@ There is no round trip to measure. A clock that is ahead is plain at once, if mo
 age holds for 3 s, since a backlog shrinks. If they were older meanwhile, the 3 s start again once, since a backlog that grew passes the same age as it shrinks.
 That was not enough: [a check](audit.md#a-fourth-independent-check) met an MQTT gateway that resent its ten unanswered messages every 2 s, so that each round had one of the same age.
 Its times were moved by 3.9 s, and three alerts were repeated. We had mended the shape of one backlog, where the cause was that a resend's age says nothing of a clock.
-The first fix ignored every message that the farm had had before. But a clock that steps back, with constant values or just after a failover, looks the same: it stayed wrong, and 4 to 8 s were dropped and not 3.
-What tells them apart is order. Now the 3 s start again when a gateway goes back to resend, and while the farm gets no second copy.
+Messages that the farm has had before are now no evidence, and the 3 s start again while the farm gets no second copy.
+That has a price. A clock that steps back, with constant values or just after a failover, looks the same: it can stay wrong, and the whole step is dropped and not 3 s.
+So we tried counting resends unless the gateway had gone back to older ones (`c5270b7`). That mended the step, but the MQTT gateway's clock was moved again, in 1 run of 9 against none of 21, and we took it out.
+A right clock on a failing farm is the commoner case. Ignoring resends only while an edge is down is the next thing to try.
 A backlog replayed at exactly its own pace would still fool this. After a step back, those 3 s are refused,
 and the gap declared. To tell them from resends, which are acknowledged, the sequencer keeps 16 s of fingerprints.
 

@@ -60,12 +60,11 @@ func (q *sequencer) followClock(m *message) {
 		}
 	case age <= protocol.ClockTolerance || age <= plainlyBehind && newest+c.offset > q.sealed:
 		c.since = 0
+	case q.onlyResends(m): // Their age is the gateway's wait for an answer.
 	case c.since <= q.watermark.stalled || age < c.firstAge-steadyWithin || m.arrived-c.since > 10*steadyFor:
 		c.since, c.firstAge, c.leastAge, c.strayed, c.returned = m.arrived, age, age, false, false
 	case age > c.firstAge+steadyWithin:
-		if c.strayed = true; q.onlyResends(m) {
-			c.since = 0 // The gateway has gone back, so the ages are its wait for an answer.
-		}
+		c.strayed = true
 	case c.strayed && !c.returned: // A backlog that grew passes this age again as it shrinks.
 		c.since, c.returned = m.arrived, true
 	default:

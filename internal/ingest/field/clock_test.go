@@ -36,17 +36,6 @@ func TestRoundsOfResendsAreNotAWrongClock(t *testing.T) {
 	}
 }
 
-// Its values are constant, so each sample looks like a resend. But they come in order, at the source's pace.
-func TestAStepBackIsCorrectedThoughItsSamplesLookLikeResends(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(10 * time.Second)
-		every(4*time.Second, func(now sample.Time, _ int) { s.send(at(oil, now-8*second, 60), at(pressure, now-8*second, 3)) })
-		if points := s.Points(1, oil, 0); points[len(points)-1].Offset != 8*second {
-			s.Errorf("the last sample is %+v", points[len(points)-1])
-		}
-	})
-}
-
 // A gateway's backlog keeps its age while the farm lets it get no further ahead.
 func TestABacklogThatTheFarmHoldsUpIsNotAWrongClock(t *testing.T) {
 	withSite(t, func(s *site) {
