@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
 )
 
 // APIOptions says where an API is, and who is calling it.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/base/settings"
 )
 
 // ProfileFile is where the commands look for a Profile, from the current folder.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
 )
 
 // Watch calls handle with each batch of the live feed, heartbeats included, until

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 // PublishOptions describes one source: a gateway's part of one turbine.
@@ -235,7 +235,7 @@ func (p *Publisher) observe(from, to, after sample.Time) error {
 	switch {
 	case late:
 		return ErrLateSample
-	case to > c.now+protocol.ClockTolerance:
+	case to > c.now+batchproto.ClockTolerance:
 		return ErrFutureSample
 	}
 	c.highest = max(c.highest, to)

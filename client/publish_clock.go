@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -65,7 +65,7 @@ func (c *sourceClock) step() {
 	c.start()
 	c.target += before - c.skew
 	c.target -= (c.target%sample.Millisecond + sample.Millisecond) % sample.Millisecond
-	if within(sample.Time(c.farm.ahead.Load())-c.skew, protocol.ClockTolerance) {
+	if within(sample.Time(c.farm.ahead.Load())-c.skew, batchproto.ClockTolerance) {
 		c.target = 0 // The clock has been put right.
 	}
 	c.aim()
@@ -75,8 +75,8 @@ func (c *sourceClock) step() {
 func (c *sourceClock) aim() {
 	needed := sample.Time(c.farm.ahead.Load()) - c.skew
 	switch {
-	case within(needed-c.target, protocol.ClockTolerance):
-	case within(needed, protocol.ClockTolerance):
+	case within(needed-c.target, batchproto.ClockTolerance):
+	case within(needed, batchproto.ClockTolerance):
 		c.target = 0
 	default:
 		c.target = sample.Time(time.Duration(needed).Round(time.Millisecond))
@@ -86,12 +86,12 @@ func (c *sourceClock) aim() {
 func within(d, limit sample.Time) bool { return -limit <= d && d <= limit }
 
 // limit is the latest source time that raises no question about the clock.
-func (c *sourceClock) limit() sample.Time { return min(c.highest, c.now) + protocol.ClockTolerance }
+func (c *sourceClock) limit() sample.Time { return min(c.highest, c.now) + batchproto.ClockTolerance }
 
 // follow takes in drift and small steps, and returns the size of any larger step.
 func (c *sourceClock) follow() sample.Time {
 	change := c.measure() - c.skew
-	if !within(change, protocol.ClockTolerance) {
+	if !within(change, batchproto.ClockTolerance) {
 		return change
 	}
 	if c.skew += change; change < -clockNoise {
@@ -110,17 +110,17 @@ func (c *sourceClock) stepped(back bool) bool {
 }
 
 // seal ends a batch whose samples lie between two source times, and gives its offset.
-func (c *sourceClock) seal(earliest, through sample.Time) (protocol.Batch, sample.Time) {
+func (c *sourceClock) seal(earliest, through sample.Time) (batchproto.Batch, sample.Time) {
 	c.follow()
 	c.aim()
 	c.offset = max(c.target, c.sealed+1-earliest)
-	b := protocol.Batch{Span: sample.Span{From: c.sealed, To: through + c.offset}}
+	b := batchproto.Batch{Span: sample.Span{From: c.sealed, To: through + c.offset}}
 	if c.silent || c.sealed == 0 {
 		from := earliest - 1
 		if c.flushed != 0 {
 			from = c.flushed
 		}
-		b.Before, b.Span.From = report.SourceSilent, max(c.sealed, from+c.offset)
+		b.Before, b.Span.From = records.SourceSilent, max(c.sealed, from+c.offset)
 	}
 	c.flushed, c.sealed, c.silent = through, b.Span.To, false
 	return b, c.offset

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -43,15 +43,15 @@ type edgeConn struct {
 	addr    string
 	raw     *gatheringConn // Closing it never blocks.
 	conn    net.Conn
-	reader  protocol.Reader
-	welcome protocol.Welcome
+	reader  batchproto.Reader
+	welcome batchproto.Welcome
 	clock   clockReading
 }
 
 // clockReading is one round trip's measure of farm time minus uptime.
 type clockReading struct{ ahead, roundTrip sample.Time }
 
-func (r clockReading) usable() bool { return r.roundTrip < protocol.ClockTolerance/4 }
+func (r clockReading) usable() bool { return r.roundTrip < batchproto.ClockTolerance/4 }
 
 // gatheringConn joins the TLS records of one send, so that they wake the edge once.
 type gatheringConn struct {
@@ -122,8 +122,8 @@ func (l *edgeLink) greet(ctx context.Context, e *edgeConn) error {
 	}
 	e.reader.From = e.conn
 	sent := l.clock.uptime()
-	hello := protocol.Hello{Version: protocol.Version, Turbine: l.Turbine, Components: l.Components, Recalls: true, Flushed: l.queue.flushed()}
-	if err := e.send(protocol.AppendJSON(nil, protocol.TypeHello, hello)); err != nil {
+	hello := batchproto.Hello{Version: batchproto.Version, Turbine: l.Turbine, Components: l.Components, Recalls: true, Flushed: l.queue.flushed()}
+	if err := e.send(batchproto.AppendJSON(nil, batchproto.TypeHello, hello)); err != nil {
 		return err
 	}
 	typ, body, err := e.reader.Next()
@@ -131,17 +131,17 @@ func (l *edgeLink) greet(ctx context.Context, e *edgeConn) error {
 	switch {
 	case err != nil:
 		return err
-	case typ == protocol.TypeError:
+	case typ == batchproto.TypeError:
 		return parseRefusal(body)
-	case typ != protocol.TypeWelcome || json.Unmarshal(body, &e.welcome) != nil:
+	case typ != batchproto.TypeWelcome || json.Unmarshal(body, &e.welcome) != nil:
 		return errors.New("it does not speak the batch protocol")
 	}
 	e.clock = clockReading{ahead: e.welcome.Clock - sent - roundTrip/2, roundTrip: roundTrip}
 	return nil
 }
 
-func parseRefusal(body []byte) *protocol.Error {
-	refusal := protocol.Errorf("", "the edge machine's error could not be read")
+func parseRefusal(body []byte) *batchproto.Error {
+	refusal := batchproto.Errorf("", "the edge machine's error could not be read")
 	_ = json.Unmarshal(body, refusal)
 	return refusal
 }

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/chans"
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -68,7 +68,7 @@ func (l *edgeLink) first(ctx context.Context) (*edgeConn, error) {
 			l.setClock(ctx, e.clock)
 			return e, nil
 		}
-		if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code != protocol.CodeNotReady {
+		if refusal, ok := errors.AsType[*batchproto.Error](err); ok && refusal.Code != batchproto.CodeNotReady {
 			return nil, refusal
 		}
 		if !warned && l.clock.uptime() > 10*sample.Second {
@@ -88,7 +88,7 @@ type knownSensors struct {
 	names   *catalog.Names
 }
 
-func (l *edgeLink) learn(w *protocol.Welcome) {
+func (l *edgeLink) learn(w *batchproto.Welcome) {
 	if known := l.sensors.Load(); known != nil && known.version == w.Catalogue {
 		return
 	}
@@ -102,7 +102,7 @@ func (l *edgeLink) learn(w *protocol.Welcome) {
 
 // setClock takes in one edge's clock. A surprise is put to all of them.
 func (l *edgeLink) setClock(ctx context.Context, r clockReading) {
-	if within(r.ahead-sample.Time(l.clock.ahead.Load()), protocol.ClockTolerance) {
+	if within(r.ahead-sample.Time(l.clock.ahead.Load()), batchproto.ClockTolerance) {
 		if r.usable() {
 			l.clock.ahead.Store(int64(r.ahead))
 		}

@@ -5,9 +5,9 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -25,7 +25,7 @@ type batchQueue struct {
 	pushed chan struct{}
 
 	mu      sync.Mutex
-	batches []protocol.Batch
+	batches []batchproto.Batch
 	bytes   int
 	end     sample.Time // Of the last batch pushed.
 	acked   sample.Time // The most that was ever acknowledged.
@@ -34,8 +34,8 @@ type batchQueue struct {
 	dropped int
 }
 
-func (q *batchQueue) push(b protocol.Batch) {
-	if len(b.Runs) > protocol.MaxRuns && b.Span.Len() > 1 {
+func (q *batchQueue) push(b batchproto.Batch) {
+	if len(b.Runs) > batchproto.MaxRuns && b.Span.Len() > 1 {
 		middle := b.Span.From + b.Span.Len()/2
 		q.push(clipBatch(b, sample.Span{From: b.Span.From, To: middle}, b.Before))
 		q.push(clipBatch(b, sample.Span{From: middle, To: b.Span.To}, ""))
@@ -44,7 +44,7 @@ func (q *batchQueue) push(b protocol.Batch) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.lost {
-		b.Before, q.lost = report.SourceDropped, false
+		b.Before, q.lost = records.SourceDropped, false
 	}
 	q.batches, q.bytes, q.end = append(q.batches, b), q.bytes+len(b.Runs)+batchOverhead, b.Span.To
 	for {
@@ -56,8 +56,8 @@ func (q *batchQueue) push(b protocol.Batch) {
 	offer(q.pushed, struct{}{})
 }
 
-func clipBatch(b protocol.Batch, span sample.Span, before report.Reason) protocol.Batch {
-	part := protocol.Batch{Span: span, Before: before}
+func clipBatch(b batchproto.Batch, span sample.Span, before records.Reason) batchproto.Batch {
+	part := batchproto.Batch{Span: span, Before: before}
 	for r := range sample.Runs(b.Runs) {
 		if clipped := r.Clip(span); clipped.Count > 0 {
 			part.Runs = clipped.Append(part.Runs)
@@ -71,12 +71,12 @@ func (q *batchQueue) remove(i int) {
 	if q.batches[i].Span.To > q.acked {
 		q.dropped++
 		if q.lost = i+1 == len(q.batches); !q.lost {
-			q.batches[i+1].Before = report.SourceDropped
+			q.batches[i+1].Before = records.SourceDropped
 		}
 	}
 	q.bytes -= len(q.batches[i].Runs) + batchOverhead
 	copy(q.batches[1:], q.batches[:i])
-	q.batches[0] = protocol.Batch{}
+	q.batches[0] = batchproto.Batch{}
 	q.batches = q.batches[1:]
 }
 
@@ -94,29 +94,29 @@ func (q *batchQueue) discard(end sample.Time) {
 }
 
 // after returns the first batch that ends after t.
-func (q *batchQueue) after(t sample.Time) (protocol.Batch, bool) {
+func (q *batchQueue) after(t sample.Time) (batchproto.Batch, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if i := q.indexAfter(t); i < len(q.batches) {
 		return q.batches[i], true
 	}
-	return protocol.Batch{}, false
+	return batchproto.Batch{}, false
 }
 
 // before returns the last batch that ends by t.
-func (q *batchQueue) before(t sample.Time) (protocol.Batch, bool) {
+func (q *batchQueue) before(t sample.Time) (batchproto.Batch, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if i := q.indexAfter(t); i > 0 {
 		return q.batches[i-1], true
 	}
-	return protocol.Batch{}, false
+	return batchproto.Batch{}, false
 }
 
 // recall joins the batches that are asked for into one, up to the first gap between them.
-func (q *batchQueue) recall(request protocol.Recall) (protocol.Batch, bool) {
+func (q *batchQueue) recall(request batchproto.Recall) (batchproto.Batch, bool) {
 	first, ok := q.after(request.Span.From)
-	joined := protocol.Batch{Span: sample.Span{From: first.Span.From, To: first.Span.From}, Before: first.Before}
+	joined := batchproto.Batch{Span: sample.Span{From: first.Span.From, To: first.Span.From}, Before: first.Before}
 	for b, more := first, ok; more && b.Span.From == joined.Span.To; b, more = q.after(b.Span.To) {
 		runs := joined.Runs
 		for r, encoded := range sample.Runs(b.Runs) {

@@ -3,17 +3,17 @@ package client
 import (
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func TestRecallJoinsWhatIsAskedFor(t *testing.T) {
 	q := batchQueue{budget: 1 << 30}
 	for _, from := range []sample.Time{100, 110, 120, 200, 210} {
-		b := protocol.Batch{Span: sample.Span{From: from, To: from + 10}}
+		b := batchproto.Batch{Span: sample.Span{From: from, To: from + 10}}
 		if from%100 == 0 {
-			b.Before = report.SourceSilent
+			b.Before = records.SourceSilent
 		}
 		for kind, sensors := range []int{1, recallAtOnce / 4} {
 			r := sample.Run{Kind: sample.KindID(kind), Sensors: 1, Count: sensors, Start: from + 1, Values: make([]byte, 4*sensors)}
@@ -32,7 +32,7 @@ func TestRecallJoinsWhatIsAskedFor(t *testing.T) {
 		"up to the size":    {100, 130, 1, sample.Span{From: 100, To: 110}},
 		"nothing that late": {220, 230, 0, sample.Span{}},
 	} {
-		b, ok := q.recall(protocol.Recall{Span: sample.Span{From: c.from, To: c.to}, Kinds: []sample.KindID{c.kind}})
+		b, ok := q.recall(batchproto.Recall{Span: sample.Span{From: c.from, To: c.to}, Kinds: []sample.KindID{c.kind}})
 		var runs sample.Time
 		for r := range sample.Runs(b.Runs) {
 			if runs++; r.Kind != c.kind {

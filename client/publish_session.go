@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // sendAtOnce is how much of a resend goes into one write.
@@ -21,7 +21,7 @@ type edgeSession struct {
 	*edgeConn
 
 	position chan sample.Time
-	recall   chan protocol.Recall
+	recall   chan batchproto.Recall
 	ping     chan struct{}
 	readings chan clockReading
 
@@ -35,7 +35,7 @@ type edgeSession struct {
 // run returns why the session ended, and the edge to move to if it has found one.
 func (s *edgeSession) run(ctx context.Context) (*edgeConn, error) {
 	s.position, s.ping, s.readings = make(chan sample.Time, 1), make(chan struct{}, 1), make(chan clockReading, 1)
-	s.recall = make(chan protocol.Recall, 1)
+	s.recall = make(chan batchproto.Recall, 1)
 	s.unhealthy.Store(!s.welcome.Healthy)
 	ctx, cancel := context.WithCancel(ctx)
 	failed := make(chan error, 2)
@@ -71,7 +71,7 @@ func (s *edgeSession) keepTime(ctx context.Context) {
 }
 
 func (s *edgeSession) write(ctx context.Context) error {
-	if err := s.send(protocol.AppendTimes(nil, protocol.TypeOpen)); err != nil {
+	if err := s.send(batchproto.AppendTimes(nil, batchproto.TypeOpen)); err != nil {
 		return err
 	}
 	var sent sample.Time
@@ -88,7 +88,7 @@ func (s *edgeSession) write(ctx context.Context) error {
 			if !ok {
 				break
 			}
-			if !started && b.Before == report.SourceSilent {
+			if !started && b.Before == records.SourceSilent {
 				// A farm takes a silence on the source's word only if it is shown both ends.
 				if last, ok := s.link.queue.before(sent); ok {
 					b = last
@@ -97,7 +97,7 @@ func (s *edgeSession) write(ctx context.Context) error {
 			if started && b.Span.From > sent && b.Before == "" {
 				return errors.New("the resend fell behind the two minutes that are kept")
 			}
-			if started && b.Span.From == sent && b.Before == report.SourceDropped {
+			if started && b.Span.From == sent && b.Before == records.SourceDropped {
 				b.Before = "" // What was dropped had already left on this connection.
 			}
 			out, sent, started = b.Append(out), b.Span.To, true
@@ -113,12 +113,12 @@ func (s *edgeSession) write(ctx context.Context) error {
 				continue
 			case recall := <-s.recall:
 				if b, ok := s.link.queue.recall(recall); ok {
-					out = b.AppendAs(out, protocol.TypeRecalled)
+					out = b.AppendAs(out, batchproto.TypeRecalled)
 				} else {
-					out = protocol.AppendTimes(out, protocol.TypeRecalled)
+					out = batchproto.AppendTimes(out, batchproto.TypeRecalled)
 				}
 			case <-s.ping:
-				out = protocol.AppendTimes(out, protocol.TypePing, s.link.clock.uptime())
+				out = batchproto.AppendTimes(out, batchproto.TypePing, s.link.clock.uptime())
 			}
 		}
 		if err := s.send(out); err != nil {
@@ -136,9 +136,9 @@ func (s *edgeSession) read() error {
 		}
 		s.heard.Add(1)
 		switch typ {
-		case protocol.TypeStatus:
-			var status protocol.Status
-			if status, err = protocol.ParseStatus(body); err != nil {
+		case batchproto.TypeStatus:
+			var status batchproto.Status
+			if status, err = batchproto.ParseStatus(body); err != nil {
 				return err
 			}
 			if status.Ping != lastPing {
@@ -151,21 +151,21 @@ func (s *edgeSession) read() error {
 			}
 			s.unhealthy.Store(!status.Healthy)
 			s.acknowledge(status.Acked)
-		case protocol.TypePosition:
+		case batchproto.TypePosition:
 			var through sample.Time
-			err = protocol.ParseTimes(body, &through)
+			err = batchproto.ParseTimes(body, &through)
 			offer(s.position, through)
-		case protocol.TypeRecall:
-			var recall protocol.Recall
-			if recall, err = protocol.ParseRecall(body); err == nil {
+		case batchproto.TypeRecall:
+			var recall batchproto.Recall
+			if recall, err = batchproto.ParseRecall(body); err == nil {
 				offer(s.recall, recall)
 			}
-		case protocol.TypeWelcome:
-			var welcome protocol.Welcome
+		case batchproto.TypeWelcome:
+			var welcome batchproto.Welcome
 			if err = json.Unmarshal(body, &welcome); err == nil {
 				s.link.learn(&welcome)
 			}
-		case protocol.TypeError:
+		case batchproto.TypeError:
 			err = s.refused(parseRefusal(body))
 		}
 		if err != nil {
@@ -185,14 +185,14 @@ func (s *edgeSession) acknowledge(batches int) {
 }
 
 // refused returns the refusal if it ends the session.
-func (s *edgeSession) refused(refusal *protocol.Error) error {
-	if refusal.Code != protocol.CodeNotReady {
+func (s *edgeSession) refused(refusal *batchproto.Error) error {
+	if refusal.Code != batchproto.CodeNotReady {
 		s.link.Log.Warn("an edge machine refused data", "edge", s.addr, "error", refusal)
 	}
 	switch refusal.Code {
-	case protocol.CodeUnknownSensor:
+	case batchproto.CodeUnknownSensor:
 		return nil
-	case protocol.CodeMalformed:
+	case batchproto.CodeMalformed:
 		// No edge would take it, so it must not hold up the batches behind it.
 		s.mu.Lock()
 		defer s.mu.Unlock()

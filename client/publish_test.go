@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/ingest"
-	"github.com/windsnap/windsnap/internal/ingest/ingesttest"
-	"github.com/windsnap/windsnap/internal/ingest/protocol"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -92,7 +92,7 @@ func (p *probe) expectAll(from int) {
 }
 
 func (p *probe) declaredDrop() bool {
-	return slices.ContainsFunc(p.site.Batches(1), func(b ingest.Batch) bool { return b.Before == report.SourceDropped })
+	return slices.ContainsFunc(p.site.Batches(1), func(b ingest.Batch) bool { return b.Before == records.SourceDropped })
 }
 
 func TestPublisherLeavesAFailedEdgeWithinASecond(t *testing.T) {
@@ -181,7 +181,7 @@ func TestPublisherShowsANewEdgeBothEndsOfASilence(t *testing.T) {
 		must(t, p.Resume(p.clock.read()))
 		p.send(time.Second)
 		since := p.site.Batches(1)[len(before):]
-		if last := before[len(before)-1].Span; since[0].Span != last || since[1].Before != report.SourceSilent {
+		if last := before[len(before)-1].Span; since[0].Span != last || since[1].Before != records.SourceSilent {
 			p.Errorf("after %v it sent %v, and then %v after %q", last, since[0].Span, since[1].Span, since[1].Before)
 		}
 	})
@@ -345,8 +345,8 @@ func TestOneEdgesWrongClockMisleadsNobody(t *testing.T) {
 			near, far := net.Pipe()
 			go func() {
 				defer far.Close()
-				_, _, _ = (&protocol.Reader{From: far}).Next()
-				_, _ = far.Write(protocol.AppendJSON(nil, protocol.TypeWelcome, protocol.Welcome{Clock: sample.Now() - sample.Hour, Healthy: true}))
+				_, _, _ = (&batchproto.Reader{From: far}).Next()
+				_, _ = far.Write(batchproto.AppendJSON(nil, batchproto.TypeWelcome, batchproto.Welcome{Clock: sample.Now() - sample.Hour, Healthy: true}))
 			}()
 			return near, nil
 		}

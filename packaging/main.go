@@ -89,7 +89,7 @@ func build(arch, version string) ([]byte, string, error) {
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, "windsnap")
-	flags := "-ldflags=-s -w -X github.com/windsnap/windsnap/internal/version.release=" + version
+	flags := "-ldflags=-s -w -X github.com/windsnap/windsnap/internal/base/version.release=" + version
 	if _, err := goFor(arch, "build", "-trimpath", "-o", path, flags, "./cmd/windsnap"); err != nil {
 		return nil, "", err
 	}

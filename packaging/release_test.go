@@ -16,7 +16,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/must"
+	"github.com/windsnap/windsnap/internal/base/must"
 )
 
 // output runs a command that must succeed, and returns its standard output.

@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/settings"
-	"github.com/windsnap/windsnap/internal/trust"
-	"github.com/windsnap/windsnap/internal/wire"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 func init() {
@@ -53,7 +53,7 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 		}
 	}
 	made, err := archive.Backup(ctx, func(ctx context.Context, addr string) (net.Conn, error) {
-		return wire.DialTLS(ctx, creds, addr, archive.Service)
+		return mtls.DialTLS(ctx, creds, addr, archive.Service)
 	}, addrs, vfs.Default, folder)
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err

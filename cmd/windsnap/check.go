@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/windsnap/windsnap/internal/version"
+	"github.com/windsnap/windsnap/internal/base/version"
 )
 
 // withLogs gives a service its structured log, on standard error.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/export"
-	"github.com/windsnap/windsnap/internal/replay"
+	"github.com/windsnap/windsnap/internal/rule/replay"
 )
 
 func init() {

@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/must"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/link"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 )
 
 // figures are one run's results, by name.
@@ -49,19 +49,19 @@ func bulk(r *rig, f figures) {
 }
 
 func small(r *rig, f figures) {
-	f.spread("20 kB burst", r.every(700*time.Millisecond, 200, transport.Tail, bursts()))
+	f.spread("20 kB burst", r.every(700*time.Millisecond, 200, satlink.Tail, bursts()))
 }
 
 func large(r *rig, f figures) {
-	f.spread("150 kB", r.every(4*time.Second, 30, transport.Tail, one(150_000)))
+	f.spread("150 kB", r.every(4*time.Second, 30, satlink.Tail, one(150_000)))
 }
 
 func busy(r *rig, f figures) {
 	go r.flood()
 	var alerts, tails []float64
 	var all sync.WaitGroup
-	all.Go(func() { alerts = r.every(200*time.Millisecond, 700, transport.Urgent, one(200)) })
-	all.Go(func() { tails = r.every(1400*time.Millisecond, 100, transport.Tail, bursts()) })
+	all.Go(func() { alerts = r.every(200*time.Millisecond, 700, satlink.Urgent, one(200)) })
+	all.Go(func() { tails = r.every(1400*time.Millisecond, 100, satlink.Tail, bursts()) })
 	f["payload, %"] = r.use(140 * time.Second)
 	all.Wait()
 	f.spread("alert", alerts)
@@ -71,7 +71,7 @@ func busy(r *rig, f figures) {
 func storm(r *rig, f figures) {
 	go r.flood()
 	time.Sleep(5 * time.Second)
-	f.spread("100 kB of alerts", r.every(6*time.Second, 20, transport.Urgent, one(100_000)))
+	f.spread("100 kB of alerts", r.every(6*time.Second, 20, satlink.Urgent, one(100_000)))
 }
 
 // fade goes from 4 Mbps to 1 Mbps for 45 s, and back.
@@ -81,7 +81,7 @@ func fade(r *rig, f figures) {
 	r.fade(1e6)
 	var alerts []float64
 	var all sync.WaitGroup
-	all.Go(func() { alerts = r.every(200*time.Millisecond, 225, transport.Urgent, one(200)) })
+	all.Go(func() { alerts = r.every(200*time.Millisecond, 225, satlink.Urgent, one(200)) })
 	time.Sleep(5 * time.Second)
 	f["payload at 1 Mbps, after 5 s, %"] = r.use(40 * time.Second)
 	r.fade(4e6)

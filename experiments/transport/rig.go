@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/must"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/link"
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 const hqAddr = link.HQIP + ":7300"
@@ -20,7 +20,7 @@ const hqAddr = link.HQIP + ":7300"
 // rig is one connection across a link of its own, between two private namespaces.
 type rig struct {
 	link     *link.Link
-	farm, hq transport.Conn
+	farm, hq satlink.Conn
 	ctx      context.Context
 
 	mu       sync.Mutex
@@ -63,9 +63,9 @@ func newRig(ctx context.Context, kind string, loss float64, seed uint64) *rig {
 }
 
 func (r *rig) connectUDP(inFarm, inHQ link.Namespace, edge, hq *trust.Credentials) {
-	var listener transport.Listener
-	must.Do(inHQ(func() (err error) { listener, err = transport.Listen(hqAddr, hq); return err }))
-	must.Do(inFarm(func() (err error) { r.farm, err = transport.Dial(r.ctx, hqAddr, edge, transport.Options{}); return err }))
+	var listener satlink.Listener
+	must.Do(inHQ(func() (err error) { listener, err = satlink.Listen(hqAddr, hq); return err }))
+	must.Do(inFarm(func() (err error) { r.farm, err = satlink.Dial(r.ctx, hqAddr, edge, satlink.Options{}); return err }))
 	r.hq = must.Get(listener.Accept(r.ctx))
 }
 
@@ -111,7 +111,7 @@ func (r *rig) record() {
 
 // every sends count groups, a gap apart, and returns their times in order of sending.
 // A group that has not arrived after two more minutes counts with the time so far.
-func (r *rig) every(gap time.Duration, count int, class transport.Class, sizes func() []int) (seconds []float64) {
+func (r *rig) every(gap time.Duration, count int, class satlink.Class, sizes func() []int) (seconds []float64) {
 	r.mu.Lock()
 	s := &series{index: byte(len(r.series) + 1)}
 	r.series = append(r.series, s)
@@ -148,8 +148,8 @@ func (r *rig) every(gap time.Duration, count int, class transport.Class, sizes f
 // flood keeps bulk waiting until the rig ends.
 func (r *rig) flood() {
 	for ; r.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		for r.farm.Queued(transport.Bulk, 0) < 250_000 {
-			if r.farm.Send(make([]byte, 16_000), transport.Bulk, 0) != nil {
+		for r.farm.Queued(satlink.Bulk, 0) < 250_000 {
+			if r.farm.Send(make([]byte, 16_000), satlink.Bulk, 0) != nil {
 				return
 			}
 		}

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 const classes = 3
@@ -97,8 +97,8 @@ func (c *tcpConn) read(class int) error {
 		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
 			return err
 		}
-		if size > transport.MaxMessage {
-			return transport.ErrTooLarge
+		if size > satlink.MaxMessage {
+			return satlink.ErrTooLarge
 		}
 		msg := make([]byte, size)
 		if _, err := io.ReadFull(r, msg); err != nil {
@@ -112,7 +112,7 @@ func (c *tcpConn) read(class int) error {
 	}
 }
 
-func (c *tcpConn) Send(msg []byte, class transport.Class, rank int64) error {
+func (c *tcpConn) Send(msg []byte, class satlink.Class, rank int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	q := c.queues[class]
@@ -132,7 +132,7 @@ func (c *tcpConn) Receive(ctx context.Context) ([]byte, error) {
 	}
 }
 
-func (c *tcpConn) Queued(class transport.Class, rank int64) (bytes int) {
+func (c *tcpConn) Queued(class satlink.Class, rank int64) (bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for lane, queue := range c.queues[:class+1] {
@@ -146,7 +146,7 @@ func (c *tcpConn) Queued(class transport.Class, rank int64) (bytes int) {
 }
 
 func (c *tcpConn) Rate() (bits float64) {
-	_ = control(c.lanes[transport.Bulk], func(fd int) error {
+	_ = control(c.lanes[satlink.Bulk], func(fd int) error {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
 			bits = 8 * float64(info.Delivery_rate)
@@ -166,7 +166,7 @@ func (c *tcpConn) Peer() trust.Identity {
 
 func (c *tcpConn) Close() error {
 	c.mu.Lock()
-	c.end(transport.ErrClosed)
+	c.end(satlink.ErrClosed)
 	c.wake.Broadcast()
 	c.mu.Unlock()
 	for _, lane := range c.lanes {

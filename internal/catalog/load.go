@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/table"
+	"github.com/windsnap/windsnap/internal/base/csvfile"
 )
 
 // The size of the fleet that Load makes where it is given no layout.
@@ -55,7 +55,7 @@ func readText(path string) (string, error) {
 		return "", err
 	}
 	defer f.Close()
-	text, err := table.ReadText(f, largestFile)
+	text, err := csvfile.ReadText(f, largestFile)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}

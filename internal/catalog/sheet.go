@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/table"
+	"github.com/windsnap/windsnap/internal/base/csvfile"
 )
 
 const (
@@ -39,7 +39,7 @@ func (f *form) column(heading string) string {
 
 // sheet reads the rows of a form, and gathers their faults.
 type sheet struct {
-	*table.Reader
+	*csvfile.Reader
 	form   *form
 	at     map[string]int
 	faults *Faults
@@ -48,7 +48,7 @@ type sheet struct {
 
 // open returns nil, having recorded why, if the file has no usable header.
 func (f *form) open(in io.Reader, faults *Faults) *sheet {
-	r, err := table.Open(in, table.Options{IsHeader: func(cells []string) bool {
+	r, err := csvfile.Open(in, csvfile.Options{IsHeader: func(cells []string) bool {
 		known := 0
 		for _, cell := range cells[:min(len(cells), 100)] {
 			if len(cell) <= MaxName && f.column(cell) != "" {
@@ -57,7 +57,7 @@ func (f *form) open(in io.Reader, faults *Faults) *sheet {
 		}
 		return known >= 2
 	}})
-	if errors.Is(err, table.ErrNoHeader) {
+	if errors.Is(err, csvfile.ErrNoHeader) {
 		faults.add("%s: %v: it needs a header row with %s", f.name, err, strings.Join(f.required, ", "))
 		return nil
 	} else if err != nil {

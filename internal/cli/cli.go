@@ -17,7 +17,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/install"
+	"github.com/windsnap/windsnap/internal/cli/install"
 )
 
 // Commands returns the verbs.

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/table"
+	"github.com/windsnap/windsnap/internal/base/csvfile"
 )
 
 // open opens a file, or standard input for "-".
@@ -31,7 +31,7 @@ func (s *Session) readText(path string) (string, error) {
 		return "", err
 	}
 	defer in.Close()
-	return table.ReadText(in, 32<<20)
+	return csvfile.ReadText(in, 32<<20)
 }
 
 // terminal returns standard input if a person is there to answer.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/windsnap/windsnap/internal/doctor"
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/install"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/cli/doctor"
+	"github.com/windsnap/windsnap/internal/cli/install"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 // local makes a command that works on this machine's folders, and not through the API.

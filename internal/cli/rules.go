@@ -12,7 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 )
 
 func rulesCommand() *cobra.Command {

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/chans"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/mesh"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -36,18 +36,18 @@ func (b backend) Ready() error {
 		return errors.New("this machine is out of touch with most of its farm")
 	case routing == nil:
 		return errors.New("the farm has not yet had its catalogue from headquarters")
-	case routing.Member.Role != farm.Live:
+	case routing.Member.Role != state.Live:
 		return errors.New("this machine is still fetching its share of the farm's history")
 	}
 	return nil
 }
 
-func (b backend) Config() *report.Config { return b.replica.config.Load() }
+func (b backend) Config() *records.Config { return b.replica.config.Load() }
 
 func (b backend) Feed() *web.Feed { return b.replica.feed }
 
-func (b backend) Rule(id, version int) (rule *report.Rule, cat *catalog.Catalog) {
-	b.Read(func(s *farm.State) { rule, cat = s.Rule(id, version) })
+func (b backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog) {
+	b.Read(func(s *state.State) { rule, cat = s.Rule(id, version) })
 	return rule, cat
 }
 
@@ -55,7 +55,7 @@ func (b backend) Fleet(ctx context.Context) (web.Fleet, error) {
 	return web.Fleet{Farms: []web.Farm{b.survey(ctx)}}, nil
 }
 
-func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]report.Probe, error) {
+func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]records.Probe, error) {
 	if farmID != b.opts.Settings.Farm {
 		return nil, fmt.Errorf("%w: this is farm %d; ask headquarters about farm %d", web.ErrNotFound, b.opts.Settings.Farm, farmID)
 	}
@@ -73,7 +73,7 @@ func (b backend) awaitLedger(ctx context.Context) error {
 	return nil
 }
 
-func (b backend) Alert(ctx context.Context, id report.AlertID) (web.Alert, error) {
+func (b backend) Alert(ctx context.Context, id records.AlertID) (web.Alert, error) {
 	if err := b.awaitLedger(ctx); err != nil {
 		return web.Alert{}, err
 	}
@@ -93,7 +93,7 @@ func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 		return nil, err
 	}
 	b.replica.mu.RLock()
-	committed := make([]*farm.Alert, 0, len(b.replica.State.Alerts))
+	committed := make([]*state.Alert, 0, len(b.replica.State.Alerts))
 	for _, alert := range b.replica.State.Alerts {
 		committed = append(committed, alert)
 	}
@@ -117,9 +117,9 @@ func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 }
 
 // Survey shows a snapshot from the farm's own machines.
-func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Picture, error) {
+func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error) {
 	if scope.Alert != nil {
-		if alert, err := b.Alert(ctx, scope.Alert.ID()); err == nil && alert.State != "" && alert.State != report.Collecting {
+		if alert, err := b.Alert(ctx, scope.Alert.ID()); err == nil && alert.State != "" && alert.State != records.Collecting {
 			return nil, web.ErrAtHQ
 		}
 	}
@@ -128,10 +128,10 @@ func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Pic
 	}
 	own, committed := b.opts.Settings.Farm, scope.Alert == nil || scope.Alert.Snapshot != ""
 	pinned := sync.OnceValue(func() (wanted map[sample.Group]sample.Spans) {
-		b.Read(func(s *farm.State) { wanted = s.Pinned() })
+		b.Read(func(s *state.State) { wanted = s.Pinned() })
 		return wanted
 	})
-	pieces := picture.PieceFunc(func(place picture.Place, span sample.Span) ([]report.Piece, error) {
+	pieces := assemble.PieceFunc(func(place assemble.Place, span sample.Span) ([]records.Piece, error) {
 		if place.Farm != own {
 			return nil, nil
 		}
@@ -139,7 +139,7 @@ func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Pic
 		for _, piece := range recorded {
 			for _, gap := range piece.Gaps {
 				// A cut stops wanting a span only when headquarters has it.
-				if committed && gap.Reason != report.SourceSilent && !pinned()[place.Group].Covers(gap.Span) {
+				if committed && gap.Reason != records.SourceSilent && !pinned()[place.Group].Covers(gap.Span) {
 					return nil, web.ErrAtHQ
 				}
 			}
@@ -149,11 +149,11 @@ func (b backend) Survey(ctx context.Context, scope *picture.Scope) (*picture.Pic
 		}
 		return recorded, err
 	})
-	return picture.Assemble(scope, pieces, func(farmID int) (report.Reason, string) {
+	return assemble.Assemble(scope, pieces, func(farmID int) (records.Reason, string) {
 		if farmID != own {
-			return picture.NotArrived, fmt.Sprintf("farm %d sends its streams only to headquarters", farmID)
+			return assemble.NotArrived, fmt.Sprintf("farm %d sends its streams only to headquarters", farmID)
 		}
-		return picture.NotArrived, "it is still being recorded"
+		return assemble.NotArrived, "it is still being recorded"
 	})
 }
 
@@ -161,20 +161,20 @@ func (b backend) commit(ctx context.Context, e entry) error {
 	ctx, cancel := context.WithTimeout(ctx, commitPatience)
 	defer cancel()
 	e.Now = sample.Now()
-	return b.ledger.Commit(ctx, report.Marshal(e))
+	return b.ledger.Commit(ctx, records.Marshal(e))
 }
 
-func (b backend) Act(ctx context.Context, _ int, actions []report.Action) error {
-	return b.commit(ctx, entry{Command: farm.Command{Actions: actions}})
+func (b backend) Act(ctx context.Context, _ int, actions []records.Action) error {
+	return b.commit(ctx, entry{Command: state.Command{Actions: actions}})
 }
 
-func (b backend) Shelves() (shelves []report.Shelf) {
-	b.Read(func(s *farm.State) { shelves = s.Shelves })
+func (b backend) Shelves() (shelves []records.Shelf) {
+	b.Read(func(s *state.State) { shelves = s.Shelves })
 	return shelves
 }
 
-func (b backend) Shelve(ctx context.Context, shelf report.Shelf) error {
-	return b.commit(ctx, entry{Command: farm.Command{Shelves: []report.Shelf{shelf}}})
+func (b backend) Shelve(ctx context.Context, shelf records.Shelf) error {
+	return b.commit(ctx, entry{Command: state.Command{Shelves: []records.Shelf{shelf}}})
 }
 
 func (b backend) Retire(ctx context.Context, name string) error {

@@ -3,10 +3,10 @@ package edge
 import (
 	"context"
 
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/ingest/field"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // book is the edge as a field.Ledger.
@@ -20,7 +20,7 @@ func (b book) Page(ctx context.Context, turbine int) (field.Page, error) {
 }
 
 func (b book) Store(ctx context.Context, p *field.Page) error {
-	if err := b.ledger.Commit(ctx, report.Marshal(entry{Command: farm.Command{Now: sample.Now()}, Page: p})); err != nil {
+	if err := b.ledger.Commit(ctx, records.Marshal(entry{Command: state.Command{Now: sample.Now()}, Page: p})); err != nil {
 		return err
 	}
 	b.replica.mu.RLock()
@@ -32,7 +32,7 @@ func (b book) Store(ctx context.Context, p *field.Page) error {
 }
 
 // explainUnknown adds to a piece when its sensors had no value because the farm had lost it.
-func (e *Edge) explainUnknown(piece *report.Piece) {
+func (e *Edge) explainUnknown(piece *records.Piece) {
 	e.replica.mu.RLock()
 	defer e.replica.mu.RUnlock()
 	e.replica.Book.Explain(piece)

@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/chans"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/ledger"
-	"github.com/windsnap/windsnap/internal/mesh"
-	"github.com/windsnap/windsnap/internal/pubsub"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/pubsub"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -42,7 +42,7 @@ func newControl() control {
 }
 
 // changed hands the ledger's changes to the loops that act on them.
-func (e *Edge) changed(c farm.Changes) {
+func (e *Edge) changed(c state.Changes) {
 	if c.Routing {
 		e.routing.Store(true)
 	}
@@ -145,8 +145,8 @@ func (e *Edge) unreachable() (names []string) {
 	if len(reachable) < 2 {
 		return nil
 	}
-	e.Read(func(s *farm.State) {
-		for _, name := range s.View.With(farm.Live, farm.Joining) {
+	e.Read(func(s *state.State) {
+		for _, name := range s.View.With(state.Live, state.Joining) {
 			if status, ok := reachable[name]; !ok || status.Boot != s.View.Edges[name].Boot {
 				names = append(names, name)
 			}
@@ -156,14 +156,14 @@ func (e *Edge) unreachable() (names []string) {
 }
 
 func (e *Edge) follow(outOfReach []string, tasks bool) {
-	e.Read(func(s *farm.State) {
+	e.Read(func(s *state.State) {
 		markers := e.sealing.Swap(false)
 		if e.routing.Swap(false) {
 			routing := pubsub.NewRouting(s, e.name, e.boot, func(edge string) bool { return !slices.Contains(outOfReach, edge) })
 			if routing != nil {
 				if old := e.node.Routing(); old == nil || old.View.Epoch != s.View.Epoch {
 					e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", routing.Member.Role,
-						"joining", s.View.With(farm.Joining), "down", s.View.With(farm.Down))
+						"joining", s.View.With(state.Joining), "down", s.View.With(state.Down))
 				}
 				e.node.SetRouting(routing)
 				e.runner.Place(s, routing)
@@ -191,21 +191,21 @@ func (e *Edge) proposeView() bool {
 	if !e.ledger.Ready() {
 		return false
 	}
-	var view farm.View
-	e.Read(func(s *farm.State) { view = s.View })
+	var view state.View
+	e.Read(func(s *state.State) { view = s.View })
 	var members []string
-	statuses, seen := e.mesh.Statuses(), map[string]farm.Sighting{}
+	statuses, seen := e.mesh.Statuses(), map[string]state.Sighting{}
 	for _, m := range e.ledger.Members() {
 		members = append(members, m.Name)
 		if status, ok := statuses[m.Name]; ok && !status.Stalled && !mesh.WrongClock(statuses, m.Name) {
-			seen[m.Name] = farm.Sighting{Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since}
+			seen[m.Name] = state.Sighting{Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since}
 		}
 	}
 	now := sample.Now()
 	next := view.Next(now, e.name, members, seen)
 	// Several edges seldom die at once. More often the machines or the network are
 	// overloaded, and moving their work would make that worse.
-	evicted := slices.DeleteFunc(view.With(farm.Live), func(name string) bool { return next == nil || next[name].Role != farm.Down })
+	evicted := slices.DeleteFunc(view.With(state.Live), func(name string) bool { return next == nil || next[name].Role != state.Down })
 	if len(evicted) < 2 {
 		e.manySilent = time.Time{}
 	} else if e.manySilent.IsZero() {
@@ -219,7 +219,7 @@ func (e *Edge) proposeView() bool {
 	if len(evicted) > 0 && e.mesh.Fading() {
 		return false
 	}
-	change := &farm.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}
-	e.ledger.Propose(report.Marshal(entry{Command: farm.Command{Now: now, View: change}}))
+	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}
+	e.ledger.Propose(records.Marshal(entry{Command: state.Command{Now: now, View: change}}))
 	return true
 }

@@ -15,20 +15,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/history"
-	"github.com/windsnap/windsnap/internal/ingest"
-	"github.com/windsnap/windsnap/internal/ingest/field"
-	"github.com/windsnap/windsnap/internal/ledger"
-	"github.com/windsnap/windsnap/internal/mesh"
-	"github.com/windsnap/windsnap/internal/pubsub"
-	"github.com/windsnap/windsnap/internal/report"
-	"github.com/windsnap/windsnap/internal/settings"
-	"github.com/windsnap/windsnap/internal/task"
-	"github.com/windsnap/windsnap/internal/trust"
-	"github.com/windsnap/windsnap/internal/uplink"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/edge/history"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/pubsub"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/task"
+	"github.com/windsnap/windsnap/internal/edge/uplink"
+	"github.com/windsnap/windsnap/internal/net/ledger"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
-	"github.com/windsnap/windsnap/internal/wire"
 )
 
 // The disk budgets where the settings give none, for a 32 GB disk.
@@ -48,7 +48,7 @@ const (
 type Options struct {
 	Settings settings.Edge
 	FS       vfs.FS
-	Net      wire.Network
+	Net      mtls.Network
 	Dial     uplink.Dialer
 	// Ingest takes gateways' connections: plain ones if Creds is set, or else ones that
 	// Net has authenticated.
@@ -81,7 +81,7 @@ type Edge struct {
 	intake   intake
 
 	inspect *mesh.Method[struct{}, inspection]
-	probe   *mesh.Method[report.Ask, []report.Probe]
+	probe   *mesh.Method[records.Ask, []records.Probe]
 	control
 }
 
@@ -113,7 +113,7 @@ func Start(opts Options) (*Edge, error) {
 	}
 	proposer, err := task.NewProposer(task.ProposerOptions{
 		Self: e.name, FS: fs, Dir: set.Data, Log: opts.Log, Show: e.showPending,
-		Commit: func(ctx context.Context, p *farm.Progress) error { return e.Commit(ctx, farm.Command{Progress: p}) },
+		Commit: func(ctx context.Context, p *state.Progress) error { return e.Commit(ctx, state.Command{Progress: p}) },
 	})
 	if err != nil {
 		return nil, err

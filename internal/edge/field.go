@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/ingest/field"
-	"github.com/windsnap/windsnap/internal/ingest/influx"
-	"github.com/windsnap/windsnap/internal/ingest/mqtt"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
+	"github.com/windsnap/windsnap/internal/edge/ingest/mqtt"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // startField starts the sequencer, which any edge may be asked to run, and the servers
@@ -53,7 +53,7 @@ func (e *Edge) Inputs() *field.Inputs { return e.inputs }
 // gatewayTokens returns a look-up in the accounts that headquarters last sent.
 func (e *Edge) gatewayTokens() func(token string) (trust.Identity, bool) {
 	type decoded struct {
-		from  *report.Config
+		from  *records.Config
 		state *access.State
 	}
 	var latest atomic.Pointer[decoded]

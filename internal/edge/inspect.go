@@ -7,31 +7,31 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/mesh"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/uplink"
+	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/uplink"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
 // inspection is one edge's account of itself.
 type inspection struct {
-	Health report.EdgeHealth
-	Rules  []report.RuleStatus
+	Health records.EdgeHealth
+	Rules  []records.RuleStatus
 	Link   *uplink.Link // From the leader.
 }
 
-var problemWords = map[report.Reason]string{
-	report.HoldFull:   "The hold is at its budget, so data that a slow rule may ask for is being dropped.",
-	report.OutboxFull: "The outbox is at its budget, so snapshots' data is being dropped.",
-	report.DiskFailed: "The disk is full, failing or too slow, so snapshots' data is only in memory.",
+var problemWords = map[records.Reason]string{
+	records.HoldFull:   "The hold is at its budget, so data that a slow rule may ask for is being dropped.",
+	records.OutboxFull: "The outbox is at its budget, so snapshots' data is being dropped.",
+	records.DiskFailed: "The disk is full, failing or too slow, so snapshots' data is only in memory.",
 }
 
 func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	usage, set := e.store.Usage(sample.Now()), e.opts.Settings
-	out := inspection{Rules: e.runner.Coverage(), Health: report.EdgeHealth{
+	out := inspection{Rules: e.runner.Coverage(), Health: records.EdgeHealth{
 		Leader: e.ledger.Leader() == e.name, HorizonLag: sample.Time(e.horizonLag.Load()), MemoryBytes: usage.Memory,
 		HoldBytes: usage.Hold, HoldBudget: budget(set.HoldMB, defaultHoldMB),
 		OutboxBytes: usage.Outbox, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
@@ -71,14 +71,14 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 	work.Wait()
 
 	out := web.Farm{ID: e.opts.Settings.Farm}
-	e.Read(func(s *farm.State) {
+	e.Read(func(s *state.State) {
 		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers)
 		for _, name := range slices.Sorted(maps.Keys(s.View.Edges)) {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]
 			health.Name, health.State, health.Since, health.Clock = name, string(member.Role), member.Since, statuses[name].Clock
 			if !answered {
-				health.State = string(farm.Down)
+				health.State = string(state.Down)
 			}
 			out.Health.Edges = append(out.Health.Edges, health)
 			if link := answer.Link; link != nil {
@@ -91,21 +91,21 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 }
 
 // ruleStatuses adds up the edges' coverage. A turbine that none of them accounts for is blind.
-func ruleStatuses(s *farm.State, answers map[string]inspection) []report.RuleStatus {
-	shares := map[[2]int][]report.RuleStatus{}
+func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleStatus {
+	shares := map[[2]int][]records.RuleStatus{}
 	for _, answer := range answers {
 		for _, share := range answer.Rules {
 			key := [2]int{share.Rule, share.Version}
 			shares[key] = append(shares[key], share)
 		}
 	}
-	var out []report.RuleStatus
+	var out []records.RuleStatus
 	for _, w := range s.WatchList() {
 		rule, cat := s.RuleOf(w.ID)
 		if w.Span.To != sample.Forever {
 			continue
 		}
-		status := report.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: w.Span.From, WouldFire: s.Lines[w.Line].WouldFire}
+		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: w.Span.From, WouldFire: s.Lines[w.Line].WouldFire}
 		reasons := map[int]string{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			for reason, turbines := range share.Blind {
@@ -133,17 +133,17 @@ func ruleStatuses(s *farm.State, answers map[string]inspection) []report.RuleSta
 	return out
 }
 
-func (e *Edge) answerProbe(_ context.Context, ask report.Ask) ([]report.Probe, error) {
+func (e *Edge) answerProbe(_ context.Context, ask records.Ask) ([]records.Probe, error) {
 	return e.runner.Probe(ask.Rule, ask.Turbine)
 }
 
 // probeRule asks the edge that runs a rule for a turbine.
-func (e *Edge) probeRule(ctx context.Context, rule, turbine int) ([]report.Probe, error) {
+func (e *Edge) probeRule(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
 	routing, config := e.node.Routing(), e.replica.config.Load()
 	if routing != nil {
 		for i := range config.Rules {
 			if r := &config.Rules[i]; r.ID == rule && slices.Contains(r.Plan.Watched(config.Catalog, e.opts.Settings.Farm), turbine) {
-				return e.probe.Call(ctx, routing.Owner(rule, farm.Slot(&r.Plan.Condition, turbine)), report.Ask{Rule: rule, Turbine: turbine})
+				return e.probe.Call(ctx, routing.Owner(rule, state.Slot(&r.Plan.Condition, turbine)), records.Ask{Rule: rule, Turbine: turbine})
 			}
 		}
 	}
@@ -155,7 +155,7 @@ type uplinkFarm struct{ *Edge }
 
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 
-func (f uplinkFarm) Pending(visit func(report.AlertID, *report.Alert)) {
+func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {
 	f.replica.mu.RLock()
 	defer f.replica.mu.RUnlock()
 	for id, p := range f.replica.pending {
@@ -163,7 +163,7 @@ func (f uplinkFarm) Pending(visit func(report.AlertID, *report.Alert)) {
 	}
 }
 
-func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span) (report.Piece, error) {
+func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span) (records.Piece, error) {
 	piece, err := f.node.Pull(ctx, g, span)
 	f.explainUnknown(&piece)
 	return piece, err
@@ -176,11 +176,11 @@ func (f uplinkFarm) Rate(g sample.Group) float64 {
 	return 0
 }
 
-func (f uplinkFarm) Inspect(ctx context.Context) (report.Health, []report.RuleStatus) {
+func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.RuleStatus) {
 	found := f.survey(ctx)
 	return found.Health, found.Rules
 }
 
-func (f uplinkFarm) Probe(ctx context.Context, rule, turbine int) ([]report.Probe, error) {
+func (f uplinkFarm) Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
 	return f.probeRule(ctx, rule, turbine)
 }

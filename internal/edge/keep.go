@@ -3,7 +3,7 @@ package edge
 import (
 	"context"
 
-	"github.com/windsnap/windsnap/internal/enrol"
+	"github.com/windsnap/windsnap/internal/net/enrol"
 )
 
 // keepCredentials renews the edge's certificate and follows revocations, until ctx ends.

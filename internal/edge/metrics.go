@@ -3,7 +3,7 @@ package edge
 import (
 	"sync/atomic"
 
-	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
 )

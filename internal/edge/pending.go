@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/chans"
-	"github.com/windsnap/windsnap/internal/durable"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/mesh"
-	"github.com/windsnap/windsnap/internal/report"
-	"github.com/windsnap/windsnap/internal/task"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/task"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -28,7 +28,7 @@ const (
 // pending is an alert that is shown here, and that the ledger has not committed.
 type pending struct {
 	web.Alert
-	event  farm.Event
+	event  state.Event
 	waited int // Seconds.
 }
 
@@ -74,7 +74,7 @@ func (e *Edge) showPending(alerts []task.Shown) {
 
 func (e *Edge) receivePending(_ string, body []byte) {
 	var alerts []task.Shown
-	if report.Unmarshal(body, &alerts) == nil {
+	if records.Unmarshal(body, &alerts) == nil {
 		e.notePending(alerts)
 	}
 }
@@ -86,7 +86,7 @@ func (e *Edge) loadShown() error {
 	var alerts []task.Shown
 	data, err := durable.Read(e.opts.FS, e.shownPath())
 	if err == nil {
-		err = report.Unmarshal(data, &alerts)
+		err = records.Unmarshal(data, &alerts)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("load %s: %w", shownFile, err)
@@ -106,7 +106,7 @@ func (e *Edge) runSaves(ctx context.Context) {
 		case <-retry:
 		case <-e.replica.pendingChanged:
 		}
-		file, err := durable.Replace(e.opts.FS, e.shownPath(), report.Marshal(e.replica.pendingAlerts()))
+		file, err := durable.Replace(e.opts.FS, e.shownPath(), records.Marshal(e.replica.pendingAlerts()))
 		if err == nil {
 			err = file.Close()
 		}
@@ -134,8 +134,8 @@ func (e *Edge) runAdoptions(ctx context.Context) {
 		if !e.led.Load() {
 			continue
 		}
-		progress := &farm.Progress{Edge: e.name, Events: e.replica.orphans()}
-		for len(progress.Events) > 0 && e.Commit(ctx, farm.Command{Progress: progress}) != nil && ctx.Err() == nil {
+		progress := &state.Progress{Edge: e.name, Events: e.replica.orphans()}
+		for len(progress.Events) > 0 && e.Commit(ctx, state.Command{Progress: progress}) != nil && ctx.Err() == nil {
 			time.Sleep(time.Second)
 		}
 	}
@@ -173,7 +173,7 @@ func (e *Edge) tellNewcomers(told map[string]mesh.Status) map[string]mesh.Status
 
 // orphans counts a second against each pending alert, and returns the events of those
 // whose time is now up.
-func (r *replica) orphans() (events []farm.Event) {
+func (r *replica) orphans() (events []state.Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.pending {
@@ -181,6 +181,6 @@ func (r *replica) orphans() (events []farm.Event) {
 			events = append(events, p.event)
 		}
 	}
-	slices.SortFunc(events, func(a, b farm.Event) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortFunc(events, func(a, b state.Event) int { return cmp.Compare(a.Time, b.Time) })
 	return events
 }

@@ -7,22 +7,22 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-func (f uplinkFarm) Readings(ctx context.Context, kinds []sample.KindID) []report.Reading {
+func (f uplinkFarm) Readings(ctx context.Context, kinds []sample.KindID) []records.Reading {
 	const readers = 8
 	routing, now := f.node.Routing(), sample.Now()
 	if routing == nil || routing.Catalog.Farm(f.opts.Settings.Farm) == nil {
 		return nil
 	}
-	var all []report.Reading
+	var all []records.Reading
 	for _, turbine := range routing.Catalog.Farm(f.opts.Settings.Farm).Turbines {
 		for _, kind := range kinds {
 			if routing.Catalog.Has(&turbine, kind) {
-				all = append(all, report.Reading{Group: sample.Group{Turbine: turbine.ID, Kind: kind}})
+				all = append(all, records.Reading{Group: sample.Group{Turbine: turbine.ID, Kind: kind}})
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func (f uplinkFarm) Readings(ctx context.Context, kinds []sample.KindID) []repor
 		})
 	}
 	_ = work.Wait() // A group that could not be read is left out, like one that is silent.
-	return slices.DeleteFunc(all, func(r report.Reading) bool { return r.Values == nil })
+	return slices.DeleteFunc(all, func(r records.Reading) bool { return r.Values == nil })
 }
 
 // lastValues returns each sensor's last value in some runs, or nil if there are no runs.

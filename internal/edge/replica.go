@@ -6,24 +6,24 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/windsnap/windsnap/internal/chans"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/ingest/field"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
 // entry is one command of the farm's ledger.
 type entry struct {
-	farm.Command
+	state.Command
 	Records []web.Record `cbor:",omitempty"`
 	Page    *field.Page  `cbor:",omitempty"`
 }
 
 // stored is a snapshot of the farm's ledger.
 type stored struct {
-	State   *farm.State
+	State   *state.State
 	Records web.RecordSet
 	Book    field.Book `cbor:",omitempty"`
 }
@@ -32,20 +32,20 @@ type stored struct {
 // while the ledger has not committed them. It is a ledger.Machine.
 type replica struct {
 	feed           *web.Feed
-	config         atomic.Pointer[report.Config]
+	config         atomic.Pointer[records.Config]
 	current        atomic.Bool
-	changed        func(farm.Changes)
+	changed        func(state.Changes)
 	pendingChanged chan struct{}
 
 	mu sync.RWMutex
 	stored
-	pending map[report.AlertID]*pending
+	pending map[records.AlertID]*pending
 }
 
-func newReplica(farmID int, changed func(farm.Changes)) *replica {
+func newReplica(farmID int, changed func(state.Changes)) *replica {
 	return &replica{
 		feed: web.NewFeed(), changed: changed, pendingChanged: make(chan struct{}, 1),
-		stored: stored{State: farm.New(farmID)}, pending: map[report.AlertID]*pending{},
+		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
 	}
 }
 
@@ -60,7 +60,7 @@ func (r *replica) setCurrent(current bool) {
 // Apply implements ledger.Machine.
 func (r *replica) Apply(index uint64, data []byte) {
 	var e entry
-	if err := report.Unmarshal(data, &e); err != nil {
+	if err := records.Unmarshal(data, &e); err != nil {
 		// Going on without it would give snapshot ids again, and repeat alerts.
 		panic(fmt.Errorf("this release can't read entry %d of the farm's ledger, so run the one that wrote it: %w", index, err))
 	}
@@ -79,11 +79,11 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.changed(changes)
 }
 
-func shown(a *farm.Alert) web.Alert {
+func shown(a *state.Alert) web.Alert {
 	return web.Alert{Alert: a.Alert, State: a.State, Revision: a.Revision, Saved: a.Saved}
 }
 
-func (r *replica) announce(change farm.AlertChange) {
+func (r *replica) announce(change state.AlertChange) {
 	var before *web.Alert
 	if change.Before != nil {
 		before = new(shown(change.Before))
@@ -104,13 +104,13 @@ func (r *replica) announce(change farm.AlertChange) {
 func (r *replica) Snapshot() []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return report.Marshal(r.stored)
+	return records.Marshal(r.stored)
 }
 
 // Restore implements ledger.Machine.
 func (r *replica) Restore(data []byte) error {
 	var next stored
-	if err := report.Unmarshal(data, &next); err != nil {
+	if err := records.Unmarshal(data, &next); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -118,24 +118,24 @@ func (r *replica) Restore(data []byte) error {
 		r.current.Store(false) // It starts again from nothing, or from further back.
 	}
 	for _, id := range next.State.Order {
-		r.announce(farm.AlertChange{Before: r.State.Alerts[id], After: next.State.Alerts[id]})
+		r.announce(state.AlertChange{Before: r.State.Alerts[id], After: next.State.Alerts[id]})
 	}
 	r.stored = next
 	r.config.Store(r.State.Config)
 	r.mu.Unlock()
-	r.changed(farm.Changes{Routing: true, Cuts: true, Sealing: true})
+	r.changed(state.Changes{Routing: true, Cuts: true, Sealing: true})
 	return nil
 }
 
 // Read calls f with the ledger's state, which f must not keep or change.
-func (e *Edge) Read(f func(*farm.State)) {
+func (e *Edge) Read(f func(*state.State)) {
 	e.replica.mu.RLock()
 	defer e.replica.mu.RUnlock()
 	f(e.replica.State)
 }
 
 // Commit returns once the ledger has applied a command here.
-func (e *Edge) Commit(ctx context.Context, c farm.Command) error {
+func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 	c.Now = sample.Now()
-	return e.ledger.Commit(ctx, report.Marshal(entry{Command: c}))
+	return e.ledger.Commit(ctx, records.Marshal(entry{Command: c}))
 }

@@ -8,11 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/settings"
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
-	"github.com/windsnap/windsnap/internal/wire"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 // Run runs an edge on this machine's disk and network until ctx ends.
@@ -27,7 +27,7 @@ func Run(ctx context.Context, set settings.Edge) error {
 	if err := enrol.Recall(&set.Node); err != nil {
 		return err
 	}
-	network, err := wire.NewTLS(set.Listen, creds)
+	network, err := mtls.NewTLS(set.Listen, creds)
 	if err != nil {
 		return err
 	}
@@ -40,8 +40,8 @@ func Run(ctx context.Context, set settings.Edge) error {
 	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
 		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: slog.Default(),
-		Dial: func(ctx context.Context, addr string) (transport.Conn, error) {
-			return guard.Link(transport.Dial(ctx, addr, creds, transport.Options{MaxBits: set.LinkMbps * 1e6}))
+		Dial: func(ctx context.Context, addr string) (satlink.Conn, error) {
+			return guard.Link(satlink.Dial(ctx, addr, creds, satlink.Options{MaxBits: set.LinkMbps * 1e6}))
 		},
 	})
 	if err != nil {

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -21,7 +21,7 @@ func (s sink) Catalog() *catalog.Catalog {
 
 func (s sink) Healthy() bool {
 	routing := s.node.Routing()
-	return routing != nil && routing.Member.Role != farm.Down && s.inTouch.Load()
+	return routing != nil && routing.Member.Role != state.Down && s.inTouch.Load()
 }
 
 // Home is where the turbine's tasks run.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/chans"
-	"github.com/windsnap/windsnap/internal/cut"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/history"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/edge/history"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -45,13 +45,13 @@ func (e *Edge) runSweeps(ctx context.Context) {
 			continue // Until the ledger has caught up, it may lack the cuts for what is on disk.
 		}
 		next := last
-		next.Now, next.History, next.Layout = sample.Now(), farm.History, routing.Layout
-		var shown []farm.Event // Taken first: one that is committed meanwhile then has its cut.
+		next.Now, next.History, next.Layout = sample.Now(), state.History, routing.Layout
+		var shown []state.Event // Taken first: one that is committed meanwhile then has its cut.
 		for _, alert := range e.replica.pendingAlerts() {
 			shown = append(shown, alert.Event)
 		}
 		hugeBefore := huge
-		e.Read(func(s *farm.State) {
+		e.Read(func(s *state.State) {
 			if s.CutsAt != cutsAt {
 				cutsAt, next.Pinned, huge = s.CutsAt, s.Pinned(), cmp.Or(hugeCut(s, next.Now), huge)
 			}
@@ -75,7 +75,7 @@ func (e *Edge) runSweeps(ctx context.Context) {
 }
 
 // hugeCut names a cut that wants a huge picture for an alert of the last moment, or is "".
-func hugeCut(s *farm.State, now sample.Time) string {
+func hugeCut(s *state.State, now sample.Time) string {
 	for _, c := range s.CutList() {
 		if slices.ContainsFunc(c.Wants, func(w cut.Want) bool {
 			return w.Weight >= hugePicture && now-(w.Span.To-plan.After) < sample.Time(stormPause)

@@ -8,17 +8,17 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // causeCheck recomputes one alert's derived samples. Nil, as for a whole snapshot, has none to check.
 type causeCheck struct {
-	*picture.Scope
+	*assemble.Scope
 	export  *Export
 	runs    map[sample.Group][]byte // An entry for each group of causes.
 	lacking int                     // Streams of causes that have not been offered.
@@ -27,11 +27,11 @@ type causeCheck struct {
 
 func newCauseCheck(r *Report, e *Export, cat *catalog.Catalog) (*causeCheck, error) {
 	a, from := &e.Picture.Alert, &e.Picture.Provenance
-	rule := &report.Rule{}
-	if err := report.Unmarshal(e.Plan, &rule.Plan); err != nil {
+	rule := &records.Rule{}
+	if err := records.Unmarshal(e.Plan, &rule.Plan); err != nil {
 		return nil, fmt.Errorf("the manifest's plan can't be read: %w", err)
 	}
-	alert := &report.Alert{Farm: a.Farm, Rule: a.Rule, Key: keyOf(a.Key), Time: sample.Time(a.Time), DataFrom: sample.Time(from.DataFrom)}
+	alert := &records.Alert{Farm: a.Farm, Rule: a.Rule, Key: keyOf(a.Key), Time: sample.Time(a.Time), DataFrom: sample.Time(from.DataFrom)}
 	alert.Lead = sample.Time(from.LeadNS)
 	for _, severity := range []plan.Severity{plan.Warn, plan.Alert, plan.Critical} {
 		if severity.String() == a.Severity {
@@ -41,10 +41,10 @@ func newCauseCheck(r *Report, e *Export, cat *catalog.Catalog) (*causeCheck, err
 	if alert.ID().String() != a.ID {
 		return nil, fmt.Errorf("the alert's place, rule, severity or time is not that of %s", a.ID)
 	}
-	if again := lang.Check(from.Rule.Text, cat, nil).Plan; again == nil || !bytes.Equal(report.Marshal(again), report.Marshal(&rule.Plan)) {
+	if again := lang.Check(from.Rule.Text, cat, nil).Plan; again == nil || !bytes.Equal(records.Marshal(again), records.Marshal(&rule.Plan)) {
 		r.note("This windsnap does not read the rule's text as the plan that ran: either the text was edited, or the language has changed since. The plan was used.")
 	}
-	c := &causeCheck{Scope: picture.NewScope(alert, rule, cat), export: e, runs: map[sample.Group][]byte{}, derived: map[api.Stream]track{}}
+	c := &causeCheck{Scope: assemble.NewScope(alert, rule, cat), export: e, runs: map[sample.Group][]byte{}, derived: map[api.Stream]track{}}
 	for _, g := range c.Parts[0].Groups(cat) {
 		c.runs[g], c.lacking = nil, c.lacking+cat.Kinds[g.Kind].Count
 	}
@@ -78,14 +78,14 @@ func (c *causeCheck) check(r *Report) (err error) {
 		}
 		return nil
 	}
-	var skips []report.Skip
+	var skips []records.Skip
 	for _, s := range c.export.Picture.Provenance.Skips {
-		skips = append(skips, report.Skip{Group: sample.Group{Turbine: s.Turbine, Kind: sample.KindID(s.Kind)}, Span: spanOf(s.Span), Lost: s.Lost})
+		skips = append(skips, records.Skip{Group: sample.Group{Turbine: s.Turbine, Kind: sample.KindID(s.Kind)}, Span: spanOf(s.Span), Lost: s.Lost})
 	}
 	a, read := c.Alert, func(g sample.Group) []byte { return c.runs[g] }
 	for step, streams := range stage.Recompute(&c.Rule.Plan.Condition, c.Catalog, a.Farm, a.Key, c.Window, a.DataFrom, read, skips) {
 		for _, s := range streams {
-			id := publicID(picture.StreamID{Farm: a.Farm, Step: step + 1, Key: s.Key})
+			id := publicID(assemble.StreamID{Farm: a.Farm, Step: step + 1, Key: s.Key})
 			if t, ok := c.derived[id]; ok {
 				t.compare(r, s.Points)
 			} else if !c.export.Filtered {
@@ -132,7 +132,7 @@ func (t *track) compare(r *Report, want []sample.Point) {
 func (c *causeCheck) checkSeal(r *Report, step int, streams []stage.Stream) {
 	status := c.export.Picture
 	unsealed := slices.ContainsFunc(status.Missing, func(m api.Missing) bool {
-		return m.Stream.Step == step+1 && (m.Reason == string(picture.CauseMissing) || m.Reason == string(picture.SealMismatch))
+		return m.Stream.Step == step+1 && (m.Reason == string(assemble.CauseMissing) || m.Reason == string(assemble.SealMismatch))
 	})
 	var seal api.Seal
 	if step < len(status.Provenance.Seals) {

@@ -18,8 +18,8 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // The formats.
@@ -50,8 +50,8 @@ type Options struct {
 type Job struct {
 	Options
 	Status  api.Manifest // It describes Picture.
-	Picture *picture.Picture
-	Streams []picture.StreamID // Some or all of Picture's, in its order.
+	Picture *assemble.Picture
+	Streams []assemble.StreamID // Some or all of Picture's, in its order.
 	// Cores holds a token for each table being made. Jobs share it, to leave the
 	// machine's other cores free.
 	Cores chan struct{}
@@ -70,7 +70,7 @@ func (j *Job) Name() string {
 func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	m := &Manifest{Version: Version, Options: j.Options, Manifest: j.Status, Tables: layOut(j.Picture, j.Streams)}
 	if m.State = m.state(); j.Picture.Rule != nil {
-		m.Plan = report.Marshal(&j.Picture.Rule.Plan)
+		m.Plan = records.Marshal(&j.Picture.Rule.Plan)
 	}
 	out, gaps := newArchive(w, m), indexGaps(m)
 

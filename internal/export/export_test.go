@@ -16,14 +16,14 @@ import (
 	"testing/synctest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/replay"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/replay"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 func TestCSV(t *testing.T) {
@@ -243,18 +243,18 @@ func TestReplay(t *testing.T) {
 // memory, on half the cores as a server does.
 func BenchmarkExport(b *testing.B) {
 	cat := catalog.Reference(1, 8)
-	rule := picturetest.Rule(b, cat, 1, "read gearbox oil temp | alert if above 95 | snapshot everything from this farm")
-	scope := picture.NewScope(&report.Alert{Farm: 1, Key: plan.Key{Turbine: 1, Kind: 1, Sensor: 1}, Severity: plan.Alert, Time: alertTime}, rule, cat)
-	pieces := map[sample.KindID][]report.Piece{}
+	rule := snapshottest.Rule(b, cat, 1, "read gearbox oil temp | alert if above 95 | snapshot everything from this farm")
+	scope := assemble.NewScope(&records.Alert{Farm: 1, Key: plan.Key{Turbine: 1, Kind: 1, Sensor: 1}, Severity: plan.Alert, Time: alertTime}, rule, cat)
+	pieces := map[sample.KindID][]records.Piece{}
 	for _, g := range scope.Groups() {
 		if pieces[g.Kind] == nil {
-			pieces[g.Kind] = []report.Piece{picturetest.Whole(cat, g.Place, scope.Window)}
+			pieces[g.Kind] = []records.Piece{snapshottest.Whole(cat, g.Place, scope.Window)}
 		}
 	}
-	j := jobOf(scope, func(place picture.Place, _ sample.Span) ([]report.Piece, error) { return pieces[place.Kind], nil })
+	j := jobOf(scope, func(place assemble.Place, _ sample.Span) ([]records.Piece, error) { return pieces[place.Kind], nil })
 	samples := 0
 	for _, g := range scope.Groups() {
-		run := picturetest.Run(cat, g.Place, g.Span)
+		run := snapshottest.Run(cat, g.Place, g.Span)
 		samples += run.Count * run.Sensors
 	}
 	for _, j.Format = range []string{Parquet, CSV, COMTRADE} {

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 // A table that passes either limit goes on in a second. A worker holds one in memory,
@@ -15,7 +15,7 @@ import (
 const tableSamples, tableStreams = 8 << 20, 8000
 
 // layOut sorts streams into tables.
-func layOut(pic *picture.Picture, ids []picture.StreamID) []Table {
+func layOut(pic *assemble.Picture, ids []assemble.StreamID) []Table {
 	type filling struct {
 		index, part int
 		samples     float64
@@ -42,7 +42,7 @@ func layOut(pic *picture.Picture, ids []picture.StreamID) []Table {
 	return tables
 }
 
-func tableOf(pic *picture.Picture, id picture.StreamID) (name string, hz float64) {
+func tableOf(pic *assemble.Picture, id assemble.StreamID) (name string, hz float64) {
 	if id.Step > 0 {
 		return fmt.Sprintf("farm%d-step%d", id.Farm, id.Step), 0
 	}
@@ -54,7 +54,7 @@ func tableOf(pic *picture.Picture, id picture.StreamID) (name string, hz float64
 	return name + strconv.FormatFloat(hz, 'f', -1, 64) + "Hz", hz
 }
 
-func describe(pic *picture.Picture, s picture.Stream) Stream {
+func describe(pic *assemble.Picture, s assemble.Stream) Stream {
 	out := Stream{ID: publicID(s.StreamID), Span: publicSpan(s.Span)}
 	if s.Key.Sensor > 0 {
 		kind := &pic.Catalog.Kinds[s.Key.Kind]

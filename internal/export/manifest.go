@@ -2,9 +2,9 @@ package export
 
 import (
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 // Version is that of the manifest and of every file that it lists.
@@ -129,11 +129,11 @@ func keyOf(k api.Key) plan.Key {
 	return plan.Key{Feeder: k.Feeder, Turbine: k.Turbine, Kind: sample.KindID(k.Kind), Sensor: k.Sensor}
 }
 
-func idOf(s api.Stream) picture.StreamID {
-	return picture.StreamID{Farm: s.Farm, Step: s.Step, Key: keyOf(s.Key)}
+func idOf(s api.Stream) assemble.StreamID {
+	return assemble.StreamID{Farm: s.Farm, Step: s.Step, Key: keyOf(s.Key)}
 }
 
-func publicID(id picture.StreamID) api.Stream {
+func publicID(id assemble.StreamID) api.Stream {
 	k := id.Key
 	return api.Stream{Step: id.Step, Farm: id.Farm, Key: api.Key{Feeder: k.Feeder, Turbine: k.Turbine, Kind: int(k.Kind), Sensor: k.Sensor}}
 }

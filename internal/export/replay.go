@@ -9,10 +9,10 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/replay"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/replay"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // source is the raw streams of the alert's farm. It holds those that the rules read in memory.
@@ -97,7 +97,7 @@ func (s *source) Next() (*replay.Stretch, error) {
 	for _, g := range s.wanted {
 		lost[g] = s.lost(g)
 		for _, span := range lost[g] {
-			out.Skips = append(out.Skips, report.Skip{Group: g, Span: span, Lost: true})
+			out.Skips = append(out.Skips, records.Skip{Group: g, Span: span, Lost: true})
 		}
 	}
 	wanted := func(stream Stream) bool {
@@ -126,7 +126,7 @@ func (s *source) Next() (*replay.Stretch, error) {
 func (s *source) lost(g sample.Group) sample.Spans {
 	spans := sample.Spans{s.groups[g]}.Holes(sample.Span{From: s.span.From, To: sample.Forever})
 	for _, m := range s.gaps[api.Stream{Farm: s.farm, Key: api.Key{Turbine: g.Turbine, Kind: int(g.Kind)}}] {
-		if m.Count == s.cat.Kinds[g.Kind].Count && m.Reason != string(report.SourceSilent) && m.Reason != string(picture.SourceRestarted) {
+		if m.Count == s.cat.Kinds[g.Kind].Count && m.Reason != string(records.SourceSilent) && m.Reason != string(assemble.SourceRestarted) {
 			spans = spans.Add(spanOf(m.Span))
 		}
 	}

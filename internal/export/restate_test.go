@@ -5,21 +5,21 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 // A gateway of the batch protocol may send only changes. Headquarters then lists each long
 // pause, whether or not it has samples beyond the window, and Verify finds no other.
 func TestASensorThatIsNeverRestated(t *testing.T) {
 	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
-	rule := picturetest.Rule(t, cat, 1, "read oil temp | alert if above 5 | snapshot only door")
-	scope := picture.NewScope(&report.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1, Kind: oil}, Severity: plan.Alert, Time: alertTime}, rule, cat)
+	rule := snapshottest.Rule(t, cat, 1, "read oil temp | alert if above 5 | snapshot only door")
+	scope := assemble.NewScope(&records.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1, Kind: oil}, Severity: plan.Alert, Time: alertTime}, rule, cat)
 	random, states := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
 	for round := range 300 {
 		stored, longest := []sample.Span{held, scope.Window}[round%2], []int64{6, 7, 9, 40, 200}[round%5]
@@ -33,14 +33,14 @@ func TestASensorThatIsNeverRestated(t *testing.T) {
 				changes = append(changes, sample.Run{Kind: door, Sensors: 1, Count: 1, Incarnation: 1, Seq: uint64(len(changes)), Start: at, Values: make([]byte, 4)})
 			}
 		}
-		j := jobOf(scope, func(place picture.Place, _ sample.Span) ([]report.Piece, error) {
+		j := jobOf(scope, func(place assemble.Place, _ sample.Span) ([]records.Piece, error) {
 			if place.Kind == door {
-				return []report.Piece{picturetest.Piece(place.Group, stored, changes...)}, nil
+				return []records.Piece{snapshottest.Piece(place.Group, stored, changes...)}, nil
 			}
-			return []report.Piece{picturetest.Piece(place.Group, held, sent(cat, place.Kind)...)}, nil
+			return []records.Piece{snapshottest.Piece(place.Group, held, sent(cat, place.Kind)...)}, nil
 		})
 		complete := j.Picture.Complete()
-		if states[complete]++; complete != (pause <= picture.RestateWithin) {
+		if states[complete]++; complete != (pause <= assemble.RestateWithin) {
 			t.Errorf("round %d: the longest pause is %v s, and it lacks %+v", round, pause.Seconds(), j.Picture.Missing)
 		}
 		if r := unpack(t, j, Options{Format: Formats()[round/10%len(Formats())]}).verify(t); len(r.Problems) > 0 {

@@ -14,14 +14,14 @@ import (
 	"testing/fstest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 const sensors = `name,component,count,unit,hz,on change
@@ -56,7 +56,7 @@ var (
 // just after the alert. Its wind speed is a float64 with uneven times, from a wrong
 // clock. Its door reports on change, and is open for 2 s.
 func sent(cat *catalog.Catalog, kind sample.KindID) []sample.Run {
-	r := picturetest.Run(cat, picture.Place{Farm: 1, Group: sample.Group{Turbine: 1, Kind: kind}}, held)
+	r := snapshottest.Run(cat, assemble.Place{Farm: 1, Group: sample.Group{Turbine: 1, Kind: kind}}, held)
 	r.Seq += 1 << 60 // Not a float64.
 	switch kind {
 	case voltage:
@@ -93,9 +93,9 @@ func sent(cat *catalog.Catalog, kind sample.KindID) []sample.Run {
 // given lack the span lost.
 func scene(t testing.TB, lacking ...sample.KindID) *Job {
 	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
-	rule := picturetest.Rule(t, cat, 1, hotRule+" | snapshot everything from this turbine")
-	alert := &report.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1}, Severity: plan.Alert, Time: alertTime}
-	scope := picture.NewScope(alert, rule, cat)
+	rule := snapshottest.Rule(t, cat, 1, hotRule+" | snapshot everything from this turbine")
+	alert := &records.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1}, Severity: plan.Alert, Time: alertTime}
+	scope := assemble.NewScope(alert, rule, cat)
 	read := func(g sample.Group) (data []byte) {
 		for _, r := range sent(cat, g.Kind) {
 			data = r.Append(data)
@@ -103,24 +103,24 @@ func scene(t testing.TB, lacking ...sample.KindID) *Job {
 		return data
 	}
 	for _, streams := range stage.Recompute(&rule.Plan.Condition, cat, 1, alert.Key, scope.Window, 0, read, nil) {
-		alert.Seals = append(alert.Seals, report.Seal{Through: scope.Window.To, Sum: stage.Sum(streams)})
+		alert.Seals = append(alert.Seals, records.Seal{Through: scope.Window.To, Sum: stage.Sum(streams)})
 	}
-	pieces := map[sample.KindID][]report.Piece{}
+	pieces := map[sample.KindID][]records.Piece{}
 	for _, g := range scope.Groups() {
-		piece := picturetest.Piece(g.Group, held, sent(cat, g.Kind)...)
+		piece := snapshottest.Piece(g.Group, held, sent(cat, g.Kind)...)
 		if slices.Contains(lacking, g.Kind) {
-			piece.Gaps = []report.Gap{{Span: lost, Reason: report.CopiesLost, Detail: "=edge7 was down"}}
+			piece.Gaps = []records.Gap{{Span: lost, Reason: records.CopiesLost, Detail: "=edge7 was down"}}
 		}
-		pieces[g.Kind] = []report.Piece{piece}
+		pieces[g.Kind] = []records.Piece{piece}
 	}
-	return jobOf(scope, func(place picture.Place, _ sample.Span) ([]report.Piece, error) { return pieces[place.Kind], nil })
+	return jobOf(scope, func(place assemble.Place, _ sample.Span) ([]records.Piece, error) { return pieces[place.Kind], nil })
 }
 
 // jobOf fills in as much of the status as an export reads.
-func jobOf(scope *picture.Scope, source picture.PieceFunc) *Job {
-	pic, a := must.Get(picture.Assemble(scope, source, nil)), scope.Alert
+func jobOf(scope *assemble.Scope, source assemble.PieceFunc) *Job {
+	pic, a := must.Get(assemble.Assemble(scope, source, nil)), scope.Alert
 	status := &api.Picture{Headline: "A test", Provenance: api.Provenance{Rule: api.Rule{Text: scope.Rule.Text}}, Alert: api.Alert{
-		ID: a.ID().String(), Farm: a.Farm, Key: publicID(picture.StreamID{Key: a.Key}).Key, Rule: a.Rule,
+		ID: a.ID().String(), Farm: a.Farm, Key: publicID(assemble.StreamID{Key: a.Key}).Key, Rule: a.Rule,
 		Severity: a.Severity.String(), Time: api.Time(a.Time), State: api.Complete,
 	}}
 	for i, seal := range a.Seals {

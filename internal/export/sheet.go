@@ -5,8 +5,8 @@ import (
 	"iter"
 	"math"
 
-	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 var le = binary.LittleEndian
@@ -40,8 +40,8 @@ func newSheet(m *Manifest, table *Table, gaps gapIndex) *sheet {
 }
 
 // load takes the samples from a picture, and counts them in the manifest.
-func (s *sheet) load(pic *picture.Picture) (err error) {
-	var place picture.Place
+func (s *sheet) load(pic *assemble.Picture) (err error) {
+	var place assemble.Place
 	var runs []byte
 	for i := range s.tracks {
 		t, id := &s.tracks[i], idOf(s.tracks[i].ID)

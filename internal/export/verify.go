@@ -12,9 +12,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 // Verify checks that:
@@ -104,7 +104,7 @@ func (e *Export) findStrangers(r *Report) {
 // checkScope compares the streams with those that the rule, or the snapshot's list, asks for.
 func (e *Export) checkScope(r *Report, cat *catalog.Catalog) (causes *causeCheck, err error) {
 	defer recovered(&err)
-	scope := &picture.Scope{Catalog: cat}
+	scope := &assemble.Scope{Catalog: cat}
 	if e.Picture != nil {
 		if causes, err = newCauseCheck(r, e, cat); err != nil {
 			return nil, err
@@ -130,7 +130,7 @@ func (e *Export) checkScope(r *Report, cat *catalog.Catalog) (causes *causeCheck
 			}
 		}
 	}
-	expected := picture.Open(scope, nil, picture.Findings{})
+	expected := assemble.Open(scope, nil, assemble.Findings{})
 	for _, stream := range expected.Streams() {
 		want := describe(expected, stream)
 		switch got, ok := found[want.ID]; {
@@ -204,7 +204,7 @@ func (p *point) follows(last *point) bool {
 func (t *track) patience(cat *catalog.Catalog) sample.Time {
 	kind := sample.KindID(t.ID.Kind)
 	if cat.Kinds[kind].OnChange {
-		return picture.RestateWithin + 1
+		return assemble.RestateWithin + 1
 	}
 	var last point
 	shortest, longest, spacings := sample.Forever, sample.Time(0), 0

@@ -13,13 +13,13 @@ import (
 	"testing/fstest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 func TestHonestExportsVerify(t *testing.T) {
@@ -40,14 +40,14 @@ func TestHonestExportsVerify(t *testing.T) {
 // Wherever a report-on-change sensor stops being restated, headquarters and Verify agree.
 func TestAForgottenValueIsADeclaredGap(t *testing.T) {
 	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
-	rule := picturetest.Rule(t, cat, 1, "read oil temp | alert if above 5 | snapshot only door")
-	scope := picture.NewScope(&report.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1, Kind: oil}, Severity: plan.Alert, Time: alertTime}, rule, cat)
+	rule := snapshottest.Rule(t, cat, 1, "read oil temp | alert if above 5 | snapshot only door")
+	scope := assemble.NewScope(&records.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1, Kind: oil}, Severity: plan.Alert, Time: alertTime}, rule, cat)
 	for _, from := range []sample.Time{-50, -36, -5, 23, 24} {
 		for _, to := range []sample.Time{from + 5, from + 12, 99} {
 			unknown := sample.Span{From: alertTime + from*sample.Second, To: alertTime + to*sample.Second}
-			j := jobOf(scope, func(place picture.Place, _ sample.Span) ([]report.Piece, error) {
+			j := jobOf(scope, func(place assemble.Place, _ sample.Span) ([]records.Piece, error) {
 				runs := slices.DeleteFunc(sent(cat, place.Kind), func(r sample.Run) bool { return r.Kind == door && unknown.Has(r.Start) })
-				return []report.Piece{picturetest.Piece(place.Group, held, runs...)}, nil
+				return []records.Piece{snapshottest.Piece(place.Group, held, runs...)}, nil
 			})
 			r := unpack(t, j, Options{Format: Parquet}).verify(t)
 			if len(r.Problems) > 0 || to == 99 && (r.State == api.Complete) != (from == 24) {
@@ -59,7 +59,7 @@ func TestAForgottenValueIsADeclaredGap(t *testing.T) {
 
 func TestAnExportWithoutItsCausesSaysSo(t *testing.T) {
 	j := scene(t)
-	j.Streams, j.Status.Filtered = slices.DeleteFunc(j.Streams, func(id picture.StreamID) bool { return id.Key.Sensor == 2 }), true
+	j.Streams, j.Status.Filtered = slices.DeleteFunc(j.Streams, func(id assemble.StreamID) bool { return id.Key.Sensor == 2 }), true
 	wantIn(t, unpack(t, j, Options{Format: CSV}).verify(t).String(), "NOT recomputed", "Verified.", "Only some of its streams")
 }
 
@@ -157,7 +157,7 @@ func TestOpen(t *testing.T) {
 // FuzzVerify replaces part of the manifest. Whatever it then says, nothing may panic.
 func FuzzVerify(f *testing.F) {
 	j := scene(f, oil)
-	j.Streams, j.Status.Filtered = slices.DeleteFunc(j.Streams, func(id picture.StreamID) bool { return id.Key.Kind == voltage }), true
+	j.Streams, j.Status.Filtered = slices.DeleteFunc(j.Streams, func(id assemble.StreamID) bool { return id.Key.Kind == voltage }), true
 	honest := unpack(f, j, Options{Format: COMTRADE})
 	honest.forge(func(*Manifest) {})
 	text := honest.text(manifestFile)

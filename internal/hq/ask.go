@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -19,8 +19,8 @@ const answerWithin = 10 * time.Second
 // reaches whichever machine has the farm's connection, and the answer comes back.
 type note struct {
 	Farm   int
-	Ask    *report.Ask    `cbor:",omitempty"`
-	Answer *report.Answer `cbor:",omitempty"`
+	Ask    *records.Ask    `cbor:",omitempty"`
+	Answer *records.Answer `cbor:",omitempty"`
 }
 
 // question is an Ask that this machine awaits the answer to.
@@ -31,12 +31,12 @@ type question struct {
 
 func (h *HQ) noted(data []byte) {
 	var n note
-	if err := report.Unmarshal(data, &n); err != nil {
+	if err := records.Unmarshal(data, &n); err != nil {
 		h.log.Error("could not read another machine's note", "error", err)
 		return
 	}
 	if s := h.session(n.Farm); s != nil && n.Ask != nil {
-		s.send(&report.Down{Ask: n.Ask})
+		s.send(&records.Down{Ask: n.Ask})
 	}
 	if n.Answer != nil {
 		h.mu.Lock()
@@ -50,7 +50,7 @@ func (h *HQ) noted(data []byte) {
 }
 
 // Probe asks a farm for the current value at each step of a rule on one turbine.
-func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]report.Probe, error) {
+func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]records.Probe, error) {
 	v := h.view()
 	if v == nil {
 		return nil, errCatchingUp
@@ -58,15 +58,15 @@ func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]report.Probe
 	if !v.farms[farm].linkUp(sample.Now()) {
 		return nil, fmt.Errorf("%w: farm %d's link is down, so only the farm's own page can show its values", web.ErrRefused, farm)
 	}
-	answer, err := h.ask(ctx, farm, report.Ask{Rule: rule, Turbine: turbine})
+	answer, err := h.ask(ctx, farm, records.Ask{Rule: rule, Turbine: turbine})
 	if err != nil {
 		return nil, err
 	}
 	return answer.Probes, nil
 }
 
-func (h *HQ) ask(ctx context.Context, farm int, ask report.Ask) (*report.Answer, error) {
-	q, answer := question{farm, rand.Uint64()}, make(chan *report.Answer, 1)
+func (h *HQ) ask(ctx context.Context, farm int, ask records.Ask) (*records.Answer, error) {
+	q, answer := question{farm, rand.Uint64()}, make(chan *records.Answer, 1)
 	h.mu.Lock()
 	h.asks[q] = answer
 	h.mu.Unlock()
@@ -76,7 +76,7 @@ func (h *HQ) ask(ctx context.Context, farm int, ask report.Ask) (*report.Answer,
 		delete(h.asks, q)
 	}()
 	ask.N = q.n
-	if err := h.write(ctx, &archive.Batch{Note: report.Marshal(note{Farm: farm, Ask: &ask})}); err != nil {
+	if err := h.write(ctx, &archive.Batch{Note: records.Marshal(note{Farm: farm, Ask: &ask})}); err != nil {
 		return nil, err
 	}
 	select {

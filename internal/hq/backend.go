@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -21,7 +21,7 @@ var _ interface {
 // Feed returns the feed of every change to an alert, whichever machine made it.
 func (h *HQ) Feed() *web.Feed { return h.feed }
 
-func (h *HQ) row(id report.AlertID) (*index.Row, error) {
+func (h *HQ) row(id records.AlertID) (*index.Row, error) {
 	row, err := index.GetRow(h.archive, id)
 	if err == nil && row.Value == nil {
 		err = fmt.Errorf("%w: headquarters has no alert %s", web.ErrNotFound, id)
@@ -30,7 +30,7 @@ func (h *HQ) row(id report.AlertID) (*index.Row, error) {
 }
 
 // Alert returns one alert.
-func (h *HQ) Alert(_ context.Context, id report.AlertID) (web.Alert, error) {
+func (h *HQ) Alert(_ context.Context, id records.AlertID) (web.Alert, error) {
 	row, err := h.row(id)
 	if err != nil {
 		return web.Alert{}, err
@@ -45,9 +45,9 @@ func (h *HQ) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 
 // Act records people's handling of a farm's alerts. It shows here at once, and goes to
 // the farm until the farm's own records show it.
-func (h *HQ) Act(ctx context.Context, farm int, actions []report.Action) error {
+func (h *HQ) Act(ctx context.Context, farm int, actions []records.Action) error {
 	for some := range slices.Chunk(actions, rowsPerBatch) {
-		byAlert := map[report.AlertID][]report.Action{}
+		byAlert := map[records.AlertID][]records.Action{}
 		for _, action := range some {
 			byAlert[action.Alert] = append(byAlert[action.Alert], action)
 		}
@@ -79,7 +79,7 @@ func (h *HQ) Act(ctx context.Context, farm int, actions []report.Action) error {
 }
 
 // Shelves returns the shelves, with those that expired lately.
-func (h *HQ) Shelves() []report.Shelf {
+func (h *HQ) Shelves() []records.Shelf {
 	if v := h.view(); v != nil {
 		return v.shelves
 	}
@@ -87,9 +87,9 @@ func (h *HQ) Shelves() []report.Shelf {
 }
 
 // Shelve adds a shelf, or replaces the one with its ID.
-func (h *HQ) Shelve(ctx context.Context, shelf report.Shelf) error {
+func (h *HQ) Shelve(ctx context.Context, shelf records.Shelf) error {
 	return h.update(ctx, func(b *archive.Batch) error {
-		old, err := index.Get[report.Shelf](h.archive, index.Shelves.Named(shelf.ID))
+		old, err := index.Get[records.Shelf](h.archive, index.Shelves.Named(shelf.ID))
 		if old.Value != nil { // It must win even if the farm's clock is ahead.
 			shelf.Changed = max(shelf.Changed, old.Value.Changed+1)
 		}
@@ -117,7 +117,7 @@ func (h *HQ) SetReview(ctx context.Context, snapshot string, r web.Review) error
 
 // Picture returns a revision of an alert's snapshot. Zero is the latest or, if there
 // is none yet, what has arrived so far.
-func (h *HQ) Picture(ctx context.Context, id report.AlertID, revision int) (*picture.Picture, error) {
+func (h *HQ) Picture(ctx context.Context, id records.AlertID, revision int) (*assemble.Picture, error) {
 	row, err := h.row(id)
 	if err != nil {
 		return nil, err
@@ -138,23 +138,23 @@ func (h *HQ) Picture(ctx context.Context, id report.AlertID, revision int) (*pic
 	if err != nil {
 		return nil, err
 	}
-	return picture.Open(scope, index.Source(ctx, h.archive), found), nil
+	return assemble.Open(scope, index.Source(ctx, h.archive), found), nil
 }
 
 // Survey returns what has arrived of a scope.
-func (h *HQ) Survey(ctx context.Context, scope *picture.Scope) (*picture.Picture, error) {
-	return picture.Assemble(scope, index.Source(ctx, h.archive), h.explain)
+func (h *HQ) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error) {
+	return assemble.Assemble(scope, index.Source(ctx, h.archive), h.explain)
 }
 
 // Revisions lists an alert's saved records, oldest first.
-func (h *HQ) Revisions(_ context.Context, id report.AlertID) ([]picture.Revision, error) {
+func (h *HQ) Revisions(_ context.Context, id records.AlertID) ([]assemble.Revision, error) {
 	row, err := h.row(id)
 	if err != nil {
 		return nil, err
 	}
-	out := make([]picture.Revision, len(row.Revisions))
+	out := make([]assemble.Revision, len(row.Revisions))
 	for i, r := range row.Revisions {
-		out[i] = picture.Revision{Number: i + 1, State: r.State, Saved: r.Saved}
+		out[i] = assemble.Revision{Number: i + 1, State: r.State, Saved: r.Saved}
 	}
 	return out, nil
 }

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 // The benchmarks use real time and the real disk, and a link with no delay. They
@@ -25,7 +25,7 @@ func benchRig(b *testing.B, machines int) (*rig, *farm) {
 	if other == nil {
 		other = leader
 	}
-	f.connect(other, report.Hello{})
+	f.connect(other, records.Hello{})
 	return r, f
 }
 
@@ -39,17 +39,17 @@ func eachSize(b *testing.B, run func(*testing.B, *rig, *farm)) {
 }
 
 // finish sends messages, and returns how long the last verdict took.
-func (f *farm) finish(scopes []*picture.Scope, ups ...report.Up) time.Duration {
+func (f *farm) finish(scopes []*assemble.Scope, ups ...records.Up) time.Duration {
 	var messages [][]byte
 	for _, up := range ups {
-		messages = append(messages, report.Pack(up))
+		messages = append(messages, records.Pack(up))
 	}
 	start := time.Now()
 	for _, message := range messages {
 		f.pipe.up <- message
 	}
 	for _, scope := range scopes {
-		f.awaitVerdict(scope, report.Complete, 1, time.Minute)
+		f.awaitVerdict(scope, records.Complete, 1, time.Minute)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -71,10 +71,10 @@ func BenchmarkLoneVerdict(b *testing.B) {
 			scope := r.alert(rule, 1, 1+i%90, sample.Now()+sample.Time(i)*2*sample.Minute)
 			tail := scope.Window.To - sample.Second/2
 			f.raise(scope)
-			f.send(report.Up{Pieces: r.pieces(scope, 1, through(tail))})
-			scope.Alert.Rev, scope.Alert.Seals = 1, picturetest.Seals(scope, always, scope.Window.To)
-			times = append(times, f.finish([]*picture.Scope{scope},
-				report.Up{Alerts: []report.Alert{*scope.Alert}}, report.Up{Pieces: r.pieces(scope, 1, after(tail))}))
+			f.send(records.Up{Pieces: r.pieces(scope, 1, through(tail))})
+			scope.Alert.Rev, scope.Alert.Seals = 1, snapshottest.Seals(scope, always, scope.Window.To)
+			times = append(times, f.finish([]*assemble.Scope{scope},
+				records.Up{Alerts: []records.Alert{*scope.Alert}}, records.Up{Pieces: r.pieces(scope, 1, after(tail))}))
 		}
 		reportTimes(b, "verdict", times)
 	})
@@ -106,21 +106,21 @@ func BenchmarkStormVerdict(b *testing.B) {
 }
 
 // storm raises 6,030 alerts within 300 ms. Every window lacks one last message of pieces.
-func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Time) (raising, upload, verdict time.Duration) {
-	var scopes []*picture.Scope
+func storm(r *rig, f *farm, other *bystander, rule *records.Rule, start sample.Time) (raising, upload, verdict time.Duration) {
+	var scopes []*assemble.Scope
 	for turbine := 1; turbine <= 90; turbine++ {
 		for _, read := range rule.Plan.Read {
 			for sensor := range r.cat.Kinds[read.Kind].Count {
 				a := r.alert(rule, 1, turbine, start+sample.Time(len(scopes)*7919%6030)*50_000).Alert
 				a.Key.Kind, a.Key.Sensor = read.Kind, sensor+1
-				scopes = append(scopes, picture.NewScope(a, rule, r.cat))
+				scopes = append(scopes, assemble.NewScope(a, rule, r.cat))
 			}
 		}
 	}
 	other.during(func() {
-		var messages []report.Up
+		var messages []records.Up
 		for some := range slices.Chunk(scopes, 2000) {
-			var up report.Up
+			var up records.Up
 			for _, scope := range some {
 				up.Alerts = append(up.Alerts, *scope.Alert)
 			}
@@ -133,16 +133,16 @@ func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Ti
 		sealStorm(scopes)
 		f.raise(scopes...)
 	}
-	groups := picture.Union(scopes).Groups()
-	var messages []report.Up
+	groups := assemble.Union(scopes).Groups()
+	var messages []records.Up
 	var work sync.WaitGroup
 	for _, span := range []sample.Span{through(start), {From: start, To: start + 29*sample.Second}, after(start + 29*sample.Second)} {
 		for some := range slices.Chunk(groups, 32) {
-			pieces := make([]report.Piece, len(some))
-			messages = append(messages, report.Up{Pieces: pieces})
+			pieces := make([]records.Piece, len(some))
+			messages = append(messages, records.Up{Pieces: pieces})
 			work.Go(func() {
 				for i, g := range some {
-					pieces[i] = picturetest.Whole(r.cat, g.Place, g.Span.Clip(span))
+					pieces[i] = snapshottest.Whole(r.cat, g.Place, g.Span.Clip(span))
 				}
 			})
 		}
@@ -158,12 +158,12 @@ func storm(r *rig, f *farm, other *bystander, rule *report.Rule, start sample.Ti
 }
 
 // sendAll sends messages at once, and returns how long the last acknowledgement took.
-func (f *farm) sendAll(ups []report.Up) time.Duration {
+func (f *farm) sendAll(ups []records.Up) time.Duration {
 	var messages [][]byte
 	for _, up := range ups {
 		f.sent++
 		up.N = f.sent
-		messages = append(messages, report.Pack(up))
+		messages = append(messages, records.Pack(up))
 	}
 	start := time.Now()
 	for _, message := range messages {
@@ -178,7 +178,7 @@ func (f *farm) sendAll(ups []report.Up) time.Duration {
 // bystander is farm 2, which has lone alerts while headquarters is busy with something else.
 type bystander struct {
 	*farm
-	rule *report.Rule
+	rule *records.Rule
 	// From sending an alert to its acknowledgement and, with its samples sent next, to hearing "complete".
 	acks, times []time.Duration
 }
@@ -193,10 +193,10 @@ func (o *bystander) during(busy func()) {
 	work.Go(func() {
 		for !done.Load() {
 			scope := o.r.alert(o.rule, 2, 1, sample.Now()+sample.Time(len(o.times))*2*sample.Minute)
-			scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
-			up := report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: o.r.pieces(scope, 2, always)}
-			acknowledged := o.sendAll([]report.Up{{Alerts: up.Alerts}})
-			o.acks, o.times = append(o.acks, acknowledged), append(o.times, acknowledged+o.finish([]*picture.Scope{scope}, report.Up{Pieces: up.Pieces}))
+			scope.Alert.Seals = snapshottest.Seals(scope, always, scope.Window.To)
+			up := records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: o.r.pieces(scope, 2, always)}
+			acknowledged := o.sendAll([]records.Up{{Alerts: up.Alerts}})
+			o.acks, o.times = append(o.acks, acknowledged), append(o.times, acknowledged+o.finish([]*assemble.Scope{scope}, records.Up{Pieces: up.Pieces}))
 		}
 	})
 	busy()
@@ -204,12 +204,12 @@ func (o *bystander) during(busy func()) {
 	work.Wait()
 }
 
-func sealStorm(scopes []*picture.Scope) {
+func sealStorm(scopes []*assemble.Scope) {
 	var work sync.WaitGroup
 	for some := range slices.Chunk(scopes, 512) {
 		work.Go(func() {
 			for _, scope := range some {
-				scope.Alert.Rev, scope.Alert.Seals = 1, picturetest.Seals(scope, always, scope.Window.To)
+				scope.Alert.Rev, scope.Alert.Seals = 1, snapshottest.Seals(scope, always, scope.Window.To)
 			}
 		})
 	}

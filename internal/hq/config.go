@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -23,32 +23,32 @@ const cachedRules, cachedCatalogs = 8192, 16
 // ruleCache holds versions of rules and of the catalogue, which never change.
 type ruleCache struct {
 	mu       sync.RWMutex
-	rules    map[[2]int]*report.Rule
+	rules    map[[2]int]*records.Rule
 	catalogs map[int]*catalog.Catalog
 }
 
 // Config returns the configuration, or nil while the machine is catching up.
-func (h *HQ) Config() *report.Config {
+func (h *HQ) Config() *records.Config {
 	if v := h.view(); v != nil {
 		return v.config
 	}
 	return nil
 }
 
-func findRule(config *report.Config, id int) *report.Rule {
-	if i, ok := slices.BinarySearchFunc(config.Rules, id, func(r report.Rule, id int) int { return r.ID - id }); ok {
+func findRule(config *records.Config, id int) *records.Rule {
+	if i, ok := slices.BinarySearchFunc(config.Rules, id, func(r records.Rule, id int) int { return r.ID - id }); ok {
 		return &config.Rules[i]
 	}
 	return nil
 }
 
 // Rule returns any version of a rule with the catalogue of its plan, or nils.
-func (h *HQ) Rule(id, version int) (*report.Rule, *catalog.Catalog) {
+func (h *HQ) Rule(id, version int) (*records.Rule, *catalog.Catalog) {
 	rule, cat, _ := h.rule(id, version)
 	return rule, cat
 }
 
-func (h *HQ) rule(id, version int) (*report.Rule, *catalog.Catalog, error) {
+func (h *HQ) rule(id, version int) (*records.Rule, *catalog.Catalog, error) {
 	c := &h.rules
 	var cat *catalog.Catalog
 	c.mu.RLock()
@@ -77,7 +77,7 @@ func (h *HQ) rule(id, version int) (*report.Rule, *catalog.Catalog, error) {
 		}
 	}
 	if c.rules == nil || len(c.rules) >= cachedRules || len(c.catalogs) >= cachedCatalogs {
-		c.rules, c.catalogs = map[[2]int]*report.Rule{}, map[int]*catalog.Catalog{}
+		c.rules, c.catalogs = map[[2]int]*records.Rule{}, map[int]*catalog.Catalog{}
 	}
 	c.rules[[2]int{id, version}], c.catalogs[rule.Catalog] = rule, cat
 	return rule, cat, nil
@@ -96,7 +96,7 @@ func (h *HQ) Catalog(version int) (*catalog.Catalog, error) {
 func isUnknown(err error) bool { return errors.Is(err, web.ErrNotFound) }
 
 // ruleOf returns the rule and catalogue of an alert, once it is sure that they have its key.
-func (h *HQ) ruleOf(a *report.Alert) (*report.Rule, *catalog.Catalog, error) {
+func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 	rule, cat, err := h.rule(a.Rule, a.Version)
 	if err != nil {
 		return nil, nil, err
@@ -110,12 +110,12 @@ func (h *HQ) ruleOf(a *report.Alert) (*report.Rule, *catalog.Catalog, error) {
 	return rule, cat, nil
 }
 
-func (h *HQ) scope(a *report.Alert) (*picture.Scope, error) {
+func (h *HQ) scope(a *records.Alert) (*assemble.Scope, error) {
 	rule, cat, err := h.ruleOf(a)
 	if err != nil {
 		return nil, err
 	}
-	return picture.NewScope(a, rule, cat), nil
+	return assemble.NewScope(a, rule, cat), nil
 }
 
 // Edit changes the configuration, and keeps the versions that it adds for ever.
@@ -137,9 +137,9 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 }
 
 // putEdit adds an edit to a batch, on condition that config is still the latest.
-func putEdit(b *archive.Batch, config *report.Config, e web.Edit, version int) {
+func putEdit(b *archive.Batch, config *records.Config, e web.Edit, version int) {
 	key := index.ConfigVersion.Key()
-	latest := archive.Condition{Key: key, Value: report.Marshal(config.Version)}
+	latest := archive.Condition{Key: key, Value: records.Marshal(config.Version)}
 	index.Set(b, key, version)
 	if e.Access != nil {
 		index.Set(b, index.Access.Key(), e.Access)
@@ -159,24 +159,24 @@ func putEdit(b *archive.Batch, config *report.Config, e web.Edit, version int) {
 
 // advance returns the configuration after some of the records that Edit writes. They may
 // be one batch, or all that were ever written; a configuration that has them stays as it is.
-func advance(config *report.Config, records []archive.Pair) (*report.Config, error) {
+func advance(config *records.Config, pairs []archive.Pair) (*records.Config, error) {
 	var e web.Edit
 	version, life := config.Version, lineage{Floor: config.Floor}
-	for _, pair := range records {
+	for _, pair := range pairs {
 		var err error
 		switch index.Table(pair.Key[0]) {
 		case index.ConfigVersion:
-			err = report.Unmarshal(pair.Value, &version)
+			err = records.Unmarshal(pair.Value, &version)
 		case index.Lineage:
-			err = report.Unmarshal(pair.Value, &life)
+			err = records.Unmarshal(pair.Value, &life)
 		case index.Access:
-			err = report.Unmarshal(pair.Value, &e.Access)
+			err = records.Unmarshal(pair.Value, &e.Access)
 		case index.Catalogs:
 			e.Catalog = &catalog.Catalog{}
-			err = report.Unmarshal(pair.Value, e.Catalog)
+			err = records.Unmarshal(pair.Value, e.Catalog)
 		case index.Rules:
 			e.Rules = append(e.Rules, web.RuleChange{})
-			err = report.Unmarshal(pair.Value, &e.Rules[len(e.Rules)-1])
+			err = records.Unmarshal(pair.Value, &e.Rules[len(e.Rules)-1])
 		}
 		if err != nil {
 			return nil, err
@@ -192,7 +192,7 @@ func advance(config *report.Config, records []archive.Pair) (*report.Config, err
 
 // readConfig puts the configuration together from the latest version of each record.
 // The version is read first, so an edit that comes meanwhile is applied again, whole.
-func (h *HQ) readConfig() (*report.Config, error) {
+func (h *HQ) readConfig() (*records.Config, error) {
 	var latest []archive.Pair
 	for _, table := range []index.Table{index.ConfigVersion, index.Lineage, index.Access, index.Catalogs, index.Rules} {
 		if err := h.archive.ScanBack(table.Range(), func(key, value []byte) bool {
@@ -224,9 +224,9 @@ func (h *HQ) RuleHistory(_ context.Context, id int) ([]web.RuleChange, error) {
 	if id != 0 {
 		keys = index.Rules.Range(uint64(id))
 	}
-	records, err := index.All[web.RuleChange](h.archive, keys)
-	out := make([]web.RuleChange, len(records))
-	for i, record := range records {
+	pairs, err := index.All[web.RuleChange](h.archive, keys)
+	out := make([]web.RuleChange, len(pairs))
+	for i, record := range pairs {
 		out[i] = *record.Value
 	}
 	if id == 0 {

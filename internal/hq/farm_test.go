@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -20,10 +20,10 @@ func TestAFarmWritesOnlyAsItself(t *testing.T) {
 		scope := r.alert(r.rule(oilRule), 2, 1, sample.Now())
 		one, two := r.connected(1), r.connected(2)
 		two.raise(scope)
-		one.send(report.Up{Pieces: r.pieces(scope, 2, always), Shelves: []report.Shelf{{ID: "all", Until: sample.Forever}, {ID: "two", Farm: 2, Until: sample.Forever}}})
+		one.send(records.Up{Pieces: r.pieces(scope, 2, always), Shelves: []records.Shelf{{ID: "all", Until: sample.Forever}, {ID: "two", Farm: 2, Until: sample.Forever}}})
 		forged := *scope.Alert
 		forged.Rev, forged.Cleared = 5, sample.Now()
-		n := one.post(report.Up{Alerts: []report.Alert{forged}})
+		n := one.post(records.Up{Alerts: []records.Alert{forged}})
 		r.await("the connection to end", time.Second, one.pipe.isClosed)
 		two.noVerdict(scope)
 		if a, _ := r.any().Alert(r.Context(), scope.Alert.ID()); one.isSaved(n) || a.Cleared != 0 || len(r.any().Shelves()) > 0 {
@@ -34,22 +34,22 @@ func TestAFarmWritesOnlyAsItself(t *testing.T) {
 		gateway.identity.Role = trust.Gateway
 		gateway.dial(r.any())
 		r.await("a gateway to be refused", time.Second, gateway.pipe.isClosed)
-		two.send(report.Up{})
+		two.send(records.Up{})
 	})
 }
 
 func TestAlertsThatMakeNoSenseAreKeptAndHarmNothing(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		rule, f := r.rule(oilRule+" from neighbours"), r.connected(1)
-		for i, spoil := range []func(*report.Alert){
-			func(a *report.Alert) { a.Version = 7 },
-			func(a *report.Alert) { a.Key.Turbine = 99 },
-			func(a *report.Alert) { a.Key.Kind = 999 },
+		for i, spoil := range []func(*records.Alert){
+			func(a *records.Alert) { a.Version = 7 },
+			func(a *records.Alert) { a.Key.Turbine = 99 },
+			func(a *records.Alert) { a.Key.Kind = 999 },
 		} {
 			scope := r.alert(rule, 1, 1, sample.Now()+sample.Time(i))
 			spoil(scope.Alert)
 			f.raise(scope)
-			f.awaitVerdict(scope, report.Partial, 1, promptly)
+			f.awaitVerdict(scope, records.Partial, 1, promptly)
 			if _, err := r.any().Picture(r.Context(), scope.Alert.ID(), 0); !errors.Is(err, web.ErrNotFound) {
 				r.Errorf("its picture: %v", err)
 			}
@@ -66,9 +66,9 @@ func TestAlertsArriveInAnyOrder(t *testing.T) {
 		pending.Snapshot, cleared.Rev, cleared.Cleared = "", 1, sample.Now()
 		renamed := cleared
 		renamed.Rev, renamed.Snapshot = 2, "another"
-		f.send(report.Up{Alerts: []report.Alert{pending}})
-		for _, a := range []report.Alert{committed, cleared, renamed, committed, pending} {
-			f.post(report.Up{Alerts: []report.Alert{a, pending}})
+		f.send(records.Up{Alerts: []records.Alert{pending}})
+		for _, a := range []records.Alert{committed, cleared, renamed, committed, pending} {
+			f.post(records.Up{Alerts: []records.Alert{a, pending}})
 			if a.Rev == 0 {
 				f.wait(time.Second)
 			}
@@ -83,17 +83,17 @@ func TestAlertsArriveInAnyOrder(t *testing.T) {
 func TestAPendingAlertIsShownAtOnceAndJudgedAsCommitted(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
-		scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
+		scope.Alert.Seals = snapshottest.Seals(scope, always, scope.Window.To)
 		pending := *scope.Alert
 		pending.Snapshot, pending.DataFrom = "", pending.Time-sample.Second // Another edge's finding is committed.
-		f.send(report.Up{Alerts: []report.Alert{pending}, Pieces: r.pieces(scope, 1, always)})
+		f.send(records.Up{Alerts: []records.Alert{pending}, Pieces: r.pieces(scope, 1, always)})
 		shown, err := r.any().Alert(r.Context(), pending.ID())
 		r.check(err)
 		f.wait(time.Minute)
 		f.noVerdict(scope)
 
 		f.raise(scope)
-		f.awaitVerdict(scope, report.Complete, 1, time.Second)
+		f.awaitVerdict(scope, records.Complete, 1, time.Second)
 		got, err := r.any().Alert(r.Context(), pending.ID())
 		if err != nil || got.Snapshot != scope.Alert.Snapshot || got.DataFrom != scope.Alert.DataFrom || got.Received != shown.Received {
 			r.Errorf("it was shown as %+v, and is %+v (%v)", shown, got, err)
@@ -104,12 +104,12 @@ func TestAPendingAlertIsShownAtOnceAndJudgedAsCommitted(t *testing.T) {
 func TestConfigurationReachesFarmsAndKeepsItsHistory(t *testing.T) {
 	inBubble(t, 3, 2, func(r *rig) {
 		old, f := r.rule(oilRule), r.farm(1)
-		f.connect(r.machines[2], report.Hello{})
+		f.connect(r.machines[2], records.Hello{})
 		if config := f.awaitDown("the configuration", isConfig).Config; len(config.Rules) != 1 || len(config.Catalog.Farms) != 2 {
 			r.Fatalf("the farm got %+v", config)
 		}
 		version := f.awaitDown("it to be sent again", isConfig).Config.Version
-		f.send(report.Up{Status: &report.Status{At: sample.Now(), Config: version, Rules: []report.RuleStatus{{Rule: 1, Watched: 3}}}})
+		f.send(records.Up{Status: &records.Status{At: sample.Now(), Config: version, Rules: []records.RuleStatus{{Rule: 1, Watched: 3}}}})
 		time.Sleep(time.Minute)
 		if slices.ContainsFunc(f.forget(), isConfig) {
 			r.Error("a farm that runs the configuration got it again")
@@ -118,7 +118,7 @@ func TestConfigurationReachesFarmsAndKeepsItsHistory(t *testing.T) {
 		scope := r.alert(old, 1, 3, sample.Now())
 		smaller := catalog.Reference(2, 2)
 		smaller.Version = 3
-		next := picturetest.Rule(r, smaller, 1, oilRule)
+		next := snapshottest.Rule(r, smaller, 1, oilRule)
 		next.Version = 2
 		r.edit(web.Edit{Catalog: smaller, Rules: []web.RuleChange{{Rule: *next, What: web.RuleRechecked, By: "bo", At: sample.Now()}}})
 		if config := f.awaitDown("the new configuration", isConfig).Config; config.Version != version+1 || config.Rules[0].Version != 2 {
@@ -128,9 +128,9 @@ func TestConfigurationReachesFarmsAndKeepsItsHistory(t *testing.T) {
 			r.Errorf("an edit of an old version: %v", err)
 		}
 		// The turbine has left the catalogue, but not the one that the alert's rule ran with.
-		f.send(report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
-		f.awaitVerdict(scope, report.Complete, 1, promptly)
-		f.send(report.Up{Status: &report.Status{At: sample.Now(), Config: version}})
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
+		f.send(records.Up{Status: &records.Status{At: sample.Now(), Config: version}})
 		time.Sleep(promptly)
 		for _, m := range r.machines {
 			history, _ := m.RuleHistory(r.Context(), 1)
@@ -147,9 +147,9 @@ func TestTheFleetShowsDeadLinksAndMachines(t *testing.T) {
 	inBubble(t, 3, 1, func(r *rig) {
 		leader, other := r.roles()
 		f := r.farm(1)
-		f.connect(other, report.Hello{})
+		f.connect(other, records.Hello{})
 		first := f.pipe
-		f.connect(leader, report.Hello{})
+		f.connect(leader, records.Hello{})
 		f.wait(20 * time.Second)
 		if fleet, _ := other.Fleet(r.Context()); !fleet.Farms[0].LinkUp || !first.isClosed() {
 			r.Errorf("the old connection is open, or the fleet is %+v", fleet)
@@ -170,21 +170,21 @@ func TestCutsAndWaiversCrossFarms(t *testing.T) {
 		rule := r.rule("read wind speed | critical if above 50 | snapshot only power from all farms")
 		farms := []*farm{r.farm(1), r.farm(2), r.farm(3)}
 		waive := func(f *farm, t sample.Time) {
-			f.send(report.Up{Status: &report.Status{At: sample.Now(), Waivers: map[int]sample.Time{rule.ID: t}}})
+			f.send(records.Up{Status: &records.Status{At: sample.Now(), Waivers: map[int]sample.Time{rule.ID: t}}})
 		}
-		relay := func(f *farm) *report.Relay {
+		relay := func(f *farm) *records.Relay {
 			time.Sleep(promptly)
 			f.forget()
-			return f.awaitDown("a relay", func(d *report.Down) bool { return d.Relay != nil }).Relay
+			return f.awaitDown("a relay", func(d *records.Down) bool { return d.Relay != nil }).Relay
 		}
-		farms[0].connect(r.machines[0], report.Hello{})
-		farms[1].connect(r.machines[1], report.Hello{})
+		farms[0].connect(r.machines[0], records.Hello{})
+		farms[1].connect(r.machines[1], records.Hello{})
 		start := sample.Now()
 		waive(farms[0], start)
 		if got := relay(farms[1]); got.Waivers[rule.ID] != 0 {
 			r.Errorf("farm 3 has never waived, and the relay is %+v", got)
 		}
-		farms[2].connect(r.machines[2], report.Hello{})
+		farms[2].connect(r.machines[2], records.Hello{})
 		waive(farms[2], start+sample.Second)
 		r.check(farms[2].pipe.Close())
 
@@ -200,24 +200,24 @@ func TestCutsAndWaiversCrossFarms(t *testing.T) {
 			r.Fatalf("the relay is %+v", got)
 		}
 		for i, f := range farms[:2] {
-			f.send(report.Up{Pieces: slices.Concat(r.pieces(first, i+1, always), r.pieces(second, i+1, always))})
+			f.send(records.Up{Pieces: slices.Concat(r.pieces(first, i+1, always), r.pieces(second, i+1, always))})
 		}
 		time.Sleep(3 * time.Second)
 		if got := relay(farms[1]); len(got.Cuts) != 0 {
 			r.Errorf("farm 2 has sent everything, and the relay is %+v", got)
 		}
 
-		farms[0].awaitVerdict(first, report.Partial, 1, 297*time.Second)
+		farms[0].awaitVerdict(first, records.Partial, 1, 297*time.Second)
 		missing := r.picture(r.any(), first, 1).Missing
 		if len(missing) != 3 || missing[0].Farm != 3 || !strings.Contains(missing[0].Detail, "Farm 3's link has been down") {
 			r.Errorf("missing %+v", missing)
 		}
-		farms[2].connect(r.machines[0], report.Hello{})
+		farms[2].connect(r.machines[0], records.Hello{})
 		if got := relay(farms[2]); len(got.Cuts) != 1 {
 			r.Errorf("the farm that came back got %+v", got)
 		}
-		farms[2].send(report.Up{Pieces: r.pieces(first, 3, always)})
-		farms[0].awaitVerdict(first, report.Complete, 2, promptly)
+		farms[2].send(records.Up{Pieces: r.pieces(first, 3, always)})
+		farms[0].awaitVerdict(first, records.Complete, 2, promptly)
 	})
 }
 
@@ -226,29 +226,29 @@ func TestActionsAndShelvesGoUntilTheFarmShowsThem(t *testing.T) {
 		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
 		f.raise(scope)
 		r.check(f.pipe.Close())
-		ack := report.Ack{By: "ada", Note: "crew sent", At: sample.Now()}
-		shelf := report.Shelf{ID: "crew", Turbine: 1, Until: sample.Now() + sample.Hour, Changed: sample.Now()}
+		ack := records.Ack{By: "ada", Note: "crew sent", At: sample.Now()}
+		shelf := records.Shelf{ID: "crew", Turbine: 1, Until: sample.Now() + sample.Hour, Changed: sample.Now()}
 		m := r.machines[1]
 		time.Sleep(promptly)
-		r.check(m.Act(r.Context(), 1, []report.Action{{Alert: scope.Alert.ID(), Ack: ack}}))
+		r.check(m.Act(r.Context(), 1, []records.Action{{Alert: scope.Alert.ID(), Ack: ack}}))
 		r.check(m.Shelve(r.Context(), shelf))
-		r.check(m.Shelve(r.Context(), report.Shelf{ID: "elsewhere", Farm: 2, Until: shelf.Until, Changed: 1}))
+		r.check(m.Shelve(r.Context(), records.Shelf{ID: "elsewhere", Farm: 2, Until: shelf.Until, Changed: 1}))
 		if acked, _ := m.Alerts(r.Context(), web.Query{Acked: new(true)}); len(acked) != 1 || *acked[0].Ack != ack {
 			r.Errorf("acknowledged: %+v", acked)
 		}
 
-		f.connect(r.machines[2], report.Hello{})
-		isAction := func(d *report.Down) bool { return len(d.Actions) == 1 && d.Actions[0].Ack == ack }
-		isShelf := func(d *report.Down) bool { return len(d.Shelves) > 0 }
+		f.connect(r.machines[2], records.Hello{})
+		isAction := func(d *records.Down) bool { return len(d.Actions) == 1 && d.Actions[0].Ack == ack }
+		isShelf := func(d *records.Down) bool { return len(d.Shelves) > 0 }
 		for range 2 {
 			f.awaitDown("the action", isAction)
-			if got := f.awaitDown("the shelf", isShelf).Shelves; !slices.Equal(got, []report.Shelf{shelf}) {
+			if got := f.awaitDown("the shelf", isShelf).Shelves; !slices.Equal(got, []records.Shelf{shelf}) {
 				r.Errorf("the farm got shelves %+v", got)
 			}
 		}
 		scope.Alert.Rev, scope.Alert.Ack = 1, &ack
-		own := report.Shelf{ID: "own", Farm: 1, Until: shelf.Until, Changed: sample.Now()}
-		f.send(report.Up{Alerts: []report.Alert{*scope.Alert}, Shelves: []report.Shelf{shelf, own}})
+		own := records.Shelf{ID: "own", Farm: 1, Until: shelf.Until, Changed: sample.Now()}
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Shelves: []records.Shelf{shelf, own}})
 		f.forget()
 		f.wait(time.Minute)
 		if heard := f.forget(); slices.ContainsFunc(heard, isAction) || slices.ContainsFunc(heard, isShelf) || !slices.Contains(m.Shelves(), own) {
@@ -262,8 +262,8 @@ func TestAnyMachineCanAskAFarm(t *testing.T) {
 		f := r.connected(1)
 		time.Sleep(promptly)
 		go func() {
-			ask := f.awaitDown("the question", func(d *report.Down) bool { return d.Ask != nil }).Ask
-			f.post(report.Up{Answer: &report.Answer{N: ask.N, Probes: []report.Probe{{Value: float64(ask.Turbine)}}}})
+			ask := f.awaitDown("the question", func(d *records.Down) bool { return d.Ask != nil }).Ask
+			f.post(records.Up{Answer: &records.Answer{N: ask.N, Probes: []records.Probe{{Value: float64(ask.Turbine)}}}})
 		}()
 		if probes, err := r.machines[2].Probe(r.Context(), 1, 5, 3); err != nil || len(probes) != 1 || probes[0].Value != 3 {
 			r.Errorf("probes %+v: %v", probes, err)
@@ -280,7 +280,7 @@ func TestAnyMachineCanAskAFarm(t *testing.T) {
 func TestAConnectionThatSaysNothingReplacesNone(t *testing.T) {
 	inBubble(t, 3, 1, func(r *rig) {
 		f := r.farm(1)
-		f.connect(r.machines[0], report.Hello{})
+		f.connect(r.machines[0], records.Hello{})
 		for _, m := range r.machines {
 			r.farm(1).dial(m)
 		}

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -59,7 +59,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 		if err != nil {
 			return fleet, err
 		}
-		machine := report.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
+		machine := records.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
 			machine.State, machine.Problems = "live", append(h.archive.Status().Problems, v.losses(now)...)
@@ -79,12 +79,12 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()
-		coverage, err := index.Get[[]report.RuleStatus](h.archive, index.Coverage.Key(uint64(id)))
+		coverage, err := index.Get[[]records.RuleStatus](h.archive, index.Coverage.Key(uint64(id)))
 		if err != nil {
 			return fleet, err
 		}
 		if coverage.Value != nil {
-			farm.Rules = slices.DeleteFunc(*coverage.Value, func(r report.RuleStatus) bool {
+			farm.Rules = slices.DeleteFunc(*coverage.Value, func(r records.RuleStatus) bool {
 				return farm.Config >= v.config.Version && findRule(v.config, r.Rule) == nil
 			})
 		}
@@ -104,16 +104,16 @@ func (h *HQ) Retire(ctx context.Context, name string) error {
 }
 
 // explain says why a farm has not sent something yet, as far as headquarters knows.
-func (h *HQ) explain(farm int) (report.Reason, string) {
+func (h *HQ) explain(farm int) (records.Reason, string) {
 	var record *farmRecord
 	if v := h.view(); v != nil {
 		record = v.farms[farm]
 	}
 	if record == nil {
-		return picture.FarmUnreachable, fmt.Sprintf("Farm %d has never connected to headquarters.", farm)
+		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d has never connected to headquarters.", farm)
 	}
 	if !record.linkUp(sample.Now()) {
-		return picture.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s.", farm, clock(record.LastContact))
+		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s.", farm, clock(record.LastContact))
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "The samples have not come from farm %d yet.", farm)
@@ -128,7 +128,7 @@ func (h *HQ) explain(farm int) (report.Reason, string) {
 	for _, problem := range h.archive.Status().Problems {
 		fmt.Fprintf(&text, " At headquarters, %s.", problem)
 	}
-	return picture.NotArrived, text.String()
+	return assemble.NotArrived, text.String()
 }
 
 func clock(t sample.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }

@@ -24,15 +24,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/enrol"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/judge"
-	"github.com/windsnap/windsnap/internal/report"
-	"github.com/windsnap/windsnap/internal/settings"
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
-	"github.com/windsnap/windsnap/internal/wire"
 )
 
 // writeLimit is how long a write may wait for the other machines.
@@ -42,8 +42,8 @@ const writeLimit = 15 * time.Second
 type Options struct {
 	Settings settings.HQ
 	FS       vfs.FS
-	Net      wire.Network       // Reaches the other headquarters machines.
-	Listener transport.Listener // Accepts farms. The HQ closes it.
+	Net      mtls.Network     // Reaches the other headquarters machines.
+	Listener satlink.Listener // Accepts farms. The HQ closes it.
 	Log      *slog.Logger
 
 	// Creds and WebListener are as in web.Options, and may be nil.
@@ -76,7 +76,7 @@ type HQ struct {
 	mu       sync.Mutex
 	sessions map[int]*session // By farm.
 	received map[int]int64    // Bytes, by farm.
-	asks     map[question]chan *report.Answer
+	asks     map[question]chan *records.Answer
 }
 
 // Run runs a machine on the real disk and network until ctx ends.
@@ -91,12 +91,12 @@ func Run(ctx context.Context, s settings.HQ) error {
 	if err := enrol.Recall(&s.Node); err != nil {
 		return err
 	}
-	network, err := wire.NewTLS(s.Listen, creds)
+	network, err := mtls.NewTLS(s.Listen, creds)
 	if err != nil {
 		return err
 	}
 	defer network.Close()
-	listener, err := transport.Listen(s.Listen, creds)
+	listener, err := satlink.Listen(s.Listen, creds)
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func Start(o Options) (*HQ, error) {
 	h := &HQ{
 		opts: o, log: o.Log, feed: web.NewFeed(), hookEvents: make(chan struct{}, 1),
 		cpu:      semaphore.NewWeighted(workCores()),
-		sessions: map[int]*session{}, received: map[int]int64{}, asks: map[question]chan *report.Answer{},
+		sessions: map[int]*session{}, received: map[int]int64{}, asks: map[question]chan *records.Answer{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	node := o.Settings.Node

@@ -8,14 +8,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 // changeRows edits some of the farm's alerts in one batch. edit returns nil to leave
 // a row alone, and finish, if set, adds to the batch last, given the rows that now get their
 // snapshot ids. The farm then hears the verdicts that the rows already had.
-func (s *session) changeRows(ids []report.AlertID,
+func (s *session) changeRows(ids []records.AlertID,
 	edit func(i int, row index.Record[index.Row], b *archive.Batch) (*index.Row, error), finish func(*archive.Batch, []*index.Row) error,
 ) error {
 	var known *verdicts
@@ -66,14 +66,14 @@ func (s *session) changeRows(ids []report.AlertID,
 		return finish(b, added)
 	})
 	if err == nil && len(known.list) > 0 {
-		s.send(&report.Down{Verdicts: known.list})
+		s.send(&records.Down{Verdicts: known.list})
 	}
 	return err
 }
 
-func (s *session) storeAlerts(alerts []report.Alert) error {
-	latest := map[report.AlertID]*report.Alert{}
-	var ids []report.AlertID
+func (s *session) storeAlerts(alerts []records.Alert) error {
+	latest := map[records.AlertID]*records.Alert{}
+	var ids []records.AlertID
 	for i := range alerts {
 		a := &alerts[i]
 		if a.Farm != s.farm {
@@ -90,7 +90,7 @@ func (s *session) storeAlerts(alerts []report.Alert) error {
 		}
 	}
 	// In the order of the lists, where each entry then goes next to the one before.
-	slices.SortFunc(ids, func(a, b report.AlertID) int {
+	slices.SortFunc(ids, func(a, b records.AlertID) int {
 		return cmp.Or(cmp.Compare(latest[a].Time, latest[b].Time), cmp.Compare(a, b))
 	})
 	var batches errgroup.Group
@@ -111,7 +111,7 @@ func (s *session) storeAlerts(alerts []report.Alert) error {
 	return batches.Wait()
 }
 
-func supersedes(a, old *report.Alert) bool {
+func supersedes(a, old *records.Alert) bool {
 	if (a.Snapshot == "") != (old.Snapshot == "") {
 		return a.Snapshot != ""
 	}
@@ -120,7 +120,7 @@ func supersedes(a, old *report.Alert) bool {
 
 // newRow makes an alert's row, in place of the one that it had while pending, if any.
 // The ledger may have committed another edge's finding of it, and that is what the farm captures.
-func (s *session) newRow(a *report.Alert, pending *index.Row) (*index.Row, error) {
+func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, error) {
 	if pending != nil && a.Snapshot == "" {
 		return nil, nil
 	}
@@ -137,7 +137,7 @@ func (s *session) newRow(a *report.Alert, pending *index.Row) (*index.Row, error
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.
 		s.log.Error("stored an alert without a snapshot", "alert", a.ID(), "error", err)
-		row.Open, row.Revisions = false, []index.Revision{{State: report.Partial, Saved: now}}
+		row.Open, row.Revisions = false, []index.Revision{{State: records.Partial, Saved: now}}
 	case err != nil:
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (s *session) newRow(a *report.Alert, pending *index.Row) (*index.Row, error
 }
 
 // revisedRow takes in what the farm has since learnt, or returns nil if that is nothing.
-func revisedRow(old *index.Row, a *report.Alert) *index.Row {
+func revisedRow(old *index.Row, a *records.Alert) *index.Row {
 	if !supersedes(a, &old.Alert) {
 		return nil
 	}
@@ -153,7 +153,7 @@ func revisedRow(old *index.Row, a *report.Alert) *index.Row {
 	have := &row.Alert
 	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked, have.Ack = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked, a.Ack
 	// A complete record keeps the seals that it was checked against.
-	if old.Latest().State != report.Complete && !judge.SameSeals(have.Seals, a.Seals) {
+	if old.Latest().State != records.Complete && !judge.SameSeals(have.Seals, a.Seals) {
 		have.Seals = a.Seals
 		row.Open = row.Open || old.Latest().Derived != nil
 	}
@@ -162,15 +162,15 @@ func revisedRow(old *index.Row, a *report.Alert) *index.Row {
 }
 
 // undone returns the actions that the farm's record of an alert does not show yet.
-func undone(actions []report.Action, a *report.Alert) []report.Action {
-	return slices.DeleteFunc(slices.Clone(actions), func(action report.Action) bool {
+func undone(actions []records.Action, a *records.Alert) []records.Action {
+	return slices.DeleteFunc(slices.Clone(actions), func(action records.Action) bool {
 		return action.Clear && a.Cleared != 0 || !action.Clear && a.Ack != nil
 	})
 }
 
 // storePieces decodes and checks each piece, and stores it with its summary.
-func (s *session) storePieces(pieces []report.Piece) error {
-	pieces = slices.DeleteFunc(pieces, func(p report.Piece) bool { return p.Span.Empty() })
+func (s *session) storePieces(pieces []records.Piece) error {
+	pieces = slices.DeleteFunc(pieces, func(p records.Piece) bool { return p.Span.Empty() })
 	var batches errgroup.Group
 	for _, some := range bySize(pieces, pieceBytesPerBatch) {
 		batches.Go(func() error {
@@ -188,11 +188,11 @@ func (s *session) storePieces(pieces []report.Piece) error {
 					defer s.turns.Release(1)
 					defer s.cpu.Release(1)
 					for i := range few {
-						summary, err := picture.Summarize(&few[i])
+						summary, err := assemble.Summarize(&few[i])
 						if err != nil {
 							unreadable.Store(&err)
 						}
-						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: report.Marshal(summary)}
+						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: records.Marshal(summary)}
 					}
 					return nil
 				})
@@ -215,9 +215,9 @@ func (s *session) storePieces(pieces []report.Piece) error {
 }
 
 // bySize divides pieces into slices of about a size.
-func bySize(pieces []report.Piece, size int) [][]report.Piece {
+func bySize(pieces []records.Piece, size int) [][]records.Piece {
 	const overhead = 256 // Even a piece with no data takes some work and room.
-	var out [][]report.Piece
+	var out [][]records.Piece
 	from, bytes := 0, 0
 	for i := range pieces {
 		if bytes += len(pieces[i].Data) + overhead; bytes >= size || i == len(pieces)-1 {
@@ -228,13 +228,13 @@ func bySize(pieces []report.Piece, size int) [][]report.Piece {
 }
 
 // storeShelves takes in the farm's shelves. It can change only those that are for it alone.
-func (s *session) storeShelves(shelves []report.Shelf) error {
+func (s *session) storeShelves(shelves []records.Shelf) error {
 	if len(shelves) == 0 {
 		return nil
 	}
 	if err := s.update(s.ctx, func(b *archive.Batch) error {
 		for _, shelf := range shelves {
-			old, err := index.Get[report.Shelf](s.archive, index.Shelves.Named(shelf.ID))
+			old, err := index.Get[records.Shelf](s.archive, index.Shelves.Named(shelf.ID))
 			if err != nil {
 				return err
 			}

@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"net"
 
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 // keepCredentials serves the registrar, renews this machine's own certificate and follows

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -28,11 +28,11 @@ type liveCache struct {
 type poll struct {
 	asked  time.Time
 	done   chan struct{} // Closed when every farm has answered or failed to.
-	values map[picture.Place][]float64
+	values map[assemble.Place][]float64
 }
 
 // Readings implements web.Gauges.
-func (h *HQ) Readings(ctx context.Context, kinds []sample.KindID) map[picture.Place][]float64 {
+func (h *HQ) Readings(ctx context.Context, kinds []sample.KindID) map[assemble.Place][]float64 {
 	polls := h.polls(kinds)
 	for _, p := range polls {
 		select {
@@ -43,7 +43,7 @@ func (h *HQ) Readings(ctx context.Context, kinds []sample.KindID) map[picture.Pl
 	}
 	h.live.mu.Lock()
 	defer h.live.mu.Unlock()
-	all := map[picture.Place][]float64{}
+	all := map[assemble.Place][]float64{}
 	for _, p := range polls {
 		maps.Copy(all, p.values)
 	}
@@ -59,7 +59,7 @@ func (h *HQ) polls(kinds []sample.KindID) []*poll {
 		c.polls = map[sample.KindID]*poll{}
 	}
 	maps.DeleteFunc(c.polls, func(_ sample.KindID, p *poll) bool { return time.Since(p.asked) > liveFor })
-	fresh := &poll{asked: time.Now(), done: make(chan struct{}), values: map[picture.Place][]float64{}}
+	fresh := &poll{asked: time.Now(), done: make(chan struct{}), values: map[assemble.Place][]float64{}}
 	var lacking []sample.KindID
 	var out []*poll
 	for _, kind := range kinds {
@@ -86,14 +86,14 @@ func (h *HQ) runPoll(p *poll, kinds []sample.KindID) {
 			continue
 		}
 		asks.Go(func() {
-			answer, err := h.ask(h.ctx, farm, report.Ask{Kinds: kinds})
+			answer, err := h.ask(h.ctx, farm, records.Ask{Kinds: kinds})
 			if err != nil {
 				return
 			}
 			h.live.mu.Lock()
 			defer h.live.mu.Unlock()
 			for _, r := range answer.Readings {
-				p.values[picture.Place{Farm: farm, Group: r.Group}] = r.Values
+				p.values[assemble.Place{Farm: farm, Group: r.Group}] = r.Values
 			}
 		})
 	}

@@ -8,23 +8,23 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
-func isAsk(d *report.Down) bool { return d.Ask != nil }
+func isAsk(d *records.Down) bool { return d.Ask != nil }
 
 // answerReadings answers the next question with one value for each turbine, whatever the kind.
 func (f *farm) answerReadings(values ...float64) {
 	ask := f.awaitDown("the question", isAsk).Ask
-	answer := report.Answer{N: ask.N}
+	answer := records.Answer{N: ask.N}
 	for _, kind := range ask.Kinds {
 		for i, value := range values {
-			answer.Readings = append(answer.Readings, report.Reading{Group: sample.Group{Turbine: i + 1, Kind: kind}, Values: []float64{value}})
+			answer.Readings = append(answer.Readings, records.Reading{Group: sample.Group{Turbine: i + 1, Kind: kind}, Values: []float64{value}})
 		}
 	}
-	f.send(report.Up{Answer: &answer})
+	f.send(records.Up{Answer: &answer})
 }
 
 func TestASilentFarmDelaysReadingsOnlyOnce(t *testing.T) {
@@ -32,7 +32,7 @@ func TestASilentFarmDelaysReadingsOnlyOnce(t *testing.T) {
 		one, _ := r.connected(1), r.connected(2)
 		time.Sleep(promptly)
 		go one.answerReadings(60, 70, 80)
-		kinds, start := []sample.KindID{picturetest.Kind(r.cat, "gearbox oil temp")}, time.Now()
+		kinds, start := []sample.KindID{snapshottest.Kind(r.cat, "gearbox oil temp")}, time.Now()
 		for range 3 {
 			if got := r.machines[2].Readings(r.Context(), kinds); len(got) != 3 || time.Since(start) > 1500*time.Millisecond {
 				r.Errorf("after %v, the readings are %v", time.Since(start), got)

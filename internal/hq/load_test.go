@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -32,8 +32,8 @@ func heap() float64 {
 // backlog is what one farm has to send when its link returns.
 type backlog struct {
 	*farm
-	scopes   []*picture.Scope
-	messages []report.Up
+	scopes   []*assemble.Scope
+	messages []records.Up
 }
 
 // backlogs makes one for each farm after the second. Only the first filled alerts of each have samples.
@@ -42,15 +42,15 @@ func backlogs(r *rig, alerts, filled int) []*backlog {
 	var all []*backlog
 	var work sync.WaitGroup
 	for _, farm := range r.cat.Farms[2:] {
-		l := &backlog{farm: r.farm(farm.ID), messages: []report.Up{{Hello: &report.Hello{Wanted: sample.Spans{always}}}, {}}}
+		l := &backlog{farm: r.farm(farm.ID), messages: []records.Up{{Hello: &records.Hello{Wanted: sample.Spans{always}}}, {}}}
 		all = append(all, l)
 		work.Go(func() {
 			for i := range alerts {
 				scope := r.alert(rule, farm.ID, 1+i%90, sample.Now()-sample.Time(1+i)*96*sample.Second)
 				if i < filled {
-					scope.Alert.Seals = picturetest.Seals(scope, always, scope.Window.To)
+					scope.Alert.Seals = snapshottest.Seals(scope, always, scope.Window.To)
 					for _, piece := range r.pieces(scope, farm.ID, always) {
-						l.messages = append(l.messages, report.Up{Pieces: []report.Piece{piece}})
+						l.messages = append(l.messages, records.Up{Pieces: []records.Piece{piece}})
 					}
 				}
 				l.scopes, l.messages[1].Alerts = append(l.scopes, scope), append(l.messages[1].Alerts, *scope.Alert)
@@ -79,7 +79,7 @@ func reconnect(r *rig, all []*backlog) (redials int64) {
 }
 
 // sendWhileConnected returns the messages that had no acknowledgement when the connection ended.
-func (f *farm) sendWhileConnected(ups []report.Up) (left []report.Up) {
+func (f *farm) sendWhileConnected(ups []records.Up) (left []records.Up) {
 	first := f.sent + 1
 	for _, up := range ups {
 		f.post(up)
@@ -110,7 +110,7 @@ func BenchmarkBacklog(b *testing.B) {
 					b.ReportMetric(time.Since(start).Seconds(), "acknowledged-s")
 					for _, l := range all {
 						for _, scope := range l.scopes[:filled] {
-							l.awaitVerdict(scope, report.Complete, 1, 5*time.Minute)
+							l.awaitVerdict(scope, records.Complete, 1, 5*time.Minute)
 						}
 					}
 					b.ReportMetric(time.Since(start).Seconds(), "complete-s")
@@ -135,7 +135,7 @@ func BenchmarkOverdue(b *testing.B) {
 		var first, last time.Duration = time.Hour, 0
 		for _, l := range all {
 			for _, scope := range l.scopes {
-				first = min(first, l.awaitVerdict(scope, report.Partial, 1, 10*time.Minute).Saved.UTC().Sub(start))
+				first = min(first, l.awaitVerdict(scope, records.Partial, 1, 10*time.Minute).Saved.UTC().Sub(start))
 			}
 			l.mu.Lock()
 			last = max(last, l.heardAt.Sub(start))
@@ -152,7 +152,7 @@ func BenchmarkLoneWhileReading(b *testing.B) {
 		b.Run(cmp.Or(path, "idle"), func(b *testing.B) {
 			r, _ := withAPI(b)
 			scope := r.alert(r.rule("read gearbox oil temp | alert if above 95 | snapshot only all sensors"), 1, 1, sample.Now())
-			r.connected(1).finish([]*picture.Scope{scope}, report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+			r.connected(1).finish([]*assemble.Scope{scope}, records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
 			other := newBystander(r)
 			var bytes atomic.Int64
 			for b.Loop() {
@@ -201,13 +201,13 @@ func BenchmarkMemory(b *testing.B) {
 		for _, name := range []string{"100k", "200k", "300k"} {
 			for range 100 {
 				at += 2 * sample.Minute
-				var up report.Up
-				var scopes []*picture.Scope
+				var up records.Up
+				var scopes []*assemble.Scope
 				for i := range 1000 {
 					scope := r.alert(rule, 1, 1, at+sample.Time(i))
 					scopes, up.Alerts = append(scopes, scope), append(up.Alerts, *scope.Alert)
 				}
-				up.Pieces = r.pieces(picture.Union(scopes), 1, always)
+				up.Pieces = r.pieces(assemble.Union(scopes), 1, always)
 				f.finish(scopes, up)
 				f.mu.Lock()
 				clear(f.verdicts)

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -22,16 +22,16 @@ type mirror struct {
 
 // view is replaced, never changed.
 type view struct {
-	config  *report.Config
+	config  *records.Config
 	lineage lineage
 	policy  web.Policy
-	shelves []report.Shelf
+	shelves []records.Shelf
 	farms   map[int]*farmRecord
 }
 
 // firstConfig is in force until the first edit. It has the reference turbine and no farms.
-func firstConfig() *report.Config {
-	return &report.Config{Version: 1, Catalog: catalog.Reference(0, 0)}
+func firstConfig() *records.Config {
+	return &records.Config{Version: 1, Catalog: catalog.Reference(0, 0)}
 }
 
 // view returns nil until the machine has caught up with the archive.
@@ -80,8 +80,8 @@ func (h *HQ) readPolicy(v *view) error {
 }
 
 func (h *HQ) readShelves(v *view) error {
-	shelves, err := index.All[report.Shelf](h.archive, index.Shelves.Range())
-	v.shelves = make([]report.Shelf, len(shelves))
+	shelves, err := index.All[records.Shelf](h.archive, index.Shelves.Range())
+	v.shelves = make([]records.Shelf, len(shelves))
 	for i, shelf := range shelves {
 		v.shelves[i] = *shelf.Value
 	}
@@ -200,19 +200,19 @@ func (h *HQ) announce(changes []index.Change) {
 	}
 	for farm, v := range verdicts {
 		if s := h.session(farm); s != nil {
-			s.send(&report.Down{Verdicts: v.list})
+			s.send(&records.Down{Verdicts: v.list})
 		}
 	}
 }
 
 // verdicts gathers alerts whose latest records say the same.
 type verdicts struct {
-	list  []report.Verdict
+	list  []records.Verdict
 	index map[verdictKey]int
 }
 
 type verdictKey struct {
-	state    report.State
+	state    records.State
 	revision int
 	saved    int64
 }
@@ -229,7 +229,7 @@ func (v *verdicts) add(row index.Record[index.Row]) {
 	i, ok := v.index[key]
 	if !ok {
 		i = len(v.list)
-		v.index[key], v.list = i, append(v.list, report.Verdict{State: key.state, Revision: key.revision, Saved: latest.Saved})
+		v.index[key], v.list = i, append(v.list, records.Verdict{State: key.state, Revision: key.revision, Saved: latest.Saved})
 	}
-	v.list[i].Alerts = append(v.list[i].Alerts, report.AlertID(index.Number(row.Key)))
+	v.list[i].Alerts = append(v.list[i].Alerts, records.AlertID(index.Number(row.Key)))
 }

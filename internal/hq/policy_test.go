@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -70,8 +70,8 @@ func TestAFloodIsOneWebhookMessageThatSurvivesFailover(t *testing.T) {
 		}}))
 		rule, f := r.rule(oilRule), r.farm(1)
 		leader, other := r.roles()
-		f.connect(other, report.Hello{})
-		var flood []*picture.Scope
+		f.connect(other, records.Hello{})
+		var flood []*assemble.Scope
 		for range 50 {
 			scope := r.alert(rule, 1, 2, sample.Now())
 			if flood = append(flood, scope); len(flood) == 40 {
@@ -82,7 +82,7 @@ func TestAFloodIsOneWebhookMessageThatSurvivesFailover(t *testing.T) {
 			f.raise(scope)
 			time.Sleep(20 * time.Millisecond)
 		}
-		f.send(report.Up{Pieces: r.pieces(picture.Union(flood), 1, always)})
+		f.send(records.Up{Pieces: r.pieces(assemble.Union(flood), 1, always)})
 		f.wait(20 * time.Second)
 		r.powerOff(leader)
 		c.locked(func() { c.open = true })
@@ -107,16 +107,16 @@ func TestRetention(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		rule, f := r.rule(gearboxRule), r.connected(1)
 		old := sample.Now()
-		saved := func(turbine int, at sample.Time, cleared bool) *picture.Scope {
+		saved := func(turbine int, at sample.Time, cleared bool) *assemble.Scope {
 			scope := r.alert(rule, 1, turbine, at)
 			if cleared {
 				scope.Alert.Cleared = at + sample.Second
 			}
 			f.seal(scope, scope.Window.To)
 			pieces := r.pieces(scope, 1, always)
-			pieces[2].Gaps = []report.Gap{{Span: sample.Span{From: at, To: at + sample.Second}, Reason: report.HoldFull}}
-			f.send(report.Up{Pieces: pieces})
-			f.awaitVerdict(scope, report.Partial, 1, promptly)
+			pieces[2].Gaps = []records.Gap{{Span: sample.Span{From: at, To: at + sample.Second}, Reason: records.HoldFull}}
+			f.send(records.Up{Pieces: pieces})
+			f.awaitVerdict(scope, records.Partial, 1, promptly)
 			return scope
 		}
 		expired, held, active := saved(1, old-sample.Hour, true), saved(1, old, true), saved(2, old-2*sample.Hour, false)
@@ -132,21 +132,21 @@ func TestRetention(t *testing.T) {
 			r.settle()
 			time.Sleep(2 * time.Minute)
 		}
-		left := func(want ...*picture.Scope) {
+		left := func(want ...*assemble.Scope) {
 			r.Helper()
 			all, _ := r.any().Alerts(r.Context(), web.Query{})
-			if !slices.EqualFunc(all, want, func(a web.Alert, s *picture.Scope) bool { return a.ID() == s.Alert.ID() }) {
+			if !slices.EqualFunc(all, want, func(a web.Alert, s *assemble.Scope) bool { return a.ID() == s.Alert.ID() }) {
 				r.Fatalf("%d alerts are left, want %d", len(all), len(want))
 			}
 		}
 		restart(400)
 		left(held, neighbour, expired, active)
-		f.connect(r.any(), report.Hello{})
+		f.connect(r.any(), records.Hello{})
 		recent := saved(3, sample.Now(), true)
 		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 30}))
 		restart(29)
 		left(recent, held, active)
-		for _, scope := range []*picture.Scope{recent, held, active} {
+		for _, scope := range []*assemble.Scope{recent, held, active} {
 			if p := r.picture(r.any(), scope, 1); len(p.Missing) != 1 || r.served(p) < count-20 {
 				r.Errorf("a kept snapshot has %d samples of %d, and lacks %+v", r.served(p), count, p.Missing)
 			}
@@ -154,7 +154,7 @@ func TestRetention(t *testing.T) {
 		if _, err := r.any().Picture(r.Context(), expired.Alert.ID(), 0); !errors.Is(err, web.ErrNotFound) {
 			r.Errorf("an expired snapshot: %v", err)
 		}
-		if have := f.connect(r.any(), report.Hello{Wanted: sample.Spans{expired.Window}}).Have; len(have) > 0 {
+		if have := f.connect(r.any(), records.Hello{Wanted: sample.Spans{expired.Window}}).Have; len(have) > 0 {
 			r.Errorf("expired samples are still stored: %+v", have)
 		}
 	})

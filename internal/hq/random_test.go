@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 // Overlapping alerts and their pieces come in any order, with repeats, overlaps, gaps,
@@ -26,39 +26,39 @@ func TestRecordsAgreeWithCheckingFromNothing(t *testing.T) {
 
 func randomStory(r *rig, rng *rand.Rand) {
 	upTo := func(t sample.Time) sample.Time { return sample.Time(rng.Int64N(int64(t))) }
-	rules := []*report.Rule{r.rule(gearboxRule), r.rule(oilRule + " from whole farm")}
-	var scopes []*picture.Scope
-	var ups []report.Up
+	rules := []*records.Rule{r.rule(gearboxRule), r.rule(oilRule + " from whole farm")}
+	var scopes []*assemble.Scope
+	var ups []records.Up
 	for range 16 {
 		scope := r.alert(rules[rng.IntN(2)], 1, 1+rng.IntN(3), sample.Now()+upTo(150*sample.Second))
-		ups = append(ups, report.Up{Alerts: []report.Alert{*scope.Alert}})
+		ups = append(ups, records.Up{Alerts: []records.Alert{*scope.Alert}})
 		if len(scope.Rule.Plan.Steps) > 0 && rng.IntN(8) > 0 {
-			scope.Alert.Rev, scope.Alert.Seals = 1, picturetest.Seals(scope, always, scope.Window.To)
-			ups = append(ups, report.Up{Alerts: []report.Alert{*scope.Alert}})
+			scope.Alert.Rev, scope.Alert.Seals = 1, snapshottest.Seals(scope, always, scope.Window.To)
+			ups = append(ups, records.Up{Alerts: []records.Alert{*scope.Alert}})
 		}
 		scopes = append(scopes, scope)
 	}
-	for _, g := range picture.Union(scopes).Groups() {
+	for _, g := range assemble.Union(scopes).Groups() {
 		for from := g.Span.From; from < g.Span.To; {
 			span := sample.Span{From: from, To: from + sample.Second + upTo(40*sample.Second)}
-			piece, run := picturetest.Whole(r.cat, g.Place, span), picturetest.Run(r.cat, g.Place, span)
-			gap := report.Piece{Group: g.Group, Span: span, Gaps: []report.Gap{{Span: span, Reason: report.CopiesLost, Open: true}}}
-			pieces := []report.Piece{piece}
+			piece, run := snapshottest.Whole(r.cat, g.Place, span), snapshottest.Run(r.cat, g.Place, span)
+			gap := records.Piece{Group: g.Group, Span: span, Gaps: []records.Gap{{Span: span, Reason: records.CopiesLost, Open: true}}}
+			pieces := []records.Piece{piece}
 			switch rng.IntN(60) {
 			case 0:
 				pieces = nil
 			case 1:
-				pieces[0] = picturetest.Piece(g.Group, span, run.Rows(0, 3), run.Rows(4, run.Count))
+				pieces[0] = snapshottest.Piece(g.Group, span, run.Rows(0, 3), run.Rows(4, run.Count))
 			case 2:
 				gap.Gaps[0].Open = false
 				pieces[0] = gap
 			case 3, 4, 5, 6:
 				pieces = append(pieces, gap, piece)
 			case 7, 8, 9, 10:
-				pieces = append(pieces, picturetest.Whole(r.cat, g.Place, sample.Span{From: span.From + sample.Second/2, To: span.To + sample.Second/2}))
+				pieces = append(pieces, snapshottest.Whole(r.cat, g.Place, sample.Span{From: span.From + sample.Second/2, To: span.To + sample.Second/2}))
 			}
 			for _, p := range pieces {
-				ups = append(ups, report.Up{Pieces: []report.Piece{p}})
+				ups = append(ups, records.Up{Pieces: []records.Piece{p}})
 			}
 			from = span.To
 		}
@@ -80,7 +80,7 @@ func randomStory(r *rig, rng *rand.Rand) {
 			r.powerOff(leader)
 			r.boot(leader)
 			r.settle()
-			f.connect(r.any(), report.Hello{})
+			f.connect(r.any(), records.Hello{})
 		}
 	}
 	f.wait(10 * time.Minute)
@@ -92,7 +92,7 @@ func randomStory(r *rig, rng *rand.Rand) {
 		count := 0
 		for _, revision := range revisions {
 			p := r.picture(r.any(), scope, revision.Number)
-			if p.Complete() != (revision.State == report.Complete) || p.Complete() && revision.Number < len(revisions) {
+			if p.Complete() != (revision.State == records.Complete) || p.Complete() && revision.Number < len(revisions) {
 				r.Fatalf("revision %+v of %d lacks %+v", revision, len(revisions), p.Missing)
 			}
 			count = r.served(p)

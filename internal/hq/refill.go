@@ -4,17 +4,17 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
 // reopenRefilled has alerts judged again if stored pieces have filled gaps that the farm
 // had called final. The judge has forgotten those alerts, since nothing more was due.
-func (s *session) reopenRefilled(pieces []report.Piece) error {
+func (s *session) reopenRefilled(pieces []records.Piece) error {
 	refilled := map[sample.Group]sample.Spans{}
 	var hull sample.Span
 	for i := range pieces {
@@ -29,7 +29,7 @@ func (s *session) reopenRefilled(pieces []report.Piece) error {
 		for _, head := range heads {
 			for _, gap := range head.Gaps {
 				span := gap.Span.Clip(p.Span)
-				if !gap.Open && !span.Empty() && !slices.ContainsFunc(p.Gaps, func(own report.Gap) bool { return span.Clip(own.Span) == span }) {
+				if !gap.Open && !span.Empty() && !slices.ContainsFunc(p.Gaps, func(own records.Gap) bool { return span.Clip(own.Span) == span }) {
 					refilled[p.Group], hull = refilled[p.Group].Add(span), hull.Hull(span)
 				}
 			}
@@ -54,7 +54,7 @@ func (s *session) reopenRefilled(pieces []report.Piece) error {
 	return nil
 }
 
-func (s *session) needsAny(a *report.Alert, spans map[sample.Group]sample.Spans) bool {
+func (s *session) needsAny(a *records.Alert, spans map[sample.Group]sample.Spans) bool {
 	scope, err := s.scope(a)
 	return err == nil && slices.ContainsFunc(scope.Parts, func(part plan.Part) bool {
 		for g, set := range spans {
@@ -72,7 +72,7 @@ func (s *session) reopen(b *archive.Batch, alerts []web.Alert) error {
 		if err != nil {
 			return err
 		}
-		if before.Value != nil && before.Value.Latest().State != report.Complete {
+		if before.Value != nil && before.Value.Latest().State != records.Complete {
 			after := *before.Value
 			after.Open, after.Reopened = true, after.Reopened+1
 			index.PutRow(b, before, &after)

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/archive"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const relayEvery = 2 * sample.Second
@@ -31,8 +31,8 @@ type relayState struct {
 // waiver covers only acknowledged alerts, so it can never be stored before their cuts.
 func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 	type entry struct {
-		index.Record[report.Cut]
-		cut report.Cut
+		index.Record[records.Cut]
+		cut records.Cut
 	}
 	var entries []*entry
 	for _, row := range added {
@@ -47,18 +47,18 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 			continue
 		}
 		id := row.Alert.Snapshot
-		for _, part := range picture.NewScope(&row.Alert, rule, cat).Parts {
+		for _, part := range assemble.NewScope(&row.Alert, rule, cat).Parts {
 			if part.Farm == s.farm || len(part.Turbines) == 0 {
 				continue
 			}
 			key := index.Cuts.Named(id, uint64(part.Farm))
 			i := slices.IndexFunc(entries, func(e *entry) bool { return bytes.Equal(e.Key, key) })
 			if i < 0 {
-				old, err := index.Get[report.Cut](s.archive, key)
+				old, err := index.Get[records.Cut](s.archive, key)
 				if err != nil {
 					return err
 				}
-				e := &entry{old, report.Cut{ID: id}}
+				e := &entry{old, records.Cut{ID: id}}
 				if old.Value != nil {
 					e.cut = *old.Value
 				}
@@ -83,22 +83,22 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 	if state.config != v.config.Version {
 		state.config, state.origins = v.config.Version, origins(v.config, s.farm)
 	}
-	records, err := index.All[report.Cut](s.archive, index.Cuts.Range(uint64(s.farm)))
+	rows, err := index.All[records.Cut](s.archive, index.Cuts.Range(uint64(s.farm)))
 	if err != nil {
 		return err
 	}
-	if len(records) > 0 && now-state.checked >= relayEvery && (s.piecesStored.Swap(false) || now-state.checked >= 5*relayEvery) {
+	if len(rows) > 0 && now-state.checked >= relayEvery && (s.piecesStored.Swap(false) || now-state.checked >= 5*relayEvery) {
 		state.checked = now
-		if records, err = s.dropSettled(v.config.Catalog, records); err != nil {
+		if rows, err = s.dropSettled(v.config.Catalog, rows); err != nil {
 			return err
 		}
 	}
-	relay := &report.Relay{At: max(now, state.at+1), Waivers: map[int]sample.Time{}}
+	relay := &records.Relay{At: max(now, state.at+1), Waivers: map[int]sample.Time{}}
 	var listed []byte
-	for _, record := range records {
+	for _, record := range rows {
 		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
 	}
-	if state.at != 0 && bytes.Equal(listed, state.cuts) && (len(state.origins)+len(records) == 0 || now-state.at < relayEvery) {
+	if state.at != 0 && bytes.Equal(listed, state.cuts) && (len(state.origins)+len(rows) == 0 || now-state.at < relayEvery) {
 		return nil
 	}
 	for rule, farms := range state.origins {
@@ -113,11 +113,11 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 		relay.Waivers[rule] = lowest
 	}
 	state.at, state.cuts = relay.At, listed
-	s.send(&report.Down{Relay: relay})
+	s.send(&records.Down{Relay: relay})
 	return nil
 }
 
-func origins(config *report.Config, farm int) map[int][]int {
+func origins(config *records.Config, farm int) map[int][]int {
 	out := map[int][]int{}
 	for i := range config.Rules {
 		rule := &config.Rules[i]
@@ -135,10 +135,10 @@ func origins(config *report.Config, farm int) map[int][]int {
 }
 
 // dropSettled deletes the cuts of which the farm has sent everything, and returns the others.
-func (s *session) dropSettled(cat *catalog.Catalog, records []index.Record[report.Cut]) ([]index.Record[report.Cut], error) {
+func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.Cut]) ([]index.Record[records.Cut], error) {
 	var b archive.Batch
-	var left []index.Record[report.Cut]
-	for _, record := range records {
+	var left []index.Record[records.Cut]
+	for _, record := range rows {
 		switch settled, err := s.settled(cat, record.Value); {
 		case err != nil:
 			return nil, err
@@ -151,10 +151,10 @@ func (s *session) dropSettled(cat *catalog.Catalog, records []index.Record[repor
 	if err := s.write(s.ctx, &b); !errors.Is(err, archive.ErrConflict) {
 		return left, err
 	}
-	return records, nil // One of them has just grown.
+	return rows, nil // One of them has just grown.
 }
 
-func (s *session) settled(cat *catalog.Catalog, cut *report.Cut) (bool, error) {
+func (s *session) settled(cat *catalog.Catalog, cut *records.Cut) (bool, error) {
 	for _, part := range cut.Parts {
 		for _, g := range part.Groups(cat) {
 			heads, err := s.archive.Heads(s.farm, g, part.Span)

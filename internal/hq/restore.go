@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -46,7 +46,7 @@ func floorAt(now sample.Time) int {
 // noticeRestore renumbers if the archive has been restored since a machine last looked.
 // It is a machine's first write, so nobody sees the configuration before that.
 func (h *HQ) noticeRestore() error {
-	return h.changeLineage(h.ctx, func(b *archive.Batch, old *lineage, config *report.Config) {
+	return h.changeLineage(h.ctx, func(b *archive.Batch, old *lineage, config *records.Config) {
 		switch incarnation := h.archive.Incarnation(); {
 		case old == nil:
 			index.Set(b, index.Lineage.Key(), lineage{Incarnation: incarnation})
@@ -62,7 +62,7 @@ func (s *session) overtake(version int) error {
 	if config := s.Config(); config == nil || version <= config.Version {
 		return nil
 	}
-	return s.changeLineage(s.ctx, func(b *archive.Batch, old *lineage, config *report.Config) {
+	return s.changeLineage(s.ctx, func(b *archive.Batch, old *lineage, config *records.Config) {
 		now := sample.Now()
 		if config.Version < version && version < floorAt(now) && (old == nil || old.At == 0 || now-old.At > renumberEvery) {
 			s.renumber(b, config)
@@ -70,7 +70,7 @@ func (s *session) overtake(version int) error {
 	})
 }
 
-func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lineage, *report.Config)) error {
+func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lineage, *records.Config)) error {
 	return h.update(ctx, func(b *archive.Batch) error {
 		old, err := index.Get[lineage](h.archive, index.Lineage.Key())
 		config, configErr := h.readConfig()
@@ -84,7 +84,7 @@ func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lin
 }
 
 // renumber gives the configuration, its catalogue and its rules versions that nobody has used.
-func (h *HQ) renumber(b *archive.Batch, config *report.Config) {
+func (h *HQ) renumber(b *archive.Batch, config *records.Config) {
 	now := sample.Now()
 	floor := max(floorAt(now), config.Version+1)
 	cat := *config.Catalog

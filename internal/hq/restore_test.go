@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 func (r *rig) backup() *memdisk.Disk {
@@ -54,7 +54,7 @@ func (r *rig) problems() string {
 	return strings.Join(all, "\n")
 }
 
-func isConfig(d *report.Down) bool { return d.Config != nil }
+func isConfig(d *records.Down) bool { return d.Config != nil }
 
 func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
 	for _, machines := range []int{1, 3} {
@@ -74,9 +74,9 @@ func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
 						}
 					}
 					f := r.farm(1)
-					r.farm(2).connect(r.any(), report.Hello{Config: had})
-					f.connect(r.any(), report.Hello{Config: ran.Version, Waiting: []report.AlertID{7}})
-					f.awaitDown("the alert to be asked for", func(d *report.Down) bool { return slices.Equal(d.Unknown, []report.AlertID{7}) })
+					r.farm(2).connect(r.any(), records.Hello{Config: had})
+					f.connect(r.any(), records.Hello{Config: ran.Version, Waiting: []records.AlertID{7}})
+					f.awaitDown("the alert to be asked for", func(d *records.Down) bool { return slices.Equal(d.Unknown, []records.AlertID{7}) })
 					if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran.Version {
 						r.Errorf("the farm ran %d and got %d", ran.Version, got.Version)
 					}
@@ -85,9 +85,9 @@ func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
 					}
 
 					orphan, sound := r.alert(lost, 1, 1, sample.Now()+round), r.alert(kept, 1, 1, sample.Now()+round)
-					f.send(report.Up{Alerts: []report.Alert{*orphan.Alert, *sound.Alert}, Pieces: r.pieces(sound, 1, always)})
-					f.awaitVerdict(orphan, report.Partial, 1, promptly)
-					f.awaitVerdict(sound, report.Complete, 1, promptly)
+					f.send(records.Up{Alerts: []records.Alert{*orphan.Alert, *sound.Alert}, Pieces: r.pieces(sound, 1, always)})
+					f.awaitVerdict(orphan, records.Partial, 1, promptly)
+					f.awaitVerdict(sound, records.Complete, 1, promptly)
 				}
 				version := r.any().Config().Version
 				r.powerOff(r.machines...)
@@ -110,11 +110,11 @@ func TestAFarmThatIsAheadOfAnOldDiskIsOvertaken(t *testing.T) {
 		time.Sleep(time.Minute)
 		r.startOn(image)
 		f := r.farm(1)
-		f.connect(r.any(), report.Hello{Config: 1 << 40})
+		f.connect(r.any(), records.Hello{Config: 1 << 40})
 		if got := r.any().Config().Version; got >= ran {
 			r.Errorf("an impossible version took headquarters to %d", got)
 		}
-		f.connect(r.any(), report.Hello{Config: ran})
+		f.connect(r.any(), records.Hello{Config: ran})
 		if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran || got.Floor != got.Version {
 			r.Errorf("the farm ran %d and got %+v", ran, got)
 		}
@@ -128,7 +128,7 @@ func TestAnEmptyHeadquartersLeavesAFarmItsRules(t *testing.T) {
 		time.Sleep(time.Minute)
 		r.startOn(memdisk.New())
 		f := r.farm(1)
-		f.connect(r.any(), report.Hello{Config: ran})
+		f.connect(r.any(), records.Hello{Config: ran})
 		time.Sleep(time.Minute)
 		if said := r.problems(); slices.ContainsFunc(f.forget(), isConfig) || !strings.Contains(said, "until the catalogue here has the farm") {
 			r.Errorf("the farm got a configuration without it, or health says %q", said)

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -44,7 +44,7 @@ func (h *HQ) tidy(ctx context.Context) {
 
 func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {
 	return h.update(ctx, func(b *archive.Batch) error {
-		shelves, err := index.All[report.Shelf](h.archive, index.Shelves.Range())
+		shelves, err := index.All[records.Shelf](h.archive, index.Shelves.Range())
 		for _, shelf := range shelves {
 			if now-shelf.Value.Until > shelfLife {
 				b.If, b.Delete = append(b.If, shelf.Unchanged()), append(b.Delete, shelf.Key)
@@ -99,12 +99,12 @@ func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
 func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
 	var b archive.Batch
 	reviews := map[string]index.Record[web.Review]{}
-	var going []*picture.Scope
+	var going []*assemble.Scope
 	for _, record := range rows {
 		row := record.Value
 		scope, err := s.scope(&row.Alert)
 		if isUnknown(err) {
-			scope = &picture.Scope{}
+			scope = &assemble.Scope{}
 		} else if err != nil {
 			return err
 		}
@@ -134,7 +134,7 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 	return nil
 }
 
-func addSpans(byFarm map[int]sample.Spans, scope *picture.Scope) {
+func addSpans(byFarm map[int]sample.Spans, scope *assemble.Scope) {
 	for _, part := range scope.Parts {
 		if !byFarm[part.Farm].Covers(part.Span) {
 			byFarm[part.Farm] = byFarm[part.Farm].Add(part.Span)

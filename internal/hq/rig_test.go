@@ -16,20 +16,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -149,7 +149,7 @@ func (r *rig) roles() (leader, other *machine) {
 	fleet, err := r.any().Fleet(r.Context())
 	r.check(err)
 	for _, m := range r.live() {
-		if slices.ContainsFunc(fleet.HQ, func(h report.EdgeHealth) bool { return h.Leader && h.Name == m.name }) {
+		if slices.ContainsFunc(fleet.HQ, func(h records.EdgeHealth) bool { return h.Leader && h.Name == m.name }) {
 			leader = m
 		} else {
 			other = m
@@ -183,37 +183,37 @@ func (r *rig) edit(e web.Edit) {
 	})
 }
 
-func (r *rig) rule(text string) *report.Rule {
+func (r *rig) rule(text string) *records.Rule {
 	r.Helper()
-	rule := picturetest.Rule(r, r.cat, r.any().LastRuleID()+1, text)
+	rule := snapshottest.Rule(r, r.cat, r.any().LastRuleID()+1, text)
 	r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *rule, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
 	return rule
 }
 
 // alert makes an alert of a turbine, on the first sensor that the rule reads unless it merges them.
-func (r *rig) alert(rule *report.Rule, farm, turbine int, at sample.Time) *picture.Scope {
-	a := &report.Alert{
+func (r *rig) alert(rule *records.Rule, farm, turbine int, at sample.Time) *assemble.Scope {
+	a := &records.Alert{
 		Farm: farm, Rule: rule.ID, Version: rule.Version, Key: plan.Key{Turbine: turbine},
 		Severity: plan.Alert, Time: at, Raised: at, Snapshot: fmt.Sprintf("s%d-%d", farm, at/(10*sample.Second)),
 	}
 	if !slices.ContainsFunc(rule.Plan.Steps, func(s plan.Step) bool { return s.Group != "" }) {
 		a.Key.Kind, a.Key.Sensor = rule.Plan.Read[0].Kind, 1
 	}
-	return picture.NewScope(a, rule, r.cat)
+	return assemble.NewScope(a, rule, r.cat)
 }
 
 // pieces is all of one farm's raw data for a scope, in a span.
-func (r *rig) pieces(scope *picture.Scope, farm int, span sample.Span) []report.Piece {
-	var out []report.Piece
+func (r *rig) pieces(scope *assemble.Scope, farm int, span sample.Span) []records.Piece {
+	var out []records.Piece
 	for _, g := range scope.Groups() {
 		if g.Farm == farm {
-			out = append(out, picturetest.Whole(r.cat, g.Place, g.Span.Clip(span)))
+			out = append(out, snapshottest.Whole(r.cat, g.Place, g.Span.Clip(span)))
 		}
 	}
 	return out
 }
 
-func (r *rig) picture(m *machine, scope *picture.Scope, revision int) *picture.Picture {
+func (r *rig) picture(m *machine, scope *assemble.Scope, revision int) *assemble.Picture {
 	r.Helper()
 	p, err := m.Picture(r.Context(), scope.Alert.ID(), revision)
 	r.check(err)
@@ -221,16 +221,16 @@ func (r *rig) picture(m *machine, scope *picture.Scope, revision int) *picture.P
 }
 
 // served counts a picture's samples, and fails if a raw one is not what was sent or any is listed as missing.
-func (r *rig) served(p *picture.Picture) int {
+func (r *rig) served(p *assemble.Picture) int {
 	r.Helper()
 	total, reader := 0, p.Reader()
 	for _, s := range p.Streams() {
 		points, err := reader.Points(nil, s.StreamID)
 		r.check(err)
-		missing := slices.DeleteFunc(slices.Clone(p.Missing), func(m picture.Missing) bool { return !m.Covers(s.StreamID) })
+		missing := slices.DeleteFunc(slices.Clone(p.Missing), func(m assemble.Missing) bool { return !m.Covers(s.StreamID) })
 		for _, point := range points {
-			if s.Step == 0 && point.Value != picturetest.Value(s.Place(), s.Key.Sensor-1, point.Seq) ||
-				slices.ContainsFunc(missing, func(m picture.Missing) bool { return m.Span.Has(point.Time) }) {
+			if s.Step == 0 && point.Value != snapshottest.Value(s.Place(), s.Key.Sensor-1, point.Seq) ||
+				slices.ContainsFunc(missing, func(m assemble.Missing) bool { return m.Span.Has(point.Time) }) {
 				r.Fatalf("stream %+v serves %+v, with %+v missing", s, point, missing)
 			}
 		}
@@ -246,12 +246,12 @@ type door struct {
 	once   sync.Once
 }
 
-func (d *door) Accept(ctx context.Context) (transport.Conn, error) {
+func (d *door) Accept(ctx context.Context) (satlink.Conn, error) {
 	select {
 	case p := <-d.conns:
 		return p, nil
 	case <-d.closed:
-		return nil, transport.ErrClosed
+		return nil, satlink.ErrClosed
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -273,12 +273,12 @@ type pipe struct {
 	once   sync.Once
 }
 
-func (p *pipe) Send(msg []byte, _ transport.Class, _ int64) error {
+func (p *pipe) Send(msg []byte, _ satlink.Class, _ int64) error {
 	if p.isClosed() {
-		return transport.ErrClosed
+		return satlink.ErrClosed
 	}
-	var down report.Down
-	if err := report.Unmarshal(msg, &down); err != nil {
+	var down records.Down
+	if err := records.Unmarshal(msg, &down); err != nil {
 		return err
 	}
 	p.farm.hear(&down)
@@ -290,16 +290,16 @@ func (p *pipe) Receive(ctx context.Context) ([]byte, error) {
 	case msg := <-p.up:
 		return msg, nil
 	case <-p.closed:
-		return nil, transport.ErrClosed
+		return nil, satlink.ErrClosed
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (p *pipe) Queued(transport.Class, int64) int { return 0 }
-func (p *pipe) Rate() float64                     { return 4e6 }
-func (p *pipe) Silence() time.Duration            { return 0 }
-func (p *pipe) Peer() trust.Identity              { return p.farm.identity }
+func (p *pipe) Queued(satlink.Class, int64) int { return 0 }
+func (p *pipe) Rate() float64                   { return 4e6 }
+func (p *pipe) Silence() time.Duration          { return 0 }
+func (p *pipe) Peer() trust.Identity            { return p.farm.identity }
 
 func (p *pipe) Close() error {
 	p.once.Do(func() { close(p.closed) })
@@ -326,19 +326,19 @@ type farm struct {
 
 	mu       sync.Mutex
 	saved    map[uint64]bool
-	verdicts map[report.AlertID]report.Verdict
+	verdicts map[records.AlertID]records.Verdict
 	heardAt  time.Time // Of the last verdict.
-	heard    []*report.Down
+	heard    []*records.Down
 }
 
 func (r *rig) farm(id int) *farm {
 	return &farm{
 		r: r, identity: trust.Identity{Role: trust.Edge, Farm: id, Name: "e1"},
-		saved: map[uint64]bool{}, verdicts: map[report.AlertID]report.Verdict{},
+		saved: map[uint64]bool{}, verdicts: map[records.AlertID]records.Verdict{},
 	}
 }
 
-func (f *farm) hear(down *report.Down) {
+func (f *farm) hear(down *records.Down) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, n := range down.Saved {
@@ -349,7 +349,7 @@ func (f *farm) hear(down *report.Down) {
 		v.Alerts, f.heardAt = nil, time.Now()
 		for _, id := range ids {
 			if old := f.verdicts[id]; old.Revision == v.Revision && (old.State != v.State || old.Saved != v.Saved) ||
-				old.State == report.Complete && v.Revision > old.Revision {
+				old.State == records.Complete && v.Revision > old.Revision {
 				f.r.Errorf("alert %s was %+v, and now is %+v", id, old, v)
 			} else if v.Revision > old.Revision {
 				f.verdicts[id] = v
@@ -366,18 +366,18 @@ func (f *farm) dial(m *machine) {
 	m.door.conns <- f.pipe
 }
 
-func (f *farm) connect(m *machine, hello report.Hello) *report.Welcome {
+func (f *farm) connect(m *machine, hello records.Hello) *records.Welcome {
 	f.r.Helper()
 	f.forget()
 	f.dial(m)
-	f.post(report.Up{Hello: &hello})
-	return f.awaitDown("a welcome", func(d *report.Down) bool { return d.Welcome != nil }).Welcome
+	f.post(records.Up{Hello: &hello})
+	return f.awaitDown("a welcome", func(d *records.Down) bool { return d.Welcome != nil }).Welcome
 }
 
-func (f *farm) post(up report.Up) uint64 {
+func (f *farm) post(up records.Up) uint64 {
 	f.sent++
 	up.N = f.sent
-	f.pipe.up <- report.Pack(up)
+	f.pipe.up <- records.Pack(up)
 	return up.N
 }
 
@@ -388,24 +388,24 @@ func (f *farm) isSaved(n uint64) bool {
 }
 
 // send waits for the acknowledgement.
-func (f *farm) send(up report.Up) {
+func (f *farm) send(up records.Up) {
 	f.r.Helper()
 	n := f.post(up)
 	f.r.await("an acknowledgement", time.Minute, func() bool { return f.isSaved(n) })
 }
 
-func (f *farm) raise(scopes ...*picture.Scope) {
+func (f *farm) raise(scopes ...*assemble.Scope) {
 	f.r.Helper()
-	var up report.Up
+	var up records.Up
 	for _, scope := range scopes {
 		up.Alerts = append(up.Alerts, *scope.Alert)
 	}
 	f.send(up)
 }
 
-func (f *farm) seal(scope *picture.Scope, through sample.Time) {
+func (f *farm) seal(scope *assemble.Scope, through sample.Time) {
 	f.r.Helper()
-	scope.Alert.Seals = picturetest.Seals(scope, picturetest.Always, through)
+	scope.Alert.Seals = snapshottest.Seals(scope, snapshottest.Always, through)
 	scope.Alert.Rev++
 	f.raise(scope)
 }
@@ -413,17 +413,17 @@ func (f *farm) seal(scope *picture.Scope, through sample.Time) {
 // wait lets time pass, with a status every two seconds.
 func (f *farm) wait(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(min(2*time.Second, time.Until(end))) {
-		f.pipe.up <- report.Pack(report.Up{Status: &report.Status{At: sample.Now(), Config: 1 << 20}})
+		f.pipe.up <- records.Pack(records.Up{Status: &records.Status{At: sample.Now(), Config: 1 << 20}})
 	}
 }
 
-func (f *farm) verdict(scope *picture.Scope) report.Verdict {
+func (f *farm) verdict(scope *assemble.Scope) records.Verdict {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.verdicts[scope.Alert.ID()]
 }
 
-func (f *farm) awaitVerdict(scope *picture.Scope, state report.State, revision int, limit time.Duration) report.Verdict {
+func (f *farm) awaitVerdict(scope *assemble.Scope, state records.State, revision int, limit time.Duration) records.Verdict {
 	f.r.Helper()
 	f.r.await(fmt.Sprint("revision ", revision), limit, func() bool { return f.verdict(scope).Revision >= revision })
 	v := f.verdict(scope)
@@ -433,14 +433,14 @@ func (f *farm) awaitVerdict(scope *picture.Scope, state report.State, revision i
 	return v
 }
 
-func (f *farm) noVerdict(scope *picture.Scope) {
+func (f *farm) noVerdict(scope *assemble.Scope) {
 	f.r.Helper()
 	if a, err := f.r.any().Alert(f.r.Context(), scope.Alert.ID()); err != nil || a.Revision != 0 || f.verdict(scope).Revision != 0 {
 		f.r.Fatalf("the alert is %+v (%v), and should have no record yet", a, err)
 	}
 }
 
-func (f *farm) forget() []*report.Down {
+func (f *farm) forget() []*records.Down {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	heard := f.heard
@@ -449,7 +449,7 @@ func (f *farm) forget() []*report.Down {
 }
 
 // awaitDown takes the first message that matches.
-func (f *farm) awaitDown(what string, match func(*report.Down) bool) (found *report.Down) {
+func (f *farm) awaitDown(what string, match func(*records.Down) bool) (found *records.Down) {
 	f.r.Helper()
 	f.r.await(what, 30*time.Second, func() bool {
 		f.mu.Lock()

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -38,7 +38,7 @@ var errReplaced = errors.New("the farm has a newer connection")
 type session struct {
 	*HQ
 	farm   int
-	conn   transport.Conn
+	conn   satlink.Conn
 	opened sample.Time // When the link returned, as far as this machine knows.
 
 	ctx  context.Context
@@ -75,7 +75,7 @@ func (h *HQ) accept() {
 
 // attend runs a session from the farm's first message on. A farm dials several machines
 // at once, and says nothing on the connections that it drops. Those must not replace the one it keeps.
-func (h *HQ) attend(conn transport.Conn) {
+func (h *HQ) attend(conn satlink.Conn) {
 	first, err := conn.Receive(h.ctx)
 	if err != nil {
 		_ = conn.Close()
@@ -157,8 +157,8 @@ func (s *session) receive(first []byte) (err error) {
 // handle stores one message, and only then acknowledges it. After an error the
 // connection ends, and the farm sends again what was not acknowledged.
 func (s *session) handle(data []byte) error {
-	var up report.Up
-	if err := report.Unmarshal(data, &up); err != nil {
+	var up records.Up
+	if err := records.Unmarshal(data, &up); err != nil {
 		return err
 	}
 	if err := s.storeAlerts(up.Alerts); err != nil {
@@ -171,7 +171,7 @@ func (s *session) handle(data []byte) error {
 		return fmt.Errorf("store shelves: %w", err)
 	}
 	if up.Answer != nil {
-		if err := s.write(s.ctx, &archive.Batch{Note: report.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {
+		if err := s.write(s.ctx, &archive.Batch{Note: records.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {
 			return fmt.Errorf("pass on an answer: %w", err)
 		}
 	}
@@ -186,7 +186,7 @@ func (s *session) handle(data []byte) error {
 		}
 	}
 	if up.N != 0 {
-		s.send(&report.Down{Saved: []uint64{up.N}})
+		s.send(&records.Down{Saved: []uint64{up.N}})
 	}
 	return nil
 }
@@ -203,17 +203,17 @@ func (s *session) tell(f func() error) error {
 }
 
 // send never blocks. A connection that can take no more is ended.
-func (s *session) send(down *report.Down) {
-	class := transport.Urgent
+func (s *session) send(down *records.Down) {
+	class := satlink.Urgent
 	if down.Config != nil || down.Welcome != nil || down.Relay != nil {
-		class = transport.Tail
+		class = satlink.Tail
 	}
-	if err := s.conn.Send(report.Pack(down), class, 0); err != nil {
+	if err := s.conn.Send(records.Pack(down), class, 0); err != nil {
 		s.end(err)
 	}
 }
 
-func (s *session) welcome(hello *report.Hello) error {
+func (s *session) welcome(hello *records.Hello) error {
 	// The session's goroutine listens only once it has claimed the farm. That write
 	// shows that this machine has all that any other one acknowledged before.
 	if err := s.tell(func() error { return s.greeted(hello) }); err != nil {
@@ -227,9 +227,9 @@ func (s *session) welcome(hello *report.Hello) error {
 	if err != nil {
 		return err
 	}
-	s.send(&report.Down{Welcome: &report.Welcome{Have: have}})
+	s.send(&records.Down{Welcome: &records.Welcome{Have: have}})
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
-		unknown := map[report.AlertID]bool{}
+		unknown := map[records.AlertID]bool{}
 		if err := s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
 			if row.Value == nil && s.restoredLately() {
 				unknown[ids[i]] = true
@@ -244,7 +244,7 @@ func (s *session) welcome(hello *report.Hello) error {
 			return err
 		}
 		if len(unknown) > 0 {
-			s.send(&report.Down{Unknown: slices.Sorted(maps.Keys(unknown))})
+			s.send(&records.Down{Unknown: slices.Sorted(maps.Keys(unknown))})
 		}
 	}
 	return nil

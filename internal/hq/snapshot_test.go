@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/picture/picturetest"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -22,12 +22,12 @@ const (
 	promptly    = 500 * time.Millisecond
 )
 
-var always = picturetest.Always
+var always = snapshottest.Always
 
 func after(t sample.Time) sample.Span   { return sample.Span{From: t, To: sample.Forever} }
 func through(t sample.Time) sample.Span { return sample.Span{To: t} }
 
-func reasons(p *picture.Picture) string {
+func reasons(p *assemble.Picture) string {
 	var out []string
 	for _, m := range p.Missing {
 		out = append(out, string(m.Reason))
@@ -38,7 +38,7 @@ func reasons(p *picture.Picture) string {
 
 func (r *rig) connected(id int) *farm {
 	f := r.farm(id)
-	f.connect(r.any(), report.Hello{})
+	f.connect(r.any(), records.Hello{})
 	return f
 }
 
@@ -48,21 +48,21 @@ func TestCompleteNeedsEveryPieceAndTheSeal(t *testing.T) {
 		scope := r.alert(r.rule(gearboxRule), 1, 2, sample.At(time.Now().Truncate(100*time.Millisecond)))
 		f := r.connected(1)
 		f.raise(scope)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, through(scope.Alert.Time))})
+		f.send(records.Up{Pieces: r.pieces(scope, 1, through(scope.Alert.Time))})
 		f.seal(scope, scope.Alert.Time)
 		f.wait(30 * time.Second)
 		if p := r.picture(r.any(), scope, 0); reasons(p) != "marker_not_arrived not_arrived" || r.served(p) == 0 {
 			r.Errorf("while it fills, it lacks %+v", p.Missing)
 		}
 		tail := r.pieces(scope, 1, after(scope.Alert.Time))
-		f.send(report.Up{Pieces: tail[1:]})
+		f.send(records.Up{Pieces: tail[1:]})
 		f.wait(time.Second)
 		f.noVerdict(scope)
-		f.send(report.Up{Pieces: tail[:1]})
+		f.send(records.Up{Pieces: tail[:1]})
 		f.wait(time.Second)
 		f.noVerdict(scope)
 		f.seal(scope, scope.Window.To)
-		f.awaitVerdict(scope, report.Complete, 1, promptly)
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
 
 		// 7 temperatures from 43.1 s before, 4 streams at 50 Hz, and the mean.
 		const want = 7*732 + 4*3001 + 601
@@ -73,7 +73,7 @@ func TestCompleteNeedsEveryPieceAndTheSeal(t *testing.T) {
 
 		scope.Alert.Seals, scope.Alert.Rev, scope.Alert.Cleared = nil, 9, sample.Now()
 		f.raise(scope)
-		f.send(report.Up{Pieces: []report.Piece{{Group: tail[0].Group, Span: tail[0].Span, Gaps: []report.Gap{{Span: tail[0].Span, Reason: report.DiskFailed}}}}})
+		f.send(records.Up{Pieces: []records.Piece{{Group: tail[0].Group, Span: tail[0].Span, Gaps: []records.Gap{{Span: tail[0].Span, Reason: records.DiskFailed}}}}})
 		f.wait(10 * time.Minute)
 		if a, _ := r.any().Alert(r.Context(), scope.Alert.ID()); a.Revision != 1 || a.Cleared == 0 || len(a.Seals) != 1 || !r.picture(r.any(), scope, 0).Complete() {
 			r.Errorf("the complete record changed: %+v", a)
@@ -90,11 +90,11 @@ func TestAPlantedLossIsNeverComplete(t *testing.T) {
 			f.seal(scope, scope.Window.To)
 			groups, pieces := scope.Groups(), r.pieces(scope, 1, always)
 			i := round % len(groups)
-			run := picturetest.Run(r.cat, groups[i].Place, groups[i].Span)
+			run := snapshottest.Run(r.cat, groups[i].Place, groups[i].Span)
 			row := []int{0, run.Count - 1, rng.IntN(run.Count)}[round%3]
-			pieces[i] = picturetest.Piece(groups[i].Group, groups[i].Span, run.Rows(0, row), run.Rows(row+1, run.Count))
-			f.send(report.Up{Pieces: pieces})
-			f.awaitVerdict(scope, report.Partial, 1, promptly)
+			pieces[i] = snapshottest.Piece(groups[i].Group, groups[i].Span, run.Rows(0, row), run.Rows(row+1, run.Count))
+			f.send(records.Up{Pieces: pieces})
+			f.awaitVerdict(scope, records.Partial, 1, promptly)
 			p := r.picture(r.any(), scope, 1)
 			if m := p.Missing[0]; m.Place() != groups[i].Place || !m.Span.Has(run.Time(row)) || m.Span.Len() >= 2*run.Step {
 				r.Fatalf("row %d of %+v was dropped, and the record lacks %+v", row, groups[i], p.Missing)
@@ -109,12 +109,12 @@ func TestAPartialRecordIsOnTimeAndLaterCompleted(t *testing.T) {
 		scope := r.alert(r.rule(oilRule), 1, 2, sample.Now())
 		at, f := scope.Alert.Time, r.connected(1)
 		f.raise(scope)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, through(at))})
-		f.send(report.Up{Status: &report.Status{At: sample.Now(), Health: &report.Health{BacklogBytes: 90e6}}})
+		f.send(records.Up{Pieces: r.pieces(scope, 1, through(at))})
+		f.send(records.Up{Status: &records.Status{At: sample.Now(), Health: &records.Health{BacklogBytes: 90e6}}})
 		f.wait(290 * time.Second)
 		f.noVerdict(scope)
 		f.wait(7 * time.Second)
-		f.awaitVerdict(scope, report.Partial, 1, 0)
+		f.awaitVerdict(scope, records.Partial, 1, 0)
 		first := r.picture(r.any(), scope, 1)
 		if reasons(first) != "not_arrived" || !strings.Contains(first.Missing[0].Detail, "90 MB") || !first.Missing[0].Open {
 			r.Errorf("missing %+v", first.Missing)
@@ -122,11 +122,11 @@ func TestAPartialRecordIsOnTimeAndLaterCompleted(t *testing.T) {
 		count := r.served(first)
 
 		f.wait(time.Hour)
-		f.awaitVerdict(scope, report.Partial, 1, 0)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, sample.Span{From: at, To: at + 10*sample.Second})})
-		f.awaitVerdict(scope, report.Partial, 2, promptly)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, after(at+10*sample.Second))})
-		f.awaitVerdict(scope, report.Complete, 3, promptly)
+		f.awaitVerdict(scope, records.Partial, 1, 0)
+		f.send(records.Up{Pieces: r.pieces(scope, 1, sample.Span{From: at, To: at + 10*sample.Second})})
+		f.awaitVerdict(scope, records.Partial, 2, promptly)
+		f.send(records.Up{Pieces: r.pieces(scope, 1, after(at+10*sample.Second))})
+		f.awaitVerdict(scope, records.Complete, 3, promptly)
 
 		again, second := r.picture(r.any(), scope, 1), r.picture(r.any(), scope, 2)
 		if r.served(again) != count || !reflect.DeepEqual(again.Missing, first.Missing) || r.served(second) != count+600 {
@@ -147,7 +147,7 @@ func TestTheFiveMinutesStartWhenTheLinkReturns(t *testing.T) {
 		f.raise(scope)
 		r.check(f.pipe.Close())
 		time.Sleep(100 * time.Second)
-		f.connect(r.any(), report.Hello{}) // Coming back once more buys no time.
+		f.connect(r.any(), records.Hello{}) // Coming back once more buys no time.
 		r.check(f.pipe.Close())
 		time.Sleep(180 * time.Second)
 		f.noVerdict(scope)
@@ -155,38 +155,38 @@ func TestTheFiveMinutesStartWhenTheLinkReturns(t *testing.T) {
 		if p := r.picture(r.any(), scope, 1); reasons(p) != "farm_unreachable" || !strings.Contains(p.Missing[0].Detail, "down since 2000-01-01 00:21:") {
 			r.Errorf("missing %+v", p.Missing)
 		}
-		f.connect(r.any(), report.Hello{Waiting: []report.AlertID{scope.Alert.ID()}})
-		f.awaitVerdict(scope, report.Partial, 1, promptly)
+		f.connect(r.any(), records.Hello{Waiting: []records.AlertID{scope.Alert.ID()}})
+		f.awaitVerdict(scope, records.Partial, 1, promptly)
 	})
 }
 
 func TestGapsEndTheWait(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		rule, f := r.rule(oilRule), r.connected(1)
-		withGap := func(turbine int, open bool) *picture.Scope {
+		withGap := func(turbine int, open bool) *assemble.Scope {
 			scope := r.alert(rule, 1, turbine, sample.Now()-30*sample.Second)
 			pieces := r.pieces(scope, 1, always)
-			pieces[1].Gaps = []report.Gap{{Span: after(scope.Alert.Time).Clip(scope.Window), Reason: report.CopiesLost, Detail: "e3 and e4 are down.", Open: open}}
+			pieces[1].Gaps = []records.Gap{{Span: after(scope.Alert.Time).Clip(scope.Window), Reason: records.CopiesLost, Detail: "e3 and e4 are down.", Open: open}}
 			f.raise(scope)
-			f.send(report.Up{Pieces: pieces})
+			f.send(records.Up{Pieces: pieces})
 			return scope
 		}
 		final := withGap(1, false)
-		f.awaitVerdict(final, report.Partial, 1, promptly)
+		f.awaitVerdict(final, records.Partial, 1, promptly)
 		if m := r.picture(r.any(), final, 1).Missing; len(m) != 1 || m[0].Detail != "e3 and e4 are down." || m[0].Open {
 			r.Errorf("missing %+v", m)
 		}
 
-		f.send(report.Up{Pieces: r.pieces(final, 1, after(final.Alert.Time))}) // A copy turned up after all.
-		f.awaitVerdict(final, report.Complete, 2, promptly)
+		f.send(records.Up{Pieces: r.pieces(final, 1, after(final.Alert.Time))}) // A copy turned up after all.
+		f.awaitVerdict(final, records.Complete, 2, promptly)
 
 		blip, slow := withGap(2, true), withGap(3, true)
 		f.wait(5 * time.Second)
-		f.send(report.Up{Pieces: r.pieces(blip, 1, after(blip.Alert.Time))})
-		f.awaitVerdict(blip, report.Complete, 1, promptly)
-		f.awaitVerdict(slow, report.Partial, 1, 6*time.Second)
-		f.send(report.Up{Pieces: r.pieces(slow, 1, always)}) // It overlaps what is there.
-		f.awaitVerdict(slow, report.Complete, 2, promptly)
+		f.send(records.Up{Pieces: r.pieces(blip, 1, after(blip.Alert.Time))})
+		f.awaitVerdict(blip, records.Complete, 1, promptly)
+		f.awaitVerdict(slow, records.Partial, 1, 6*time.Second)
+		f.send(records.Up{Pieces: r.pieces(slow, 1, always)}) // It overlaps what is there.
+		f.awaitVerdict(slow, records.Complete, 2, promptly)
 	})
 }
 
@@ -195,14 +195,14 @@ func TestALateSealCompletesAPartialRecord(t *testing.T) {
 		scope := r.alert(r.rule(gearboxRule), 1, 2, sample.Now())
 		f := r.connected(1)
 		f.seal(scope, scope.Alert.Time)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, always)})
-		f.awaitVerdict(scope, report.Partial, 1, 297*time.Second)
-		if m := r.picture(r.any(), scope, 1).Missing; len(m) != 1 || m[0].Reason != picture.MarkerMissing || m[0].Span.From != scope.Alert.Time {
+		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Partial, 1, 297*time.Second)
+		if m := r.picture(r.any(), scope, 1).Missing; len(m) != 1 || m[0].Reason != assemble.MarkerMissing || m[0].Span.From != scope.Alert.Time {
 			r.Errorf("missing %+v", m)
 		}
 		f.wait(time.Minute)
 		f.seal(scope, scope.Window.To)
-		f.awaitVerdict(scope, report.Complete, 2, promptly)
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
 	})
 }
 
@@ -211,24 +211,24 @@ func TestAStormsAlertsAreJudgedEachByItsOwnWindow(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		rule := r.rule("read converter module voltages | critical if below 620 | snapshot only power from whole farm")
 		f, start := r.connected(1), sample.Now()/sample.Second*sample.Second
-		var storm []*picture.Scope
+		var storm []*assemble.Scope
 		for i := range 3 * 64 {
 			scope := r.alert(rule, 1, 1+i%3, start+sample.Time(i)*sample.Millisecond)
 			scope.Alert.Key.Sensor = 1 + i/3
 			storm = append(storm, scope)
 		}
 		f.raise(storm...)
-		union := picture.Union(storm)
+		union := assemble.Union(storm)
 		groups, pieces := union.Groups(), r.pieces(union, 1, always)
-		i := slices.IndexFunc(groups, func(g picture.Group) bool { return g.Kind == picturetest.Kind(r.cat, "power") })
-		run := picturetest.Run(r.cat, groups[i].Place, groups[i].Span)
+		i := slices.IndexFunc(groups, func(g assemble.Group) bool { return g.Kind == snapshottest.Kind(r.cat, "power") })
+		run := snapshottest.Run(r.cat, groups[i].Place, groups[i].Span)
 		lost := run.RowsThrough(start+30100*sample.Millisecond) - 1
-		pieces[i] = picturetest.Piece(groups[i].Group, groups[i].Span, run.Rows(0, lost), run.Rows(lost+1, run.Count))
-		f.send(report.Up{Pieces: pieces})
+		pieces[i] = snapshottest.Piece(groups[i].Group, groups[i].Span, run.Rows(0, lost), run.Rows(lost+1, run.Count))
+		f.send(records.Up{Pieces: pieces})
 		for i, scope := range storm {
-			state := report.Complete
+			state := records.Complete
 			if i >= 100 {
-				state = report.Partial
+				state = records.Partial
 			}
 			f.awaitVerdict(scope, state, 1, promptly)
 			if p := r.picture(r.any(), scope, 1); p.Complete() != (i < 100) {
@@ -246,8 +246,8 @@ func TestPowerLossKeepsAllThatWasAcknowledged(t *testing.T) {
 				done, half := r.alert(rule, 1, 1, sample.Now()), r.alert(rule, 1, 2, sample.Now())
 				f.seal(done, done.Window.To)
 				f.seal(half, half.Window.To)
-				f.send(report.Up{Pieces: slices.Concat(r.pieces(done, 1, always), r.pieces(half, 1, through(half.Alert.Time)))})
-				f.awaitVerdict(done, report.Complete, 1, promptly)
+				f.send(records.Up{Pieces: slices.Concat(r.pieces(done, 1, always), r.pieces(half, 1, through(half.Alert.Time)))})
+				f.awaitVerdict(done, records.Complete, 1, promptly)
 				count := r.served(r.picture(r.any(), done, 1))
 				r.powerOff(r.machines...)
 				for _, m := range r.machines {
@@ -255,18 +255,18 @@ func TestPowerLossKeepsAllThatWasAcknowledged(t *testing.T) {
 				}
 				r.settle()
 
-				welcome := f.connect(r.any(), report.Hello{Wanted: sample.Spans{half.Window}, Waiting: []report.AlertID{done.Alert.ID()}})
+				welcome := f.connect(r.any(), records.Hello{Wanted: sample.Spans{half.Window}, Waiting: []records.AlertID{done.Alert.ID()}})
 				for _, g := range half.Groups() {
-					want := report.Have{Group: g.Group, Spans: sample.Spans{half.Window.Clip(through(half.Alert.Time))}}
-					if !slices.ContainsFunc(welcome.Have, func(h report.Have) bool { return reflect.DeepEqual(h, want) }) {
+					want := records.Have{Group: g.Group, Spans: sample.Spans{half.Window.Clip(through(half.Alert.Time))}}
+					if !slices.ContainsFunc(welcome.Have, func(h records.Have) bool { return reflect.DeepEqual(h, want) }) {
 						r.Errorf("the welcome lacks %+v", want)
 					}
 				}
 				if r.served(r.picture(r.any(), done, 1)) != count {
 					r.Error("the saved snapshot changed")
 				}
-				f.send(report.Up{Pieces: r.pieces(half, 1, after(half.Alert.Time))})
-				f.awaitVerdict(half, report.Complete, 1, promptly)
+				f.send(records.Up{Pieces: r.pieces(half, 1, after(half.Alert.Time))})
+				f.awaitVerdict(half, records.Complete, 1, promptly)
 			})
 		})
 	}
@@ -278,14 +278,14 @@ func TestTheLeaderDiesAtAnyMoment(t *testing.T) {
 			inBubble(t, 3, 1, func(r *rig) {
 				rule, f := r.rule(gearboxRule), r.farm(1)
 				leader, other := r.roles()
-				f.connect(other, report.Hello{})
+				f.connect(other, records.Hello{})
 				scope, starved := r.alert(rule, 1, 1, sample.Now()), r.alert(rule, 1, 2, sample.Now())
 				f.raise(starved)
 				f.seal(scope, scope.Window.To)
-				n := f.post(report.Up{Pieces: r.pieces(scope, 1, always)})
+				n := f.post(records.Up{Pieces: r.pieces(scope, 1, always)})
 				time.Sleep(delay * time.Microsecond)
 				r.powerOff(leader)
-				f.awaitVerdict(scope, report.Complete, 1, 2500*time.Millisecond)
+				f.awaitVerdict(scope, records.Complete, 1, 2500*time.Millisecond)
 				r.await("the acknowledgement", promptly, func() bool { return f.isSaved(n) })
 				if f.pipe.isClosed() {
 					r.Error("the farm lost its connection")
@@ -293,7 +293,7 @@ func TestTheLeaderDiesAtAnyMoment(t *testing.T) {
 				r.boot(leader)
 				r.settle()
 				r.served(r.picture(leader, scope, 1))
-				if v := f.awaitVerdict(starved, report.Partial, 1, 5*time.Minute); v.Saved > starved.Alert.Time+297*sample.Second {
+				if v := f.awaitVerdict(starved, records.Partial, 1, 5*time.Minute); v.Saved > starved.Alert.Time+297*sample.Second {
 					r.Errorf("the partial record is late: %+v", v)
 				}
 			})
@@ -305,21 +305,21 @@ func TestAMachineThatIsCutOffAcknowledgesNothing(t *testing.T) {
 	inBubble(t, 3, 1, func(r *rig) {
 		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.farm(1)
 		leader, other := r.roles()
-		f.connect(leader, report.Hello{})
+		f.connect(leader, records.Hello{})
 		for _, m := range r.machines {
 			if m != leader {
 				r.world.Partition([]string{r.peers[leader.name]}, []string{r.peers[m.name]})
 			}
 		}
-		up := report.Up{Alerts: []report.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)}
+		up := records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)}
 		n := f.post(up)
 		r.await("the farm to be sent away", 6*time.Second, f.pipe.isClosed)
 		if f.isSaved(n) || f.verdict(scope).Revision != 0 {
 			r.Error("a lone machine acknowledged")
 		}
-		f.connect(other, report.Hello{})
+		f.connect(other, records.Hello{})
 		f.send(up)
-		f.awaitVerdict(scope, report.Complete, 1, promptly)
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
 	})
 }
 
@@ -328,20 +328,20 @@ func TestAFullDiskStillTakesAlertsAndSaysSo(t *testing.T) {
 		rule, f := r.rule(oilRule), r.connected(1)
 		r.any().disk.SetFree(400 << 20)
 		scope := r.alert(rule, 1, 1, sample.Now()-280*sample.Second)
-		n := f.post(report.Up{Pieces: r.pieces(scope, 1, always)})
+		n := f.post(records.Up{Pieces: r.pieces(scope, 1, always)})
 		f.wait(10 * time.Second)
 		f.raise(scope)
 		for f.verdict(scope).Revision == 0 {
 			if f.wait(2 * time.Second); f.pipe.isClosed() {
-				f.connect(r.any(), report.Hello{})
+				f.connect(r.any(), records.Hello{})
 			}
 		}
 		if missing := r.picture(r.any(), scope, 1).Missing; f.isSaved(n) || !strings.Contains(missing[0].Detail, "At headquarters, the disk is full") {
 			r.Errorf("pieces were acknowledged, or the record lacks %+v", missing)
 		}
 		r.any().disk.SetFree(1 << 40)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, always)})
-		f.awaitVerdict(scope, report.Complete, 2, promptly)
+		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
 	})
 }
 
@@ -350,8 +350,8 @@ func TestStepsThatLookBackAnHourAreSaved(t *testing.T) {
 		rule := r.rule("read gearbox bearing temps | rolling mean 1s | group by farm | take highest | change over 59 min | warn if above 5 | snapshot only power")
 		scope, f := r.alert(rule, 1, 0, sample.Now()), r.connected(1)
 		f.seal(scope, scope.Window.To)
-		f.send(report.Up{Pieces: r.pieces(scope, 1, always)})
-		f.awaitVerdict(scope, report.Complete, 1, promptly)
+		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
 		// Far more than fits in one part of a blob: 18 sensors and their means, for an hour.
 		if n := r.served(r.picture(r.any(), scope, 1)); n < 2*18*36_000 {
 			r.Errorf("%d samples", n)
@@ -362,21 +362,21 @@ func TestStepsThatLookBackAnHourAreSaved(t *testing.T) {
 func TestAHundredFarmsReturnAtOnce(t *testing.T) {
 	inBubble(t, 3, 100, func(r *rig) {
 		rule := r.rule(oilRule)
-		scopes := map[*farm][]*picture.Scope{}
+		scopes := map[*farm][]*assemble.Scope{}
 		for id := 1; id <= 100; id++ {
 			f := r.farm(id)
 			f.dial(r.machines[id%3])
-			f.post(report.Up{Hello: &report.Hello{}})
+			f.post(records.Up{Hello: &records.Hello{}})
 			for i := range sample.Time(4) {
 				scope := r.alert(rule, id, 1, sample.Now()-sample.Hour+i*20*sample.Second)
 				scopes[f] = append(scopes[f], scope)
-				f.post(report.Up{Pieces: r.pieces(scope, id, always)})
-				f.post(report.Up{Alerts: []report.Alert{*scope.Alert}})
+				f.post(records.Up{Pieces: r.pieces(scope, id, always)})
+				f.post(records.Up{Alerts: []records.Alert{*scope.Alert}})
 			}
 		}
 		for f, backlog := range scopes {
 			for _, scope := range backlog {
-				f.awaitVerdict(scope, report.Complete, 1, 10*time.Second)
+				f.awaitVerdict(scope, records.Complete, 1, 10*time.Second)
 			}
 		}
 		if all, err := r.any().Alerts(r.Context(), web.Query{}); len(all) != 400 {

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -37,7 +37,7 @@ type farmRecord struct {
 	LastContact sample.Time
 	Config      int
 	Waivers     map[int]sample.Time `cbor:",omitempty"`
-	Health      report.Health
+	Health      records.Health
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
 	Lost   int         `cbor:",omitempty"`
 	LostAt sample.Time `cbor:",omitempty"`
@@ -56,7 +56,7 @@ type steward struct {
 	storedAt sample.Time
 
 	statusAt, healthAt sample.Time
-	coverage           map[int]report.RuleStatus
+	coverage           map[int]records.RuleStatus
 	coverageAt         map[int]sample.Time
 
 	configSent sample.Time
@@ -114,20 +114,20 @@ func (s *session) serve() error {
 
 func (s *session) claim() error {
 	t := &s.steward
-	*t = steward{coverage: map[int]report.RuleStatus{}, coverageAt: map[int]sample.Time{}, shelved: map[string]delivery{}}
+	*t = steward{coverage: map[int]records.RuleStatus{}, coverageAt: map[int]sample.Time{}, shelved: map[string]delivery{}}
 	if err := s.update(s.ctx, func(b *archive.Batch) error {
 		old, err := index.Get[farmRecord](s.archive, index.Farms.Key(uint64(s.farm)))
 		if old.Value != nil {
 			t.record = *old.Value
 		}
 		t.record.Session, t.record.Up, t.record.LastContact = rand.Uint64(), true, s.opened
-		t.stored, t.storedAt = report.Marshal(t.record), s.opened
+		t.stored, t.storedAt = records.Marshal(t.record), s.opened
 		b.If, b.Set = []archive.Condition{old.Unchanged()}, []archive.Pair{{Key: old.Key, Value: t.stored}}
 		return err
 	}); err != nil {
 		return err
 	}
-	coverage, err := index.Get[[]report.RuleStatus](s.archive, index.Coverage.Key(uint64(s.farm)))
+	coverage, err := index.Get[[]records.RuleStatus](s.archive, index.Coverage.Key(uint64(s.farm)))
 	if coverage.Value != nil {
 		for _, status := range *coverage.Value {
 			t.coverage[status.Rule] = status
@@ -140,7 +140,7 @@ func (s *session) claim() error {
 func (s *session) record(ctx context.Context, b *archive.Batch) error {
 	t, key := &s.steward, index.Farms.Key(uint64(s.farm))
 	t.record.LastContact = sample.Time(s.heard.Load())
-	next := report.Marshal(t.record)
+	next := records.Marshal(t.record)
 	b.If, b.Set = append(b.If, archive.Condition{Key: key, Value: t.stored}), append(b.Set, archive.Pair{Key: key, Value: next})
 	err := s.write(ctx, b)
 	if err == nil {
@@ -159,7 +159,7 @@ func (s *session) recordDown() {
 	_ = s.record(s.HQ.ctx, &archive.Batch{}) // If this fails, the record soon grows too old to say "up".
 }
 
-func (s *session) greeted(hello *report.Hello) error {
+func (s *session) greeted(hello *records.Hello) error {
 	t := &s.steward
 	if err := s.overtake(hello.Config); err != nil {
 		return err
@@ -178,7 +178,7 @@ func (s *session) greeted(hello *report.Hello) error {
 
 // status takes in the farm's report on itself. It is written at once if it must be
 // acknowledged, or if someone could be waiting for it.
-func (s *session) status(status *report.Status, durable bool) error {
+func (s *session) status(status *records.Status, durable bool) error {
 	t := &s.steward
 	var b archive.Batch
 	if status.At >= t.statusAt {
@@ -194,7 +194,7 @@ func (s *session) status(status *report.Status, durable bool) error {
 				t.coverage[rule.Rule], t.coverageAt[rule.Rule] = rule, status.At
 			}
 		}
-		var list []report.RuleStatus
+		var list []records.RuleStatus
 		for _, id := range slices.Sorted(maps.Keys(t.coverage)) {
 			if status.Config >= config.Version && findRule(config, id) == nil {
 				delete(t.coverage, id)
@@ -203,7 +203,7 @@ func (s *session) status(status *report.Status, durable bool) error {
 			}
 			list = append(list, t.coverage[id])
 		}
-		b.Set, durable = []archive.Pair{{Key: index.Coverage.Key(uint64(s.farm)), Value: report.Pack(list)}}, true
+		b.Set, durable = []archive.Pair{{Key: index.Coverage.Key(uint64(s.farm)), Value: records.Pack(list)}}, true
 	}
 	if !durable {
 		return nil
@@ -223,10 +223,10 @@ func (s *session) supply() error {
 	// A headquarters that has lost even the farm's turbines must not end its alerting.
 	spared := t.record.Lost != 0 && t.record.Config == t.record.Lost && v.config.Catalog.Farm(s.farm) == nil
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
-	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(transport.Tail, 0) == 0 &&
+	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
-		s.send(&report.Down{Config: v.config})
+		s.send(&records.Down{Config: v.config})
 	}
 	s.supplyShelves(v.shelves, now)
 	if err := s.supplyActions(now); err != nil {
@@ -241,8 +241,8 @@ func (s *session) supply() error {
 	return nil
 }
 
-func (s *session) supplyShelves(shelves []report.Shelf, now sample.Time) {
-	var lacking []report.Shelf
+func (s *session) supplyShelves(shelves []records.Shelf, now sample.Time) {
+	var lacking []records.Shelf
 	current := map[string]delivery{}
 	for _, shelf := range shelves {
 		if (shelf.Farm == 0 || shelf.Farm == s.farm) && now-shelf.Until < shelfMemory {
@@ -254,7 +254,7 @@ func (s *session) supplyShelves(shelves []report.Shelf, now sample.Time) {
 		}
 	}
 	if s.steward.shelved = current; len(lacking) > 0 {
-		s.send(&report.Down{Shelves: lacking})
+		s.send(&records.Down{Shelves: lacking})
 	}
 }
 
@@ -268,12 +268,12 @@ func (s *session) supplyActions(now sample.Time) error {
 	}
 	d.confirmed = true
 	return index.Each(s.archive, index.WithActions(s.farm), sample.Forever, func(rows []index.Record[index.Row]) error {
-		var actions []report.Action
+		var actions []records.Action
 		for _, row := range rows {
 			actions = append(actions, row.Value.Actions...)
 		}
 		d.confirmed = false
-		s.send(&report.Down{Actions: actions})
+		s.send(&records.Down{Actions: actions})
 		return nil
 	})
 }

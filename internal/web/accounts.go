@@ -6,14 +6,14 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // editAccess changes the access state, unless that would leave no admin.
 func (s *Server) editAccess(c *call, change func(*access.State) error) error {
-	return s.edit(c, func(config *report.Config, e *Edit) error {
+	return s.edit(c, func(config *records.Config, e *Edit) error {
 		state, err := access.Decode(config.Access)
 		if err != nil {
 			return err

@@ -12,9 +12,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -69,10 +69,10 @@ func (s *Server) alertsOf(alerts []Alert) []api.Alert {
 	return out
 }
 
-func parseAlertID(text string) (report.AlertID, bool) {
+func parseAlertID(text string) (records.AlertID, bool) {
 	digits, ok := strings.CutPrefix(text, "a")
 	n, err := strconv.ParseUint(digits, 16, 64)
-	return report.AlertID(n), ok && err == nil && len(digits) == 16
+	return records.AlertID(n), ok && err == nil && len(digits) == 16
 }
 
 // absent says that something isn't here. A machine that is behind can't know that
@@ -178,11 +178,11 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	byFarm, count := map[int][]report.Action{}, 0
-	ack := report.Ack{By: c.who.Name, Note: strings.TrimSpace(req.Note), At: sample.Now()}
+	byFarm, count := map[int][]records.Action{}, 0
+	ack := records.Ack{By: c.who.Name, Note: strings.TrimSpace(req.Note), At: sample.Now()}
 	for _, a := range alerts {
 		if clear && a.Cleared == 0 || !clear && a.Ack == nil {
-			byFarm[a.Farm] = append(byFarm[a.Farm], report.Action{Alert: a.ID(), Clear: clear, Ack: ack})
+			byFarm[a.Farm] = append(byFarm[a.Farm], records.Action{Alert: a.ID(), Clear: clear, Ack: ack})
 		}
 	}
 	verb := "acknowledged"

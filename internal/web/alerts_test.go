@@ -12,8 +12,8 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -61,10 +61,10 @@ func TestFeedTellsAnAlertsStory(t *testing.T) {
 	backend.Put(storm[1], a)
 	for _, change := range []func(){
 		func() { a.Snapshot = "s1" },
-		func() { a.Seals = []report.Seal{{}} },
-		func() { a.Ack = &report.Ack{By: "ann"} },
-		func() { a.State, a.Revision = report.Partial, 1 },
-		func() { a.State, a.Revision, a.Cleared = report.Complete, 2, a.Time+1 },
+		func() { a.Seals = []records.Seal{{}} },
+		func() { a.Ack = &records.Ack{By: "ann"} },
+		func() { a.State, a.Revision = records.Partial, 1 },
+		func() { a.State, a.Revision, a.Cleared = records.Complete, 2, a.Time+1 },
 	} {
 		change()
 		backend.Put(a)

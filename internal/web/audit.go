@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -40,15 +40,15 @@ func (s *Server) auditRecords(c *call, what string) []Record {
 	}
 	entry := api.AuditEntry{At: api.Time(at), Who: c.who.Name, From: c.address(), Machine: s.Node.Name, What: what}
 	s.Log.Info("audit", "who", entry.Who, "from", entry.From, "what", what)
-	records := []Record{{fmt.Sprintf("%s%016x-%s", auditPrefix, math.MaxInt64-at, s.Node.Name), report.Marshal(entry)}}
+	stored := []Record{{fmt.Sprintf("%s%016x-%s", auditPrefix, math.MaxInt64-at, s.Node.Name), records.Marshal(entry)}}
 	if s.hq == nil {
 		// If the scan fails, the next entry trims for both.
 		all, _ := s.Backend.Scan(auditPrefix, auditPrefix+"~", 2*farmAuditSize)
 		for _, old := range all[min(len(all), farmAuditSize-1):] {
-			records = append(records, Record{Key: old.Key})
+			stored = append(stored, Record{Key: old.Key})
 		}
 	}
-	return records
+	return stored
 }
 
 func (s *Server) listAudit(c *call) (any, error) {
@@ -57,17 +57,17 @@ func (s *Server) listAudit(c *call) (any, error) {
 	if err := p.done(); err != nil {
 		return nil, err
 	}
-	records, err := s.Backend.Scan(auditPrefix+from, auditPrefix+"~", limit+1)
+	stored, err := s.Backend.Scan(auditPrefix+from, auditPrefix+"~", limit+1)
 	if err != nil {
 		return nil, err
 	}
 	var page api.AuditPage
-	if len(records) > limit {
-		page.Next, records = strings.TrimPrefix(records[limit].Key, auditPrefix), records[:limit]
+	if len(stored) > limit {
+		page.Next, stored = strings.TrimPrefix(stored[limit].Key, auditPrefix), stored[:limit]
 	}
-	page.Entries = make([]api.AuditEntry, len(records))
-	for i, r := range records {
-		if err := report.Unmarshal(r.Value, &page.Entries[i]); err != nil {
+	page.Entries = make([]api.AuditEntry, len(stored))
+	for i, r := range stored {
+		if err := records.Unmarshal(r.Value, &page.Entries[i]); err != nil {
 			return nil, err
 		}
 	}

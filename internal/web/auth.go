@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 type callerKey struct{}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Errors that a Backend wraps to choose the answer's status. The caller sees the
@@ -36,30 +36,30 @@ type Backend interface {
 	Ready() error
 	// Config is in force here. It is nil until a farm has heard from headquarters.
 	// It is called for every request.
-	Config() *report.Config
+	Config() *records.Config
 	// Rule returns any version of a rule with the catalogue of its plan, or nils.
 	// It is called for every alert that is shown.
-	Rule(id, version int) (*report.Rule, *catalog.Catalog)
+	Rule(id, version int) (*records.Rule, *catalog.Catalog)
 	// Fleet returns the latest health and rule coverage.
 	Fleet(ctx context.Context) (Fleet, error)
 	// Probe returns the current value at each step of a rule on one turbine.
-	Probe(ctx context.Context, farm, rule, turbine int) ([]report.Probe, error)
+	Probe(ctx context.Context, farm, rule, turbine int) ([]records.Probe, error)
 
 	// Alert returns one alert, or ErrNotFound.
-	Alert(ctx context.Context, id report.AlertID) (Alert, error)
+	Alert(ctx context.Context, id records.AlertID) (Alert, error)
 	// Alerts returns what Query.Select would, given every alert.
 	Alerts(ctx context.Context, q Query) ([]Alert, error)
 	// Feed returns the feed to which the node publishes every change of an alert.
 	Feed() *Feed
 	// Survey checks what this node has now of a scope, as picture.Assemble does. The
 	// scope may be a picture.Union. A farm may fail with ErrAtHQ.
-	Survey(ctx context.Context, scope *picture.Scope) (*picture.Picture, error)
+	Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error)
 	// Act acknowledges or clears alerts of one farm, which exist.
-	Act(ctx context.Context, farm int, actions []report.Action) error
+	Act(ctx context.Context, farm int, actions []records.Action) error
 	// Shelves returns the shelves. It may include expired ones.
-	Shelves() []report.Shelf
+	Shelves() []records.Shelf
 	// Shelve adds a shelf, or replaces the one with its ID.
-	Shelve(ctx context.Context, shelf report.Shelf) error
+	Shelve(ctx context.Context, shelf records.Shelf) error
 
 	// Retire removes a machine from this machine's own group for good.
 	Retire(ctx context.Context, name string) error
@@ -93,9 +93,9 @@ type Headquarters interface {
 	RuleHistory(ctx context.Context, id int) ([]RuleChange, error)
 	// Picture returns a saved revision of an alert's record, or ErrNotFound. Zero
 	// asks for the latest, or for the live view while there is none.
-	Picture(ctx context.Context, id report.AlertID, revision int) (*picture.Picture, error)
+	Picture(ctx context.Context, id records.AlertID, revision int) (*assemble.Picture, error)
 	// Revisions lists the saved revisions of an alert's record, oldest first.
-	Revisions(ctx context.Context, id report.AlertID) ([]picture.Revision, error)
+	Revisions(ctx context.Context, id records.AlertID) ([]assemble.Revision, error)
 	// Review returns a snapshot's review, which is zero if it has none.
 	Review(ctx context.Context, snapshot string) (Review, error)
 	SetReview(ctx context.Context, snapshot string, r Review) error
@@ -108,7 +108,7 @@ type Headquarters interface {
 type Gauges interface {
 	// Readings returns recent values of some kinds across the fleet. It waits only a
 	// moment, and leaves out the farms that have not answered by then.
-	Readings(ctx context.Context, kinds []sample.KindID) map[picture.Place][]float64
+	Readings(ctx context.Context, kinds []sample.KindID) map[assemble.Place][]float64
 }
 
 // Injector is implemented by the Backend of an edge. It is used only where the
@@ -120,10 +120,10 @@ type Injector interface {
 
 // Alert is an alert and what this node knows of its snapshot.
 type Alert struct {
-	report.Alert
+	records.Alert
 	// State, Revision and Saved come from headquarters' latest verdict. An empty
 	// State means collecting.
-	State    report.State
+	State    records.State
 	Revision int
 	Saved    sample.Time
 	Received sample.Time // When headquarters first had the alert. Zero at a farm.
@@ -131,8 +131,8 @@ type Alert struct {
 
 // Fleet is the health of what a node can see.
 type Fleet struct {
-	HQ    []report.EdgeHealth // Name, State, Leader, Since and Problems. Empty at a farm.
-	Farms []Farm              // One that has never been heard from may be left out.
+	HQ    []records.EdgeHealth // Name, State, Leader, Since and Problems. Empty at a farm.
+	Farms []Farm               // One that has never been heard from may be left out.
 }
 
 // Farm is the latest that is known of one farm.
@@ -141,8 +141,8 @@ type Farm struct {
 	LinkUp      bool
 	LastContact sample.Time // When a message last crossed the link.
 	Config      int
-	Health      report.Health
-	Rules       []report.RuleStatus // All of them.
+	Health      records.Health
+	Rules       []records.RuleStatus // All of them.
 	// ReceivedBytes counts the messages that this headquarters process has had from the farm.
 	ReceivedBytes int64
 }

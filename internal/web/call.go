@@ -13,7 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -120,7 +120,7 @@ func short(what, text string, limit int) error {
 }
 
 // config returns the configuration, or says why there is none.
-func (s *Server) config() (*report.Config, error) {
+func (s *Server) config() (*records.Config, error) {
 	if config := s.Backend.Config(); config != nil && config.Catalog != nil {
 		return config, nil
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const maxCatalogBody = 32 << 20
@@ -83,7 +83,7 @@ func (s *Server) catalogSheet(write func(*catalog.Catalog) []byte) http.Handler 
 func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Catalog) (*catalog.Catalog, error)) (api.CatalogChange, error) {
 	var out api.CatalogChange
 	changed := false
-	err := s.edit(c, func(config *report.Config, e *Edit) error {
+	err := s.edit(c, func(config *records.Config, e *Edit) error {
 		built, err := build(config.Catalog)
 		if faults, ok := errors.AsType[catalog.Faults](err); ok {
 			err := badRequest("the catalogue can't be used as it is")

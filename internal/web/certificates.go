@@ -8,11 +8,11 @@ import (
 	"strconv"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 const (
@@ -183,7 +183,7 @@ func (s *Server) revokeCertificate(c *call) (any, error) {
 		return nil, err
 	}
 	// Cutting off a member could cost the quorum that is needed to put that right.
-	if farm == 0 && slices.ContainsFunc(fleet.HQ, func(m report.EdgeHealth) bool { return m.Name == name }) {
+	if farm == 0 && slices.ContainsFunc(fleet.HQ, func(m records.EdgeHealth) bool { return m.Name == name }) {
 		return nil, conflict(`%s is still one of headquarters' machines: run "windsnap fleet retire %[1]s" first`, name)
 	}
 	var id trust.Identity

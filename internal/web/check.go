@@ -7,9 +7,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 func (s *Server) checkRule(c *call) (any, error) {
@@ -39,7 +39,7 @@ const maxLiveSensors = 256
 
 // readings is a lang.Live that notes which kinds it was asked for.
 type readings struct {
-	values map[picture.Place][]float64
+	values map[assemble.Place][]float64
 	asked  []sample.KindID
 }
 
@@ -47,7 +47,7 @@ func (r *readings) Latest(farm int, g sample.Group) []float64 {
 	if !slices.Contains(r.asked, g.Kind) {
 		r.asked = append(r.asked, g.Kind)
 	}
-	return r.values[picture.Place{Farm: farm, Group: g}]
+	return r.values[assemble.Place{Farm: farm, Group: g}]
 }
 
 // checkLive checks a rule once to learn which current values it could use, and again with them.

@@ -8,26 +8,26 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // coverage joins the farms' reports with what the rules should be watching.
 type coverage struct {
 	cat      *catalog.Catalog
 	farms    []Farm
-	statuses []map[int]*report.RuleStatus // By rule, for each of farms.
+	statuses []map[int]*records.RuleStatus // By rule, for each of farms.
 	atHQ     bool
 }
 
-func (s *Server) coverage(c *call, config *report.Config) (*coverage, error) {
+func (s *Server) coverage(c *call, config *records.Config) (*coverage, error) {
 	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return nil, err
 	}
 	cov := &coverage{cat: config.Catalog, atHQ: s.hq != nil}
 	for _, known := range s.farms(config.Catalog) {
-		farm, statuses := fleet.farm(known.ID), map[int]*report.RuleStatus{}
+		farm, statuses := fleet.farm(known.ID), map[int]*records.RuleStatus{}
 		for i := range farm.Rules {
 			statuses[farm.Rules[i].Rule] = &farm.Rules[i]
 		}
@@ -36,7 +36,7 @@ func (s *Server) coverage(c *call, config *report.Config) (*coverage, error) {
 	return cov, nil
 }
 
-func (cov *coverage) of(rule *report.Rule) *api.Coverage {
+func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
 	var behind, unheard []int
 	for i, farm := range cov.farms {

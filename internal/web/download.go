@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 var le = binary.LittleEndian
@@ -21,7 +21,7 @@ type download struct {
 	*call
 	binary  bool
 	filter  streamFilter
-	pic     *picture.Picture
+	pic     *assemble.Picture
 	samples int64
 	buffer  []byte
 }
@@ -29,20 +29,20 @@ type download struct {
 func (s *Server) alertSamples(c *call) error {
 	p := c.params()
 	revision := p.number("revision", math.MaxInt32)
-	return s.download(c, p, c.PathValue("alert"), func(m *api.Manifest) (pic *picture.Picture, err error) {
+	return s.download(c, p, c.PathValue("alert"), func(m *api.Manifest) (pic *assemble.Picture, err error) {
 		m.Picture, pic, err = s.openPicture(c, revision)
 		return pic, err
 	})
 }
 
 func (s *Server) snapshotSamples(c *call) error {
-	return s.download(c, c.params(), c.PathValue("snapshot"), func(m *api.Manifest) (pic *picture.Picture, err error) {
+	return s.download(c, c.params(), c.PathValue("snapshot"), func(m *api.Manifest) (pic *assemble.Picture, err error) {
 		m.Snapshot, pic, err = s.openSnapshot(c)
 		return pic, err
 	})
 }
 
-func (s *Server) download(c *call, p *params, name string, open func(*api.Manifest) (*picture.Picture, error)) (err error) {
+func (s *Server) download(c *call, p *params, name string, open func(*api.Manifest) (*assemble.Picture, error)) (err error) {
 	d := download{call: c, binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
 	if err := p.done(); err != nil {
 		return err
@@ -104,7 +104,7 @@ type chunk struct {
 	data []byte // Ready to send, unless lines is set.
 	// lines lists the sensors to send as JSON lines, of the runs in data. Lines are 60
 	// times larger than runs, so they are made one sensor at a time.
-	lines   []picture.StreamID
+	lines   []assemble.StreamID
 	samples int
 	err     error
 }
@@ -114,7 +114,7 @@ type chunk struct {
 func decoderCount() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
 // writeStreams decodes a few groups ahead, and writes them in order.
-func (d *download) writeStreams(streams []picture.StreamID, decoders chan struct{}) error {
+func (d *download) writeStreams(streams []assemble.StreamID, decoders chan struct{}) error {
 	ctx, cancel := context.WithCancel(d.Context())
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -163,7 +163,7 @@ func (d *download) writeChunk(c chunk, decoders chan struct{}) (err error) {
 	return err
 }
 
-func appendLines(dst []byte, id picture.StreamID, runs []byte) []byte {
+func appendLines(dst []byte, id assemble.StreamID, runs []byte) []byte {
 	for r := range sample.Runs(runs) {
 		if one, ok := column(r, id.Key.Sensor-1); ok {
 			for s := range api.Samples(id.Farm, id.Key.Turbine, &one) {
@@ -174,7 +174,7 @@ func appendLines(dst []byte, id picture.StreamID, runs []byte) []byte {
 	return dst
 }
 
-func (d *download) encode(group []picture.StreamID) (out chunk) {
+func (d *download) encode(group []assemble.StreamID) (out chunk) {
 	if group[0].Step > 0 {
 		return d.derived(group[0])
 	}
@@ -194,7 +194,7 @@ func (d *download) encode(group []picture.StreamID) (out chunk) {
 	return out
 }
 
-func (d *download) derived(id picture.StreamID) (out chunk) {
+func (d *download) derived(id assemble.StreamID) (out chunk) {
 	points, err := d.pic.Reader().Points(nil, id)
 	if err != nil || len(points) == 0 {
 		return chunk{err: err}
@@ -223,7 +223,7 @@ func (d *download) derived(id picture.StreamID) (out chunk) {
 
 // groupRuns returns some sensors of one group as encoded runs: the samples that
 // picture.Reader gives, with their values' bytes untouched.
-func groupRuns(pic *picture.Picture, group []picture.StreamID) ([]byte, error) {
+func groupRuns(pic *assemble.Picture, group []assemble.StreamID) ([]byte, error) {
 	place := group[0].Place()
 	runs, err := pic.Runs(place)
 	if err != nil {

@@ -16,14 +16,14 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/codec"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -63,19 +63,19 @@ func sent(kind *catalog.Kind) []byte {
 }
 
 // fill gives every turbine the same samples. A test may spoil each piece.
-func fill(backend *webtest.Backend, spoil func(*report.Piece) error) {
+func fill(backend *webtest.Backend, spoil func(*records.Piece) error) {
 	var data [][]byte
 	for _, kind := range backend.Config().Catalog.Kinds {
 		data = append(data, codec.Encode(sent(&kind)))
 	}
 	backend.With(func(s *webtest.State) {
-		s.Pieces = func(place picture.Place, _ sample.Span) ([]report.Piece, error) {
-			piece := report.Piece{Group: place.Group, Span: held, Data: data[place.Kind]}
+		s.Pieces = func(place assemble.Place, _ sample.Span) ([]records.Piece, error) {
+			piece := records.Piece{Group: place.Group, Span: held, Data: data[place.Kind]}
 			if spoil == nil {
-				return []report.Piece{piece}, nil
+				return []records.Piece{piece}, nil
 			}
 			err := spoil(&piece)
-			return []report.Piece{piece}, err
+			return []records.Piece{piece}, err
 		}
 	})
 }
@@ -87,7 +87,7 @@ func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text str
 	window := plan.Window(a.Time)
 	read := func(g sample.Group) []byte { return sent(&cat.Kinds[g.Kind]) }
 	for _, streams := range stage.Recompute(&rule.Plan.Condition, cat, a.Farm, a.Key, window, 0, read, nil) {
-		a.Seals = append(a.Seals, report.Seal{Through: window.To, Sum: stage.Sum(streams)})
+		a.Seals = append(a.Seals, records.Seal{Through: window.To, Sum: stage.Sum(streams)})
 	}
 	backend.Put(a)
 	return &a
@@ -182,7 +182,7 @@ func TestRestatedRowsComeOnce(t *testing.T) {
 		}
 		runs = r.Append(runs)
 	}
-	fill(backend, func(p *report.Piece) error {
+	fill(backend, func(p *records.Piece) error {
 		if p.Group.Kind == 1 {
 			p.Data = codec.Encode(runs)
 		}
@@ -200,19 +200,19 @@ func TestRestatedRowsComeOnce(t *testing.T) {
 func TestSnapshotIsItsMembersUnion(t *testing.T) {
 	backend, site := headquarters(t)
 	lost := sample.Span{From: webtest.Epoch, To: held.To}
-	fill(backend, func(p *report.Piece) error {
+	fill(backend, func(p *records.Piece) error {
 		if p.Group.Turbine == 2 && p.Group.Kind == 0 {
-			p.Gaps = []report.Gap{{Span: lost, Reason: report.CopiesLost, Detail: "e1 and e2 are down."}}
+			p.Gaps = []records.Gap{{Span: lost, Reason: records.CopiesLost, Detail: "e1 and e2 are down."}}
 		}
 		return nil
 	})
 	storm := webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot + " | snapshot gearbox oil temp"})), "s1", 3)
-	for i, state := range []report.State{report.Complete, report.Partial, ""} {
+	for i, state := range []records.State{records.Complete, records.Partial, ""} {
 		storm[i].State = state
 	}
 	backend.Put(storm...)
 	equal(t, "while one collects", must.Get(site.Snapshot(t.Context(), "s1")).State, api.Collecting)
-	storm[2].State = report.Complete
+	storm[2].State = records.Complete
 	backend.Put(storm...)
 
 	manifest, streams := download(t, site.API, client.SampleRequest{Snapshot: "s1", Kinds: []string{"0"}})
@@ -235,7 +235,7 @@ func TestSnapshotIsItsMembersUnion(t *testing.T) {
 
 func TestFarmThatNoLongerHoldsTheSamples(t *testing.T) {
 	backend, hq := headquarters(t)
-	fill(backend, func(*report.Piece) error { return web.ErrAtHQ })
+	fill(backend, func(*records.Piece) error { return web.ErrAtHQ })
 	farm, id := webtest.Serve(t, backend, web.Options{Farm: 1}), sealed(t, backend, hq, hot).ID().String()
 	p := must.Get(farm.Picture(t.Context(), id, 0))
 	equal(t, "claims nothing about the samples", p.AtHQ && p.Missing == nil && p.Progress == nil, true)
@@ -245,7 +245,7 @@ func TestFarmThatNoLongerHoldsTheSamples(t *testing.T) {
 func TestDownloadThatFailsHalfWayIsNotWhole(t *testing.T) {
 	backend, site := headquarters(t)
 	var reads int // Only kind 1 touches it, and that is read once to check it and once to send it.
-	fill(backend, func(p *report.Piece) error {
+	fill(backend, func(p *records.Piece) error {
 		if p.Group.Kind == 1 {
 			if reads++; reads%2 == 0 {
 				return errors.New("disk failed")

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Edit is one checked change of the configuration. report.Marshal encodes it.
@@ -20,7 +20,7 @@ type Edit struct {
 
 // RuleChange is one entry of a rule's history. Each has a version of its own.
 type RuleChange struct {
-	Rule report.Rule
+	Rule records.Rule
 	What string // One of the constants below.
 	By   string
 	At   sample.Time
@@ -36,7 +36,7 @@ const (
 )
 
 // Apply returns the next configuration, with its rules by rising id. It leaves c as it is.
-func (e *Edit) Apply(c *report.Config) *report.Config {
+func (e *Edit) Apply(c *records.Config) *records.Config {
 	next := *c
 	next.Version++
 	if e.Catalog != nil {
@@ -47,7 +47,7 @@ func (e *Edit) Apply(c *report.Config) *report.Config {
 	}
 	next.Rules = slices.Clone(c.Rules)
 	for _, change := range e.Rules {
-		i, found := slices.BinarySearchFunc(next.Rules, change.Rule.ID, func(r report.Rule, id int) int { return r.ID - id })
+		i, found := slices.BinarySearchFunc(next.Rules, change.Rule.ID, func(r records.Rule, id int) int { return r.ID - id })
 		if found {
 			next.Rules = slices.Delete(next.Rules, i, i+1)
 		}
@@ -60,7 +60,7 @@ func (e *Edit) Apply(c *report.Config) *report.Config {
 
 // edit has fill make an Edit from the current configuration, and commits it. If
 // fill leaves it empty, there is nothing to commit.
-func (s *Server) edit(c *call, fill func(*report.Config, *Edit) error) error {
+func (s *Server) edit(c *call, fill func(*records.Config, *Edit) error) error {
 	return s.retry(c, func() error {
 		config, err := s.config()
 		if err != nil {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/export"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -23,14 +23,14 @@ import (
 func TestExportRoutes(t *testing.T) {
 	backend := webtest.NewBackend(catalog.Reference(1, 90))
 	site := webtest.Serve(t, backend, web.Options{})
-	fill(backend, func(p *report.Piece) error {
+	fill(backend, func(p *records.Piece) error {
 		if p.Group.Kind == 1 {
-			p.Gaps = []report.Gap{{Span: sample.Span{From: webtest.Epoch, To: webtest.Epoch + sample.Second}, Reason: report.CopiesLost}}
+			p.Gaps = []records.Gap{{Span: sample.Span{From: webtest.Epoch, To: webtest.Epoch + sample.Second}, Reason: records.CopiesLost}}
 		}
 		return nil
 	})
 	alert := sealed(t, backend, site, "read gearbox bearing temp | rolling mean 2s | alert if above 95")
-	alert.State, alert.Revision, alert.Saved = report.Partial, 1, alert.Time+sample.Minute
+	alert.State, alert.Revision, alert.Saved = records.Partial, 1, alert.Time+sample.Minute
 	backend.Put(*alert)
 	id := alert.ID().String()
 	for _, c := range []struct {
@@ -65,7 +65,7 @@ func TestAnExportThatFailsHalfWayIsBrokenOff(t *testing.T) {
 	backend := webtest.NewBackend(catalog.Reference(1, 90))
 	site := webtest.Serve(t, backend, web.Options{})
 	reads := make(chan struct{}, 1) // The survey reads a piece once, and then the export does.
-	fill(backend, func(p *report.Piece) error {
+	fill(backend, func(p *records.Piece) error {
 		if backend.Config().Catalog.Kinds[p.Group.Kind].Name != "wind speed" {
 			return nil
 		}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func (s *Server) node(c *call) (any, error) {
@@ -71,7 +71,7 @@ func (s *Server) fleet(c *call) (any, error) {
 	return out, nil
 }
 
-func machinesOf(all []report.EdgeHealth) []api.Machine {
+func machinesOf(all []records.EdgeHealth) []api.Machine {
 	out := make([]api.Machine, len(all))
 	for i, e := range all {
 		out[i] = api.Machine{
@@ -94,7 +94,7 @@ func (s *Server) retire(c *call) (any, error) {
 	if s.hq == nil {
 		group = fleet.farm(s.Farm).Health.Edges
 	}
-	if !slices.ContainsFunc(group, func(m report.EdgeHealth) bool { return m.Name == name }) {
+	if !slices.ContainsFunc(group, func(m records.EdgeHealth) bool { return m.Name == name }) {
 		return nil, notFound("%s has no fellow machine %q: an edge is retired at its own farm's address", s.Node.Name, name)
 	}
 	if err := s.Backend.Retire(c.Context(), name); err != nil {

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/base/version"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/version"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Meter reports figures of one scrape. Labels are names and values in turn.
@@ -118,7 +118,7 @@ func (s scrape) measureGateways(m Meter) {
 	}
 }
 
-func (m Meter) machine(farm string, e *report.EdgeHealth) {
+func (m Meter) machine(farm string, e *records.EdgeHealth) {
 	labels := []string{"farm", farm, "machine", e.Name}
 	m.Gauge("machine_live", "Whether a machine is working.", truth(e.State == "live"), labels...)
 	m.Gauge("machine_leader", "Whether a machine leads its group.", truth(e.Leader), labels...)
@@ -185,7 +185,7 @@ func newAlertCounts() *alertCounts {
 	return &alertCounts{
 		raised: counter("alerts_raised_total", "Alerts that this machine has learnt of.", "severity",
 			plan.Warn.String(), plan.Alert.String(), plan.Critical.String()),
-		saved:   counter("alerts_saved_total", "Alerts whose snapshot has reached a state.", "state", string(report.Partial), string(report.Complete)),
+		saved:   counter("alerts_saved_total", "Alerts whose snapshot has reached a state.", "state", string(records.Partial), string(records.Complete)),
 		detect:  histogram("time_to_alert_seconds", "From the triggering sample until its detector fired."),
 		picture: histogram("time_to_picture_seconds", "From the end of an alert's window until its snapshot was complete."),
 	}
@@ -198,7 +198,7 @@ func (a *alertCounts) count(before, after *Alert) {
 	}
 	if after.saved() && (before == nil || before.State != after.State) {
 		a.saved.WithLabelValues(string(after.State)).Inc()
-		if after.State == report.Complete {
+		if after.State == records.Complete {
 			a.picture.Observe(max(0, after.Saved-after.Time-plan.After).Seconds())
 		}
 	}

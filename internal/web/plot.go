@@ -8,9 +8,9 @@ import (
 	"strconv"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 const (
@@ -49,18 +49,18 @@ func (s *Server) plot(c *call) (any, error) {
 	if from >= to {
 		return nil, badRequest("from must be less than to")
 	}
-	ids := make([]picture.StreamID, len(names))
+	ids := make([]assemble.StreamID, len(names))
 	for i, name := range names {
 		var stream api.Stream
 		if err := stream.UnmarshalText([]byte(name)); err != nil {
 			return nil, badRequest("%s", err)
 		}
 		key := plan.Key{Feeder: stream.Feeder, Turbine: stream.Turbine, Kind: sample.KindID(stream.Kind), Sensor: stream.Sensor}
-		if ids[i] = (picture.StreamID{Farm: stream.Farm, Step: stream.Step, Key: key}); streamOf(ids[i]) != stream || stream.Step < 0 {
+		if ids[i] = (assemble.StreamID{Farm: stream.Farm, Step: stream.Step, Key: key}); streamOf(ids[i]) != stream || stream.Step < 0 {
 			return nil, notFound("the snapshot has no stream %s", name)
 		}
 	}
-	return s.series(c, revision, func(scope *picture.Scope) ([]picture.StreamID, view) {
+	return s.series(c, revision, func(scope *assemble.Scope) ([]assemble.StreamID, view) {
 		at := scope.Alert.Time
 		return ids, view{at, sample.Span{From: at + from - 1, To: at + to}, buckets}
 	})
@@ -76,11 +76,11 @@ func (s *Server) extremes(c *call) (any, error) {
 	if turbine == 0 {
 		return nil, badRequest("say which turbine")
 	}
-	return s.series(c, revision, func(scope *picture.Scope) (ids []picture.StreamID, v view) {
+	return s.series(c, revision, func(scope *assemble.Scope) (ids []assemble.StreamID, v view) {
 		for _, g := range scope.Groups() {
 			if g.Farm == cmp.Or(farm, scope.Alert.Farm) && g.Turbine == turbine {
 				for sensor := range scope.Catalog.Kinds[g.Kind].Count {
-					ids = append(ids, picture.StreamID{Farm: g.Farm, Key: plan.Key{Turbine: turbine, Kind: g.Kind, Sensor: sensor + 1}})
+					ids = append(ids, assemble.StreamID{Farm: g.Farm, Key: plan.Key{Turbine: turbine, Kind: g.Kind, Sensor: sensor + 1}})
 				}
 			}
 		}
@@ -89,7 +89,7 @@ func (s *Server) extremes(c *call) (any, error) {
 }
 
 // series reads some streams of the alert in the path, and nothing else of it.
-func (s *Server) series(c *call, revision int, pick func(*picture.Scope) ([]picture.StreamID, view)) ([]api.Series, error) {
+func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]assemble.StreamID, view)) ([]api.Series, error) {
 	if err := s.surveying.enter(c.Context()); err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (s *Server) series(c *call, revision int, pick func(*picture.Scope) ([]pict
 		return nil, err
 	}
 	ids, v := pick(scope)
-	var pic *picture.Picture
+	var pic *assemble.Picture
 	switch {
 	case s.hq != nil && (revision != 0 || a.saved()):
 		pic, err = s.hq.Picture(c.Context(), a.ID(), revision)
@@ -129,7 +129,7 @@ func (s *Server) series(c *call, revision int, pick func(*picture.Scope) ([]pict
 		}
 		points, err = reader.Points(points[:0], id)
 		<-s.decoders
-		if errors.Is(err, picture.ErrNoStream) {
+		if errors.Is(err, assemble.ErrNoStream) {
 			return nil, notFound("the snapshot has no stream %s", streamOf(id))
 		} else if err != nil {
 			return nil, err
@@ -148,14 +148,14 @@ func (s *Server) series(c *call, revision int, pick func(*picture.Scope) ([]pict
 
 // narrow returns as much of a scope as some streams need, so that checking what has
 // arrived of them costs the same in a snapshot of any size.
-func narrow(scope *picture.Scope, ids []picture.StreamID) *picture.Scope {
+func narrow(scope *assemble.Scope, ids []assemble.StreamID) *assemble.Scope {
 	out := *scope
-	if slices.ContainsFunc(ids, func(id picture.StreamID) bool { return id.Step > 0 }) {
+	if slices.ContainsFunc(ids, func(id assemble.StreamID) bool { return id.Step > 0 }) {
 		out.Parts = slices.Clone(scope.Parts[:1])
 	} else {
 		out.Rule, out.Parts = nil, nil
 	}
-	wanted := map[picture.Place]bool{}
+	wanted := map[assemble.Place]bool{}
 	for _, id := range ids {
 		if id.Step == 0 {
 			wanted[id.Place()] = true
@@ -171,7 +171,7 @@ func narrow(scope *picture.Scope, ids []picture.StreamID) *picture.Scope {
 
 // quickScope returns a small scope whole. It cuts a large one down to its causes, and
 // counts the streams that are left out.
-func quickScope(scope *picture.Scope) (*picture.Scope, int) {
+func quickScope(scope *assemble.Scope) (*assemble.Scope, int) {
 	related := 0
 	for _, g := range scope.Groups() {
 		if g.Part > 0 {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -70,11 +70,11 @@ func TestAPlotShowsGapsAndReadsOnlyItsOwnStreams(t *testing.T) {
 	backend, hq := headquarters(t)
 	var mu sync.Mutex
 	read := map[sample.Group]bool{}
-	fill(backend, func(p *report.Piece) error {
+	fill(backend, func(p *records.Piece) error {
 		mu.Lock()
 		defer mu.Unlock()
 		read[p.Group] = true
-		p.Gaps = []report.Gap{{Span: sample.Span{From: webtest.Epoch + 5*sample.Second, To: webtest.Epoch + 7*sample.Second}, Reason: report.CopiesLost}}
+		p.Gaps = []records.Gap{{Span: sample.Span{From: webtest.Epoch + 5*sample.Second, To: webtest.Epoch + 7*sample.Second}, Reason: records.CopiesLost}}
 		return nil
 	})
 	path := "/alerts/" + sealed(t, backend, hq, hot+" | snapshot everything from whole farm").ID().String()

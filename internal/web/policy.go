@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 const maxWebhooks = 32

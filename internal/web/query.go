@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Query selects alerts. A field that is zero selects all.
@@ -28,7 +28,7 @@ type Query struct {
 // Position is an alert's place in the order of searches.
 type Position struct {
 	Time sample.Time
-	ID   report.AlertID
+	ID   records.AlertID
 }
 
 // Compare orders positions by time, and then by id.

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/enrol"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // maxRegistrarConns keeps strangers from using up the files that the archive needs.

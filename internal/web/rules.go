@@ -12,9 +12,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -22,23 +22,23 @@ const (
 	maxRuleName = 100
 )
 
-func ruleIn(config *report.Config, id int) *report.Rule {
-	if i := slices.IndexFunc(config.Rules, func(r report.Rule) bool { return r.ID == id }); i >= 0 {
+func ruleIn(config *records.Config, id int) *records.Rule {
+	if i := slices.IndexFunc(config.Rules, func(r records.Rule) bool { return r.ID == id }); i >= 0 {
 		return &config.Rules[i]
 	}
 	return nil
 }
 
-func ruleNamed(config *report.Config, name string) *report.Rule {
+func ruleNamed(config *records.Config, name string) *records.Rule {
 	name = catalog.Fold(name)
-	if i := slices.IndexFunc(config.Rules, func(r report.Rule) bool { return catalog.Fold(r.Name) == name }); i >= 0 {
+	if i := slices.IndexFunc(config.Rules, func(r records.Rule) bool { return catalog.Fold(r.Name) == name }); i >= 0 {
 		return &config.Rules[i]
 	}
 	return nil
 }
 
 // findRule returns the rule in the path, which must be in force.
-func (s *Server) findRule(c *call, config *report.Config) (*report.Rule, error) {
+func (s *Server) findRule(c *call, config *records.Config) (*records.Rule, error) {
 	id, _ := strconv.Atoi(c.PathValue("rule")) // No rule has the id zero.
 	if rule := ruleIn(config, id); rule != nil {
 		return rule, nil
@@ -47,7 +47,7 @@ func (s *Server) findRule(c *call, config *report.Config) (*report.Rule, error) 
 }
 
 // compile gives a rule its plan. A rule that is only doubtful passes if confirmed.
-func compile(rule *report.Rule, cat *catalog.Catalog, confirmed bool) (*api.Check, error) {
+func compile(rule *records.Rule, cat *catalog.Catalog, confirmed bool) (*api.Check, error) {
 	result := lang.Check(rule.Text, cat, nil)
 	check := checkOf(rule.Text, result)
 	if result.Outcome == lang.Stop || result.Outcome == lang.Ask && !confirmed {
@@ -62,7 +62,7 @@ func compile(rule *report.Rule, cat *catalog.Catalog, confirmed bool) (*api.Chec
 }
 
 // checkName refuses a name that could be taken for another rule's, or for an id.
-func checkName(config *report.Config, rule *report.Rule) error {
+func checkName(config *records.Config, rule *records.Rule) error {
 	if _, err := strconv.Atoi(rule.Name); err == nil || strings.ContainsFunc(rule.Name, unicode.IsControl) {
 		return badRequest("a rule's name is one line of text, and not just a number")
 	}
@@ -73,7 +73,7 @@ func checkName(config *report.Config, rule *report.Rule) error {
 }
 
 // defaultName is as much of the tidy text as makes a short name that is free.
-func defaultName(config *report.Config, tidy string, id int) string {
+func defaultName(config *records.Config, tidy string, id int) string {
 	name := []rune(strings.Join(strings.Fields(strings.TrimPrefix(tidy, "read ")), " "))
 	if len(name) > 80 {
 		name = append(name[:79], '…')
@@ -84,14 +84,14 @@ func defaultName(config *report.Config, tidy string, id int) string {
 	return string(name)
 }
 
-func (e *Edit) add(c *call, what string, rule report.Rule) {
+func (e *Edit) add(c *call, what string, rule records.Rule) {
 	e.Rules = append(e.Rules, RuleChange{Rule: rule, What: what, By: c.who.Name, At: sample.Now()})
 }
 
 // saveRule commits the one change that fill makes, if it makes any.
-func (s *Server) saveRule(c *call, fill func(*report.Config, *Edit) error) error {
+func (s *Server) saveRule(c *call, fill func(*records.Config, *Edit) error) error {
 	var changes []RuleChange
-	err := s.edit(c, func(config *report.Config, e *Edit) error {
+	err := s.edit(c, func(config *records.Config, e *Edit) error {
 		err := fill(config, e)
 		if changes = e.Rules; err != nil || changes == nil || changes[0].What == RuleRemoved {
 			return err
@@ -118,14 +118,14 @@ func (s *Server) addRule(c *call) (any, error) {
 		return nil, err
 	}
 	var out api.Rule
-	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
-		rule := report.Rule{ID: max(s.hq.LastRuleID()+1, config.Floor), Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
+	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
+		rule := records.Rule{ID: max(s.hq.LastRuleID()+1, config.Floor), Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
 		check, err := compile(&rule, config.Catalog, req.Confirm)
 		if err != nil {
 			return err
 		}
 		// The same request again, as after a failover, finds the rule that it made.
-		if same := slices.IndexFunc(config.Rules, func(r report.Rule) bool {
+		if same := slices.IndexFunc(config.Rules, func(r records.Rule) bool {
 			return r.Text == rule.Text && r.Trial == rule.Trial && (rule.Name == "" || r.Name == rule.Name)
 		}); same >= 0 {
 			rule = config.Rules[same]
@@ -146,7 +146,7 @@ func (s *Server) changeRule(c *call) (any, error) {
 		return nil, err
 	}
 	var out api.Rule
-	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
+	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
 		old, err := s.findRule(c, config)
 		if err != nil {
 			return err
@@ -176,17 +176,17 @@ func (s *Server) changeRule(c *call) (any, error) {
 	return out, err
 }
 
-func hasDefaultName(config *report.Config, rule *report.Rule) bool {
-	plain := defaultName(&report.Config{}, lang.Check(rule.Text, config.Catalog, nil).Tidy, rule.ID)
+func hasDefaultName(config *records.Config, rule *records.Rule) bool {
+	plain := defaultName(&records.Config{}, lang.Check(rule.Text, config.Catalog, nil).Tidy, rule.ID)
 	return rule.Name == plain || rule.Name == fmt.Sprintf("%s (%d)", plain, rule.ID)
 }
 
-func without(config *report.Config, id int) *report.Config {
-	return (&Edit{Rules: []RuleChange{{Rule: report.Rule{ID: id}, What: RuleRemoved}}}).Apply(config)
+func without(config *records.Config, id int) *records.Config {
+	return (&Edit{Rules: []RuleChange{{Rule: records.Rule{ID: id}, What: RuleRemoved}}}).Apply(config)
 }
 
 func (s *Server) removeRule(c *call) (any, error) {
-	return nil, s.saveRule(c, func(config *report.Config, e *Edit) error {
+	return nil, s.saveRule(c, func(config *records.Config, e *Edit) error {
 		old, err := s.findRule(c, config)
 		if err == nil {
 			rule := *old
@@ -201,7 +201,7 @@ func (s *Server) removeRule(c *call) (any, error) {
 // to it. That is a change too, so a second undo takes the first back.
 func (s *Server) undoRule(c *call) (any, error) {
 	var out api.RuleChange
-	err := s.saveRule(c, func(config *report.Config, e *Edit) error {
+	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
 		id, err := strconv.Atoi(c.PathValue("rule"))
 		if err != nil || id < 1 {
 			return notFound("%q is not a rule's number", c.PathValue("rule"))

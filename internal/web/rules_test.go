@@ -9,9 +9,9 @@ import (
 	"unicode/utf16"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -79,8 +79,8 @@ func TestCoverageCountsWhatNoFarmReports(t *testing.T) {
 	backend, site := headquarters(t)
 	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot}))
 	backend.With(func(s *webtest.State) {
-		status := report.RuleStatus{Rule: rule.ID, Version: 1, Watched: 88, Blind: map[string][]int{"silent": {4, 5}}}
-		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []report.RuleStatus{status}}}
+		status := records.RuleStatus{Rule: rule.ID, Version: 1, Watched: 88, Blind: map[string][]int{"silent": {4, 5}}}
+		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}}
 	})
 	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage
 	equal(t, "summary", coverage.Summary, "watching 88 of 180 turbines; no link to farm 2")

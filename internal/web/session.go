@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 const (
@@ -45,26 +45,26 @@ type unsharedSessions struct {
 	set RecordSet
 }
 
-func (u *unsharedSessions) apply(records []Record) {
+func (u *unsharedSessions) apply(stored []Record) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.set.Apply(records)
+	u.set.Apply(stored)
 }
 
 // sessions returns the sessions whose keys start with a prefix.
 func (s *Server) sessions(prefix string) (map[string]session, error) {
 	const limit = (access.MaxAccounts + 1) * sessionsEach
-	records, err := s.Backend.Scan(prefix, prefix+"~", limit)
+	stored, err := s.Backend.Scan(prefix, prefix+"~", limit)
 	if err != nil {
 		return nil, err
 	}
 	s.unshared.mu.Lock()
-	records = slices.Concat(records, s.unshared.set.Scan(prefix, prefix+"~", limit))
+	stored = slices.Concat(stored, s.unshared.set.Scan(prefix, prefix+"~", limit))
 	s.unshared.mu.Unlock()
 	all := map[string]session{}
-	for _, r := range records {
+	for _, r := range stored {
 		var one session
-		if err := report.Unmarshal(r.Value, &one); err != nil {
+		if err := records.Unmarshal(r.Value, &one); err != nil {
 			return nil, err
 		}
 		all[r.Key] = one
@@ -107,7 +107,7 @@ func (s *Server) keep(ctx context.Context, key string, fresh session, also ...Re
 		dropped = append(dropped, Record{Key: key})
 	}
 	s.unshared.apply(dropped)
-	added := []Record{{key, report.Marshal(fresh)}}
+	added := []Record{{key, records.Marshal(fresh)}}
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	if err := s.Backend.Write(ctx, slices.Concat(dropped, added, also)...); err != nil {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	maxShelves   = 2000
 )
 
-func shelfOf(s report.Shelf) api.Shelf {
+func shelfOf(s records.Shelf) api.Shelf {
 	return api.Shelf{
 		ID: s.ID, Farm: s.Farm, Turbine: s.Turbine, Rule: s.Rule,
 		Reason: s.Reason, By: s.By, From: api.Time(s.From), Until: api.Time(s.Until),
@@ -25,12 +25,12 @@ func shelfOf(s report.Shelf) api.Shelf {
 }
 
 // shelves returns those that have not expired, the first to expire first.
-func (s *Server) shelves() []report.Shelf {
+func (s *Server) shelves() []records.Shelf {
 	now := sample.Now()
-	live := slices.DeleteFunc(slices.Clone(s.Backend.Shelves()), func(shelf report.Shelf) bool {
+	live := slices.DeleteFunc(slices.Clone(s.Backend.Shelves()), func(shelf records.Shelf) bool {
 		return shelf.Until <= now || shelf.Until <= shelf.From
 	})
-	slices.SortFunc(live, func(a, b report.Shelf) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(live, func(a, b records.Shelf) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.ID, b.ID)) })
 	return live
 }
 
@@ -52,7 +52,7 @@ func (s *Server) shelve(c *call) (any, error) {
 		return nil, err
 	}
 	now := sample.Now()
-	shelf := report.Shelf{
+	shelf := records.Shelf{
 		ID: newID("h"), Farm: cmp.Or(req.Farm, s.Farm), Turbine: req.Turbine, Rule: req.Rule,
 		Reason: strings.TrimSpace(req.Reason), By: c.who.Name,
 		From: max(now, sample.Time(req.From)), Until: sample.Time(req.Until), Changed: now,
@@ -87,7 +87,7 @@ func (s *Server) shelve(c *call) (any, error) {
 
 func (s *Server) unshelve(c *call) (any, error) {
 	live := s.shelves()
-	i := slices.IndexFunc(live, func(shelf report.Shelf) bool { return shelf.ID == c.PathValue("id") })
+	i := slices.IndexFunc(live, func(shelf records.Shelf) bool { return shelf.ID == c.PathValue("id") })
 	if i < 0 {
 		return nil, notFound("there is no shelf %q, or it has expired", c.PathValue("id"))
 	}
@@ -106,7 +106,7 @@ func (s *Server) unshelve(c *call) (any, error) {
 
 // findTurbine checks a farm and a turbine, which may be zero, and returns the farm.
 // That may be left out where there is only one.
-func (s *Server) findTurbine(config *report.Config, farm, turbine int) (int, error) {
+func (s *Server) findTurbine(config *records.Config, farm, turbine int) (int, error) {
 	if farms := s.farms(config.Catalog); farm == 0 && len(farms) == 1 {
 		farm = farms[0].ID
 	}

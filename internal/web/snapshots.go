@@ -10,34 +10,34 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func spanOf(s sample.Span) api.Span {
 	return api.Span{After: api.Time(s.From), Through: api.Time(s.To)}
 }
 
-func streamOf(id picture.StreamID) api.Stream {
+func streamOf(id assemble.StreamID) api.Stream {
 	return api.Stream{Step: id.Step, Farm: id.Farm, Key: keyOf(id.Key)}
 }
 
-func ruleOf(r *report.Rule) api.Rule {
+func ruleOf(r *records.Rule) api.Rule {
 	return api.Rule{ID: r.ID, Version: r.Version, Name: r.Name, Text: r.Text, Trial: r.Trial, Catalog: r.Catalog}
 }
 
-func (s *Server) scope(a *Alert) (*picture.Scope, error) {
+func (s *Server) scope(a *Alert) (*assemble.Scope, error) {
 	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule == nil || cat == nil {
 		return nil, notFound("%s no longer has version %d of rule %d, which raised the alert: ask headquarters", s.Node.Name, a.Version, a.Rule)
 	}
-	return picture.NewScope(&a.Alert, rule, cat), nil
+	return assemble.NewScope(&a.Alert, rule, cat), nil
 }
 
 // survey is the Backend's, but gives no picture and no error where only headquarters has it.
-func (s *Server) survey(c *call, scope *picture.Scope) (*picture.Picture, error) {
+func (s *Server) survey(c *call, scope *assemble.Scope) (*assemble.Picture, error) {
 	pic, err := s.Backend.Survey(c.Context(), scope)
 	if errors.Is(err, ErrAtHQ) {
 		return nil, nil
@@ -56,7 +56,7 @@ func sentence(words string) string {
 }
 
 // contentsOf describes a scope and its picture, which may be nil.
-func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
+func contentsOf(scope *assemble.Scope, pic *assemble.Picture) api.Contents {
 	out := api.Contents{Window: spanOf(scope.Window), Catalog: scope.Catalog.Version, AtHQ: pic == nil}
 	used := map[sample.KindID]bool{}
 	for _, p := range scope.Parts {
@@ -74,7 +74,7 @@ func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
 	for i, m := range pic.Missing {
 		out.Missing[i] = api.Missing{
 			Stream: streamOf(m.StreamID), Count: m.Streams, Span: spanOf(m.Span),
-			Reason: string(m.Reason), Detail: sentence(cmp.Or(m.Detail, picture.Words(m.Reason))), Open: m.Open,
+			Reason: string(m.Reason), Detail: sentence(cmp.Or(m.Detail, assemble.Words(m.Reason))), Open: m.Open,
 		}
 		if m.Step > 0 {
 			out.Missing[i].Name = scope.Rule.Plan.Steps[m.Step-1].Text
@@ -90,13 +90,13 @@ func contentsOf(scope *picture.Scope, pic *picture.Picture) api.Contents {
 
 // openPicture returns the status of the alert in the path, and the picture that it
 // describes. The picture is nil at a farm that no longer holds the samples.
-func (s *Server) openPicture(c *call, revision int) (*api.Picture, *picture.Picture, error) {
+func (s *Server) openPicture(c *call, revision int) (*api.Picture, *assemble.Picture, error) {
 	return s.describe(c, revision, false)
 }
 
 // describe is openPicture. With quick, a farm checks only the causes of a large
 // snapshot: it has to decode what it checks, and needs its cores for alerting.
-func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *picture.Picture, error) {
+func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *assemble.Picture, error) {
 	a, err := s.findAlert(c, c.PathValue("alert"))
 	if err != nil {
 		return nil, nil, err
@@ -106,14 +106,14 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *pic
 		return nil, nil, err
 	}
 	out := &api.Picture{Derived: []api.Derived{}, Revisions: []api.Revision{}}
-	var pic *picture.Picture
+	var pic *assemble.Picture
 	switch {
 	case s.hq != nil:
 		pic, err = s.savedPicture(c, &a, revision, out)
 	case revision != 0:
 		return nil, nil, s.notHQ()
 	case quick:
-		var little *picture.Scope
+		var little *assemble.Scope
 		little, out.Unchecked = quickScope(scope)
 		pic, err = s.survey(c, little)
 	default:
@@ -141,7 +141,7 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *pic
 
 // savedPicture opens a revision by its number, and sets the alert's state to that
 // revision's. So a revision that is saved meanwhile can't mix with it.
-func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (*picture.Picture, error) {
+func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (*assemble.Picture, error) {
 	revisions, err := s.hq.Revisions(c.Context(), a.ID())
 	if err != nil {
 		return nil, err
@@ -162,9 +162,9 @@ func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (
 	return s.hq.Picture(c.Context(), a.ID(), number)
 }
 
-func provenanceOf(scope *picture.Scope) api.Provenance {
+func provenanceOf(scope *assemble.Scope) api.Provenance {
 	out := api.Provenance{Rule: ruleOf(scope.Rule), DataFrom: api.Time(scope.Alert.DataFrom), LeadNS: int64(scope.Alert.Lead)}
-	var skips []report.Skip
+	var skips []records.Skip
 	for i, seal := range scope.Alert.Seals {
 		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt})
 		skips = seal.Skips
@@ -177,7 +177,7 @@ func provenanceOf(scope *picture.Scope) api.Provenance {
 
 // headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling
 // mean 10s, was 96.2 °C (limit 95)".
-func headline(a *api.Alert, scope *picture.Scope) string {
+func headline(a *api.Alert, scope *assemble.Scope) string {
 	p, subject := &scope.Rule.Plan, a.SensorName
 	if subject == "" {
 		var names []string
@@ -217,14 +217,14 @@ func headline(a *api.Alert, scope *picture.Scope) string {
 }
 
 // openSnapshot is openPicture for all the alerts of the snapshot in the path.
-func (s *Server) openSnapshot(c *call) (*api.Snapshot, *picture.Picture, error) {
+func (s *Server) openSnapshot(c *call) (*api.Snapshot, *assemble.Picture, error) {
 	id := c.PathValue("snapshot")
 	members, err := s.members(c, id)
 	if err != nil {
 		return nil, nil, err
 	}
 	out := &api.Snapshot{ID: id, Farm: members[0].Farm, State: api.Complete, States: map[string]int{}, Members: s.alertsOf(members)}
-	scopes := make([]*picture.Scope, len(members))
+	scopes := make([]*assemble.Scope, len(members))
 	for i, member := range out.Members {
 		if scopes[i], err = s.scope(&members[i]); err != nil {
 			return nil, nil, err
@@ -240,8 +240,8 @@ func (s *Server) openSnapshot(c *call) (*api.Snapshot, *picture.Picture, error) 
 	} else if out.States[api.Partial] > 0 {
 		out.State = api.Partial
 	}
-	union := picture.Union(scopes)
-	var pic *picture.Picture
+	union := assemble.Union(scopes)
+	var pic *assemble.Picture
 	// A farm lets go of what headquarters has saved, and would list that as missing.
 	if s.hq != nil || out.States[api.Collecting] == len(members) {
 		if pic, err = s.survey(c, union); err != nil {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 // streamFilter narrows a download. It holds the values given for each parameter,
@@ -27,7 +27,7 @@ func (p *params) streamFilter() streamFilter {
 }
 
 // spellings lists the values of a parameter that match a stream.
-func spellings(cat *catalog.Catalog, id picture.StreamID, param string) []string {
+func spellings(cat *catalog.Catalog, id assemble.StreamID, param string) []string {
 	switch {
 	case param == "stream":
 		return []string{streamOf(id).String()}
@@ -49,7 +49,7 @@ func spellings(cat *catalog.Catalog, id picture.StreamID, param string) []string
 
 // pick returns the streams that match. It refuses a value that matches no stream,
 // so that a slip of the pen does not look like missing data.
-func (f streamFilter) pick(cat *catalog.Catalog, streams []picture.Stream) ([]picture.StreamID, error) {
+func (f streamFilter) pick(cat *catalog.Catalog, streams []assemble.Stream) ([]assemble.StreamID, error) {
 	dropped := make([]bool, len(streams))
 	for _, param := range slices.Sorted(maps.Keys(f)) {
 		used := map[string]bool{}
@@ -71,7 +71,7 @@ func (f streamFilter) pick(cat *catalog.Catalog, streams []picture.Stream) ([]pi
 			}
 		}
 	}
-	var out []picture.StreamID
+	var out []assemble.StreamID
 	for i, stream := range streams {
 		if !dropped[i] {
 			out = append(out, stream.StreamID)

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/enrol"
-	"github.com/windsnap/windsnap/internal/report"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // A test alert comes from a real rule on real samples, so that it takes no path of its own.
@@ -36,7 +36,7 @@ func (s *Server) startTest(c *call, id trust.Identity) (any, error) {
 		return nil, err
 	}
 	var test enrol.Test
-	err = s.saveRule(c, func(config *report.Config, e *Edit) error {
+	err = s.saveRule(c, func(config *records.Config, e *Edit) error {
 		cat := config.Catalog
 		if _, err := s.findTurbine(config, req.Farm, req.Turbine); err != nil {
 			return err
@@ -50,7 +50,7 @@ func (s *Server) startTest(c *call, id trust.Identity) (any, error) {
 		if test.Sensor == "" {
 			return conflict("turbine %d has no ordinary sensor that reports all the time", turbine.ID)
 		}
-		rule := report.Rule{ID: test.Rule, Version: 1, Name: testRuleName(req.Farm), Test: true, Text: fmt.Sprintf(testRuleText, test.Sensor, req.Farm, turbine.ID)}
+		rule := records.Rule{ID: test.Rule, Version: 1, Name: testRuleName(req.Farm), Test: true, Text: fmt.Sprintf(testRuleText, test.Sensor, req.Farm, turbine.ID)}
 		_, err := compile(&rule, cat, true)
 		e.add(c, RuleAdded, rule)
 		return err
@@ -81,7 +81,7 @@ func (s *Server) endTest(c *call, id trust.Identity) (any, error) {
 }
 
 func (s *Server) removeTest(c *call, farm int) error {
-	return s.saveRule(c, func(config *report.Config, e *Edit) error {
+	return s.saveRule(c, func(config *records.Config, e *Edit) error {
 		if old := ruleNamed(config, testRuleName(farm)); old != nil && old.Test {
 			rule := *old
 			rule.Version++

@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 // triggerOf describes an alert's test, given its picture's derived streams.
-func triggerOf(scope *picture.Scope, derived []api.Derived) api.Trigger {
+func triggerOf(scope *assemble.Scope, derived []api.Derived) api.Trigger {
 	p, a := &scope.Rule.Plan, scope.Alert
 	out := api.Trigger{Inputs: inputsOf(scope), Tested: []api.Stream{}, Limits: []api.Limit{}}
 	if len(p.Steps) == 0 {
@@ -41,7 +41,7 @@ func triggerOf(scope *picture.Scope, derived []api.Derived) api.Trigger {
 }
 
 // inputsOf lists the sensors that the rule's "read" gave to an alert's key.
-func inputsOf(scope *picture.Scope) []api.Stream {
+func inputsOf(scope *assemble.Scope) []api.Stream {
 	a := scope.Alert
 	if a.Key.Sensor > 0 {
 		return []api.Stream{{Farm: a.Farm, Key: keyOf(a.Key)}}
@@ -63,7 +63,7 @@ func inputsOf(scope *picture.Scope) []api.Stream {
 }
 
 // modelsOf says which kinds each of a scope's turbines has.
-func modelsOf(scope *picture.Scope) []api.Model {
+func modelsOf(scope *assemble.Scope) []api.Model {
 	out, index := []api.Model{}, map[[2]int]int{}
 	for _, part := range scope.Parts {
 		for _, id := range part.Turbines {

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -142,11 +142,11 @@ func (c *Config) advance(ctx context.Context, hook web.Webhook) (pause time.Dura
 // gather moves the waiting events of the oldest one's type into a message.
 func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
 	var first, last event
-	var ids []report.AlertID
+	var ids []records.AlertID
 	var failed error
 	err = c.Archive.Scan(archive.Prefix(eventsOf(hookID)), func(key, value []byte) bool {
 		var e event
-		if failed = report.Unmarshal(value, &e); failed != nil {
+		if failed = records.Unmarshal(value, &e); failed != nil {
 			return false
 		}
 		if first.Type == "" {

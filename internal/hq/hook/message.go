@@ -9,8 +9,8 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // listed is how many alerts a message spells out.
@@ -24,7 +24,7 @@ type post struct {
 }
 
 // compose makes one message of alerts. It returns nil if they have all been deleted.
-func (c *Config) compose(last event, ids []report.AlertID) (*post, error) {
+func (c *Config) compose(last event, ids []records.AlertID) (*post, error) {
 	slices.Sort(ids)
 	var rows []*index.Row
 	message := api.Delivery{ID: rand.Text(), Event: last.Type}
@@ -43,7 +43,7 @@ func (c *Config) compose(last event, ids []report.AlertID) (*post, error) {
 		})
 		rows = slices.Insert(rows, at, row.Value)
 		rows = rows[:min(len(rows), listed)]
-		if last.Type == api.HookSnapshotSaved && row.Value.Latest().State == report.Partial {
+		if last.Type == api.HookSnapshotSaved && row.Value.Latest().State == records.Partial {
 			message.Partial++
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -20,7 +20,7 @@ import (
 type event struct {
 	Type   string
 	At     sample.Time
-	Alerts []report.AlertID
+	Alerts []records.AlertID
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
@@ -34,7 +34,7 @@ func QueueRaised(b *archive.Batch, policy web.Policy, rows []*index.Row) {
 // first record and its complete one are news.
 func QueueSaved(b *archive.Batch, policy web.Policy, rows []*index.Row) {
 	queue(b, policy, api.HookSnapshotSaved, rows, func(row *index.Row) bool {
-		return len(row.Revisions) == 1 || row.Latest().State == report.Complete
+		return len(row.Revisions) == 1 || row.Latest().State == records.Complete
 	})
 }
 

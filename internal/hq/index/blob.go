@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // BlobPart is the most that one key holds of a blob.
@@ -20,7 +20,7 @@ type Blob struct {
 
 // NewBlob encodes a record.
 func NewBlob(table Table, number uint64, record any) Blob {
-	value := report.Pack(record)
+	value := records.Pack(record)
 	sum := sha256.Sum256(value)
 	return Blob{Key: append(table.Key(number), sum[:16]...), Value: value}
 }

@@ -9,8 +9,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Table is the first byte of a key.
@@ -83,7 +83,7 @@ func (r Record[T]) Unchanged() archive.Condition {
 // Decode makes a Record of bytes, and keeps them.
 func Decode[T any](key, raw []byte) (Record[T], error) {
 	value := new(T)
-	if err := report.Unmarshal(raw, value); err != nil {
+	if err := records.Unmarshal(raw, value); err != nil {
 		return Record[T]{Key: key}, fmt.Errorf("record %q: %w", key, err)
 	}
 	return Record[T]{key, raw, value}, nil
@@ -116,5 +116,5 @@ func All[T any](from Reader, r archive.Range) ([]Record[T], error) {
 
 // Set adds a record to a batch.
 func Set(b *archive.Batch, key []byte, record any) {
-	b.Set = append(b.Set, archive.Pair{Key: key, Value: report.Marshal(record)})
+	b.Set = append(b.Set, archive.Pair{Key: key, Value: records.Marshal(record)})
 }

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -54,7 +54,7 @@ func (t Term) key(at web.Position) []byte {
 
 func positionOf(key []byte) web.Position {
 	tail := key[len(key)-16:]
-	return web.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: report.AlertID(binary.BigEndian.Uint64(tail[8:]))}
+	return web.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: records.AlertID(binary.BigEndian.Uint64(tail[8:]))}
 }
 
 // terms names the lists that hold a row.
@@ -70,7 +70,7 @@ func terms(r *Row) []Term {
 		}
 	}
 	add(r.Open, Open)
-	add(a.State == report.Partial, partial)
+	add(a.State == records.Partial, partial)
 	add(a.Cleared == 0, active)
 	add(a.Ack != nil, acked)
 	add(a.Ack == nil, unacked)
@@ -84,7 +84,7 @@ func terms(r *Row) []Term {
 // facts is the value of a list's entry: farm, turbine, rule and severity.
 type facts [4]int
 
-func factsOf(a *report.Alert) facts { return facts{a.Farm, a.Key.Turbine, a.Rule, int(a.Severity)} }
+func factsOf(a *records.Alert) facts { return facts{a.Farm, a.Key.Turbine, a.Rule, int(a.Severity)} }
 
 func (f facts) encode() []byte {
 	out := make([]byte, 0, 8)

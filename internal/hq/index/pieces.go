@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // fetchWithin is how long other machines have to supply the pieces of one group that
@@ -16,14 +16,14 @@ import (
 const fetchWithin = 20 * time.Second
 
 // Source gives the archive's pieces to package picture, for as long as ctx lasts.
-func Source(ctx context.Context, a *archive.Archive) picture.Source { return source{ctx, a} }
+func Source(ctx context.Context, a *archive.Archive) assemble.Source { return source{ctx, a} }
 
 type source struct {
 	ctx     context.Context
 	archive *archive.Archive
 }
 
-func (s source) Pieces(place picture.Place, span sample.Span) ([]report.Piece, error) {
+func (s source) Pieces(place assemble.Place, span sample.Span) ([]records.Piece, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -33,14 +33,14 @@ func (s source) Pieces(place picture.Place, span sample.Span) ([]report.Piece, e
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, fetchWithin)
 	defer cancel()
-	pieces := make([]report.Piece, 0, len(heads))
+	pieces := make([]records.Piece, 0, len(heads))
 	for _, head := range heads {
 		switch piece, err := s.archive.Load(ctx, head); {
 		case err == nil:
 			pieces = append(pieces, piece)
 		case errors.Is(err, archive.ErrDamaged), errors.Is(err, context.DeadlineExceeded) && s.ctx.Err() == nil:
-			gap := report.Gap{Span: head.Span, Reason: picture.Damaged, Open: true}
-			pieces = append(pieces, report.Piece{Group: head.Group, Span: head.Span, Gaps: []report.Gap{gap}})
+			gap := records.Gap{Span: head.Span, Reason: assemble.Damaged, Open: true}
+			pieces = append(pieces, records.Piece{Group: head.Group, Span: head.Span, Gaps: []records.Gap{gap}})
 		case !errors.Is(err, archive.ErrDropped):
 			return nil, err
 		}
@@ -48,7 +48,7 @@ func (s source) Pieces(place picture.Place, span sample.Span) ([]report.Piece, e
 	return pieces, nil
 }
 
-func (s source) Summaries(place picture.Place, span sample.Span) ([]*picture.Summary, error) {
+func (s source) Summaries(place assemble.Place, span sample.Span) ([]*assemble.Summary, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -56,10 +56,10 @@ func (s source) Summaries(place picture.Place, span sample.Span) ([]*picture.Sum
 	if err != nil {
 		return nil, err
 	}
-	out := make([]*picture.Summary, len(heads))
+	out := make([]*assemble.Summary, len(heads))
 	for i := range heads {
-		out[i] = &picture.Summary{}
-		if err := report.Unmarshal(heads[i].Summary, out[i]); err != nil {
+		out[i] = &assemble.Summary{}
+		if err := records.Unmarshal(heads[i].Summary, out[i]); err != nil {
 			return nil, err
 		}
 	}

@@ -7,24 +7,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
 // Row is all that headquarters knows of one alert. It is replaced, never changed.
 type Row struct {
-	Alert    report.Alert `cbor:"1,keyasint"` // As the farm last sent it.
-	Received sample.Time  `cbor:"2,keyasint"`
+	Alert    records.Alert `cbor:"1,keyasint"` // As the farm last sent it.
+	Received sample.Time   `cbor:"2,keyasint"`
 	// Due is when a partial record must be written, if there is no record by then.
 	Due sample.Time `cbor:"3,keyasint"`
 	// Open says that a revision may follow without any more word of the alert itself.
 	Open      bool       `cbor:"4,keyasint,omitempty"`
 	Revisions []Revision `cbor:"5,keyasint,omitempty"`
 	// Actions were taken at headquarters, and the farm's record does not show them yet.
-	Actions []report.Action `cbor:"6,keyasint,omitempty"`
+	Actions []records.Action `cbor:"6,keyasint,omitempty"`
 	// Reopened counts the times that a final gap was filled. It changes the row, so that a
 	// record which was made before then fails its condition.
 	Reopened int `cbor:"7,keyasint,omitempty"`
@@ -32,8 +32,8 @@ type Row struct {
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
 type Revision struct {
-	State report.State `cbor:"1,keyasint"`
-	Saved sample.Time  `cbor:"2,keyasint"`
+	State records.State `cbor:"1,keyasint"`
+	Saved sample.Time   `cbor:"2,keyasint"`
 	// Sheets has a key for each part of the scope, which is empty for an empty sheet.
 	// It is nil if they all are.
 	Sheets  [][]byte `cbor:"3,keyasint,omitempty"`
@@ -68,25 +68,25 @@ func (r *Row) View() web.Alert {
 }
 
 // Findings reads what a revision found.
-func (v *Revision) Findings(from Reader, parts int) (picture.Findings, error) {
-	found := picture.Findings{Sheets: make([]*picture.Sheet, parts)}
+func (v *Revision) Findings(from Reader, parts int) (assemble.Findings, error) {
+	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts)}
 	var err error
 	for i := range found.Sheets {
-		found.Sheets[i] = &picture.Sheet{}
+		found.Sheets[i] = &assemble.Sheet{}
 		if i < len(v.Sheets) && len(v.Sheets[i]) > 0 {
-			if found.Sheets[i], err = getBlob[picture.Sheet](from, v.Sheets[i]); err != nil {
+			if found.Sheets[i], err = getBlob[assemble.Sheet](from, v.Sheets[i]); err != nil {
 				return found, err
 			}
 		}
 	}
 	if v.Derived != nil {
-		found.Derived, err = getBlob[picture.Derived](from, v.Derived)
+		found.Derived, err = getBlob[assemble.Derived](from, v.Derived)
 	}
 	return found, err
 }
 
 // GetRow reads an alert's row.
-func GetRow(from Reader, id report.AlertID) (Record[Row], error) {
+func GetRow(from Reader, id records.AlertID) (Record[Row], error) {
 	return Get[Row](from, Alerts.Key(uint64(id)))
 }
 
@@ -102,7 +102,7 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 		b.Delete = append(b.Delete, before.Key)
 		b.Clear = append(b.Clear, Deriveds.Range(Number(before.Key)))
 	}
-	at := web.Position{Time: row.Alert.Time, ID: report.AlertID(Number(before.Key))}
+	at := web.Position{Time: row.Alert.Time, ID: records.AlertID(Number(before.Key))}
 	was, is := terms(before.Value), terms(after)
 	for _, t := range was {
 		if !slices.Contains(is, t) {
@@ -156,7 +156,7 @@ func Changes(b *archive.Batch) ([]Change, error) {
 			c := &out[i]
 			if c.After, err = Decode[Row](c.After.Key, c.After.Raw); err == nil && len(befores[i]) > 0 {
 				c.Before = &Row{}
-				err = report.Unmarshal(befores[i], c.Before)
+				err = records.Unmarshal(befores[i], c.Before)
 			}
 		}
 		return err

@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/trust"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -53,7 +53,7 @@ func skewed(rng *rand.Rand, n int) int {
 func row(rng *rand.Rand, at sample.Time, rare int) *index.Row {
 	unusual := func() bool { return rng.IntN(rare) == 0 }
 	farm := 1 + rng.IntN(14)
-	r := &index.Row{Received: at, Due: at, Alert: report.Alert{
+	r := &index.Row{Received: at, Due: at, Alert: records.Alert{
 		Farm: farm, Rule: skewed(rng, 500), Version: 1, Key: plan.Key{Turbine: skewed(rng, 90), Sensor: 1 + rng.IntN(1000)},
 		Severity: plan.Severity(skewed(rng, 3)), Time: at, Raised: at, Value: rng.Float64(),
 		Snapshot: fmt.Sprintf("s%d-%d", farm, at/(10*sample.Second)), Shelved: unusual(), Cleared: at + sample.Minute,
@@ -62,7 +62,7 @@ func row(rng *rand.Rand, at sample.Time, rare int) *index.Row {
 		r.Alert.Cleared = 0
 	}
 	if rng.IntN(2) == 0 {
-		r.Alert.Ack = &report.Ack{By: "ada", At: at}
+		r.Alert.Ack = &records.Ack{By: "ada", At: at}
 	}
 	switch {
 	case unusual():
@@ -70,14 +70,14 @@ func row(rng *rand.Rand, at sample.Time, rare int) *index.Row {
 			r.Alert.Snapshot = ""
 		}
 	case unusual():
-		r.Revisions = []index.Revision{{State: report.Partial, Saved: at}}
+		r.Revisions = []index.Revision{{State: records.Partial, Saved: at}}
 	default:
-		r.Revisions = []index.Revision{{State: report.Complete, Saved: at}}
+		r.Revisions = []index.Revision{{State: records.Complete, Saved: at}}
 	}
 	return r
 }
 
-func put(t testing.TB, a *archive.Archive, rows map[report.AlertID]*index.Row) {
+func put(t testing.TB, a *archive.Archive, rows map[records.AlertID]*index.Row) {
 	var b archive.Batch
 	for id, row := range rows {
 		before, err := index.GetRow(a, id)
@@ -114,7 +114,7 @@ func query(rng *rand.Rand) web.Query {
 
 func TestSearchAgreesWithLookingAtEveryAlert(t *testing.T) {
 	a, rng := open(t, vfs.NewMem(), "/archive"), rand.New(rand.NewPCG(1, 1))
-	rows := map[report.AlertID]*index.Row{}
+	rows := map[records.AlertID]*index.Row{}
 	for range 3000 {
 		r := row(rng, start+sample.Time(rng.IntN(400))*(year/400), 4) // Many share a time.
 		rows[r.Alert.ID()] = r
@@ -161,7 +161,7 @@ func BenchmarkSearch(b *testing.B) {
 	writers.SetLimit(4)
 	for from := 0; from < *stored; from += batch {
 		writers.Go(func() error {
-			rng, rows := rand.New(rand.NewPCG(uint64(from), 2)), map[report.AlertID]*index.Row{}
+			rng, rows := rand.New(rand.NewPCG(uint64(from), 2)), map[records.AlertID]*index.Row{}
 			for i := range batch {
 				r := row(rng, start+year/sample.Time(*stored)*sample.Time(from+i), 200)
 				rows[r.Alert.ID()] = r

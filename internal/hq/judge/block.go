@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -35,8 +35,8 @@ type block struct {
 	members map[*job]struct{}
 
 	groups []sample.Group
-	tracks []*picture.Track // One for each of groups; nil for one with no pieces.
-	heard  int              // How many of groups, from the first, the farm has spoken of over common.
+	tracks []*assemble.Track // One for each of groups; nil for one with no pieces.
+	heard  int               // How many of groups, from the first, the farm has spoken of over common.
 
 	unread  []int // The tracks that must be read from the archive.
 	reading bool
@@ -52,12 +52,12 @@ type block struct {
 	// flaws is what refresh found, and sheet its holes, which are replaced and never
 	// changed. A stalled block has a sheet only while a record needs one.
 	flaws []flaw
-	sheet *picture.Sheet
+	sheet *assemble.Sheet
 }
 
 // arrival is a piece that has been stored.
 type arrival struct {
-	place   picture.Place
+	place   assemble.Place
 	span    sample.Span
 	summary string
 }
@@ -74,7 +74,7 @@ const (
 
 // flaw stands for all of a block's holes that spoil the same windows in the same way.
 type flaw struct {
-	test     picture.Test
+	test     assemble.Test
 	standing standing
 }
 
@@ -91,7 +91,7 @@ func (b *block) standing(span sample.Span) standing {
 func (b *block) ready() bool { return !b.reading && len(b.unread) == 0 }
 
 // reread marks some of the tracks as unread.
-func (b *block) reread(which func(*picture.Track) bool) {
+func (b *block) reread(which func(*assemble.Track) bool) {
 	for i, track := range b.tracks {
 		if which(track) {
 			b.unread = append(b.unread, i)
@@ -99,20 +99,20 @@ func (b *block) reread(which func(*picture.Track) bool) {
 	}
 }
 
-func damaged(t *picture.Track) bool { return t != nil && t.Damaged() }
+func damaged(t *assemble.Track) bool { return t != nil && t.Damaged() }
 
 // doubt has a block's samples read, to find those that are damaged.
 func (j *Judge) doubt(b *block) {
 	if len(b.members) > 0 && b.ready() {
 		b.doubted, j.dirty[b] = true, struct{}{}
-		b.reread(func(t *picture.Track) bool { return t != nil })
+		b.reread(func(t *assemble.Track) bool { return t != nil })
 	}
 }
 
 // join adds a job to the block for a part, which it makes if there is none.
 func (j *Judge) join(member *job, part *plan.Part) *block {
 	cat := member.scope.Catalog
-	key := string(picture.AppendBlock(binary.AppendUvarint(make([]byte, 0, 256), uint64(cat.Version)), part))
+	key := string(assemble.AppendBlock(binary.AppendUvarint(make([]byte, 0, 256), uint64(cat.Version)), part))
 	like := j.blocks[key]
 	i := slices.IndexFunc(like, func(b *block) bool { return part.Span.Clip(b.reach) == part.Span })
 	if i < 0 {
@@ -121,9 +121,9 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 		b := &block{
 			key: key, part: *part, catalog: cat, groups: groups, common: part.Span,
 			reach:   sample.Span{From: part.Span.From - shareWithin, To: part.Span.To + shareWithin},
-			members: map[*job]struct{}{}, tracks: make([]*picture.Track, len(groups)),
+			members: map[*job]struct{}{}, tracks: make([]*assemble.Track, len(groups)),
 		}
-		b.reread(func(*picture.Track) bool { return true })
+		b.reread(func(*assemble.Track) bool { return true })
 		i, like = len(like), append(like, b)
 		j.blocks[key], j.dirty[b] = like, struct{}{}
 		for _, id := range part.Turbines {
@@ -159,7 +159,7 @@ func remove[K comparable](lists map[K][]*block, key K, b *block) {
 }
 
 func (j *Judge) piece(a arrival) {
-	var summary *picture.Summary
+	var summary *assemble.Summary
 	for _, b := range j.byTurbine[turbine{a.place.Farm, a.place.Turbine}] {
 		if a.span.Clip(b.reach).Empty() || b.index(a.place.Group) < 0 {
 			continue
@@ -175,9 +175,9 @@ func (j *Judge) piece(a arrival) {
 	}
 }
 
-func (j *Judge) summary(a arrival) *picture.Summary {
-	summary := &picture.Summary{}
-	if err := report.Unmarshal([]byte(a.summary), summary); err != nil {
+func (j *Judge) summary(a arrival) *assemble.Summary {
+	summary := &assemble.Summary{}
+	if err := records.Unmarshal([]byte(a.summary), summary); err != nil {
 		j.stop(err)
 	}
 	return summary
@@ -195,10 +195,10 @@ func (b *block) index(g sample.Group) int {
 	return -1
 }
 
-func (j *Judge) add(b *block, a arrival, summary *picture.Summary) {
+func (j *Judge) add(b *block, a arrival, summary *assemble.Summary) {
 	i := b.index(a.place.Group)
 	if b.tracks[i] == nil {
-		b.tracks[i] = &picture.Track{}
+		b.tracks[i] = &assemble.Track{}
 	}
 	if !b.tracks[i].Add(summary) && !slices.Contains(b.unread, i) {
 		b.unread = append(b.unread, i)
@@ -235,7 +235,7 @@ func (j *Judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
 	case now < b.freshUntil:
 		return b.freshUntil
 	default:
-		b.sheet, b.flaws = nil, []flaw{{picture.Test{After: -sample.Forever, Before: sample.Forever, Since: -sample.Forever}, unheard}}
+		b.sheet, b.flaws = nil, []flaw{{assemble.Test{After: -sample.Forever, Before: sample.Forever, Since: -sample.Forever}, unheard}}
 	}
 	if b.freshUntil = now + stalledEvery; b.changed {
 		b.version, b.changed = b.version+1, false
@@ -246,29 +246,29 @@ func (j *Judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
 	return sample.Forever
 }
 
-func (b *block) survey() *picture.Sheet {
-	sheet := &picture.Sheet{}
+func (b *block) survey() *assemble.Sheet {
+	sheet := &assemble.Sheet{}
 	for i, g := range b.groups {
-		cmp.Or(b.tracks[i], &picture.Track{}).Survey(sheet, b.catalog, picture.Place{Farm: b.part.Farm, Group: g}, b.part.Span)
+		cmp.Or(b.tracks[i], &assemble.Track{}).Survey(sheet, b.catalog, assemble.Place{Farm: b.part.Farm, Group: g}, b.part.Span)
 	}
 	return sheet
 }
 
 // explained is a block's sheet with the true reason for what has not arrived.
-func (j *Judge) explained(b *block) *picture.Sheet {
+func (j *Judge) explained(b *block) *assemble.Sheet {
 	if b.sheet == nil {
 		b.sheet = b.survey()
 	}
 	if len(b.flaws) == 0 || b.flaws[0].standing < unheard {
 		return b.sheet
 	}
-	sheet := &picture.Sheet{Holes: slices.Clone(b.sheet.Holes), Clocks: b.sheet.Clocks}
+	sheet := &assemble.Sheet{Holes: slices.Clone(b.sheet.Holes), Clocks: b.sheet.Clocks}
 	sheet.Explain(j.Explain)
 	return sheet
 }
 
 // distinctFlaws lists a sheet's flaws, worst first.
-func distinctFlaws(sheet *picture.Sheet) []flaw {
+func distinctFlaws(sheet *assemble.Sheet) []flaw {
 	var out []flaw
 	seen := map[flaw]bool{}
 	for i := range sheet.Holes {
@@ -293,15 +293,15 @@ func (j *Judge) read(b *block, crowd bool) {
 	}
 	unread, farm, source := b.unread, b.part.Farm, j.source
 	if b.doubted {
-		source = picture.PieceFunc(j.source.Pieces)
+		source = assemble.PieceFunc(j.source.Pieces)
 	}
-	var tracks []*picture.Track
+	var tracks []*assemble.Track
 	b.reading = true
 	j.start("read a snapshot's pieces", func() error {
 		for some := range slices.Chunk(unread, loadTogether) {
 			if err := j.compute(crowd, func() error {
 				for _, i := range some {
-					track, err := picture.LoadTrack(source, picture.Place{Farm: farm, Group: b.groups[i]}, b.reach)
+					track, err := assemble.LoadTrack(source, assemble.Place{Farm: farm, Group: b.groups[i]}, b.reach)
 					if err != nil {
 						return err
 					}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
 // deriveTogether is how many alerts are recomputed in one turn on a processor.
@@ -20,7 +20,7 @@ type derived struct {
 	whole      bool // Nothing is missing, so it is final.
 	index.Blob      // Without its Value once that is stored.
 	// causes is the sheet that it was made from, if a record was due then, until that is saved.
-	causes *picture.Sheet
+	causes *assemble.Sheet
 }
 
 // derive recomputes the steps of jobs. Those with the same causes decode them once.
@@ -32,7 +32,7 @@ func (j *Judge) derive(jobs []*job) {
 		byCauses[job.blocks[0]] = append(byCauses[job.blocks[0]], job)
 	}
 	for b, like := range byCauses {
-		causes := &causes{source: j.source, span: b.part.Span, sheet: j.explained(b), runs: map[picture.Place]func() ([]byte, error){}}
+		causes := &causes{source: j.source, span: b.part.Span, sheet: j.explained(b), runs: map[assemble.Place]func() ([]byte, error){}}
 		for some := range slices.Chunk(like, deriveTogether) {
 			j.deriveSome(some, causes, byFarm[b.part.Farm] > crowdAbove)
 		}
@@ -40,7 +40,7 @@ func (j *Judge) derive(jobs []*job) {
 }
 
 func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
-	scopes, results := make([]picture.Scope, len(jobs)), make([]*derived, len(jobs))
+	scopes, results := make([]assemble.Scope, len(jobs)), make([]*derived, len(jobs))
 	early := make([]bool, len(jobs))
 	for i, job := range jobs {
 		scopes[i] = *job.scope
@@ -56,7 +56,7 @@ func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 		var ahead []index.Blob
 		if err := j.compute(crowd, func() error {
 			for i, result := range results {
-				d, err := picture.Derive(&scopes[i], causes.sheet, causes.read)
+				d, err := assemble.Derive(&scopes[i], causes.sheet, causes.read)
 				if err != nil {
 					return err
 				}
@@ -71,7 +71,7 @@ func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 		}
 		return j.store(&archive.Batch{}, ahead)
 	}, func(err error) {
-		if errors.Is(err, picture.ErrDamaged) {
+		if errors.Is(err, assemble.ErrDamaged) {
 			j.doubt(jobs[0].blocks[0])
 		}
 		for i, job := range jobs {
@@ -85,19 +85,19 @@ func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 
 // causes decodes each group of a block once, for several goroutines.
 type causes struct {
-	source picture.Source
+	source assemble.Source
 	span   sample.Span
-	sheet  *picture.Sheet
+	sheet  *assemble.Sheet
 
 	mu   sync.Mutex
-	runs map[picture.Place]func() ([]byte, error)
+	runs map[assemble.Place]func() ([]byte, error)
 }
 
-func (c *causes) read(place picture.Place) ([]byte, error) {
+func (c *causes) read(place assemble.Place) ([]byte, error) {
 	c.mu.Lock()
 	read := c.runs[place]
 	if read == nil {
-		read = once(func() ([]byte, error) { return picture.ReadRuns(c.source, place, c.span, c.sheet.Unfilled(place)) })
+		read = once(func() ([]byte, error) { return assemble.ReadRuns(c.source, place, c.span, c.sheet.Unfilled(place)) })
 		c.runs[place] = read
 	}
 	c.mu.Unlock()

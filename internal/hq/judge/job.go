@@ -4,9 +4,9 @@ import (
 	"reflect"
 
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -24,9 +24,9 @@ const (
 
 // job is one alert that may get another revision.
 type job struct {
-	id     report.AlertID
+	id     records.AlertID
 	row    index.Record[index.Row]
-	scope  *picture.Scope
+	scope  *assemble.Scope
 	blocks []*block // One for each of scope.Parts.
 	seals  int      // Counts changes to the alert's seals.
 
@@ -46,7 +46,7 @@ func (j *Judge) row(row index.Record[index.Row]) {
 	if !row.Value.Committed() {
 		return
 	}
-	id := report.AlertID(index.Number(row.Key))
+	id := records.AlertID(index.Number(row.Key))
 	old := j.jobs[id]
 	if old != nil && len(old.row.Value.Revisions) == 0 {
 		j.unrecorded--
@@ -81,7 +81,7 @@ func (j *Judge) row(row index.Record[index.Row]) {
 }
 
 // SameSeals reports whether two lists of seals say the same.
-func SameSeals(a, b []report.Seal) bool {
+func SameSeals(a, b []records.Seal) bool {
 	return len(a) == len(b) && (len(a) == 0 || reflect.DeepEqual(a, b))
 }
 

@@ -20,12 +20,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/windsnap/windsnap/internal/archive"
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -46,8 +46,8 @@ var ErrBehind = errors.New("the judge has fallen behind the archive")
 type Config struct {
 	Archive *archive.Archive
 	// Scope fails only if the archive does.
-	Scope   func(*report.Alert) (*picture.Scope, error)
-	Explain picture.Explain
+	Scope   func(*records.Alert) (*assemble.Scope, error)
+	Explain assemble.Explain
 	// Saving may add to a batch that saves records of these rows.
 	Saving func(*archive.Batch, []*index.Row)
 	CPU    *semaphore.Weighted // One unit for each running piece of work.
@@ -68,10 +68,10 @@ type Judge struct {
 	stop     context.CancelCauseFunc
 	workers  sync.WaitGroup
 	failures atomic.Int64
-	source   picture.Source
+	source   assemble.Source
 	crowd    *semaphore.Weighted
 
-	jobs       map[report.AlertID]*job
+	jobs       map[records.AlertID]*job
 	unrecorded int                  // How many of jobs have no record.
 	blocks     map[string][]*block  // By picture.AppendBlock and catalogue version.
 	byTurbine  map[turbine][]*block // For finding the blocks that want a piece.
@@ -87,7 +87,7 @@ type turbine struct{ farm, id int }
 func New(ctx context.Context, c Config) *Judge {
 	j := &Judge{
 		Config: c, wake: make(chan struct{}, 1), next: sample.Forever, crowd: semaphore.NewWeighted(c.Cores),
-		jobs: map[report.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
+		jobs: map[records.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
 		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{},
 	}
 	j.ctx, j.stop = context.WithCancelCause(ctx)
@@ -103,7 +103,7 @@ func (j *Judge) Applied(changes []index.Change, pieces []archive.FarmPiece) {
 	heads := make([]arrival, len(pieces)) // Without the samples, which would be held in memory.
 	for i := range pieces {
 		p := &pieces[i]
-		heads[i] = arrival{picture.Place{Farm: p.Farm, Group: p.Piece.Group}, p.Piece.Span, string(p.Summary)}
+		heads[i] = arrival{assemble.Place{Farm: p.Farm, Group: p.Piece.Group}, p.Piece.Span, string(p.Summary)}
 	}
 	j.post(len(changes)+len(pieces), func() {
 		for _, c := range changes {

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/archive"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // A batch of records stays small, so that an alert never waits long behind one.
@@ -35,16 +35,16 @@ type record struct {
 func (j *Judge) save(jobs []*job, now sample.Time) {
 	// The index takes neighbouring keys faster than scattered ones.
 	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(a.id, b.id) })
-	sheets, earlier := map[*block]func() index.Blob{}, map[*picture.Sheet]func() index.Blob{}
-	var records []record
+	sheets, earlier := map[*block]func() index.Blob{}, map[*assemble.Sheet]func() index.Blob{}
+	var due []record
 	size := 0
 	for i, job := range jobs {
 		job.busy = true
 		r := record{job: job, version: job.version(), row: job.row}
-		r.revision = index.Revision{State: report.Partial, Saved: now, Awaits: job.standing > lost}
+		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost}
 		r.givenUp = len(job.row.Value.Revisions) > 0 && now >= job.row.Value.Latest().Saved+giveUp
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
-			r.revision.State = report.Complete
+			r.revision.State = records.Complete
 		}
 		if job.derived != nil {
 			r.revision.Derived, r.derived = job.derived.Key, job.derived.Value
@@ -71,10 +71,10 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 			}
 			r.sheets[0], r.version, r.revision.Awaits = earlier[causes], -1, true
 		}
-		records, size = append(records, r), size+len(r.derived)
-		if len(records) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
-			j.write(records)
-			records, size = nil, 0
+		due, size = append(due, r), size+len(r.derived)
+		if len(due) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
+			j.write(due)
+			due, size = nil, 0
 		}
 	}
 	for b := range sheets {
@@ -84,18 +84,18 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 	}
 }
 
-func encodeOnce(b *block, sheet *picture.Sheet) func() index.Blob {
+func encodeOnce(b *block, sheet *assemble.Sheet) func() index.Blob {
 	end := uint64(b.part.Span.To)
 	return sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, sheet) })
 }
 
-func (j *Judge) write(records []record) {
+func (j *Judge) write(due []record) {
 	j.start("save snapshot records", func() error {
 		var batch archive.Batch
 		var revised []*index.Row
 		blobs := map[string]index.Blob{}
-		for i := range records {
-			if row := records[i].addTo(&batch, blobs); row != nil {
+		for i := range due {
+			if row := due[i].addTo(&batch, blobs); row != nil {
 				revised = append(revised, row)
 			}
 		}
@@ -106,7 +106,7 @@ func (j *Judge) write(records []record) {
 		j.Saving(&batch, revised)
 		return j.store(&batch, slices.Collect(maps.Values(blobs)))
 	}, func(err error) {
-		for _, r := range records {
+		for _, r := range due {
 			if err == nil {
 				r.job.saved, r.job.recordNext = r.version, false
 				if d := r.job.derived; d != nil {

@@ -17,11 +17,11 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/windsnap/windsnap/internal/base/csvfile"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/codec"
-	"github.com/windsnap/windsnap/internal/replay/recording"
+	"github.com/windsnap/windsnap/internal/rule/replay/recording"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/table"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
 )
 
 const window = sample.Minute
@@ -38,7 +38,7 @@ type Result struct {
 // Measure round-trips a recording.
 func Measure(ctx context.Context, in io.Reader) (Result, error) {
 	// With an empty catalogue, each column is a kind of its own, numbered as in the file.
-	file, err := recording.Open(in, &catalog.Catalog{}, table.Options{})
+	file, err := recording.Open(in, &catalog.Catalog{}, csvfile.Options{})
 	if err != nil {
 		return Result{}, err
 	}

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/codec"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
 )
 
 func value(row, channel int) float64 { return float64((row*row+channel)%97) / 10 }

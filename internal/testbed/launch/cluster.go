@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/access"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // stopWithin is how long a node gets to stop cleanly.

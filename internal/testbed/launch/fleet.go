@@ -15,8 +15,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/settings"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )

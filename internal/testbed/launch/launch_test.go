@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/must"
-	"github.com/windsnap/windsnap/internal/settings"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 func prepareText(t *testing.T, text string) (*Layout, error) {

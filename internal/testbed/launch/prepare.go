@@ -11,10 +11,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // The files of a cluster's folder, and of each node's.

@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/must"
+	"github.com/windsnap/windsnap/internal/base/must"
 )
 
 func start(t *testing.T, c Conditions) *Link {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/chans"
+	"github.com/windsnap/windsnap/internal/base/chans"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/trust"
-	"github.com/windsnap/windsnap/internal/wire"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 // Host is one run of one machine. It implements wire.Network.
 type Host struct {
-	*wire.Services
+	*mtls.Services
 	world   *World
 	addr    string
 	id      trust.Identity
@@ -31,7 +31,7 @@ func (w *World) Host(addr string, id trust.Identity) *Host {
 	if old := w.hosts[addr]; old != nil {
 		old.stop(false)
 	}
-	h := &Host{Services: wire.NewServices(id, Addr(addr)), world: w, addr: addr, id: id, conns: map[*conn]bool{}}
+	h := &Host{Services: mtls.NewServices(id, Addr(addr)), world: w, addr: addr, id: id, conns: map[*conn]bool{}}
 	w.hosts[addr] = h
 	return h
 }
@@ -70,7 +70,7 @@ func (h *Host) stop(tell bool) {
 }
 
 // Dial implements wire.Network. It waits while there is no way through, for 5 s at most.
-func (h *Host) Dial(ctx context.Context, addr, service string, also ...wire.Filter) (net.Conn, error) {
+func (h *Host) Dial(ctx context.Context, addr, service string, also ...mtls.Filter) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	for {
@@ -91,11 +91,11 @@ func (h *Host) Dial(ctx context.Context, addr, service string, also ...wire.Filt
 		}
 		if err == nil {
 			deliver := far.host.Route(service, h.id)
-			if deliver != nil && wire.Admits(h.id, far.host.id, also) {
+			if deliver != nil && mtls.Admits(h.id, far.host.id, also) {
 				deliver(far)
 				return near, nil
 			}
-			err = wire.ErrRefused
+			err = mtls.ErrRefused
 		}
 		if near != nil {
 			near.Close()

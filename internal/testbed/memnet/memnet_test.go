@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/trust"
-	"github.com/windsnap/windsnap/internal/wire"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 func TestStreamWaitsOutACut(t *testing.T) {
@@ -17,7 +17,7 @@ func TestStreamWaitsOutACut(t *testing.T) {
 		w := New(1)
 		a, b := w.Host("a", trust.Identity{}), w.Host("b", trust.Identity{})
 		l := b.Listen("s/1")
-		if _, err := w.Host("c", trust.Identity{Farm: 2}).Dial(t.Context(), "b", "s/1"); !errors.Is(err, wire.ErrRefused) {
+		if _, err := w.Host("c", trust.Identity{Farm: 2}).Dial(t.Context(), "b", "s/1"); !errors.Is(err, mtls.ErrRefused) {
 			t.Errorf("another farm: %v", err)
 		}
 		go func() {

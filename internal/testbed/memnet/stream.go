@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 // window is how much may be unread before Write waits.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
 	"github.com/windsnap/windsnap/internal/testbed/sim"

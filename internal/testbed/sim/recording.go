@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/csvfile"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/replay/recording"
+	"github.com/windsnap/windsnap/internal/rule/replay/recording"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/table"
 )
 
 // Played is what became of a recording.
@@ -28,7 +28,7 @@ type Played struct {
 // is sent if the farm knows its name or tag.
 func Play(ctx context.Context, p *client.Publisher, file io.Reader, start sample.Time) (played Played, err error) {
 	// With no fleet to match, each column becomes a kind of one sensor, under its own name.
-	r, err := recording.Open(file, &catalog.Catalog{}, table.Options{})
+	r, err := recording.Open(file, &catalog.Catalog{}, csvfile.Options{})
 	if err != nil {
 		return played, err
 	}

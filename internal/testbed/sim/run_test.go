@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/ingest"
-	"github.com/windsnap/windsnap/internal/ingest/ingesttest"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func TestTheFarmGetsWhatTheModelSays(t *testing.T) {
@@ -81,7 +81,7 @@ func TestTheFarmGetsWhatTheModelSays(t *testing.T) {
 						}
 					}
 				}
-				if slices.ContainsFunc(site.Batches(1)[1:], func(b ingest.Batch) bool { return b.Before == report.SourceSilent }) != c.silence {
+				if slices.ContainsFunc(site.Batches(1)[1:], func(b ingest.Batch) bool { return b.Before == records.SourceSilent }) != c.silence {
 					t.Errorf("silence declared: %v", !c.silence)
 				}
 				has := func(typ string) bool {

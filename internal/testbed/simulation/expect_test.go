@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/farm"
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -213,7 +213,7 @@ func (r *run) lostIn(t trouble, farmID, turbine int) (spans sample.Spans) {
 		}
 	}
 	// What was only in memory, a stage's look-back included. The disks have what was wanted before that.
-	inMemory := sample.Span{From: t.From - farm.History - 15*second, To: last + second}
+	inMemory := sample.Span{From: t.From - state.History - 15*second, To: last + second}
 	disks := t.count(wipe, oldDisk, retire, fullDisk, slowDisk) > 0 || slices.ContainsFunc(t.faults, func(f fault) bool { return f.length == never })
 	switch n := t.count(forgets...); {
 	case disks && (n > 1 || t.count(blackout) > 0):
@@ -309,15 +309,15 @@ func (r *run) cameBackFromTheDead(alert api.Alert) bool {
 }
 
 // overBudget reports whether a budget of zero is a true reason.
-func (r *run) overBudget(reason report.Reason) bool {
-	budget := map[report.Reason]*int64{report.HoldFull: r.holdMB, report.OutboxFull: r.outboxMB}[reason]
+func (r *run) overBudget(reason records.Reason) bool {
+	budget := map[records.Reason]*int64{records.HoldFull: r.holdMB, records.OutboxFull: r.outboxMB}[reason]
 	return budget != nil && *budget == 0
 }
 
 // overrun returns the times whose samples a budget of zero may have cost: all that come
 // before the end of something that held up a rule or the upload.
 func (r *run) overrun(farm, turbine int) sample.Spans {
-	if !r.overBudget(report.HoldFull) && !r.overBudget(report.OutboxFull) {
+	if !r.overBudget(records.HoldFull) && !r.overBudget(records.OutboxFull) {
 		return nil
 	}
 	delays := r.sourceSpans(farm, turbine, 0, sim.Outage, sim.Silence, sim.Reboot, sim.Death).
@@ -348,7 +348,7 @@ func (r *run) blind(farm, turbine int) sample.Spans {
 		}
 		spans = spans.Union(lost)
 	}
-	if r.overBudget(report.OutboxFull) {
+	if r.overBudget(records.OutboxFull) {
 		spans = spans.Union(r.faultSpans(farm, 0, stallRule, stallChannels)).Union(r.sourceSpans(farm, turbine, 0, sim.Outage))
 		for _, t := range r.troubles(farm) {
 			spans = spans.Add(t.Span)

@@ -18,14 +18,14 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
 	"github.com/windsnap/windsnap/internal/export"
-	"github.com/windsnap/windsnap/internal/ingest/field"
-	"github.com/windsnap/windsnap/internal/ingest/influx"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 const (
@@ -218,9 +218,9 @@ func (f *fieldRun) checkSnapshot(a api.Alert) {
 	f.check(err)
 	defer d.Close()
 	for _, m := range d.Manifest.Picture.Missing {
-		span, reason := spanOf(m.Span), report.Reason(m.Reason)
-		dropped := f.drops && m.Stream.Kind != f.tapKind && (reason == report.SourceSilent || reason == picture.SequenceGap)
-		if (f.whole || reason != report.CopiesLost && reason != picture.CauseMissing) && span.To > f.origin+second && !dropped {
+		span, reason := spanOf(m.Span), records.Reason(m.Reason)
+		dropped := f.drops && m.Stream.Kind != f.tapKind && (reason == records.SourceSilent || reason == assemble.SequenceGap)
+		if (f.whole || reason != records.CopiesLost && reason != assemble.CauseMissing) && span.To > f.origin+second && !dropped {
 			f.Errorf("promise 4: %s lacks %s, %s: %s", f.describe(a), m.Name, f.relative(span), m.Reason)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/transport"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // logbook is every machine's log, in one order.
@@ -121,18 +121,18 @@ type savedSpans struct {
 }
 
 type tappedConn struct {
-	transport.Conn
+	satlink.Conn
 	*traffic
 	farm    int
 	began   sample.Time
-	unsaved map[uint64][]report.Piece
+	unsaved map[uint64][]records.Piece
 }
 
-func (t *traffic) tap(farm int, conn transport.Conn) transport.Conn {
-	return &tappedConn{conn, t, farm, sample.Now(), map[uint64][]report.Piece{}}
+func (t *traffic) tap(farm int, conn satlink.Conn) satlink.Conn {
+	return &tappedConn{conn, t, farm, sample.Now(), map[uint64][]records.Piece{}}
 }
 
-func withSamples(p report.Piece) sample.Spans {
+func withSamples(p records.Piece) sample.Spans {
 	var gaps sample.Spans
 	for _, gap := range p.Gaps {
 		gaps = gaps.Add(gap.Span)
@@ -140,9 +140,9 @@ func withSamples(p report.Piece) sample.Spans {
 	return gaps.Holes(p.Span)
 }
 
-func (c *tappedConn) Send(msg []byte, class transport.Class, rank int64) error {
-	var up report.Up
-	if err := report.Unmarshal(msg, &up); err != nil {
+func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
+	var up records.Up
+	if err := records.Unmarshal(msg, &up); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -165,9 +165,9 @@ func (c *tappedConn) Send(msg []byte, class transport.Class, rank int64) error {
 
 func (c *tappedConn) Receive(ctx context.Context) ([]byte, error) {
 	msg, err := c.Conn.Receive(ctx)
-	var down report.Down
+	var down records.Down
 	if err == nil {
-		err = report.Unmarshal(msg, &down)
+		err = records.Unmarshal(msg, &down)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -17,11 +17,11 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 var logDir = flag.String("logs", "", "write the machines' logs of each failed run into this folder")

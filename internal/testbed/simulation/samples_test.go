@@ -6,9 +6,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -35,22 +35,22 @@ func (a *audit) checkReasons(p *api.Picture) {
 				Add(sample.Span{To: a.dataFrom}).Union(a.unsent(farm, turbine))
 		}
 		always := sample.Spans{{To: sample.Forever}}
-		switch reason := report.Reason(m.Reason); {
-		case reason == report.SourceSilent && m.Stream.Step > 0:
+		switch reason := records.Reason(m.Reason); {
+		case reason == records.SourceSilent && m.Stream.Step > 0:
 			excuse = a.sourceSpans(farm, turbine, 0, sim.Reboot, sim.Silence, sim.Death).Union(a.unsent(farm, turbine))
-		case reason == report.SourceSilent, reason == picture.SequenceGap, reason == picture.SourceRestarted:
-		case reason == report.CopiesLost:
+		case reason == records.SourceSilent, reason == assemble.SequenceGap, reason == assemble.SourceRestarted:
+		case reason == records.CopiesLost:
 			// A farm that was dark can't know whether a source that is gone sent anything meanwhile.
 			if len(a.mayLose(farm, turbine)) > 0 || len(a.faultSpans(farm, 0, blackout)) > 0 {
 				excuse = excuse.Union(a.goneForGood(p.Alert, farm, turbine))
 			} else {
 				excuse = nil
 			}
-		case reason == picture.CauseMissing && rawMissing, a.overBudget(reason):
+		case reason == assemble.CauseMissing && rawMissing, a.overBudget(reason):
 			excuse = always
-		case reason == report.HistoryExpired && a.cameBackFromTheDead(p.Alert):
+		case reason == records.HistoryExpired && a.cameBackFromTheDead(p.Alert):
 			excuse = always
-		case reason == picture.MarkerMissing:
+		case reason == assemble.MarkerMissing:
 			excuse = nil
 			// A source that has died can't send a restarted farm its samples again, or a marker.
 			if a.sourceIs(farm, turbine, sample.Now(), 0, sim.Death) && a.mayLose(farm, turbine).Union(a.overrun(farm, turbine)).Meets(window(p.Alert)) {

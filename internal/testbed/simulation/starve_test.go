@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 

@@ -21,10 +21,10 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/durable"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
-	"github.com/windsnap/windsnap/internal/trust"
 )
 
 // inventory says what the data folders of a release hold. It lies beside them in the

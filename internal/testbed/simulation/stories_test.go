@@ -8,8 +8,8 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -36,13 +36,13 @@ func allComplete(r *run) {
 }
 
 // partialFor wants one alert, which lacks raw samples for one of some reasons only.
-func partialFor(reasons ...report.Reason) func(*run) {
+func partialFor(reasons ...records.Reason) func(*run) {
 	return func(r *run) {
 		if len(r.alerts) != 1 || r.alerts[0].State != api.Partial {
 			r.Fatalf("want one partial alert, got %+v", r.alerts)
 		}
 		for _, m := range r.picture(r.alerts[0]).Missing {
-			if m.Stream.Step == 0 && !slices.Contains(reasons, report.Reason(m.Reason)) {
+			if m.Stream.Step == 0 && !slices.Contains(reasons, records.Reason(m.Reason)) {
 				r.Errorf("%v lacks samples for the reason %s", m.Stream, m.Reason)
 			}
 		}
@@ -113,9 +113,9 @@ func TestSourcesFail(t *testing.T) {
 		sim.Event
 		check func(*run)
 	}{
-		"reboot":             {sim.Event{Type: sim.Reboot, At: 25 * second, For: 5 * second}, partialFor(report.SourceSilent, "source_restarted")},
+		"reboot":             {sim.Event{Type: sim.Reboot, At: 25 * second, For: 5 * second}, partialFor(records.SourceSilent, "source_restarted")},
 		"gap":                {sim.Event{Type: sim.Gap, At: 25 * second, For: second}, partialFor("sequence_gap")},
-		"death":              {sim.Event{Type: sim.Death, At: 14 * second}, partialFor(report.SourceSilent)},
+		"death":              {sim.Event{Type: sim.Death, At: 14 * second}, partialFor(records.SourceSilent)},
 		"two-minute replay":  {sim.Event{Type: sim.Outage, At: second, For: 2 * minute}, allComplete},
 		"clock is hours off": {sim.Event{Type: sim.Clock, At: -10 * minute, Value: 3 * 3600}, allComplete},
 		"clock steps":        {sim.Event{Type: sim.Clock, At: 8 * second, Value: -3600}, allComplete},
@@ -134,7 +134,7 @@ func TestAlertOnANewFarm(t *testing.T) {
 	s := small(rawLimit)
 	s.fresh = true
 	s.trip(rawLimit, 1, 1, second)
-	play(t, s, nil, partialFor(report.SourceSilent))
+	play(t, s, nil, partialFor(records.SourceSilent))
 }
 
 func TestEditsInMidSnapshot(t *testing.T) {

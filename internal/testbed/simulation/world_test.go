@@ -17,15 +17,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/durable"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge"
 	"github.com/windsnap/windsnap/internal/hq"
-	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/transport"
-	"github.com/windsnap/windsnap/internal/trust"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 const (
@@ -204,7 +204,7 @@ func (w *world) boot(m *machine) {
 	if m.farm == 0 {
 		h, err := hq.Start(hq.Options{
 			Settings: settings.HQ{Node: node}, FS: m.disk, Net: host, Log: w.log.of(m.name),
-			Listener: transport.ListenOver(host.ListenPacket(), m.creds),
+			Listener: satlink.ListenOver(host.ListenPacket(), m.creds),
 		})
 		w.check(err)
 		server.Handler, p.close = h.Handler(), h.Close
@@ -215,7 +215,7 @@ func (w *world) boot(m *machine) {
 		}
 		e, err := edge.Start(edge.Options{
 			Settings: set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
-			Dial: func(ctx context.Context, addr string) (transport.Conn, error) { return w.dialHQ(ctx, m, p, addr) },
+			Dial: func(ctx context.Context, addr string) (satlink.Conn, error) { return w.dialHQ(ctx, m, p, addr) },
 		})
 		w.check(err)
 		server.Handler, p.close = e.Web().Handler(), e.Close
@@ -276,7 +276,7 @@ func (w *world) linkAddrs(m *machine) (addrs []string) {
 	return addrs
 }
 
-func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string) (transport.Conn, error) {
+func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string) (satlink.Conn, error) {
 	p.mu.Lock()
 	if p.stopped {
 		p.mu.Unlock()
@@ -294,7 +294,7 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string)
 	host.Pause(p.paused)
 	p.hosts[from] = host
 	p.mu.Unlock()
-	conn, err := transport.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), m.creds, transport.Options{})
+	conn, err := satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), m.creds, satlink.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/lang"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/stage"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 

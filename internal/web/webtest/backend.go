@@ -10,9 +10,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/picture"
-	"github.com/windsnap/windsnap/internal/report"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
@@ -26,12 +26,12 @@ type Backend struct {
 
 // State is all that a Backend holds.
 type State struct {
-	Config   *report.Config
+	Config   *records.Config
 	Catalogs map[int]*catalog.Catalog
 	History  []web.RuleChange
-	Alerts   map[report.AlertID]web.Alert
-	Pieces   picture.PieceFunc
-	Shelves  []report.Shelf
+	Alerts   map[records.AlertID]web.Alert
+	Pieces   assemble.PieceFunc
+	Shelves  []records.Shelf
 	Records  web.RecordSet
 	Reviews  map[string]web.Review
 	Policy   web.Policy
@@ -45,9 +45,9 @@ type State struct {
 // NewBackend returns a Backend with no rule and no alert.
 func NewBackend(cat *catalog.Catalog) *Backend {
 	return &Backend{feed: web.NewFeed(), state: State{
-		Config: &report.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
-		Alerts: map[report.AlertID]web.Alert{}, Reviews: map[string]web.Review{},
-		Pieces: func(picture.Place, sample.Span) ([]report.Piece, error) { return nil, nil },
+		Config: &records.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
+		Alerts: map[records.AlertID]web.Alert{}, Reviews: map[string]web.Review{},
+		Pieces: func(assemble.Place, sample.Span) ([]records.Piece, error) { return nil, nil },
 	}}
 }
 
@@ -82,11 +82,11 @@ func (b *Backend) Put(alerts ...web.Alert) {
 func (b *Backend) Feed() *web.Feed { return b.feed }
 func (b *Backend) Ready() error    { return read(b, func(s *State) error { return s.CutOff }) }
 
-func (b *Backend) Config() *report.Config {
-	return read(b, func(s *State) *report.Config { return s.Config })
+func (b *Backend) Config() *records.Config {
+	return read(b, func(s *State) *records.Config { return s.Config })
 }
 
-func (b *Backend) Rule(id, version int) (rule *report.Rule, cat *catalog.Catalog) {
+func (b *Backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog) {
 	b.With(func(s *State) {
 		for i := range s.History {
 			if r := &s.History[i].Rule; r.ID == id && r.Version == version {
@@ -101,11 +101,11 @@ func (b *Backend) Fleet(context.Context) (web.Fleet, error) {
 	return read(b, func(s *State) web.Fleet { return s.Fleet }), nil
 }
 
-func (b *Backend) Probe(context.Context, int, int, int) ([]report.Probe, error) {
-	return []report.Probe{{Step: "read", Time: sample.Now(), Value: 71.5}}, nil
+func (b *Backend) Probe(context.Context, int, int, int) ([]records.Probe, error) {
+	return []records.Probe{{Step: "read", Time: sample.Now(), Value: 71.5}}, nil
 }
 
-func (b *Backend) Alert(_ context.Context, id report.AlertID) (web.Alert, error) {
+func (b *Backend) Alert(_ context.Context, id records.AlertID) (web.Alert, error) {
 	if a := read(b, func(s *State) web.Alert { return s.Alerts[id] }); a.Time != 0 {
 		return a, nil
 	}
@@ -116,29 +116,29 @@ func (b *Backend) Alerts(_ context.Context, q web.Query) ([]web.Alert, error) {
 	return read(b, func(s *State) []web.Alert { return q.Select(maps.Values(s.Alerts)) }), nil
 }
 
-func (b *Backend) Survey(_ context.Context, scope *picture.Scope) (*picture.Picture, error) {
-	return picture.Assemble(scope, read(b, func(s *State) picture.Source { return s.Pieces }),
-		func(int) (report.Reason, string) { return picture.NotArrived, picture.Words(picture.NotArrived) })
+func (b *Backend) Survey(_ context.Context, scope *assemble.Scope) (*assemble.Picture, error) {
+	return assemble.Assemble(scope, read(b, func(s *State) assemble.Source { return s.Pieces }),
+		func(int) (records.Reason, string) { return assemble.NotArrived, assemble.Words(assemble.NotArrived) })
 }
 
-func (b *Backend) Picture(ctx context.Context, id report.AlertID, _ int) (*picture.Picture, error) {
+func (b *Backend) Picture(ctx context.Context, id records.AlertID, _ int) (*assemble.Picture, error) {
 	a, err := b.Alert(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	rule, cat := b.Rule(a.Rule, a.Version)
-	return b.Survey(ctx, picture.NewScope(&a.Alert, rule, cat))
+	return b.Survey(ctx, assemble.NewScope(&a.Alert, rule, cat))
 }
 
-func (b *Backend) Revisions(ctx context.Context, id report.AlertID) ([]picture.Revision, error) {
+func (b *Backend) Revisions(ctx context.Context, id records.AlertID) ([]assemble.Revision, error) {
 	a, err := b.Alert(ctx, id)
 	if a.Revision == 0 {
 		return nil, err
 	}
-	return []picture.Revision{{Number: a.Revision, State: a.State, Saved: a.Saved}}, nil
+	return []assemble.Revision{{Number: a.Revision, State: a.State, Saved: a.Saved}}, nil
 }
 
-func (b *Backend) Act(ctx context.Context, _ int, actions []report.Action) error {
+func (b *Backend) Act(ctx context.Context, _ int, actions []records.Action) error {
 	for _, action := range actions {
 		a, err := b.Alert(ctx, action.Alert)
 		if err != nil {
@@ -154,13 +154,13 @@ func (b *Backend) Act(ctx context.Context, _ int, actions []report.Action) error
 	return nil
 }
 
-func (b *Backend) Shelves() []report.Shelf {
-	return read(b, func(s *State) []report.Shelf { return slices.Clone(s.Shelves) })
+func (b *Backend) Shelves() []records.Shelf {
+	return read(b, func(s *State) []records.Shelf { return slices.Clone(s.Shelves) })
 }
 
-func (b *Backend) Shelve(_ context.Context, shelf report.Shelf) error {
+func (b *Backend) Shelve(_ context.Context, shelf records.Shelf) error {
 	b.With(func(s *State) {
-		s.Shelves = append(slices.DeleteFunc(s.Shelves, func(old report.Shelf) bool { return old.ID == shelf.ID }), shelf)
+		s.Shelves = append(slices.DeleteFunc(s.Shelves, func(old records.Shelf) bool { return old.ID == shelf.ID }), shelf)
 	})
 	return nil
 }

@@ -6,12 +6,12 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/access"
-	"github.com/windsnap/windsnap/internal/plan"
-	"github.com/windsnap/windsnap/internal/report"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/settings"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // Token is the set-up token of every Site.
@@ -69,7 +69,7 @@ func Storm(rule api.Rule, snapshot string, count int) []web.Alert {
 	alerts := make([]web.Alert, count)
 	for i := range alerts {
 		at := Epoch + sample.Time(i)*sample.Millisecond/20
-		alerts[i].Alert = report.Alert{
+		alerts[i].Alert = records.Alert{
 			Farm: 1, Rule: rule.ID, Version: rule.Version, Key: plan.Key{Turbine: 1 + i%90, Sensor: 1 + i/90%6},
 			Severity: plan.Alert, Time: at, Raised: at + sample.Millisecond, Value: 96.2, Snapshot: snapshot,
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/plan"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 

@@ -1,0 +1,103 @@
+package doctor
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/net/trust"
+)
+
+// health judges what the service knows: its own farm or, at headquarters, all of them.
+func (d *doctor) health() {
+	// A machine that is out of touch sees all others as down, and only its own sensors.
+	// One that only lacks its first catalogue needs the link's finding.
+	if d.fleet == nil || d.fleet.Problem != "" && !slices.ContainsFunc(d.group(), func(m api.Machine) bool { return m.Leader }) {
+		return
+	}
+	d.machines("headquarters", d.fleet.HQ)
+	if d.machine.Role == trust.HQ && len(d.fleet.Farms) == 0 {
+		d.found(Warning, "catalogue", catalogueFix, "it has no farm yet")
+	}
+	for i := range d.fleet.Farms {
+		f := &d.fleet.Farms[i]
+		// Without its link, all that headquarters knows of a farm is old.
+		if d.link(f); f.LinkUp || d.machine.Role == trust.Edge {
+			d.machines(fmt.Sprint("farm ", f.ID), f.Edges)
+			d.edges(f)
+		}
+	}
+}
+
+const catalogueFix = `At headquarters, run "windsnap catalog import" with the farm's turbines in the layout sheet.`
+
+func (d *doctor) since(t api.Time) time.Duration {
+	return time.Duration(d.fleet.Now - t).Round(time.Second)
+}
+
+func (d *doctor) machines(where string, all []api.Machine) {
+	for _, m := range all {
+		switch m.State {
+		case "down":
+			d.found(Failure, "machines", `Run "windsnap doctor" on it. If it is gone for good, replace or retire it.`, "%s: %s is down", where, m.Name)
+		case "joining":
+			d.found(Warning, "machines", "Wait a minute, and check again.", "%s: %s is still catching up", where, m.Name)
+		}
+		for _, problem := range m.Problems {
+			d.found(Failure, "machines", `Run "windsnap doctor" on it. The runbook has the usual repairs.`, "%s, %s: %s", where, m.Name, problem)
+		}
+	}
+}
+
+func (d *doctor) link(f *api.Farm) {
+	fix := `Run "windsnap doctor" on one of its edges.`
+	if d.machine.Role == trust.Edge {
+		if fix = "Check the satellite modem and the router. Alerts go on meanwhile, and snapshots wait on disk."; d.hqAnswers {
+			fix = fmt.Sprintf("Headquarters answers over TCP, so let every edge send UDP to %s, in the firewalls at both ends.", strings.Join(d.machine.HQ, ", "))
+		}
+	}
+	switch {
+	case !f.LinkUp && f.LastContact == 0:
+		d.found(Failure, "link", fix, "farm %d is not connected to headquarters", f.ID)
+	case !f.LinkUp:
+		d.found(Failure, "link", fix, "farm %d has not been connected to headquarters for %s", f.ID, d.since(f.LastContact))
+	case f.BacklogBytes > 0 && f.Oldest != 0 && d.since(f.Oldest) > 10*time.Minute:
+		d.found(Warning, "link", "After an outage or a storm, wait. If it lasts, raise link_mbps, or find the rule that saves too much.",
+			"farm %d has %.0f MB to send, the oldest from %s ago", f.ID, float64(f.BacklogBytes)/1e6, d.since(f.Oldest))
+	default:
+		d.good("link", "farm %d is connected, with %.1f MB to send", f.ID, float64(f.BacklogBytes)/1e6)
+	}
+}
+
+func (d *doctor) edges(f *api.Farm) {
+	var seen, due int
+	var furthest api.Machine
+	for _, m := range f.Edges {
+		if seen, due = seen+m.SensorsSeen, due+m.SensorsDue; m.State == "live" && math.Abs(m.ClockOffset) > math.Abs(furthest.ClockOffset) {
+			furthest = m
+		}
+		if m.OutboxBudget > 0 && m.OutboxBytes > m.OutboxBudget/10*8 {
+			d.found(Warning, "disk", "Bring the link back, or raise outbox_mb. At its budget, snapshots become partial.",
+				"farm %d, %s: the outbox has %s of its %s", f.ID, m.Name, gigabytes(m.OutboxBytes), gigabytes(m.OutboxBudget))
+		}
+	}
+	if furthest.Name != "" {
+		d.clock(time.Duration(furthest.ClockOffset*float64(time.Second)), 100*time.Millisecond,
+			"farm %d: the furthest edge's clock, %s's, is %+.3f s off", f.ID, furthest.Name, furthest.ClockOffset)
+	}
+	counts := fmt.Sprintf("farm %d: %s of %s are sending", f.ID, api.Count(seen, ""), api.Count(due, "sensor"))
+	switch {
+	case f.Config == 0: // The link's finding covers it.
+	case f.Turbines == 0:
+		d.found(Failure, "sensors", catalogueFix, "the catalogue has no turbine in farm %d", f.ID)
+	case seen == 0:
+		d.found(Failure, "sensors", `Start the gateways, and check their credentials and the edges' addresses. "journalctl -u windsnap-edge" lists what was refused.`, "%s", counts)
+	case seen < due:
+		d.found(Warning, "sensors", `The rule "read all sensors | group by turbine | alert if silent for 10s" finds silent turbines. Check their gateways, and compare the tags with "windsnap catalog show".`, "%s", counts)
+	default:
+		d.good("sensors", "%s", counts)
+	}
+}

@@ -1,0 +1,86 @@
+package install
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"text/template"
+
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/net/trust"
+)
+
+// A table must come last in TOML, which would swallow a line added at the end. So peers is inline.
+const settingsText = `# Restart the service after a change. "windsnap doctor" checks this file.
+
+# {{if .Farm}}The name and the farm are{{else}}The name is{{end}} in the machine's certificate, and can't change.
+name = {{printf "%q" .Name}}
+{{- if .Farm}}
+farm = {{.Farm}}
+{{- end}}
+data = {{printf "%q" .Data}}
+{{if .Farm}}
+listen = "{{.Listen}}"  # TCP, for the farm's other edges.
+web    = "{{.Web}}"  # Pages, API and metrics.
+ingest = "{{.Ingest}}"  # Gateways that speak the batch protocol.
+# influx = ":8086"  # Gateways that speak InfluxDB's line protocol, such as Telegraf.
+# mqtt   = ":8883"  # Gateways that speak MQTT or Sparkplug B.
+
+# Headquarters' machines: UDP on this port, and TCP two above it for certificates.
+hq = [{{range $i, $addr := .HQ}}{{if $i}}, {{end}}"{{$addr}}"{{end}}]
+# link_mbps = 2  # Caps the farm's use of its link. Set the same on every edge.
+
+# Disk budgets: for snapshots that wait for the link, and for rules that are behind.
+# outbox_mb = 12000
+# hold_mb   = 8000
+{{else}}
+# UDP for farms, and TCP for headquarters' other machines. Machines join and renew
+# their certificates on the TCP port two above it.
+listen = "{{.Listen}}"
+web    = "{{.Web}}"  # Pages, API and metrics.
+
+# site     = "https://windsnap.example.com"  # The pages' address, for links in webhooks.
+# web_cert = "site.pem"  # The site's own certificate for the pages.
+# web_key  = "site.key"
+{{end}}
+# How this machine first finds its fellows. From then on it keeps a list of its own.
+peers = { {{- $comma := ""}}{{range $name, $addr := .Peers}}{{$comma}} "{{$name}}" = "{{$addr}}"{{$comma = ","}}{{end}} }
+join  = {{.Join}}  # False only on the machine that began the group.
+`
+
+// render writes an edge's settings or, with no farm, a headquarters machine's.
+func render(s settings.Edge) ([]byte, error) {
+	var text bytes.Buffer
+	err := template.Must(template.New("").Parse(settingsText)).Execute(&text, s)
+	return text.Bytes(), err
+}
+
+// Installed is a machine's settings. At headquarters only Node is set.
+type Installed struct {
+	settings.Edge
+	Role trust.Role
+	File string
+}
+
+// Find reads the settings in a folder.
+func Find(dir string) (Installed, error) {
+	edgeFile, hqFile := SettingsFile(dir, trust.Edge), SettingsFile(dir, trust.HQ)
+	if _, err := os.Stat(edgeFile); !errors.Is(err, fs.ErrNotExist) {
+		s, err := settings.Load[settings.Edge](edgeFile)
+		return Installed{s, trust.Edge, edgeFile}, err
+	}
+	s, err := settings.Load[settings.HQ](hqFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Installed{}, fmt.Errorf("%s has no %s or %s: %w", dir, filepath.Base(edgeFile), filepath.Base(hqFile), ErrNotInstalled)
+	}
+	return Installed{settings.Edge{Node: s.Node}, trust.HQ, hqFile}, err
+}
+
+// ErrNotInstalled means that a folder has no settings.
+var ErrNotInstalled = errors.New("this machine is not set up")
+
+// Service names the systemd unit for a role.
+func Service(role trust.Role) string { return "windsnap-" + string(role) }

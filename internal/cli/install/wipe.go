@@ -1,0 +1,105 @@
+package install
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Wipe is the deletion of all that a machine holds.
+type Wipe struct {
+	// Loss says in plain words what may exist nowhere else. It is empty if there is nothing.
+	Loss  string
+	paths []string
+}
+
+// PlanWipe refuses while the machine's service runs. It takes the data folder from the
+// settings or, after a set-up that was cut short, from data.
+func PlanWipe(dir, data string) (*Wipe, error) {
+	in, err := Find(dir)
+	switch {
+	case errors.Is(err, ErrNotInstalled):
+		if _, statErr := os.Stat(trust.NodeFile(data)); statErr != nil {
+			return nil, err
+		}
+	case err != nil:
+		return nil, err
+	default:
+		l, err := net.Listen("tcp", in.Listen)
+		if err != nil {
+			return nil, fmt.Errorf("windsnap seems to be running, since %s is in use: stop it with \"systemctl stop %s\"", in.Listen, Service(in.Role))
+		}
+		l.Close()
+		data = in.Data
+	}
+	entries, err := os.ReadDir(data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	w := &Wipe{}
+	// Only windsnap's own names go, in case the folder is shared. The settings go last.
+	for _, entry := range entries {
+		if slices.Contains(dataNames, strings.TrimSuffix(entry.Name(), ".new")) {
+			w.paths = append(w.paths, filepath.Join(data, entry.Name()))
+		}
+	}
+	for _, name := range []string{tokenFile, ProfileFile, AuthorityFile} {
+		w.paths = append(w.paths, filepath.Join(dir, name))
+	}
+	w.paths = append(w.paths, SettingsFile(dir, trust.Edge), SettingsFile(dir, trust.HQ))
+	w.Loss, err = loss(data)
+	return w, err
+}
+
+var (
+	// alertFiles hold the alerts that the farm's ledger lacks: an edge's own, and other edges'.
+	alertFiles = []string{"pending-alerts", "shown-alerts"}
+	dataNames  = append([]string{"credentials", "setup-token.hash", "ledger", "samples", "archive"}, alertFiles...)
+)
+
+func loss(data string) (string, error) {
+	if _, err := os.Stat(trust.SignerFile(data)); err == nil {
+		return "This machine holds a copy of every saved snapshot, and of the fleet's authority. If it is the last that does, they are gone for good, and every machine must join anew.", nil
+	}
+	for _, name := range alertFiles {
+		var pending []any
+		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && (records.Unmarshal(text, &pending) != nil || len(pending) > 0) {
+			return "This machine holds alerts that its farm has not recorded. To keep them, start it and most of the farm's other edges.", nil
+		}
+	}
+	entries, err := os.ReadDir(filepath.Join(data, "samples"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	var unsent int64
+	for _, entry := range entries {
+		if info, err := entry.Info(); err != nil {
+			return "", err
+		} else if strings.HasPrefix(entry.Name(), "outbox-") {
+			unsent += info.Size()
+		}
+	}
+	if unsent == 0 {
+		return "", nil
+	}
+	return fmt.Sprintf("This machine holds %.1f MB of snapshots that may not have reached headquarters, and at most one other has a copy of each part. "+
+		"To keep them, start it again, and wait until \"windsnap fleet\" shows its outbox empty.", max(0.1, float64(unsent)/1e6)), nil
+}
+
+// Do deletes the machine's data, credentials and settings.
+func (w *Wipe) Do() error {
+	for _, path := range w.paths {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

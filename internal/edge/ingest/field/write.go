@@ -1,0 +1,214 @@
+package field
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// MaxMessage bounds a request's body or a message's payload, in bytes.
+	MaxMessage = 4 << 20
+	// MaxReadings bounds the samples of one Write.
+	MaxReadings = 1 << 19
+	// maxProblems is how many of a Write's places are described.
+	maxProblems = 1024
+
+	// A time outside these years is in the wrong unit.
+	year1990, year2200 = 631_152_000 * sample.Second, 7_258_118_400 * sample.Second
+)
+
+// Write gathers one gateway's samples, and then commits them. What is wrong with one
+// sample never costs the others. Each call names a place, such as a line, for its errors.
+type Write struct {
+	// Arrived is the time for samples that come without one.
+	Arrived sample.Time
+	// Forgot, after Commit, is when the farm last lost the values of report-on-change sensors
+	// on one of the turbines, or zero. Those reported before then must be reported again.
+	Forgot sample.Time
+
+	in       *Inputs
+	protocol string
+	who      trust.Identity
+	index    *index
+	parts    []*Part
+	count    int
+	refused  map[string]*tally
+	problems map[int]Problem
+}
+
+// Part is one turbine's share of a Write.
+type Part struct {
+	message
+	name    string
+	entry   *catalog.Turbine
+	last    *spelling
+	places  []int32
+	failure error
+}
+
+// Problem is the first thing that was refused at one place.
+type Problem struct {
+	Place           int
+	Reason, Message string
+}
+
+type tally struct {
+	n       int
+	example string
+}
+
+// NewWrite starts a Write. It fails until the farm has a catalogue.
+func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) {
+	x := in.currentIndex()
+	if x == nil {
+		return nil, ingest.ErrNotReady
+	}
+	return &Write{
+		Arrived: sample.Now(), in: in, protocol: protocol, who: who, index: x,
+		refused: map[string]*tally{}, problems: map[int]Problem{},
+	}, nil
+}
+
+// Len is the number of samples added.
+func (w *Write) Len() int { return w.count }
+
+// Refuse records one refusal. It calls describe only if the words are needed.
+func (w *Write) Refuse(place int, reason string, describe func() string) {
+	t := w.refused[reason]
+	if t == nil {
+		t = &tally{example: describe()}
+		w.refused[reason] = t
+	}
+	t.n++
+	if _, have := w.problems[place]; !have && len(w.problems) < maxProblems {
+		w.problems[place] = Problem{place, reason, describe()}
+	}
+}
+
+// Malformed refuses input that could not be read.
+func (w *Write) Malformed(place int, err error) { w.Refuse(place, Malformed, err.Error) }
+
+// Turbine returns the part for a turbine's name, or refuses it and returns nil. No name
+// means the gateway's only turbine.
+func (w *Write) Turbine(place int, name []byte) *Part {
+	if i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.name == string(name) }); i >= 0 {
+		return w.parts[i]
+	}
+	id, ok := TurbineNumber(string(name))
+	if len(name) == 0 && len(w.who.Turbines) == 1 {
+		id, ok = w.who.Turbines[0], true
+	}
+	entry := w.index.cat.Farm(w.in.Farm).Turbine(id)
+	switch {
+	case !ok:
+		w.Refuse(place, UnknownTurbine, func() string {
+			return fmt.Sprintf("name the turbine by its number, such as 17 or T17, not %.40q", name)
+		})
+	case !w.who.MayPublish(w.in.Farm, id):
+		w.Refuse(place, Forbidden, func() string { return fmt.Sprintf("%s may not send for turbine %d of farm %d", w.who, id, w.in.Farm) })
+	case entry == nil:
+		w.Refuse(place, UnknownTurbine, func() string { return fmt.Sprintf("the catalogue has no turbine %d in farm %d", id, w.in.Farm) })
+	default:
+		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
+		if i < 0 {
+			p := w.in.parts.Get().(*Part)
+			*p = Part{message: message{turbine: id, arrived: w.Arrived, readings: p.readings[:0], encoded: p.encoded}, entry: entry, places: p.places[:0]}
+			i, w.parts = len(w.parts), append(w.parts, p)
+		}
+		w.parts[i].name = string(name)
+		return w.parts[i]
+	}
+	return nil
+}
+
+// Knows reports whether a name or tag is one of a turbine's sensors.
+func (w *Write) Knows(p *Part, name []byte) bool {
+	_, ok := w.index.find(p, name)
+	return ok
+}
+
+// Add adds a reading of the sensor with a name or tag. It fills in Kind and Sensor.
+func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
+	s, ok := w.index.find(p, name)
+	switch {
+	case r.Mode == Doubt && (!ok || !w.index.cat.Kinds[s.Kind].OnChange):
+	case !ok:
+		w.Refuse(place, UnknownSensor, func() string { return w.index.whyUnknown(p.entry, string(name)) })
+	case r.Mode != Doubt && (r.Time < year1990 || r.Time > year2200):
+		w.Refuse(place, Malformed, func() string {
+			return fmt.Sprintf("the time reads as %s: check its unit, and the source's clock", r.Time.UTC().Format(time.DateOnly))
+		})
+	case w.count >= MaxReadings:
+		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
+	default:
+		r.Kind, r.Sensor = s.Kind, uint16(s.Index)
+		p.readings, p.places, w.count = append(p.readings, r), append(p.places, int32(place)), w.count+1
+	}
+}
+
+// Commit returns when two machines hold every sample that was not refused. It gives
+// the refusals by rising place, and their number. After an error, send it all again.
+func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, err error) {
+	verdicts := make([][]verdict, len(w.parts))
+	var writes sync.WaitGroup
+	for i, p := range w.parts {
+		switch write := func() { verdicts[i], p.failure = w.in.write(ctx, &p.message) }; {
+		case len(p.readings) == 0:
+		case i == len(w.parts)-1:
+			write()
+		default:
+			writes.Go(write)
+		}
+	}
+	writes.Wait()
+	for i, p := range w.parts {
+		if p.failure != nil {
+			err = errors.Join(err, fmt.Errorf("turbine %d: %w", p.turbine, p.failure))
+		}
+		for j, v := range verdicts[i] {
+			if v != kept && v != resent {
+				w.explain(p, j, v)
+			}
+		}
+		w.Forgot = max(w.Forgot, p.forgot)
+		w.in.parts.Put(p)
+	}
+	w.parts = nil
+	if err != nil {
+		w.in.Refused(w.protocol, w.who.Name, NotReady, 1, err.Error())
+		return nil, 0, err
+	}
+	for reason, t := range w.refused {
+		refused += t.n
+		w.in.Refused(w.protocol, w.who.Name, reason, t.n, t.example)
+	}
+	for _, p := range w.problems {
+		problems = append(problems, p)
+	}
+	slices.SortFunc(problems, func(a, b Problem) int { return cmp.Compare(a.Place, b.Place) })
+	return problems, refused, nil
+}
+
+func (w *Write) explain(p *Part, i int, v verdict) {
+	reason, words := UnknownSensor, "is not among the components that this farm takes by MQTT or line protocol"
+	switch v {
+	case tooLate:
+		reason, words = Late, "came too late: the turbine's samples for that time are sealed, or the sensor has another at that time"
+	case tooEarly:
+		reason, words = Future, "is in the future, and the turbine's other sensors are not"
+	}
+	w.Refuse(int(p.places[i]), reason, func() string {
+		r := &p.readings[i]
+		return fmt.Sprintf("%s at %s %s", w.index.cat.Kinds[r.Kind].SensorName(int(r.Sensor)), r.Time.UTC().Format(time.RFC3339Nano), words)
+	})
+}

@@ -1,0 +1,325 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// A status goes out after a batch once statusEarliest has passed, when the
+	// connection's goroutine is awake anyway. Only an idle one needs its timer.
+	statusEarliest = 150 * sample.Millisecond
+	statusLatest   = 250 * time.Millisecond
+	statusGrid     = 100 * time.Millisecond
+	// patience is for a handshake, a write, and a gateway that has gone quiet.
+	patience = 30 * time.Second
+	// complainEvery spaces the errors about unknown sensors.
+	complainEvery  = 10 * sample.Second
+	maxConnections = 4096
+)
+
+// Options is what Serve needs besides its Sink.
+type Options struct {
+	Farm int
+	// Credentials are the edge's own. With none, the listener must be a wire.Network's,
+	// whose peers are authenticated already.
+	Credentials *trust.Credentials
+	Counters    *Counters
+	Log         *slog.Logger
+}
+
+// Serve speaks the batch protocol on a listener until ctx ends. Then it closes the
+// listener and every connection, and returns when they are done.
+func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
+	var config *tls.Config
+	if options.Credentials != nil {
+		config = options.Credentials.ServerConfig(trust.Identity{Role: trust.Gateway})
+	}
+	var open atomic.Int32
+	mtls.Serve(ctx, l, func(conn net.Conn) {
+		defer open.Add(-1)
+		if open.Add(1) > maxConnections {
+			options.Counters.Add("batch", "too_many_connections", 1)
+			return
+		}
+		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1), recalled: make(chan Batch, 1)}
+		if err := g.authenticate(ctx, config); err != nil {
+			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
+				options.Counters.Add("batch", "handshake", 1)
+				options.Log.Warn("gateway failed its TLS handshake", "from", conn.RemoteAddr(), "error", err)
+			}
+			return
+		}
+		g.refuse(g.serve(ctx))
+	})
+}
+
+// gateway is one connection.
+type gateway struct {
+	Options
+	sink Sink
+	conn net.Conn
+	peer trust.Identity
+
+	source     Source
+	catalog    *catalog.Catalog
+	checker    checker
+	batch      Batch
+	batches    int
+	flushed    sample.Time // As its hello said.
+	complained sample.Time
+	recalled   chan Batch
+
+	started   time.Time
+	heartbeat *time.Timer
+	acked     atomic.Int64
+	heard     atomic.Int64 // The uptime at the last message.
+	told      atomic.Int64 // The uptime at the last status.
+	ping      atomic.Pointer[ping]
+	writing   chan struct{} // Full during a write. It guards out.
+	out       []byte
+}
+
+type ping struct{ number, came sample.Time }
+
+func (g *gateway) uptime() sample.Time { return sample.Time(time.Since(g.started)) }
+
+func (g *gateway) authenticate(ctx context.Context, config *tls.Config) (err error) {
+	g.started = time.Now()
+	if err := g.conn.SetDeadline(g.started.Add(patience)); err != nil {
+		return err
+	}
+	if config == nil {
+		g.peer = mtls.Peer(g.conn)
+		return nil
+	}
+	conn := tls.Server(mtls.NewSocket(g.conn), config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	g.conn = conn
+	g.peer, err = trust.Peer(conn.ConnectionState())
+	return err
+}
+
+func (g *gateway) serve(ctx context.Context) error {
+	reader := batchproto.Reader{From: g.conn}
+	if err := g.greet(&reader); err != nil {
+		return err
+	}
+	g.writing <- struct{}{}
+	g.heartbeat = time.AfterFunc(statusLatest, g.beat)
+	<-g.writing
+
+	var session Session
+	for {
+		typ, body, err := reader.Next()
+		if typ == batchproto.TypePing || errors.Is(err, io.EOF) {
+			g.noteRest()
+		}
+		if err != nil {
+			return err
+		}
+		now := g.uptime()
+		g.heard.Store(int64(now))
+		switch {
+		case typ == batchproto.TypeBatch && session != nil:
+			err = g.take(session, body)
+		case typ == batchproto.TypeRecalled && session != nil:
+			err = g.takeRecalled(body)
+		case typ == batchproto.TypePing:
+			p := &ping{came: now}
+			err = batchproto.ParseTimes(body, &p.number)
+			g.ping.Store(p)
+		case typ == batchproto.TypeOpen && session == nil:
+			var position Position
+			if session, position, err = g.sink.Open(ctx, g.source, func(n int) { g.acked.Store(int64(n)) }); err != nil {
+				return sinkError(err)
+			}
+			defer session.Close()
+			err = g.write(batchproto.AppendTimes(nil, batchproto.TypePosition, position.Through))
+		default:
+			err = malformed("a message of type %q was not expected here", typ)
+		}
+		if err != nil {
+			return err
+		}
+		if now-sample.Time(g.told.Load()) >= statusEarliest {
+			g.beat()
+		}
+	}
+}
+
+// noteRest tells the farm where a resend has ended. A gateway that pings or hangs up with
+// all its batches acknowledged has no more, however old the last one is.
+func (g *gateway) noteRest() {
+	if end := cmp.Or(g.batch.Span.To, g.flushed); end != 0 && g.batches == int(g.acked.Load()) && sample.Now()-end > batchproto.ClockTolerance {
+		g.sink.Expect(g.source, end)
+	}
+}
+
+func (g *gateway) greet(reader *batchproto.Reader) error {
+	typ, body, err := reader.Next()
+	if err != nil {
+		return err
+	}
+	var hello batchproto.Hello
+	switch {
+	case typ != batchproto.TypeHello || json.Unmarshal(body, &hello) != nil:
+		return malformed("the first message must be a hello")
+	case hello.Version != batchproto.Version:
+		return batchproto.Errorf(batchproto.CodeVersion, "this edge machine speaks version %d of the protocol, not %d", batchproto.Version, hello.Version)
+	case !g.peer.MayPublish(g.Farm, hello.Turbine):
+		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
+	}
+	if g.source.Turbine = hello.Turbine; hello.Recalls {
+		g.source.Recall = g.recall
+	}
+	if len(hello.Components) > 0 {
+		g.source.Components = hello.Components
+	}
+	if err := g.welcome(g.sink.Catalog()); err != nil {
+		return err
+	}
+	g.flushed = hello.Flushed
+	g.sink.Expect(g.source, g.flushed)
+	return g.conn.SetReadDeadline(time.Time{})
+}
+
+func (g *gateway) welcome(cat *catalog.Catalog) error {
+	kinds, err := g.source.Kinds(cat, g.Farm)
+	if err != nil {
+		return sinkError(err)
+	}
+	g.catalog = cat
+	g.checker.setKinds(kinds)
+	return g.write(batchproto.AppendJSON(nil, batchproto.TypeWelcome, batchproto.Welcome{
+		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.sink.Healthy(), Catalogue: cat.Version, Kinds: kinds,
+	}))
+}
+
+func (g *gateway) take(session Session, body []byte) error {
+	if err := g.Credentials.Revoked(g.peer); err != nil {
+		return batchproto.Errorf(batchproto.CodeForbidden, "%v", err)
+	}
+	g.batches++
+	if cat := g.sink.Catalog(); cat == nil || cat.Version != g.catalog.Version {
+		if err := g.welcome(cat); err != nil {
+			return err
+		}
+	}
+	b, err := batchproto.ParseBatch(body)
+	if err != nil {
+		return err
+	}
+	now := sample.Now()
+	stray, refusal := g.checker.check(&b, now)
+	if refusal != nil {
+		refusal.Batch = g.batches
+		return refusal
+	}
+	g.batch = Batch{Span: b.Span, Before: b.Before, Runs: b.Runs}
+	if err := session.Append(&g.batch); err != nil {
+		return sinkError(err)
+	}
+	if stray != nil {
+		stray.Batch = g.batches
+		g.Counters.Add("batch", stray.Code, 1)
+		if now-g.complained >= complainEvery {
+			g.complained = now
+			return g.complain(stray)
+		}
+	}
+	return nil
+}
+
+func sinkError(err error) error {
+	if _, ok := errors.AsType[*batchproto.Error](err); ok {
+		return err
+	}
+	if errors.Is(err, ErrReplaced) {
+		return batchproto.Errorf(batchproto.CodeReplaced, "%v", err)
+	}
+	return batchproto.Errorf(batchproto.CodeNotReady, "%v", err)
+}
+
+// beat sends a status, unless another write is under way.
+func (g *gateway) beat() {
+	select {
+	case g.writing <- struct{}{}:
+		defer func() { <-g.writing }()
+	default:
+		return
+	}
+	now := g.uptime()
+	s := batchproto.Status{Acked: int(g.acked.Load()), Clock: sample.Now(), Healthy: g.sink.Healthy()}
+	if p := g.ping.Load(); p != nil {
+		s.Ping, s.Held = p.number, now-p.came
+	}
+	g.told.Store(int64(now))
+	g.out = s.Append(g.out[:0])
+	if now-sample.Time(g.heard.Load()) > sample.Time(patience) || g.send(g.out) != nil {
+		g.conn.Close()
+	}
+}
+
+func (g *gateway) write(message []byte) error {
+	g.writing <- struct{}{}
+	defer func() { <-g.writing }()
+	return g.send(message)
+}
+
+// send also winds the heartbeat up again, since any message shows that the edge is alive.
+func (g *gateway) send(message []byte) error {
+	if err := g.conn.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+		return err
+	}
+	_, err := g.conn.Write(message)
+	if err == nil && g.heartbeat != nil {
+		// A timer that has been put off still wakes the process at its first time. So that
+		// is one at which the edge wakes anyway.
+		g.heartbeat.Reset(statusLatest - time.Duration(time.Now().UnixNano())%statusGrid)
+	}
+	return err
+}
+
+func (g *gateway) complain(e *batchproto.Error) error {
+	if e.Code != batchproto.CodeNotReady {
+		g.Log.Warn("refused data from a gateway", "gateway", g.peer.Name, "turbine", g.source.Turbine, "error", e)
+	}
+	return g.write(batchproto.AppendJSON(nil, batchproto.TypeError, e))
+}
+
+// refuse ends the connection, and tells the gateway why unless it has gone.
+func (g *gateway) refuse(err error) {
+	refusal, ok := errors.AsType[*batchproto.Error](err)
+	if errors.Is(err, mtls.ErrTooLarge) {
+		refusal, ok = malformed("%v", err), true
+	}
+	if ok {
+		g.Counters.Add("batch", refusal.Code, 1)
+		ok = g.complain(refusal) == nil
+	}
+	g.writing <- struct{}{} // Never released, so no status follows.
+	if g.heartbeat != nil {
+		g.heartbeat.Stop()
+	}
+	// Closing with input unread resets the connection, which could take the error with it.
+	if ok && g.conn.SetReadDeadline(time.Now().Add(time.Second)) == nil {
+		_, _ = io.Copy(io.Discard, g.conn)
+	}
+}

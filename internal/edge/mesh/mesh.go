@@ -1,0 +1,348 @@
+// Package mesh joins the edges of a farm: ordered messages, calls, and who can hear whom.
+//
+// Messages to one peer arrive in order. Some may be lost, but only when Generation
+// rises. A message that is in no hurry waits for the next heartbeat, so that copies
+// and acknowledgements share their system calls. Calls have connections of their
+// own, and a large answer never delays a message.
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// Beat is the time between heartbeats.
+	Beat = 100 * time.Millisecond
+	step = Beat / 4
+	// Silence is counted in beats, so that a machine that was itself paused suspects nobody.
+	deafAfter = 5
+	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
+	deafAtMost  = 15
+	statusEvery = 10
+)
+
+// Pace says when a message leaves. Whatever is queued before it goes with it.
+type Pace int
+
+// The paces. Beats and steps fall at the same times on every edge.
+const (
+	OnBeat   Pace = iota // Within two beats.
+	NextBeat             // Within one.
+	Soon                 // Within 25 ms.
+	Now
+)
+
+// Kind says what a message or call is. The mesh keeps those below FirstKind.
+type Kind byte
+
+const (
+	kindStatus Kind = iota
+	kindRequest
+	kindReply
+	// FirstKind is the lowest kind for the mesh's users.
+	FirstKind
+)
+
+// Status is what an edge says of itself.
+type Status struct {
+	Boot  uint64
+	Clock sample.Time // In a peer's status: its clock minus ours.
+	Deaf  []string    // The peers that it doesn't hear.
+	// Filled is the farm.Member.Since under which it has got all the history it should hold.
+	Filled sample.Time
+	// Stalled says that it can't follow the ledger, and so should be given no work.
+	Stalled bool
+}
+
+// Mesh is one edge's end. Register all handlers before Run.
+type Mesh struct {
+	self     string
+	net      mtls.Network
+	log      *slog.Logger
+	handlers [256]func(from string, body []byte)
+	methods  [256]func(ctx context.Context, request []byte) []byte
+
+	peers       atomic.Pointer[map[string]*peer] // Itself included.
+	generation  atomic.Uint64
+	step        *time.Timer
+	stepping    atomic.Bool
+	dispatching atomic.Int32 // Peers' frames.
+	ownDue      atomic.Bool  // This edge has sent itself something urgent.
+	lastCall    atomic.Uint64
+	work        sync.WaitGroup
+
+	mu      sync.Mutex
+	status  Status
+	steady  time.Time
+	alone   time.Time
+	changed chan struct{}
+}
+
+type peer struct {
+	name, addr string
+	lanes      [2]*lane // Messages, and calls.
+	stop       context.CancelFunc
+	missed     atomic.Int32 // Beats since it was last heard.
+	handling   atomic.Int32 // Its frames that are being dispatched.
+	reachable  atomic.Bool
+	status     atomic.Pointer[Status]
+
+	mu    sync.Mutex
+	calls map[uint64]chan []byte
+}
+
+// New returns a mesh that reaches nobody yet.
+func New(self string, boot uint64, net mtls.Network, log *slog.Logger) *Mesh {
+	m := &Mesh{self: self, net: net, log: log, status: Status{Boot: boot}, steady: time.Now(), changed: make(chan struct{}, 1)}
+	m.peers.Store(&map[string]*peer{})
+	m.lastCall.Store(boot)
+	m.step = time.AfterFunc(step, m.takeStep)
+	return m
+}
+
+// takeStep sends what waits for it. After a busy step it asks for the next at once, since
+// setting a timer later, in a process that is nearly idle, would wake another thread.
+func (m *Mesh) takeStep() {
+	m.stepping.Store(false)
+	for _, p := range *m.peers.Load() {
+		if p.lanes[0].soon.Swap(false) {
+			p.lanes[0].hurry()
+			m.wantStep()
+		}
+	}
+}
+
+func (m *Mesh) wantStep() {
+	if !m.stepping.Swap(true) {
+		m.step.Reset(chans.UntilNext(step))
+	}
+}
+
+// Handle sets the receiver of a kind of message. It may keep body, and must be quick.
+func (m *Mesh) Handle(kind Kind, handle func(from string, body []byte)) { m.handlers[kind] = handle }
+
+// Run serves until ctx ends. members gives every edge's address, this one's included.
+func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
+	defer m.work.Wait()
+	for _, service := range services {
+		listener := m.net.Listen(service)
+		m.work.Go(func() { m.serve(ctx, listener) })
+	}
+	beats := chans.Every(ctx, Beat)
+	last := time.Now()
+	var told Status
+	var strain float64 // Rises with each late beat, and fades.
+	for beat := 0; ; beat++ {
+		if beat%statusEvery == 0 || len(*m.peers.Load()) < 2 {
+			m.setPeers(ctx, members())
+		}
+		strain *= 0.995
+		if time.Since(last) > Beat*3/2 {
+			strain++
+		}
+		status := m.judge(time.Since(last) > deafAfter*Beat, min(deafAfter+int32(strain/2), deafAtMost))
+		last = time.Now()
+		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || !slices.Equal(status.Deaf, told.Deaf)
+		told = status
+		for _, p := range *m.peers.Load() {
+			if tell && p.name != m.self {
+				p.lanes[0].add(kindStatus, OnBeat, m.appendStatus)
+			}
+			if !p.reachable.Load() && p.missed.Load()%statusEvery == deafAfter {
+				p.reset() // TCP may back off for a long time after the path is back.
+			}
+			p.lanes[0].flush(tell)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-beats:
+		}
+	}
+}
+
+func (m *Mesh) appendStatus(dst []byte) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Clock = sample.Now()
+	return append(dst, records.Marshal(m.status)...)
+}
+
+func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
+	peers := maps.Clone(*m.peers.Load())
+	for name, p := range peers {
+		if name != m.self && addrs[name] != p.addr {
+			p.stop()
+			p.reset()
+			delete(peers, name)
+		}
+	}
+	var starts []func()
+	for _, name := range append(slices.Collect(maps.Keys(addrs)), m.self) {
+		if peers[name] != nil {
+			continue
+		}
+		p := &peer{name: name, addr: addrs[name], calls: map[uint64]chan []byte{}}
+		p.missed.Store(deafAfter + 1)
+		peerCtx, stop := context.WithCancel(ctx)
+		p.stop, peers[name] = stop, p
+		for i := range p.lanes {
+			p.lanes[i] = &lane{mesh: m, peer: p, service: services[i], wake: make(chan struct{}, 1)}
+			starts = append(starts, func() { p.lanes[i].run(peerCtx) })
+		}
+	}
+	if m.peers.Store(&peers); len(starts) > 0 {
+		m.generation.Add(1) // What was sent to a peer before it was known went nowhere.
+	}
+	for _, start := range starts {
+		m.work.Go(start)
+	}
+}
+
+// judge counts a beat against every peer, and returns this edge's status.
+func (m *Mesh) judge(paused bool, patience int32) Status {
+	var deaf []string
+	changed, inReach := paused, 0
+	for _, p := range *m.peers.Load() {
+		status := p.status.Load()
+		if p.handling.Load() > 0 {
+			p.missed.Store(0) // The delay is this edge's own.
+		}
+		missed := p.missed.Add(1)
+		heard := p.name == m.self || status != nil && (missed <= deafAfter || missed <= patience && p.reachable.Load())
+		if !heard {
+			deaf = append(deaf, p.name)
+		}
+		reachable := p.name == m.self || heard && !slices.Contains(status.Deaf, m.self)
+		if reachable {
+			inReach++
+		}
+		if p.reachable.Swap(reachable) != reachable {
+			changed = true
+			if !reachable {
+				m.log.Warn("an edge is out of reach", "edge", p.name)
+				p.failCalls()
+			}
+		}
+	}
+	slices.Sort(deaf)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Deaf = deaf
+	if paused || inReach == 1 && len(*m.peers.Load()) > 1 {
+		m.alone = time.Now()
+	}
+	if changed {
+		m.steady = time.Now()
+		chans.Signal(m.changed)
+	}
+	return m.status
+}
+
+func (p *peer) reset() {
+	for _, l := range p.lanes {
+		l.drop(nil)
+	}
+}
+
+// Send queues a message, which write appends to its argument. It never blocks.
+func (m *Mesh) Send(to string, kind Kind, pace Pace, write func(dst []byte) []byte) {
+	if p := (*m.peers.Load())[to]; p != nil {
+		p.lanes[0].add(kind, pace, write)
+	}
+}
+
+// SendRecord is Send for a record.
+func (m *Mesh) SendRecord(to string, kind Kind, record any) {
+	body := records.Marshal(record)
+	m.Send(to, kind, Now, func(dst []byte) []byte { return append(dst, body...) })
+}
+
+// Generation rises whenever a message may have been lost, before any later one arrives.
+func (m *Mesh) Generation() uint64 { return m.generation.Load() }
+
+// Reachable reports whether this edge and that one hear each other.
+func (m *Mesh) Reachable(name string) bool {
+	p := (*m.peers.Load())[name]
+	return name == m.self || p != nil && p.reachable.Load()
+}
+
+// Fading reports whether a peer that still counts as reachable has missed several beats.
+func (m *Mesh) Fading() bool {
+	for _, p := range *m.peers.Load() {
+		if p.name != m.self && p.reachable.Load() && p.missed.Load() >= deafAfter-1 {
+			return true
+		}
+	}
+	return false
+}
+
+// Statuses returns the status of every reachable edge, this one's included.
+func (m *Mesh) Statuses() map[string]Status {
+	m.mu.Lock()
+	own := m.status
+	m.mu.Unlock()
+	own.Clock = 0
+	out := map[string]Status{m.self: own}
+	for name, p := range *m.peers.Load() {
+		if status := p.status.Load(); status != nil && p.reachable.Load() {
+			out[name] = *status
+		}
+	}
+	return out
+}
+
+// SetFilled sets that part of this edge's status.
+func (m *Mesh) SetFilled(since sample.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Filled = since
+}
+
+// SetStalled sets that part of this edge's status.
+func (m *Mesh) SetStalled(stalled bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Stalled = stalled
+}
+
+// Steady returns when a peer last came or went, or this machine last stood still.
+func (m *Mesh) Steady() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.steady
+}
+
+// Alone returns when this machine last had peers and reached none, or last stood still.
+func (m *Mesh) Alone() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.alone
+}
+
+// Changed is signalled, for one listener, when a peer comes or goes.
+func (m *Mesh) Changed() <-chan struct{} { return m.changed }
+
+// WrongClock reports whether an edge's clock is more than 5 s from those of most of the
+// others. Such an edge would age out or misdate its samples, so it is given no work.
+func WrongClock(statuses map[string]Status, name string) bool {
+	const limit = 5 * sample.Second
+	apart := 0
+	for _, other := range statuses {
+		if off := other.Clock - statuses[name].Clock; max(off, -off) > limit {
+			apart++
+		}
+	}
+	return 2*apart > len(statuses)
+}

@@ -1,0 +1,80 @@
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
+)
+
+func TestMessageToAnUnknownPeerCountsAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var work sync.WaitGroup
+		defer work.Wait()
+		defer cancel()
+		world, both := memnet.New(1), map[string]string{"a": "a", "b": "b"}
+		var known, arrived atomic.Bool
+		start := func(name string, members func() map[string]string) *Mesh {
+			m := New(name, 1, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name}), slog.New(slog.DiscardHandler))
+			m.Handle(FirstKind, func(string, []byte) { arrived.Store(true) })
+			work.Go(func() { m.Run(ctx, members) })
+			return m
+		}
+		start("b", func() map[string]string { return both })
+		a := start("a", func() map[string]string {
+			if known.Load() {
+				return both
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
+		before := a.Generation()
+		a.SendRecord("b", FirstKind, 1)
+		known.Store(true)
+		time.Sleep(3 * Beat)
+		if !arrived.Load() && a.Generation() == before {
+			t.Error("a message was lost, and the generation didn't rise")
+		}
+	})
+}
+
+// Each pace keeps its bound, also on a lane that has just sent and would sit out the next beat.
+func TestPacesKeepTheirBounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var work sync.WaitGroup
+		defer work.Wait()
+		defer cancel()
+		world, arrived := memnet.New(1), make(chan struct{}, 1)
+		start := func(name string) *Mesh {
+			m := New(name, 1, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name}), slog.New(slog.DiscardHandler))
+			m.Handle(FirstKind, func(string, []byte) { arrived <- struct{}{} })
+			work.Go(func() { m.Run(ctx, func() map[string]string { return map[string]string{"a": "a", "b": "b"} }) })
+			return m
+		}
+		a, _ := start("a"), start("b")
+		time.Sleep(time.Second)
+		takes := func(pace Pace) time.Duration {
+			sent := time.Now()
+			a.Send("b", FirstKind, pace, func(dst []byte) []byte { return dst })
+			<-arrived
+			return time.Since(sent)
+		}
+		for pace, bound := range map[Pace]time.Duration{OnBeat: 2 * Beat, NextBeat: Beat, Soon: step} {
+			for range 30 {
+				time.Sleep(7 * time.Millisecond)
+				wire := takes(Now)
+				if took := takes(pace); took > bound+wire {
+					t.Fatalf("pace %d took %v, and its bound is %v", pace, took, bound)
+				}
+			}
+		}
+	})
+}

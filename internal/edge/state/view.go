@@ -1,0 +1,153 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Role is an edge's part in the farm's work.
+type Role string
+
+// The roles.
+const (
+	Down    Role = "down"
+	Joining Role = "joining" // It gets the data of its future shards, and runs nothing yet.
+	Live    Role = "live"
+)
+
+// Member is one edge in a view.
+type Member struct {
+	Role  Role
+	Boot  uint64 // Of the process that has the role. A restarted one has lost its memory.
+	Since sample.Time
+}
+
+// View says which edges work. It is replaced, never changed.
+type View struct {
+	Epoch uint64
+	At    sample.Time // When it was proposed.
+	Edges map[string]Member
+}
+
+// With lists, in order, the edges that have one of the roles.
+func (v View) With(roles ...Role) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.Edges)), func(name string) bool {
+		return !slices.Contains(roles, v.Edges[name].Role)
+	})
+}
+
+// ViewChange makes the next view, unless another has been made since Epoch.
+type ViewChange struct {
+	Epoch       uint64
+	Edges       map[string]Member
+	Incarnation string // Taken only by the farm's first view.
+}
+
+func (a *applier) changeView(c *ViewChange) {
+	if c.Epoch != a.View.Epoch {
+		return
+	}
+	survives := func(name string) bool { return c.Edges[name] == a.View.Edges[name] }
+	if !slices.ContainsFunc(a.View.With(Live), survives) {
+		a.Restarted = a.now
+	}
+	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
+	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
+	a.Changes.Routing = true
+}
+
+// Sighting is what the leader knows of a member that it can reach.
+type Sighting struct {
+	Boot   uint64
+	Deaf   []string // Edges that it has not heard for a while.
+	Filled bool     // It holds all that it should, as a joining edge.
+}
+
+// Next returns the members of the view that should follow v, or nil if v is right.
+// The working edges all hear each other, and are most of the farm.
+func (v View) Next(now sample.Time, leader string, members []string, seen map[string]Sighting) map[string]Member {
+	working := v.clique(leader, seen)
+	if 2*len(working) <= len(members) {
+		return nil
+	}
+	roles, live := map[string]Role{}, 0
+	for _, name := range working {
+		roles[name] = Joining
+		if old := v.Edges[name]; old.Boot == seen[name].Boot && (old.Role == Live || old.Role == Joining && seen[name].Filled) {
+			roles[name] = Live
+			live++
+		}
+	}
+	next := map[string]Member{}
+	for _, name := range members {
+		m := Member{Role: cmp.Or(roles[name], Down), Since: now}
+		if m.Role == Joining && live < min(2, len(working)) {
+			m.Role = Live // Too few are left to be filled from.
+		}
+		if m.Role != Down {
+			m.Boot = seen[name].Boot
+		}
+		if old := v.Edges[name]; old.Role == m.Role && old.Boot == m.Boot {
+			m = old
+		}
+		next[name] = m
+	}
+	if maps.Equal(next, v.Edges) {
+		return nil
+	}
+	return next
+}
+
+// clique drops the edge with the most broken paths until none is left. Between two
+// that can't hear each other, the one that is not yet live goes, or else the deaf one:
+// it may be about to lose the others too.
+func (v View) clique(leader string, seen map[string]Sighting) []string {
+	names := slices.Sorted(maps.Keys(seen))
+	for {
+		worst, most := -1, 0
+		for i, name := range names {
+			broken := 0
+			for _, other := range names {
+				if slices.Contains(seen[name].Deaf, other) {
+					broken += 3
+				} else if slices.Contains(seen[other].Deaf, name) {
+					broken += 2
+				}
+			}
+			if broken > 0 && v.Edges[name].Role != Live {
+				broken += 3 * len(names)
+			}
+			if name != leader && broken > most {
+				worst, most = i, broken
+			}
+		}
+		if worst < 0 {
+			return names
+		}
+		names = slices.Delete(names, worst, worst+1)
+	}
+}
+
+// Rank orders edges for a key by rendezvous hashing: when one leaves or joins, only
+// the keys for which it ranks first get a new first.
+func Rank(edges []string, key uint64) []string {
+	return slices.SortedFunc(slices.Values(edges), byScore(key))
+}
+
+// First returns the edge that Rank puts first.
+func First(edges []string, key uint64) string { return slices.MinFunc(edges, byScore(key)) }
+
+func byScore(key uint64) func(a, b string) int {
+	score := func(name string) uint64 {
+		x := xxhash.Sum64String(name) ^ key*0x9e3779b97f4a7c15
+		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+		x = (x ^ x>>27) * 0x94d049bb133111eb
+		return x ^ x>>31
+	}
+	return func(a, b string) int { return cmp.Compare(score(b), score(a)) }
+}

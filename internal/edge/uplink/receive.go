@@ -1,0 +1,111 @@
+package uplink
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func (s *session) receive(ctx context.Context) error {
+	for {
+		message, err := s.conn.Receive(ctx)
+		if err != nil {
+			return err
+		}
+		var down records.Down
+		if err := records.Unmarshal(message, &down); err != nil {
+			return err
+		}
+		s.Uplink.mu.Lock()
+		s.lastContact = sample.Now()
+		s.Uplink.mu.Unlock()
+		if ask := down.Ask; ask != nil {
+			s.work.Go(func() error { return s.answer(ctx, ask) })
+		}
+		if len(down.Unknown) > 0 {
+			s.work.Go(func() error { return s.resend(down.Unknown) })
+		}
+		s.take(&down)
+	}
+}
+
+func (s *session) take(down *records.Down) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if down.Welcome != nil && s.scheduler == nil {
+		s.scheduler, s.newCuts = newScheduler(down.Welcome.Have, s.Farm.Rate), true
+		chans.Signal(s.pump)
+	}
+	if len(s.unsaved) >= maxUnsaved {
+		chans.Signal(s.pump)
+	}
+	learnt := &s.learnt
+	for _, n := range down.Saved {
+		meaning := s.unsaved[n]
+		delete(s.unsaved, n)
+		s.lastSaved, learnt.Sent = time.Now(), append(learnt.Sent, meaning.alerts...)
+		if meaning.piece != nil {
+			s.scheduler.saved(meaning.piece)
+		}
+	}
+	if down.Config != nil && (learnt.Config == nil || down.Config.Version > learnt.Config.Version) {
+		learnt.Config = down.Config
+	}
+	if down.Relay != nil && (learnt.Relay == nil || down.Relay.At > learnt.Relay.At) {
+		learnt.Relay = down.Relay
+	}
+	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
+	learnt.Actions = append(learnt.Actions, down.Actions...)
+	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
+	if !reflect.ValueOf(*learnt).IsZero() {
+		chans.Signal(s.learn)
+	}
+}
+
+// tellLedger commits what headquarters has said, so that every edge knows it.
+func (s *session) tellLedger(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.learn:
+		}
+		s.mu.Lock()
+		command := s.learnt
+		s.learnt = state.Command{}
+		s.mu.Unlock()
+		if err := s.Farm.Commit(ctx, command); err != nil {
+			return err
+		}
+	}
+}
+
+// resend sends alerts that headquarters once had.
+func (s *session) resend(ids []records.AlertID) error {
+	var alerts []records.Alert
+	s.Farm.Read(func(state *state.State) {
+		for _, id := range ids {
+			if alert := state.Alerts[id]; alert != nil {
+				alerts = append(alerts, alert.Alert)
+			}
+		}
+	})
+	return s.sendList(alerts, satlink.Tail)
+}
+
+func (s *session) answer(ctx context.Context, ask *records.Ask) error {
+	answer := records.Answer{N: ask.N}
+	var err error
+	if ask.Kinds != nil {
+		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
+	} else if answer.Probes, err = s.Farm.Probe(ctx, ask.Rule, ask.Turbine); err != nil {
+		answer.Error = err.Error()
+	}
+	return s.conn.Send(records.Pack(records.Up{Answer: &answer}), satlink.Bulk, 0)
+}

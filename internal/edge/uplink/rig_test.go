@@ -1,0 +1,171 @@
+package uplink
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
+)
+
+const oneWay = 300 * time.Millisecond
+
+// rig is an uplink, the real transport over the standard link, and machines that
+// acknowledge whatever they get. It is the uplink's Farm, which has only alerts.
+type rig struct {
+	Farm
+	t        *testing.T
+	world    *memnet.World
+	uplink   *Uplink
+	sockets  []string
+	machines map[string]*memnet.Host
+
+	mu      sync.Mutex
+	state   *state.State
+	pending map[records.AlertID]*records.Alert
+	copies  []records.Alert // All that arrived.
+	arrived map[records.AlertID]sample.Time
+	hellos  []string // The machines that got one, in turn.
+	dials   int
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// newRig returns once the connection has settled. It must run in a bubble.
+func newRig(t *testing.T, seed uint64, machines int, loss float64) *rig {
+	r := &rig{t: t, world: memnet.New(seed), machines: map[string]*memnet.Host{}, state: state.New(1), arrived: map[records.AlertID]sample.Time{}}
+	authority := must(trust.NewAuthority())
+	var addrs []string
+	var work sync.WaitGroup
+	for i := range machines {
+		addr, creds := fmt.Sprintf("10.0.0.%d:7000", i+1), must(authority.Issue(trust.Identity{Role: trust.HQ, Name: fmt.Sprint("hq-", i+1)}))
+		addrs, r.machines[addr] = append(addrs, addr), r.world.Host(addr, creds.Identity())
+		listener := satlink.ListenOver(r.machines[addr].ListenPacket(), creds)
+		work.Go(func() {
+			defer listener.Close()
+			for conn, err := listener.Accept(t.Context()); err == nil; conn, err = listener.Accept(t.Context()) {
+				work.Go(func() { r.acknowledge(addr, conn) })
+			}
+		})
+	}
+	for i := range 64 {
+		r.sockets = append(r.sockets, fmt.Sprint("10.1.0.1:", 8000+i))
+	}
+	link := memnet.Conditions{Delay: oneWay, Loss: loss, Bits: 4e6, Queue: 500 * time.Millisecond}
+	r.world.Share(r.sockets, addrs, link)
+	r.world.Share(addrs, r.sockets, link)
+
+	creds := must(authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge"}))
+	r.uplink = New(Options{Self: "edge", HQ: addrs, Farm: r, Log: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context, addr string) (satlink.Conn, error) {
+			r.mu.Lock()
+			host := r.world.Host(r.sockets[r.dials], creds.Identity())
+			r.dials++
+			r.mu.Unlock()
+			return satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), creds, satlink.Options{})
+		},
+	})
+	work.Go(func() { r.uplink.Run(t.Context()) })
+	t.Cleanup(work.Wait)
+	time.Sleep(3*time.Second + time.Duration(rand.New(rand.NewPCG(seed, 0)).Int64N(int64(time.Second))))
+	return r
+}
+
+func (r *rig) acknowledge(addr string, conn satlink.Conn) {
+	for message, err := conn.Receive(r.t.Context()); err == nil; message, err = conn.Receive(r.t.Context()) {
+		var up records.Up
+		if err := records.Unmarshal(message, &up); err != nil {
+			r.t.Error(err)
+		}
+		down := records.Down{Saved: []uint64{up.N}}
+		r.mu.Lock()
+		if up.Hello != nil {
+			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{}
+		}
+		r.copies = append(r.copies, up.Alerts...)
+		for i := range up.Alerts {
+			if id := up.Alerts[i].ID(); r.arrived[id] == 0 {
+				r.arrived[id] = sample.Now()
+			}
+		}
+		r.mu.Unlock()
+		_ = conn.Send(records.Pack(down), satlink.Urgent, 0) // Receive fails too.
+	}
+}
+
+// raise commits some alerts, each of which differs from the others as a storm's do.
+func (r *rig) raise(count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range count {
+		n := len(r.state.Alerts)
+		random := rand.New(rand.NewPCG(uint64(n), 1))
+		a := &state.Alert{Alert: records.Alert{
+			Farm: 1, Rule: 1, Key: plan.Key{Turbine: 1 + n/67, Sensor: 1 + n%67}, Severity: plan.Critical, Snapshot: "s1",
+			Time: sample.Now() - sample.Time(random.IntN(10))*10*sample.Millisecond, Value: 600 * random.Float64(), Raised: sample.Now(),
+		}}
+		r.state.Alerts[a.ID()], r.state.Unsent[a.ID()] = a, true
+	}
+	r.uplink.Changed()
+}
+
+// slowest waits, and returns the longest that an alert took to reach any machine.
+func (r *rig) slowest() time.Duration {
+	time.Sleep(6 * time.Second)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var worst sample.Time
+	for id, a := range r.state.Alerts {
+		if r.arrived[id] == 0 {
+			r.t.Fatalf("only %d of %d alerts arrived", len(r.arrived), len(r.state.Alerts))
+		}
+		worst = max(worst, r.arrived[id]-a.Raised)
+	}
+	return time.Duration(worst)
+}
+
+func (r *rig) greeted() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hellos
+}
+
+func (r *rig) Leader() string { return "edge" }
+
+func (r *rig) Read(f func(*state.State)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f(r.state)
+}
+
+func (r *rig) Pending(f func(records.AlertID, *records.Alert)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, a := range r.pending {
+		f(id, a)
+	}
+}
+
+func (r *rig) Commit(_ context.Context, c state.Command) error {
+	r.Read(func(s *state.State) { s.Apply(0, &c) })
+	return nil
+}
+
+func (r *rig) Inspect(context.Context) (records.Health, []records.RuleStatus) {
+	return records.Health{}, nil
+}

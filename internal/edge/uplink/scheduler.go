@@ -1,0 +1,304 @@
+package uplink
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// A job's rank is the end of its window plus this for each sample of its picture:
+	// four times what the sample takes on a 4 Mbps link. Short pictures go first, and
+	// a long one is overtaken only for a while.
+	rankPerSample = 9_000
+	// pieceSamples bounds a piece, and with it the time that one encoding takes.
+	pieceSamples = 300_000
+	maxPulls     = 512
+	// A piece is guessed at a byte a sample until it has been encoded.
+	pieceOverhead = 40
+	rescanEvery   = 500 * sample.Millisecond
+	// askEarly has a pull waiting at the holder when the span's last batch comes.
+	askEarly = 40 * sample.Millisecond
+	// stormPause leaves the machines and the link to a storm's alerts until it has stopped growing.
+	stormPause = 600 * sample.Millisecond
+	// remembered is how long the scheduler knows what headquarters has, beyond the cuts.
+	remembered = 20 * sample.Minute
+)
+
+// A window is shipped while it is still happening, in pieces that end this long before
+// its end. They shrink so that little is left at the end, and they are few because
+// small pieces compress worse. A job that is behind takes several at once.
+var (
+	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond, 0}
+	heavyStops = []sample.Time{plan.After, 12 * sample.Second, 5 * sample.Second, 2 * sample.Second, 700 * sample.Millisecond, 0}
+)
+
+// scheduler decides which span of which group crosses the link next. It does no I/O
+// and reads no clock. It lives as long as one connection.
+type scheduler struct {
+	rate   func(sample.Group) float64 // Samples a second.
+	cuts   map[string]*shipment
+	jobs   []*job // By rank.
+	groups map[sample.Group]*shipped
+	pulls  map[*pull]bool
+}
+
+// shipment is one revision of a cut.
+type shipment struct {
+	*cut.Cut
+	jobs      []*job
+	idleSince sample.Time // Since when all that can be had has been saved.
+}
+
+type job struct {
+	cut.Want
+	groups []sample.Group
+	rank   int64
+	cursor int         // Into groups, for the pass under way.
+	stop   sample.Time // What that pass ships up to.
+	passed sample.Time // What the last whole pass shipped up to.
+	wakeAt sample.Time
+}
+
+// shipped is what has been done for one group, whatever the cut.
+type shipped struct {
+	taken   sample.Spans // Saved, or on its way. It is never asked for again.
+	saved   sample.Spans
+	told    []records.Gap // Open gaps that have been sent.
+	open    sample.Spans  // Those of them that headquarters has saved.
+	retries []retry       // Parts of taken that will be asked for again.
+}
+
+type retry struct {
+	spans sample.Spans
+	at    sample.Time
+}
+
+// release makes the spans whose retries are due wanted again.
+func (sh *shipped) release(now sample.Time) {
+	sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool {
+		if now >= r.at {
+			sh.taken = sh.taken.Minus(r.spans)
+		}
+		return now >= r.at
+	})
+}
+
+// pull is one piece to be taken from a holder and sent.
+type pull struct {
+	job   *job
+	group sample.Group
+	span  sample.Span
+	class satlink.Class
+	bytes int
+}
+
+func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
+	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}}
+	for _, h := range have {
+		s.groups[h.Group] = &shipped{taken: h.Spans, saved: h.Spans}
+	}
+	return s
+}
+
+func (s *scheduler) group(g sample.Group) *shipped {
+	if s.groups[g] == nil {
+		s.groups[g] = &shipped{}
+	}
+	return s.groups[g]
+}
+
+func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.Part) []sample.Group) {
+	old := s.cuts
+	s.cuts, s.jobs = make(map[string]*shipment, len(cuts)), s.jobs[:0]
+	for _, c := range cuts {
+		sh := old[c.ID]
+		if sh == nil || sh.Rev != c.Rev {
+			sh = &shipment{Cut: c, jobs: s.jobsOf(c, now, groups)}
+		}
+		s.cuts[c.ID], s.jobs = sh, append(s.jobs, sh.jobs...)
+	}
+	// Of one picture's parts, the causes come first in the cut and stay first.
+	slices.SortStableFunc(s.jobs, func(a, b *job) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+// jobsOf weighs each want by all that its rule wants in the cut, if that is more than its
+// own picture. A rule that fires on every turbine then doesn't hold up a lone alert.
+func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) []sample.Group) []*job {
+	type ruleGroup struct {
+		rule  int
+		group sample.Group
+	}
+	jobs, counted, crowd := make([]*job, len(c.Wants)), map[ruleGroup]bool{}, map[int]float64{}
+	for i, want := range c.Wants {
+		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
+		for _, g := range jobs[i].groups {
+			if key := (ruleGroup{want.Rule, g}); !counted[key] {
+				counted[key] = true
+				crowd[want.Rule] += s.rate(g) * want.Span.Len().Seconds()
+			}
+		}
+	}
+	for _, j := range jobs {
+		if crowd[j.Rule] >= cut.Heavy {
+			j.Weight = max(j.Weight, int64(crowd[j.Rule]))
+		}
+		j.rank = int64(j.Span.To) + j.Weight*rankPerSample
+		if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 {
+			j.wakeAt = now + stormPause
+		}
+	}
+	return jobs
+}
+
+// stops returns how far the job can ship at now, and when it can next ship further.
+func (j *job) stops(now sample.Time) (stop, next sample.Time) {
+	stops := lightStops
+	if j.Weight >= cut.Heavy {
+		stops = heavyStops
+	}
+	for _, before := range stops {
+		at := j.Span.To - before
+		if now < at-askEarly {
+			return stop, at - askEarly
+		}
+		stop = at
+	}
+	return stop, sample.Forever
+}
+
+// class puts the end of a picture that is on time ahead of all bulk, with redundancy.
+func (j *job) class(now sample.Time) satlink.Class {
+	const near = 2 * sample.Second
+	if j.Span.To-j.stop <= near && now-j.Span.To <= 2*near && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
+		return satlink.Tail
+	}
+	return satlink.Bulk
+}
+
+// next returns the pulls to start now, and when to call again if nothing happens. It
+// keeps about room bytes ready for the link: queued gives those that the link has.
+func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, int64) int) (pulls []*pull, wakeAt sample.Time) {
+	wakeAt = sample.Forever
+	full := false
+	for _, j := range s.jobs {
+		if now >= j.wakeAt {
+			var next sample.Time
+			j.stop, next = j.stops(now)
+			class := j.class(now)
+			if !full || class == satlink.Tail {
+				free := room - queued(class, j.rank)
+				for p := range s.pulls {
+					if p.class < class || p.class == class && p.job.rank <= j.rank {
+						free -= p.bytes
+					}
+				}
+				if s.fill(j, now, class, free, &pulls) {
+					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery)
+				} else if class == satlink.Bulk {
+					full = true
+				}
+			}
+		}
+		wakeAt = min(wakeAt, j.wakeAt)
+	}
+	return pulls, wakeAt
+}
+
+// fill goes on with a pass over the job's groups, and reports whether it came to the end.
+func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int, pulls *[]*pull) bool {
+	for ; j.cursor < len(j.groups); j.cursor++ {
+		g := j.groups[j.cursor]
+		sh, due := s.group(g), sample.Span{From: j.Span.From, To: j.stop}
+		if sh.release(now); sh.taken.Covers(due) {
+			continue
+		}
+		rate := s.rate(g)
+		for _, hole := range sh.taken.Holes(due) {
+			for pieces := sample.Time(rate*hole.Len().Seconds()/pieceSamples) + 1; pieces > 0; pieces-- {
+				if free <= 0 || len(s.pulls) >= maxPulls && (j.Weight >= cut.Heavy || class == satlink.Bulk) {
+					return false
+				}
+				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class}
+				p.bytes = pieceOverhead + int(rate*p.span.Len().Seconds())
+				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
+				s.pulls[p], *pulls = true, append(*pulls, p)
+			}
+		}
+	}
+	return true
+}
+
+func (s *scheduler) retry(p *pull, spans sample.Spans, at sample.Time) {
+	sh := s.group(p.group)
+	sh.retries, p.job.wakeAt = append(sh.retries, retry{spans, at}), min(p.job.wakeAt, at)
+}
+
+// failed notes that a pull brought nothing.
+func (s *scheduler) failed(p *pull, now sample.Time) {
+	delete(s.pulls, p)
+	s.retry(p, sample.Spans{p.span}, now+100*sample.Millisecond)
+}
+
+// pulled notes a piece, and reports whether it says anything that has not been sent.
+func (s *scheduler) pulled(p *pull, piece *records.Piece, now sample.Time) bool {
+	delete(s.pulls, p)
+	sh, settled := s.group(p.group), piece.Settled()
+	news := len(settled) > 0
+	for _, gap := range piece.Gaps {
+		if gap.Open && !slices.ContainsFunc(sh.told, func(told records.Gap) bool {
+			return told.Reason == gap.Reason && told.Detail == gap.Detail && told.Span.Clip(gap.Span) == gap.Span
+		}) {
+			// Headquarters keeps only the latest reason, so one that comes back is news again.
+			sh.told = slices.DeleteFunc(sh.told, func(told records.Gap) bool {
+				return (told.Reason != gap.Reason || told.Detail != gap.Detail) && !told.Span.Clip(gap.Span).Empty()
+			})
+			sh.told, news = append(sh.told, gap), true
+		}
+	}
+	if open := settled.Holes(piece.Span); len(open) > 0 {
+		// The longer it has been missing, the less often it is asked for.
+		s.retry(p, open, now+min(max((now-piece.Span.To)/20, sample.Second), 30*sample.Second))
+	}
+	return news
+}
+
+// saved notes headquarters' acknowledgement of a piece.
+func (s *scheduler) saved(piece *records.Piece) {
+	sh := s.group(piece.Group)
+	sh.saved = sh.saved.Union(piece.Settled())
+	for _, gap := range piece.Gaps {
+		if gap.Open {
+			sh.open = sh.open.Add(gap.Span)
+		}
+	}
+}
+
+// forget drops what is known of times that no cut, open or to come, can want.
+func (s *scheduler) forget(wanted sample.Spans) {
+	for g, sh := range s.groups {
+		unwanted := wanted.Holes(sample.Span{To: sample.Forever})
+		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
+		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
+		sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return !wanted.Meets(gap.Span) })
+		if len(sh.taken)+len(sh.open)+len(sh.told) == 0 {
+			delete(s.groups, g)
+		}
+	}
+}
+
+// wanted returns the times that the farm may still ship.
+func wanted(cuts []*cut.Cut, now sample.Time) sample.Spans {
+	spans := sample.Spans{{From: now - remembered, To: sample.Forever}}
+	for _, c := range cuts {
+		for _, want := range c.Wants {
+			spans = spans.Add(want.Span)
+		}
+	}
+	return spans
+}

@@ -1,0 +1,249 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	alertsAMessage = 2000
+	// maxUnsaved bounds the messages that wait for headquarters' acknowledgement.
+	maxUnsaved = 20_000
+	// ackPatience ends a connection on which headquarters answers but saves nothing.
+	ackPatience = time.Minute
+)
+
+var (
+	errDeposed = errors.New("another edge machine leads now")
+	errStuck   = errors.New("headquarters acknowledges nothing")
+)
+
+// session is one connection.
+type session struct {
+	*Uplink
+	conn  satlink.Conn
+	work  *errgroup.Group
+	pump  chan struct{}
+	learn chan struct{}
+
+	mu        sync.Mutex
+	scheduler *scheduler // Nil until the Welcome.
+	newCuts   bool
+	lastN     uint64
+	unsaved   map[uint64]unsaved
+	lastSaved time.Time
+	sent      map[records.AlertID]int // The Rev that is on its way, or saved but not yet in the ledger.
+	shelves   map[string]sample.Time
+	learnt    state.Command // For the ledger.
+}
+
+// unsaved is what a message's acknowledgement will mean.
+type unsaved struct {
+	alerts []state.Sent
+	piece  *records.Piece
+}
+
+// cuts returns the open cuts, and a function that lists a part's groups.
+func (u *Uplink) cuts() (cuts []*cut.Cut, groups func(*plan.Part) []sample.Group) {
+	u.Farm.Read(func(farm *state.State) {
+		cuts, groups = farm.CutList(), (&state.State{Catalogs: maps.Clone(farm.Catalogs)}).Groups
+	})
+	return cuts, groups
+}
+
+func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
+	defer conn.Close()
+	work, ctx := errgroup.WithContext(ctx)
+	s := &session{
+		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
+		unsaved: map[uint64]unsaved{}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
+	}
+	if err := s.hello(); err != nil {
+		return err
+	}
+	u.mu.Lock()
+	u.session = s
+	u.mu.Unlock()
+	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendPieces, s.sendStatus, s.tellLedger} {
+		work.Go(func() error { return run(ctx) })
+	}
+	err := work.Wait()
+	u.mu.Lock()
+	u.session = nil
+	u.mu.Unlock()
+	return err
+}
+
+func (s *session) hello() error {
+	var hello records.Hello
+	s.Farm.Read(func(state *state.State) {
+		hello.Config, hello.Wanted = state.ConfigVersion(), wanted(state.CutList(), sample.Now())
+		for _, id := range state.Order {
+			if alert := state.Alerts[id]; alert.AtHQ && alert.State != records.Complete {
+				hello.Waiting = append(hello.Waiting, id)
+			}
+		}
+	})
+	return s.conn.Send(records.Pack(records.Up{Hello: &hello}), satlink.Tail, 0)
+}
+
+// number registers a message that headquarters will acknowledge. The caller holds s.mu.
+func (s *session) number(meaning unsaved) uint64 {
+	if len(s.unsaved) == 0 {
+		s.lastSaved = time.Now()
+	}
+	s.lastN++
+	s.unsaved[s.lastN] = meaning
+	return s.lastN
+}
+
+// sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
+func (s *session) sendAlerts(ctx context.Context) error {
+	var told map[records.AlertID]bool // The pending ones that have been sent.
+	for {
+		var fresh, revised []records.Alert
+		var shelves []records.Shelf
+		s.Farm.Read(func(state *state.State) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
+			for id := range state.Unsent {
+				alert := state.Alerts[id]
+				switch rev, onItsWay := s.sent[id]; {
+				case !onItsWay && !alert.AtHQ:
+					fresh = append(fresh, alert.Alert)
+				case !onItsWay || rev < alert.Rev:
+					revised = append(revised, alert.Alert)
+				}
+				s.sent[id] = alert.Rev
+			}
+			for _, shelf := range state.Shelves {
+				if s.shelves[shelf.ID] != shelf.Changed {
+					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
+				}
+			}
+			s.newCuts = true
+		})
+		pending := map[records.AlertID]bool{}
+		s.Farm.Pending(func(id records.AlertID, alert *records.Alert) {
+			if pending[id] = true; !told[id] {
+				fresh = append(fresh, *alert)
+			}
+		})
+		told = pending
+		err := errors.Join(s.sendList(fresh, satlink.Urgent), s.sendList(revised, satlink.Tail))
+		if err == nil && len(shelves) > 0 {
+			err = s.conn.Send(records.Pack(records.Up{Shelves: shelves}), satlink.Tail, 0)
+		}
+		if err != nil {
+			return err
+		}
+		chans.Signal(s.pump)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.changed:
+		}
+	}
+}
+
+func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
+	slices.SortFunc(alerts, records.CompareAlerts)
+	for batch := range slices.Chunk(alerts, alertsAMessage) {
+		var meaning unsaved
+		for i := range batch {
+			if batch[i].Snapshot != "" { // A pending alert must go again with its snapshot id.
+				meaning.alerts = append(meaning.alerts, state.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
+			}
+		}
+		s.mu.Lock()
+		n := s.number(meaning)
+		s.mu.Unlock()
+		// A lone alert overtakes a storm's, or a backlog's.
+		if err := s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch}), class, int64(len(alerts))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendPieces keeps about a second of the link's time ready to go.
+func (s *session) sendPieces(ctx context.Context) error {
+	const busyPoll = 25 * sample.Millisecond
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.pump:
+		case <-timer.C:
+		}
+		s.mu.Lock()
+		ready, newCuts := s.scheduler != nil && len(s.unsaved) < maxUnsaved, s.newCuts
+		s.newCuts = s.newCuts && !ready
+		s.mu.Unlock()
+		if !ready {
+			continue
+		}
+		if newCuts {
+			cuts, groups := s.cuts()
+			s.mu.Lock()
+			s.scheduler.setCuts(sample.Now(), cuts, groups)
+			s.mu.Unlock()
+		}
+		now := sample.Now()
+		s.mu.Lock()
+		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
+		s.mu.Unlock()
+		for _, p := range pulls {
+			s.work.Go(func() error { return s.sendPiece(ctx, p) })
+		}
+		if wakeAt <= now {
+			wakeAt = now + busyPoll
+		}
+		timer.Reset(time.Duration(min(wakeAt-now, sample.Hour)))
+	}
+}
+
+func (s *session) sendPiece(ctx context.Context, p *pull) error {
+	piece, err := s.Farm.Pull(ctx, p.group, p.span)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.scheduler.failed(p, sample.Now())
+		chans.Signal(s.pump)
+		return nil
+	}
+	if len(s.scheduler.pulls) == maxPulls/2 || len(s.scheduler.pulls) == 1 {
+		chans.Signal(s.pump)
+	}
+	if !s.scheduler.pulled(p, &piece, sample.Now()) {
+		return nil
+	}
+	n := s.number(unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}})
+	return s.conn.Send(records.Marshal(records.Up{N: n, Pieces: []records.Piece{piece}}), p.class, p.job.rank)
+}
+
+func (s *session) saved(g sample.Group) sample.Spans {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scheduler == nil || s.scheduler.groups[g] == nil {
+		return nil
+	}
+	return s.scheduler.groups[g].saved
+}

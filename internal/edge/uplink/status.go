@@ -1,0 +1,86 @@
+package uplink
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	statusEvery = time.Second
+	healthEvery = 10 // Statuses.
+)
+
+// sendStatus does the session's work of each second: the farm's status, and the end
+// of the cuts that have been shipped.
+func (s *session) sendStatus(ctx context.Context) error {
+	ticker := time.NewTicker(statusEvery)
+	defer ticker.Stop()
+	told, toldConfig := map[int]records.RuleStatus{}, 0
+	for count := 0; ; count++ {
+		if leader := s.Farm.Leader(); leader != "" && leader != s.Self {
+			return errDeposed
+		}
+		var status records.Status
+		s.Farm.Read(func(state *state.State) { status.Config = state.ConfigVersion() })
+		if count%healthEvery == 1 || status.Config != toldConfig {
+			inspectCtx, cancel := context.WithTimeout(ctx, statusEvery)
+			health, rules := s.Farm.Inspect(inspectCtx)
+			cancel()
+			status.Health, toldConfig = &health, status.Config
+			for _, rule := range rules {
+				if !reflect.DeepEqual(told[rule.Rule], rule) {
+					told[rule.Rule], status.Rules = rule, append(status.Rules, rule)
+				}
+			}
+		}
+		status.At = sample.Now()
+		unsealed := map[string]bool{}
+		s.Farm.Read(func(state *state.State) {
+			status.Waivers = state.Waivers(status.At)
+			for id := range state.Unsealed {
+				unsealed[state.Alerts[id].Snapshot] = true
+			}
+		})
+		if err := s.conn.Send(records.Pack(records.Up{Status: &status}), satlink.Tail, 0); err != nil {
+			return err
+		}
+		if err := s.settle(status.At, unsealed, count%60 == 59); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+	}
+}
+
+func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) error {
+	var stillWanted sample.Spans
+	if tidy {
+		cuts, _ := s.cuts()
+		stillWanted = wanted(cuts, now)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scheduler == nil {
+		return nil
+	}
+	if len(s.unsaved) > 0 && time.Since(s.lastSaved) > ackPatience {
+		return errStuck
+	}
+	if tidy {
+		s.scheduler.forget(stillWanted)
+	}
+	if s.learnt.Settled = s.scheduler.settle(now, unsealed); len(s.learnt.Settled) > 0 {
+		chans.Signal(s.learn)
+	}
+	return nil
+}

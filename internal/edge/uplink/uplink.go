@@ -1,0 +1,92 @@
+// Package uplink is the farm's end of the link to headquarters. The ledger's leader
+// runs it: alerts first, then the ends of pictures that are on time, then the rest,
+// shortest picture first.
+//
+// It keeps nothing that matters. A new connection, from this edge or a new leader,
+// learns from the ledger what is wanted and from headquarters what it has, and sends
+// only the difference.
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Farm is what the uplink needs of its edge.
+type Farm interface {
+	// Leader returns the ledger's leader, or "".
+	Leader() string
+	// Read calls f with the ledger's state, which f must not keep.
+	Read(f func(*state.State))
+	// Pending calls f with each alert that the farm shows, and the ledger has not committed.
+	Pending(f func(records.AlertID, *records.Alert))
+	Commit(ctx context.Context, c state.Command) error
+	Pull(ctx context.Context, g sample.Group, span sample.Span) (records.Piece, error)
+	// Rate returns a group's declared samples a second.
+	Rate(g sample.Group) float64
+	// Inspect returns the state of the farm's machines and rules.
+	Inspect(ctx context.Context) (records.Health, []records.RuleStatus)
+	Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error)
+	// Readings returns the current values of some kinds, on the turbines that have any.
+	Readings(ctx context.Context, kinds []sample.KindID) []records.Reading
+}
+
+// Dialer connects to one of headquarters' machines.
+type Dialer func(ctx context.Context, addr string) (satlink.Conn, error)
+
+// Options configure an Uplink.
+type Options struct {
+	Self string
+	HQ   []string
+	Dial Dialer
+	Farm Farm
+	Log  *slog.Logger
+}
+
+// Uplink is safe for concurrent use.
+type Uplink struct {
+	Options
+	changed chan struct{}
+
+	mu          sync.Mutex
+	session     *session
+	lastContact sample.Time
+}
+
+// New returns an uplink that does nothing until Run.
+func New(opts Options) *Uplink { return &Uplink{Options: opts, changed: make(chan struct{}, 1)} }
+
+// Changed tells the uplink that the farm's alerts, cuts or shelves have changed.
+func (u *Uplink) Changed() { chans.Signal(u.changed) }
+
+// Link is the state of the link, as the edge that runs it knows it.
+type Link struct {
+	Up           bool
+	LastContact  sample.Time
+	Bits         float64
+	OpenCuts     int
+	BacklogBytes int64
+	Oldest       sample.Time
+}
+
+// Link reports on the link. It means something only on the ledger's leader.
+func (u *Uplink) Link() Link {
+	u.mu.Lock()
+	s, link := u.session, Link{LastContact: u.lastContact}
+	u.mu.Unlock()
+	saved := func(sample.Group) sample.Spans { return nil }
+	if s != nil {
+		link.Up, link.Bits, saved = true, s.conn.Rate(), s.saved
+	}
+	cuts, groups := u.cuts()
+	link.OpenCuts = len(cuts)
+	link.BacklogBytes, link.Oldest = backlog(cuts, groups, u.Farm.Rate, saved)
+	return link
+}

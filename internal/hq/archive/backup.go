@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+)
+
+// A backup is a folder with a dump of the index, and the packs that it names.
+const dumpName = "index.dump"
+
+// Copy describes a backup that was made or restored.
+type Copy struct {
+	PieceBytes int64
+	Copied     int64 // Bytes of packs. The rest were there already.
+	// Behind says that the machine could not reach a majority, and so may have lacked the latest changes.
+	Behind bool
+}
+
+// Dialer connects to a machine's Service.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// Backup copies a running archive, as it stands at one moment, into a folder. It takes
+// the index from the first machine that answers. An earlier backup in the folder is
+// checked and brought up to date, and stays usable if this one is cut short.
+//
+// If some samples have no good copy, it saves the rest and returns ErrDamaged.
+func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir string) (Copy, error) {
+	packs, lock, err := claim(disk, dir)
+	if err != nil {
+		return Copy{}, err
+	}
+	defer lock.Close()
+	if _, err := disk.Stat(disk.PathJoin(dir, ledgerDir)); err == nil {
+		return Copy{}, fmt.Errorf("%s is a machine's own archive; back up to another folder", dir)
+	}
+	dump := disk.PathJoin(dir, dumpName)
+	draft := dump + ".new"
+	defer func() { _ = disk.Remove(draft) }() // It is gone already, unless this failed.
+
+	var seen contents
+	var source net.Conn // While it is open, its machine deletes no pack.
+	var sourceAddr string
+	var failures error
+	for _, sourceAddr = range addrs {
+		if source, err = saveDump(ctx, dial, sourceAddr, disk, draft, &seen); err == nil {
+			break
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", sourceAddr, err))
+	}
+	if source == nil {
+		return Copy{}, fmt.Errorf("no running headquarters machine gave a copy:\n%w", failures)
+	}
+	defer source.Close()
+
+	var earlier contents
+	errEnough := errors.New("the first chunk has the state")
+	if err := readDumpFile(disk, dir, &earlier, func(*chunk, []byte) error { return errEnough }); errors.Is(err, errEnough) {
+		if earlier.state.Group != seen.state.Group || earlier.state.Applied > seen.state.Applied {
+			return Copy{}, fmt.Errorf("%s holds a newer backup, or one from another headquarters or from before a restore; back up to a new folder", dir)
+		}
+	} else if errors.Is(err, errVersion) {
+		return Copy{}, fmt.Errorf("%s: %w", dump, err)
+	}
+
+	from := &peers{dial: dial, addrs: func() []string { return slices.Clone(addrs) }}
+	defer from.close()
+	made, damage, err := copyPacks(ctx, packs, &seen, func(ctx context.Context, at place, take func([]byte) bool) error {
+		// Only what the index's own machine fails to give counts as damaged.
+		b, err := from.ask(ctx, sourceAddr, at)
+		if err == nil && !take(b) {
+			_ = from.fetch(ctx, at, take)
+		}
+		return err
+	})
+	if err == nil {
+		err = disk.Rename(draft, dump)
+	}
+	if err == nil {
+		err = durable.SyncDir(disk, dir)
+	}
+	if err != nil {
+		return Copy{}, err
+	}
+	dead, err := packs.unused(seen.packs, seen.state.Pack)
+	return made, errors.Join(damage, err, packs.remove(dead))
+}
+
+func saveDump(ctx context.Context, dial Dialer, addr string, disk vfs.FS, path string, seen *contents) (net.Conn, error) {
+	conn, err := dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	f, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = askDump(ctx, conn, request{Backup: true}, seen, func(_ *chunk, frame []byte) error { return mtls.WriteFrame(f, frame) })
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func readDumpFile(disk vfs.FS, dir string, seen *contents, take func(*chunk, []byte) error) error {
+	f, err := disk.Open(disk.PathJoin(dir, dumpName))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return readDump(bufio.NewReader(f), seen, take)
+}
+
+// copyPacks fills a folder with the packs that a dump names, as far as good copies exist.
+func copyPacks(ctx context.Context, to *packs, seen *contents, fetch fetcher) (made Copy, damage, err error) {
+	made = Copy{PieceBytes: seen.state.PieceBytes, Behind: seen.behind}
+	hurt := 0
+	for _, id := range slices.Sorted(maps.Keys(seen.packs)) {
+		n, err := to.mend(ctx, id, seen.packs[id].Size, fetch)
+		if made.Copied += int64(n); errors.Is(err, ErrDamaged) {
+			hurt++
+			damage = fmt.Errorf("%d of %d packs are incomplete, such as %w", hurt, len(seen.packs), err)
+		} else if err != nil {
+			return made, nil, err
+		}
+	}
+	return made, damage, nil
+}
+
+// Restore fills the empty archive of a stopped machine from a backup. Started together
+// with other empty machines, it founds a new group, and they copy from it.
+//
+// If some samples in the backup are damaged, it restores the rest and returns ErrDamaged.
+func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error) {
+	if _, err := disk.Stat(disk.PathJoin(backup, dumpName)); errors.Is(err, fs.ErrNotExist) {
+		return Copy{}, fmt.Errorf("%s is not a finished backup: it has no %s", backup, dumpName)
+	}
+	to, lock, err := claim(disk, dir)
+	if err != nil {
+		return Copy{}, err
+	}
+	defer lock.Close()
+	for _, name := range []string{ledgerDir, indexDir, dumpName} {
+		if _, err := disk.Stat(disk.PathJoin(dir, name)); err == nil {
+			return Copy{}, fmt.Errorf("%s already holds an archive; move it away first", dir)
+		}
+	}
+	var seen contents
+	if err := draftIndex(ctx, disk, dir, slog.New(slog.DiscardHandler), func(take func([]Pair) error) error {
+		return readDumpFile(disk, backup, &seen, func(c *chunk, _ []byte) error { return errors.Join(ctx.Err(), take(c.Pairs)) })
+	}); err != nil {
+		return Copy{}, fmt.Errorf("read %s: %w", backup, err)
+	}
+	from := &packs{fs: disk, dir: disk.PathJoin(backup, packsDir)}
+	made, damage, err := copyPacks(ctx, to, &seen, func(_ context.Context, at place, take func([]byte) bool) error {
+		take(from.read(at))
+		return nil
+	})
+	if err == nil {
+		err = adoptDraft(disk, dir)
+	}
+	if err != nil {
+		return Copy{}, err
+	}
+	return made, damage
+}

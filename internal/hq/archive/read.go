@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// ErrDropped means that a piece was deleted after its Head was read.
+var ErrDropped = errors.New("the samples have been deleted")
+
+// read runs f on the index of a machine that has caught up.
+func (a *Archive) read(f func(*pebble.DB) error) error {
+	if !a.group.Ready() {
+		return ErrNotReady
+	}
+	return a.use(f)
+}
+
+// Get returns a key's value.
+func (a *Archive) Get(key []byte) (value []byte, found bool, err error) {
+	err = a.read(func(db *pebble.DB) (err error) {
+		value, found, err = getBytes(db, userKey(key))
+		return err
+	})
+	return value, found, err
+}
+
+// Scan visits a range in rising order, as it stood at one moment, until visit returns
+// false. The slices are valid only during the visit.
+func (a *Archive) Scan(r Range, visit func(key, value []byte) bool) error {
+	return a.scan(r, false, visit)
+}
+
+// ScanBack is Scan in falling order.
+func (a *Archive) ScanBack(r Range, visit func(key, value []byte) bool) error {
+	return a.scan(r, true, visit)
+}
+
+func (a *Archive) scan(r Range, back bool, visit func(key, value []byte) bool) error {
+	return a.read(func(db *pebble.DB) error {
+		return scan(db, userRange(r), back, func(key, value []byte) bool { return visit(key[1:], value) })
+	})
+}
+
+// Groups lists the groups of which a farm has pieces, by turbine and kind.
+func (a *Archive) Groups(farm int) (groups []sample.Group, err error) {
+	err = a.read(func(db *pebble.DB) error {
+		keys := Prefix(farmPrefix(farm))
+		it, err := db.NewIter(&pebble.IterOptions{LowerBound: keys.From, UpperBound: keys.To})
+		if err != nil {
+			return err
+		}
+		for ok := it.First(); ok; {
+			g := groupOfKey(it.Key()[len(keys.From):])
+			groups = append(groups, g)
+			ok = it.SeekGE(append(groupPrefix(farm, g), long+1))
+		}
+		return it.Close()
+	})
+	slices.SortFunc(groups, func(a, b sample.Group) int {
+		return cmp.Or(cmp.Compare(a.Turbine, b.Turbine), cmp.Compare(a.Kind, b.Kind))
+	})
+	return groups, err
+}
+
+// Heads lists a group's pieces that overlap a span, the oldest write first.
+func (a *Archive) Heads(farm int, g sample.Group, span sample.Span) (heads []Head, err error) {
+	err = a.read(func(db *pebble.DB) (err error) {
+		heads, err = readHeads(db, farm, g, span)
+		return err
+	})
+	return heads, err
+}
+
+// Have lists, for each group, what is settled within the wanted spans.
+func (a *Archive) Have(farm int, wanted sample.Spans) ([]records.Have, error) {
+	if len(wanted) == 0 {
+		return nil, nil
+	}
+	groups, err := a.Groups(farm)
+	if err != nil {
+		return nil, err
+	}
+	var all []records.Have
+	for _, g := range groups {
+		heads, err := a.Heads(farm, g, wanted[0].Hull(wanted[len(wanted)-1]))
+		if err != nil {
+			return nil, err
+		}
+		have := records.Have{Group: g}
+		for _, h := range heads {
+			for _, s := range h.Settled() {
+				have.Spans = have.Spans.Union(wanted.Clip(s))
+			}
+		}
+		if len(have.Spans) > 0 {
+			all = append(all, have)
+		}
+	}
+	return all, nil
+}
+
+// Load returns a piece with its data: from another machine, if this one's copy is
+// damaged or missing.
+func (a *Archive) Load(ctx context.Context, h Head) (records.Piece, error) {
+	for at := h.place; at.Size > 0; {
+		take := func(record []byte) bool {
+			key, data, size := parseRecord(record, at.Pack, at.Offset)
+			if size == at.Size && bytes.Equal(key, h.key) {
+				h.Data = data
+			}
+			return h.Data != nil
+		}
+		if take(a.packs.read(at)) {
+			break
+		}
+		var row pieceRow
+		var found bool
+		if err := a.use(func(db *pebble.DB) (err error) { found, err = get(db, h.key, &row); return err }); err != nil {
+			return records.Piece{}, err
+		} else if !found {
+			return records.Piece{}, ErrDropped
+		} else if row.Place != at {
+			at = row.Place
+			continue
+		}
+		a.suspect(at.Pack)
+		if err := a.peers.fetch(ctx, at, take); h.Data == nil {
+			return records.Piece{}, cmp.Or(err, fmt.Errorf("read pack %s: %w", at.Pack, ErrDamaged))
+		}
+		break
+	}
+	return h.Piece, nil
+}

@@ -1,0 +1,72 @@
+package enrol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/net/trust"
+)
+
+// fellows is the group as a machine last saw it. It is kept with the credentials, so that
+// it outlives the machine's ledger.
+type fellows struct {
+	Version int               `json:"version"`
+	Peers   map[string]string `json:"peers"`
+}
+
+func fellowsFile(data string) string { return filepath.Join(data, "credentials", "fellows.json") }
+
+func saveFellows(data string, peers map[string]string) error {
+	text, err := json.Marshal(fellows{1, peers})
+	if err != nil {
+		return err
+	}
+	file, err := durable.Replace(vfs.Default, fellowsFile(data), text)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// Recall brings a machine's Peers and Join up to date. The settings of a group's first
+// machine list only itself, and if it lost its ledger it would begin a second, empty group.
+func Recall(node *settings.Node) error {
+	text, err := os.ReadFile(fellowsFile(node.Data))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var known fellows
+	if json.Unmarshal(text, &known) != nil || known.Version != 1 || len(known.Peers) == 0 {
+		return fmt.Errorf("%s is damaged, or from a newer release: delete it, set join = true, and list another machine under peers", fellowsFile(node.Data))
+	}
+	if node.Join = len(known.Peers) > 1; node.Join {
+		maps.Copy(known.Peers, node.Peers)
+		node.Peers = known.Peers
+	} else {
+		node.Peers = map[string]string{node.Name: node.Peers[node.Name]}
+	}
+	return nil
+}
+
+// BeginAlone makes a restored machine begin a new group, which the others then join. It
+// reports whether there are others. Machines whose settings were written by hand need none of this.
+func BeginAlone(node settings.Node) (others bool, err error) {
+	if creds, err := trust.Load(node.Data); err != nil || creds.Identity().Serial == 0 {
+		return len(node.Peers) > 1, nil // The service reports credentials that are missing.
+	}
+	if err := Recall(&node); err != nil || !node.Join {
+		return len(node.Peers) > 1, err
+	}
+	return true, saveFellows(node.Data, map[string]string{node.Name: node.Peers[node.Name]})
+}

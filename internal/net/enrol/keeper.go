@@ -1,0 +1,133 @@
+package enrol
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
+)
+
+const (
+	followEvery = 250 * time.Millisecond
+	checkEvery  = 10 * time.Second
+	// askEvery spaces the questions while the link is up, and the tries at a renewal that fails.
+	askEvery = 10 * time.Minute
+)
+
+// Keeper renews one machine's certificate, and keeps its revocations and its list of fellows current.
+type Keeper struct {
+	Creds *trust.Credentials
+	Data  string
+	HQ    []string // Headquarters' listen addresses.
+	// Config returns the configuration in force, or nil.
+	Config func() *records.Config
+	// Members returns the addresses of the machine's group, by name.
+	Members func() map[string]string
+	// LinkUp is nil at headquarters.
+	LinkUp func(context.Context) bool
+	Log    *slog.Logger
+}
+
+// Run returns when ctx has ended, and its goroutines too.
+func (k Keeper) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	client, news := NewClient(k.Creds, k.HQ...), make(chan []trust.Revocation)
+	work.Go(func() { k.renew(ctx, client) })
+	if k.Creds.Identity().Serial != 0 { // Without a serial, it was set up by hand.
+		work.Go(func() { k.remember(ctx) })
+		if k.LinkUp != nil {
+			work.Go(func() { k.ask(ctx, client, news) })
+		}
+	}
+	ticks := chans.Every(ctx, followEvery)
+	for version := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case list := <-news:
+			k.learn(list)
+		case <-ticks:
+			if config := k.Config(); config != nil && config.Version != version {
+				version = config.Version
+				if state, err := access.Decode(config.Access); err != nil {
+					k.Log.Error("could not read the revocations", "error", err)
+				} else {
+					k.learn(state.Revoked)
+				}
+			}
+		}
+	}
+}
+
+func (k Keeper) learn(list []trust.Revocation) {
+	if !k.Creds.Revoke(list...) {
+		return
+	}
+	k.Log.Info("more certificates are revoked", "in_all", len(k.Creds.Revocations()))
+	if err := k.Creds.SaveRevocations(k.Data); err != nil {
+		k.Log.Error("could not save the revocations", "error", err)
+	}
+}
+
+// remember saves the group for Recall, once it has more than this machine.
+func (k Keeper) remember(ctx context.Context) {
+	var saved map[string]string
+	for pause := followEvery; chans.Sleep(ctx, pause); {
+		if members := k.Members(); len(members) > 1 && !maps.Equal(members, saved) {
+			if err := saveFellows(k.Data, members); err != nil {
+				k.Log.Error("could not save the list of fellow machines", "error", err)
+				pause = checkEvery
+			} else {
+				saved, pause = members, followEvery
+			}
+		}
+	}
+}
+
+// ask fetches revocations past the farm's leader. They also come with the rules, but only
+// the leader has the link, and headquarters tells a revoked leader nothing.
+func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Revocation) {
+	for asked := time.Now(); chans.Sleep(ctx, checkEvery); {
+		look, cancel := context.WithTimeout(ctx, checkEvery/2)
+		up := k.LinkUp(look)
+		if cancel(); up && time.Since(asked) < askEvery {
+			continue
+		}
+		asked = time.Now()
+		if status, err := client.Status(ctx); err == nil { // The uplink reports a link that is down.
+			select {
+			case news <- status.Revoked:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (k Keeper) renew(ctx context.Context, client *Client) {
+	for pause := time.Second; chans.Sleep(ctx, pause); pause = min(2*pause, askEvery) {
+		ends := k.Creds.Certificate().Leaf.NotAfter
+		if time.Until(ends) > renewWithin {
+			continue
+		}
+		// It is saved first: a certificate that is only in memory would hide a failing disk.
+		next, err := client.Renew(ctx)
+		if err == nil {
+			err = next.Save(k.Data)
+		}
+		if err == nil {
+			err = k.Creds.Renew(next.Certificate().Leaf, next.Certificate().PrivateKey)
+		}
+		if err == nil {
+			k.Log.Info("renewed this machine's certificate", "ends", next.Certificate().Leaf.NotAfter)
+		} else if ctx.Err() == nil {
+			k.Log.Warn("could not renew this machine's certificate", "ends", ends, "error", err)
+		}
+	}
+}

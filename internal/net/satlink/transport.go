@@ -1,0 +1,88 @@
+// Package satlink carries messages between a farm and headquarters over a long,
+// thin and lossy link, using only UDP that the farm starts.
+//
+// While a connection lives, each message arrives once and whole, in no promised
+// order. When it ends, messages on their way may be lost, and the caller sends them
+// again on the next one. Both ends prove their identity with TLS 1.3, and everything
+// after the handshake is encrypted.
+//
+// The sender finds the link's rate and paces itself to it, so that the queue in the
+// modem stays short and the choice of what goes next is made here, packet by packet.
+// docs/link.md describes the protocol.
+package satlink
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/net/trust"
+)
+
+// Class says how much a message is in a hurry. A lower class goes first.
+type Class uint8
+
+// The classes.
+const (
+	// Urgent is for alerts. It goes at once, with enough redundancy to survive loss.
+	Urgent Class = iota
+	// Tail is for data that someone is waiting for. It seldom needs sending twice.
+	Tail
+	// Bulk takes the rest of the link. It gets redundancy only when the link has room.
+	Bulk
+
+	classes = 3
+)
+
+const (
+	// MaxMessage is the size of the largest message.
+	MaxMessage = 64 << 20
+	// MaxQueued bounds the bytes that one connection holds until the peer has them.
+	MaxQueued = 128 << 20
+)
+
+// The errors that callers may want to tell apart.
+var (
+	ErrTooLarge = errors.New("the message is larger than 64 MiB")
+	ErrFull     = errors.New("128 MiB are already waiting for the link")
+	ErrSilent   = errors.New("the other end of the link does not answer")
+	ErrClosed   = net.ErrClosed
+)
+
+// Conn is one end of a connection. It is safe for concurrent use.
+type Conn interface {
+	// Send queues msg and never blocks. Messages go by class, then lowest rank, then
+	// age, and a new one overtakes one that is half sent. The caller must not change
+	// msg afterwards. ErrTooLarge and ErrFull leave the connection usable.
+	Send(msg []byte, class Class, rank int64) error
+	// Receive returns the next message, which the caller then owns. Of those that
+	// have arrived, the lowest class comes first. Once the connection has ended
+	// (after 3 s without an answer, say) and they are all taken, it returns the cause.
+	Receive(ctx context.Context) ([]byte, error)
+	// Queued returns the unsent bytes that would go before such a message.
+	Queued(class Class, rank int64) int
+	// Rate returns the estimate of the link's rate from this end, in bits a second.
+	Rate() float64
+	// Silence returns how long the other end has gone unheard. It sends at least every 250 ms.
+	Silence() time.Duration
+	// Peer returns who is at the other end.
+	Peer() trust.Identity
+	// Close ends the connection at once, and drops what has not been sent.
+	Close() error
+}
+
+// Listener accepts connections from edges.
+type Listener interface {
+	// Accept returns the next connection, or ErrClosed after Close.
+	Accept(ctx context.Context) (Conn, error)
+	Addr() net.Addr
+	// Close ends the listener and every connection that it accepted.
+	Close() error
+}
+
+// Options are the settings of the farm's end.
+type Options struct {
+	// MaxBits caps the bits sent a second, IP and UDP headers included. Zero is no cap.
+	MaxBits float64
+}

@@ -1,0 +1,134 @@
+// Package lang turns a rule, as an operator types it, into a checked plan.
+//
+// It accepts a slip that has one reading and never guesses a sensor, number, unit
+// or direction. Rules that mean the same get the same tidy text, and tidy text
+// checks to itself and to the same plan. Every function is pure, safe for
+// concurrent use, and quick for any input.
+package lang
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// The stated limits of one rule.
+const (
+	MaxLength   = 4000 // Characters, as typed and as tidied.
+	MaxSteps    = 24
+	MaxMessage  = 300              // Characters.
+	MaxLookBack = sample.Hour      // Windows and the wait of "only while", added up.
+	MaxHold     = 24 * sample.Hour // Any one "for", "times in" or "clear after".
+	MaxMemory   = 1 << 30          // Bytes of raw input that one farm keeps for the rule.
+)
+
+// Outcome is the verdict on a rule.
+type Outcome string
+
+// The outcomes.
+const (
+	OK   Outcome = "ok"
+	Ask  Outcome = "ask"  // Valid, but probably not meant: start it only after a yes.
+	Stop Outcome = "stop" // Refused.
+)
+
+// Result is all that checking found. Tidy, ReadBack, Plan and Cost are set unless
+// the outcome is Stop.
+type Result struct {
+	Outcome Outcome `json:"outcome"`
+	Tidy    string  `json:"tidy"`
+	// Message is the refusal, the questions, or else the notes and the read-back.
+	Message  string     `json:"message"`
+	ReadBack string     `json:"read_back,omitempty"`
+	Notes    []string   `json:"notes,omitempty"`
+	Problem  *Problem   `json:"problem,omitempty"` // The refusal, or the first question.
+	Cost     Cost       `json:"cost,omitzero"`
+	Plan     *plan.Plan `json:"-"`
+}
+
+// Problem marks a spot in the text as typed.
+type Problem struct {
+	Message string `json:"message"`
+	Start   int    `json:"start"` // In bytes.
+	End     int    `json:"end"`
+	Spot    string `json:"spot"`          // The text from Start to End. Empty where something is missing.
+	Line    int    `json:"line"`          // From 1.
+	Column  int    `json:"column"`        // From 1, in characters.
+	Fix     string `json:"fix,omitempty"` // The whole rule, corrected. It is never one that Check refuses.
+}
+
+// Live gives current values, so that Check can say how many turbines a rule would
+// alert on right now.
+type Live interface {
+	// Latest returns a value for each of the group's sensors, NaN where it is
+	// unknown, or nil. It must not wait.
+	Latest(farm int, g sample.Group) []float64
+}
+
+// Check checks one rule against a catalogue. live may be nil.
+func Check(text string, cat *catalog.Catalog, live Live) Result {
+	names := newIndex(cat)
+	r := checkOnce(text, names, live)
+	if r.Problem != nil {
+		r.Problem.locate(text)
+		r.Problem.Fix = finishFix(r.Problem.Fix, names)
+	}
+	return r
+}
+
+// finishFix corrects the further slips of a corrected rule, or drops it.
+func finishFix(fix string, names *index) string {
+	for tries := 0; fix != "" && tries < 6; tries++ {
+		next := checkOnce(fix, names, nil)
+		if next.Outcome != Stop {
+			return fix
+		}
+		fix = next.Problem.Fix
+	}
+	return ""
+}
+
+func checkOnce(text string, names *index, live Live) (r Result) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case *Problem:
+			r = Result{Outcome: Stop, Message: p.Message, Problem: p}
+		default:
+			panic(p)
+		}
+	}()
+	c := &checker{text: text, names: names, cat: names.cat, live: live}
+	c.compile()
+	r = Result{Outcome: OK, Tidy: c.tidy(), Plan: &c.plan, Cost: c.cost()}
+	c.questionCost(r.Cost)
+	r.ReadBack, r.Notes = c.readBack(r.Cost), c.notes
+	r.Message = strings.Join(append(r.Notes[:len(r.Notes):len(r.Notes)], r.ReadBack), " ")
+	if len(c.doubts) > 0 {
+		r.Outcome, r.Problem = Ask, c.doubts[0]
+		r.Message = strings.Join(mapped(c.doubts, func(p *Problem) string { return p.Message }), " ")
+	}
+	return r
+}
+
+func (p *Problem) locate(text string) {
+	p.Spot = text[p.Start:p.End]
+	p.Line = strings.Count(text[:p.Start], "\n") + 1
+	p.Column = utf8.RuneCountInString(text[strings.LastIndexByte(text[:p.Start], '\n')+1:p.Start]) + 1
+}
+
+// Mark returns the line of text that holds the spot, and carets to go under it.
+func (p *Problem) Mark(text string) string {
+	const around = 120
+	before := []rune(text[strings.LastIndexByte(text[:p.Start], '\n')+1 : p.Start])
+	rest, _, _ := strings.Cut(text[p.Start:], "\n")
+	spot, _, _ := strings.Cut(p.Spot, "\n")
+	before = before[max(0, len(before)-around):]
+	line := strings.Map(func(r rune) rune { return max(r, ' ') }, fmt.Sprintf("%s%.*s", string(before), 2*around, rest))
+	return strings.TrimRight(line, " ") + "\n" + strings.Repeat(" ", len(before)) +
+		strings.Repeat("^", min(2*around, max(1, utf8.RuneCountInString(spot))))
+}

@@ -1,0 +1,122 @@
+package lang
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// save is what the "snapshot" steps ask for from one place.
+type save struct {
+	plan.Related
+	place   string // As tidied.
+	only    bool
+	namesAt span
+}
+
+var scopes = map[string]plan.Level{
+	"this turbine": plan.Turbine, "neighbours": plan.Neighbours, "feeder": plan.Feeder, "whole farm": plan.Farm, "all farms": plan.Farms,
+}
+
+func (s *step) snapshot() {
+	sv := save{place: "this turbine", only: s.accept("only")}
+	s.accept("of")
+	if s.look(0).text == "from" && !s.seesName() {
+		s.stop(s.look(0).span, s.spelled(s.plan.Read)+" from", "Name the sensors to save before 'from'.")
+	}
+	from := s.at
+	list := s.sensorList()
+	sv.namesAt = s.since(from)
+	for _, name := range s.names.kindNames(list) { // A tag of one model stands for the same sensors on all.
+		sv.Kinds = append(sv.Kinds, kindsOf(s.names.find(name).sensors)...)
+	}
+	sv.Kinds = sortedSet(sv.Kinds)
+	if slices.ContainsFunc(list, func(one plan.Sensors) bool { return one.Only != nil }) {
+		s.note("A snapshot saves all the sensors of a numbered set.")
+	}
+	if s.accept("from", "for", "on", "in") {
+		s.skip("the", "its")
+		if s.look(0).text == "turbine" && s.look(1).kind == number || s.look(0).text == "turbines" {
+			s.stop(s.rest(), "whole farm", "A snapshot can't name turbines. Choose %s.", either(mapped(scopeWords.names, quote)))
+		}
+		if s.look(0).text != "farm" || s.look(1).kind != nothing && !s.endsName(1) {
+			sv.Farms = s.farms()
+		}
+		if sv.Farms == nil {
+			sv.place = s.need(scopeWords)
+		}
+	}
+	s.finish(fromWords)
+	if sv.From = scopes[sv.place]; sv.Farms != nil {
+		sv.From, sv.place = plan.Farms, numbered("farm", sv.Farms)
+	} else if sv.From == plan.Farms {
+		sv.Farms = s.farmIDs()
+	}
+	if i := slices.IndexFunc(s.saves, func(o save) bool { return o.place == sv.place }); i >= 0 {
+		sv.Kinds, sv.only = sortedSet(append(sv.Kinds, s.saves[i].Kinds...)), sv.only || s.saves[i].only
+		s.saves = slices.Delete(s.saves, i, i+1)
+	}
+	s.saves = append(s.saves, sv)
+	slices.SortFunc(s.saves, func(a, b save) int {
+		order := []plan.Level{plan.Turbine, plan.Neighbours, plan.Feeder, plan.Farm, plan.Farms}
+		return cmp.Or(cmp.Compare(slices.Index(order, a.From), slices.Index(order, b.From)), cmp.Compare(a.place, b.place))
+	})
+}
+
+func (c *checker) savesOnly() bool {
+	return slices.ContainsFunc(c.saves, func(s save) bool { return s.only })
+}
+
+func (c *checker) savesDefaults() bool { return !c.savesOnly() && !c.plan.AcrossTurbines() }
+
+// defaultKinds is what an engineer wants of any turbine, as far as the catalogue has it.
+func (c *checker) defaultKinds() []sample.KindID {
+	return sortedSet(append(c.stateKinds(), c.names.where(func(k sample.KindID) bool {
+		is := func(have []string) func(string) bool {
+			return func(name string) bool { return slices.Equal(have, stems(name)) }
+		}
+		return slices.ContainsFunc([]string{"vibration", "pitch"}, is(c.names.component[k])) ||
+			slices.ContainsFunc([]string{"power", "active power", "nacelle temp", "wind speed", "rotor speed"}, is(c.names.name[k]))
+	})...))
+}
+
+// relate spells out the streams saved besides the causes.
+func (c *checker) relate() {
+	if c.savesDefaults() {
+		c.plan.Related = []plan.Related{{Kinds: c.defaultKinds(), OwnComponent: true, From: plan.Turbine}}
+	}
+	for _, s := range c.saves {
+		c.plan.Related = append(c.plan.Related, s.Related)
+	}
+}
+
+func (c *checker) savedNames(kinds []sample.KindID) []string {
+	names := c.names.spell(whole(kinds))
+	if names[0] == "all sensors" {
+		return []string{"everything"}
+	}
+	return names
+}
+
+func (c *checker) snapshotTexts() []string {
+	var out []string
+	for i, s := range c.saves {
+		text := "snapshot "
+		if i == 0 && c.savesOnly() {
+			text += "only "
+		}
+		for j, name := range c.savedNames(s.Kinds) {
+			if j > 0 {
+				text += ", "
+			}
+			text += name
+		}
+		if s.From != plan.Turbine {
+			text += " from " + s.place
+		}
+		out = append(out, text)
+	}
+	return out
+}

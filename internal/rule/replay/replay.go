@@ -1,0 +1,173 @@
+// Package replay runs rules over saved samples with the engine's own stages, and
+// gives the alerts that they would have raised. Memory does not grow with the input.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Source is saved samples of one farm, in rising time.
+type Source interface {
+	Describe() Description
+	// Select names the only groups that are needed. It is called once, before Next.
+	Select([]sample.Group)
+	// Next returns the next stretch, which is valid until the next call, or io.EOF.
+	Next() (*Stretch, error)
+	// Locate returns the last row at or before an instant in the latest stretch, and
+	// its line. Both are zero if the source has no rows.
+	Locate(sample.Time) (row, line int)
+}
+
+// Description is what a source holds.
+type Description struct {
+	Catalog  *catalog.Catalog
+	Farm     int
+	Start    sample.Time // No sample is earlier.
+	Absolute bool        // Times count from the Unix epoch.
+	// NameTurbines says that the turbines are real ones, and so worth naming even if there is one.
+	NameTurbines bool
+}
+
+// Stretch is all of a source after the stretch before, up to Through.
+type Stretch struct {
+	Through sample.Time
+	Runs    []Run
+	Skips   []records.Skip // What the source lacks, though a sensor may have sent it.
+}
+
+// Run is a run with its turbine.
+type Run struct {
+	Turbine int
+	sample.Run
+}
+
+// Event is a change to an episode of one rule.
+type Event struct {
+	stage.Event
+	Rule      int // Index into the plans.
+	Row, Line int
+}
+
+// Summary is what a replay has read and found so far.
+type Summary struct {
+	Span    sample.Span
+	Samples int64 // Of the sensors that the rules read.
+	Alerts  int
+	// Untested says why, for each rule whose tests never saw a value. It is set at the end.
+	Untested map[int]string
+}
+
+type task struct {
+	*stage.Task
+	rule int
+}
+
+// Play runs plans, which must suit the source's catalogue, over all of the source.
+// After each stretch it calls found with the new events, by rising time.
+func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]Event, Summary) error) (Summary, error) {
+	d := source.Describe()
+	var tasks []task
+	readers := map[sample.Group][]*stage.Task{}
+	for rule, p := range plans {
+		for _, part := range stage.Partitions(&p.Condition, d.Catalog, d.Farm) {
+			t := stage.New(&p.Condition, d.Catalog, d.Farm, part, d.Start-1)
+			t.KeepNothing()
+			tasks = append(tasks, task{t, rule})
+			for _, g := range t.Inputs() {
+				readers[g] = append(readers[g], t)
+			}
+		}
+	}
+	source.Select(slices.Collect(maps.Keys(readers)))
+
+	sum := Summary{Span: sample.Span{From: d.Start, To: d.Start}}
+	through := d.Start - 1
+	for ctx.Err() == nil {
+		s, err := source.Next()
+		end := errors.Is(err, io.EOF)
+		switch {
+		case end: // Go on to the next tick, so that every step sees the last row.
+			s = &Stretch{Through: sum.Span.To + (plan.Tick-sum.Span.To%plan.Tick)%plan.Tick}
+		case err != nil:
+			return sum, err
+		default:
+			sum.Span.To = s.Through
+		}
+		for i := range s.Runs {
+			sum.Samples += int64(s.Runs[i].Count * s.Runs[i].Sensors)
+		}
+		for _, skip := range s.Skips {
+			for _, t := range readers[skip.Group] {
+				t.Skip(skip)
+			}
+		}
+		for i := range s.Runs {
+			r := &s.Runs[i]
+			for _, t := range readers[sample.Group{Turbine: r.Turbine, Kind: r.Kind}] {
+				t.Feed(r.Turbine, &r.Run)
+			}
+		}
+		for through < s.Through { // A day at a time, so that a sparse recording can be interrupted.
+			through = min(s.Through, through+24*sample.Hour)
+			if err := found(advance(tasks, through, source, &sum), sum); err != nil {
+				return sum, err
+			}
+			if ctx.Err() != nil {
+				return sum, ctx.Err()
+			}
+		}
+		if end {
+			sum.Untested = untested(tasks, len(plans))
+			return sum, nil
+		}
+	}
+	return sum, ctx.Err()
+}
+
+func advance(tasks []task, to sample.Time, source Source, sum *Summary) []Event {
+	var out []Event
+	for _, t := range tasks {
+		for _, e := range t.Advance(to, nil) {
+			row, line := source.Locate(e.Time)
+			out = append(out, Event{e, t.rule, row, line})
+			if e.Type == stage.Raised {
+				sum.Alerts++
+			}
+		}
+	}
+	slices.SortStableFunc(out, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	return out
+}
+
+func untested(tasks []task, rules int) map[int]string {
+	out, reasons := map[int]string{}, map[int][]string{}
+	for rule := range rules {
+		out[rule] = "it watches none of these turbines"
+	}
+	for _, t := range tasks {
+		if t.Tested() {
+			delete(out, t.rule)
+		}
+		_, blind := t.Coverage()
+		reasons[t.rule] = slices.AppendSeq(reasons[t.rule], maps.Keys(blind))
+	}
+	for rule := range out {
+		if list := reasons[rule]; len(list) > 0 {
+			slices.Sort(list)
+			out[rule] = strings.Join(slices.Compact(list), "; ")
+		}
+	}
+	return out
+}

@@ -1,0 +1,58 @@
+package stage
+
+import (
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// delay holds a row of values for each tick of a window.
+type delay struct {
+	ticks, width int
+	rows         []float64
+}
+
+func newDelay(window sample.Time, width int) delay {
+	ticks := int(window / plan.Tick)
+	return delay{ticks, width, filled(ticks*width, unknown)}
+}
+
+// row returns the values of a window before t. The caller replaces them with those of t.
+func (d *delay) row(t sample.Time) []float64 { return d.rows[slot(t, d.ticks)*d.width:][:d.width] }
+
+// change gives the latest value less the one a window ago, or the rate of that.
+type change struct {
+	plan    *plan.Step
+	in, out *stream
+	past    delay
+}
+
+func newChange(s *plan.Step, in, out *stream) *change {
+	return &change{plan: s, in: in, out: out, past: newDelay(s.Window, len(in.keys))}
+}
+
+func (c *change) calculate(t sample.Time) {
+	past := c.past.row(t)
+	for key := range past {
+		now := c.in.latest(key, t)
+		v := inUnit(c.plan, subtract(now, past[key], c.plan.Wraps))
+		past[key] = now
+		if c.in.openSince(key, t) > t-c.plan.Window {
+			v = unknown
+		}
+		c.out.value[key] = v
+	}
+}
+
+// inUnit turns a difference across a step's window into the step's output.
+func inUnit(s *plan.Step, difference float64) float64 {
+	if s.Op == plan.Rate {
+		return float64(difference * (float64(s.Per) / float64(s.Window)))
+	}
+	return difference
+}
+
+func (c *change) idle(span sample.Span) {
+	for t := max(span.From, span.To-c.plan.Window) + plan.Tick; t <= span.To; t += plan.Tick {
+		c.calculate(t)
+	}
+}

@@ -1,0 +1,251 @@
+package stage
+
+import (
+	"cmp"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// EventType is what happened to a key's episode.
+type EventType int
+
+// The types of event. After Raised or Cleared the key is checked, with no event to say so.
+const (
+	Raised    EventType = iota + 1 // An episode began, or its severity rose.
+	Cleared                        // The episode ended.
+	Unchecked                      // The episode's "only while" turned false, or it would end but for a missing member.
+	Checked                        // That is no longer so.
+)
+
+// String returns the type as one word.
+func (t EventType) String() string {
+	return [...]string{"none", "raised", "cleared", "unchecked", "checked"}[t]
+}
+
+// Event is a change to a key's episode. A key's events have strictly rising times.
+type Event struct {
+	Key      plan.Key
+	Type     EventType
+	Severity plan.Severity // Of the episode; for Cleared, the one that it had.
+	Time     sample.Time
+	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
+	Missing  Members // Those that a merge lacked when the episode was last raised.
+	Again    bool    // With Raised: a test is met anew, in an episode that a missing member keeps open.
+}
+
+// Episode is a key's state after its last event, at Time.
+type Episode struct {
+	Key       plan.Key
+	Severity  plan.Severity // Zero when clear.
+	Unchecked bool
+	Time      sample.Time
+	Missing   Members // As in its last event. The episode may end without these.
+	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
+	Ends sample.Time
+}
+
+// detector turns verdicts into episodes. It looks at a key when the verdict of one
+// of its members changes, and at ticks while anything could come of it.
+type detector struct {
+	judge
+	silence *silence // Nil without a "silent" test.
+	roll    *roll    // Nil unless limits are judged on a merge.
+	judging bool     // There is a test other than "silent".
+
+	index    map[plan.Key]int
+	episodes []Episode
+	endsFrom []sample.Time // By key: its episode can't end before then.
+	members  [][]int       // By key: columns of the input.
+	keyOf    []int         // By column.
+	gates    []*gate       // By key. Nil without "only while".
+
+	changed   []int // Keys with a new verdict at changedAt.
+	changedAt sample.Time
+	isChanged []bool
+	watch     bool        // Some key may have an episode or meet a test.
+	from      sample.Time // The task's start.
+	events    []Event
+}
+
+func newDetector(t *Task, in *stream) *detector {
+	keys := t.merge(in.keys, testGroup(t.cond))
+	d := &detector{
+		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
+		endsFrom: filled(len(keys.keys), never),
+		keyOf:    make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
+	}
+	for i, key := range keys.keys {
+		d.index[key] = i
+		d.episodes = append(d.episodes, Episode{Key: key, Time: never})
+		for _, column := range keys.inputs[i] {
+			d.keyOf[column] = i
+		}
+	}
+	for _, test := range t.cond.Tests {
+		if test.Check != plan.Silent {
+			d.judging, in.sink = true, d
+		} else if d.silence == nil {
+			d.silence = newSilence(t.layout, t.source, d.index, t.from)
+		}
+	}
+	if d.judging {
+		d.roll = newRoll(t, d.index)
+	}
+	if n := len(t.steps); n > 0 {
+		d.shadows = t.steps[n-1].shadows
+	}
+	t.source.inOrder = d.judging && len(t.cond.Steps) == 0 && testGroup(t.cond) != ""
+	return d
+}
+
+func (d *detector) add(t sample.Time, column int, values []float64, restated bool) {
+	if t != d.changedAt {
+		d.settle()
+		d.changedAt = t
+	}
+	instances := d.instances[column:][:len(values)]
+	for i, v := range values {
+		m := &instances[i]
+		if m.resting && d.low < v && v < d.high && t-m.at <= plan.Stale && d.in.openSince(column+i, t) <= m.at {
+			m.value, m.at = v, t
+		} else if key := d.keyOf[column+i]; d.note(column+i, t, v, restated) && !d.isChanged[key] {
+			d.isChanged[key], d.changed = true, append(d.changed, key)
+		}
+	}
+}
+
+// settle decides for the keys whose verdicts changed, once all samples of that instant are in.
+func (d *detector) settle() {
+	for _, key := range d.changed {
+		d.isChanged[key] = false
+		var silent verdict
+		if d.silence != nil {
+			silent = d.silence.keys[key].verdict & recovered
+		}
+		d.decide(key, d.changedAt, silent)
+	}
+	d.changed = d.changed[:0]
+}
+
+func (d *detector) tick(t sample.Time) {
+	if d.roll != nil && d.roll.step == len(d.cond.Steps) {
+		d.roll.call(t)
+	}
+	if d.silence != nil {
+		d.silence.excuse(t)
+	} else if !d.watch {
+		return
+	}
+	d.watch = false
+	for key := range d.episodes {
+		e, opened := &d.episodes[key], never
+		if d.gates != nil {
+			opened = d.gates[key].openSince(t)
+		}
+		var silent verdict
+		if d.silence != nil {
+			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
+		}
+		held := d.decide(key, t, silent)
+		if e.Severity != 0 && t > e.Time && e.Unchecked != (held || opened > t) {
+			if e.Unchecked {
+				d.emit(e, Checked, t, 0)
+			} else {
+				d.emit(e, Unchecked, t, 0)
+			}
+		}
+	}
+}
+
+// decide raises or clears a key's alert if its verdicts at t call for it. It reports
+// whether only a missing member keeps the episode from ending.
+func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
+	some, every := verdict(0), ^verdict(0)
+	if d.judging {
+		for _, column := range d.members[key] {
+			if v := d.current(column, t); v != 0 {
+				some, every = some|v, every&v
+			}
+		}
+	}
+	e := &d.episodes[key]
+	if e.Ends != 0 && t > e.Ends {
+		*e = Episode{Key: e.Key, Time: e.Time}
+	}
+	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
+	if t <= e.Time {
+		return false
+	}
+	// A fault among the members that are left must not go unseen behind one that may never return.
+	waits := e.Unchecked && d.roll.lacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
+	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
+		test, bit := &d.cond.Tests[i], verdict(1)<<i
+		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
+			continue
+		}
+		if waits || test.Severity > e.Severity {
+			value := quietFor(d.cond, test).Seconds()
+			if test.Check != plan.Silent {
+				value = d.valueOf(key, t, bit)
+			}
+			e.Severity, e.Missing = test.Severity, d.roll.missing(key)
+			d.emit(e, Raised, t, value)
+			d.events[len(d.events)-1].Again = waits
+		}
+		return false
+	}
+	if e.Severity != 0 && !d.cond.Clear.Manual && t >= d.endsFrom[key] && (d.silence == nil || silent&recovered != 0) &&
+		(!d.judging || some&moving != 0 && every&recovered != 0) {
+		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) {
+			return true
+		}
+		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
+		e.Severity = 0
+	}
+	return waits
+}
+
+// doubts reports whether a key's value may meet a test only because its members changed.
+func (d *detector) doubts(test *plan.Test, key int, t sample.Time) bool {
+	size := d.roll.doubt(test, key, t)
+	v := d.instances[d.members[key][0]].value // A key with several has no doubt, or an infinite one.
+	return size > 0 && !surelyBeyond(test, v-size, v+size)
+}
+
+// valueOf returns the value of the key's first member whose verdict has a bit.
+func (d *detector) valueOf(key int, t sample.Time, bit verdict) float64 {
+	for _, column := range d.members[key] {
+		if d.current(column, t)&bit != 0 {
+			return d.instances[column].value
+		}
+	}
+	return 0
+}
+
+func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {
+	e.Time, e.Unchecked = t, what == Unchecked
+	if what == Raised || what == Cleared {
+		e.Ends = 0
+	}
+	d.events = append(d.events, Event{Key: e.Key, Type: what, Severity: e.Severity, Time: t, Value: value, Missing: e.Missing})
+}
+
+// stirs returns the last time up to t, and the first after it, at which something
+// other than a sample bears on an episode.
+func (d *detector) stirs(t sample.Time) (last, next sample.Time) {
+	last, next = d.from, sample.Forever
+	if d.silence != nil {
+		last, next = max(last, d.silence.edge), d.silence.nextEdge(t)
+	}
+	for i := range d.episodes {
+		for _, at := range [...]sample.Time{d.episodes[i].Time, cmp.Or(d.episodes[i].Ends, never)} {
+			if at > t {
+				next = min(next, at)
+			} else {
+				last = max(last, at)
+			}
+		}
+	}
+	return last, next
+}

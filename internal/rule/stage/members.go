@@ -1,0 +1,176 @@
+package stage
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Members is a set of the members behind one alert key, a bit each. It is not text.
+type Members string
+
+func (m Members) has(place int) bool { return place/8 < len(m) && m[place/8]&(1<<(place%8)) != 0 }
+
+// roll is the roll call of a merge that shadows can't bound, such as a mean or a
+// highest: which members have a value, and since when.
+type roll struct {
+	cond  *plan.Condition
+	step  int // The step that merges, or len(Steps) for the detector.
+	in    *stream
+	since []sample.Time // By column of in. Forever while it is missing.
+	keys  []rollKey     // By alert key.
+
+	wait     sample.Time // The longest that a test doubts a jump.
+	merge    *take       // Nil if the size of a jump says nothing about the tested value.
+	was, now []float64   // By column: its value at the last call, and at this one.
+	values   []float64
+}
+
+type rollKey struct {
+	columns []int
+	jumps   []jump // Those of the last wait.
+}
+
+// jump is how far members moved a merge at one output, by leaving and by coming.
+type jump struct {
+	at         sample.Time
+	left, came float64
+}
+
+// newRoll returns nil if the rule has no such merge.
+func newRoll(t *Task, index map[plan.Key]int) *roll {
+	step := t.cond.Merge()
+	if step < 0 {
+		return nil
+	}
+	in := t.input(step)
+	r := &roll{
+		cond: t.cond, step: step, in: in, since: filled(len(in.keys), sample.Forever), keys: make([]rollKey, len(index)),
+		was: filled(len(in.keys), unknown), now: filled(len(in.keys), unknown),
+	}
+	for column, key := range in.keys {
+		k := &r.keys[index[t.final(key)]]
+		k.columns = append(k.columns, column)
+	}
+	for i := range t.cond.Tests {
+		left, _ := t.cond.Doubt(&t.cond.Tests[i])
+		r.wait = max(r.wait, left)
+	}
+	if r.wait > 0 && jumpsCarry(t.cond, step) {
+		r.merge, _ = t.steps[step].calculator.(*take)
+	}
+	return r
+}
+
+// jumpsCarry reports whether a jump in a step's output can move the tested value by no
+// more than its own size, or the rate of that.
+func jumpsCarry(c *plan.Condition, step int) bool {
+	changes := 0
+	for _, s := range c.Steps[step+1:] {
+		if s.Op == plan.Change || s.Op == plan.Rate {
+			changes++
+		} else if s.Op != plan.Rolling || s.Group != "" {
+			return false
+		}
+	}
+	return changes <= 1 && testGroup(c) == ""
+}
+
+func (r *roll) call(t sample.Time) {
+	r.was, r.now = r.now, r.was
+	for i := range r.keys {
+		k := &r.keys[i]
+		var left, came bool
+		for _, column := range k.columns {
+			r.now[column] = r.in.latest(column, t)
+			switch is, was := known(r.now[column]), known(r.was[column]); {
+			case is && !was:
+				r.since[column], came = t, true
+			case was && !is:
+				r.since[column], left = sample.Forever, true
+			}
+		}
+		if r.wait == 0 || !left && !came {
+			continue
+		}
+		j := jump{at: t}
+		if left {
+			j.left = r.moved(k.columns, r.was, r.now)
+		}
+		if came {
+			j.came = r.moved(k.columns, r.now, r.was)
+		}
+		k.jumps = append(slices.DeleteFunc(k.jumps, func(j jump) bool { return t-j.at >= r.wait }), j)
+	}
+}
+
+// moved returns how far the merge of some values is from that of the members that are
+// known in other too. It is infinite if there is no telling.
+func (r *roll) moved(columns []int, values, other []float64) float64 {
+	mergeKnownIn := func(row []float64) float64 {
+		r.values = r.values[:0]
+		for _, column := range columns {
+			if known(values[column]) && known(row[column]) {
+				r.values = append(r.values, values[column])
+			}
+		}
+		return r.merge.merge(r.values)
+	}
+	if r.merge != nil {
+		if size := math.Abs(mergeKnownIn(values) - mergeKnownIn(other)); known(size) {
+			return size
+		}
+	}
+	return math.Inf(1)
+}
+
+// missing returns the members that a key lacks now.
+func (r *roll) missing(key int) Members {
+	if r == nil {
+		return ""
+	}
+	var bits []byte
+	for place, column := range r.keys[key].columns {
+		if r.since[column] == sample.Forever {
+			bits = append(bits, make([]byte, place/8+1-len(bits))...)
+			bits[place/8] |= 1 << (place % 8)
+		}
+	}
+	return Members(bits)
+}
+
+// lacks reports whether a member, other than the excused, has been missing after a time.
+func (r *roll) lacks(key int, excused Members, after sample.Time) bool {
+	if r == nil {
+		return false
+	}
+	for place, column := range r.keys[key].columns {
+		if r.since[column] > after && !excused.has(place) {
+			return true
+		}
+	}
+	return false
+}
+
+// doubt returns how much of a key's value, as a test sees it, may be due only to
+// members leaving or coming.
+func (r *roll) doubt(test *plan.Test, key int, t sample.Time) (size float64) {
+	if r == nil || len(r.keys[key].jumps) == 0 {
+		return 0
+	}
+	left, came := r.cond.Doubt(test)
+	for _, j := range r.keys[key].jumps {
+		if t-j.at < left {
+			size += j.left
+		}
+		if t-j.at < came {
+			size += j.came
+		}
+	}
+	for i := r.step; i < len(r.cond.Steps); i++ {
+		size = inUnit(&r.cond.Steps[i], size)
+	}
+	return size
+}

@@ -1,0 +1,247 @@
+package stage_test
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// finding is what one sample, or one tick of silence, says.
+type finding struct {
+	sample.Point
+	known, joined     bool
+	met               []bool // By test.
+	recovered, moving bool
+}
+
+// lastedFor reports for each finding whether so has held for d with no break.
+func lastedFor(list []finding, joined []bool, d sample.Time, so func(int) bool) []bool {
+	out, start := make([]bool, len(list)), -1
+	for i := range list {
+		if !list[i].known || !so(i) {
+			start = -1
+			continue
+		}
+		if start < 0 || !joined[i] {
+			start = i
+		}
+		out[i] = list[i].Time-list[start].Time >= d
+	}
+	return out
+}
+
+// enough reports for each finding whether the test's count of excursions is reached.
+func (r *reference) enough(key plan.Key, test *plan.Test, list []finding, outside []bool) []bool {
+	out, last := make([]bool, len(list)), -1
+	var starts []sample.Time
+	for i, f := range list {
+		if !f.known {
+			continue
+		}
+		opened := r.opened(key, f.Time)
+		if outside[i] && (last < 0 || !outside[last] || list[last].Time < opened || f.Time-list[last].Time > plan.Recall) {
+			starts = append(starts, f.Time)
+		}
+		starts, last = slices.DeleteFunc(starts, func(t sample.Time) bool { return t < opened || t < f.Time-test.Within }), i
+		out[i] = len(starts) >= test.Times
+	}
+	return out
+}
+
+func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
+	list, joined, changed := make([]finding, len(points)), make([]bool, len(points)), make([]sample.Time, len(points))
+	for i, p := range points {
+		list[i] = finding{Point: p, known: good(p) && r.opened(key, p.Time) <= p.Time, met: make([]bool, len(r.c.Tests))}
+		joined[i] = i > 0 && list[i-1].known && p.Time-points[i-1].Time <= staleAfter(key, len(r.c.Steps)) && r.opened(key, p.Time) <= points[i-1].Time
+		if changed[i] = p.Time; joined[i] && p.Value == points[i-1].Value {
+			changed[i] = changed[i-1]
+		}
+	}
+	low, high := r.bounds(key, points)
+	beyond, stuck := make([]bool, len(points)), make([]bool, len(points))
+	for n, test := range r.c.Tests {
+		if test.Check == plan.Silent {
+			continue
+		}
+		outside, maybe, into := make([]bool, len(points)), make([]bool, len(points)), beyond
+		for i, p := range points {
+			switch test.Check {
+			case plan.Above:
+				outside[i], maybe[i] = low[i] > test.High, !(high[i] <= test.High)
+			case plan.Below:
+				outside[i], maybe[i] = high[i] < test.Low, !(low[i] >= test.Low)
+			case plan.Outside:
+				outside[i], maybe[i] = low[i] > test.High || high[i] < test.Low, !(high[i] <= test.High && low[i] >= test.Low)
+			case plan.Stuck:
+				outside[i], into = p.Time > changed[i] && p.Time-changed[i] >= test.For, stuck
+			}
+		}
+		sure := slices.Clone(list)
+		for i := range sure {
+			sure[i].known = sure[i].known && (outside[i] || !maybe[i])
+		}
+		met, enough := outside, r.enough(key, &test, sure, outside)
+		if test.Check != plan.Stuck {
+			met = lastedFor(list, joined, test.For, func(i int) bool { return outside[i] })
+		}
+		for i, p := range points {
+			list[i].met[n] = met[i] && enough[i] && (test.Check != plan.Stuck || real(p))
+			into[i] = into[i] || outside[i] || maybe[i] || test.Times > 0 && enough[i]
+		}
+	}
+	recovered := lastedFor(list, joined, r.c.Clear.For, func(i int) bool {
+		switch r.c.Clear.Check {
+		case plan.Above:
+			return low[i] > r.c.Clear.Limit
+		case plan.Below:
+			return high[i] < r.c.Clear.Limit
+		}
+		return !beyond[i]
+	})
+	for i, moving := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !stuck[i] }) {
+		list[i].joined, list[i].recovered, list[i].moving = joined[i], recovered[i], moving
+	}
+	return list
+}
+
+// silences gives a finding for each tick.
+func (r *reference) silences(key plan.Key) []finding {
+	var list []finding
+	var joined []bool
+	var heard, quiet []sample.Time
+	sensors := slices.DeleteFunc(r.keys(0), func(k plan.Key) bool { return r.widen(r.after(k, len(r.c.Steps)), r.c.Tests[0].Group) != key })
+	for t := nextTick(r.span.From); t <= r.span.To; t += plan.Tick {
+		last, since := -sample.Forever, max(r.span.From, r.opened(key, t))
+		for _, k := range sensors {
+			if n := through(r.raw[k], t); n > 0 {
+				last = max(last, r.raw[k][n-1].Time)
+			}
+			for _, s := range r.skips {
+				if s.Lost && s.Group.Turbine == k.Turbine && s.Group.Kind == k.Kind && s.Span.From < t {
+					since = max(since, min(t, s.Span.To))
+				}
+			}
+		}
+		list = append(list, finding{Point: sample.Point{Time: t}, known: r.opened(key, t) <= t, met: make([]bool, len(r.c.Tests))})
+		joined, heard, quiet = append(joined, r.opened(key, t) <= t-plan.Tick), append(heard, t-last), append(quiet, t-max(last, since))
+	}
+	unheard := make([]bool, len(list))
+	for n, test := range r.c.Tests {
+		if test.Check != plan.Silent {
+			continue
+		}
+		outside := make([]bool, len(list))
+		for i := range list {
+			outside[i] = list[i].known && quiet[i] >= r.silentFor(test)
+		}
+		for i, enough := range r.enough(key, &test, list, outside) {
+			list[i].met[n] = outside[i] && enough
+			unheard[i] = unheard[i] || heard[i] >= r.silentFor(test) || test.Times > 0 && enough
+		}
+	}
+	for i, recovered := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !unheard[i] }) {
+		list[i].recovered = recovered
+	}
+	return list
+}
+
+func (r *reference) silentFor(test plan.Test) sample.Time {
+	if test.For == 0 {
+		return plan.StaleAfter(r.c.Read)
+	}
+	return test.For
+}
+
+func findingAt(list []finding, t sample.Time) *finding {
+	n, found := slices.BinarySearchFunc(list, t, func(f finding, t sample.Time) int { return int(min(1, max(-1, f.Time-t))) })
+	if !found {
+		n--
+	}
+	if n < 0 {
+		return &finding{}
+	}
+	return &list[n]
+}
+
+// events gives one alert key's events, from the samples that its tests see.
+func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (out []stage.Event) {
+	isSilent := func(t plan.Test) bool { return t.Check == plan.Silent }
+	silent, limits := slices.ContainsFunc(r.c.Tests, isSilent), slices.ContainsFunc(r.c.Tests, func(t plan.Test) bool { return !isSilent(t) })
+	members := slices.DeleteFunc(r.keys(len(r.c.Steps)), func(k plan.Key) bool { return !limits || r.widen(k, r.c.Tests[0].Group) != key })
+
+	// The key is looked at whenever a member says something new, and then at each tick.
+	type moment struct {
+		t    sample.Time
+		tick int
+	}
+	var moments []moment
+	findings, silences := map[plan.Key][]finding{}, r.silences(key)
+	for _, k := range members {
+		findings[k] = r.judge(k, tested[k])
+		was := finding{}
+		for _, f := range findings[k] {
+			if f.known != was.known || f.known && (!f.joined || f.recovered != was.recovered || f.moving != was.moving || !slices.Equal(f.met, was.met)) {
+				moments = append(moments, moment{f.Time, 0})
+			}
+			was = f
+		}
+	}
+	for _, f := range silences {
+		moments = append(moments, moment{f.Time, 1})
+	}
+	slices.SortFunc(moments, func(a, b moment) int { return int(a.t-b.t)*2 + a.tick - b.tick })
+
+	var severity plan.Severity
+	var excused stage.Members
+	roll := r.roll(key, limits)
+	for _, m := range moments {
+		if len(out) > 0 && out[len(out)-1].Time == m.t {
+			continue
+		}
+		var now []*finding
+		for _, k := range members {
+			if f := findingAt(findings[k], m.t); f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
+				now = append(now, f)
+			}
+		}
+		quiet := findingAt(silences, m.t-1+sample.Time(m.tick))
+		event, calls := stage.Event{Key: key, Time: m.t}, roll.until(m.t, m.tick == 1)
+		for n, test := range r.c.Tests {
+			first := slices.IndexFunc(now, func(f *finding) bool { return f.met[n] })
+			switch {
+			case calls.doubts(r.c, &test, m.t, now):
+			case isSilent(test) && m.tick == 1 && quiet.met[n]:
+				event.Severity, event.Value = test.Severity, r.silentFor(test).Seconds()
+			case first >= 0 && (test.Check != plan.Stuck || !slices.ContainsFunc(now, func(f *finding) bool { return !f.met[n] })):
+				event.Severity, event.Value = test.Severity, now[first].Value
+			}
+		}
+		recovered := slices.ContainsFunc(now, func(f *finding) bool { return f.moving }) && !slices.ContainsFunc(now, func(f *finding) bool { return !f.recovered })
+		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
+		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
+		held := ends && severity != 0 && calls.lacks(excused, m.t-r.c.Clear.For)
+		waits := unchecked && calls.lacks(excused, m.t) && r.opened(key, m.t) <= m.t-plan.Tick
+		closed = closed || held || waits
+		switch {
+		case event.Severity > severity || waits && event.Severity > 0:
+			event.Type, event.Again, severity, excused = stage.Raised, waits, event.Severity, calls.missing()
+		case severity == 0:
+			continue
+		case ends && !held:
+			if event.Type, event.Severity, severity = stage.Cleared, severity, 0; limits {
+				event.Value = now[0].Value
+			}
+		case m.tick == 0 || unchecked == closed:
+			continue
+		case closed:
+			event = stage.Event{Key: key, Time: m.t, Type: stage.Unchecked, Severity: severity}
+		default:
+			event = stage.Event{Key: key, Time: m.t, Type: stage.Checked, Severity: severity}
+		}
+		event.Missing = excused
+		out = append(out, event)
+	}
+	return out
+}

@@ -1,0 +1,137 @@
+package stage
+
+import (
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// silence runs the "silent" tests at every tick. They look at the sensors behind
+// each alert key, whatever steps lie between.
+type silence struct {
+	cond    *plan.Condition
+	read    *reader
+	sensors [][]int       // By alert key: columns of read.
+	excused []sample.Time // By column: the task's start, the end of the last lost span, or the last late sample.
+	edge    sample.Time   // The last start or end of a lost span that was passed.
+	keys    []silentKey
+}
+
+type silentKey struct {
+	verdict verdict     // The tests that are met, and recovered.
+	since   sample.Time // The start of its silence.
+	heard   hold
+	tallies []tally // By test.
+}
+
+// quietFor is how long a sensor must say nothing to meet a "silent" test.
+func quietFor(c *plan.Condition, test *plan.Test) sample.Time {
+	if test.For == 0 {
+		return plan.StaleAfter(c.Read)
+	}
+	return test.For
+}
+
+func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Time) *silence {
+	s := &silence{
+		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
+		excused: filled(len(read.keys), from), keys: make([]silentKey, len(index)),
+	}
+	for column, key := range read.keys {
+		i := index[l.final(key)]
+		s.sensors[i] = append(s.sensors[i], column)
+	}
+	for i := range s.keys {
+		s.keys[i].tallies = make([]tally, len(l.cond.Tests))
+	}
+	return s
+}
+
+// excuse takes account of the lost spans up to t.
+func (s *silence) excuse(t sample.Time) {
+	for _, in := range s.read.inlets {
+		for len(in.lost) > 0 && in.lost[0].From < t {
+			for i := range in.count {
+				s.excused[in.column+i] = max(s.excused[in.column+i], min(t, in.lost[0].To))
+			}
+			if s.edge = max(s.edge, in.lost[0].From); in.lost[0].To > t {
+				break
+			}
+			s.edge, in.lost = max(s.edge, in.lost[0].To), in.lost[1:]
+		}
+	}
+}
+
+// HeardLate takes a run that came after the task had gone on without it. Its values count
+// for nothing, but its sensors were not silent.
+func (t *Task) HeardLate(turbine int, r *sample.Run) {
+	s := t.detector.silence
+	if s == nil {
+		return
+	}
+	for _, in := range s.read.inlets {
+		if in.group != (sample.Group{Turbine: turbine, Kind: r.Kind}) {
+			continue
+		}
+		for sensor := max(r.First, in.first); sensor < min(r.First+r.Sensors, in.first+in.count); sensor++ {
+			excused := &s.excused[in.column+sensor-in.first]
+			*excused = max(*excused, r.End())
+		}
+	}
+}
+
+// tick judges one alert key, whose gate opened at the given time.
+func (s *silence) tick(key int, t, opened sample.Time) verdict {
+	k := &s.keys[key]
+	heard, excused := never, opened
+	for _, column := range s.sensors[key] {
+		heard, excused = max(heard, s.read.at[column]), max(excused, s.excused[column])
+	}
+	k.since, k.verdict = max(heard, excused), 0
+	reporting := opened <= t
+	for i := range s.cond.Tests {
+		test := &s.cond.Tests[i]
+		if test.Check != plan.Silent || opened > t {
+			continue
+		}
+		met := t-k.since >= quietFor(s.cond, test)
+		reporting = reporting && t-heard < quietFor(s.cond, test)
+		if test.Times > 0 {
+			reached := k.tallies[i].reached(test, met, t, opened, plan.Recall)
+			met, reporting = met && reached, reporting && !reached
+		}
+		if met {
+			k.verdict |= 1 << i
+		}
+	}
+	k.heard.on = k.heard.on && opened <= k.heard.since
+	if k.heard.lasted(reporting, t, s.cond.Clear.For) {
+		k.verdict |= recovered
+	}
+	return k.verdict
+}
+
+// idle passes over ticks at which nothing can change.
+func (s *silence) idle(span sample.Span) {
+	for _, k := range s.keys {
+		for i := range k.tallies {
+			if last := &k.tallies[i].outside; last.since == span.From {
+				last.since = span.To
+			}
+		}
+	}
+}
+
+// nextEdge returns the first start or end of a lost span that is yet to be passed at t.
+func (s *silence) nextEdge(t sample.Time) sample.Time {
+	next := sample.Forever
+	for _, in := range s.read.inlets {
+		for _, span := range in.lost {
+			if span.From >= t {
+				next = min(next, span.From)
+			} else if span.To > t {
+				next = min(next, span.To)
+			}
+		}
+	}
+	return next
+}

@@ -1,0 +1,330 @@
+package stage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Task is one rule's steps and detector for one partition.
+type Task struct {
+	*layout
+	from, now sample.Time
+	pace      sample.Time // The shortest period of any step.
+	keep      sample.Time
+	forgetful bool
+
+	inlets   map[groupID][]*inlet
+	readers  []*reader // All of them, those of gates included.
+	source   *reader   // The sensors that the rule reads.
+	partners []*reader
+	gates    map[plan.Key]*gate
+	own      []*gate // Of turbines.
+	shared   []*gate // Of feeders and the farm.
+	steps    []step
+	detector *detector // Nil in a recomputation.
+
+	settling sample.Time // How long after its last input the task can still change.
+}
+
+// groupID is a group in one word, which a map finds faster. IDs rise by turbine, then kind.
+type groupID uint64
+
+func idOf(g sample.Group) groupID { return groupID(g.Turbine)<<16 | groupID(g.Kind) }
+
+// calculator sets a step's outputs for t, which is each multiple of its period in turn.
+type calculator interface{ calculate(t sample.Time) }
+
+// windowed is a calculator that must be told of ticks that were passed over, at
+// which all its input was unknown.
+type windowed interface{ idle(sample.Span) }
+
+type step struct {
+	calculator
+	out     *stream
+	kept    kept
+	shadows []shadow
+}
+
+// New returns a task that reads its input after from.
+func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sample.Time) *Task {
+	t := newTask(newLayout(c, cat, farm, p, func(plan.Key) bool { return true }), from)
+	t.detector = newDetector(t, t.input(len(t.steps)))
+	for i := range c.Tests {
+		if test := &c.Tests[i]; test.Check == plan.Silent {
+			t.settling += quietFor(c, test) + test.Within + c.Clear.For
+		}
+	}
+	return t
+}
+
+func newTask(l *layout, from sample.Time) *Task {
+	t := &Task{
+		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever,
+		inlets: map[groupID][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read, l.cond.Read),
+	}
+	t.source.gates = t.gatesOf(l.read)
+	t.connect(t.source)
+	for i, level := range l.levels {
+		out := t.newOutput(i)
+		t.steps = append(t.steps, step{t.newCalculator(i, t.input(i), out), out, kept{period: level.period, width: len(level.keys)}, nil})
+		t.addShadows(i)
+		t.pace = min(t.pace, level.period)
+	}
+	return t
+}
+
+func (t *Task) newOutput(step int) *stream {
+	keys := t.levels[step].keys
+	return &stream{keys: keys, value: filled(len(keys), unknown), gates: t.gatesOf(keys)}
+}
+
+func (t *Task) newCalculator(i int, in, out *stream) calculator {
+	switch s := &t.cond.Steps[i]; {
+	case s.Op == plan.Take:
+		return newTake(t.layout, i, in, out)
+	case s.Op == plan.Rolling:
+		r := newRolling(newAggregate(t.layout, i), s.Window, t.levels[i].inputs, in, out)
+		if i == 0 && r.form == sums && in.gates == nil {
+			t.source.summer = r
+		}
+		return r
+	case s.Op == plan.Change || s.Op == plan.Rate:
+		return newChange(s, in, out)
+	case s.Peers != "":
+		return newPeers(t.layout, i, in, out)
+	default:
+		p := newPair(t.layout, s, in, out)
+		t.partners = append(t.partners, p.other)
+		t.connect(p.other)
+		return p
+	}
+}
+
+// input returns the stream that a step reads. len(steps) stands for the detector.
+func (t *Task) input(step int) *stream {
+	if step == 0 {
+		return &t.source.stream
+	}
+	return t.steps[step-1].out
+}
+
+func (t *Task) connect(r *reader) {
+	t.readers = append(t.readers, r)
+	for _, stale := range r.stale {
+		t.settling = max(t.settling, stale+plan.Tick+sample.Time(len(t.levels))*(plan.Stale+plan.Tick))
+	}
+	for _, in := range r.inlets {
+		id := idOf(in.group)
+		t.inlets[id] = append(t.inlets[id], in)
+	}
+}
+
+func (t *Task) gatesOf(keys []plan.Key) []*gate {
+	if len(t.cond.While) == 0 {
+		return nil
+	}
+	out := make([]*gate, len(keys))
+	for i, key := range keys {
+		out[i] = t.gateOf(key)
+	}
+	return out
+}
+
+func (t *Task) gateOf(key plan.Key) *gate {
+	key = t.widen(key, plan.Turbine)
+	g := t.gates[key]
+	switch {
+	case g != nil:
+		return g
+	case key.Turbine != 0:
+		g = newGate(t.layout, key.Turbine)
+		for _, c := range g.terms {
+			t.connect(c.reader)
+		}
+		t.own = append(t.own, g)
+	default:
+		g = &gate{opened: t.from + 1, closes: sample.Forever}
+		for _, id := range t.turbinesOf(key) {
+			g.members = append(g.members, t.gateOf(plan.Key{Turbine: id}))
+		}
+		t.shared = append(t.shared, g)
+	}
+	t.gates[key] = g
+	return g
+}
+
+// Inputs lists the groups that the task reads, by turbine and kind.
+func (t *Task) Inputs() []sample.Group {
+	var groups []sample.Group
+	for _, id := range slices.Sorted(maps.Keys(t.inlets)) {
+		groups = append(groups, t.inlets[id][0].group)
+	}
+	return groups
+}
+
+// Clocked reports whether the task should go on without a silent source. If not,
+// it can raise nothing without that source, and should wait for it.
+func (t *Task) Clocked() bool {
+	return t.cond.AcrossTurbines() || t.detector.silence != nil || grouped(t.cond) && spansComponents(t.cond, t.cat)
+}
+
+// Feed queues a run. Each sensor's times must rise, and rows up to the last Advance
+// are ignored. The task keeps the run's byte slices, but not r.
+func (t *Task) Feed(turbine int, r *sample.Run) {
+	for _, in := range t.inlets[idOf(sample.Group{Turbine: turbine, Kind: r.Kind})] {
+		in.feed(r, t.now)
+	}
+}
+
+// Skip says that an input gives nothing in a span that Advance has not yet passed.
+// Samples in that span are ignored, even if they are fed.
+func (t *Task) Skip(s records.Skip) {
+	s.Span.From = max(s.Span.From, t.now)
+	for _, in := range t.inlets[idOf(s.Group)] {
+		in.skip(s.Span, s.Lost, t.now)
+	}
+}
+
+// Advance works through all input up to a time, which must have been fed, and
+// appends the events to out by rising time.
+func (t *Task) Advance(to sample.Time, out []Event) []Event {
+	t.trim()
+	t.run(to)
+	d := t.detector
+	slices.SortFunc(d.events, func(a, b Event) int { return cmp.Or(cmp.Compare(a.Time, b.Time), compareKeys(a.Key, b.Key)) })
+	out, d.events = append(out, d.events...), d.events[:0]
+	return out
+}
+
+func (t *Task) run(to sample.Time) {
+	for _, r := range t.readers {
+		r.prepare(t.now)
+	}
+	for t.now < to {
+		if t.now-t.source.heard > t.settling && t.now%plan.Tick == 0 && t.passIdleTime(to) {
+			continue
+		}
+		next := floorTo(t.now, t.pace) + t.pace
+		t.now = min(to, next)
+		for _, g := range t.own {
+			g.advance(t.now)
+		}
+		for _, r := range t.partners {
+			r.drain(t.now)
+		}
+		t.source.drain(t.now)
+		if t.now == next {
+			t.calculate()
+		}
+		if t.detector != nil {
+			t.detector.settle()
+			if t.now%plan.Tick == 0 {
+				t.detector.tick(t.now)
+			}
+		}
+	}
+}
+
+func (t *Task) calculate() {
+	tick := t.now%plan.Tick == 0
+	if tick {
+		for _, g := range t.shared {
+			g.tick(t.now)
+		}
+	}
+	for i := range t.steps {
+		s := &t.steps[i]
+		if !tick && s.kept.period != t.pace {
+			return
+		}
+		if d := t.detector; d != nil && d.roll != nil && d.roll.step == i {
+			d.roll.call(t.now)
+		}
+		s.calculate(t.now)
+		s.calculateShadows(t.now)
+		s.out.publish(t.now)
+		if !t.forgetful {
+			s.kept.add(t.now, s.out.value)
+		}
+	}
+}
+
+// passIdleTime jumps over ticks at which every output is unknown and no episode can
+// change. It reports whether there were any.
+func (t *Task) passIdleTime(to sample.Time) bool {
+	last, wake := never, sample.Forever
+	if t.detector != nil {
+		last, wake = t.detector.stirs(t.now)
+	}
+	for _, r := range t.readers {
+		last = max(last, r.heard)
+	}
+	if t.now-last <= t.settling {
+		return false
+	}
+	for _, r := range t.readers {
+		wake = min(wake, r.nextRow())
+	}
+	span := sample.Span{From: t.now, To: floorTo(min(to, wake-1), plan.Tick)}
+	if span.Empty() {
+		return false
+	}
+	for _, g := range t.shared {
+		g.tick(span.To)
+	}
+	for _, s := range t.steps {
+		if w, ok := s.calculator.(windowed); ok {
+			w.idle(span)
+		}
+		for _, sh := range s.shadows {
+			if w, ok := sh.calculator.(windowed); ok {
+				w.idle(span)
+			}
+		}
+	}
+	if t.detector != nil && t.detector.silence != nil {
+		t.detector.silence.idle(span)
+	}
+	t.now = span.To
+	return true
+}
+
+// Resume sets each key's state, before the first Advance. A key's events up to
+// since, or up to its episode's Time if that is later, are known already, so input up
+// to there only warms the timers. A task that starts WarmUp before since then gives
+// the events of one that never stopped.
+func (t *Task) Resume(since sample.Time, episodes []Episode) {
+	d := t.detector
+	for i := range d.episodes {
+		d.episodes[i].Time = since
+	}
+	for _, e := range episodes {
+		if i, ok := d.index[e.Key]; ok {
+			e.Time = max(e.Time, since)
+			d.episodes[i] = e
+		}
+	}
+	d.watch = true
+}
+
+// Defer keeps a key's state as it is up to a time that Advance has not yet passed.
+func (t *Task) Defer(key plan.Key, until sample.Time) {
+	if i, ok := t.detector.index[key]; ok {
+		e := &t.detector.episodes[i]
+		e.Time = max(e.Time, until)
+	}
+}
+
+// Sustain keeps a key's episode from ending until the rule's clear time after until. It is
+// for a key whose value may have been beyond its limit up to then, in input that is lost.
+func (t *Task) Sustain(key plan.Key, until sample.Time) {
+	if i, ok := t.detector.index[key]; ok {
+		t.detector.endsFrom[i] = max(t.detector.endsFrom[i], until+t.cond.Clear.For)
+	}
+}

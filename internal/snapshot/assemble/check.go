@@ -1,0 +1,201 @@
+package assemble
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// jitterSpacings is how many usual spacings a sensor with irregular times may
+	// go without a sample before it counts as silent.
+	jitterSpacings = 3
+	// enoughSpacings is how many it takes to know how irregular a sensor's times can be.
+	enoughSpacings = 50
+)
+
+// RestateWithin is the longest that a report-on-change sensor may go without showing its
+// value. After that, nobody can tell whether it has changed.
+const RestateWithin = 2 * plan.Stale
+
+// check finds every flaw within the track's filled spans.
+func (t *Track) check(place Place, want shape) {
+	t.checked, t.flaws = want, nil
+	t.split(want.sensors)
+	for sensor := range t.lost {
+		if 0 <= sensor && sensor < want.sensors {
+			t.split(sensor)
+			t.split(sensor + 1)
+		}
+	}
+	var before []Hole // The flaws of the lane before, so that like ones are listed once.
+	for _, l := range t.lanes {
+		if l.First >= want.sensors {
+			break
+		}
+		holes := newChecker(l.Stretches, want).holes(t.filled)
+		for i := range holes {
+			if h := &holes[i]; h.Reason != records.CopiesLost && t.lost[l.First].Meets(h.Span) {
+				h.Reason, h.Detail = records.CopiesLost, "The sensor's last value was lost with the edge machines that held it, and it had not reported since."
+			}
+		}
+		if slices.Equal(holes, before) {
+			for i := range holes {
+				t.flaws[len(t.flaws)-1-i].Streams += l.Sensors
+			}
+			continue
+		}
+		before = holes
+		for _, h := range holes {
+			h.StreamID, h.Streams = sensorID(place, l.First), l.Sensors
+			t.flaws = append(t.flaws, h)
+		}
+	}
+}
+
+// checker finds the flaws of one lane.
+type checker struct {
+	list     []stretch
+	onChange bool
+	usual    sample.Time // The sensor's observed spacing, or else the declared one.
+	exact    bool        // Its times are regular, but for rounding.
+	slack    sample.Time // With exact, how far rounding can move a sample.
+	// edge is the longest that an irregular sensor goes without a sample where no
+	// sequence number on the far side can show a loss, or zero if that is not known.
+	edge sample.Time
+}
+
+func newChecker(list []stretch, want shape) *checker {
+	if want.onChange {
+		list = atPauses(list, RestateWithin)
+	}
+	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list)}
+	if c.usual == 0 {
+		c.usual = want.period
+		return c
+	}
+	var jitter sample.Time
+	for i := range list {
+		s := &list[i]
+		jitter = max(jitter, s.Max-s.Min)
+		if i == 0 || !list[i-1].joins(s) {
+			continue
+		}
+		// A pause of whole spacings, or a change of rate, is not jitter.
+		last := &list[i-1]
+		if spacing := s.Start - last.End; spacing != last.Min && spacing != s.Min && spacing < 2*c.usual-c.usual/100 {
+			jitter = max(jitter, spacing-c.usual, c.usual-spacing)
+		}
+	}
+	if c.exact, c.slack = jitter <= c.usual/100, 2*jitter; !c.exact {
+		c.usual = max(c.usual, want.period)
+		if low, high, count := spacingRange(list, jitterSpacings*c.usual); count >= enoughSpacings {
+			c.edge = high + (high-low)/2
+		}
+	}
+	return c
+}
+
+// due is the longest that the sensor goes without a sample next to a stretch, which may be nil.
+func (c *checker) due(s *stretch) sample.Time {
+	switch {
+	case c.onChange:
+		return RestateWithin
+	case !c.exact:
+		return jitterSpacings * c.usual
+	case s != nil && s.Max > 0:
+		return s.Max + c.slack
+	}
+	return c.usual + c.slack
+}
+
+// holes looks between each two stretches, and before the first and after the last.
+func (c *checker) holes(filled sample.Spans) []Hole {
+	var out []Hole
+	for i := range len(c.list) + 1 {
+		between := sample.Span{From: -sample.Forever, To: sample.Forever}
+		if i > 0 {
+			between.From = c.list[i-1].End
+		}
+		if i < len(c.list) {
+			between.To = c.list[i].Start
+		}
+		if between.Empty() {
+			out = append(out, c.overlap(&c.list[i-1], &c.list[i]))
+			continue
+		}
+		for _, span := range filled.Clip(between) {
+			var last, next *stretch
+			if span.From == between.From {
+				last = &c.list[i-1]
+			}
+			if span.To == between.To {
+				next = &c.list[i]
+				span.To--
+			}
+			if h, ok := c.between(last, next, span); ok {
+				out = append(out, h)
+			}
+		}
+	}
+	return out
+}
+
+func (c *checker) overlap(last, next *stretch) Hole {
+	span := sample.Span{From: next.Start - 1, To: min(last.End, next.End)}
+	return Hole{Missing: Missing{Span: span, Reason: SequenceGap, Detail: "The sensor has more than one run of samples for the same time."}, Test: meets(span)}
+}
+
+// between judges a span with no samples. The stretches on either side are nil where
+// it ends at the edge of what has arrived.
+func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
+	h := Hole{Missing: Missing{Span: span, Reason: records.SourceSilent, Detail: "The sensor sent nothing."}, Test: meets(span)}
+	due := c.due
+	if c.edge > 0 && (last == nil || next == nil) {
+		due = func(s *stretch) sample.Time { return min(c.edge, c.due(s)) }
+	}
+	if last != nil {
+		h.Test.After = min(last.End+due(last)-1, span.To)
+	}
+	if next != nil {
+		h.Test.Before = max(next.Start-due(next), span.From)
+	}
+	switch {
+	case last != nil && next != nil && !last.followedBy(next):
+		return c.broken(last, next, h), true
+	case c.onChange:
+		h.Test.After, h.Test.Before = span.From+RestateWithin, span.To-RestateWithin
+		h.Detail = "The sensor's value is not known: it was neither reported nor restated."
+		return h, span.Len() > RestateWithin
+	case last != nil && next != nil:
+		spacing := next.Start - last.End
+		spacing = min(spacing, max(0, spacing-next.Offset+last.Offset)) // A corrected clock loses nothing.
+		limit := max(c.due(last), c.due(next))
+		if c.exact {
+			limit += limit / 2
+		}
+		return h, spacing > limit
+	case last == nil && next == nil:
+		return h, span.Len() >= c.due(nil)
+	}
+	return h, h.Test.After < h.Test.Before
+}
+
+func (c *checker) broken(last, next *stretch, h Hole) Hole {
+	if last.Incarnation != next.Incarnation {
+		h.Reason, h.Detail = SourceRestarted, "The source restarted and began its sequence numbers again."
+		if min(last.Incarnation, next.Incarnation) >= sample.FarmIncarnations {
+			h.Reason, h.Detail = records.CopiesLost, "The edge machines that held the sensor's sequence numbers were lost, so the farm began them again."
+		}
+		return h
+	}
+	h.Reason = SequenceGap
+	h.Detail = fmt.Sprintf("The sensor's sequence numbers jump from %d to %d.", last.Seq+uint64(last.Count)-1, next.Seq)
+	if !c.exact || c.onChange { // Nobody can say when the lost samples were.
+		h.Test = meets(h.Span)
+	}
+	return h
+}

@@ -1,0 +1,258 @@
+package assemble
+
+import (
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Derive recomputes the steps of an alert's rule from its causes, and compares them
+// with the farm's seals. It leaves out, and lists, every sample that is not sealed,
+// differs from its seal, or needs a sample that the source sent and the sheet lacks.
+// It returns nil for a rule without steps.
+//
+// read gives a group's encoded runs over at least the causes' span. It is called from
+// several goroutines at once.
+func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Derived, error) {
+	if scope.Rule == nil || len(scope.Rule.Plan.Steps) == 0 {
+		return nil, nil
+	}
+	d := &deriver{
+		Scope: scope, cond: &scope.Rule.Plan.Condition,
+		runs: map[sample.Group][]byte{}, holes: map[sample.Group][]*Hole{}, inputs: map[StreamID]*input{},
+	}
+	for i := range causes.Holes {
+		if h := &causes.Holes[i]; h.Test.Spoils(scope.Parts[0].Span) {
+			d.holes[h.Place().Group] = append(d.holes[h.Place().Group], h)
+		}
+	}
+	for _, seal := range scope.Alert.Seals {
+		d.skips = append(d.skips, seal.Skips...)
+	}
+	if err := d.readCauses(read); err != nil {
+		return nil, err
+	}
+	a := scope.Alert
+	runs := func(g sample.Group) []byte { return d.runs[g] }
+	for step, streams := range stage.Recompute(d.cond, scope.Catalog, a.Farm, a.Key, scope.Window, a.DataFrom, runs, d.skips) {
+		d.step(step, streams)
+	}
+	return &d.out, nil
+}
+
+type deriver struct {
+	*Scope
+	cond   *plan.Condition
+	runs   map[sample.Group][]byte
+	holes  map[sample.Group][]*Hole
+	skips  []records.Skip
+	inputs map[StreamID]*input
+	out    Derived
+}
+
+// input is a stream as a later step reads it.
+type input struct {
+	id     StreamID
+	points []sample.Point // Those that are in the picture.
+	lacks  []Missing      // What is left out, apart from the source's own silence.
+}
+
+// readCauses decodes several groups at once, because a verdict is waiting for it.
+func (d *deriver) readCauses(read func(Place) ([]byte, error)) error {
+	const readers = 8
+	groups := d.Parts[0].Groups(d.Catalog)
+	runs := make([][]byte, len(groups))
+	var reads errgroup.Group
+	reads.SetLimit(readers)
+	for i, g := range groups {
+		reads.Go(func() (err error) {
+			runs[i], err = read(Place{d.Alert.Farm, g})
+			return err
+		})
+	}
+	err := reads.Wait()
+	for i, g := range groups {
+		d.runs[g] = runs[i]
+	}
+	return err
+}
+
+func (d *deriver) step(step int, streams []stage.Stream) {
+	span := stage.Span(d.cond, step, d.Window)
+	span.From = max(span.From, d.Alert.DataFrom)
+	var seal records.Seal
+	if step < len(d.Alert.Seals) {
+		seal = d.Alert.Seals[step]
+	}
+	sealed := sample.Span{From: span.From, To: min(span.To, max(span.From, seal.Through))}
+
+	consumed, lacks := make([][]stage.Input, len(streams)), make([][]Missing, len(streams))
+	checkable := !sealed.Empty() && !seal.Rebuilt
+	for i := range streams {
+		streams[i].Points = within(streams[i].Points, sample.Spans{sealed})
+		consumed[i] = stage.Consumed(d.cond, d.Catalog, d.Alert.Farm, step, streams[i].Key)
+		lacks[i] = d.lacking(step, consumed[i], sealed)
+		checkable = checkable && len(lacks[i]) == 0
+	}
+	mismatch := checkable && stage.Sum(streams) != seal.Sum
+
+	for i, s := range streams {
+		id := StreamID{d.Alert.Farm, step + 1, s.Key}
+		missing := lacks[i]
+		if mismatch {
+			missing = d.differing(sealed)
+		}
+		if rest := (sample.Span{From: sealed.To, To: span.To}); !rest.Empty() {
+			missing = append(missing, d.unsealed(seal, consumed[i], rest))
+		}
+		var gone sample.Spans
+		for j := range missing {
+			missing[j].StreamID, missing[j].Streams, gone = id, 1, gone.Add(missing[j].Span)
+		}
+		kept := &input{id, within(s.Points, gone.Holes(span)), missing}
+		d.out.Streams = append(d.out.Streams, d.encode(Stream{id, span, true}, kept.points, consumed[i]))
+		d.out.Missing, d.inputs[id] = append(d.out.Missing, missing...), kept
+	}
+}
+
+const causeWords = "Samples that this step is calculated from are missing. "
+
+// differing explains a step that doesn't match its seal. If a silent source has come back,
+// the farm may have sealed the step with samples that are still on their way here.
+func (d *deriver) differing(sealed sample.Span) []Missing {
+	awaited := Missing{Span: sample.Span{From: sealed.To, To: sealed.To}, Reason: CauseMissing, Detail: causeWords + Words(NotArrived), Open: true}
+	for _, holes := range d.holes {
+		for _, h := range holes {
+			if h.Open && h.Reason == records.SourceSilent {
+				awaited.Span.From = min(awaited.Span.From, max(h.Span.From, sealed.From))
+			}
+		}
+	}
+	if awaited.Span.Empty() {
+		return []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch)}}
+	}
+	return []Missing{awaited}
+}
+
+func (d *deriver) unsealed(seal records.Seal, consumed []stage.Input, span sample.Span) Missing {
+	if seal.Ended {
+		// A step also ends where the samples were lost, if their source never came back.
+		for i := range consumed {
+			for _, m := range d.input(&consumed[i]).lacks {
+				if m.Reason == records.CopiesLost && !m.Span.Clip(span).Empty() {
+					return Missing{Span: span, Reason: CauseMissing, Detail: causeWords + m.Detail}
+				} else if m.Reason == CauseMissing && m.Span.To >= span.To {
+					return Missing{Span: span, Reason: CauseMissing, Detail: m.Detail}
+				}
+			}
+		}
+		return Missing{Span: span, Reason: records.SourceSilent, Detail: "A source that this step reads fell silent, so it calculated nothing more."}
+	}
+	return Missing{Span: span, Reason: MarkerMissing, Detail: Words(MarkerMissing), Open: true}
+}
+
+// lacking lists the parts of a span in which a stream's samples need something that is missing.
+func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []Missing {
+	var out []Missing
+	var listed sample.Spans
+	for i := range consumed {
+		reach := d.cond.Reach(step)
+		if consumed[i].Role == stage.While {
+			reach += (&plan.Condition{While: d.cond.While}).LookBack()
+		}
+		for _, m := range d.input(&consumed[i]).lacks {
+			m.Span.To += reach
+			if m.Reason != CauseMissing {
+				m.Reason, m.Detail = CauseMissing, causeWords+m.Detail
+			}
+			for _, m.Span = range listed.Holes(m.Span.Clip(span)) {
+				listed, out = listed.Add(m.Span), append(out, m)
+			}
+		}
+	}
+	return out
+}
+
+func (d *deriver) input(of *stage.Input) *input {
+	id := StreamID{d.Alert.Farm, of.Step + 1, of.Key}
+	if in := d.inputs[id]; in != nil {
+		return in
+	}
+	in, group := &input{id: id}, id.Place().Group
+	d.inputs[id] = in
+	if of.Step != stage.Raw {
+		return in
+	}
+	var unread sample.Spans
+	for _, h := range d.holes[group] {
+		if h.Unfilled {
+			unread = unread.Add(h.Span)
+		}
+		// The rule saw the same silences and restarts, and went without the same last values.
+		seen := h.Reason == records.SourceSilent || h.Reason == SourceRestarted || h.Reason == records.CopiesLost && !h.Unfilled
+		if h.Covers(id) && !seen {
+			in.lacks = append(in.lacks, h.Missing)
+		}
+	}
+	for _, skip := range d.skips {
+		if skip.Group == group {
+			unread = unread.Add(skip.Span)
+		}
+	}
+	in.points = within(appendPoints(nil, d.runs[group], id.Key.Sensor-1), unread.Holes(d.Parts[0].Span))
+	return in
+}
+
+// within keeps, in place, the points that lie in spans.
+func within(points []sample.Point, spans sample.Spans) []sample.Point {
+	after := func(t sample.Time) int {
+		i, _ := slices.BinarySearchFunc(points, t+1, func(p sample.Point, t sample.Time) int { return int(p.Time - t) })
+		return i
+	}
+	if len(spans) == 1 {
+		return points[after(spans[0].From):after(max(spans[0].From, spans[0].To))]
+	}
+	return slices.DeleteFunc(points, func(p sample.Point) bool { return !spans.Covers(sample.Span{From: p.Time - 1, To: p.Time}) })
+}
+
+func (d *deriver) encode(stream Stream, points []sample.Point, consumed []stage.Input) DerivedStream {
+	inputs := make([]*input, len(consumed))
+	for i := range consumed {
+		inputs[i] = d.input(&consumed[i])
+	}
+	w := streamWriter{DerivedStream: DerivedStream{Stream: stream}}
+	var ranges []Range
+	for _, p := range points {
+		ranges = ranges[:0]
+		for i, in := range inputs {
+			ranges = appendRanges(ranges, in.id, consumed[i].Range(in.points, p.Time))
+		}
+		w.add(p, ranges)
+	}
+	return w.DerivedStream
+}
+
+// appendRanges appends one range for each run of consecutive sequence numbers.
+func appendRanges(ranges []Range, id StreamID, points []sample.Point) []Range {
+	if len(points) == 0 {
+		return ranges
+	}
+	first, last := &points[0], &points[len(points)-1]
+	if first.Incarnation == last.Incarnation && last.Seq-first.Seq == uint64(len(points)-1) {
+		return append(ranges, Range{id, first.Incarnation, first.Seq, last.Seq})
+	}
+	ranges = append(ranges, Range{id, first.Incarnation, first.Seq, first.Seq})
+	for _, p := range points[1:] {
+		if r := &ranges[len(ranges)-1]; p.Incarnation == r.Incarnation && p.Seq-r.Last <= 1 {
+			r.Last = p.Seq
+		} else {
+			ranges = append(ranges, Range{id, p.Incarnation, p.Seq, p.Seq})
+		}
+	}
+	return ranges
+}

@@ -1,0 +1,146 @@
+package assemble
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// The reasons that a picture adds to those that a farm can give.
+const (
+	NotArrived      records.Reason = "not_arrived"        // The farm has not sent the span yet.
+	FarmUnreachable records.Reason = "farm_unreachable"   // The same, and its link is down.
+	SequenceGap     records.Reason = "sequence_gap"       // Sequence numbers jump.
+	SourceRestarted records.Reason = "source_restarted"   // A new incarnation begins.
+	Unreadable      records.Reason = "unreadable"         // A piece could not be decoded.
+	Damaged         records.Reason = "damaged_at_hq"      // A stored piece has no good copy within reach.
+	MarkerMissing   records.Reason = "marker_not_arrived" // A step has not sealed the span.
+	CauseMissing    records.Reason = "cause_missing"      // Derived samples need missing ones.
+	SealMismatch    records.Reason = "seal_mismatch"      // Recomputing gave other samples than the farm's.
+)
+
+var words = map[records.Reason]string{
+	records.SourceSilent:   "The farm got nothing from the source.",
+	records.SourceDropped:  "The gateway's buffer overflowed before an edge machine took the samples.",
+	records.CopiesLost:     "Every edge machine that held the samples is down or has restarted.",
+	records.HoldFull:       "The samples left memory while the farm's hold was at its budget.",
+	records.OutboxFull:     "The samples left memory while the farm's outbox was at its budget.",
+	records.DiskFailed:     "An edge machine could not write the samples to disk or read them back.",
+	records.HistoryExpired: "The samples were asked for after the farm had stopped keeping them.",
+	NotArrived:             "The farm has not sent the samples yet.",
+	Unreadable:             "The farm sent data that could not be decoded.",
+	Damaged:                "Headquarters stored the samples, but they are damaged or missing on every one of its machines that is within reach.",
+	MarkerMissing:          "The snapshot's marker has not arrived at this step of the rule.",
+	SealMismatch:           "Recalculating this step from the saved samples does not give what the farm calculated.",
+}
+
+// Words explains a reason in one plain sentence.
+func Words(reason records.Reason) string {
+	if text, ok := words[reason]; ok {
+		return text
+	}
+	return "The farm gave the reason " + string(reason) + "."
+}
+
+// Missing is a span that some streams lack, and why.
+type Missing struct {
+	StreamID     // The first of the streams.
+	Streams  int // How many adjacent sensors of the kind; one for a derived stream.
+	// Span is where the streams have no samples. Between the two samples around a
+	// restart, it may be shorter than their usual spacing.
+	Span   sample.Span
+	Reason records.Reason
+	Detail string // The reason in plain words.
+	Open   bool   `cbor:",omitempty"` // The samples may yet come.
+}
+
+// Covers reports whether a stream is among the missing ones.
+func (m *Missing) Covers(id StreamID) bool {
+	offset := id.Key.Sensor - m.Key.Sensor
+	id.Key.Sensor = m.Key.Sensor
+	return id == m.StreamID && offset >= 0 && offset < m.Streams
+}
+
+// Awaited reports whether the farm has said nothing yet about the span.
+func (m *Missing) Awaited() bool {
+	return m.Reason == NotArrived || m.Reason == FarmUnreachable || m.Reason == MarkerMissing
+}
+
+// Test tells which windows a flaw in a stream spoils, so that a flaw is found once
+// and shared by all alerts. For lost samples, After and Before enclose their times.
+// For a restart they are crossed, and only a window with both sides is spoilt.
+type Test struct {
+	_             struct{} `cbor:",toarray"`
+	After, Before sample.Time
+	// Since spares windows that start before it. Only sheets saved by older versions set it.
+	Since sample.Time
+}
+
+// Spoils reports whether a window has the flaw.
+func (t Test) Spoils(window sample.Span) bool {
+	return window.To > t.After && window.From < t.Before && window.From >= t.Since
+}
+
+func meets(s sample.Span) Test { return Test{After: s.From, Before: s.To, Since: -sample.Forever} }
+
+// Hole is a flaw in a group, whatever the window.
+type Hole struct {
+	Missing
+	Test Test
+	// Unfilled says that no piece has filled Span. A later one may, so a saved
+	// revision serves nothing from it.
+	Unfilled bool `cbor:",omitempty"`
+}
+
+// Clock is a span in which a turbine's source clock was plainly wrong.
+type Clock struct {
+	Farm, Turbine int
+	Offset        sample.Time // Farm time minus source time.
+	Span          sample.Span
+}
+
+// Sheet is what is wrong in one part of a scope. Alerts whose parts differ only in
+// their spans can share one that was made for the hull of those spans.
+type Sheet struct {
+	Holes  []Hole  `cbor:",omitempty"`
+	Clocks []Clock `cbor:",omitempty"`
+}
+
+// Unfilled is the spans for which a group has no piece.
+func (s *Sheet) Unfilled(place Place) (spans sample.Spans) {
+	for i := range s.Holes {
+		if h := &s.Holes[i]; h.Unfilled && h.Place() == place {
+			spans = spans.Add(h.Span)
+		}
+	}
+	return spans
+}
+
+// addClock joins c to an entry with the same source and offset, or appends it.
+func addClock(clocks []Clock, c Clock) []Clock {
+	for i := len(clocks) - 1; i >= 0; i-- {
+		if old := &clocks[i]; old.Farm == c.Farm && old.Turbine == c.Turbine && old.Offset == c.Offset {
+			old.Span = old.Span.Hull(c.Span)
+			return clocks
+		}
+	}
+	return append(clocks, c)
+}
+
+// Explain gives the true reason why a farm has not yet sent something.
+type Explain func(farm int) (records.Reason, string)
+
+// Explain replaces the reason of every span that has not arrived.
+func (s *Sheet) Explain(explain Explain) {
+	var farm int
+	var reason records.Reason
+	var detail string
+	for i := range s.Holes {
+		if h := &s.Holes[i]; h.Reason == NotArrived {
+			if farm != h.Farm {
+				farm = h.Farm
+				reason, detail = explain(farm)
+			}
+			h.Reason, h.Detail = reason, detail
+		}
+	}
+}

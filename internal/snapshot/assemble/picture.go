@@ -1,0 +1,177 @@
+// Package assemble turns pieces into one alert's snapshot: which streams it has,
+// their samples, and exactly what is missing and why. It does no I/O of its own.
+//
+// A picture with nothing Missing is complete. Every group is filled over its span;
+// every sensor has one incarnation, consecutive sequence numbers and no silence;
+// and every step of the rule, recomputed from those samples, matches its seal.
+//
+// Assemble does all the work at once. Headquarters does it in stages instead
+// (Summarize, Track, Derive), shares them among alerts, stores the Findings, and
+// later calls Open. A picture opened with the same Findings always serves the same
+// samples, whatever has arrived since.
+package assemble
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Source holds pieces. Both methods give those that meet a span, in the order in
+// which they were stored, and may be called from several goroutines. Pieces gives one
+// whose data it cannot read as a Damaged gap.
+type Source interface {
+	Pieces(place Place, span sample.Span) ([]records.Piece, error)
+	Summaries(place Place, span sample.Span) ([]*Summary, error)
+}
+
+// PieceFunc is a Source that keeps no summaries.
+type PieceFunc func(place Place, span sample.Span) ([]records.Piece, error)
+
+// Pieces calls f.
+func (f PieceFunc) Pieces(place Place, span sample.Span) ([]records.Piece, error) {
+	return f(place, span)
+}
+
+// Summaries decodes every piece.
+func (f PieceFunc) Summaries(place Place, span sample.Span) ([]*Summary, error) {
+	pieces, err := f(place, span)
+	out := make([]*Summary, len(pieces))
+	for i, piece := range pieces {
+		out[i], _ = Summarize(&piece) // The summary lists an unreadable piece as a gap.
+	}
+	return out, err
+}
+
+// Findings is the outcome of checking an alert at one moment.
+type Findings struct {
+	Sheets  []*Sheet // One for each of Scope.Parts.
+	Derived *Derived // Nil for a rule without steps.
+}
+
+// Picture is one alert's snapshot at one moment. It is safe for concurrent use.
+type Picture struct {
+	*Scope
+	Missing []Missing // Raw streams first. Empty when the picture is complete.
+	Clocks  []Clock
+
+	source   Source
+	groups   []Group
+	index    map[Place]int
+	unfilled map[Place]sample.Spans
+	derived  *Derived
+}
+
+// Assemble checks all that a source has for an alert now.
+func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
+	found := Findings{Sheets: make([]*Sheet, len(scope.Parts))}
+	for i := range found.Sheets {
+		found.Sheets[i] = &Sheet{}
+	}
+	for _, g := range scope.Groups() {
+		track, err := LoadTrack(source, g.Place, g.Span)
+		if err != nil {
+			return nil, err
+		}
+		track.Survey(found.Sheets[g.Part], scope.Catalog, g.Place, g.Span)
+	}
+	for _, sheet := range found.Sheets {
+		sheet.Explain(explain)
+	}
+	var err error
+	found.Derived, err = Derive(scope, found.Sheets[0], func(place Place) ([]byte, error) {
+		return ReadRuns(source, place, scope.Parts[0].Span, found.Sheets[0].Unfilled(place))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return Open(scope, source, found), nil
+}
+
+// Open gives the picture that was found earlier. It reads nothing yet.
+func Open(scope *Scope, source Source, found Findings) *Picture {
+	p := &Picture{
+		Scope: scope, source: source, groups: scope.Groups(), derived: found.Derived,
+		index: map[Place]int{}, unfilled: map[Place]sample.Spans{},
+	}
+	for i, g := range p.groups {
+		p.index[g.Place] = i
+	}
+	for part, sheet := range found.Sheets {
+		for _, h := range sheet.Holes {
+			place := h.Place()
+			g := &p.groups[p.index[place]]
+			if g.Part != part || !h.Test.Spoils(g.Span) {
+				continue
+			}
+			h.Span = h.Span.Clip(g.Span)
+			p.Missing = append(p.Missing, h.Missing)
+			if h.Unfilled {
+				p.unfilled[place] = p.unfilled[place].Add(h.Span)
+			}
+		}
+		for _, c := range sheet.Clocks {
+			if c.Span = c.Span.Clip(scope.Parts[part].Span); !c.Span.Empty() {
+				p.Clocks = addClock(p.Clocks, c)
+			}
+		}
+	}
+	if p.derived != nil {
+		p.Missing = append(p.Missing, p.derived.Missing...)
+	}
+	return p
+}
+
+// Complete reports whether nothing is missing.
+func (p *Picture) Complete() bool { return len(p.Missing) == 0 }
+
+// Streams lists every stream that the picture should have: the rule's steps, its
+// causes, then the related streams. The sensors of a group are adjacent.
+func (p *Picture) Streams() []Stream {
+	var out []Stream
+	if p.derived != nil {
+		for i := range p.derived.Streams {
+			out = append(out, p.derived.Streams[i].Stream)
+		}
+	}
+	for _, g := range p.groups {
+		for sensor := range p.Catalog.Kinds[g.Kind].Count {
+			out = append(out, Stream{sensorID(g.Place, sensor), g.Span, g.Part == 0})
+		}
+	}
+	return out
+}
+
+// Progress is how much of a picture's raw data is there.
+type Progress struct {
+	Streams, Whole int
+	Share          float64 // Of all streams' time, from 0 to 1.
+}
+
+// Progress counts the raw streams.
+func (p *Picture) Progress() Progress {
+	var streams int
+	var due, lacking float64
+	for _, g := range p.groups {
+		n := p.Catalog.Kinds[g.Kind].Count
+		streams, due = streams+n, due+float64(n)*g.Span.Len().Seconds()
+	}
+	flawed := map[StreamID]bool{}
+	for _, m := range p.Missing {
+		if m.Step > 0 {
+			continue
+		}
+		lacking += float64(m.Streams) * m.Span.Len().Seconds()
+		for range m.Streams {
+			flawed[m.StreamID] = true
+			m.Key.Sensor++
+		}
+	}
+	return Progress{streams, streams - len(flawed), max(0, 1-lacking/max(due, 1))}
+}
+
+// Revision is one saved version of an alert's record.
+type Revision struct {
+	Number int // From 1.
+	State  records.State
+	Saved  sample.Time
+}

@@ -1,0 +1,157 @@
+package assemble
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// stretch is consecutive samples of one incarnation with no pause among them.
+type stretch struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint32
+	Seq         uint64 // Of the first row.
+	Count       int    // Of sequence numbers.
+	Start, End  sample.Time
+	Min, Max    sample.Time // The spacing of the rows; zero for a single row.
+	Offset      sample.Time
+	Restated    bool // The first row repeats an earlier sample.
+}
+
+func (s *stretch) regular() bool { return s.Min > 0 && s.Min == s.Max }
+
+// followedBy reports whether no sequence number lies between s and next.
+func (s *stretch) followedBy(next *stretch) bool {
+	want := s.Seq + uint64(s.Count)
+	if next.Restated {
+		want--
+	}
+	return s.Incarnation == next.Incarnation && next.Seq == want && next.Start > s.End
+}
+
+// joins reports whether s and next could be one stretch.
+func (s *stretch) joins(next *stretch) bool {
+	return s.followedBy(next) && s.Offset == next.Offset && !s.Restated && !next.Restated
+}
+
+func (s *stretch) absorb(next *stretch) {
+	low, high := next.Start-s.End, next.Start-s.End
+	for _, part := range [...]*stretch{s, next} {
+		if part.Min > 0 {
+			low, high = min(low, part.Min), max(high, part.Max)
+		}
+	}
+	s.Count, s.End, s.Min, s.Max = s.Count+next.Count, next.End, low, high
+}
+
+func byStart(a, b stretch) int { return cmp.Compare(a.Start, b.Start) }
+
+// joinRegular merges, in place, neighbours that continue one another's exact spacing.
+// Two rows alone prove no spacing, because there may be a pause between them.
+func joinRegular(list []stretch) []stretch {
+	out := list[:0]
+	for i := range list {
+		next := list[i]
+		if n := len(out); n > 0 && out[n-1].joins(&next) {
+			last := &out[n-1]
+			spacing := next.Start - last.End
+			keeps := func(s *stretch) bool { return s.Count == 1 || s.regular() && s.Min == spacing }
+			third := i+1 < len(list) && next.joins(&list[i+1]) && list[i+1].Start-next.End == spacing && keeps(&list[i+1])
+			if keeps(last) && keeps(&next) && (last.Count+next.Count > 2 || third) {
+				last.absorb(&next)
+				continue
+			}
+		}
+		out = append(out, next)
+	}
+	return out
+}
+
+// maxStretches is how many stretches a lane of one piece has before its jitter is summed up.
+const maxStretches = 8
+
+// joinJittered merges, in place, neighbours whose spacing is near the usual one. It
+// keeps a summary small when no two spacings are the same.
+func joinJittered(list []stretch) []stretch {
+	if len(list) <= maxStretches {
+		return list
+	}
+	usual := usualSpacing(list)
+	limit := min(usual+usual/2, RestateWithin) // A report-on-change sensor's long pauses must keep their places.
+	out := list[:1]
+	for _, next := range list[1:] {
+		if last := &out[len(out)-1]; last.joins(&next) && max(next.Start-last.End, last.Max, next.Max) <= limit {
+			last.absorb(&next)
+			continue
+		}
+		out = append(out, next)
+	}
+	return out
+}
+
+// atPauses splits into its rows each regular stretch whose spacing is over a limit.
+func atPauses(list []stretch, limit sample.Time) (out []stretch) {
+	for _, s := range list {
+		if !s.regular() || s.Max <= limit {
+			out = append(out, s)
+			continue
+		}
+		for i := range s.Count {
+			t := s.Start + sample.Time(i)*s.Max
+			out = append(out, stretch{Incarnation: s.Incarnation, Seq: s.Seq + uint64(i), Count: 1, Start: t, End: t, Offset: s.Offset})
+		}
+	}
+	return out
+}
+
+// usualSpacing is the median time between consecutive samples, or zero if there
+// are too few to tell.
+func usualSpacing(list []stretch) sample.Time {
+	type seen struct {
+		spacing sample.Time
+		times   int
+	}
+	var all []seen
+	total := 0
+	for i := range list {
+		s := &list[i]
+		if s.Count > 1 {
+			all = append(all, seen{(s.End - s.Start) / sample.Time(s.Count-1), s.Count - 1})
+			total += s.Count - 1
+		}
+		if i > 0 && list[i-1].joins(s) {
+			all = append(all, seen{s.Start - list[i-1].End, 1})
+			total++
+		}
+	}
+	if total < 2 {
+		return 0
+	}
+	slices.SortFunc(all, func(a, b seen) int { return cmp.Compare(a.spacing, b.spacing) })
+	left := total
+	for _, s := range all {
+		if left -= 2 * s.times; left <= 0 {
+			return s.spacing
+		}
+	}
+	return 0
+}
+
+// spacingRange gives the least and most time between consecutive samples, and how many
+// such times there are. It leaves out pauses, which are longer than limit.
+func spacingRange(list []stretch, limit sample.Time) (low, high sample.Time, count int) {
+	low = limit
+	add := func(least, most sample.Time, n int) {
+		if n > 0 && most <= limit {
+			low, high, count = min(low, least), max(high, most), count+n
+		}
+	}
+	for i := range list {
+		s := &list[i]
+		if add(s.Min, s.Max, s.Count-1); i > 0 && list[i-1].joins(s) {
+			add(s.Start-list[i-1].End, s.Start-list[i-1].End, 1)
+		}
+	}
+	return low, high, count
+}

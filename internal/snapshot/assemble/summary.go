@@ -1,0 +1,135 @@
+package assemble
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Summary is all that checking needs of one piece: its gaps, and the times and
+// sequence numbers at which each sensor's samples begin, break and end.
+type Summary struct {
+	_     struct{} `cbor:",toarray"`
+	Span  sample.Span
+	Gaps  []records.Gap
+	Lanes []lane
+}
+
+// lane is the stretches that adjacent sensors share, by rising time.
+type lane struct {
+	_              struct{} `cbor:",toarray"`
+	First, Sensors int
+	Stretches      []stretch
+}
+
+// Summarize decodes and checks a piece. One that fails is changed into a gap, so
+// that nothing of it is ever served, and the error says why.
+func Summarize(piece *records.Piece) (*Summary, error) {
+	runs, err := salvage(piece)
+	return summarize(piece, runs, filled(piece.Span, piece.Gaps)), err
+}
+
+// salvage decodes a piece, or changes it into a gap.
+func salvage(piece *records.Piece) ([]byte, error) {
+	runs, err := decode(piece)
+	if err != nil {
+		piece.Data, piece.Gaps = nil, []records.Gap{{Span: piece.Span, Reason: Unreadable}}
+	}
+	return runs, err
+}
+
+// decode returns a piece's runs, once it is safe to range over them and clip them.
+func decode(piece *records.Piece) ([]byte, error) {
+	if len(piece.Data) == 0 {
+		return nil, nil
+	}
+	runs, err := codec.Decode(piece.Data)
+	if err != nil {
+		return nil, fmt.Errorf("decode piece: %w", err)
+	}
+	var r sample.Run
+	for rest := runs; len(rest) > 0; {
+		n, err := r.Parse(rest)
+		if err != nil {
+			return nil, err
+		}
+		if r.Kind != piece.Group.Kind {
+			return nil, fmt.Errorf("a piece of kind %d holds kind %d", piece.Group.Kind, r.Kind)
+		}
+		if !rises(&r) {
+			return nil, errors.New("a piece's times do not rise")
+		}
+		rest = rest[n:]
+	}
+	return runs, nil
+}
+
+func rises(r *sample.Run) bool {
+	if r.Start < 0 || r.Start > sample.Forever {
+		return false
+	}
+	if r.Times == nil {
+		return r.Count == 1 || r.Step > 0 && r.Step <= sample.Forever/sample.Time(r.Count)
+	}
+	for row := 1; row < r.Count; row++ {
+		if r.Time(row) <= r.Time(row-1) {
+			return false
+		}
+	}
+	return true
+}
+
+// filled is the part of a piece's span for which it has every sample.
+func filled(span sample.Span, gaps []records.Gap) sample.Spans {
+	var set sample.Spans
+	for _, g := range gaps {
+		set = set.Add(g.Span)
+	}
+	return set.Holes(span)
+}
+
+// summarize describes the rows that lie within some spans.
+func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary {
+	s := &Summary{Span: piece.Span, Gaps: piece.Gaps}
+	index := map[[2]int]int{}
+	for r := range sample.Runs(runs) {
+		i, ok := index[[2]int{r.First, r.Sensors}]
+		if !ok {
+			i = len(s.Lanes)
+			index[[2]int{r.First, r.Sensors}] = i
+			s.Lanes = append(s.Lanes, lane{First: r.First, Sensors: r.Sensors})
+		}
+		for _, span := range within {
+			part := r.Clip(span)
+			s.Lanes[i].Stretches = appendStretches(s.Lanes[i].Stretches, &part)
+		}
+	}
+	for i := range s.Lanes {
+		list := s.Lanes[i].Stretches
+		slices.SortStableFunc(list, byStart)
+		s.Lanes[i].Stretches = slices.Clone(joinJittered(joinRegular(list)))
+	}
+	return s
+}
+
+func appendStretches(list []stretch, r *sample.Run) []stretch {
+	restated := func(q byte) bool { return sample.Quality(q)&sample.Restated != 0 }
+	if r.Count > 2 && r.Times == nil && !slices.ContainsFunc(r.Quality, restated) {
+		return append(list, stretch{
+			Incarnation: r.Incarnation, Seq: r.Seq, Count: r.Count,
+			Start: r.Start, End: r.End(), Min: r.Step, Max: r.Step, Offset: r.Offset,
+		})
+	}
+	for row := range r.Count {
+		t := r.Time(row)
+		list = append(list, stretch{
+			Incarnation: r.Incarnation, Seq: r.Seq + uint64(row), Count: 1,
+			Start: t, End: t, Offset: r.Offset, Restated: restated(byte(r.QualityAt(row, 0))),
+		})
+	}
+	return list
+}

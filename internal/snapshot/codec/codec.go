@@ -1,0 +1,103 @@
+// Package codec turns the runs of one group into few bytes and back, bit for bit,
+// whatever the values: NaNs, infinities and negative zeros too.
+//
+// It finds the grid that a sensor's values lie on (decimal places, significant digits
+// or a converter's steps), predicts each value from the sensor's past and from its
+// neighbours, and range-codes the error. A block needs nothing else to be decoded.
+// Equal input gives equal bytes on every architecture: the package uses only exactly
+// rounded arithmetic, and converts every product before adding it, so that none is fused.
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/windsnap/windsnap/internal/base/zstdbuf"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A block's first byte is its format.
+const (
+	formatZstd    = 1 // The runs as they are, for what defeats the model.
+	formatModeled = 2
+
+	maxValues, maxTables = 1 << 22, 1 << 16
+)
+
+var errMalformed = errors.New("malformed block of samples")
+
+// Encode compresses encoded runs of one kind, in which each sensor's times rise.
+func Encode(runs []byte) []byte {
+	plain := EncodeQuickly(runs)
+	kind, tables := tabulate(runs)
+	c, models := newWriter([]byte{formatModeled}), &tableModels{room: maxValues}
+	c.once(int64(kind))
+	c.once(int64(len(tables)))
+	for _, t := range tables {
+		if !c.table(models, t) {
+			return plain
+		}
+	}
+	modeled := c.finish()
+	if len(modeled) >= len(plain) {
+		return plain
+	}
+	// The samples are gone for good once this block is saved, so it is proved first.
+	_, tables = tabulate(runs) // Coding writes its results over its input.
+	if _, back, err := decodeTables(modeled[1:]); err != nil || !reflect.DeepEqual(back, tables) {
+		return plain
+	}
+	return modeled
+}
+
+// EncodeQuickly is Encode for a block that is neither stored nor sent over the link.
+// It is larger, and takes far less work to make and to decode.
+func EncodeQuickly(runs []byte) []byte { return zstdbuf.Encode([]byte{formatZstd}, runs) }
+
+// Decode returns encoded runs that hold the same samples as were encoded. They may be
+// divided into runs differently.
+func Decode(data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return nil, errMalformed
+	}
+	switch data[0] {
+	case formatZstd:
+		return decodeZstd(data[1:])
+	case formatModeled:
+		return decodeModeled(data[1:])
+	}
+	return nil, fmt.Errorf("a block of samples has format %d, which is from a later release or damaged", data[0])
+}
+
+func decodeZstd(data []byte) ([]byte, error) {
+	runs, err := zstdbuf.Decode(nil, data)
+	var r sample.Run
+	for size, rest := 0, runs; err == nil && len(rest) > 0; rest = rest[size:] {
+		size, err = r.Parse(rest)
+	}
+	return runs, err
+}
+
+func decodeModeled(data []byte) ([]byte, error) {
+	kind, tables, err := decodeTables(data)
+	var runs []byte
+	for _, t := range tables {
+		runs = t.appendRuns(runs, kind)
+	}
+	return runs, err
+}
+
+func decodeTables(data []byte) (sample.KindID, []*table, error) {
+	c, models := newReader(data), &tableModels{room: maxValues}
+	kind, count := sample.KindID(c.once(0)), c.once(0)
+	var tables []*table
+	for range count {
+		t := &table{}
+		if count > maxTables || !c.table(models, t) {
+			return 0, nil, errMalformed
+		}
+		tables = append(tables, t)
+	}
+	return kind, tables, nil
+}

@@ -1,0 +1,146 @@
+package records
+
+import (
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Up is one message from a farm. Messages arrive whole and in any order, and all
+// are safe to repeat. A connection starts with Hello; the farm sends alerts at
+// once, and pieces only after the Welcome.
+type Up struct {
+	// N, if not zero, comes back in Down.Saved once all of this message is durable.
+	N       uint64  `cbor:"1,keyasint,omitempty"`
+	Hello   *Hello  `cbor:"2,keyasint,omitempty"`
+	Alerts  []Alert `cbor:"3,keyasint,omitempty"`
+	Pieces  []Piece `cbor:"4,keyasint,omitempty"`
+	Status  *Status `cbor:"5,keyasint,omitempty"`
+	Answer  *Answer `cbor:"6,keyasint,omitempty"`
+	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
+}
+
+// Hello opens a connection. It replaces the farm's earlier one.
+type Hello struct {
+	Config int // The version that the farm runs.
+	// Wanted holds every span that the farm may still ship.
+	Wanted sample.Spans
+	// Waiting lists the alerts that headquarters has, and that the farm has not seen complete.
+	Waiting []AlertID
+}
+
+// Status is a farm's report on itself, every second or two. The latest At wins.
+type Status struct {
+	At     sample.Time
+	Config int
+	// Waivers has an entry for each rule that saves other farms' streams: this farm
+	// will raise no alert of it, up to that time, that headquarters hasn't acknowledged.
+	Waivers map[int]sample.Time `cbor:",omitempty"`
+	// Health and Rules are sent every ten seconds, and Rules only where it changed.
+	Health *Health      `cbor:",omitempty"`
+	Rules  []RuleStatus `cbor:",omitempty"`
+}
+
+// Health is the state of a farm's machines and backlog.
+type Health struct {
+	Epoch        uint64
+	Edges        []EdgeHealth
+	OpenCuts     int
+	BacklogBytes int64       // An estimate of what is left to ship.
+	Oldest       sample.Time // The start of the oldest data that is left to ship.
+	LinkBits     float64     // The link's measured rate a second.
+}
+
+// EdgeHealth is the state of one edge machine.
+type EdgeHealth struct {
+	Name   string
+	State  string // "live", "joining" or "down".
+	Leader bool
+	Since  sample.Time // When it entered State.
+	Clock  sample.Time // Its clock minus the reporter's.
+
+	HorizonLag                sample.Time
+	MemoryBytes               int64
+	HoldBytes, HoldBudget     int64
+	OutboxBytes, OutboxBudget int64
+	SensorsSeen, SensorsDue   int      // On the shards of which it is primary.
+	Problems                  []string `cbor:",omitempty"` // Budgets reached and disk errors, in plain words.
+}
+
+// RuleStatus is what one rule watches on one farm.
+type RuleStatus struct {
+	Rule, Version int
+	Watched       int              // Turbines whose value is being tested now.
+	Blind         map[string][]int `cbor:",omitempty"` // The other turbines, by reason in plain words.
+	WouldFire     int              `cbor:",omitempty"` // Alerts counted in trial.
+	Since         sample.Time      // When the rule came into force.
+}
+
+// Down is one message from headquarters, under the same terms as Up.
+type Down struct {
+	Saved    []uint64  `cbor:"1,keyasint,omitempty"`
+	Welcome  *Welcome  `cbor:"2,keyasint,omitempty"`
+	Config   *Config   `cbor:"3,keyasint,omitempty"` // Sent while Hello or Status shows an older one.
+	Verdicts []Verdict `cbor:"4,keyasint,omitempty"` // On each change, and for Hello.Waiting.
+	Relay    *Relay    `cbor:"5,keyasint,omitempty"`
+	Ask      *Ask      `cbor:"6,keyasint,omitempty"`
+	// Actions and Shelves are sent again until the farm's own records show them.
+	Actions []Action `cbor:"7,keyasint,omitempty"`
+	Shelves []Shelf  `cbor:"8,keyasint,omitempty"`
+	// Unknown asks again for those of Hello.Waiting that a restore has lost.
+	Unknown []AlertID `cbor:"9,keyasint,omitempty"`
+}
+
+// Welcome answers Hello.
+type Welcome struct {
+	Have []Have // What is durable and settled within Hello.Wanted.
+}
+
+// Have is the part of a group that headquarters holds.
+type Have struct {
+	_     struct{} `cbor:",toarray"`
+	Group sample.Group
+	Spans sample.Spans
+}
+
+// Relay is all that other farms' rules need of this one. It is sent when Cuts
+// changes, and every two seconds while any rule names this farm.
+type Relay struct {
+	At sample.Time // The latest wins.
+	// Cuts lists every cut for which this farm has not yet settled all its parts.
+	Cuts []Cut
+	// Waivers is, by rule, the lowest waiver of the other farms that run it. Every
+	// alert up to that time is in Cuts or settled.
+	Waivers map[int]sample.Time
+}
+
+// Ask asks for the current value at each step of a rule on one turbine or, if Kinds
+// is set, for the current values of those kinds on every turbine.
+type Ask struct {
+	N             uint64
+	Rule, Turbine int
+	Kinds         []sample.KindID `cbor:",omitempty"`
+}
+
+// Answer answers an Ask.
+type Answer struct {
+	N        uint64
+	Probes   []Probe
+	Readings []Reading `cbor:",omitempty"`
+	Error    string    `cbor:",omitempty"`
+}
+
+// Reading is the latest value of each of a group's sensors, NaN where it is unknown.
+type Reading struct {
+	_      struct{} `cbor:",toarray"`
+	Group  sample.Group
+	Values []float64
+}
+
+// Probe is one value within a running rule.
+type Probe struct {
+	Step  string // "read", a gate's or step's text, or a test's.
+	Key   plan.Key
+	Time  sample.Time
+	Value float64 // NaN when unknown.
+	Note  string  `cbor:",omitempty"` // Why it is unknown, or how long a test has held.
+}

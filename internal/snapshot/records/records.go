@@ -1,0 +1,207 @@
+// Package records holds the records that a farm and headquarters exchange and
+// store, and the messages that carry them over the link. It does no I/O.
+package records
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Config is what headquarters wants every farm to run.
+type Config struct {
+	Version int // Rises with every change.
+	Catalog *catalog.Catalog
+	Rules   []Rule // All checked against Catalog.
+	Access  []byte // Users, tokens and revocations, as package access encodes them.
+	// Floor is the least that a new rule's id, or a removed rule's next version, may be.
+	// Farms may have used lower ones before headquarters was restored from a backup.
+	Floor int `cbor:",omitempty"`
+}
+
+// Rule is one version of a rule. A new catalogue makes a new version of every rule.
+type Rule struct {
+	ID, Version int
+	Name, Text  string
+	Catalog     int  // The catalogue version of Plan.
+	Trial       bool // Count what it would raise, and raise nothing.
+	Test        bool `cbor:",omitempty"` // Made to test an installation.
+	Plan        plan.Plan
+}
+
+// AlertID follows from what fired and when, so a replay finds the same id.
+type AlertID uint64
+
+// String gives the id as the API shows it.
+func (id AlertID) String() string { return fmt.Sprintf("a%016x", uint64(id)) }
+
+// Alert is one alert and all that the farm has since learnt about it.
+type Alert struct {
+	Farm          int
+	Rule, Version int
+	Key           plan.Key
+	Severity      plan.Severity
+	Time          sample.Time // Of the sample that made the rule true.
+	Value         float64
+	Raised        sample.Time // When the detector fired.
+	DataFrom      sample.Time // For plan.Scope.
+	Lead          sample.Time `cbor:",omitempty"` // For plan.ReachBack: what its farm's cut asked for.
+	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
+	Shelved       bool        `cbor:",omitempty"`
+
+	// Rev counts changes to the fields below. The highest wins.
+	Rev       int         `cbor:",omitempty"`
+	Cleared   sample.Time `cbor:",omitempty"`
+	ClearedBy string      `cbor:",omitempty"` // A person, or why else it ended; empty when the value recovered.
+	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
+	Ack       *Ack        `cbor:",omitempty"`
+	Seals     []Seal      `cbor:",omitempty"` // One for each step of the plan, or fewer.
+}
+
+// ID returns the alert's identity.
+func (a *Alert) ID() AlertID {
+	var text []byte
+	for _, n := range [...]int{a.Farm, a.Rule, a.Key.Feeder, a.Key.Turbine, int(a.Key.Kind), a.Key.Sensor, int(a.Severity)} {
+		text = binary.AppendVarint(text, int64(n))
+	}
+	sum := sha256.Sum256(binary.AppendVarint(text, int64(a.Time)))
+	return AlertID(binary.BigEndian.Uint64(sum[:]))
+}
+
+// CompareAlerts puts like alerts side by side, where they compress best.
+func CompareAlerts(a, b Alert) int {
+	return cmp.Or(a.Rule-b.Rule, a.Key.Turbine-b.Key.Turbine, int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, cmp.Compare(a.Time, b.Time))
+}
+
+// Ack is a person's acknowledgement of an alert.
+type Ack struct {
+	By, Note string
+	At       sample.Time
+}
+
+// Seal is a stage's record of its window for one alert, made when the cut's
+// marker had arrived on all its inputs. The samples don't cross the link:
+// headquarters recomputes them from their causes and compares Sum.
+type Seal struct {
+	Through sample.Time // The window is recorded up to here.
+	Sum     uint64      // stage.Sum of the stage's outputs.
+	// Ended says that Through is short of the window's end because a source fell silent.
+	Ended bool `cbor:",omitempty"`
+	// Rebuilt says that the task that sealed it had other input than the one that raised the
+	// alert, or no longer had the outputs. Sum then stands for nothing in the snapshot.
+	Rebuilt bool `cbor:",omitempty"`
+	// Skips is the input that the task went on without. The last seal's list covers all stages.
+	Skips []Skip `cbor:",omitempty"`
+}
+
+// Skip is a span of one input that a task did not read.
+type Skip struct {
+	Group sample.Group
+	Span  sample.Span
+	// Lost says that the source may have sent it, so that it does not count as silence.
+	Lost bool `cbor:",omitempty"`
+}
+
+// Cut asks one farm for raw data. Its parts only ever grow, and Rev with them.
+type Cut struct {
+	ID    string
+	Rev   int
+	Parts []plan.Part
+}
+
+// Reason says why data is missing.
+type Reason string
+
+// The reasons that a farm can give. Headquarters adds its own.
+const (
+	SourceSilent   Reason = "source_silent"   // The source sent nothing for the span.
+	SourceDropped  Reason = "source_dropped"  // The gateway's buffer overflowed before an edge took it.
+	CopiesLost     Reason = "copies_lost"     // Every machine that held it is down or has restarted.
+	HoldFull       Reason = "hold_full"       // It left memory while the hold was at its budget.
+	OutboxFull     Reason = "outbox_full"     // It left memory while the outbox was at its budget.
+	DiskFailed     Reason = "disk_failed"     // It could not be written or read back.
+	HistoryExpired Reason = "history_expired" // It was asked for after the horizon's limit.
+)
+
+// Gap is a span for which a piece has no samples, and why.
+type Gap struct {
+	Span   sample.Span
+	Reason Reason
+	Detail string `cbor:",omitempty"` // Plain words, such as which machines.
+	// Open says that the data may yet come. The farm will send the span again, as
+	// samples or as a final gap.
+	Open bool `cbor:",omitempty"`
+	// Unknown, with an empty Span, gives the reason for one sensor's gap, in a piece that has the others' samples.
+	Unknown *Unknown `cbor:",omitempty"`
+}
+
+// Unknown is a span in which a report-on-change sensor may have no value.
+type Unknown struct {
+	Sensor int // From 0.
+	Span   sample.Span
+}
+
+// Piece is every sample of a group in Span, apart from Gaps. It is decoded alone.
+// A later piece overrides an earlier one's gaps, and never its samples.
+type Piece struct {
+	_     struct{} `cbor:",toarray"`
+	Group sample.Group
+	Span  sample.Span
+	Gaps  []Gap
+	Data  []byte // codec.Encode of the runs; empty when there are none.
+}
+
+// Settled is the part of the piece's span that will not be sent again.
+func (p *Piece) Settled() sample.Spans {
+	var open sample.Spans
+	for _, g := range p.Gaps {
+		if g.Open {
+			open = open.Add(g.Span)
+		}
+	}
+	return open.Holes(p.Span)
+}
+
+// Shelf quiets a rule, a turbine or both until it expires. The latest Changed wins.
+type Shelf struct {
+	ID                   string
+	Farm, Turbine, Rule  int // Zero for any.
+	Reason, By           string
+	From, Until, Changed sample.Time
+}
+
+// Covers reports whether the shelf applies to an alert.
+func (s *Shelf) Covers(a *Alert) bool {
+	return (s.Farm == 0 || s.Farm == a.Farm) && (s.Turbine == 0 || s.Turbine == a.Key.Turbine) &&
+		(s.Rule == 0 || s.Rule == a.Rule) && s.From <= a.Time && a.Time < s.Until
+}
+
+// Action is a person's handling of an alert. Applying it twice changes nothing.
+type Action struct {
+	Alert AlertID
+	Clear bool // Clear it; otherwise acknowledge it.
+	Ack
+}
+
+// State is how far an alert's snapshot has come at headquarters.
+type State string
+
+// The states. Partial and Complete are saved.
+const (
+	Collecting State = "collecting"
+	Partial    State = "partial"
+	Complete   State = "complete"
+)
+
+// Verdict is headquarters' acknowledgement of the record of some alerts.
+type Verdict struct {
+	State    State
+	Revision int
+	Saved    sample.Time
+	Alerts   []AlertID
+}

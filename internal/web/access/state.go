@@ -1,0 +1,152 @@
+// Package access decides who may use the API: people with passwords, scripts with
+// tokens, and the set-up token that makes the first admin. Its State holds hashes
+// only, so that it can travel to every farm and work there with the link down.
+package access
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// MaxAccounts bounds people and tokens together.
+const MaxAccounts = 2000
+
+// State is everyone who may sign in.
+type State struct {
+	Accounts []Account
+	// RevokedSetup has the hashes of set-up tokens that no longer work.
+	RevokedSetup [][]byte `cbor:",omitempty"`
+	// Codes, Holders and Revoked are the register of certificates.
+	Codes   []Code             `cbor:",omitempty"`
+	Holders []Holder           `cbor:",omitempty"`
+	Revoked []trust.Revocation `cbor:",omitempty"`
+}
+
+// Account is a person or a token. They share one set of names, so that a name in
+// the audit log means one thing.
+type Account struct {
+	Name string
+	Role api.Role
+	// A person has a Password, and a token a Token, which is its Digest.
+	Password *Password `cbor:",omitempty"`
+	Token    []byte    `cbor:",omitempty"`
+	Created  sample.Time
+	Expires  sample.Time `cbor:",omitempty"`
+	By       string
+	// Farm and Turbines limit an api.Gateway. No Turbines means the whole farm.
+	Farm     int   `cbor:",omitempty"`
+	Turbines []int `cbor:",omitempty"`
+}
+
+// Decode reads report.Config.Access, which is empty until someone is added.
+func Decode(data []byte) (*State, error) {
+	s := &State{}
+	if len(data) == 0 {
+		return s, nil
+	}
+	return s, records.Unmarshal(data, s)
+}
+
+// Encode returns the state for report.Config.Access.
+func (s *State) Encode() []byte { return records.Marshal(s) }
+
+// Find returns the account of that name, in any case, or nil.
+func (s *State) Find(name string) *Account {
+	for i := range s.Accounts {
+		if strings.EqualFold(s.Accounts[i].Name, strings.TrimSpace(name)) {
+			return &s.Accounts[i]
+		}
+	}
+	return nil
+}
+
+// FindToken returns the account of a token, or nil.
+func (s *State) FindToken(token string) *Account {
+	// Timing can reveal only how much of a digest matched, which is no help in finding a token.
+	digest := Digest(token)
+	for i := range s.Accounts {
+		if bytes.Equal(s.Accounts[i].Token, digest) {
+			return &s.Accounts[i]
+		}
+	}
+	return nil
+}
+
+// Add adds an account, or says in plain words why not.
+func (s *State) Add(a Account) error {
+	odd := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(" .-_@'", r)
+	}
+	first, _ := utf8.DecodeRuneInString(a.Name)
+	switch {
+	case !unicode.IsLetter(first) && !unicode.IsDigit(first) || len(a.Name) > 64 || strings.ContainsFunc(a.Name, odd):
+		return errors.New("a name starts with a letter or digit, and has up to 64 letters, digits, spaces and . - _ @ '")
+	case s.Find(a.Name) != nil || strings.EqualFold(a.Name, SetupName):
+		return fmt.Errorf("the name %q is taken", a.Name)
+	case len(s.Accounts) >= MaxAccounts:
+		return fmt.Errorf("there are already %d people and tokens; remove one first", MaxAccounts)
+	}
+	if err := a.checkRole(); err != nil {
+		return err
+	}
+	s.Accounts = append(s.Accounts, a)
+	return nil
+}
+
+func (a *Account) checkRole() error {
+	switch gateway := a.Role == api.Gateway && a.Token != nil; {
+	case gateway && a.Farm < 1:
+		return errors.New("a gateway's token needs its farm")
+	case gateway:
+		return nil
+	case a.Farm != 0 || len(a.Turbines) > 0:
+		return errors.New("only a gateway's token can be limited to a farm or to turbines")
+	}
+	return CheckRole(a.Role)
+}
+
+// Remove removes the account of that name.
+func (s *State) Remove(name string) {
+	s.Accounts = slices.DeleteFunc(s.Accounts, func(a Account) bool { return a.Name == name })
+}
+
+// HasAdmin reports whether some admin will still be able to sign in next year.
+func (s *State) HasAdmin() bool {
+	return slices.ContainsFunc(s.Accounts, func(a Account) bool { return a.Role == api.Admin && a.Expires == 0 })
+}
+
+// Expired reports whether the account's time is over.
+func (a *Account) Expired(now sample.Time) bool { return a.Expires != 0 && now >= a.Expires }
+
+// Stamp changes whenever the account's secret does. A session keeps it, and so
+// ends with the password or token that started it.
+func (a *Account) Stamp() []byte {
+	if a.Password != nil {
+		return a.Password.Salt
+	}
+	return a.Token
+}
+
+func rank(r api.Role) int { return slices.Index([]api.Role{api.Viewer, api.Operator, api.Admin}, r) }
+
+// CheckRole refuses a word that is not a role.
+func CheckRole(r api.Role) error {
+	if rank(r) < 0 {
+		return fmt.Errorf("%q is not a role: choose viewer, operator or admin", r)
+	}
+	return nil
+}
+
+// Allows reports whether one role includes another. An unknown role allows
+// nothing, and is allowed to nobody.
+func Allows(have, need api.Role) bool { return rank(need) >= 0 && rank(have) >= rank(need) }
