@@ -42,9 +42,9 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 		Severity: a.Severity.String(), Value: api.Float(a.Value),
 		Time: api.Time(a.Time), Raised: api.Time(a.Raised), Received: api.Time(a.Received),
 		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: a.Shelved,
-		Snapshot: a.Snapshot, State: a.state(),
+		Snapshot: a.Snapshot, State: a.ShownState(),
 	}
-	if a.saved() {
+	if hasRecord(a) {
 		out.Revision, out.Saved = a.Revision, api.Time(a.Saved)
 	}
 	if a.Ack != nil {

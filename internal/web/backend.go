@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -118,16 +119,12 @@ type Injector interface {
 	Inject(ctx context.Context, fault api.Fault) error
 }
 
-// Alert is an alert and what this node knows of its snapshot.
-type Alert struct {
-	records.Alert
-	// State, Revision and Saved come from headquarters' latest verdict. An empty
-	// State means collecting.
-	State    records.State
-	Revision int
-	Saved    sample.Time
-	Received sample.Time // When headquarters first had the alert. Zero at a farm.
-}
+// What a backend is asked for, and answers with.
+type (
+	Alert    = listing.Alert
+	Query    = listing.Query
+	Position = listing.Position
+)
 
 // Fleet is the health of what a node can see.
 type Fleet struct {

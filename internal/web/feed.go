@@ -80,7 +80,7 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	add(before.Snapshot == "" && after.Snapshot != "", api.EventAssigned)
 	add(before.Cleared == 0 && after.Cleared != 0, api.EventCleared)
 	add((before.Ack == nil) != (after.Ack == nil) || before.Unchecked != after.Unchecked || before.Shelved != after.Shelved, api.EventUpdated)
-	add(after.saved() && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
+	add(hasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 
 // Break says that changes have been missed. Every listener has to start again, and
@@ -104,7 +104,7 @@ func (f *Feed) push(e *event) {
 	}
 }
 
-func (a *Alert) saved() bool { return a.state() == api.Partial || a.state() == api.Complete }
+func hasRecord(a *Alert) bool { return a.ShownState() == api.Partial || a.ShownState() == api.Complete }
 
 // read returns up to limit events from number n on or, if there are none, a
 // channel that closes when there are. It reports false if event n has been overwritten.

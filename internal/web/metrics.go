@@ -196,7 +196,7 @@ func (a *alertCounts) count(before, after *Alert) {
 		a.raised.WithLabelValues(after.Severity.String()).Inc()
 		a.detect.Observe(max(0, after.Raised-after.Time).Seconds())
 	}
-	if after.saved() && (before == nil || before.State != after.State) {
+	if hasRecord(after) && (before == nil || before.State != after.State) {
 		a.saved.WithLabelValues(string(after.State)).Inc()
 		if after.State == records.Complete {
 			a.picture.Observe(max(0, after.Saved-after.Time-plan.After).Seconds())

@@ -105,7 +105,7 @@ func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]ass
 	ids, v := pick(scope)
 	var pic *assemble.Picture
 	switch {
-	case s.hq != nil && (revision != 0 || a.saved()):
+	case s.hq != nil && (revision != 0 || hasRecord(&a)):
 		pic, err = s.hq.Picture(c.Context(), a.ID(), revision)
 	case revision != 0:
 		err = s.notHQ()

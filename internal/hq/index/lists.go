@@ -6,8 +6,8 @@ import (
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
 )
 
 // Term names a list of alerts in order of time.
@@ -48,13 +48,13 @@ func (t Term) prefix() []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(key, uint64(t.a)), uint64(t.b)), t.name...)
 }
 
-func (t Term) key(at web.Position) []byte {
+func (t Term) key(at listing.Position) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(t.prefix(), uint64(at.Time)), uint64(at.ID))
 }
 
-func positionOf(key []byte) web.Position {
+func positionOf(key []byte) listing.Position {
 	tail := key[len(key)-16:]
-	return web.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: records.AlertID(binary.BigEndian.Uint64(tail[8:]))}
+	return listing.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: records.AlertID(binary.BigEndian.Uint64(tail[8:]))}
 }
 
 // terms names the lists that hold a row.

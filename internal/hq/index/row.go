@@ -10,8 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
 )
 
 // Row is all that headquarters knows of one alert. It is replaced, never changed.
@@ -54,9 +54,9 @@ func (r *Row) Latest() Revision {
 }
 
 // View is the alert as people see it, with their own actions already applied.
-func (r *Row) View() web.Alert {
+func (r *Row) View() listing.Alert {
 	latest := r.Latest()
-	a := web.Alert{Alert: r.Alert, State: latest.State, Revision: len(r.Revisions), Saved: latest.Saved, Received: r.Received}
+	a := listing.Alert{Alert: r.Alert, State: latest.State, Revision: len(r.Revisions), Saved: latest.Saved, Received: r.Received}
 	for _, action := range r.Actions {
 		if action.Clear {
 			a.Cleared, a.ClearedBy = action.At, action.By
@@ -102,7 +102,7 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 		b.Delete = append(b.Delete, before.Key)
 		b.Clear = append(b.Clear, Deriveds.Range(Number(before.Key)))
 	}
-	at := web.Position{Time: row.Alert.Time, ID: records.AlertID(Number(before.Key))}
+	at := listing.Position{Time: row.Alert.Time, ID: records.AlertID(Number(before.Key))}
 	was, is := terms(before.Value), terms(after)
 	for _, t := range was {
 		if !slices.Contains(is, t) {

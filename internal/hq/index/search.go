@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/snapshot/listing"
 )
 
 const (
@@ -25,16 +25,16 @@ const (
 // Each of the query's conditions names a list that holds all the answers. In each
 // round, the list that gets furthest back in time supplies the candidates. So a search
 // costs a small multiple of the sparsest list's length, and needs no statistics to find it.
-func Search(ctx context.Context, from Reader, q web.Query) ([]web.Alert, error) {
-	s := search{from: from, query: &q, lists: listsFor(&q), cursor: web.Position{Time: math.MaxInt64}}
+func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert, error) {
+	s := search{from: from, query: &q, lists: listsFor(&q), cursor: listing.Position{Time: math.MaxInt64}}
 	if q.Until != 0 {
 		s.cursor.Time = min(max(q.Until, 0), sample.Forever) + 1
 	}
 	if q.Before.Time > 0 && q.Before.Compare(s.cursor) < 0 {
 		s.cursor = q.Before
 	}
-	var out []web.Alert
-	oldest := web.Position{Time: max(q.Since, 0)}
+	var out []listing.Alert
+	oldest := listing.Position{Time: max(q.Since, 0)}
 	for size := firstRound; s.cursor.Compare(oldest) > 0; size = min(2*size, longestRound) {
 		candidates, err := s.round(oldest, size)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -60,20 +60,20 @@ func Search(ctx context.Context, from Reader, q web.Query) ([]web.Alert, error) 
 
 type search struct {
 	from   Reader
-	query  *web.Query
+	query  *listing.Query
 	lists  []Term
-	cursor web.Position // All that is left to search sorts below it.
+	cursor listing.Position // All that is left to search sorts below it.
 }
 
 // stretch is a list's entries that pass the query's facts, from the cursor back to reached.
 type stretch struct {
 	list    Term
-	entries []web.Position
-	reached web.Position
+	entries []listing.Position
+	reached listing.Position
 }
 
 // scan passes over up to size entries, from the cursor back to oldest.
-func (s *search) scan(list Term, oldest web.Position, size int) (stretch, error) {
+func (s *search) scan(list Term, oldest listing.Position, size int) (stretch, error) {
 	out := stretch{list: list, reached: oldest}
 	err := s.from.ScanBack(archive.Range{From: list.key(oldest), To: list.key(s.cursor)}, func(key, value []byte) bool {
 		if decodeFacts(value).match(s.query) {
@@ -88,7 +88,7 @@ func (s *search) scan(list Term, oldest web.Position, size int) (stretch, error)
 }
 
 // round moves the cursor back, and returns the alerts on the way whose rows are worth reading.
-func (s *search) round(oldest web.Position, size int) ([]web.Position, error) {
+func (s *search) round(oldest listing.Position, size int) ([]listing.Position, error) {
 	best := stretch{reached: s.cursor}
 	for i := 0; i < len(s.lists) && best.reached != oldest; i++ {
 		next, err := s.scan(s.lists[i], oldest, size)
@@ -108,8 +108,8 @@ func (s *search) round(oldest web.Position, size int) ([]web.Position, error) {
 		if err != nil {
 			return nil, err
 		}
-		candidates = slices.DeleteFunc(candidates, func(at web.Position) bool {
-			_, listed := slices.BinarySearchFunc(other.entries, at, func(a, b web.Position) int { return b.Compare(a) })
+		candidates = slices.DeleteFunc(candidates, func(at listing.Position) bool {
+			_, listed := slices.BinarySearchFunc(other.entries, at, func(a, b listing.Position) int { return b.Compare(a) })
 			return !listed && at.Compare(other.reached) >= 0
 		})
 	}
@@ -117,12 +117,12 @@ func (s *search) round(oldest web.Position, size int) ([]web.Position, error) {
 	return candidates, nil
 }
 
-func (f facts) match(q *web.Query) bool {
+func (f facts) match(q *listing.Query) bool {
 	return (q.Farm == 0 || q.Farm == f[0]) && (q.Turbine == 0 || q.Turbine == f[1]) &&
 		(q.Rule == 0 || q.Rule == f[2]) && f[3] >= int(q.Severity)
 }
 
-func listsFor(q *web.Query) []Term {
+func listsFor(q *listing.Query) []Term {
 	var out []Term
 	add := func(wanted bool, t Term) {
 		if wanted {
@@ -151,9 +151,9 @@ func listsFor(q *web.Query) []Term {
 // view of the archive is held while visit runs, so it may write.
 func Each(from Reader, list Term, until sample.Time, visit func([]Record[Row]) error) error {
 	const pageSize = 512
-	keys := archive.Range{From: list.prefix(), To: list.key(web.Position{Time: until + 1})}
+	keys := archive.Range{From: list.prefix(), To: list.key(listing.Position{Time: until + 1})}
 	for {
-		var page []web.Position
+		var page []listing.Position
 		err := from.Scan(keys, func(key, _ []byte) bool {
 			page = append(page, positionOf(key))
 			return len(page) < pageSize

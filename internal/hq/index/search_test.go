@@ -18,9 +18,9 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/web"
 )
 
 var stored = flag.Int("alerts", 200_000, "how many alerts BenchmarkSearch stores")
@@ -92,8 +92,8 @@ func put(t testing.TB, a *archive.Archive, rows map[records.AlertID]*index.Row) 
 }
 
 // query combines conditions at random, so that many have few answers or none.
-func query(rng *rand.Rand) web.Query {
-	q := web.Query{Limit: 100}
+func query(rng *rand.Rand) listing.Query {
+	q := listing.Query{Limit: 100}
 	sometimes := func(oneIn int, set func()) {
 		if rng.IntN(oneIn) == 0 {
 			set()
@@ -120,7 +120,7 @@ func TestSearchAgreesWithLookingAtEveryAlert(t *testing.T) {
 		rows[r.Alert.ID()] = r
 	}
 	put(t, a, rows)
-	var all []web.Alert
+	var all []listing.Alert
 	for id, old := range rows {
 		next := row(rng, old.Alert.Time, 4)
 		next.Alert.Farm, next.Alert.Rule, next.Alert.Key, next.Alert.Severity = old.Alert.Farm, old.Alert.Rule, old.Alert.Key, old.Alert.Severity
@@ -134,17 +134,17 @@ func TestSearchAgreesWithLookingAtEveryAlert(t *testing.T) {
 	for i := range 500 {
 		q := query(rng)
 		if i%20 == 0 {
-			q = web.Query{Snapshot: all[i].Snapshot}
+			q = listing.Query{Snapshot: all[i].Snapshot}
 		}
 		for range 2 {
 			got, err := index.Search(t.Context(), a, q)
 			want := q.Select(slices.Values(all))
-			if err != nil || !slices.EqualFunc(got, want, func(a, b web.Alert) bool { return a.ID() == b.ID() }) {
+			if err != nil || !slices.EqualFunc(got, want, func(a, b listing.Alert) bool { return a.ID() == b.ID() }) {
 				t.Fatalf("%+v gave %d alerts (%v), want %d", q, len(got), err, len(want))
 			}
 			if found += len(got); len(got) > 0 {
 				middle := got[len(got)/2]
-				q.Before = web.Position{Time: middle.Time, ID: middle.ID()}
+				q.Before = listing.Position{Time: middle.Time, ID: middle.ID()}
 			}
 		}
 	}
@@ -174,7 +174,7 @@ func BenchmarkSearch(b *testing.B) {
 
 	var mu sync.Mutex
 	var times []time.Duration
-	var worst web.Query
+	var worst listing.Query
 	for round := uint64(0); b.Loop(); round++ {
 		var users sync.WaitGroup
 		for person := range uint64(people) {

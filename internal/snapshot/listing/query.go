@@ -1,4 +1,6 @@
-package web
+// Package listing has alerts as people list them, and the queries that select them.
+// The API asks in these terms, and the stores of a farm and of headquarters answer.
+package listing
 
 import (
 	"cmp"
@@ -10,6 +12,17 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
+
+// Alert is an alert and what this node knows of its snapshot.
+type Alert struct {
+	records.Alert
+	// State, Revision and Saved come from headquarters' latest verdict. An empty
+	// State means collecting.
+	State    records.State
+	Revision int
+	Saved    sample.Time
+	Received sample.Time // When headquarters first had the alert. Zero at a farm.
+}
 
 // Query selects alerts. A field that is zero selects all.
 type Query struct {
@@ -42,7 +55,7 @@ func (q *Query) Match(a *Alert) bool {
 	return (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
 		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
-		(q.State == "" || q.State == a.state()) &&
+		(q.State == "" || q.State == a.ShownState()) &&
 		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) &&
 		(q.Before.Time == 0 || a.Time < q.Before.Time || a.Time == q.Before.Time && a.ID() < q.Before.ID)
 }
@@ -72,8 +85,8 @@ func (q *Query) Select(all iter.Seq[Alert]) []Alert {
 	return out
 }
 
-// state is the state of the alert's snapshot as the API shows it.
-func (a *Alert) state() string {
+// ShownState is the state of the alert's snapshot as the API shows it.
+func (a *Alert) ShownState() string {
 	switch {
 	case a.Snapshot == "":
 		return api.Pending
