@@ -17,6 +17,13 @@ const (
 	Complete   = "complete"   // Saved, with nothing missing.
 )
 
+// The standings of an alert. An empty standing is Confirmed.
+const (
+	Provisional = "provisional" // Raised while some of its input was known to be missing.
+	Confirmed   = "confirmed"
+	Withdrawn   = "withdrawn" // Late input has shown that it should not have been raised.
+)
+
 // Alert is one episode of one rule on one key.
 type Alert struct {
 	ID   string `json:"id"`
@@ -35,6 +42,8 @@ type Alert struct {
 	Time     Time `json:"time"`               // Of the sample that made the rule true.
 	Raised   Time `json:"raised"`             // When the farm's detector fired.
 	Received Time `json:"received,omitempty"` // When headquarters first had it.
+
+	Standing string `json:"standing,omitempty"`
 
 	Active    bool   `json:"active"`
 	Cleared   Time   `json:"cleared,omitempty"`
