@@ -18,6 +18,14 @@ type Alert struct {
 	Time     sample.Time
 	// Value is the tested value, or NaN if the key has several or is silent.
 	Value float64
+	// Until is when its episode ended, or Forever.
+	Until sample.Time
+}
+
+// Clear is a person's clearing of the alert that a key raised at Raised.
+type Clear struct {
+	Key        api.Key
+	Raised, At sample.Time
 }
 
 // Alerts lists the alerts of the keys among the turbines that within stands for.
@@ -153,6 +161,13 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	}
 	var episode plan.Severity
 	var before sample.Time
+	var first int // The episode's first alert.
+	end := func(t sample.Time) {
+		for ; first < len(alerts); first++ {
+			alerts[first].Until = t
+		}
+		episode = 0
+	}
 	backSince := sample.Forever
 	for {
 		t := nextTick
@@ -178,8 +193,14 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 			nextTick += tick
 		}
 
-		if met > episode {
-			episode, alerts = met, append(alerts, Alert{key, met, t, unknown})
+		for _, c := range r.Clears {
+			// A clear that comes after the next episode has begun does nothing to that one.
+			if c.Key == key && episode > 0 && alerts[first].Time <= c.Raised && c.At < t {
+				end(c.At)
+			}
+		}
+		if met > episode && t > r.Since {
+			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})
 			if len(members) == 1 && members[0].last.Time == t {
 				alerts[len(alerts)-1].Value = members[0].last.Value
 			}
@@ -191,7 +212,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 			backSince = min(backSince, t)
 		}
 		if met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual {
-			episode = 0
+			end(t)
 		}
 	}
 }

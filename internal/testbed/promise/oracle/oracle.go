@@ -1,8 +1,8 @@
 // Package oracle works out what a rule should calculate and raise, from docs/stages.md alone.
 //
 // It shares no arithmetic with the engine. It holds whole streams in memory and looks each
-// output up on its own, which is slow and plain. It knows nothing of restatements or manual
-// clears, because no scenario has them.
+// output up on its own, which is slow and plain. A caller gives it a report-on-change sensor's
+// restatements as samples, which is right for limits and gates.
 package oracle
 
 import (
@@ -148,6 +148,9 @@ type Run struct {
 	Span sample.Span
 	// Read returns the samples of a sensor (step 0), or the outputs of a step, by rising time.
 	Read func(step int, key api.Key) []Point
+	// Since is when an edit brought the rule's tests into force. They look back over it, and raise nothing up to it.
+	Since  sample.Time
+	Clears []Clear
 
 	gates  map[api.Key]sample.Spans
 	filled bool // Its totals and counts lack no member.
