@@ -26,8 +26,10 @@ type logbook struct {
 func (l *logbook) Write(p []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	fmt.Fprintf(&l.text, "%8.3f ", time.Since(l.origin).Seconds())
-	return l.text.Write(p)
+	line := fmt.Appendf(nil, "%8.3f %s", time.Since(l.origin).Seconds(), p)
+	echo(line)
+	l.text.Write(line)
+	return len(p), nil
 }
 
 func (l *logbook) of(name string) *slog.Logger {

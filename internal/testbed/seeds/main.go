@@ -1,0 +1,151 @@
+// Seeds plays the simulation so that every run of a seed is the same, byte for byte.
+//
+//	go run ./internal/testbed/seeds 17                   prints one seed's trace
+//	go run ./internal/testbed/seeds -j 8 1-1000,2040     lists the seeds that fail
+//	go run ./internal/testbed/seeds -run TestName        prints a story's trace
+//
+// It builds the simulation's tests on a changed copy of the installed Go's runtime,
+// and runs one process for each seed. docs/seeds.md has the flags and the limits.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	jobs   = flag.Int("j", runtime.GOMAXPROCS(0), "how many seeds to play at a time")
+	order  = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines")
+	story  = flag.String("run", "", "play the test of this name, in place of a seed")
+	traces = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
+	limit  = flag.Duration("limit", 10*time.Minute, "fail a run that takes longer than this in real time")
+)
+
+// span is the seeds from first to last.
+type span struct{ first, last uint64 }
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "seeds:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	givenSeeds := flag.NArg() == 1 && *story == ""
+	givenStory := flag.NArg() == 0 && *story != ""
+	if !givenSeeds && !givenStory {
+		return errors.New("after the flags, give one list of seeds, such as 17,40-50, or name a test with -run")
+	}
+	if *jobs < 1 {
+		return errors.New("-j must be at least 1")
+	}
+	spans, err := parseSeeds(flag.Arg(0))
+	if givenSeeds && err != nil {
+		return err
+	}
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	dir, err := os.MkdirTemp("", "windsnap-seeds")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	p, err := build(ctx, simulation, dir, *limit)
+	if err != nil {
+		return err
+	}
+
+	switch {
+	case givenStory:
+		return show(ctx, p, "-follow", "-test.run=^"+*story+"$")
+	case len(spans) == 1 && spans[0].first == spans[0].last:
+		return show(ctx, p, seedArgs(spans[0].first)...)
+	}
+	return sweep(ctx, p, spans)
+}
+
+func parseSeeds(list string) ([]span, error) {
+	var spans []span
+	for part := range strings.SplitSeq(list, ",") {
+		from, to, _ := strings.Cut(part, "-")
+		first, err1 := strconv.ParseUint(from, 10, 63)
+		last, err2 := strconv.ParseUint(cmp.Or(to, from), 10, 63)
+		if err1 != nil || err2 != nil || last < first {
+			return nil, fmt.Errorf("%q is not a seed or a rising range of them", part)
+		}
+		spans = append(spans, span{first, last})
+	}
+	return spans, nil
+}
+
+// show prints the trace of one run.
+func show(ctx context.Context, p *player, args ...string) error {
+	played, err := p.play(ctx, *order, args...)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stdout.Write(played.trace); err != nil {
+		return err
+	}
+	if played.failed {
+		return errors.New("the run failed")
+	}
+	return nil
+}
+
+// sweep prints each seed that fails.
+func sweep(ctx context.Context, p *player, spans []span) error {
+	var passed, failed atomic.Int64
+	all, running := errgroup.WithContext(ctx)
+	all.SetLimit(*jobs)
+	try := func(seed uint64) error {
+		played, err := p.play(running, *order, seedArgs(seed)...)
+		if err != nil {
+			return err
+		}
+		if !played.failed {
+			passed.Add(1)
+			return nil
+		}
+		failed.Add(1)
+		fmt.Println(seed)
+		return keep(seed, played.trace)
+	}
+	for _, s := range spans {
+		for seed := s.first; seed <= s.last && running.Err() == nil; seed++ {
+			all.Go(func() error { return try(seed) })
+		}
+	}
+	err := cmp.Or(all.Wait(), ctx.Err())
+	fmt.Fprintf(os.Stderr, "%d passed, %d failed\n", passed.Load(), failed.Load())
+	if err == nil && failed.Load() > 0 {
+		return errors.New("to see why a seed failed, play it alone")
+	}
+	return err
+}
+
+func keep(seed uint64, trace []byte) error {
+	if *traces == "" {
+		return nil
+	}
+	if err := os.MkdirAll(*traces, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(*traces, fmt.Sprint(seed, ".trace")), trace, 0o600)
+}

@@ -1,0 +1,99 @@
+// Package chancy prints everything that Go leaves to chance.
+package chancy
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// many is enough keys for a map to order them by their hashes.
+const many = 40
+
+func TestChance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fmt.Println("random", rand.Uint64(), cryptorand.Text())
+		fmt.Println("strings", walk(func(i int) string { return fmt.Sprint(i) }))
+		fmt.Println("pointers", walk(func(i int) *int { return &i }))
+		fmt.Println("channels", walk(func(int) chan int { return make(chan int) }))
+		fmt.Println("interfaces", walk(func(i int) error { return fmt.Errorf("%d", i) }))
+		fmt.Println("structs", walk(func(i int) struct{ in [1]any } { return struct{ in [1]any }{[1]any{&i}} }))
+		fmt.Println("select", selects())
+		fmt.Println("timers", finish(func() { time.Sleep(time.Second) }))
+		fmt.Println("busy", finish(compute))
+
+		parent, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		fmt.Println("contexts", finish(func() {
+			child, cancel := context.WithCancel(parent)
+			defer cancel()
+			<-child.Done()
+		}))
+	})
+}
+
+func TestFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { t.Error("a violation", rand.Uint64()) })
+}
+
+func TestSpin(*testing.T) {
+	for {
+		compute()
+	}
+}
+
+// walk returns the order in which a map gives its entries back.
+func walk[K comparable](key func(int) K) (order []int) {
+	entries := map[K]int{}
+	for i := range many {
+		entries[key(i)] = i
+	}
+	for k := range entries {
+		order = append(order, entries[k])
+	}
+	return order
+}
+
+func selects() (picks []int) {
+	ready := make(chan int)
+	close(ready)
+	for range many {
+		select {
+		case <-ready:
+			picks = append(picks, 0)
+		case <-ready:
+			picks = append(picks, 1)
+		}
+	}
+	return picks
+}
+
+// finish returns the order in which goroutines get through some work.
+func finish(work func()) (order []int) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for i := range many {
+		all.Go(func() {
+			work()
+			mu.Lock()
+			defer mu.Unlock()
+			order = append(order, i)
+		})
+	}
+	all.Wait()
+	return order
+}
+
+// compute takes long enough to be preempted.
+func compute() {
+	var sum [32]byte
+	for range 200_000 {
+		sum = sha256.Sum256(sum[:])
+	}
+}
