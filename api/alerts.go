@@ -49,8 +49,11 @@ type Alert struct {
 	Cleared   Time   `json:"cleared,omitempty"`
 	ClearedBy string `json:"cleared_by,omitempty"` // Empty when the value recovered.
 	Unchecked bool   `json:"unchecked,omitempty"`  // Active, but its "only while" is false or part of its group has no value.
-	Shelved   bool   `json:"shelved,omitempty"`
-	Ack       *Ack   `json:"ack,omitempty"`
+	Shelved   bool   `json:"shelved,omitempty"`    // A shelf covers it now, or did when it cleared.
+	Ack       *Ack   `json:"ack,omitempty"`        // The first.
+	Notes     []Note `json:"notes,omitempty"`      // Oldest first.
+	// WaitsForFarm says that an acknowledgement or clear, made at headquarters, has not reached the farm.
+	WaitsForFarm bool `json:"waits_for_farm,omitempty"`
 
 	Snapshot string `json:"snapshot,omitempty"` // Empty while State is Pending.
 	State    string `json:"state"`
@@ -63,6 +66,18 @@ type Ack struct {
 	By   string `json:"by"`
 	Note string `json:"note,omitempty"`
 	At   Time   `json:"at"`
+}
+
+// The actions that a Note comes with.
+const (
+	NoteAck   = "ack"
+	NoteClear = "clear"
+)
+
+// Note is what a person wrote when acknowledging or clearing an alert.
+type Note struct {
+	Action string `json:"action"`
+	Ack
 }
 
 // AlertPage is part of a search's result, newest first.
@@ -89,7 +104,7 @@ const (
 	EventAssigned = "assigned" // An alert that was raised as Pending now has its snapshot id.
 	EventCleared  = "cleared"
 	EventSnapshot = "snapshot" // State or Revision has changed.
-	EventUpdated  = "updated"  // Ack, Shelved or Unchecked has changed.
+	EventUpdated  = "updated"  // Another field has changed, such as Ack, Notes or Shelved.
 	// EventCurrent restates an alert, after the feed could not resume exactly.
 	EventCurrent = "current"
 )

@@ -62,7 +62,7 @@ func (h *HQ) Act(ctx context.Context, farm int, actions []records.Action) error 
 				}
 				after := *before.Value
 				for _, action := range actions {
-					if a := after.View(); action.Clear && a.Cleared == 0 || !action.Clear && a.Ack == nil {
+					if a := after.View(); !a.Shows(action) {
 						after.Actions = append(slices.Clip(after.Actions), action)
 					}
 				}
@@ -76,27 +76,6 @@ func (h *HQ) Act(ctx context.Context, farm int, actions []records.Action) error 
 		}
 	}
 	return nil
-}
-
-// Shelves returns the shelves, with those that expired lately.
-func (h *HQ) Shelves() []records.Shelf {
-	if v := h.view(); v != nil {
-		return v.shelves
-	}
-	return nil
-}
-
-// Shelve adds a shelf, or replaces the one with its ID.
-func (h *HQ) Shelve(ctx context.Context, shelf records.Shelf) error {
-	return h.update(ctx, func(b *archive.Batch) error {
-		old, err := index.Get[records.Shelf](h.archive, index.Shelves.Named(shelf.ID))
-		if old.Value != nil { // It must win even if the farm's clock is ahead.
-			shelf.Changed = max(shelf.Changed, old.Value.Changed+1)
-		}
-		b.If = append(b.If, old.Unchanged())
-		index.Set(b, old.Key, shelf)
-		return err
-	})
 }
 
 // Review returns a snapshot's review, which is zero if it has none.

@@ -70,6 +70,8 @@ type HQ struct {
 	rules  ruleCache
 	live   liveCache
 	judge  atomic.Pointer[judge.Judge] // Nil unless this machine leads.
+	// misshelved says that an active alert may be out of step with the shelves.
+	misshelved atomic.Bool
 	// hookEvents wakes the delivery of webhooks.
 	hookEvents chan struct{}
 

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
-	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -42,6 +41,7 @@ func (s *session) changeRows(ids []records.AlertID,
 	err := s.update(s.ctx, func(b *archive.Batch) error {
 		known = newVerdicts()
 		var added []*index.Row
+		rows := s.newRowWriter()
 		for i, id := range ids {
 			row, err := index.GetRow(s.archive, id)
 			if err != nil {
@@ -54,13 +54,17 @@ func (s *session) changeRows(ids []records.AlertID,
 			if err != nil {
 				return err
 			}
-			if known.add(row); after != nil {
-				if index.PutRow(b, row, after); after.Committed() && !row.Value.Committed() {
-					added = append(added, after)
-				}
+			known.add(row)
+			if after == nil {
+				continue
+			}
+			rows.put(b, row, after)
+			if after.Committed() && !row.Value.Committed() {
+				added = append(added, after)
 			}
 		}
-		if index.SortLists(b); finish == nil {
+		rows.finish(b)
+		if finish == nil {
 			return nil
 		}
 		return finish(b, added)
@@ -102,10 +106,7 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 					return revisedRow(row.Value, latest[ids[i]]), nil
 				}
 				return s.newRow(latest[ids[i]], row.Value)
-			}, func(b *archive.Batch, added []*index.Row) error {
-				hook.QueueRaised(b, s.Policy(), added)
-				return s.addCuts(b, added)
-			})
+			}, s.addCuts)
 		})
 	}
 	return batches.Wait()
@@ -151,7 +152,8 @@ func revisedRow(old *index.Row, a *records.Alert) *index.Row {
 	}
 	row := *old
 	have := &row.Alert
-	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked, have.Ack = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked, a.Ack
+	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked
+	have.Ack, have.Remarks = a.Ack, a.Remarks
 	// A complete record keeps the seals that it was checked against.
 	if old.Latest().State != records.Complete && !judge.SameSeals(have.Seals, a.Seals) {
 		have.Seals = a.Seals
@@ -163,9 +165,7 @@ func revisedRow(old *index.Row, a *records.Alert) *index.Row {
 
 // undone returns the actions that the farm's record of an alert does not show yet.
 func undone(actions []records.Action, a *records.Alert) []records.Action {
-	return slices.DeleteFunc(slices.Clone(actions), func(action records.Action) bool {
-		return action.Clear && a.Cleared != 0 || !action.Clear && a.Ack != nil
-	})
+	return slices.DeleteFunc(slices.Clone(actions), a.Shows)
 }
 
 // storePieces decodes and checks each piece, and stores it with its summary.
@@ -225,32 +225,4 @@ func bySize(pieces []records.Piece, size int) [][]records.Piece {
 		}
 	}
 	return out
-}
-
-// storeShelves takes in the farm's shelves. It can change only those that are for it alone.
-func (s *session) storeShelves(shelves []records.Shelf) error {
-	if len(shelves) == 0 {
-		return nil
-	}
-	if err := s.update(s.ctx, func(b *archive.Batch) error {
-		for _, shelf := range shelves {
-			old, err := index.Get[records.Shelf](s.archive, index.Shelves.Named(shelf.ID))
-			if err != nil {
-				return err
-			}
-			if shelf.Farm == s.farm && (old.Value == nil || old.Value.Farm == s.farm && old.Value.Changed < shelf.Changed) {
-				b.If = append(b.If, old.Unchanged())
-				index.Set(b, old.Key, shelf)
-			}
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	return s.tell(func() error {
-		for _, shelf := range shelves {
-			s.steward.shelved[shelf.ID] = delivery{version: int64(shelf.Changed), confirmed: true}
-		}
-		return nil
-	})
 }

@@ -67,6 +67,7 @@ func (h *HQ) lead() (resign func()) {
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
+	work.Go(func() { h.followShelves(ctx) })
 	work.Go(func() {
 		hook.Deliver(ctx, hook.Config{
 			Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents,

@@ -114,6 +114,7 @@ func (h *HQ) applied(a archive.Applied) {
 		j.Applied(changes, a.Batch.Pieces)
 	}
 	h.announce(changes)
+	h.checkShelved(changes)
 	if touched[index.ConfigVersion] || touched[index.Shelves] || touched[index.Cuts] {
 		for _, s := range h.allSessions() {
 			chans.Signal(s.wake)
@@ -168,6 +169,7 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 func (h *HQ) startAfresh() {
 	h.load()
 	h.feed.Break()
+	h.misshelved.Store(true)
 	if j := h.judge.Load(); j != nil {
 		j.Skipped()
 	}

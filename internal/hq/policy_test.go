@@ -77,7 +77,10 @@ func TestAFloodIsOneWebhookMessageThatSurvivesFailover(t *testing.T) {
 			if flood = append(flood, scope); len(flood) == 40 {
 				scope.Alert.Severity = plan.Critical
 			}
-			scope.Alert.Shelved = len(flood) == 1
+			if len(flood) == 1 {
+				scope.Alert.Key.Turbine = 1
+				f.send(records.Up{Shelves: []records.Shelf{{ID: "crew", Farm: 1, Turbine: 1, Until: sample.Forever}}})
+			}
 			f.raise(scope)
 			f.raise(scope)
 			time.Sleep(20 * time.Millisecond)

@@ -161,14 +161,18 @@ func (s *session) handle(data []byte) error {
 	if err := records.Unmarshal(data, &up); err != nil {
 		return err
 	}
+	// Shelves come first, so that the alerts which they name send no webhook.
+	if err := s.storeShelves(up.Shelves); err != nil {
+		return fmt.Errorf("store shelves: %w", err)
+	}
 	if err := s.storeAlerts(up.Alerts); err != nil {
 		return fmt.Errorf("store alerts: %w", err)
 	}
 	if err := s.storePieces(up.Pieces); err != nil {
 		return fmt.Errorf("store pieces: %w", err)
 	}
-	if err := s.storeShelves(up.Shelves); err != nil {
-		return fmt.Errorf("store shelves: %w", err)
+	if err := s.confirmShelves(up.Shelves); err != nil {
+		return fmt.Errorf("confirm shelves: %w", err)
 	}
 	if up.Answer != nil {
 		if err := s.write(s.ctx, &archive.Batch{Note: records.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {

@@ -22,6 +22,7 @@ const (
 	// maxMembers is beyond any snapshot: a farm has some 90,000 sensors.
 	maxMembers = 1 << 20
 	maxNote    = 2000
+	maxNotes   = 50
 )
 
 func keyOf(k plan.Key) api.Key {
@@ -41,14 +42,17 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 		ID: a.ID().String(), Farm: a.Farm, Key: keyOf(a.Key), Rule: a.Rule, RuleVersion: a.Version,
 		Severity: a.Severity.String(), Value: api.Float(a.Value),
 		Time: api.Time(a.Time), Raised: api.Time(a.Raised), Received: api.Time(a.Received),
-		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: a.Shelved,
-		Snapshot: a.Snapshot, State: a.ShownState(),
+		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: s.isShelved(a),
+		Snapshot: a.Snapshot, State: a.ShownState(), WaitsForFarm: a.WaitsForFarm,
 	}
 	if hasRecord(a) {
 		out.Revision, out.Saved = a.Revision, api.Time(a.Saved)
 	}
 	if a.Ack != nil {
 		out.Ack = &api.Ack{By: a.Ack.By, Note: a.Ack.Note, At: api.Time(a.Ack.At)}
+	}
+	for _, action := range a.Notes() {
+		out.Notes = append(out.Notes, noteOf(action))
 	}
 	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule != nil {
@@ -59,6 +63,14 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	}
 	out.SensorName = sensorName(cat, a.Key)
 	return out
+}
+
+func noteOf(action records.Action) api.Note {
+	note := api.Note{Action: api.NoteAck, Ack: api.Ack{By: action.By, Note: action.Note, At: api.Time(action.At)}}
+	if action.Clear {
+		note.Action = api.NoteClear
+	}
+	return note
 }
 
 func (s *Server) alertsOf(alerts []Alert) []api.Alert {
@@ -151,7 +163,7 @@ func (s *Server) listAlerts(c *call) (any, error) {
 		return nil, err
 	}
 	q.Limit = limit + 1
-	alerts, err := s.Backend.Alerts(c.Context(), q)
+	alerts, err := s.search(c.Context(), q)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +180,7 @@ func (s *Server) listAlerts(c *call) (any, error) {
 func (s *Server) acknowledge(c *call) (any, error) { return s.act(c, false) }
 func (s *Server) clear(c *call) (any, error)       { return s.act(c, true) }
 
-// act acknowledges or clears the alerts that aren't so already.
+// act acknowledges or clears alerts. One that is so already still takes the note.
 func (s *Server) act(c *call, clear bool) (any, error) {
 	var req api.Action
 	if err := c.read(&req); err != nil {
@@ -181,9 +193,14 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 	byFarm, count := map[int][]records.Action{}, 0
 	ack := records.Ack{By: c.who.Name, Note: strings.TrimSpace(req.Note), At: sample.Now()}
 	for _, a := range alerts {
-		if clear && a.Cleared == 0 || !clear && a.Ack == nil {
-			byFarm[a.Farm] = append(byFarm[a.Farm], records.Action{Alert: a.ID(), Clear: clear, Ack: ack})
+		action := records.Action{Alert: a.ID(), Clear: clear, Ack: ack}
+		if a.Shows(action) {
+			continue
 		}
+		if ack.Note != "" && len(a.Remarks) >= maxNotes {
+			return nil, conflict("alert %s already has %d notes, and takes no more", a.ID(), maxNotes)
+		}
+		byFarm[a.Farm] = append(byFarm[a.Farm], action)
 	}
 	verb := "acknowledged"
 	if clear {

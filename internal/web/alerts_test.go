@@ -171,7 +171,16 @@ func TestAcknowledgeAndClear(t *testing.T) {
 	equal(t, "the rest", must.Get(site.Acknowledge(ctx, api.Action{Snapshot: "s1"})).Count, 99)
 	a := must.Get(site.Alert(ctx, one.Alerts[0]))
 	equal(t, "the first note stays, and the alert is active", fmt.Sprint(a.Ack.By, " ", a.Ack.Note, " ", a.Active), "setup crew sent true")
+	one.Note = "crew is late"
+	equal(t, "a second note", must.Get(site.Acknowledge(ctx, one)).Count, 1)
+	equal(t, "the same again", must.Get(site.Acknowledge(ctx, one)).Count, 0)
+	one.Note = "fixed"
 	must.Get(site.Clear(ctx, one))
+	var notes string
+	for _, note := range must.Get(site.Alert(ctx, one.Alerts[0])).Notes {
+		notes += note.Action + ": " + note.Note + ". "
+	}
+	equal(t, "notes", notes, "ack: crew sent. ack: crew is late. clear: fixed. ")
 	equal(t, "active", len(must.Get(site.Alerts(ctx, client.AlertSearch{Active: new(true)}))), 99)
 	refused(t, errOf(site.Clear(ctx, api.Action{})), api.CodeBadRequest, "either alerts or a snapshot")
 }
@@ -189,9 +198,29 @@ func TestShelves(t *testing.T) {
 		refused(t, errOf(hq.Shelve(ctx, shelf)), api.CodeBadRequest, words)
 	}
 	shelf := must.Get(farm.Shelve(ctx, api.Shelf{Turbine: 4, Reason: "crew", Until: until}))
+	again := must.Get(farm.Shelve(ctx, api.Shelf{Turbine: 4, Reason: "crew", Until: until + 1}))
+	equal(t, "pressed twice", again.ID, shelf.ID)
 	equal(t, "subject", must.Get(hq.Shelves(ctx))[0].Subject(), "farm 2, turbine 4")
 	equal(t, "unshelve", farm.Unshelve(ctx, shelf.ID), nil)
 	equal(t, "shelves", len(must.Get(hq.Shelves(ctx))), 0)
+}
+
+func TestAFarmShowsAnAlertAsShelvedWhileItsShelfLasts(t *testing.T) {
+	backend, hq := headquarters(t)
+	a := stormAt(t, hq, 1)[0]
+	backend.Put(a)
+	ctx, farm := t.Context(), webtest.Serve(t, backend, web.Options{Farm: a.Farm})
+	next := watch(t, farm.API, client.AlertFilter{})
+	want := func(shelved bool) {
+		t.Helper()
+		equal(t, "in the feed", next(1)[0].Alert.Shelved, shelved)
+		equal(t, "found", len(must.Get(farm.Alerts(ctx, client.AlertSearch{Shelved: &shelved}))), 1)
+		equal(t, "not found", len(must.Get(farm.Alerts(ctx, client.AlertSearch{Shelved: new(!shelved)}))), 0)
+	}
+	shelf := must.Get(farm.Shelve(ctx, api.Shelf{Rule: a.Rule, Reason: "chatters", Until: api.At(time.Now().Add(time.Hour))}))
+	want(true)
+	equal(t, "unshelve", farm.Unshelve(ctx, shelf.ID), nil)
+	want(false)
 }
 
 // BenchmarkStormFeed times 6,030 events from being published until a client has decoded them.

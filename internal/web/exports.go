@@ -77,7 +77,7 @@ func (s *Server) exportAlerts(c *call) error {
 	defer s.downloading.leave()
 	var sheet export.AlertSheet
 	for q.Limit = maxPage / 4; ; {
-		alerts, err := s.Backend.Alerts(c.Context(), q)
+		alerts, err := s.search(c.Context(), q)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -79,8 +80,42 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	}
 	add(before.Snapshot == "" && after.Snapshot != "", api.EventAssigned)
 	add(before.Cleared == 0 && after.Cleared != 0, api.EventCleared)
-	add((before.Ack == nil) != (after.Ack == nil) || before.Unchecked != after.Unchecked || before.Shelved != after.Shelved, api.EventUpdated)
+	add(handlingOf(before) != handlingOf(&after), api.EventUpdated)
 	add(hasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
+}
+
+// handling is what an "updated" event tells of.
+type handling struct {
+	acked, unchecked, shelved, waitsForFarm bool
+	remarks                                 int
+}
+
+func handlingOf(a *Alert) handling {
+	return handling{a.Ack != nil, a.Unchecked, a.Shelved, a.WaitsForFarm, len(a.Remarks)}
+}
+
+// update announces as updated the alerts that read returns. One that was published meanwhile
+// is left out, since the copy that was read may be the older.
+func (f *Feed) update(read func() ([]Alert, error)) error {
+	n, _ := f.seek("")
+	alerts, err := read()
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	published := map[records.AlertID]bool{}
+	for ; n < f.next; n++ {
+		if e := f.ring[n%feedSize]; e != nil {
+			published[e.alert.ID()] = true
+		}
+	}
+	for _, a := range alerts {
+		if !published[a.ID()] {
+			f.push(&event{kind: api.EventUpdated, alert: a, n: f.next})
+		}
+	}
+	return nil
 }
 
 // Break says that changes have been missed. Every listener has to start again, and

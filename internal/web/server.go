@@ -81,6 +81,9 @@ func Start(o Options) (*Server, error) {
 		s.stop()
 		return nil, fmt.Errorf("serve the API on %s: %w", o.Node.Web, err)
 	}
+	if s.hq == nil {
+		s.work.Go(s.announceShelves)
+	}
 	return s, nil
 }
 

@@ -71,18 +71,41 @@ func (s *Server) shelve(c *call) (any, error) {
 		return nil, badRequest("a shelf needs a reason, for whoever has the next shift")
 	case shelf.Until <= shelf.From || shelf.Until > now+maxShelfDays*24*sample.Hour:
 		return nil, badRequest("a shelf needs an expiry (until) after its start, and at most %d days from now", maxShelfDays)
-	case len(s.shelves()) >= maxShelves:
-		return nil, conflict("there are already %d shelves: end one first", maxShelves)
 	}
 	if err := short("reason", shelf.Reason, 500); err != nil {
 		return nil, err
 	}
-	if err := s.Backend.Shelve(c.Context(), shelf); err != nil {
+	if shelf, err = s.putShelf(c, shelf); err != nil {
 		return nil, err
 	}
 	out := shelfOf(shelf)
 	s.audit(c, "shelved %s until %s (%s): %s", out.Subject(), shelf.Until.UTC().Format(time.RFC3339), shelf.ID, shelf.Reason)
 	return out, nil
+}
+
+// putShelf stores a new shelf. If the same person has already shelved the same thing for the
+// same reason, that shelf takes the new expiry instead, so that pressing twice makes one.
+func (s *Server) putShelf(c *call, shelf records.Shelf) (records.Shelf, error) {
+	if err := s.editing.enter(c.Context()); err != nil {
+		return shelf, err
+	}
+	defer s.editing.leave()
+	live := s.shelves()
+	switch i := slices.IndexFunc(live, func(old records.Shelf) bool { return repeats(shelf, old) }); {
+	case i >= 0:
+		shelf.ID = live[i].ID
+		shelf.From = min(shelf.From, live[i].From)
+		shelf.Changed = max(shelf.Changed, live[i].Changed+1)
+	case len(live) >= maxShelves:
+		return shelf, conflict("there are already %d shelves: end one first", maxShelves)
+	}
+	return shelf, s.Backend.Shelve(c.Context(), shelf)
+}
+
+func repeats(shelf, old records.Shelf) bool {
+	sameSubject := shelf.Farm == old.Farm && shelf.Turbine == old.Turbine && shelf.Rule == old.Rule
+	overlaps := shelf.From <= old.Until && old.From <= shelf.Until
+	return sameSubject && overlaps && shelf.By == old.By && shelf.Reason == old.Reason
 }
 
 func (s *Server) unshelve(c *call) (any, error) {

@@ -69,22 +69,36 @@ func (a *applier) verdict(v records.Verdict) {
 
 func (a *applier) act(action records.Action) {
 	alert := a.Alerts[action.Alert]
-	switch {
-	case alert == nil:
-	case !action.Clear && alert.Ack == nil:
-		a.revise(action.Alert, func(alert *Alert) { alert.Ack = &action.Ack })
-	case action.Clear && alert.Cleared == 0:
-		for _, line := range a.Lines {
-			if episode := line.Episodes[alert.Key]; slices.Contains(episode.Alerts, action.Alert) {
-				a.clearAlerts(episode.Alerts, a.now, action.By)
-				episode.Alerts, episode.Ends = nil, max(a.now, episode.Time)
-				line.Episodes[alert.Key] = episode
-				a.Clears++
-				line.ByHand[0]++
-				line.ByHand[alert.Key.Turbine]++
-				a.Changes.Routing = true
-			}
+	if alert == nil {
+		return
+	}
+	if action.Clear && alert.Cleared == 0 {
+		a.clearByHand(alert, action.By)
+	}
+	if !a.Alerts[action.Alert].Shows(action) {
+		a.revise(action.Alert, func(alert *Alert) { alert.Take(action) })
+	}
+}
+
+// clearByHand clears an alert, with the milder ones before it in its episode. A graver one
+// that came after it stays, and so does the episode: the person may never have seen that.
+func (a *applier) clearByHand(alert *Alert, by string) {
+	for _, line := range a.Lines {
+		episode := line.Episodes[alert.Key]
+		through := slices.Index(episode.Alerts, alert.ID()) + 1
+		if through == 0 {
+			continue
 		}
+		a.clearAlerts(episode.Alerts[:through], a.now, by)
+		episode.Alerts = episode.Alerts[through:]
+		if len(episode.Alerts) == 0 {
+			episode.Ends = max(a.now, episode.Time)
+			a.Clears++
+			line.ByHand[0]++
+			line.ByHand[alert.Key.Turbine]++
+			a.Changes.Routing = true
+		}
+		line.Episodes[alert.Key] = episode
 	}
 }
 

@@ -149,7 +149,6 @@ func (a *applier) raise(w *Watch, e *Event) (id records.AlertID, isNew bool) {
 		a.LastSnapshot++
 		return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
 	})
-	alert.Shelved = slices.ContainsFunc(a.Shelves, func(s records.Shelf) bool { return s.Covers(&alert.Alert) })
 	a.Alerts[id], a.Order, a.Unsent[id] = alert, append(a.Order, id), true
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	if len(rule.Plan.Steps) > 0 {

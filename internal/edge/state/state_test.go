@@ -93,6 +93,44 @@ func TestAWaiverFromBeforeAClearByHandHidesNoAlert(t *testing.T) {
 	}
 }
 
+func TestAClearByHandLeavesAGraverAlertThatCameLater(t *testing.T) {
+	l := newLedger(t)
+	l.report(live, second, Event{Raise: plan.Warn})
+	l.report(live, 2*second, Event{Raise: plan.Critical})
+	warning, critical := l.Order[0], l.Order[1]
+	l.apply(5*second, Command{Actions: []records.Action{{Alert: warning, Clear: true, Ack: records.Ack{By: "ada", Note: "probe"}}}})
+	if got := l.Alerts[warning]; got.ClearedBy != "ada" || len(got.Notes()) != 1 {
+		t.Errorf("the warning is %+v", got)
+	}
+	if l.Alerts[critical].Cleared != 0 {
+		t.Fatal("the warning's clear ended the critical alert")
+	}
+	l.report(live, 6*second, Event{Clear: true})
+	if l.Alerts[critical].Cleared == 0 || l.Alerts[warning].ClearedBy != "ada" {
+		t.Errorf("after the value recovered: %+v and %+v", l.Alerts[warning], l.Alerts[critical])
+	}
+}
+
+func TestNoNoteIsLostInAnyOrder(t *testing.T) {
+	actions := []records.Action{
+		{Ack: records.Ack{By: "ada", Note: "crew sent", At: 1}},
+		{Ack: records.Ack{By: "bo", Note: "crew is late", At: 2}},
+		{Clear: true, Ack: records.Ack{By: "cy", Note: "fixed", At: 3}},
+		{Clear: true, Ack: records.Ack{By: "di", Note: "checked", At: 4}},
+	}
+	for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {1, 3, 0, 2}} {
+		l := newLedger(t)
+		l.report(live, second, Event{Raise: plan.Alert})
+		for _, i := range order {
+			actions[i].Alert = l.Order[0]
+			l.apply(5*second, Command{Actions: actions[i : i+1]})
+		}
+		if alert := l.Alerts[l.Order[0]]; !slices.Equal(alert.Notes(), actions) || alert.Ack.By != "ada" {
+			t.Errorf("in the order %v, %s acknowledged it, and its notes are %+v", order, alert.Ack.By, alert.Notes())
+		}
+	}
+}
+
 func TestSealsDescribeTheInputThatRaisedTheAlert(t *testing.T) {
 	skip := func(turbine int, from, to sample.Time) records.Skip {
 		return records.Skip{Group: sample.Group{Turbine: turbine}, Span: sample.Span{From: t0 + from*second, To: t0 + to*second}}

@@ -162,6 +162,8 @@ func (s *session) sendAlerts(ctx context.Context) error {
 }
 
 func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
+	var shelves records.Shelves
+	s.Farm.Read(func(state *state.State) { shelves = state.Shelves })
 	slices.SortFunc(alerts, records.CompareAlerts)
 	for batch := range slices.Chunk(alerts, alertsAMessage) {
 		var meaning unsaved
@@ -173,8 +175,9 @@ func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
 		s.mu.Lock()
 		n := s.number(meaning)
 		s.mu.Unlock()
+		up := records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch)}
 		// A lone alert overtakes a storm's, or a backlog's.
-		if err := s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch}), class, int64(len(alerts))); err != nil {
+		if err := s.conn.Send(records.Pack(up), class, int64(len(alerts))); err != nil {
 			return err
 		}
 	}

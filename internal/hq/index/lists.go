@@ -20,10 +20,11 @@ type Term struct {
 // The lists that take no argument.
 var (
 	Every = Term{kind: '*'}
+	// Active lists the alerts that have not cleared.
+	Active = Term{kind: 'a'}
 	// Open lists the rows that are Open, which includes all that have no record yet.
 	Open     = Term{kind: 'o'}
 	partial  = Term{kind: 'p'}
-	active   = Term{kind: 'a'}
 	acked    = Term{kind: 'k'}
 	unacked  = Term{kind: 'u'}
 	shelved  = Term{kind: 'h'}
@@ -71,7 +72,7 @@ func terms(r *Row) []Term {
 	}
 	add(r.Open, Open)
 	add(a.State == records.Partial, partial)
-	add(a.Cleared == 0, active)
+	add(a.Cleared == 0, Active)
 	add(a.Ack != nil, acked)
 	add(a.Ack == nil, unacked)
 	add(a.Shelved, shelved)

@@ -16,7 +16,7 @@ import (
 
 // Row is all that headquarters knows of one alert. It is replaced, never changed.
 type Row struct {
-	Alert    records.Alert `cbor:"1,keyasint"` // As the farm last sent it.
+	Alert    records.Alert `cbor:"1,keyasint"` // As the farm last sent it, apart from Shelved.
 	Received sample.Time   `cbor:"2,keyasint"`
 	// Due is when a partial record must be written, if there is no record by then.
 	Due sample.Time `cbor:"3,keyasint"`
@@ -28,6 +28,8 @@ type Row struct {
 	// Reopened counts the times that a final gap was filled. It changes the row, so that a
 	// record which was made before then fails its condition.
 	Reopened int `cbor:"7,keyasint,omitempty"`
+	// ShelvedLate says that the alert is shelved, and had been announced before that.
+	ShelvedLate bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
@@ -45,6 +47,10 @@ type Revision struct {
 // alert is only shown: it has no record, asks nothing of other farms and sends no webhook.
 func (r *Row) Committed() bool { return r != nil && r.Alert.Snapshot != "" }
 
+// Announced reports whether the alert's webhook has been queued. That happens once: when
+// it is first both committed and not shelved.
+func (r *Row) Announced() bool { return r.Committed() && (!r.Alert.Shelved || r.ShelvedLate) }
+
 // Latest is the newest revision, or a zero one.
 func (r *Row) Latest() Revision {
 	if len(r.Revisions) == 0 {
@@ -58,12 +64,9 @@ func (r *Row) View() listing.Alert {
 	latest := r.Latest()
 	a := listing.Alert{Alert: r.Alert, State: latest.State, Revision: len(r.Revisions), Saved: latest.Saved, Received: r.Received}
 	for _, action := range r.Actions {
-		if action.Clear {
-			a.Cleared, a.ClearedBy = action.At, action.By
-		} else {
-			a.Ack = &action.Ack
-		}
+		a.Take(action)
 	}
+	a.WaitsForFarm = len(r.Actions) > 0
 	return a
 }
 

@@ -133,7 +133,7 @@ func listsFor(q *listing.Query) []Term {
 	add(q.Snapshot != "" || q.State == api.Pending, ofSnapshot(q.Snapshot))
 	add(q.State == api.Collecting, Open)
 	add(q.State == api.Partial, partial)
-	add(is(q.Active, true), active)
+	add(is(q.Active, true), Active)
 	add(is(q.Shelved, true), shelved)
 	add(q.Turbine != 0, ofTurbine(q.Turbine))
 	add(q.Farm != 0 && q.Rule != 0, ofFarmRule(q.Farm, q.Rule))

@@ -22,6 +22,8 @@ type Alert struct {
 	Revision int
 	Saved    sample.Time
 	Received sample.Time // When headquarters first had the alert. Zero at a farm.
+	// WaitsForFarm says that it shows an action, taken at headquarters, that the farm has not confirmed.
+	WaitsForFarm bool
 }
 
 // Query selects alerts. A field that is zero selects all.

@@ -10,12 +10,13 @@ import (
 // once, and pieces only after the Welcome.
 type Up struct {
 	// N, if not zero, comes back in Down.Saved once all of this message is durable.
-	N       uint64  `cbor:"1,keyasint,omitempty"`
-	Hello   *Hello  `cbor:"2,keyasint,omitempty"`
-	Alerts  []Alert `cbor:"3,keyasint,omitempty"`
-	Pieces  []Piece `cbor:"4,keyasint,omitempty"`
-	Status  *Status `cbor:"5,keyasint,omitempty"`
-	Answer  *Answer `cbor:"6,keyasint,omitempty"`
+	N      uint64  `cbor:"1,keyasint,omitempty"`
+	Hello  *Hello  `cbor:"2,keyasint,omitempty"`
+	Alerts []Alert `cbor:"3,keyasint,omitempty"`
+	Pieces []Piece `cbor:"4,keyasint,omitempty"`
+	Status *Status `cbor:"5,keyasint,omitempty"`
+	Answer *Answer `cbor:"6,keyasint,omitempty"`
+	// Shelves go when they change, and again with the alerts that they name, which could overtake them.
 	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
 }
 

@@ -52,14 +52,16 @@ type Alert struct {
 	DataFrom      sample.Time // For plan.Scope.
 	Lead          sample.Time `cbor:",omitempty"` // For plan.ReachBack: what its farm's cut asked for.
 	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
-	Shelved       bool        `cbor:",omitempty"`
+	// Shelved is not the ledger's to decide. Each machine that shows the alert works it out, with Shelves.Cover.
+	Shelved bool `cbor:",omitempty"`
 
 	// Rev counts changes to the fields below. The highest wins.
 	Rev       int         `cbor:",omitempty"`
 	Cleared   sample.Time `cbor:",omitempty"`
 	ClearedBy string      `cbor:",omitempty"` // A person, or why else it ended; empty when the value recovered.
 	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
-	Ack       *Ack        `cbor:",omitempty"`
+	Ack       *Ack        `cbor:",omitempty"` // The earliest.
+	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
 	Seals     []Seal      `cbor:",omitempty"` // One for each step of the plan, or fewer.
 }
 
@@ -76,12 +78,6 @@ func (a *Alert) ID() AlertID {
 // CompareAlerts puts like alerts side by side, where they compress best.
 func CompareAlerts(a, b Alert) int {
 	return cmp.Or(a.Rule-b.Rule, a.Key.Turbine-b.Key.Turbine, int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, cmp.Compare(a.Time, b.Time))
-}
-
-// Ack is a person's acknowledgement of an alert.
-type Ack struct {
-	By, Note string
-	At       sample.Time
 }
 
 // Seal is a stage's record of its window for one alert, made when the cut's
@@ -165,27 +161,6 @@ func (p *Piece) Settled() sample.Spans {
 		}
 	}
 	return open.Holes(p.Span)
-}
-
-// Shelf quiets a rule, a turbine or both until it expires. The latest Changed wins.
-type Shelf struct {
-	ID                   string
-	Farm, Turbine, Rule  int // Zero for any.
-	Reason, By           string
-	From, Until, Changed sample.Time
-}
-
-// Covers reports whether the shelf applies to an alert.
-func (s *Shelf) Covers(a *Alert) bool {
-	return (s.Farm == 0 || s.Farm == a.Farm) && (s.Turbine == 0 || s.Turbine == a.Key.Turbine) &&
-		(s.Rule == 0 || s.Rule == a.Rule) && s.From <= a.Time && a.Time < s.Until
-}
-
-// Action is a person's handling of an alert. Applying it twice changes nothing.
-type Action struct {
-	Alert AlertID
-	Clear bool // Clear it; otherwise acknowledge it.
-	Ack
 }
 
 // State is how far an alert's snapshot has come at headquarters.

@@ -48,7 +48,8 @@ func (f forgery) alerts(rule string, change func(*api.Alert)) {
 	for _, s := range f.sightings(rule) {
 		change(&s.Alert)
 	}
-	change(&f.List[slices.Index(f.List, f.alert(rule))])
+	id := f.alert(rule).ID
+	change(&f.List[slices.IndexFunc(f.List, func(a api.Alert) bool { return a.ID == id })])
 }
 
 // pictures changes an alert's picture wherever it is given.

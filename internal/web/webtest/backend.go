@@ -144,11 +144,7 @@ func (b *Backend) Act(ctx context.Context, _ int, actions []records.Action) erro
 		if err != nil {
 			return err
 		}
-		if action.Clear {
-			a.Cleared, a.ClearedBy = action.At, action.By
-		} else {
-			a.Ack = &action.Ack
-		}
+		a.Take(action)
 		b.Put(a)
 	}
 	return nil

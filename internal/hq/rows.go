@@ -1,0 +1,42 @@
+package hq
+
+import (
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/hook"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// rowWriter adds changed alerts to one batch, with what follows from each change:
+// whether the alert is shelved, and whom to tell.
+type rowWriter struct {
+	shelves records.Shelves
+	policy  web.Policy
+	now     sample.Time
+	raised  []*index.Row
+}
+
+func (h *HQ) newRowWriter() *rowWriter {
+	return &rowWriter{shelves: h.Shelves(), policy: h.Policy(), now: sample.Now()}
+}
+
+// put stores after, which nobody else may have yet, in place of before.
+func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after *index.Row) {
+	old := before.Value
+	if old == nil || old.View().Cleared == 0 {
+		after.Alert.Shelved = w.shelves.Cover(new(after.View().Alert), w.now)
+	}
+	after.ShelvedLate = after.Alert.Shelved && old.Announced()
+	if after.Announced() && !old.Announced() {
+		w.raised = append(w.raised, after)
+	}
+	index.PutRow(b, before, after)
+}
+
+// finish completes the batch.
+func (w *rowWriter) finish(b *archive.Batch) {
+	index.SortLists(b)
+	hook.QueueRaised(b, w.policy, w.raised)
+}

@@ -1,0 +1,134 @@
+package hq
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// shelvesEvery is how soon the start or end of a shelf shows.
+const shelvesEvery = 500 * time.Millisecond
+
+// Shelves returns the shelves, with those that expired lately.
+func (h *HQ) Shelves() []records.Shelf {
+	if v := h.view(); v != nil {
+		return v.shelves
+	}
+	return nil
+}
+
+// Shelve adds a shelf, or replaces the one with its ID.
+func (h *HQ) Shelve(ctx context.Context, shelf records.Shelf) error {
+	err := h.update(ctx, func(b *archive.Batch) error {
+		old, err := index.Get[records.Shelf](h.archive, index.Shelves.Named(shelf.ID))
+		if old.Value != nil { // It must win even if the farm's clock is ahead.
+			shelf.Changed = max(shelf.Changed, old.Value.Changed+1)
+		}
+		b.If = append(b.If, old.Unchanged())
+		index.Set(b, old.Key, shelf)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return h.reshelve(ctx)
+}
+
+// followShelves keeps the active alerts in step with the shelves and the time, until ctx ends.
+func (h *HQ) followShelves(ctx context.Context) {
+	var applied records.Shelves
+	h.misshelved.Store(true)
+	for chans.Sleep(ctx, shelvesEvery) {
+		inForce := records.Shelves(h.Shelves()).InForce(sample.Now())
+		misshelved := h.misshelved.Swap(false)
+		if !misshelved && slices.Equal(inForce, applied) {
+			continue
+		}
+		applied = inForce
+		if err := h.reshelve(ctx); err != nil && ctx.Err() == nil {
+			h.log.Warn("could not apply the shelves", "error", err)
+			h.misshelved.Store(true)
+		}
+	}
+}
+
+// checkShelved notices an alert that was stored just as a shelf began or ended.
+func (h *HQ) checkShelved(changes []index.Change) {
+	shelves, now := records.Shelves(h.Shelves()), sample.Now()
+	for _, c := range changes {
+		if misshelved(c.After.Value, shelves, now) {
+			h.misshelved.Store(true)
+			return
+		}
+	}
+}
+
+func misshelved(row *index.Row, shelves records.Shelves, now sample.Time) bool {
+	if row == nil {
+		return false
+	}
+	a := row.View().Alert
+	return a.Cleared == 0 && a.Shelved != shelves.Cover(&a, now)
+}
+
+// reshelve corrects every active alert that is shelved and should not be, or the reverse.
+func (h *HQ) reshelve(ctx context.Context) error {
+	return index.Each(h.archive, index.Active, sample.Forever, func(page []index.Record[index.Row]) error {
+		return h.update(ctx, func(b *archive.Batch) error {
+			rows := h.newRowWriter()
+			for _, listed := range page {
+				if !misshelved(listed.Value, rows.shelves, rows.now) {
+					continue
+				}
+				row, err := index.Get[index.Row](h.archive, listed.Key)
+				if err != nil {
+					return err
+				}
+				if misshelved(row.Value, rows.shelves, rows.now) {
+					rows.put(b, row, new(*row.Value))
+				}
+			}
+			rows.finish(b)
+			return nil
+		})
+	})
+}
+
+// storeShelves takes in the farm's shelves. It can change only those that are for it alone.
+func (s *session) storeShelves(shelves []records.Shelf) error {
+	return s.update(s.ctx, func(b *archive.Batch) error {
+		for _, shelf := range shelves {
+			old, err := index.Get[records.Shelf](s.archive, index.Shelves.Named(shelf.ID))
+			if err != nil {
+				return err
+			}
+			newer := old.Value == nil || old.Value.Farm == s.farm && old.Value.Changed < shelf.Changed
+			if shelf.Farm == s.farm && newer {
+				b.If = append(b.If, old.Unchanged())
+				index.Set(b, old.Key, shelf)
+			}
+		}
+		return nil
+	})
+}
+
+// confirmShelves notes that the farm has these shelves.
+func (s *session) confirmShelves(shelves []records.Shelf) error {
+	if len(shelves) == 0 {
+		return nil
+	}
+	return s.tell(func() error {
+		for _, shelf := range shelves {
+			if version := int64(shelf.Changed); version >= s.steward.shelved[shelf.ID].version {
+				s.steward.shelved[shelf.ID] = delivery{version: version, confirmed: true}
+			}
+		}
+		return nil
+	})
+}

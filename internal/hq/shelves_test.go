@@ -1,0 +1,75 @@
+package hq_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// listen adds a webhook that accepts everything.
+func (r *rig) listen(events ...string) *receiver {
+	c := &receiver{TB: r, open: true}
+	r.hooks = c
+	r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, Webhooks: []web.Webhook{
+		{ID: "good", URL: "https://good.example/", Secret: "secret", Events: events},
+	}}))
+	return c
+}
+
+// about returns the accepted messages that list an alert.
+func (c *receiver) about(scope *assemble.Scope) (out []api.Delivery) {
+	c.locked(func() {
+		for _, body := range c.accepted {
+			var d api.Delivery
+			if err := json.Unmarshal(body, &d); err != nil {
+				c.Error(err)
+			}
+			for _, a := range d.Alerts {
+				if a.ID == scope.Alert.ID().String() {
+					out = append(out, d)
+				}
+			}
+		}
+	})
+	return out
+}
+
+func TestAnAlertIsShelvedOnlyWhileAShelfIsInForce(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		hook := r.listen(api.HookAlertRaised)
+		rule, f := r.rule(oilRule), r.connected(1)
+		want := func(what string, scope *assemble.Scope, shelved bool, webhooks int) {
+			r.Helper()
+			a, err := r.any().Alert(r.Context(), scope.Alert.ID())
+			r.check(err)
+			if sent := len(hook.about(scope)); a.Shelved != shelved || sent != webhooks {
+				r.Errorf("%s: shelved is %v, after %d webhooks", what, a.Shelved, sent)
+			}
+		}
+		now := sample.Now()
+		under, before, brief := r.alert(rule, 1, 1, now), r.alert(rule, 1, 2, now), r.alert(rule, 1, 1, now+1)
+		brief.Alert.Cleared = now + 2
+		before.Alert.Shelved = true // By a shelf that the farm has not heard the end of.
+		farms := records.Shelf{ID: "farm's", Farm: 1, Turbine: 1, From: now, Until: now + sample.Minute, Changed: now}
+		f.send(records.Up{Alerts: []records.Alert{*under.Alert, *before.Alert, *brief.Alert}, Shelves: []records.Shelf{farms}})
+		f.wait(20 * time.Second)
+		want("raised under a shelf", under, true, 0)
+		want("raised under none", before, false, 1)
+
+		later := records.Shelf{ID: "later", Farm: 1, Turbine: 2, From: sample.Now(), Until: now + sample.Minute, Changed: now}
+		r.check(r.any().Shelve(r.Context(), later))
+		f.wait(promptly)
+		want("shelved while active", before, true, 1)
+
+		f.wait(time.Minute)
+		want("its shelf has expired", under, false, 1)
+		want("announced before its shelf", before, false, 1)
+		want("cleared under its shelf", brief, true, 0)
+	})
+}

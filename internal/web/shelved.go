@@ -1,0 +1,62 @@
+package web
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Headquarters stores whether each alert is shelved, because it keeps alerts for longer than
+// shelves. A farm stores nothing: this file works it out whenever an alert is shown.
+
+// shelvesEvery is how soon the start or end of a shelf shows in a farm's feed.
+const shelvesEvery = 500 * time.Millisecond
+
+func (s *Server) isShelved(a *Alert) bool {
+	if s.hq != nil {
+		return a.Shelved
+	}
+	return records.Shelves(s.Backend.Shelves()).Cover(&a.Alert, sample.Now())
+}
+
+// search returns the alerts that a query selects.
+func (s *Server) search(ctx context.Context, q Query) ([]Alert, error) {
+	if s.hq != nil || q.Shelved == nil {
+		return s.Backend.Alerts(ctx, q)
+	}
+	wider := q
+	wider.Shelved, wider.Limit = nil, 0
+	alerts, err := s.Backend.Alerts(ctx, wider)
+	alerts = slices.Clone(alerts)
+	for i := range alerts {
+		alerts[i].Shelved = s.isShelved(&alerts[i])
+	}
+	return q.Select(slices.Values(alerts)), err
+}
+
+// announceShelves tells a farm's feed of the active alerts that a shelf's start or end changes.
+func (s *Server) announceShelves() {
+	var announced records.Shelves
+	for chans.Sleep(s.ctx, shelvesEvery) {
+		now := sample.Now()
+		inForce := records.Shelves(s.Backend.Shelves()).InForce(now)
+		if slices.Equal(inForce, announced) {
+			continue
+		}
+		same := func(a Alert) bool { return namedBy(announced, &a) == namedBy(inForce, &a) }
+		if err := s.Backend.Feed().update(func() ([]Alert, error) {
+			active, err := s.Backend.Alerts(s.ctx, Query{Active: new(true)})
+			return slices.DeleteFunc(slices.Clone(active), same), err
+		}); err == nil {
+			announced = inForce
+		}
+	}
+}
+
+func namedBy(shelves records.Shelves, a *Alert) bool {
+	return slices.ContainsFunc(shelves, func(s records.Shelf) bool { return s.Names(&a.Alert) })
+}
