@@ -99,8 +99,8 @@ func Runs(data []byte) iter.Seq2[*Run, []byte] {
 	}
 }
 
-// Kinds is Runs for a caller that only sorts them. It allocates nothing.
-func Kinds(data []byte) iter.Seq2[KindID, []byte] {
+// ByKind is Runs for a caller that only sorts them. It allocates nothing.
+func ByKind(data []byte) iter.Seq2[KindID, []byte] {
 	return func(yield func(KindID, []byte) bool) {
 		var r Run
 		for rest := data; len(rest) > 0; {

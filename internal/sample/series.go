@@ -14,6 +14,14 @@ type Point struct {
 // It takes a new one only when it has lost the numbers.
 const FarmIncarnations uint32 = 0xfff00000
 
+// Unnumbered is the incarnation of samples whose protocol has no sequence numbers. A run's Seq then means
+// nothing, and a snapshot numbers them when it is read. Stepped is the same for samples that came
+// over times which their sensor had filled already, as after its clock stepped back.
+const (
+	Unnumbered uint32 = 0xffffffff
+	Stepped    uint32 = 0xfffffffe
+)
+
 // AppendPoints appends to dst the samples of one sensor in a run, if it has any.
 func (r *Run) AppendPoints(dst []Point, sensor int) []Point {
 	column := sensor - r.First

@@ -85,7 +85,7 @@ func (p *Push) append(dst []byte, kinds []sample.KindID) []byte {
 	for _, kind := range kinds {
 		dst = le.AppendUint16(dst, uint16(kind))
 	}
-	for kind, encoded := range sample.Kinds(p.Runs) {
+	for kind, encoded := range sample.ByKind(p.Runs) {
 		if slices.Contains(kinds, kind) {
 			dst = append(dst, encoded...)
 		}

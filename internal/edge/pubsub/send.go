@@ -139,7 +139,7 @@ func (s *session) split(batches []batch) {
 		s.parts[shard.Component] = s.parts[shard.Component][:0]
 	}
 	for i := range batches {
-		for kind, encoded := range sample.Kinds(batches[i].Runs) {
+		for kind, encoded := range sample.ByKind(batches[i].Runs) {
 			component := s.routing.Layout[kind]
 			s.parts[component] = append(s.parts[component], encoded)
 		}

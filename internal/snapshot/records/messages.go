@@ -18,6 +18,7 @@ type Up struct {
 	Answer *Answer `cbor:"6,keyasint,omitempty"`
 	// Shelves go when they change, and again with the alerts that they name, which could overtake them.
 	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
+	Marks   []Mark  `cbor:"12,keyasint,omitempty"` // One for each of Pieces.
 }
 
 // Hello opens a connection. It replaces the farm's earlier one.

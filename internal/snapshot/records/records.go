@@ -62,7 +62,9 @@ type Alert struct {
 	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
 	Ack       *Ack        `cbor:",omitempty"` // The earliest.
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
-	Seals     []Seal      `cbor:",omitempty"` // One for each step of the plan, or fewer.
+	// Without is the input that it was last judged without. Value is among the fields that can change.
+	Without []Skip `cbor:",omitempty"`
+	Seals   []Seal `cbor:",omitempty"` // One for each step of the plan, or fewer.
 }
 
 // ID returns the alert's identity.
@@ -93,6 +95,11 @@ type Seal struct {
 	Rebuilt bool `cbor:",omitempty"`
 	// Skips is the input that the task went on without. The last seal's list covers all stages.
 	Skips []Skip `cbor:",omitempty"`
+	// Edition is like a Mark's. By is the edge that ran the stage. The opening marker had arrived on
+	// all its inputs at Opened, and the closing one at Closed.
+	Edition        uint64      `cbor:",omitempty"`
+	By             string      `cbor:",omitempty"`
+	Opened, Closed sample.Time `cbor:",omitempty"`
 }
 
 // Skip is a span of one input that a task did not read.
@@ -150,6 +157,19 @@ type Piece struct {
 	Span  sample.Span
 	Gaps  []Gap
 	Data  []byte // codec.Encode of the runs; empty when there are none.
+}
+
+// Mark is what the markers around a piece's samples said of them. A piece of release 0.1.0 has none.
+type Mark struct {
+	_ struct{} `cbor:",toarray"`
+	// Digest is sample.Digest of all that the source stage sent down the channel in the piece's span.
+	Digest uint64
+	// Edition is how far the source stage had followed its farm's ledger, which lists samples that
+	// come late. Where two pieces have samples for one span, the higher edition counts.
+	Edition uint64
+	By      string // The edge that ran the source stage.
+	// Opened and Closed are when the first of the markers was sent, and the last.
+	Opened, Closed sample.Time
 }
 
 // Settled is the part of the piece's span that will not be sent again.

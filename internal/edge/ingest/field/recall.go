@@ -51,7 +51,7 @@ func (r *recent) recall(_ context.Context, span sample.Span, kinds []sample.Kind
 			break
 		}
 		answer.Span.To = b.Span.To
-		for kind, encoded := range sample.Kinds(b.Runs) {
+		for kind, encoded := range sample.ByKind(b.Runs) {
 			if slices.Contains(kinds, kind) {
 				answer.Runs = append(answer.Runs, encoded...)
 			}

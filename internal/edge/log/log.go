@@ -1,0 +1,2 @@
+// Package log keeps on disk what gateways have sent to one edge.
+package log

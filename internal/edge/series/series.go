@@ -1,0 +1,35 @@
+// Package series reads one group's samples out of log entries.
+package series
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Shape is what the catalogue says of a group.
+type Shape struct {
+	Kind     sample.KindID
+	Sensors  int
+	Period   sample.Time // Between a sensor's samples, at the turbine's declared rate.
+	OnChange bool
+}
+
+// Stretch is all that the farm has of a group in a span.
+type Stretch struct {
+	Span sample.Span
+	// Runs has each sensor's samples in rising time, none twice.
+	Runs  []byte
+	Holes []Hole
+	// Heard stands in for Runs in tests of silence, if HeardApart is set. It has a row for each
+	// time at which a sensor was heard from, with values that mean nothing.
+	Heard      []byte
+	HeardApart bool
+}
+
+// Hole is a span in which samples were due, and are missing.
+type Hole struct {
+	Span   sample.Span
+	Reason records.Reason
+	Open   bool // They may yet come: the source has not said that it has none.
+	Some   bool // Other sensors of the group have samples in it.
+}
