@@ -23,7 +23,7 @@ func (c *Condition) Merge() int {
 // to it. It is zero unless that alone could take an extreme across the limit.
 func (c *Condition) Doubt(test *Test) (left, came sample.Time) {
 	i := c.Merge()
-	if i < 0 || i == len(c.Steps) || test.Check == Stuck || test.Check == Silent {
+	if i < 0 || i == len(c.Steps) || !test.HasLimit() {
 		return 0, 0
 	}
 	var opposed bool

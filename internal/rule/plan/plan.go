@@ -4,6 +4,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -49,6 +50,8 @@ type Sensors struct {
 	Only []int `cbor:",omitempty"` // Indexes from 0, rising. Nil means all.
 	// Stale replaces the constant of that name, for a kind with a slow declared rate.
 	Stale sample.Time `cbor:",omitempty"`
+	// ByTurbine says that Stale is only the slowest turbine's. Each has its own, from its own rate.
+	ByTurbine bool `cbor:",omitempty"`
 }
 
 // Gate is one condition of "only while", on the turbine's latest values. Where it
@@ -63,6 +66,35 @@ type Gate struct {
 	Not       bool        `cbor:",omitempty"`
 	For       sample.Time `cbor:",omitempty"`
 	Text      string      // As the operator would say it: "producing".
+	// InByKind replaces In for kinds that number the same states in their own way.
+	InByKind map[sample.KindID][]float64 `cbor:",omitempty"`
+	// Mask, if set, keeps only these bits of the value.
+	Mask int64 `cbor:",omitempty"`
+}
+
+// Masked returns the part of a value that the gate looks at.
+func (g *Gate) Masked(v float64) float64 {
+	if g.Mask == 0 {
+		return v
+	}
+	const wordSize = 1 << 62 // Beyond int64, a conversion depends on the architecture.
+	return float64(int64(math.Mod(v, wordSize)) & g.Mask)
+}
+
+// Passes reports whether a known value of a sensor of some kind meets the condition.
+func (g *Gate) Passes(kind sample.KindID, v float64) bool {
+	v = g.Masked(v)
+	in, own := g.InByKind[kind]
+	if !own {
+		in = g.In
+	}
+	switch {
+	case len(in) > 0:
+		return slices.Contains(in, v) != g.Not
+	case g.Inclusive:
+		return (g.Low <= v && v <= g.High) != g.Not
+	}
+	return (g.Low < v && v < g.High) != g.Not
 }
 
 // Op is what a step does.
@@ -122,6 +154,7 @@ type Step struct {
 	Peers   Level       `cbor:",omitempty"` // Farm or Neighbours.
 	Percent bool        `cbor:",omitempty"`
 	Wraps   bool        `cbor:",omitempty"` // The input is a direction in degrees.
+	Counter bool        `cbor:",omitempty"` // The input of a Change or Rate only rises, unless it wraps or is reset.
 	Unit    string      `cbor:",omitempty"` // Of the output.
 	Text    string      // As tidied: "rolling mean 10s".
 }
@@ -147,6 +180,9 @@ const (
 	Above   Check = "above"   // High.
 	Below   Check = "below"   // Low.
 	Outside Check = "outside" // Low to High.
+	Between Check = "between" // Low to High, both included.
+	Is      Check = "is"      // A value that passes Match. Only on raw samples.
+	Changes Check = "changes" // In the bits that Match keeps. Only on raw samples.
 	Stuck   Check = "stuck"
 	Silent  Check = "silent"
 )
@@ -163,6 +199,13 @@ type Test struct {
 	// has one key for the group: Silent and Stuck need every member to be so, and a
 	// limit needs any one.
 	Group Level `cbor:",omitempty"`
+	// Match is set for Is and Changes. It names no sensors, and its Text is the test's own.
+	Match *Gate `cbor:",omitempty"`
+}
+
+// HasLimit reports whether the test compares a value with Low or High.
+func (t *Test) HasLimit() bool {
+	return t.Check == Above || t.Check == Below || t.Check == Outside || t.Check == Between
 }
 
 // Clear ends an episode.

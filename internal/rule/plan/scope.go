@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -17,6 +18,9 @@ const (
 	// Recall is the longest gap in the data across which "N times in" sees one excursion,
 	// and how long a highest or lowest waits for a member that could undo its alert.
 	Recall = sample.Minute
+	// A sensor that gives more than ChatterCodes new codes in ChatterTime is chattering.
+	// Its further codes raise no alerts of their own.
+	ChatterCodes, ChatterTime = 10, 10 * sample.Second
 )
 
 // Window is the span saved for an alert at t. It includes both of its ends.
@@ -54,6 +58,30 @@ func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
 		}
 	}
 	return out
+}
+
+// longestInterval bounds what a recording's sparsest column can ask of a rule.
+const longestInterval = 7 * 24 * sample.Hour
+
+// Interval is the declared time between a kind's samples on a turbine: zero if it reports on change.
+func Interval(cat *catalog.Catalog, t *catalog.Turbine, kind sample.KindID) sample.Time {
+	hz := cat.Hz(t, kind)
+	if cat.Kinds[kind].OnChange || hz <= 0 {
+		return 0
+	}
+	return sample.Time(math.Round(min(1000/hz, 1000*longestInterval.Seconds()))) * sample.Millisecond
+}
+
+// StaleAt is the age at which a value becomes unknown, if samples come at an interval.
+func StaleAt(interval sample.Time) sample.Time { return max(Stale, interval*3/2) }
+
+// StaleOn is the age at which the sensors' values on one turbine become unknown.
+func (s *Sensors) StaleOn(cat *catalog.Catalog, t *catalog.Turbine) sample.Time {
+	slowest := max(Stale, s.Stale)
+	if !s.ByTurbine {
+		return slowest
+	}
+	return min(slowest, StaleAt(Interval(cat, t, s.Kind)))
 }
 
 // StaleAfter is the age at which the slowest of some sensors' values becomes unknown.
@@ -108,12 +136,20 @@ func (c *Condition) timers() (timers sample.Time) {
 		if t.Times > 0 {
 			timers = max(timers, t.For+t.Within+Recall)
 		}
+		if t.Match != nil {
+			timers = max(timers, t.For+t.Within+ChatterTime+c.CodeRecall()+Recall)
+		}
 		// A wait that members' coming also starts lies within the look-back.
 		if left, came := c.Doubt(&t); came == 0 {
 			timers = max(timers, left)
 		}
 	}
 	return timers
+}
+
+// CodeRecall is how long a test of codes remembers a sensor's last value, and its last code.
+func (c *Condition) CodeRecall() sample.Time {
+	return max(Recall, StaleAfter(c.Read)) + c.Clear.For
 }
 
 // AcrossTurbines reports whether any key's value depends on several turbines.

@@ -24,10 +24,18 @@ type change struct {
 	plan    *plan.Step
 	in, out *stream
 	past    delay
+
+	// By key, and nil unless the input is a counter.
+	count []float64     // Its last known value.
+	fell  []sample.Time // The last tick at which that fell.
 }
 
 func newChange(s *plan.Step, in, out *stream) *change {
-	return &change{plan: s, in: in, out: out, past: newDelay(s.Window, len(in.keys))}
+	c := &change{plan: s, in: in, out: out, past: newDelay(s.Window, len(in.keys))}
+	if s.Counter {
+		c.count, c.fell = filled(len(in.keys), unknown), filled(len(in.keys), never)
+	}
+	return c
 }
 
 func (c *change) calculate(t sample.Time) {
@@ -39,7 +47,24 @@ func (c *change) calculate(t sample.Time) {
 		if c.in.openSince(key, t) > t-c.plan.Window {
 			v = unknown
 		}
+		if c.plan.Counter {
+			c.noteCount(key, now, t)
+			if c.fell[key] > t-c.plan.Window {
+				v = unknown
+			}
+		}
 		c.out.value[key] = v
+	}
+}
+
+// noteCount notes when a counter falls. It has then wrapped or been reset, and nothing
+// tells how far it had counted by then.
+func (c *change) noteCount(key int, now float64, t sample.Time) {
+	if now < c.count[key] {
+		c.fell[key] = t
+	}
+	if known(now) {
+		c.count[key] = now
 	}
 }
 

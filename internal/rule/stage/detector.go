@@ -31,7 +31,7 @@ type Event struct {
 	Time     sample.Time
 	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
 	Missing  Members // Those that a merge lacked when the episode was last raised.
-	Again    bool    // With Raised: a test is met anew, in an episode that a missing member keeps open.
+	Again    bool    // With Raised: a new fault in an open episode. It is a new code, or a test met anew while a missing member keeps the episode open.
 }
 
 // Episode is a key's state after its last event, at Time.
@@ -184,14 +184,8 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
 			continue
 		}
-		if waits || test.Severity > e.Severity {
-			value := quietFor(d.cond, test).Seconds()
-			if test.Check != plan.Silent {
-				value = d.valueOf(key, t, bit)
-			}
-			e.Severity, e.Missing = test.Severity, d.roll.missing(key)
-			d.emit(e, Raised, t, value)
-			d.events[len(d.events)-1].Again = waits
+		if _, isNew := d.newCode(key, t, bit); waits || isNew || test.Severity > e.Severity {
+			d.raise(key, t, i, waits || test.Severity <= e.Severity)
 		}
 		return false
 	}
@@ -204,6 +198,21 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		e.Severity = 0
 	}
 	return waits
+}
+
+// raise raises a key's alert for one of the tests.
+func (d *detector) raise(key int, t sample.Time, i int, again bool) {
+	e, test, bit := &d.episodes[key], &d.cond.Tests[i], verdict(1)<<i
+	value, isNew := d.newCode(key, t, bit)
+	switch {
+	case test.Check == plan.Silent:
+		value = quietFor(d.cond, test).Seconds()
+	case !isNew:
+		value = d.valueOf(key, t, bit)
+	}
+	e.Severity, e.Missing = test.Severity, d.roll.missing(key)
+	d.emit(e, Raised, t, value)
+	d.events[len(d.events)-1].Again = again
 }
 
 // doubts reports whether a key's value may meet a test only because its members changed.

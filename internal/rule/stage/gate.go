@@ -36,7 +36,7 @@ func newGate(l *layout, turbine int) *gate {
 	g := &gate{opened: never, closes: never}
 	for i := range l.cond.While {
 		c := &term{plan: &l.cond.While[i], gate: g}
-		c.reader = newReader(l.sensors(turbine, c.plan.Sensors), c.plan.Sensors)
+		c.reader = l.newReader(l.sensors(turbine, c.plan.Sensors), c.plan.Sensors)
 		c.sink, c.until = c, filled(max(1, len(c.keys)), never) // A turbine without the sensor never passes.
 		g.terms = append(g.terms, c)
 	}
@@ -81,7 +81,7 @@ func (g *gate) openSince(t sample.Time) sample.Time {
 func (c *term) add(t sample.Time, column int, values []float64, _ bool) {
 	for i, v := range values {
 		until := &c.until[column+i]
-		if !c.passes(v) {
+		if !c.passes(column+i, v) {
 			*until = min(*until, t)
 			continue
 		}
@@ -92,17 +92,8 @@ func (c *term) add(t sample.Time, column int, values []float64, _ bool) {
 	}
 }
 
-func (c *term) passes(v float64) bool {
-	g := c.plan
-	switch {
-	case !known(v):
-		return false
-	case len(g.In) > 0:
-		return slices.Contains(g.In, v) != g.Not
-	case g.Inclusive:
-		return (g.Low <= v && v <= g.High) != g.Not
-	}
-	return (g.Low < v && v < g.High) != g.Not
+func (c *term) passes(column int, v float64) bool {
+	return known(v) && c.plan.Passes(c.keys[column].Kind, v)
 }
 
 // blind reports whether the gate is closed for want of data. Call it only for the

@@ -29,6 +29,7 @@ type judge struct {
 	instances []instance
 	holds     []hold  // By instance, then test.
 	tallies   []tally // Like holds. Nil if no test counts.
+	codes     []codes // By instance. Nil if no test is of codes.
 }
 
 type instance struct {
@@ -51,8 +52,11 @@ func newJudge(c *plan.Condition, in *stream) judge {
 		if test.Check == plan.Below || test.Check == plan.Outside {
 			j.low = max(j.low, test.Low)
 		}
-		if test.Check == plan.Stuck {
-			j.low = math.Inf(1)
+		if test.Check == plan.Stuck || test.Check == plan.Between || test.Match != nil {
+			j.low = math.Inf(1) // Every sample needs a full look.
+		}
+		if test.Match != nil {
+			j.codes = newCodes(len(in.keys))
 		}
 		if test.Times > 0 {
 			j.tallies = make([]tally, len(j.holds))
@@ -67,7 +71,7 @@ func newJudge(c *plan.Condition, in *stream) judge {
 	return j
 }
 
-// note takes a column's next sample, and reports whether its verdict is new.
+// note takes a column's next sample, and reports whether its verdict, or its code, is new.
 func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	m, tests := &j.instances[column], j.cond.Tests
 	opened := j.in.openSince(column, t)
@@ -87,6 +91,10 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	m.value, m.at = v, t
 
 	now, inside, stuck := judged, true, false
+	var before float64
+	if j.codes != nil {
+		before = j.codes[column].take(t, v, max(opened, t-j.cond.CodeRecall()))
+	}
 	low, high := j.bounds(column, v)
 	for i := range tests {
 		test := &tests[i]
@@ -97,8 +105,17 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 		case plan.Stuck:
 			outside = t-m.changed >= max(1, test.For)
 			met = outside
+		case plan.Is:
+			outside = test.Match.Passes(j.in.keys[column].Kind, v)
+			met = holds[i].lasted(outside, t, test.For)
+		case plan.Changes:
+			outside = known(before) && test.Match.Masked(v) != test.Match.Masked(before)
+			met = outside
+			if test.Times > 0 {
+				j.tallies[column*len(tests)+i].outside.on = false // Each change counts, also straight after another.
+			}
 		default:
-			outside = !(test.Check == plan.Below || high <= test.High) || !(test.Check == plan.Above || low >= test.Low)
+			outside = maybeBeyond(test, low, high)
 			surely := surelyBeyond(test, low, high)
 			met, unsure = holds[i].lasted(surely, t, test.For), outside && !surely
 		}
@@ -128,11 +145,23 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	}
 	was := m.verdict
 	m.verdict, m.resting = now, m.resting && now == calm
-	return now != was
+	newCode := j.codes != nil && j.codes[column].judge(tests, now, before)
+	return now != was || newCode
+}
+
+// maybeBeyond reports whether some value from low to high is beyond a test's limit, or either is unknown.
+func maybeBeyond(test *plan.Test, low, high float64) bool {
+	if test.Check == plan.Between {
+		return !(high < test.Low || low > test.High)
+	}
+	return !(test.Check == plan.Below || high <= test.High) || !(test.Check == plan.Above || low >= test.Low)
 }
 
 // surelyBeyond reports whether every value from low to high is beyond a test's limit.
 func surelyBeyond(test *plan.Test, low, high float64) bool {
+	if test.Check == plan.Between {
+		return low >= test.Low && high <= test.High
+	}
 	return test.Check != plan.Below && low > test.High || test.Check != plan.Above && high < test.Low
 }
 

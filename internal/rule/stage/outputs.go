@@ -78,7 +78,8 @@ func (k *kept) points(column int, span sample.Span) []sample.Point {
 // last Advance began. Each call replaces the one before.
 func (t *Task) Keep(from sample.Time) { t.keep = from }
 
-// KeepNothing spares the memory of a task whose Outputs will never be asked for.
+// KeepNothing spares the memory of a task whose Outputs will never be asked for. It also
+// lets the task pass over the time between slow samples. Its events stay the same.
 func (t *Task) KeepNothing() { t.forgetful = true }
 
 func (t *Task) trim() {

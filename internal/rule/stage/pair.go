@@ -28,7 +28,7 @@ func newPair(l *layout, s *plan.Step, in, out *stream) *pair {
 			}
 		}
 	}
-	p.other = newReader(others, s.Other)
+	p.other = l.newReader(others, s.Other)
 	return p
 }
 

@@ -83,7 +83,7 @@ func (t *Task) whyHeld(column int) string {
 	low, high := d.bounds(column, v)
 	for i := range t.cond.Tests {
 		test := &t.cond.Tests[i]
-		if test.Check == plan.Stuck || test.Check == plan.Silent {
+		if !test.HasLimit() {
 			continue
 		}
 		if size := d.roll.doubt(test, key, t.now); straddles(test, v-size, v+size) {
@@ -98,6 +98,9 @@ func (t *Task) whyHeld(column int) string {
 
 // straddles reports whether a test's limit lies between low and high.
 func straddles(test *plan.Test, low, high float64) bool {
+	if test.Check == plan.Between {
+		return maybeBeyond(test, low, high) && !surelyBeyond(test, low, high)
+	}
 	return test.Check != plan.Below && (low > test.High) != (high > test.High) || test.Check != plan.Above && (low < test.Low) != (high < test.Low)
 }
 
@@ -129,7 +132,7 @@ func (c *term) whyFalse(t sample.Time) string {
 		switch v := c.fresh(column, t); {
 		case !known(v):
 			return fmt.Sprintf("no data for %q", "only while "+c.plan.Text)
-		case !c.passes(v):
+		case !c.passes(column, v):
 			return fmt.Sprintf("%q is false", "only while "+c.plan.Text)
 		}
 	}
@@ -170,6 +173,8 @@ func (t *Task) whyUnknown(step, column int) string {
 		}
 	}
 	switch {
+	case s.Counter:
+		return fmt.Sprintf("%q is waiting for a full window in which the counter has not wrapped or been reset", s.Text)
 	case s.Window > 0:
 		return fmt.Sprintf("%q is waiting for a full window", s.Text)
 	case s.Peers != "" && s.Percent:
@@ -194,7 +199,7 @@ func (t *Task) Probe(turbine int) []records.Probe {
 		for _, c := range g.terms {
 			for _, p := range c.probe("only while "+c.plan.Text, turbine, t.now) {
 				if known(p.Value) {
-					if p.Note = "met"; !c.passes(p.Value) {
+					if p.Note = "met"; !c.plan.Passes(p.Key.Kind, p.Value) {
 						p.Note = "not met"
 					}
 				}
@@ -255,6 +260,8 @@ func (t *Task) probeTest(out []records.Probe, i, turbine int) []records.Probe {
 			p.Value, p.Note = m.value, fmt.Sprintf("%d of %d times", len(starts)-old, test.Times)
 		case test.Check == plan.Stuck:
 			p.Value, p.Note = m.value, "unchanged for "+spell(m.at-m.changed)
+		case d.holds[timer].on && test.Match != nil:
+			p.Value, p.Note = m.value, "met for "+spell(m.at-d.holds[timer].since)
 		case d.holds[timer].on:
 			p.Value, p.Note = m.value, "beyond the limit for "+spell(m.at-d.holds[timer].since)
 		default:
@@ -274,6 +281,10 @@ func describe(test *plan.Test, unit string) string {
 		text += fmt.Sprintf(" %.6g", test.Low)
 	case plan.Outside:
 		text += fmt.Sprintf(" %.6g to %.6g", test.Low, test.High)
+	case plan.Between:
+		text += fmt.Sprintf(" %.6g and %.6g", test.Low, test.High)
+	case plan.Is, plan.Changes:
+		text, unit = fmt.Sprintf("%s if %s", test.Severity, test.Match.Text), ""
 	default:
 		unit = ""
 	}

@@ -92,6 +92,10 @@ func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Conditi
 			for _, key := range keys {
 				sameEvents(t, "against the reference", live.events[key], ref.events(key, tested))
 			}
+			forgetful := play(rng, c, w, w.span.From, (*stage.Task).KeepNothing)
+			for _, key := range keys {
+				sameEvents(t, "passing over steady time", forgetful.events[key], live.events[key])
+			}
 			checkRestart(t, rng, live, keys)
 			checkRecompute(t, rng, live, oneOf(rng, keys...))
 		})

@@ -63,16 +63,16 @@ type dueRow struct {
 }
 
 // newReader reads some of the sensors that a list selects.
-func newReader(keys []plan.Key, list []plan.Sensors) *reader {
+func (l *layout) newReader(keys []plan.Key, list []plan.Sensors) *reader {
 	r := &reader{heard: never}
 	r.stream = stream{keys: keys, value: filled(len(keys), unknown), at: filled(len(keys), never)}
-	stale := map[sample.KindID]sample.Time{}
-	for _, s := range list {
-		stale[s.Kind] = s.Stale
+	selected := map[sample.KindID]*plan.Sensors{}
+	for i := range list {
+		selected[list[i].Kind] = &list[i]
 	}
 	var in *inlet
 	for column, key := range keys {
-		r.stale = append(r.stale, max(plan.Stale, stale[key.Kind]))
+		r.stale = append(r.stale, selected[key.Kind].StaleOn(l.cat, l.farm.Turbine(key.Turbine)))
 		group := sample.Group{Turbine: key.Turbine, Kind: key.Kind}
 		if in == nil || in.group != group || in.first+in.count != key.Sensor-1 {
 			in = &inlet{group: group, first: key.Sensor - 1, column: column}

@@ -46,6 +46,19 @@ func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Tim
 	return s
 }
 
+// InForceAt says when the rule came into force, if the task reads history from before
+// then. No silence counts from earlier. Call it before the first Advance.
+func (t *Task) InForceAt(start sample.Time) {
+	s := t.detector.silence
+	if s == nil {
+		return
+	}
+	s.edge = max(s.edge, start)
+	for column := range s.excused {
+		s.excused[column] = max(s.excused[column], start)
+	}
+}
+
 // excuse takes account of the lost spans up to t.
 func (s *silence) excuse(t sample.Time) {
 	for _, in := range s.read.inlets {

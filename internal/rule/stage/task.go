@@ -30,6 +30,7 @@ type Task struct {
 	detector *detector // Nil in a recomputation.
 
 	settling sample.Time // How long after its last input the task can still change.
+	steadyAt sample.Time // When passSteadyTime looks next.
 }
 
 // groupID is a group in one word, which a map finds faster. IDs rise by turbine, then kind.
@@ -65,8 +66,8 @@ func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sa
 
 func newTask(l *layout, from sample.Time) *Task {
 	t := &Task{
-		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever,
-		inlets: map[groupID][]*inlet{}, gates: map[plan.Key]*gate{}, source: newReader(l.read, l.cond.Read),
+		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever, steadyAt: from,
+		inlets: map[groupID][]*inlet{}, gates: map[plan.Key]*gate{}, source: l.newReader(l.read, l.cond.Read),
 	}
 	t.source.gates = t.gatesOf(l.read)
 	t.connect(t.source)
@@ -209,6 +210,9 @@ func (t *Task) run(to sample.Time) {
 	for t.now < to {
 		if t.now-t.source.heard > t.settling && t.now%plan.Tick == 0 && t.passIdleTime(to) {
 			continue
+		}
+		if t.forgetful && t.now%plan.Tick == 0 {
+			t.passSteadyTime(to)
 		}
 		next := floorTo(t.now, t.pace) + t.pace
 		t.now = min(to, next)

@@ -55,6 +55,10 @@ func (r *Rule) Silent() bool {
 // member follows one of the streams that a key's tests see.
 type member struct {
 	*stream
+	key       api.Key
+	history   []Point // Its known samples so far, if a test is of codes.
+	codes     []Point // Those that met an "is".
+	newCodes  []sample.Time
 	sides     []*stream // The same, with missing members filled in.
 	last      Point
 	low, high float64     // The least and the most that last could be.
@@ -69,18 +73,25 @@ type excursions struct {
 	beyond bool        // At that sample.
 	since  sample.Time // Since when no sample has left doubt.
 	began  []sample.Time
+
+	metAt   sample.Time // The last sample that met a test of codes.
+	newCode bool        // The last known sample is one.
 }
 
 // beyond reports whether all values from least to most are beyond a limit, and whether none is.
 func beyond(check plan.Check, low, high, least, most float64) (all, none bool) {
+	if check == plan.Between {
+		return least >= low && most <= high, most < low || least > high
+	}
 	above, below := check == plan.Above || check == plan.Outside, check == plan.Below || check == plan.Outside
 	return above && least > high || below && most < low, (!above || most <= high) && (!below || least >= low)
 }
 
 // see takes the member's next sample.
-func (m *member) see(tests []plan.Test) {
+func (m *member) see(r *Rule) {
+	tests := r.Tests
 	p, opening := m.points[0], opened(m.gate, m.points[0].Time)
-	if !known(m.last.Value) || p.Time-m.last.Time > stale || opening > m.last.Time {
+	if !known(m.last.Value) || p.Time-m.last.Time > m.stale || opening > m.last.Time {
 		m.steady = p.Time
 	}
 	if m.steady == p.Time || p.Value != m.last.Value {
@@ -97,19 +108,26 @@ func (m *member) see(tests []plan.Test) {
 	for i, test := range tests {
 		e := &m.tests[i]
 		all, none := beyond(test.Check, test.Low, test.High, m.low, m.high)
+		if test.Match != nil {
+			all = m.matches(r, &test)
+			none = !all
+		}
 		if !all && !none {
 			continue
 		}
 		if e.sure != before {
 			e.since = p.Time
 		}
-		was := e.beyond && p.Time-e.sure <= recall && opening <= e.sure
+		was := e.beyond && p.Time-e.sure <= max(recall, m.stale) && opening <= e.sure && test.Check != plan.Changes
 		if e.beyond, e.sure = all, p.Time; all && !was {
 			e.began = append(e.began, p.Time)
 		}
 		if test.Times > 0 {
 			e.began = slices.DeleteFunc(e.began, func(t sample.Time) bool { return t < opening || t <= p.Time-test.Within })
 		}
+	}
+	if slices.ContainsFunc(tests, func(t plan.Test) bool { return t.Match != nil }) {
+		m.noteCodes(r)
 	}
 }
 
@@ -148,7 +166,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	var members []*member
 	if !r.OnlySilent() {
 		for _, k := range r.Members(len(r.Steps), key) {
-			m := &member{stream: r.stream(len(r.Steps), k), last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))}
+			m := &member{key: k, stream: r.stream(len(r.Steps), k), last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))}
 			for _, side := range sides {
 				m.sides = append(m.sides, side.stream(len(r.Steps), k))
 			}
@@ -168,6 +186,10 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		}
 		episode = 0
 	}
+	longestGap := usualStale
+	for _, m := range members {
+		longestGap = max(longestGap, m.stale)
+	}
 	backSince := sample.Forever
 	for {
 		t := nextTick
@@ -181,10 +203,10 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		}
 		for _, m := range members {
 			if len(m.points) > 0 && m.points[0].Time == t {
-				m.see(r.Tests)
+				m.see(r.Rule)
 			}
 		}
-		quiet := t - max(r.Span.From, opened(gate, t))
+		quiet := t - max(r.Span.From, r.InForce, opened(gate, t))
 		if n := heard.through(t); n > 0 {
 			quiet = min(quiet, t-heard.points[n-1].Time)
 		}
@@ -199,13 +221,13 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 				end(c.At)
 			}
 		}
-		if met > episode && t > r.Since {
+		if (met > episode || r.hasNewCode(members, met, t)) && t > r.Since {
 			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})
 			if len(members) == 1 && members[0].last.Time == t {
 				alerts[len(alerts)-1].Value = members[0].last.Value
 			}
 		}
-		if !back || t-before > stale || opened(gate, t) > before {
+		if !back || t-before > longestGap || opened(gate, t) > before {
 			backSince = sample.Forever
 		}
 		if before = t; back {
@@ -224,7 +246,7 @@ func (r *Run) judge(members []*member, t, quiet sample.Time, onTick bool) (highe
 		test := &r.Tests[i]
 		var judged, met, back int
 		for _, m := range members {
-			if test.Check != plan.Silent && known(m.last.Value) && t-m.last.Time < stale && opened(m.gate, t) <= m.last.Time {
+			if test.Check != plan.Silent && known(m.last.Value) && t-m.last.Time < m.stale && opened(m.gate, t) <= m.last.Time {
 				isMet, isBack := m.judge(test, &m.tests[i], r.Clear)
 				if judged++; isMet {
 					met++

@@ -29,7 +29,7 @@ func (r *Run) total(step int, key api.Key) *total {
 	for i, member := range keys {
 		for _, g := range r.While {
 			for _, sensor := range r.Sensors(member.Turbine, g.Sensors) {
-				a.whiles[i] = append(a.whiles[i], &stream{r.Read(0, sensor), sample.Spans{{From: 0, To: sample.Forever}}})
+				a.whiles[i] = append(a.whiles[i], &stream{r.Read(0, sensor), sample.Spans{{From: 0, To: sample.Forever}}, r.stale(0, sensor)})
 			}
 		}
 	}
@@ -92,7 +92,7 @@ func (a *total) rooms(key api.Key) map[int]*stream {
 				continue
 			}
 			if rooms[i] == nil {
-				rooms[i] = &stream{gate: sum.gate}
+				rooms[i] = &stream{gate: sum.gate, stale: usualStale}
 				for _, p := range sum.points {
 					rooms[i].points = append(rooms[i].points, Point{p.Time, 0 * p.Value})
 				}
@@ -119,7 +119,7 @@ func (r *Run) came(step int, key api.Key) func(sample.Time) float64 {
 			then := now
 			for _, b := range between {
 				at := rolling(&plan.Step{Func: f, Window: b.Window}, []*stream{then}, now.gate, r.Span)
-				then = &stream{gate: now.gate}
+				then = &stream{gate: now.gate, stale: usualStale}
 				for _, t := range Multiples(tick, r.Span) {
 					then.points = append(then.points, Point{t, at(t)})
 				}

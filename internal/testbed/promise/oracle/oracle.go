@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	tick  = 100 * sample.Millisecond
-	stale = 3 * sample.Second
+	tick       = 100 * sample.Millisecond
+	usualStale = 3 * sample.Second
 )
 
 var unknown = math.NaN()
@@ -146,6 +146,8 @@ type Run struct {
 	*Rule
 	// Span is the time in which the rule reads.
 	Span sample.Span
+	// InForce is when the rule started, if that is after the start of Span.
+	InForce sample.Time
 	// Read returns the samples of a sensor (step 0), or the outputs of a step, by rising time.
 	Read func(step int, key api.Key) []Point
 	// Since is when an edit brought the rule's tests into force. They look back over it, and raise nothing up to it.
@@ -160,10 +162,21 @@ type Run struct {
 type stream struct {
 	points []Point
 	gate   sample.Spans
+	stale  sample.Time
+}
+
+// stale is the age at which the value of a sensor, or of a step, becomes unknown.
+func (r *Rule) stale(step int, key api.Key) sample.Time {
+	kind := sample.KindID(key.Kind)
+	if step > 0 || key.Sensor == 0 || r.Catalog.Kinds[kind].OnChange {
+		return usualStale
+	}
+	interval := sample.Time(math.Round(1000/r.Catalog.Hz(r.Farm.Turbine(key.Turbine), kind))) * sample.Millisecond
+	return max(usualStale, interval*3/2)
 }
 
 func (r *Run) stream(step int, key api.Key) *stream {
-	s := &stream{points: r.Read(step, key), gate: r.gate(key)}
+	s := &stream{points: r.Read(step, key), gate: r.gate(key), stale: r.stale(step, key)}
 	if len(r.While) > 0 {
 		s.points = slices.DeleteFunc(slices.Clone(s.points), func(p Point) bool { return opened(s.gate, p.Time) > p.Time })
 	}
@@ -184,7 +197,7 @@ func (s *stream) through(t sample.Time) int {
 
 // recent returns the samples up to t that are fresh, and were taken since the gate opened.
 func (s *stream) recent(t sample.Time) []Point {
-	return s.points[s.through(min(t, max(t-stale, opened(s.gate, t)-1))):s.through(t)]
+	return s.points[s.through(min(t, max(t-s.stale, opened(s.gate, t)-1))):s.through(t)]
 }
 
 func (s *stream) latest(t sample.Time) float64 {
@@ -216,7 +229,7 @@ func (r *Run) gate(key api.Key) sample.Spans {
 	if key.Turbine != 0 {
 		for _, g := range r.While {
 			for _, sensor := range r.Sensors(key.Turbine, g.Sensors) {
-				open = open.Minus(open.Minus(passing(&g, r.Read(0, sensor))))
+				open = open.Minus(open.Minus(passing(&g, sensor, r.Read(0, sensor), r.stale(0, sensor))))
 			}
 		}
 	} else {
@@ -238,15 +251,31 @@ func (r *Run) gate(key api.Key) sample.Spans {
 	return open
 }
 
+// bits keeps the bits of a value that a condition looks at.
+func bits(g *plan.Gate, v float64) float64 {
+	if g.Mask == 0 {
+		return v
+	}
+	return float64(int64(v) & g.Mask)
+}
+
+// meets reports whether a sensor's value meets a condition.
+func meets(g *plan.Gate, sensor api.Key, v float64) bool {
+	v = bits(g, v)
+	inside := g.Low < v && v < g.High || g.Inclusive && (v == g.Low || v == g.High)
+	if own := g.InByKind[sample.KindID(sensor.Kind)]; own != nil {
+		inside = slices.Contains(own, v)
+	} else if len(g.In) > 0 {
+		inside = slices.Contains(g.In, v)
+	}
+	return inside != g.Not
+}
+
 // passing returns the instants at which one sensor has met a condition for long enough.
-func passing(g *plan.Gate, points []Point) (open sample.Spans) {
+func passing(g *plan.Gate, sensor api.Key, points []Point, stale sample.Time) (open sample.Spans) {
 	var met sample.Spans
 	for i, p := range points {
-		inside := g.Low < p.Value && p.Value < g.High || g.Inclusive && (p.Value == g.Low || p.Value == g.High)
-		if len(g.In) > 0 {
-			inside = slices.Contains(g.In, p.Value)
-		}
-		if !known(p.Value) || inside == g.Not {
+		if !known(p.Value) || !meets(g, sensor, p.Value) {
 			continue
 		}
 		until := p.Time + stale

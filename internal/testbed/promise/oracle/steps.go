@@ -142,9 +142,15 @@ func (r *Run) change(step int, key api.Key, in *stream) func(sample.Time) float6
 	if step > 1 && adds(r.Steps[step-2]) && !r.filled {
 		counted = r.total(step-1, key)
 	}
+	var falls []sample.Time
+	if s.Counter {
+		falls = in.falls(r.Span)
+	}
 	return func(t sample.Time) float64 {
 		v := minus(s.Wraps, in.latest(t), in.latest(t-s.Window))
-		if opened(in.gate, t) > t-s.Window || !known(v) {
+		next, _ := slices.BinarySearch(falls, t-s.Window+1)
+		fell := next < len(falls) && falls[next] <= t
+		if opened(in.gate, t) > t-s.Window || !known(v) || fell {
 			return unknown
 		}
 		if counted != nil {
@@ -154,6 +160,21 @@ func (r *Run) change(step int, key api.Key, in *stream) func(sample.Time) float6
 		}
 		return perWindow(s, v)
 	}
+}
+
+// falls lists the ticks at which the latest value is below the last one that was known at a tick.
+func (s *stream) falls(span sample.Span) (times []sample.Time) {
+	last := unknown
+	for _, t := range Multiples(tick, span) {
+		v := s.latest(t)
+		if v < last {
+			times = append(times, t)
+		}
+		if known(v) {
+			last = v
+		}
+	}
+	return times
 }
 
 // perWindow makes a change into a rate, if the step is one.

@@ -1,0 +1,90 @@
+package stage
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// codes follows one sensor for the tests "is" and "changes". Each new code is a fault of
+// its own, and raises an alert even while an earlier one's episode is open.
+type codes struct {
+	latest  reading       // The last known value.
+	met     reading       // The last that met an "is".
+	recent  []sample.Time // Of the last few new codes.
+	verdict verdict       // Of latest.
+	fresh   verdict       // The tests for which the latest value is a new code.
+}
+
+type reading struct {
+	value float64
+	at    sample.Time
+}
+
+func newCodes(n int) []codes {
+	return filled(n, codes{latest: reading{unknown, never}, met: reading{unknown, never}})
+}
+
+// take forgets what came before a time, notes a known value, and returns the one before it.
+func (c *codes) take(t sample.Time, v float64, forgetBefore sample.Time) (before float64) {
+	for _, r := range [...]*reading{&c.latest, &c.met} {
+		if r.at < forgetBefore {
+			r.value = unknown
+		}
+	}
+	before, c.latest = c.latest.value, reading{v, t}
+	return before
+}
+
+// judge reports whether the value just taken is a new code, given its verdict and the value before.
+func (c *codes) judge(tests []plan.Test, now verdict, before float64) bool {
+	lastCode, was := c.met.value, c.verdict
+	c.verdict, c.fresh = now, 0
+	for i := range tests {
+		test, bit := &tests[i], verdict(1)<<i
+		if test.Match == nil || test.Times > 0 || now&bit == 0 {
+			continue
+		}
+		var isNew bool
+		switch {
+		case test.Check == plan.Changes:
+			isNew = true
+		case known(lastCode):
+			isNew = test.Match.Masked(c.latest.value) != test.Match.Masked(lastCode)
+		default: // It is new only if it was seen to begin.
+			isNew = known(before) && was&bit == 0
+		}
+		if isNew {
+			c.fresh |= bit
+		}
+		if test.Check == plan.Is {
+			c.met = c.latest
+		}
+	}
+	if c.fresh == 0 {
+		return false
+	}
+	t := c.latest.at
+	if len(c.recent) == plan.ChatterCodes {
+		if t-c.recent[0] < plan.ChatterTime {
+			c.fresh = 0
+		}
+		c.recent = slices.Delete(c.recent, 0, 1)
+	}
+	c.recent = append(c.recent, t)
+	return c.fresh != 0
+}
+
+// newCode returns the new code that a member of a key gave for a test at t, if one did.
+func (d *detector) newCode(key int, t sample.Time, test verdict) (code float64, ok bool) {
+	if d.codes == nil {
+		return 0, false
+	}
+	for _, column := range d.members[key] {
+		if c := &d.codes[column]; c.latest.at == t && c.fresh&test != 0 {
+			return c.latest.value, true
+		}
+	}
+	return 0, false
+}
