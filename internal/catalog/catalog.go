@@ -32,7 +32,7 @@ const (
 	Direction Class = "direction"
 )
 
-// The values of a turbine's State sensor.
+// The values of a turbine's State sensor, unless it has States of its own.
 const (
 	StateStopped = iota
 	StateProducing
@@ -62,6 +62,12 @@ type Kind struct {
 	// Aliases are site tags for the whole kind; Tags, if set, has one for each sensor.
 	Aliases []string `json:"aliases,omitempty"`
 	Tags    []string `json:"tags,omitempty"`
+	// Former holds the names that the kind had before it was renamed. They still find it.
+	Former []string `json:"former,omitempty"`
+	// States gives words to a maker's numbers, by rising number.
+	States []StateName `json:"states,omitempty"`
+	// Snapshot says whether alerts save the kind by default. If it is nil, the name decides.
+	Snapshot *bool `json:"snapshot,omitempty"`
 }
 
 // Model is a type of turbine.
@@ -79,10 +85,11 @@ type Farm struct {
 
 // Turbine is one machine of a farm.
 type Turbine struct {
-	ID         int   `json:"id"`    // From 1, within the farm.
-	Model      int   `json:"model"` // Index into Models.
-	Feeder     int   `json:"feeder"`
-	Neighbours []int `json:"neighbours,omitempty"`
+	ID         int    `json:"id"`             // From 1, within the farm.
+	Name       string `json:"name,omitempty"` // The site's own, such as HOT_T10.
+	Model      int    `json:"model"`          // Index into Models.
+	Feeder     int    `json:"feeder"`
+	Neighbours []int  `json:"neighbours,omitempty"`
 	// Hz, if set, is the rate of all of this turbine's sensors.
 	Hz float64 `json:"hz,omitempty"`
 }

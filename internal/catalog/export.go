@@ -11,7 +11,7 @@ import (
 
 // SensorSheet writes the kinds in use as the CSV that Import reads.
 func (c *Catalog) SensorSheet() []byte {
-	rows := [][]string{{"name", "component", "count", "unit", "hz", "min", "max", "kind", "aliases", "tags", "models", "on change", "usual min", "usual max"}}
+	rows := [][]string{{"name", "component", "count", "unit", "hz", "min", "max", "kind", "aliases", "tags", "models", "on change", "usual min", "usual max", "states", "snapshot"}}
 	inUse := c.InUse()
 	uniform := !slices.ContainsFunc(c.Models, func(m Model) bool { return len(m.Kinds) < len(inUse) })
 	for _, id := range inUse {
@@ -24,15 +24,15 @@ func (c *Catalog) SensorSheet() []byte {
 		}
 		rows = append(rows, slices.Concat(
 			[]string{k.Name, k.Component, strconv.Itoa(k.Count), k.Unit, cell(k.Hz)}, rangeCells(k.Min, k.Max),
-			[]string{string(k.Class), strings.Join(k.Aliases, ";"), strings.Join(k.Tags, ";"), strings.Join(models, ";"), map[bool]string{true: "yes"}[k.OnChange]},
-			rangeCells(k.UsualMin, k.UsualMax)))
+			[]string{classCell(k), namesCell(k.Aliases), namesCell(k.Tags), strings.Join(models, ";"), map[bool]string{true: "yes"}[k.OnChange]},
+			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot)}))
 	}
 	return sheetOf(rows)
 }
 
 // LayoutSheet writes the farms and turbines as the CSV that Import reads.
 func (c *Catalog) LayoutSheet() []byte {
-	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz"}}
+	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name"}}
 	for _, f := range c.Farms {
 		for _, t := range f.Turbines {
 			hz := ""
@@ -40,13 +40,39 @@ func (c *Catalog) LayoutSheet() []byte {
 				hz = cell(t.Hz)
 			}
 			neighbours := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Neighbours), "[]"), " ", ";")
-			rows = append(rows, []string{strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), c.Models[t.Model].Name, strconv.Itoa(t.Feeder), neighbours, hz})
+			rows = append(rows, []string{strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), c.Models[t.Model].Name, strconv.Itoa(t.Feeder), neighbours, hz, t.Name})
 		}
 	}
 	return sheetOf(rows)
 }
 
 func cell(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }
+
+// classCell says that a sensor is an ordinary one, where an empty cell would make it a direction.
+func classCell(k *Kind) string {
+	if k.Class == Analog && k.LooksLikeDirection() {
+		return "analog"
+	}
+	return string(k.Class)
+}
+
+// namesCell ends a single name that holds a comma with a semicolon, so that it stays one.
+func namesCell(names []string) string {
+	if len(names) == 1 && strings.Contains(names[0], ",") {
+		return names[0] + ";"
+	}
+	return strings.Join(names, ";")
+}
+
+func choiceCell(choice *bool) string {
+	switch {
+	case choice == nil:
+		return ""
+	case *choice:
+		return "yes"
+	}
+	return "no"
+}
 
 func rangeCells(low, high float64) []string {
 	if low == 0 && high == 0 {

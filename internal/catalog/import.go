@@ -14,8 +14,8 @@ const defaultModel = "standard"
 
 // Import builds the version after previous from a sensor sheet and a layout sheet,
 // saved as CSV. A nil sheet leaves that half as it is; previous is nil for a first
-// version. A sensor keeps its kind id unless its name, component, unit or class
-// changes, or its count falls. Faults in the sheets come back together, as Faults.
+// version. A sensor keeps its kind id unless its component or unit changes, its count
+// falls, or nothing links its new name to the old. Faults in the sheets come back together, as Faults.
 func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 	if previous == nil {
 		if sensors == nil || layout == nil {
@@ -96,31 +96,19 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 	}
 	c := im.cat
 	c.Kinds = slices.Clone(previous.Kinds)
-	lines, earlier := map[sample.KindID]int{}, map[string][]*Kind{}
-	for i := range previous.Kinds {
-		k := &previous.Kinds[i]
-		earlier[Fold(k.Name)] = append(earlier[Fold(k.Name)], k)
-	}
-	for _, r := range im.rows {
-		var models []*Model
-		for m := range c.Models {
-			if r.models == nil || slices.Contains(r.models, m) {
-				models = append(models, &c.Models[m])
-			}
-		}
-		r.ID = sample.KindID(len(c.Kinds))
-		for _, old := range earlier[Fold(r.Name)] {
-			// Of several that fit, the one that the same model had wins.
-			if lines[old.ID] == 0 && r.continues(old) && (int(r.ID) == len(c.Kinds) || previous.modelHas(models[0].Name, old.ID)) {
-				r.ID = old.ID
-			}
-		}
-		if int(r.ID) == len(c.Kinds) {
-			c.Kinds = append(c.Kinds, Kind{})
+	lines := map[sample.KindID]int{}
+	for i, old := range im.match(previous) {
+		r := im.rows[i]
+		if old == nil {
+			r.ID, c.Kinds = sample.KindID(len(c.Kinds)), append(c.Kinds, Kind{})
+		} else {
+			r.ID, r.Former = old.ID, formerNames(old, r.Name)
 		}
 		c.Kinds[r.ID], lines[r.ID] = r.Kind, r.line
-		for _, m := range models {
-			m.Kinds = append(m.Kinds, r.ID)
+		for m := range c.Models {
+			if r.models == nil || slices.Contains(r.models, m) {
+				c.Models[m].Kinds = append(c.Models[m].Kinds, r.ID)
+			}
 		}
 	}
 	for _, m := range c.Models {
@@ -131,6 +119,56 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 		return nil, im.faults
 	}
 	return c, nil
+}
+
+// match finds for each row the earlier kind that it continues, or nil. Rows that have
+// kept their names choose first, and then those that were renamed.
+func (im *importer) match(previous *Catalog) []*Kind {
+	byName := map[string][]*Kind{}
+	for i := range previous.Kinds {
+		k := &previous.Kinds[i]
+		for _, name := range append(k.wholeNames(), k.Tags...) {
+			byName[Fold(name)] = append(byName[Fold(name)], k)
+		}
+	}
+	matches, taken := make([]*Kind, len(im.rows)), map[*Kind]bool{}
+	for _, renamed := range []bool{false, true} {
+		for i := range im.rows {
+			r := &im.rows[i]
+			if matches[i] != nil {
+				continue
+			}
+			for _, name := range append(r.wholeNames(), r.Tags...) {
+				for _, old := range byName[Fold(name)] {
+					fits := !taken[old] && (renamed || Fold(old.Name) == Fold(r.Name)) && r.continues(old)
+					// Of several that fit, the one that the same model had wins.
+					if fits && (matches[i] == nil || previous.modelHas(im.firstModel(r), old.ID)) {
+						matches[i] = old
+					}
+				}
+			}
+			taken[matches[i]] = true
+		}
+	}
+	return matches
+}
+
+func (im *importer) firstModel(r *sensorRow) string {
+	if r.models == nil {
+		return im.cat.Models[0].Name
+	}
+	return im.cat.Models[slices.Min(r.models)].Name
+}
+
+// formerNames lists the last few names that a kind had, once it is given a name.
+func formerNames(old *Kind, name string) (former []string) {
+	const most = 16
+	for _, earlier := range append(slices.Clone(old.Former), old.Name) {
+		if Fold(earlier) != Fold(name) {
+			former = append(former, earlier)
+		}
+	}
+	return former[max(0, len(former)-most):]
 }
 
 func (c *Catalog) modelHas(name string, kind sample.KindID) bool {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -16,14 +17,17 @@ var layoutForm = form{
 	columns: []string{
 		"farm|farm id|farm number|farm no|site", "farm name|site name", "turbine|turbine id|turbine number|turbine no|wtg",
 		"model|turbine model|type", "feeder|string|circuit", "neighbours|neighbors|neighbour|neighbor", "hz|rate|rate hz",
+		"turbine name|turbine tag|wtg name",
 	},
 	required: []string{"farm", "turbine"},
 }
 
 var (
 	// idPattern is a number after letters, such as WTG-07.
-	idPattern       = regexp.MustCompile(`^[\pL#][\pL ._#-]*(\d{1,9})$`)
-	neighbourItem   = regexp.MustCompile(`(\d+)(?: ?(?:-|–|to) ?\pL*(\d+))?`)
+	idPattern     = regexp.MustCompile(`^[\pL#][\pL ._#-]*(\d{1,9})$`)
+	neighbourItem = regexp.MustCompile(`(\d+)(?: ?(?:-|–|to) ?\pL*(\d+))?`)
+	// zeroDecimals ends a whole number that was saved as 2.0, or as 2,0.
+	zeroDecimals    = regexp.MustCompile(`(\d)[.,]0+\b`)
 	neighbourAsDate = regexp.MustCompile(`(?i)\d/\d+/\d|\d-\d+-\d|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
 )
 
@@ -40,27 +44,65 @@ func (s *sheet) id(column string) int {
 	return 0
 }
 
-func (s *sheet) neighbours() []int {
-	text := s.text("neighbours")
-	items := neighbourItem.FindAllStringSubmatch(text, -1)
-	if text != "" && items == nil || neighbourAsDate.MatchString(text) {
-		s.fault("neighbours", "%.40q is not a list of turbine numbers, such as 1 2 4: if the spreadsheet made a date of it, format the column as text", text)
-		return nil
+// turbineName is the name in its own column, or else one such as HOT_T10 that stands for the number.
+func (s *sheet) turbineName() string {
+	written := s.text("turbine")
+	if _, plain := TurbineNumber(written); plain || !idPattern.MatchString(written) || written[0] == '#' {
+		written = ""
 	}
-	var out []int
+	return cmp.Or(s.text("turbine name"), written)
+}
+
+// readNeighbours reads a list of a farm's turbines, by name or by number, or says why it can't.
+func (f *Farm) readNeighbours(text string) (ids []int, fault string) {
+	for _, item := range splitAt(zeroDecimals.ReplaceAllString(text, "$1"), listSeparators) {
+		named := f.named([]string{item})
+		if named == nil {
+			named = f.named(strings.Fields(item))
+		}
+		if named == nil {
+			if named, fault = numbersIn(item); fault != "" {
+				return nil, fault
+			}
+		}
+		ids = append(ids, named...)
+		slices.Sort(ids)
+		if ids = slices.Compact(ids); len(ids) >= MaxTurbines {
+			return nil, "there are more neighbours than a farm can have"
+		}
+	}
+	return ids, ""
+}
+
+// named returns the ids of the turbines with some names, or nil unless each is one's.
+func (f *Farm) named(names []string) (ids []int) {
+	for _, name := range names {
+		i := slices.IndexFunc(f.Turbines, func(t Turbine) bool { return strings.EqualFold(t.Name, name) })
+		if i < 0 {
+			return nil
+		}
+		ids = append(ids, f.Turbines[i].ID)
+	}
+	return ids
+}
+
+// numbersIn reads turbines' numbers and ranges, such as "T1 T4-6".
+func numbersIn(text string) (ids []int, fault string) {
+	items := neighbourItem.FindAllStringSubmatch(text, -1)
+	if items == nil || neighbourAsDate.MatchString(text) {
+		return nil, fmt.Sprintf("the neighbours %.40q are not turbines' names or numbers, such as 1 2 4: if the spreadsheet made a date of it, format the column as text", text)
+	}
 	for _, m := range items {
 		first, _ := strconv.Atoi(m[1])
 		last, _ := strconv.Atoi(cmp.Or(m[2], m[1]))
-		if last < first || last > MaxNumber || len(out)+last-first >= MaxTurbines {
-			s.fault("neighbours", "%.40q is not a rising range of one farm's turbines", m[0])
-			return nil
+		if last < first || last > MaxNumber || len(ids)+last-first >= MaxTurbines {
+			return nil, fmt.Sprintf("the neighbours %.40q are not a rising range of one farm's turbines", m[0])
 		}
 		for n := first; n <= last; n++ {
-			out = append(out, n)
+			ids = append(ids, n)
 		}
 	}
-	slices.Sort(out)
-	return slices.Compact(out)
+	return ids, ""
 }
 
 // turbineModel finds a row's model. Where the sensor sheet names models, it must be one of them.
@@ -78,18 +120,18 @@ func (im *importer) turbineModel(s *sheet, named bool) int {
 
 func (im *importer) readLayout(in io.Reader) {
 	farms, lines, named := map[int]*Farm{}, map[[2]int]int{}, len(im.cat.Models) > 0
-	before := len(im.faults)
+	before, neighbours := len(im.faults), map[[2]int]string{}
 	s := layoutForm.open(in, &im.faults)
 	for s != nil && s.next() {
 		id := s.id("farm")
-		t := Turbine{ID: s.id("turbine"), Feeder: 1, Model: im.turbineModel(s, named), Neighbours: s.neighbours(), Hz: s.number("hz", 0)}
+		t := Turbine{ID: s.id("turbine"), Feeder: 1, Model: im.turbineModel(s, named), Name: s.turbineName(), Hz: s.number("hz", 0)}
 		if s.has("feeder") {
 			t.Feeder = max(1, s.id("feeder"))
 		}
 		if line := lines[[2]int{id, t.ID}]; id == 0 || t.ID == 0 {
 			continue
 		} else if line != 0 {
-			s.fault("", "farm %d has a turbine %d already, on line %d", id, t.ID, line)
+			s.fault("", "farm %d has a turbine %d already, on line %d: each needs a number of its own, and its name can go under 'turbine name'", id, t.ID, line)
 			continue
 		}
 		if farms[id] == nil {
@@ -100,14 +142,21 @@ func (im *importer) readLayout(in io.Reader) {
 			s.fault("farm name", "an earlier row calls farm %d %.40q", id, f.Name)
 		}
 		f.Turbines, lines[[2]int{id, t.ID}] = append(f.Turbines, t), s.Line()
+		neighbours[[2]int{id, t.ID}] = s.text("neighbours")
 	}
 	complete := len(im.faults) == before // A faulty row would make its neighbours look faulty too.
 	for _, id := range slices.Sorted(maps.Keys(farms)) {
 		f := farms[id]
 		slices.SortFunc(f.Turbines, func(a, b Turbine) int { return cmp.Compare(a.ID, b.ID) })
 		for i := range f.Turbines {
-			if reason := im.cat.turbineFault(f, &f.Turbines[i]); reason != "" && complete {
-				im.faultAt(&layoutForm, lines[[2]int{id, f.Turbines[i].ID}], reason)
+			t := &f.Turbines[i]
+			var reason string
+			t.Neighbours, reason = f.readNeighbours(neighbours[[2]int{id, t.ID}])
+			if reason == "" && complete {
+				reason = im.cat.turbineFault(f, t)
+			}
+			if reason != "" {
+				im.faultAt(&layoutForm, lines[[2]int{id, t.ID}], reason)
 			}
 		}
 		im.cat.Farms = append(im.cat.Farms, *f)

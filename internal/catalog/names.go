@@ -35,10 +35,16 @@ type Sensor struct {
 // Whole is the Index of a name that stands for several sensors.
 const Whole = -1
 
-// Names finds sensors by name or site tag. It is safe for concurrent use.
+// Names finds sensors and turbines by the names that a site gives them. It is safe for concurrent use.
 type Names struct {
-	cat    *Catalog
-	byName map[string][]named
+	cat      *Catalog
+	byName   map[string][]named
+	turbines map[turbineName]*Turbine
+}
+
+type turbineName struct {
+	farm   int
+	folded string
 }
 
 type named struct {
@@ -51,7 +57,7 @@ func Fold(name string) string { return strings.ToLower(strings.Join(strings.Fiel
 
 // Names indexes the kinds in use. Build it once for each version.
 func (c *Catalog) Names() *Names {
-	n := &Names{cat: c, byName: map[string][]named{}}
+	n := &Names{cat: c, byName: map[string][]named{}, turbines: map[turbineName]*Turbine{}}
 	add := func(name string, s Sensor) {
 		if key := Fold(name); key != "" {
 			n.byName[key] = append(n.byName[key], named{s, name})
@@ -59,10 +65,7 @@ func (c *Catalog) Names() *Names {
 	}
 	for _, id := range c.InUse() {
 		k := &c.Kinds[id]
-		all := Sensor{id, Whole}
-		if k.Count == 1 {
-			all.Index = 0
-		}
+		all := k.all()
 		add(k.Name, all)
 		for _, alias := range k.Aliases {
 			add(alias, all)
@@ -71,7 +74,56 @@ func (c *Catalog) Names() *Names {
 			add(tag, Sensor{id, i})
 		}
 	}
+	for _, id := range c.InUse() {
+		for _, name := range c.Kinds[id].Former {
+			if !n.isTaken(name, id) {
+				add(name, c.Kinds[id].all())
+			}
+		}
+	}
+	for _, f := range c.Farms {
+		for i := range f.Turbines {
+			if t := &f.Turbines[i]; t.Name != "" {
+				n.turbines[turbineName{f.ID, Fold(t.Name)}] = t
+			}
+		}
+	}
 	return n
+}
+
+// all stands for all of a kind's sensors.
+func (k *Kind) all() Sensor {
+	if k.Count == 1 {
+		return Sensor{k.ID, 0}
+	}
+	return Sensor{k.ID, Whole}
+}
+
+// isTaken reports whether a name already stands for a sensor of another name than a kind's.
+func (n *Names) isTaken(name string, kind sample.KindID) bool {
+	return slices.ContainsFunc(n.byName[Fold(name)], func(e named) bool { return n.cat.Kinds[e.Kind].Name != n.cat.Kinds[kind].Name })
+}
+
+// Turbine returns the turbine of a farm that has a name, or else the one that a name such
+// as "17", "T17" or "WTG-017" numbers. It returns nil if there is none.
+func (n *Names) Turbine(farm int, name string) *Turbine {
+	if len(n.turbines) > 0 {
+		if t := n.turbines[turbineName{farm, Fold(name)}]; t != nil {
+			return t
+		}
+	}
+	if id, ok := TurbineNumber(name); ok {
+		return n.cat.Farm(farm).Turbine(id)
+	}
+	return nil
+}
+
+// TurbineNumber reads a name such as "17", "T17" or "WTG-017". It refuses other
+// prefixes, since "A1" and "B1" would be different turbines.
+func TurbineNumber(name string) (int, bool) {
+	stem := strings.TrimRight(name, "0123456789")
+	n, err := strconv.Atoi(name[len(stem):])
+	return n, err == nil && slices.Contains([]string{"", "t", "wt", "wtg", "turbine"}, strings.ToLower(strings.TrimRight(stem, " _-")))
 }
 
 // Find returns what a name or tag stands for, in any model. A kind's name or alias

@@ -18,6 +18,7 @@ var sensorForm = form{
 		"hz|rate|rate hz|sample rate|sampling rate", "min|minimum|range min|low", "max|maximum|range max|high", "range",
 		"kind|class", "aliases|alias", "tags|tag|site tag|scada tag", "models|model|turbine model",
 		"on change|report on change", "usual min", "usual max", "turbine|turbines",
+		"states|state names|codes", "snapshot|in snapshots",
 	},
 	required: []string{"name", "unit", "hz"},
 }
@@ -39,11 +40,10 @@ func (im *importer) readSensors(in io.Reader) {
 		before := len(im.faults)
 		k := Kind{
 			Name: s.text("name"), Component: cmp.Or(Fold(s.text("component")), defaultComponent), Unit: s.text("unit"), Hz: s.number("hz", 0),
-			Class: Class(Fold(s.text("kind"))), Aliases: s.list("aliases"), Tags: s.list("tags"),
-			OnChange: Fold(s.text("on change")) == "x" || Fold(s.text("on change")) == "y" || Fold(s.text("on change")) != "n" && s.number("on change", 0) != 0,
+			Aliases: s.names("aliases", 0), Tags: s.names("tags", s.number("count", 0)), States: s.states(), OnChange: s.yes("on change"),
 		}
-		if k.Class == "analog" || k.Class == "analogue" {
-			k.Class = Analog
+		if s.text("snapshot") != "" {
+			k.Snapshot = new(s.yes("snapshot"))
 		}
 		if count := s.number("count", float64(max(1, len(k.Tags)))); count == math.Trunc(count) && count <= MaxCount {
 			k.Count = int(max(0, count))
@@ -53,6 +53,7 @@ func (im *importer) readSensors(in io.Reader) {
 		if s.text("range") != "" {
 			k.Min, k.Max = s.writtenRange()
 		}
+		k.Class = s.class(&k)
 		if t := Fold(s.text("turbine")); t != "" && t != "all" {
 			s.fault("turbine", "sensors belong to a model, not to one turbine: name the model here under 'models', and give each turbine its model in the layout")
 		}
@@ -65,7 +66,7 @@ func (im *importer) readSensors(in io.Reader) {
 			}
 		}
 		row := sensorRow{Kind: k, line: s.Line()}
-		for _, name := range s.list("models") {
+		for _, name := range splitAt(s.text("models"), listSeparators) {
 			if Fold(name) != "all" {
 				row.models = append(row.models, im.model(name))
 			}
@@ -73,6 +74,20 @@ func (im *importer) readSensors(in io.Reader) {
 		im.rows = append(im.rows, row)
 	}
 	im.rows = joinNumbered(im.rows)
+}
+
+// class reads the kind of a row's sensor. Where none is given, it can still tell a direction.
+func (s *sheet) class(k *Kind) Class {
+	class := Class(Fold(s.text("kind")))
+	switch {
+	case class == "analog" || class == "analogue":
+		return Analog
+	case class == "" && k.LooksLikeDirection():
+		return Direction
+	case class == Direction && strings.HasPrefix(Fold(k.Unit), "rad"):
+		s.fault("kind", "a direction is in degrees: have its gateway send degrees, or leave the kind empty")
+	}
+	return class
 }
 
 func (s *sheet) bounds(low, high string) (float64, float64) {

@@ -127,14 +127,35 @@ func (s *sheet) text(column string) string {
 	return text
 }
 
-func (s *sheet) list(column string) []string {
+// splitAt parts a text at any of some separators, and leaves out empty items.
+func splitAt(text, separators string) []string {
 	var out []string
-	for _, item := range strings.FieldsFunc(s.text(column), func(r rune) bool { return strings.ContainsRune(listSeparators, r) }) {
+	for _, item := range strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
 		if item = strings.TrimSpace(item); item != "" {
 			out = append(out, item)
 		}
 	}
 	return out
+}
+
+// names reads a list of tags, of which there should be count, if that is not zero.
+// Semicolons part them. A comma may too, or be part of an address such as DB10,REAL4.
+func (s *sheet) names(column string, count float64) []string {
+	text := s.text(column)
+	byComma := splitAt(text, ",")
+	switch {
+	case strings.Contains(text, ";") || len(byComma) < 2 || count == 1:
+		return splitAt(text, ";")
+	case float64(len(byComma)) != count:
+		s.fault(column, "%.40q could be one name or %d: part several with ';', and end a single one that holds a comma with ';'", text, len(byComma))
+	}
+	return byComma
+}
+
+// yes reads a cell that is ticked or not.
+func (s *sheet) yes(column string) bool {
+	text := Fold(s.text(column))
+	return text == "x" || text == "y" || text != "n" && s.number(column, 0) != 0
 }
 
 // number returns a cell's number, or absent if it is empty or faulty.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -61,10 +62,15 @@ func (k *Kind) faults() []string {
 		out = append(out, textFault("unit", k.Unit))
 	}
 	for _, tag := range slices.Concat(k.Aliases, k.Tags) {
-		if out = append(out, textFault("tag", tag)); strings.ContainsAny(tag, listSeparators) {
-			out = append(out, fmt.Sprintf("the tag %q holds a comma or a semicolon", tag))
+		out = append(out, textFault("tag", tag))
+		if strings.Contains(tag, ";") {
+			out = append(out, fmt.Sprintf("the tag %q holds a semicolon", tag))
 		}
 	}
+	for _, name := range k.Former {
+		out = append(out, textFault("former name", name))
+	}
+	out = append(out, k.stateFaults()...)
 	if k.Count < 1 || k.Count > MaxCount {
 		out = append(out, fmt.Sprintf("the count must be from 1 to %d", MaxCount))
 	} else if len(k.Tags) > 0 && len(k.Tags) != k.Count {
@@ -131,9 +137,34 @@ func (c *Catalog) turbineFault(f *Farm, t *Turbine) string {
 	case t.Hz != 0 && rateFault(t.Hz, false) != "":
 		return rateFault(t.Hz, false)
 	}
+	if reason := f.nameFault(t); reason != "" {
+		return reason
+	}
 	for _, n := range t.Neighbours {
 		if n == t.ID || f.Turbine(n) == nil {
 			return fmt.Sprintf("neighbour %d is not another turbine of farm %d", n, f.ID)
+		}
+	}
+	return ""
+}
+
+// nameFault says why a turbine's name, if it has one, would not tell it from the others.
+func (f *Farm) nameFault(t *Turbine) string {
+	if t.Name == "" {
+		return ""
+	}
+	if reason := textFault("turbine's name", t.Name); reason != "" {
+		return reason
+	}
+	if strings.ContainsAny(t.Name, listSeparators) {
+		return fmt.Sprintf("the turbine's name %q holds a comma or a semicolon", t.Name)
+	}
+	if n, err := strconv.Atoi(t.Name); err == nil && n != t.ID && f.Turbine(n) != nil {
+		return fmt.Sprintf("the name %q is the number of another turbine", t.Name)
+	}
+	for i := range f.Turbines {
+		if other := &f.Turbines[i]; other.ID < t.ID && strings.EqualFold(other.Name, t.Name) {
+			return fmt.Sprintf("turbine %d is called %q already", other.ID, t.Name)
 		}
 	}
 	return ""
@@ -212,9 +243,35 @@ func (c *Catalog) validateFarm(i int, faults *Faults) {
 }
 
 // continues reports whether a kind may take over an earlier one's id: what is stored
-// under that id, and every limit set on it, must keep its meaning.
+// under that id, and what a gateway sends under it, must keep its meaning.
 func (k *Kind) continues(old *Kind) bool {
-	return Fold(k.Name) == Fold(old.Name) && k.Component == old.Component && k.Unit == old.Unit && k.Class == old.Class && k.Count >= old.Count
+	sameSensors := Fold(k.Name) == Fold(old.Name) || k.renames(old)
+	return sameSensors && k.Component == old.Component && k.Unit == old.Unit && k.Count >= old.Count
+}
+
+// renames reports whether a kind shows, by a tag or another name, that it is an earlier one.
+func (k *Kind) renames(old *Kind) bool {
+	if len(old.Tags) > 0 && len(k.Tags) > 0 {
+		return len(k.Tags) >= len(old.Tags) && slices.EqualFunc(k.Tags[:len(old.Tags)], old.Tags, strings.EqualFold) || k.wasCalled(old.Name)
+	}
+	return slices.ContainsFunc(old.wholeNames(), func(name string) bool { return containsFold(k.wholeNames(), name) })
+}
+
+func (k *Kind) wasCalled(name string) bool {
+	return containsFold(k.Aliases, name) || containsFold(k.Former, name)
+}
+
+// wholeNames lists all that stands, or stood, for the whole of a kind.
+func (k *Kind) wholeNames() []string {
+	names := slices.Concat([]string{k.Name}, k.Aliases, k.Former)
+	if k.Count == 1 {
+		return append(names, k.Tags...)
+	}
+	return names
+}
+
+func containsFold(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
 }
 
 // Follows checks that a catalogue is valid, and keeps the meaning of every id of the one before.
@@ -224,7 +281,7 @@ func (c *Catalog) Follows(previous *Catalog) error {
 	}
 	for i := range previous.Kinds {
 		if old := &previous.Kinds[i]; i >= len(c.Kinds) || !c.Kinds[i].continues(old) {
-			return fmt.Errorf("kind %d must stay %q, with the same component, unit and class and at least %d sensors: take it out of its models and append a new kind instead",
+			return fmt.Errorf("kind %d must stay %q, or list that under \"former\", with the same component and unit and at least %d sensors: take it out of its models and append a new kind instead",
 				i, old.Name, old.Count)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,7 @@ func showCatalog(s *Session) error {
 		var kinds []api.Kind
 		for _, id := range cat.InUse() {
 			k, matches := cat.Kinds[id], true
-			text := catalog.Fold(fmt.Sprint(k.Name, " ", k.Component, k.Aliases, k.Tags))
+			text := catalog.Fold(fmt.Sprint(k.Name, " ", k.Component, k.Aliases, k.Tags, k.Former))
 			for word := range strings.FieldsSeq(catalog.Fold(strings.Join(s.Args, " "))) {
 				matches = matches && strings.Contains(text, word)
 			}
@@ -42,9 +43,17 @@ func showCatalog(s *Session) error {
 			}
 		}
 		columns(s, kinds, "No sensor matches.", "KIND|NAME|COMPONENT|COUNT|UNIT|HZ|RANGE|TAGS", func(k *api.Kind) []any {
-			return []any{k.ID, k.Name, k.Component, k.Count, k.Unit, k.Hz, fmt.Sprint(api.Float(k.Min), " to ", api.Float(k.Max)), strings.Join(k.Aliases, ", ")}
+			return []any{k.ID, k.Name, k.Component, k.Count, k.Unit, k.Hz, rangeOf(k), strings.Join(slices.Concat(k.Tags, k.Aliases), "; ")}
 		})
 	})
+}
+
+// rangeOf is what a working sensor measures, if the catalogue says.
+func rangeOf(k *api.Kind) string {
+	if k.Min == k.Max {
+		return ""
+	}
+	return fmt.Sprint(api.Float(k.Min), " to ", api.Float(k.Max))
 }
 
 func printSheet(s *Session) error {

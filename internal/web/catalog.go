@@ -100,6 +100,7 @@ func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Cat
 		}
 		next.Version++
 		out = sizeOf(&next)
+		out.Notes = next.Notes(config.Catalog)
 		var broken []string
 		for _, rule := range config.Rules {
 			rule.Version++
