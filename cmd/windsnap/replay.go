@@ -68,5 +68,6 @@ func init() {
 	cmd.Flags().StringVar(&sensors, "catalog", "", "a sensor sheet (CSV) or catalogue (JSON) whose names and tags the headers may use; by default the reference turbine")
 	cmd.Flags().StringVar(&job.Table.Decimal, "decimal", "", "the decimal mark, point or comma, if the file leaves it in doubt")
 	cmd.Flags().StringVar(&job.Table.Dates, "dates", "", "day-first or month-first, if the file leaves it in doubt")
+	cmd.Flags().StringVar(&job.Table.Zone, "zone", "", "the time zone of dates that name none, such as Europe/Berlin; by default UTC")
 	root.AddCommand(cmd)
 }

@@ -18,8 +18,8 @@ const day = 24 * sample.Hour
 type Clock struct {
 	// Columns is the column of times, or a column of dates and one of times of day.
 	Columns []int
-	// Absolute says that times count from the Unix epoch, in UTC unless they name a
-	// zone. Otherwise they count from the recording's own zero, or its first midnight.
+	// Absolute says that times count from the Unix epoch, in the zone of the options
+	// unless they name one. Otherwise they count from the recording's own zero, or its first midnight.
 	Absolute bool
 
 	r       *Reader
@@ -169,7 +169,11 @@ func (c *Clock) Time() (sample.Time, error) {
 		return 0, c.r.Errorf(column, `%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
 	}
 	if c.unit != 0 {
-		return c.number(column, cell)
+		t, err := c.number(column, cell)
+		if err != nil || c.epoch == 0 {
+			return t, err
+		}
+		return c.place(t)
 	}
 	date, clock := splitStamp(cell)
 	if len(c.Columns) > 1 {
@@ -192,8 +196,12 @@ func (c *Clock) Time() (sample.Time, error) {
 	if !c.Absolute && c.midnight+sample.Time(sinceMidnight) < c.last-day/2 {
 		c.midnight += day
 	}
-	c.last = c.midnight + sample.Time(sinceMidnight)
-	return c.last, nil
+	t := c.midnight + sample.Time(sinceMidnight)
+	if !c.Absolute || namesZone(clock) {
+		c.last = t
+		return t, nil
+	}
+	return c.place(t)
 }
 
 func (c *Clock) number(column int, cell string) (sample.Time, error) {

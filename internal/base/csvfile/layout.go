@@ -92,7 +92,8 @@ func findLayout(start []byte, isHeader func([]string) bool) (layout, error) {
 
 var (
 	unitPattern = regexp.MustCompile(`^([(\[].*[)\]]|[kMGmµu]?(W|Wh|V|A|Hz|N|N[-·]?m|Pa|bar|[vV][aA][rR]?|m|g|s)|°.?|[CFK%$€£-]|\pL{1,4}/\pL{1,3}\^?[23²³]?|` +
-		`(?i:deg ?[cf]?|degrees|rad|rpm|sec|seconds|min|utc|units?|ts|rn|smp|avg|text|count|yyyy.*|hh:.*))$`)
+		`(?i:deg(rees?)? ?[cf]?|celsius|fahrenheit|kelvin|(milli|kilo|mega)?(volts?|amps?|amperes?|watts?|met(er|re)s?)(/s(ec(ond)?)?)?|percent|unitless|` +
+		`rad|rpm|sec|seconds|min|max|std|tot|wvc|utc|units?|ts|rn|smp|avg|text|count|yyyy.*|hh:.*))$`)
 	unitInHeading = regexp.MustCompile(`^(.*\S)\s*(?:[(（]([^()（）]*)[)）]|\[([^\[\]]*)\])$`)
 )
 
@@ -134,12 +135,28 @@ func findRecordingHeader(rows []row) (header, data int) {
 		case values && header >= 0 && len(r.cells) > 1 && !isComment(r.cells):
 			return header, i
 		case values || r.count(filled) < 2 && (len(r.cells) != 2 || r.cells[0] != ""):
-		case header >= 0 && r.cells[0] == "" && timeHeading.MatchString(rows[header].cells[0]):
+		case header >= 0 && describes(r, rows[header]):
 		case header < 0 || !r.mostly(unitPattern.MatchString) || len(r.cells) > len(rows[header].cells) || r.count(filled) > rows[header].count(filled)+1:
 			header = i
 		}
 	}
 	return -1, 0
+}
+
+// describes reports whether a row says more about the columns that a row above it names,
+// such as their units in words. It is so if only the upper row could be a header.
+func describes(r, header row) bool {
+	if !timeHeading.MatchString(header.cells[0]) {
+		return false
+	}
+	if r.cells[0] == "" {
+		return true
+	}
+	if len(r.cells) != len(header.cells) || header.count(filled) < r.count(filled) || header.count(isValue) > 0 {
+		return false
+	}
+	namesTime := timeHeading.MatchString(r.cells[0]) && !unitPattern.MatchString(r.cells[0])
+	return !namesTime && !slices.ContainsFunc(r.cells[1:], func(cell string) bool { return strings.Contains(strings.ToLower(cell), "time") })
 }
 
 func (l *layout) columns() []Column {

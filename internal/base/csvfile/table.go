@@ -16,6 +16,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
+	_ "time/tzdata" // A site's machine may have no zones of its own.
 )
 
 // MaxRow is the longest row, in bytes.
@@ -28,6 +30,7 @@ type Options struct {
 	IsHeader func(cells []string) bool
 	Decimal  string // "point", "comma", or "" to judge from the file.
 	Dates    string // "day-first", "month-first", or "" to judge from the file.
+	Zone     string // Of times that name none, such as "Europe/Berlin". "" is UTC.
 }
 
 // Column is one heading. Name is empty for a column without one.
@@ -57,6 +60,7 @@ type Reader struct {
 	Columns []Column
 
 	options Options
+	zone    *time.Location
 	guard   *rowGuard
 	csv     *csv.Reader
 	layout  layout
@@ -77,6 +81,10 @@ func Open(in io.Reader, o Options) (*Reader, error) {
 	if !slices.Contains([]string{"", dayFirst, monthFirst}, o.Dates) {
 		return nil, fmt.Errorf("dates are '%s' or '%s', not %q", dayFirst, monthFirst, o.Dates)
 	}
+	zone, err := time.LoadLocation(o.Zone)
+	if err != nil {
+		return nil, fmt.Errorf("%q is not a time zone such as Europe/Berlin", o.Zone)
+	}
 	text, err := decode(in)
 	if err != nil {
 		return nil, err
@@ -95,7 +103,7 @@ func Open(in io.Reader, o Options) (*Reader, error) {
 	if bytes.IndexByte(start[:min(len(start), 1024)], 0) >= 0 {
 		return nil, errNotText
 	}
-	r := &Reader{options: o, guard: &rowGuard{Reader: rest, crOnly: bytes.IndexByte(start, '\n') < 0}}
+	r := &Reader{options: o, zone: zone, guard: &rowGuard{Reader: rest, crOnly: bytes.IndexByte(start, '\n') < 0}}
 	if r.guard.crOnly {
 		start = bytes.ReplaceAll(start, []byte("\r"), []byte("\n"))
 	}

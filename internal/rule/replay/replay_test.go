@@ -155,3 +155,37 @@ func TestAReplayStopsWhenAsked(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestFilesOfRealLoggers(t *testing.T) {
+	const toa5 = `"TOA5","mast","CR1000","1","OS32","CPU:mast.CR1","1","TenMin"
+"TIMESTAMP","RECORD","WS_80","WS_60","AirT"
+"TS","RN","meters/second","meters/second","Celsius"
+"","","Avg","Avg","Avg"
+"2024-05-01 00:10:00",0,8.1,7.9,3.5
+"2024-05-01 00:20:00",1,26.2,24.0,3.4
+`
+	autumn := rows("time,oil", 24, func(i int) string {
+		return fmt.Sprintf("2024-10-27 %02d:%d0,%d", []int{1, 2, 2, 3}[i/6], i%6, map[bool]int{true: 99}[i == 14])
+	})
+	const oil = "read oil | alert if above 90"
+	for _, c := range []struct{ name, rule, file, zone, want string }{
+		{"units in words", "read WS_80 | alert if above 90 km/h", toa5, "", "WS_80 is 26.2 meters/second"},
+		{"units that nobody knows", oil, "Timestamp,oil,dust\nlocal,Grad Celsius,Partikel\n0,99,1\n", "", "oil is 99 Grad Celsius"},
+		{"a title that begins like a header", oil, "Date,printed today\ntime,oil\n0,99\n", "", "oil is 99"},
+		{"the repeated hour", oil, autumn, "", "--zone"},
+		{"the repeated hour in its zone", oil, autumn, "Europe/Berlin", "2024-10-27T01:20:00Z, row 15"},
+		{"the repeated hour of hourly rows", oil, "time,oil\n2024-11-03 01:00,0\n2024-11-03 01:00,99\n", "America/Chicago", "2024-11-03T07:00:00Z, row 2"},
+		{"spring's missing hour is no silence", "read oil | alert if silent for 30 min", "time,oil\n2024-03-31 01:50,0\n2024-03-31 03:00,0\n", "Europe/Berlin", "0 alerts in 10m"},
+		{"a time that never was", oil, "time,oil\n2024-03-31 02:30,0\n", "Europe/Berlin", "went forward"},
+		{"a time's own zone wins", oil, "time,oil\n2024-05-01T12:00:00Z,99\n", "Europe/Berlin", "2024-05-01T12:00:00Z"},
+		{"rows out of order", oil, "time,oil\n2024-05-01 12:50,0\n2024-05-01 12:00,0\n", "", "sort the rows"},
+		{"directions by their headers", "read wind direction | difference from yaw position | alert if above 1", "time,wind direction (deg),yaw position (deg)\n0,358,1\n", "", " is 3 deg"},
+	} {
+		var out strings.Builder
+		job := newJob(c.rule, strings.NewReader(c.file), &out, &out)
+		job.Table.Zone = c.zone
+		if got := fmt.Sprint(job.Run(t.Context()), " ", out.String()); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s", c.name, got)
+		}
+	}
+}

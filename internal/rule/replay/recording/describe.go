@@ -50,6 +50,9 @@ func describe(columns []*column, fleet *catalog.Catalog) *catalog.Catalog {
 		if c.Unit != "" && c.Unit != k.Unit {
 			k.Unit, k.Min, k.Max = c.Unit, 0, 0
 		}
+		if k.Component == "recorded" && k.LooksLikeDirection() {
+			k.Class = catalog.Direction
+		}
 		k.Count, k.Hz = max(k.Count, c.sensor.Index+1), max(k.Hz, c.hz())
 		taken[c.sensor], used[k.ID] = true, true
 	}
