@@ -35,7 +35,7 @@ type Event struct {
 	Found     sample.Time    `cbor:"9,keyasint,omitempty"`  // When the detector found it.
 	Shown     bool           `cbor:"10,keyasint,omitempty"` // It has been announced with its snapshot id pending.
 	Skips     []records.Skip `cbor:"11,keyasint,omitempty"` // With Raise: what its task had gone without.
-	Again     bool           `cbor:"12,keyasint,omitempty"` // With Raise: it is a new fault, in an episode that a missing member keeps open.
+	Again     bool           `cbor:"12,keyasint,omitempty"` // With Raise: it is a new fault, in an episode that is still open.
 }
 
 // AlertOf returns the alert that an event raises, as yet with no snapshot.
@@ -84,7 +84,7 @@ func (a *applier) event(e *Event) {
 	waiver, _ := w.waiverOf(e.Key)
 	fresh := w.Span.Has(e.Time) && e.Time > max(waiver.Through, episode.Time)
 	switch {
-	case fresh && (e.Raise > episode.Severity || e.Again && episode.Unchecked):
+	case fresh && (e.Raise > episode.Severity || e.Again && episode.Severity != 0):
 		a.setUnchecked(&episode, false)
 		episode.Severity, episode.Missing, episode.Ends = e.Raise, e.Missing, 0
 		if a.Rules[w.ID].Trial {

@@ -197,19 +197,21 @@ func TestShownAlertTakesTheVersionOfItsTime(t *testing.T) {
 	}
 }
 
-func TestNewFaultInAnEpisodeThatIsNoLongerChecked(t *testing.T) {
+func TestNewFaultInAnOpenEpisode(t *testing.T) {
 	l := newLedger(t)
 	l.report(live, second, Event{Raise: plan.Alert})
 	l.report(live, 2*second, Event{Raise: plan.Alert, Again: true})
-	l.wantAlerts("while it is checked", 1)
+	l.report(live, 2*second, Event{Raise: plan.Alert, Again: true})
+	l.report(live, 2*second+1, Event{Raise: plan.Alert})
+	l.wantAlerts("a new code, its repeat, and no new fault", 2)
 	l.report(live, 3*second, Event{Unchecked: true})
 	l.report(live, 4*second, Event{Raise: plan.Alert, Again: true})
-	if l.wantAlerts("once it isn't", 2); l.Alerts[l.Order[0]].Unchecked || l.Alerts[l.Order[1]].Cleared != 0 {
-		t.Error("the two are not both active and checked")
+	if l.wantAlerts("once it is no longer checked", 3); l.Alerts[l.Order[0]].Unchecked || l.Alerts[l.Order[2]].Cleared != 0 {
+		t.Error("they are not all active and checked")
 	}
 	l.report(live, 5*second, Event{Clear: true})
-	if l.Alerts[l.Order[0]].Cleared == 0 || l.Alerts[l.Order[1]].Cleared == 0 {
-		t.Error("the two did not end together")
+	if l.Alerts[l.Order[0]].Cleared == 0 || l.Alerts[l.Order[2]].Cleared == 0 {
+		t.Error("they did not end together")
 	}
 }
 

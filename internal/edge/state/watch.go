@@ -11,6 +11,9 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
+// InForce is when the watch's tests came into force.
+func (w *Watch) InForce() sample.Time { return w.DataFrom + headStart }
+
 // headStart is how much history a new rule reads, to have its windows full sooner.
 const headStart = 35 * sample.Second
 

@@ -89,6 +89,7 @@ func newTask(s *state.State, w *state.Watch, p stage.Partition, layout history.L
 	}
 	t.done = max(w.DataFrom, earliest-reach)
 	t.stages = stage.New(condition, cat, s.Farm, p, t.done)
+	t.stages.InForceAt(w.InForce())
 	t.kept = plan.Window(earliest).From
 	t.stages.Keep(t.kept)
 	t.clocked = t.stages.Clocked()

@@ -52,12 +52,3 @@ func TestCodesAndCountersSurviveRestartsAndBatching(t *testing.T) {
 		})
 	}
 }
-
-func TestSilenceCountsFromTheRulesStart(t *testing.T) {
-	c := &plan.Condition{Read: []plan.Sensors{{Kind: shake}}, Tests: []plan.Test{{Severity: plan.Alert, Check: plan.Silent, For: 60 * second}}}
-	task := stage.New(c, smallFleet(), 1, stage.Partition{Turbine: 1}, epoch-35*second)
-	task.InForceAt(epoch)
-	if events := task.Advance(epoch+200*second, nil); len(events) != 1 || events[0].Time != epoch+60*second {
-		t.Errorf("got %+v", events)
-	}
-}

@@ -116,13 +116,18 @@ func (in *inlet) push(r *sample.Run) {
 func (in *inlet) skip(span sample.Span, lost bool, now sample.Time) {
 	in.skipped = in.skipped.Add(span).Clip(sample.Span{From: now, To: sample.Forever})
 	if lost {
-		in.lost = in.lost.Add(span).Clip(sample.Span{From: floorTo(now, plan.Tick) - plan.Tick, To: sample.Forever})
+		in.lose(span, now)
 	}
 	waiting := in.queue[in.head:]
 	in.queue, in.head = nil, 0
 	for i := range waiting {
 		in.feed(&waiting[i].Run, now)
 	}
+}
+
+// lose notes a span in which silence proves nothing.
+func (in *inlet) lose(span sample.Span, now sample.Time) {
+	in.lost = in.lost.Add(span).Clip(sample.Span{From: floorTo(now, plan.Tick) - plan.Tick, To: sample.Forever})
 }
 
 // prepare must be called between feeding and draining.

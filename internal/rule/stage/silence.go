@@ -1,6 +1,10 @@
 package stage
 
 import (
+	"cmp"
+	"iter"
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -56,6 +60,51 @@ func (t *Task) InForceAt(start sample.Time) {
 	s.edge = max(s.edge, start)
 	for column := range s.excused {
 		s.excused[column] = max(s.excused[column], start)
+	}
+}
+
+// TestsSilence reports whether the task has a "silent" test.
+func (t *Task) TestsSilence() bool { return t.detector.silence != nil }
+
+// HearApart makes the "silent" tests go by Hear and Deaf alone, and not by Feed and Skip.
+// Call it once, before any of those.
+func (t *Task) HearApart() {
+	s := t.detector.silence
+	if s == nil {
+		return
+	}
+	s.read = t.newReader(t.read, t.cond.Read)
+	t.readers, t.partners = append(t.readers, s.read), append(t.partners, s.read)
+}
+
+// Hear is Feed for the "silent" tests, after HearApart. The run's rows are the times at
+// which its sensors were heard. It must have values, but they mean nothing.
+func (t *Task) Hear(turbine int, r *sample.Run) {
+	for in := range t.ears(sample.Group{Turbine: turbine, Kind: r.Kind}) {
+		in.feed(r, t.now)
+	}
+}
+
+// Deaf says that a group could not have been heard in a span that Advance has not yet
+// passed, so that this is no silence. It drops no sample.
+func (t *Task) Deaf(group sample.Group, span sample.Span) {
+	span.From = max(span.From, t.now)
+	for in := range t.ears(group) {
+		in.lose(span, t.now)
+	}
+}
+
+// ears yields the inlets through which the "silent" tests hear a group.
+func (t *Task) ears(group sample.Group) iter.Seq[*inlet] {
+	return func(yield func(*inlet) bool) {
+		if t.detector.silence == nil {
+			return
+		}
+		inlets := t.detector.silence.read.inlets // By rising group.
+		i, _ := slices.BinarySearchFunc(inlets, idOf(group), func(in *inlet, id groupID) int { return cmp.Compare(idOf(in.group), id) })
+		for i < len(inlets) && inlets[i].group == group && yield(inlets[i]) {
+			i++
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ type Task struct {
 	inlets   map[groupID][]*inlet
 	readers  []*reader // All of them, those of gates included.
 	source   *reader   // The sensors that the rule reads.
-	partners []*reader
+	partners []*reader // Those of second sensors, and of HearApart.
 	gates    map[plan.Key]*gate
 	own      []*gate // Of turbines.
 	shared   []*gate // Of feeders and the farm.
@@ -315,6 +315,14 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 		}
 	}
 	d.watch = true
+}
+
+// End says that a person cleared a key's episode at the time that Advance has just
+// reached. There is no event for that, and a test that is still met raises a new alert.
+func (t *Task) End(key plan.Key, at sample.Time) {
+	if i, ok := t.detector.index[key]; ok && t.detector.episodes[i].Severity != 0 {
+		t.detector.episodes[i].Ends = at
+	}
 }
 
 // Defer keeps a key's state as it is up to a time that Advance has not yet passed.

@@ -206,7 +206,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 				m.see(r.Rule)
 			}
 		}
-		quiet := t - max(r.Span.From, r.InForce, opened(gate, t))
+		quiet := t - max(r.Span.From, r.Since, opened(gate, t))
 		if n := heard.through(t); n > 0 {
 			quiet = min(quiet, t-heard.points[n-1].Time)
 		}

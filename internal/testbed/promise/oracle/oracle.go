@@ -146,11 +146,10 @@ type Run struct {
 	*Rule
 	// Span is the time in which the rule reads.
 	Span sample.Span
-	// InForce is when the rule started, if that is after the start of Span.
-	InForce sample.Time
 	// Read returns the samples of a sensor (step 0), or the outputs of a step, by rising time.
 	Read func(step int, key api.Key) []Point
 	// Since is when an edit brought the rule's tests into force. They look back over it, and raise nothing up to it.
+	// Silence counts from then.
 	Since  sample.Time
 	Clears []Clear
 

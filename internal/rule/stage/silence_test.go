@@ -1,0 +1,75 @@
+package stage_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// shakeTask tests turbine 1's shake for 20 s of silence, and for values above 5.
+func shakeTask(from sample.Time) *stage.Task {
+	c := &plan.Condition{Read: []plan.Sensors{{Kind: shake}}, Clear: plan.Clear{For: second}, Tests: []plan.Test{
+		{Severity: plan.Warn, Check: plan.Silent, For: 20 * second}, {Severity: plan.Alert, Check: plan.Above, High: 5},
+	}}
+	return stage.New(c, smallFleet(), 1, stage.Partition{Turbine: 1}, from)
+}
+
+// shaking is a value on each whole second from first to last.
+func shaking(first, last sample.Time, value float64) *sample.Run {
+	var points []sample.Point
+	for t := first; t <= last; t++ {
+		points = append(points, sample.Point{Time: epoch + t*second, Seq: uint64(t), Value: value})
+	}
+	return new(makeRun(shake, 0, [][]sample.Point{points}, 0, len(points)))
+}
+
+func wantEvents(t *testing.T, events []stage.Event, want ...string) {
+	t.Helper()
+	var got []string
+	for _, e := range events {
+		got = append(got, fmt.Sprint((e.Time-epoch).Seconds(), " ", e.Type, " ", e.Severity))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestSilenceCountsFromTheRulesStart(t *testing.T) {
+	task := shakeTask(epoch - 35*second)
+	task.InForceAt(epoch)
+	wantEvents(t, task.Advance(epoch+200*second, nil), "20 raised warn")
+}
+
+func TestSilenceGoesByHearing(t *testing.T) {
+	task := shakeTask(epoch)
+	task.HearApart()
+	task.Feed(1, shaking(1, 300, 0))
+	task.Hear(1, shaking(1, 10, 9))
+	task.Hear(2, shaking(11, 50, 0))
+	task.Hear(1, shaking(100, 110, 9))
+	wantEvents(t, task.Advance(epoch+200*second, nil), "30 raised warn", "101 cleared warn", "130 raised warn")
+}
+
+func TestDeafnessIsNoSilenceAndDropsNothing(t *testing.T) {
+	task := shakeTask(epoch)
+	task.HearApart()
+	task.Deaf(sample.Group{Turbine: 1, Kind: shake}, sample.Span{From: epoch + 5*second, To: epoch + 500*second})
+	wantEvents(t, task.Advance(epoch+600*second, nil), "520 raised warn")
+
+	task = shakeTask(epoch)
+	task.Deaf(sample.Group{Turbine: 1, Kind: shake}, sample.Span{From: epoch, To: epoch + 500*second})
+	task.Feed(1, shaking(50, 50, 9))
+	wantEvents(t, task.Advance(epoch+100*second, nil), "50 raised alert")
+}
+
+func TestAFaultThatLastsRingsAgainAfterEnd(t *testing.T) {
+	task := shakeTask(epoch)
+	task.Feed(1, shaking(1, 10, 9))
+	events := task.Advance(epoch+5*second, nil)
+	task.End(events[0].Key, epoch+5*second)
+	wantEvents(t, task.Advance(epoch+10*second, events), "1 raised alert", "5.1 raised alert")
+}
