@@ -32,6 +32,8 @@ type Series struct {
 	Count int   `json:"count"`
 	Min   Float `json:"min"`
 	Max   Float `json:"max"`
+	// AtAlert is the last sample at or before the alert, whatever the span. It is NaN in a gap.
+	AtAlert Float `json:"at_alert"`
 	// Times and Values are each bucket's lowest, highest and last sample, and the
 	// nearest one beyond each end. A value of NaN breaks the line.
 	Times  []float64 `json:"times,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -44,6 +45,20 @@ func marksOf(points []sample.Point, gaps sample.Spans) []mark {
 	return out
 }
 
+// valueAt returns the last sample at or before t, or NaN if a gap has begun since.
+func valueAt(points []sample.Point, gaps sample.Spans, t sample.Time) float64 {
+	after := sort.Search(len(points), func(i int) bool { return points[i].Time > t })
+	if after == 0 {
+		return math.NaN()
+	}
+	last := points[after-1]
+	broken := slices.ContainsFunc(gaps, func(gap sample.Span) bool { return gap.From < t && gap.To > last.Time && last.Time < t })
+	if broken {
+		return math.NaN()
+	}
+	return last.Value
+}
+
 // thin keeps the samples that decide how a stream looks. Every point that it gives
 // is a real sample, no spike is lost, and no line between two buckets crosses a gap.
 func (v view) thin(points []sample.Point, gaps sample.Spans) api.Series {
@@ -60,7 +75,9 @@ func (v view) thin(points []sample.Point, gaps sample.Spans) api.Series {
 	if low > high {
 		low, high = math.NaN(), math.NaN()
 	}
-	if out.Min, out.Max = api.Float(low), api.Float(high); v.buckets == 0 {
+	out.Min, out.Max = api.Float(low), api.Float(high)
+	out.AtAlert = api.Float(valueAt(points, gaps, v.origin))
+	if v.buckets == 0 {
 		return out
 	}
 	for _, gap := range gaps.Clip(v.span) {

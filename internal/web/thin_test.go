@@ -88,3 +88,17 @@ func TestThinningEndsAShortPulse(t *testing.T) {
 		t.Errorf("got %v, flagged at %v", got.Values, got.Flagged)
 	}
 }
+
+func TestTheValueAtTheAlertDoesNotDependOnTheView(t *testing.T) {
+	points := []sample.Point{{Time: 10, Value: 1}, {Time: 20, Value: 9}, {Time: 30, Value: 5}, {Time: 40, Value: 2}, {Time: 90, Value: 7}}
+	gaps := sample.Spans{{From: 40, To: 89}}
+	wants := map[sample.Time]string{5: "unknown", 30: "5", 39: "5", 40: "2", 41: "unknown", 89: "unknown", 90: "7"}
+	for alert, want := range wants {
+		for _, span := range []sample.Span{{To: 100}, {To: 12}, {From: 95, To: 100}} {
+			got := view{origin: alert, span: span, buckets: 1}.thin(points, gaps).AtAlert
+			if got.String() != want {
+				t.Errorf("an alert at %d, seen over %v: got %s, want %s", alert, span, got, want)
+			}
+		}
+	}
+}

@@ -49,7 +49,7 @@ function Edges({ edges }: { edges: Machine[] }) {
       <tbody>
         {edges.map((m) => (
           <tr key={m.name}>
-            <td>{m.name}{m.problems?.map((p) => <p class="problem">{sentence(p)}</p>)}</td>
+            <td><span class="nowrap">{m.name}</span>{m.problems?.map((p) => <p class="problem">{sentence(p)}</p>)}</td>
             <td><MachineState machine={m} /></td>
             {m.state === "down" ? <td colSpan={6} class="quiet">No figures: it does not answer.</td> : (
               <>

@@ -37,6 +37,14 @@ function Page({ section, id, search }: { section: string; id?: string; search: U
   return id ? <SnapshotPage key={id} id={id} search={search} /> : <AlertsPage search={search} />;
 }
 
+/** Tells the styles how tall the menu and its banner are, so that what sticks below them is not hidden. */
+function measure(top: HTMLElement | null): (() => void) | undefined {
+  if (!top) return;
+  const sizes = new ResizeObserver(() => document.documentElement.style.setProperty("--top", `${top.offsetHeight}px`));
+  sizes.observe(top);
+  return () => sizes.disconnect();
+}
+
 function Frame({ node }: { node: Node }) {
   const address = useAddress();
   const [section, id] = address.pathname.slice(1).split("/");
@@ -48,7 +56,7 @@ function Frame({ node }: { node: Node }) {
   const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
   return (
     <SiteContext.Provider value={{ node, fleet, atHQ, dead: !!error, operates: node.you.role !== "viewer", showDialog }}>
-      <div class="top">
+      <div class="top" ref={measure}>
         <nav>
           <Brand />
           {tab("alerts", "Alerts")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}

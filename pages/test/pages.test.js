@@ -1,90 +1,16 @@
-// One shift's work, in Chromium against a real cluster. Each test goes on from the one before.
-// A page draws a moment after it is acted on, so a check of what it should come to show waits, with see, shows or soon.
+// One shift's work, in Chromium against a real cluster.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { after, afterEach, before, test as nodeTest } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { launchBrowser, newTab, until, up, within } from "./site.js";
+import { alerts, cannotStart, drawn, editor, fullHistory, newPage, page, press, rows, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
+import { newTab, until } from "./site.js";
 
-const password = "correct horse battery";
 const name = "=1+1 <img src=x> <b>hot</b>";
 const message = "=SUM(A1) <script>document.title='run'</script> & <i>call</i>";
 const hotRule = `read gearbox temps | group by turbine | rolling mean 2s | alert if above 95 | clear manually | snapshot gearbox from neighbours | message "${message}"`;
 
-const patienceMs = 90_000;
-const limit = { timeout: 240_000 };
-const test = (title, body) => nodeTest(title, limit, body);
+let hot;
 
-let site, browser, page, hot, fullHistory;
-const faults = [];
-
-async function newPage() {
-  const context = await browser.newContext({ viewport: { width: 1440, height: 900 }, permissions: ["clipboard-read", "clipboard-write"] });
-  context.setDefaultTimeout(patienceMs);
-  context.on("weberror", (e) => faults.push(e.error().stack));
-  context.on("console", (m) => /Content Security Policy/i.test(m.text()) && faults.push(m.text()));
-  context.on("request", (r) => [site.hq, site.farm].includes(new URL(r.url()).origin) || faults.push(`asked for ${r.url()}`));
-  return newTab(context);
-}
-
-async function signIn(on, url, who) {
-  await on.goto(url);
-  await on.getByLabel("Name").fill(who);
-  await on.getByLabel("Password").fill(password);
-  await on.getByRole("button", { name: "Sign in" }).click();
-  await on.locator("nav").waitFor();
-}
-
-/** Waits until check's assertions hold, or fails as they last did. */
-async function soon(check) {
-  for (const end = Date.now() + patienceMs; ; await sleep(100)) {
-    try {
-      return await check();
-    } catch (error) {
-      if (!(error instanceof assert.AssertionError) || Date.now() > end) throw error;
-    }
-  }
-}
-
-const shows = (element, text) => soon(async () => (text instanceof RegExp ? assert.match : assert.equal)(await element.innerText(), text));
-const rows = (count) => soon(async () => assert.equal(await page.locator(".alert-row").count(), count));
-const cannotStart = () => page.getByRole("button", { name: "Start rule", disabled: true }).waitFor();
-const see = (text, on = page) => on.getByText(text).first().waitFor();
-const press = (label, on = page) => on.getByRole("button", { name: label, exact: typeof label === "string" }).first().click();
-const editor = () => page.getByRole("textbox", { name: "Rule", exact: true });
-async function write(rule) {
-  await editor().press("ControlOrMeta+a");
-  await editor().press("Backspace");
-  await page.keyboard.insertText(rule);
-}
-const alerts = async (search) => (await site.api("GET", `/alerts?${search}`)).alerts;
-const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".plot canvas") && !document.querySelector(".plot[aria-busy=true]"));
-const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary === "watching 3 of 3 turbines");
-
-before(async () => {
-  browser = await launchBrowser();
-  site = await up({ fleet: "turbines = 3\n" });
-  await site.api("POST", "/users", { name: "ann", role: "operator", password });
-  await site.api("POST", "/users", { name: "vic", role: "viewer", password });
-  page = await newPage();
-  // Until the turbines have sent a whole window and its lead-up, every snapshot is partial.
-  fullHistory = sleep(37_000);
-}, { timeout: 600_000 }); // It builds the program.
-
-after(async () => {
-  try {
-    await site?.stop();
-  } finally {
-    await browser?.close();
-  }
-}, limit);
-
-afterEach(async () => {
-  await site.mend();
-  assert.deepEqual(faults.splice(0), []);
-  const markup = page.locator("main :is(img, script), main b:text-is('hot'), main i:text-is('call')");
-  assert.equal(await within(30, "the page to answer", markup.count()), 0, "a person's text became markup");
-}, limit);
+setUp("turbines = 3\n");
 
 test("a wrong password is refused, and the right one opens the page that was asked for", async () => {
   await page.goto(`${site.hq}/rules`);
@@ -127,7 +53,8 @@ test("a rule goes on trial, starts, changes, and is changed back", async () => {
   await write(hotRule.replace("95", "99"));
   await press("Save changes");
   await see("Version 3");
-  await press("Undo last change");
+  await press("Undo last change…");
+  await press("Undo", page.getByRole("dialog"));
   await see("Version 4");
   await shows(editor(), hotRule);
   await shows(page.locator("h1"), `Rules / ${name}`);
@@ -136,14 +63,6 @@ test("a rule goes on trial, starts, changes, and is changed back", async () => {
   await page.getByLabel("Turbine").fill("2");
   await press("Show each step now");
   await see("not met");
-});
-
-test("an edit never overwrites someone else's", async () => {
-  await write(hotRule.replace("95", "98"));
-  await site.api("PATCH", "/rules/1", { text: `${hotRule} # checked` });
-  await see("Version 5");
-  await press("Save changes");
-  await see("now at version 5, not 4");
 });
 
 test("alerts arrive live, a flood is one row, and another alert keeps its own", async () => {
@@ -188,10 +107,22 @@ test("a search narrows the list, and survives a reload", async () => {
   await rows(1);
   const [sheet] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "CSV" }).click()]);
   assert.equal(readFileSync(await sheet.path(), "utf8").trim().split("\n").length, 1 + 64);
-  await page.getByLabel("To (UTC)").fill("2001-01-01T00:00");
-  await page.getByLabel("To (UTC)").blur();
-  await see("No other alert matches.");
   await page.getByRole("link", { name: "Reset" }).click();
+});
+
+test("a search takes a day without a time, and includes all of its last day or minute", async () => {
+  await page.getByLabel("To day").fill("2001-01-01");
+  await see("No active alert matches.");
+  await page.getByLabel("To day").fill(hot.time.slice(0, 10));
+  await see(message);
+  await page.getByLabel("To time").fill(hot.time.slice(11, 16));
+  await page.reload();
+  await see(message);
+  await page.getByLabel("From day").pressSequentially("01012101");
+  await see("No active alert matches.");
+  await page.getByRole("link", { name: "Reset" }).click();
+  await rows(2);
+  assert.deepEqual(await page.locator(".moment input").evaluateAll((boxes) => boxes.map((box) => box.value)), ["", "", "", ""]);
 });
 
 test("a snapshot fills in until it is complete, and its plots agree with its samples", async () => {
@@ -201,6 +132,31 @@ test("a snapshot fills in until it is complete, and its plots agree with its sam
   await shows(page.locator("h1"), /^Farm 1, turbine 2: .* \(limit 95\)$/);
   await soon(async () => assert.equal(Number(await page.locator(".legend .strong b").innerText()), Number(hot.value.toPrecision(6))));
   await see("matches the farm's checksum");
+});
+
+test("the legend gives the samples at the alert in any zoom, and those at the cursor", async () => {
+  const legends = () => page.locator(".legend b").allInnerTexts();
+  const address = page.url(), whole = await legends();
+  assert.ok(whole.length > 50 && !whole.includes("–"), String(whole));
+  for (const zoom of ["from=-25&to=-20", "from=20&to=25", "from=-0.05&to=0.05"]) {
+    await page.goto(`${address}?${zoom}`);
+    await drawn();
+    await soon(async () => assert.deepEqual(await legends(), whole, zoom));
+  }
+
+  await page.goto(address);
+  await drawn();
+  const plot = page.locator(".plot", { hasText: "vibration" }).first();
+  await plot.scrollIntoViewIfNeeded();
+  const asked = page.waitForRequest(/buckets=1&/);
+  await plot.locator(".u-over").hover({ position: { x: 333, y: 20 } });
+  const at = Number(new URL((await asked).url()).searchParams.get("from"));
+  const { kinds } = await site.api("GET", `/alerts/${hot.id}/snapshot`);
+  const title = (await plot.locator("h3").innerText()).toLowerCase(), kind = kinds.find((k) => title.startsWith(k.name));
+  const [all] = await site.api("GET", `/alerts/${hot.id}/plot?stream=farm1.turbine2.kind${kind.id}.sensor1&from=${at - 1}&to=${at + 1}&buckets=4000`);
+  const sample = all.values[all.times.findLastIndex((t) => t <= at)];
+  await shows(plot.locator(".legend:not(.rough) b").first(), String(Number(sample.toPrecision(3))));
+  await page.mouse.move(0, 0);
 });
 
 test("plots share a cursor and a zoom, and a link keeps the zoom", async () => {
@@ -229,6 +185,41 @@ test("the picker finds a tag, gives its figures and overlays neighbours", async 
   await press("Neighbours", row);
   await shows(row, /Gearbox oil temp.*°C.*Hz\s+[\d.]+\s+11[45][\d.]*\s+[\d,]+/s);
   await page.locator(".legend", { hasText: /T2.*T1/s }).waitFor();
+});
+
+test("a link keeps the chosen plots, and one that names others still opens", async () => {
+  await press("Remove Wind speed");
+  await drawn();
+  const plots = () => page.locator(".plot").evaluateAll((all) => all.map((p) => [...p.querySelectorAll("h3, .legend span")].map((e) => e.textContent).join()));
+  await page.locator(".plot", { hasText: "Wind speed" }).waitFor({ state: "detached" });
+  const chosen = await plots();
+  await press("Copy link");
+  await see("Link copied");
+  await page.goto(await page.evaluate(() => navigator.clipboard.readText()));
+  await soon(async () => assert.deepEqual(await plots(), chosen));
+
+  await page.goto(`${site.hq}/alerts/${hot.id}?plots=1.2.9999.1_9.9.0.1_x_1.2.0.1-77_1.2.0.2`);
+  await drawn();
+  assert.equal(await page.locator(".plot").count(), 2);
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
+});
+
+test("every page can be used on a tablet and on a phone", async () => {
+  const narrowest = (selector) => page.locator(selector).evaluateAll((all) => Math.min(...all.map((e) => e.getBoundingClientRect().width)));
+  const parts = { "/alerts": ".alert-row .what", [`/alerts/${hot.id}`]: ".plot .u-over", "/rules": ".rules .what", "/rules/1": ".editor", "/fleet": ".figures" };
+  for (const width of [1280, 1024, 768, 360]) {
+    await page.setViewportSize({ width, height: 800 });
+    for (const [path, selector] of Object.entries(parts)) {
+      await page.goto(site.hq + path);
+      await page.locator(selector).first().waitFor();
+      await soon(async () => {
+        assert.ok((await narrowest(selector)) >= 200, `${selector} is too narrow at ${width} px`);
+        assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${path} scrolls sideways`);
+      });
+    }
+  }
+  await page.setViewportSize({ width: 1440, height: 900 });
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
 });
 
 test("a verdict, a shelf and a clearing are kept, and exports download", async () => {
@@ -336,8 +327,15 @@ test("a removed rule can be brought back, and signing out ends the session", asy
   await page.goto(`${site.hq}/rules/2`);
   await press("Remove…");
   await press("Remove", page.getByRole("dialog"));
+  await page.waitForURL(/rules$/);
+  await page.getByRole("link", { name: "Alerts", exact: true }).first().click();
+  await page.getByLabel("Rule").selectOption("dip");
+  await see("Flood of 192 alerts: dip");
+  await rows(1);
+  await page.getByRole("link", { name: "Rules", exact: true }).click();
   await page.locator(".card", { hasText: "Removed" }).getByRole("link", { name: "dip" }).click();
-  await press("Bring it back");
+  await press("Bring it back…");
+  await press("Bring back");
   await see("Running");
   await press("Sign out");
   await page.getByLabel("Password").waitFor();

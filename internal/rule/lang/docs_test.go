@@ -14,6 +14,9 @@ func TestDocs(t *testing.T) {
 	parts := regexp.MustCompile("(?ms)^```(\\w*)\n(.*?)^```$|^> ([^\n]*)")
 	for _, page := range []string{"language", "tutorial", "catalogue"} {
 		cat, sensors, rules := fleet, "", 0
+		if page == "tutorial" {
+			cat = catalog.Reference(1, 6) // What "windsnap up" starts.
+		}
 		var last Result
 		for _, m := range parts.FindAllStringSubmatch(readFile(t, "../../../docs/"+page+".md"), -1) {
 			switch fence, body, quotation := m[1], m[2], m[3]; {

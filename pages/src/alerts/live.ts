@@ -2,7 +2,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { call, prefix, query } from "../lib/api";
 import type { Alert, AlertPage, Batch, Severity } from "../lib/types";
-import { instant } from "../lib/words";
+import { millis } from "../lib/words";
 import { fold, type Row } from "./fold";
 
 /** The parameters of a search, as the API takes them. */
@@ -16,8 +16,8 @@ const tests: Record<string, (a: Alert, want: string) => boolean> = {
   rule: (a, want) => a.rule === Number(want),
   snapshot: (a, want) => a.snapshot === want,
   severity: (a, want) => rank[a.severity] >= rank[want as Severity],
-  since: (a, want) => a.time >= instant(Date.parse(want)),
-  until: (a, want) => a.time <= instant(Date.parse(want)),
+  since: (a, want) => millis(a.time) >= Date.parse(want),
+  until: (a, want) => millis(a.time) <= Date.parse(want),
   state: (a, want) => a.state === want,
   active: (a, want) => String(a.active) === want,
   acked: (a, want) => String(!!a.ack) === want,

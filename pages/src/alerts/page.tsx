@@ -1,47 +1,14 @@
 // The Alerts page: a search, the live list, and the shelves.
-import { call, prefix, query, useLoad, type Loaded } from "../lib/api";
-import { Card, Field, Problem, useAction, useMore } from "../lib/parts";
-import { go, useTitle } from "../lib/router";
+import { call, query, useLoad, type Loaded } from "../lib/api";
+import { Card, Problem, useAction, useMore } from "../lib/parts";
+import { useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, Shelf } from "../lib/types";
 import { clock, count, instant, place, when } from "../lib/words";
-import { Bell } from "./bell";
+import { Filters } from "./filters";
 import type { Row } from "./fold";
-import { searchOf, useLive, type Search } from "./live";
+import { searchOf, useLive } from "./live";
 import { AlertRow } from "./row";
-
-const statuses = {
-  "active=true": "Active", "acked=false": "Not acknowledged", "active=false": "Cleared", "shelved=true": "Shelved",
-  "state=collecting": "Snapshot collecting", "state=partial": "Snapshot partial", "state=complete": "Snapshot complete",
-};
-
-function Filters({ search, rules, unseen }: { search: Search; rules: Rule[]; unseen?: Row[] }) {
-  const { fleet, atHQ } = useSite();
-  const set = (changes: Search) => go(`/alerts${query({ ...search, ...changes })}`, true);
-  const bind = (name: string) => ({ value: search[name] ?? "", onInput: (e: Event) => set({ [name]: (e.target as HTMLInputElement).value }) });
-  const time = (name: string) => (
-    <input type="datetime-local" key={search[name]} defaultValue={search[name]?.slice(0, 16)} onBlur={(e) => set({ [name]: e.currentTarget.value && `${e.currentTarget.value}:00Z` })} />
-  );
-  const status = Object.keys(statuses).find((s) => search[s.split("=")[0]] === s.split("=")[1]) ?? "";
-  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
-  return (
-    <div class="filters" role="search">
-      {atHQ && <Field label="Farm"><select {...bind("farm")}><option value="">All</option>{fleet?.farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
-      <Field label="Turbine"><input type="number" min="1" placeholder="All" {...bind("turbine")} /></Field>
-      <Field label="Rule"><select {...bind("rule")}><option value="">All</option>{rules.map((r) => <option value={r.id}>{r.name}</option>)}</select></Field>
-      <Field label="Severity"><select {...bind("severity")}><option value="">All</option><option value="alert">Alert and critical</option><option value="critical">Critical</option></select></Field>
-      <Field label="Status">
-        <select value={status} onInput={(e) => setStatus(e.currentTarget.value)}>
-          <option value="">All</option>{Object.entries(statuses).map(([value, label]) => <option value={value}>{label}</option>)}
-        </select>
-      </Field>
-      <Field label="From (UTC)">{time("since")}</Field>
-      <Field label="To (UTC)">{time("until")}</Field>
-      {query(search) && <a class="button" href="/alerts">Reset</a>}
-      <span class="buttons last"><Bell unseen={unseen} /><a class="button" href={`${prefix}/alerts.csv${query(search)}`} download>CSV</a></span>
-    </div>
-  );
-}
 
 function List({ title, rows, empty, older, changed }: { title: string; rows: Row[]; empty: string; older?(): void; changed(): void }) {
   const [shown, more] = useMore(rows, 200, 200);
@@ -66,7 +33,7 @@ function Shelves({ shelves, rules }: { shelves: Loaded<Shelf[]>; rules: Rule[] }
   return (
     <Card title="Shelves" id="shelves" aside="These don't ring until the shelf ends.">
       <Problem error={error} />
-      <table>
+      <table class="shelves">
         <thead><tr><th>Where</th><th>Rule</th><th>Reason</th><th>By</th><th>Until (UTC)</th><th /></tr></thead>
         <tbody>
           {shelves.data.map((s) => (
@@ -101,7 +68,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}
-        <Filters search={search} rules={rules ?? []} unseen={unseen} />
+        <Filters search={search} rules={rules} rows={rows} unseen={unseen} />
       </div>
       {deadSince && <p class="banner dead" role="alert"><b>This list is not live.</b> Nothing has been heard since {clock(instant(deadSince))} UTC. Trying again…</p>}
       <Problem error={error} />

@@ -1,5 +1,5 @@
 // Small parts that several pages share.
-import type { ComponentChildren } from "preact";
+import type { ComponentChildren, VNode } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useSite } from "./site";
 import type { Severity } from "./types";
@@ -44,6 +44,10 @@ export const Twisty = ({ open, label, toggle }: { open: boolean; label: string; 
   </button>
 );
 
+export const Unsaved = ({ discard }: { discard(): void }): VNode => (
+  <p class="buttons quiet"><Tag tone="warn">Not saved</Tag> This browser keeps your draft. <button type="button" class="small" onClick={discard}>Discard it</button></p>
+);
+
 /** Takes over the sending of a form. */
 export function fieldsOf(e: SubmitEvent): Record<string, string> {
   e.preventDefault();
@@ -63,7 +67,7 @@ export function useAction() {
     }
   };
   const submit = (action: (fields: Record<string, string>) => Promise<unknown>) => (e: SubmitEvent) => run(() => action(fieldsOf(e)));
-  return { ...state, run, submit };
+  return { ...state, run, submit, forget: () => setState({}) };
 }
 
 /** A dialog for Site.showDialog, which closes once its form has been acted on. */

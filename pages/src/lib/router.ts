@@ -9,6 +9,16 @@ export function go(to: string, replace = false) {
   if (moved) scrollTo(0, 0);
 }
 
+/** Notes part of a page's state in the address, so that a link or a reload has it too. Undefined takes a parameter out. */
+export function remember(values: Record<string, string | number | undefined>): void {
+  const address = new URL(location.href);
+  for (const [name, value] of Object.entries(values)) {
+    if (value === undefined) address.searchParams.delete(name);
+    else address.searchParams.set(name, String(value));
+  }
+  history.replaceState(null, "", address);
+}
+
 function follow(e: MouseEvent) {
   const link = (e.target as Element).closest("a");
   const plain = !(e.button || e.ctrlKey || e.metaKey || e.shiftKey || e.altKey);

@@ -52,7 +52,7 @@ export interface Picture {
   review?: Review;
 }
 export interface Series {
-  stream: string; count: number; min: Float; max: Float;
+  stream: string; count: number; min: Float; max: Float; at_alert: Float;
   times?: number[]; values?: (number | null)[]; flagged?: number[]; gaps?: [number, number][];
 }
 

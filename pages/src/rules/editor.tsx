@@ -1,7 +1,7 @@
 // The text box for a rule, with suggestions and a marked spot.
 import { acceptCompletion, autocompletion, type CompletionContext } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
-import { EditorState, StateEffect, StateField } from "@codemirror/state";
+import { Annotation, EditorState, StateEffect, StateField } from "@codemirror/state";
 import { Decoration, EditorView, keymap, MatchDecorator, placeholder, ViewPlugin } from "@codemirror/view";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { call } from "../lib/api";
@@ -15,8 +15,11 @@ async function suggest({ state, pos, explicit }: CompletionContext) {
   // A word that is typed in full needs no offer, which would take the Enter that starts the next step.
   const typed = state.sliceDoc(from, pos).toLowerCase();
   if (!completions.length || (!explicit && completions.some((c) => c.text.toLowerCase() === typed))) return null;
-  return { from, filter: false, options: completions.map((c) => ({ label: c.text, detail: c.detail })) };
+  return { from, to: completions[0].end, filter: false, options: completions.map((c) => ({ label: c.text, detail: c.detail })) };
 }
+
+/** Marks a change that came from the page, and so is no edit of the person's. */
+const given = Annotation.define<boolean>();
 
 const setCheck = StateEffect.define<Check | undefined>();
 
@@ -69,6 +72,8 @@ const theme = EditorView.theme({
 /** check must be of text, or absent. */
 export function Editor({ text, check, readOnly, changed }: { text: string; check?: Check; readOnly: boolean; changed(text: string): void }) {
   const box = useRef<HTMLDivElement>(null), view = useRef<EditorView>(null);
+  const tell = useRef(changed);
+  tell.current = changed;
   useLayoutEffect(() => {
     // In a shadow root CodeMirror styles itself with no <style> element, which the content security policy forbids.
     const root = box.current!.attachShadow({ mode: "open" });
@@ -79,7 +84,10 @@ export function Editor({ text, check, readOnly, changed }: { text: string; check
         keymap.of([{ key: "Tab", run: acceptCompletion }, ...defaultKeymap, ...historyKeymap]),
         spot, colours, theme, placeholder(example), EditorView.lineWrapping, EditorState.readOnly.of(readOnly),
         EditorView.contentAttributes.of({ "aria-label": "Rule" }),
-        EditorView.updateListener.of((update) => update.docChanged && changed(update.state.doc.toString())),
+        EditorView.updateListener.of((update) => {
+          const typed = update.transactions.some((change) => change.docChanged && !change.annotation(given));
+          if (typed) tell.current!(update.state.doc.toString());
+        }),
       ],
     });
     if (!text) view.current.focus();
@@ -87,7 +95,7 @@ export function Editor({ text, check, readOnly, changed }: { text: string; check
   }, []);
   useLayoutEffect(() => {
     const { state, dispatch } = view.current!;
-    if (state.doc.toString() !== text) dispatch({ changes: { from: 0, to: state.doc.length, insert: text } });
+    if (state.doc.toString() !== text) dispatch({ changes: { from: 0, to: state.doc.length, insert: text }, annotations: given.of(true) });
     // The editor drops carriage returns, which would put a spot out of place.
     dispatch({ effects: setCheck.of(view.current!.state.doc.toString() === text ? check : undefined) });
   }, [text, check]);

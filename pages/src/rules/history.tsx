@@ -1,24 +1,44 @@
 // Who changed a rule, and taking the last change back.
-import { call } from "../lib/api";
-import { Card, Problem, Tag, useAction, useMore } from "../lib/parts";
+import type { VNode } from "preact";
+import { call, query } from "../lib/api";
+import { Card, FormDialog, Tag, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { RuleChange } from "../lib/types";
 import { capital, when } from "../lib/words";
 
 /** changes is oldest first. */
-export function History({ changes, undone }: { changes: RuleChange[]; undone(): void }) {
-  const { operates } = useSite();
-  const { busy, error, run } = useAction();
+interface Props { changes: RuleChange[]; undone(): void }
+
+/** Says what an undo will do, and does it only if the rule is still as it was when the dialog opened. */
+function Undo({ changes, undone }: Props): VNode {
+  const { id, version } = changes.at(-1)!;
+  // A check against a new catalogue is nobody's change, and is never undone.
+  const [last, before] = changes.filter((c) => c.what !== "rechecked").toReversed();
+  const removes = !before || before.what === "removed";
+  const undo = (): Promise<void> => call("POST", `/rules/${id}/undo${query({ version, remove: removes ? "true" : "" })}`).then(undone);
+  const what = `${last.by} ${last.what} it at ${when(last.at)} UTC.`;
+  if (removes) {
+    return <FormDialog title="Remove this rule?" verb="Remove" act={undo}><p>{what} Undoing that removes the rule, and the farms stop watching for it.</p></FormDialog>;
+  }
+  const verb = last.what === "removed" ? "Bring back" : "Undo";
+  return (
+    <FormDialog title={`Go back to version ${before.version}?`} verb={verb} act={undo}>
+      <p>{what} It will be named “{before.name}”, {before.trial ? "be on trial" : "run"}, and read:</p>
+      <pre>{before.text}</pre>
+    </FormDialog>
+  );
+}
+
+export function History({ changes, undone }: Props): VNode {
+  const { operates, showDialog } = useSite();
   const [shown, more] = useMore(changes.toReversed(), 6);
-  const last = changes.at(-1)!;
   const undo = operates && (
-    <button class="small" disabled={busy} onClick={() => run(() => call("POST", `/rules/${last.id}/undo`).then(undone))}>
-      {last.what === "removed" ? "Bring it back" : "Undo last change"}
+    <button class="small" onClick={() => showDialog(<Undo changes={changes} undone={undone} />)}>
+      {changes.at(-1)!.what === "removed" ? "Bring it back…" : "Undo last change…"}
     </button>
   );
   return (
     <Card title="History" aside={undo}>
-      <Problem error={error} />
       <ol class="history">
         {shown.map((c) => (
           <li key={c.version}>

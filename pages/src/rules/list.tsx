@@ -1,13 +1,18 @@
 // The Rules page: every rule, and how much of the fleet it is watching.
+import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
+import { useDrafts } from "../lib/drafts";
 import { Card, Meter, Problem, Tag, useMore } from "../lib/parts";
 import { useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, RuleChange } from "../lib/types";
 import { count, numbered, when } from "../lib/words";
+import type { RuleDraft } from "./form";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
+
+const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p>;
 
 function RuleRow({ rule }: { rule: Rule }) {
   const { watched, turbines, would_fire = 0, farms } = rule.coverage!;
@@ -15,7 +20,7 @@ function RuleRow({ rule }: { rule: Rule }) {
   const ids = (some: typeof farms) => numbered("farm", some.map((f) => f.farm));
   return (
     <tr>
-      <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><p><code class="quiet">{rule.text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p></td>
+      <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><OneLine text={rule.text} /></td>
       <td class="nowrap">{rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">would have raised {count(would_fire)}</p></> : "Running"}</td>
       <td class="nowrap">
         <Meter share={watched / (turbines || 1)} tone={blind(rule) ? "warn" : "good"} /> {count(watched)} of {count(turbines, "turbine")}
@@ -40,6 +45,24 @@ function Removed() {
   ) : null;
 }
 
+function Drafts({ rules }: { rules: Rule[] }): VNode | null {
+  const drafts = [...useDrafts<RuleDraft>("/rules/")];
+  if (!drafts.length) return null;
+  const title = (address: string, draft: RuleDraft): string => {
+    const rule = rules.find((r) => address === `/rules/${r.id}`);
+    return rule ? `Change to ${rule.name}` : draft.name || "New rule";
+  };
+  return (
+    <Card title="Not saved" id="drafts" aside="Your drafts in this browser. No farm runs them.">
+      <table>
+        <tbody>
+          {drafts.map(([address, draft]) => <tr key={address}><td class="what wide"><a href={address}>{title(address, draft)}</a><OneLine text={draft.text} /></td></tr>)}
+        </tbody>
+      </table>
+    </Card>
+  );
+}
+
 export function RulesPage() {
   useTitle("Rules");
   const { operates, atHQ } = useSite();
@@ -59,10 +82,11 @@ export function RulesPage() {
         </div>
       </div>
       <Problem error={error} />
+      {data && <Drafts rules={data} />}
       {data && (
         <section class="card">
           {found.length === 0 ? <p class="empty">{data.length ? "No rule matches." : "There are no rules yet, so nothing is being watched."}</p> : (
-            <table>
+            <table class="rules">
               <thead><tr><th>Rule</th><th>State</th><th>Watching</th><th class="num">Version</th><th /></tr></thead>
               <tbody>{shown.map((rule) => <RuleRow key={rule.id} rule={rule} />)}</tbody>
             </table>

@@ -1,10 +1,12 @@
 // Links that take a snapshot elsewhere.
+import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { prefix, query } from "../lib/api";
-import { Card } from "../lib/parts";
+import { Card, FormDialog } from "../lib/parts";
+import { useSite } from "../lib/site";
 import type { Picture } from "../lib/types";
-import { count } from "../lib/words";
-import { home } from "./streams";
+import { count, place } from "../lib/words";
+import { placesOf, type Place } from "./streams";
 
 const formats = {
   Excel: { format: "excel" },
@@ -14,28 +16,52 @@ const formats = {
   COMTRADE: { format: "comtrade" },
 };
 
-export function CopyLink() {
+export function CopyLink(): VNode {
+  const { showDialog } = useSite();
   const [copied, setCopied] = useState(false);
-  const copy = async () => {
-    await navigator.clipboard.writeText(location.href.split("#")[0]);
-    setCopied(true);
-    setTimeout(() => setCopied(false), 3000);
+  const copy = async (): Promise<void> => {
+    const link = location.href.split("#")[0];
+    try {
+      await navigator.clipboard.writeText(link);
+      setCopied(true);
+      setTimeout(() => setCopied(false), 3000);
+    } catch {
+      showDialog(
+        <FormDialog title="Copy this link" verb="Done" act={async () => {}}>
+          <p class="quiet">The browser would not let the page copy it.</p>
+          <input readOnly autofocus aria-label="Link" value={link} onFocus={(e) => e.currentTarget.select()} />
+        </FormDialog>,
+      );
+    }
   };
   return <button onClick={copy}>{copied ? "Link copied" : "Copy link"}</button>;
 }
 
-export function Export({ picture: p, shared }: { picture: Picture; shared: boolean }) {
-  const { id, snapshot, revision, state } = p.alert, at = home(p);
-  const turbines = p.models.reduce((sum, m) => sum + m.turbines.length, 0);
-  const scopes = [
-    ...(turbines > 1 ? [{ label: `Turbine ${at.turbine} only`, path: `/alerts/${id}`, narrowed: { ...at, revision } }] : []),
-    { label: `This alert's ${count(p.progress!.streams + (p.unchecked ?? 0), "stream")}`, path: `/alerts/${id}`, narrowed: { revision } },
+interface Scope { label: string; path: string; narrowed: Record<string, number | undefined> }
+
+/** What can be exported. The first is the default: the alert's own turbine if it has one, or else all that it saved. */
+function scopesOf(p: Picture, shared: boolean): Scope[] {
+  const { id, farm, turbine, snapshot, revision } = p.alert;
+  const path = `/alerts/${id}`;
+  const places = placesOf(p);
+  const isOwn = (at: Place): boolean => at.farm === farm && at.turbine === turbine;
+  const only = (at: Place): Scope => ({ label: `${place(at)} only`, path, narrowed: { ...at, revision } });
+  const singles = places.length > 1 ? places : [];
+  return [
+    ...singles.filter(isOwn).map(only),
+    { label: `This alert's ${count(p.progress!.streams + (p.unchecked ?? 0), "stream")}`, path, narrowed: { revision } },
     ...(shared ? [{ label: "All alerts of the snapshot", path: `/snapshots/${snapshot}`, narrowed: {} }] : []),
+    ...singles.filter((at) => !isOwn(at)).map(only),
   ];
-  const [chosen, choose] = useState(0);
-  const { path, narrowed } = scopes[chosen];
+}
+
+export function Export({ picture: p, shared }: { picture: Picture; shared: boolean }): VNode {
+  const { state } = p.alert;
+  const scopes = scopesOf(p, shared);
+  const [chosen, choose] = useState<string>();
+  const { label, path, narrowed } = scopes.find((s) => s.label === chosen) ?? scopes[0];
   const scope = scopes.length > 1 && (
-    <select aria-label="What to export" value={chosen} onInput={(e) => choose(Number(e.currentTarget.value))}>{scopes.map((s, i) => <option value={i}>{s.label}</option>)}</select>
+    <select aria-label="What to export" value={label} onInput={(e) => choose(e.currentTarget.value)}>{scopes.map((s) => <option value={s.label}>{s.label}</option>)}</select>
   );
   return (
     <Card title="Export" id="export" aside={scope}>

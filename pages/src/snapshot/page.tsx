@@ -1,5 +1,5 @@
 // The Snapshot page: one alert's picture, from the headline down to the verdict.
-import { useEffect, useState } from "preact/hooks";
+import { useEffect } from "preact/hooks";
 import { flood } from "../alerts/fold";
 import { Acknowledged, Condition, Handling, Late } from "../alerts/handling";
 import { query, useLoad } from "../lib/api";
@@ -8,6 +8,7 @@ import { go, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
+import { useChoices } from "./choices";
 import { CopyLink, Export } from "./export";
 import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
@@ -15,7 +16,7 @@ import { Provenance } from "./provenance";
 import { ReviewForm } from "./review";
 import { Sequence } from "./sequence";
 import { Status } from "./status";
-import { firstChoices, plotOf, triggerPlots } from "./streams";
+import { plotOf, triggerPlots } from "./streams";
 import { useTimeline, ZoomBar } from "./timeline";
 
 const maxMembers = 20_000;
@@ -56,7 +57,7 @@ function Plots({ picture, choices, choose }: Choosing) {
 function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
   const { operates, atHQ } = useSite();
   const { alert } = picture;
-  const [choices, choose] = useState(() => firstChoices(picture));
+  const [choices, choose] = useChoices(picture);
   // The first few members tell a storm from a lone alert, long before all of a storm's have come.
   const few = useLoad<AlertPage>(membersPath(alert.snapshot, flood), { every: alert.saved ? 0 : 2000, version: alert.saved });
   const storm = !!few.data?.next;

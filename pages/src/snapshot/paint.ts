@@ -14,14 +14,6 @@ export const stateName = (value: number) => states[value]?.[0] ?? `State ${value
 /** A sensor whose value holds until its next sample. */
 const holds = ({ kind }: Line) => !!kind && (!!kind.on_change || kind.class === "state" || kind.class === "switch");
 
-/** The value that the cursor shows: a real sample, or nothing in a gap. */
-export function valueAt({ line, series: { times = [], values = [] } }: Drawn, at: number): number | undefined {
-  const next = times.findIndex((t) => t > at), before = (next < 0 ? times.length : next) - 1;
-  if (before < 0 || values[before] === null) return undefined;
-  const nearer = !holds(line) && next >= 0 && values[next] !== null && times[next] - at < at - times[before];
-  return values[nearer ? next : before]!;
-}
-
 /** Fits the samples in view, and the limits unless they would flatten the lines of a close zoom. */
 export function valueRange(spec: PlotSpec, drawn: Drawn[], [from, to]: Range): Range {
   let low = Infinity, high = -Infinity;

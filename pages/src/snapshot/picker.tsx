@@ -5,7 +5,7 @@ import { Card, Problem, Twisty } from "../lib/parts";
 import type { Catalog, Kind, Picture, Series, Turbine } from "../lib/types";
 import { capital, count, number, numbered, place } from "../lib/words";
 import { arrival } from "./plot";
-import { choiceOf, home, kindsOn, sameGroup, sensorName, streamName, upTo, type Choice } from "./streams";
+import { catalogPath, choiceOf, home, kindsOn, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice, type Place } from "./streams";
 
 export interface Choosing { picture: Picture; choices: Choice[]; choose(choices: Choice[]): void }
 
@@ -22,7 +22,7 @@ function Figures({ series }: { series: (Series | undefined)[] }) {
 }
 
 function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Choosing & {
-  at: { farm: number; turbine: number }; kind: Kind; turbine?: Turbine; figures: Map<string, Series>;
+  at: Place; kind: Kind; turbine?: Turbine; figures: Map<string, Series>;
 }) {
   const [open, setOpen] = useState(false);
   const fresh = choiceOf(at, kind), chosen = choices.find((c) => sameGroup(c, fresh));
@@ -77,11 +77,11 @@ export function Picker(props: Choosing) {
   }, []);
   useEffect(() => void (inSight && setVersion(arrival(picture))), [inSight, picture]);
   const extremes = useLoad<Series[]>(version && `/alerts/${alert.id}/extremes${query({ ...at, revision: alert.revision })}`, { version });
-  const catalog = useLoad<Catalog>(version && `/catalog${query({ rule: alert.rule, rule_version: alert.rule_version })}`).data;
+  const catalog = useLoad<Catalog>(version && catalogPath(picture)).data;
 
   const figures = new Map(extremes.data?.map((s) => [s.stream, s]));
-  const turbine = catalog?.farms.find((f) => f.id === at.farm)?.turbines.find((t) => t.id === at.turbine);
-  const places = picture.models.flatMap((m) => m.turbines.map((turbine) => ({ farm: m.farm, turbine }))).sort((a, b) => a.farm - b.farm || a.turbine - b.turbine);
+  const turbine = turbineIn(catalog, at);
+  const places = placesOf(picture);
   const words = search.toLowerCase().split(/\s+/);
   const kinds = kindsOn(picture, at.farm, at.turbine).filter((k) => {
     const text = [k.name, k.component, k.aliases, k.tags].join(" ").toLowerCase();

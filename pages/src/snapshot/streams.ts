@@ -1,5 +1,6 @@
 // Which streams a snapshot has, and how they are grouped into plots.
-import type { Key, Kind, Limit, Picture, Span } from "../lib/types";
+import { query } from "../lib/api";
+import type { Catalog, Key, Kind, Limit, Picture, Span, Turbine } from "../lib/types";
 import { between, capital, offset, place } from "../lib/words";
 
 export interface Stream extends Key { step?: number; farm: number }
@@ -27,7 +28,7 @@ export interface PlotSpec {
 /** Some sensors of one kind on one turbine, which share a plot. */
 export interface Choice { farm: number; turbine: number; kind: number; sensors: number[]; neighbours?: number[] }
 
-export const maxLines = 64;
+const maxLines = 64;
 const sensorsAtFirst = 16;
 const plotsAtFirst = 24;
 
@@ -40,6 +41,11 @@ export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm$
 export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;
 export const upTo = (n: number) => Array.from({ length: n }, (_, i) => i + 1);
 
+/** Asks for some streams over a span of seconds from the alert, thinned to that many buckets. */
+export function plotPath({ alert }: Picture, streams: string[], [from, to]: [number, number], buckets: number): string {
+  return `/alerts/${alert.id}/plot${query({ stream: streams, from, to, buckets, revision: alert.revision })}`;
+}
+
 /** "−2 s to +30 s", from the alert. */
 export const spanIn = (p: Picture, span: Span) => `${offset(between(p.alert.time, span.after))} to ${offset(between(p.alert.time, span.through))}`;
 
@@ -49,10 +55,24 @@ export function kindsOn(p: Picture, farm: number, turbine: number): Kind[] {
   return p.kinds.filter((k) => ids.has(k.id) && has.includes(k.id));
 }
 
+export interface Place { farm: number; turbine: number }
+
+/** Every turbine that the snapshot has streams of, in order. */
+export function placesOf(p: Picture): Place[] {
+  return p.models.flatMap((m) => m.turbines.map((turbine) => ({ farm: m.farm, turbine }))).sort((a, b) => a.farm - b.farm || a.turbine - b.turbine);
+}
+
+/** Asks for the catalogue as it was when the alert was raised. */
+export const catalogPath = ({ alert }: Picture): string => `/catalog${query({ rule: alert.rule, rule_version: alert.rule_version })}`;
+
+export function turbineIn(catalog: Catalog | undefined, at: Place): Turbine | undefined {
+  return catalog?.farms.find((f) => f.id === at.farm)?.turbines.find((t) => t.id === at.turbine);
+}
+
 /** The turbine that the page opens on. */
 export const home = (p: Picture) => ({ farm: p.alert.farm, turbine: p.alert.turbine ?? p.raw[0].turbines[0] });
 
-export const choiceOf = (at: { farm: number; turbine: number }, kind: Kind): Choice => ({ ...at, kind: kind.id, sensors: upTo(Math.min(kind.count, sensorsAtFirst)) });
+export const choiceOf = (at: Place, kind: Kind): Choice => ({ ...at, kind: kind.id, sensors: upTo(Math.min(kind.count, sensorsAtFirst)) });
 
 const context = ["wind speed", "power", "rotor speed", "pitch angle"];
 

@@ -1,6 +1,6 @@
 // The one time axis that all of a snapshot's plots share: its zoom and its cursor.
 import { useEffect, useState } from "preact/hooks";
-import { query } from "../lib/api";
+import { remember } from "../lib/router";
 import type { Picture } from "../lib/types";
 import { between, clock, instant, millis, offset } from "../lib/words";
 import { Chart, type Range } from "./chart";
@@ -10,7 +10,9 @@ const narrowest = 0.02;
 /** The cursor moves often, so it reaches only the few components that show it. */
 class Cursor extends EventTarget {
   at?: number;
-  move = (at?: number) => {
+  move = (seconds?: number) => {
+    // The readout shows milliseconds, and the legend's values are of the time that it shows.
+    const at = seconds && Number(seconds.toFixed(3));
     if (at === this.at) return;
     this.at = at;
     this.dispatchEvent(new Event("move"));
@@ -43,8 +45,8 @@ export function useTimeline(picture: Picture): Timeline {
   const [view, setView] = useState(linked[0] < linked[1] && linked.every(Number.isFinite) ? fit(linked) : window);
   const [cursor] = useState(() => new Cursor());
   useEffect(() => {
-    const zoomed = String(view) !== String(window) && { from: view[0], to: view[1] };
-    history.replaceState(null, "", location.pathname + query({ revision: search.get("revision") ?? "", ...zoomed }));
+    const [from, to] = String(view) === String(window) ? [] : view;
+    remember({ from, to });
   }, [view]);
   return { picture, view, window, all, cursor, zoom: (to) => setView(to ? fit(to) : window) };
 }
@@ -87,7 +89,10 @@ export function ZoomBar({ timeline }: { timeline: Timeline }) {
           {all[0] < window[0] && <button title="As far back as the rule's inputs were saved" onClick={() => zoom(all)}>Lead-up</button>}
         </span>
       </p>
-      <Chart x={timeline.view} ticks height={22} label="Seconds from the alert" paint={nothing} zoom={zoom} />
+      <div class="ruler">
+        <span class="quiet">Values at the {at === undefined ? "alert" : "cursor"}</span>
+        <Chart x={timeline.view} ticks height={22} label="Seconds from the alert" paint={nothing} zoom={zoom} />
+      </div>
     </div>
   );
 }

@@ -1,0 +1,98 @@
+// The search above the list of alerts.
+import type { VNode } from "preact";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import { prefix, query, useLoad } from "../lib/api";
+import { Field } from "../lib/parts";
+import { go } from "../lib/router";
+import { useSite } from "../lib/site";
+import type { Rule, RuleChange } from "../lib/types";
+import { instant, ruleName } from "../lib/words";
+import { Bell } from "./bell";
+import type { Row } from "./fold";
+import type { Search } from "./live";
+
+const statuses = {
+  "active=true": "Active", "acked=false": "Not acknowledged", "active=false": "Cleared", "shelved=true": "Shelved",
+  "state=collecting": "Snapshot collecting", "state=partial": "Snapshot partial", "state=complete": "Snapshot complete",
+};
+
+/** What a day with no time, and a minute, stand for at each end of a search. Both ends include them whole. */
+const ends = {
+  since: { label: "From", minute: "00:00", seconds: "00" },
+  until: { label: "To", minute: "23:59", seconds: "59.999999999" },
+};
+
+/** A day, and a time that may be left out. A browser's box for both gives nothing until both are filled in. */
+function Moment({ end, value = "", set }: { end: keyof typeof ends; value?: string; set(changes: Search): void }): VNode {
+  const { label, minute, seconds } = ends[end];
+  const utc = Number.isNaN(Date.parse(value)) ? "" : instant(Date.parse(value));
+  const day = utc.slice(0, 10), time = utc.slice(11, 16);
+  const dayBox = useRef<HTMLInputElement>(null), timeBox = useRef<HTMLInputElement>(null);
+  // The boxes follow the address, except while someone is typing in them.
+  useLayoutEffect(() => {
+    if (document.activeElement === dayBox.current || document.activeElement === timeBox.current) return;
+    dayBox.current!.value = day;
+    timeBox.current!.value = time === minute ? "" : time;
+  }, [value]);
+  const changed = (): void => {
+    const newDay = dayBox.current!.value, newTime = timeBox.current!.value;
+    // A year that is still being typed, such as 0020, is no search yet.
+    const typed = newDay >= "1970" && newDay < "2200";
+    set({ [end]: typed ? `${newDay}T${newTime || minute}:${seconds}Z` : "" });
+  };
+  return (
+    <div class="field">
+      <span>{label} (UTC)</span>
+      <span class="moment" onInput={changed}>
+        <input type="date" aria-label={`${label} day`} max="2199-12-31" ref={dayBox} />
+        <input type="time" aria-label={`${label} time`} ref={timeBox} disabled={!day} />
+      </span>
+    </div>
+  );
+}
+
+/** The names of rules that are no longer in force, by id. Only headquarters has their history, so a farm has those of its alerts. */
+function useRemovedRules(rules: Rule[] | undefined, rows: Row[], chosen?: string): Map<number, string> {
+  const { atHQ } = useSite();
+  const inForce = rules?.map((r) => r.id) ?? [];
+  const history = useLoad<RuleChange[]>(atHQ && rules ? "/rules/history" : undefined, { version: String(inForce) }).data ?? [];
+  const names = new Map<number, string>();
+  if (!rules) return names;
+  if (Number(chosen)) names.set(Number(chosen), `Rule ${chosen}`);
+  for (const [a] of rows) names.set(a.rule, ruleName(a));
+  for (const change of history) names.set(change.id, change.name);
+  for (const id of inForce) names.delete(id);
+  return names;
+}
+
+export function Filters({ search, rules, rows = [], unseen }: { search: Search; rules?: Rule[]; rows?: Row[]; unseen?: Row[] }): VNode {
+  const { fleet, atHQ } = useSite();
+  const removed = [...useRemovedRules(rules, rows, search.rule)];
+  const set = (changes: Search) => go(`/alerts${query({ ...search, ...changes })}`, true);
+  const bind = (name: string) => ({ value: search[name] ?? "", onInput: (e: Event) => set({ [name]: (e.target as HTMLInputElement).value }) });
+  const status = Object.keys(statuses).find((s) => search[s.split("=")[0]] === s.split("=")[1]) ?? "";
+  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
+  return (
+    <div class="filters" role="search">
+      {atHQ && <Field label="Farm"><select {...bind("farm")}><option value="">All</option>{fleet?.farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
+      <Field label="Turbine"><input type="number" min="1" placeholder="All" {...bind("turbine")} /></Field>
+      <Field label="Rule">
+        <select {...bind("rule")}>
+          <option value="">All</option>
+          {rules?.map((r) => <option key={r.id} value={r.id}>{r.name}</option>)}
+          {removed.length > 0 && <optgroup label="Removed">{removed.map(([id, name]) => <option key={id} value={id}>{name}</option>)}</optgroup>}
+        </select>
+      </Field>
+      <Field label="Severity"><select {...bind("severity")}><option value="">All</option><option value="alert">Alert and critical</option><option value="critical">Critical</option></select></Field>
+      <Field label="Status">
+        <select value={status} onInput={(e) => setStatus(e.currentTarget.value)}>
+          <option value="">All</option>{Object.entries(statuses).map(([value, label]) => <option value={value}>{label}</option>)}
+        </select>
+      </Field>
+      <Moment end="since" value={search.since} set={set} />
+      <Moment end="until" value={search.until} set={set} />
+      {query(search) && <a class="button" href="/alerts">Reset</a>}
+      <span class="buttons last"><Bell unseen={unseen} /><a class="button" href={`${prefix}/alerts.csv${query(search)}`} download>CSV</a></span>
+    </div>
+  );
+}

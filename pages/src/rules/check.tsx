@@ -1,0 +1,64 @@
+// What the text of a rule means, or what is wrong with it.
+import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { call } from "../lib/api";
+import type { Check } from "../lib/types";
+
+const pauseMs = 200;
+/** A check asks every farm for its readings, so it is not repeated more often. */
+const refreshMs = 5000;
+
+interface Checked {
+  /** The last result, which stays until the next has come. */
+  check?: Check;
+  /** The same, if it is of the text as it stands. */
+  current?: Check;
+  error?: Error;
+}
+
+/** Checks a text once typing pauses, and again while it is in sight: the check says what is true right now. */
+export function useCheck(text: string): Checked {
+  const [got, setGot] = useState<{ text: string; check?: Check; error?: Error }>();
+  useEffect(() => {
+    if (!text.trim()) return setGot(undefined);
+    let wanted = true, asking = false, timer: number;
+    const ask = async (): Promise<void> => {
+      if (asking || document.hidden) return;
+      clearTimeout(timer);
+      asking = true;
+      const result = await call<Check>("POST", "/rules/check", { text }).then((check) => ({ check }), (error: Error) => ({ error }));
+      asking = false;
+      if (!wanted) return;
+      setGot({ text, ...result });
+      timer = setTimeout(ask, refreshMs);
+    };
+    timer = setTimeout(ask, got ? pauseMs : 0);
+    document.addEventListener("visibilitychange", ask);
+    return () => {
+      wanted = false;
+      clearTimeout(timer);
+      document.removeEventListener("visibilitychange", ask);
+    };
+  }, [text]);
+  return { check: got?.check, error: got?.error, current: got?.text === text ? got.check : undefined };
+}
+
+export function ReadBack({ check, fix }: { check: Check; fix?(text: string): void }): VNode {
+  return (
+    <>
+      {check.outcome !== "ok" && (
+        <div class={`verdict ${check.outcome}`} role="status">
+          <p>{check.message}</p>
+          {check.fix && <div class="fix"><pre>{check.fix}</pre><button disabled={!fix} onClick={() => fix!(check.fix!)}>Use this</button></div>}
+        </div>
+      )}
+      {check.read_back && (
+        <div class="read-back">
+          <h3>Read-back</h3>
+          {check.notes?.map((note) => <p><b>{note}</b></p>)}
+          <p>{check.read_back}</p>
+        </div>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,136 @@
+// Writing or changing a rule, without losing one's own text or overwriting somebody else's.
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { call, query } from "../lib/api";
+import { useDraft } from "../lib/drafts";
+import { Field, FormDialog, Problem, Unsaved, useAction } from "../lib/parts";
+import { go } from "../lib/router";
+import { useSite } from "../lib/site";
+import type { Rule, RuleChange } from "../lib/types";
+import { when } from "../lib/words";
+import { ReadBack, useCheck } from "./check";
+import { Editor, example } from "./editor";
+
+const examples = {
+  "Too hot": example,
+  "Too low, while producing": "read gearbox oil pressure | only while producing | critical if below 1.5 bar for 10s",
+  "The odd one out": "read gearbox oil temp | rolling mean 10 min | compare with farm | warn if above 8°C for 30 min",
+  "A sensor gone quiet": "read gearbox temps | warn if silent for 30s",
+};
+
+type Wording = Pick<Rule, "text" | "name" | "trial">;
+
+/** An edit, and the rule as it was when the edit began. */
+export interface RuleDraft { text: string; name: string; base: Wording }
+
+const wordingOf = ({ text, name, trial }: Wording): Wording => ({ text, name, trial });
+const same = (a: Wording, b: Wording): boolean => a.text === b.text && a.name === b.name && !a.trial === !b.trial;
+
+function Remove({ rule }: { rule: Rule }): VNode {
+  const remove = (): Promise<void> => call("DELETE", `/rules/${rule.id}${query({ version: rule.version })}`).then(() => go("/rules"));
+  return (
+    <FormDialog title="Remove this rule?" verb="Remove" act={remove}>
+      <p>Each farm stops watching for it as soon as its link allows. Its alerts and snapshots stay, and you can bring it back.</p>
+    </FormDialog>
+  );
+}
+
+function Conflict({ rule, change, keep, discard }: { rule: Rule; change?: RuleChange; keep(): void; discard(): void }): VNode {
+  const who = change?.version === rule.version ? `${change.by} saved version ${rule.version} at ${when(change.at)} UTC` : `Version ${rule.version} was saved`;
+  return (
+    <div class="verdict ask stack" role="alert">
+      <p><b>{who}, after you began your edit.</b> It is named “{rule.name}”, {rule.trial ? "is on trial" : "is running"}, and reads:</p>
+      <pre>{rule.text}</pre>
+      <div class="buttons">
+        <button onClick={keep}>Keep my text</button>
+        <button onClick={discard}>Take theirs</button>
+        <span class="quiet wide">If you keep yours, saving it replaces theirs.</span>
+      </div>
+    </div>
+  );
+}
+
+interface Props {
+  /** Of the page, which names the draft. */
+  address: string;
+  /** As it is in force. A new rule has none. */
+  rule?: Rule;
+  lastChange?: RuleChange;
+  /** The text that a new rule starts with. */
+  copied?: string;
+  saved(rule: Rule): void;
+}
+
+export function RuleForm({ address, rule, lastChange, copied = "", saved }: Props): VNode {
+  const { operates, atHQ, showDialog } = useSite();
+  const editable = operates && atHQ;
+  const [kept, setDraft] = useDraft<RuleDraft>(address);
+  const draft = editable ? kept : undefined;
+  const now = wordingOf(rule ?? { text: copied, name: "" });
+  const { text, name, base } = draft ?? { ...now, base: now };
+  const edit = (change: Partial<RuleDraft>): void => {
+    const next = { text, name, base, ...change };
+    const untouched = next.text === now.text && next.name === now.name;
+    setDraft(untouched ? undefined : next);
+  };
+
+  const { check, current, error: checkError } = useCheck(text);
+  const [confirmed, confirm] = useState<string>();
+  const { busy, error, run, forget } = useAction();
+  const newText = text !== rule?.text;
+  const newName = name.trim() !== "" && name !== base.name;
+  const dirty = newText || newName;
+  const conflict = !!rule && !busy && !same(base, rule);
+  const asks = current?.outcome === "ask" && newText;
+  const ready = !busy && !conflict && current && current.outcome !== "stop" && (!asks || confirmed === text);
+  const save = (trial: boolean) => () => run(async () => {
+    const change = { name: newName ? name : undefined, text, trial, confirm: asks, version: rule?.version };
+    const next = await (rule ? call<Rule>("PATCH", `/rules/${rule.id}`, change) : call<Rule>("POST", "/rules", change));
+    setDraft();
+    saved(next);
+  });
+  const keepMine = (): void => {
+    forget();
+    edit({ base: now, name: newName ? name : now.name });
+  };
+  const discard = (): void => {
+    forget();
+    setDraft();
+  };
+  return (
+    <section class="card stack body" inert={busy}>
+      <Editor text={text} check={current} readOnly={!editable} changed={(typed) => edit({ text: typed })} />
+      {conflict && <Conflict rule={rule} change={lastChange} keep={keepMine} discard={discard} />}
+      <Problem error={checkError} />
+      {check && <div class={`stack ${current ? "" : "old"}`}><ReadBack check={check} fix={editable && current ? (fixed) => edit({ text: fixed }) : undefined} /></div>}
+      {!text && <p class="buttons quiet">Or start from: {Object.entries(examples).map(([label, sample]) => <button class="small" onClick={() => edit({ text: sample })}>{label}</button>)}</p>}
+      {editable ? (
+        <>
+          <Field label="Name (optional)"><input value={name} maxLength={100} placeholder={rule?.name ?? "Shown with each alert"} onInput={(e) => edit({ name: e.currentTarget.value })} /></Field>
+          {asks && <label><input type="checkbox" checked={confirmed === text} onChange={(e) => confirm(e.currentTarget.checked ? text : undefined)} /> Yes, I mean it as written</label>}
+          <Problem error={error} />
+          <div class="buttons">
+            <button class="primary" disabled={!ready || (!dirty && !rule?.trial)} onClick={save(false)}>{!rule || rule.trial ? "Start rule" : "Save changes"}</button>
+            <button disabled={!ready || (!dirty && rule?.trial)} onClick={save(true)}>{!rule ? "Start as a trial" : rule.trial ? "Save, still on trial" : "Put on trial"}</button>
+            <span class="quiet wide">A trial counts what it would raise, and never rings.</span>
+            {rule && <><a class="button" href={`/rules/new?copy=${rule.id}`}>Copy</a><button onClick={() => showDialog(<Remove rule={rule} />)}>Remove…</button></>}
+          </div>
+          {draft && <Unsaved discard={discard} />}
+        </>
+      ) : <p class="quiet">{atHQ ? "Changing rules needs the role operator." : "Rules are changed at headquarters."}</p>}
+    </section>
+  );
+}
+
+/** The edit of a rule that has been removed since. */
+export function LeftDraft({ address }: { address: string }): VNode | null {
+  const [draft, setDraft] = useDraft<RuleDraft>(address);
+  if (!draft) return null;
+  return (
+    <section class="card stack body">
+      <p><b>The rule was removed before you saved this edit.</b> Bring the rule back to go on with it.</p>
+      <pre>{draft.text}</pre>
+      <Unsaved discard={() => setDraft()} />
+    </section>
+  );
+}

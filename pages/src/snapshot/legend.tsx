@@ -1,0 +1,61 @@
+// A plot's lines, and their values at the alert or at the cursor.
+import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { useLoad } from "../lib/api";
+import type { Series } from "../lib/types";
+import { number } from "../lib/words";
+import { isBand, stateName, type Drawn } from "./paint";
+import { plotPath, type PlotSpec } from "./streams";
+import { useCursor, type Timeline } from "./timeline";
+
+const restMs = 120;
+const microsecond = 1e-6;
+
+/** The last of a series' points at or before a time, or nothing in a gap. */
+function valueAt({ times = [], values = [] }: Series, at: number): number | undefined {
+  return values[times.findLastIndex((t) => t <= at)] ?? undefined;
+}
+
+/** Fetches the samples at the cursor once it rests: a zoomed-out plot has only a few of each pixel's. */
+function useExact(spec: PlotSpec, { picture }: Timeline, at: number | undefined): Series[] | undefined {
+  const [rested, setRested] = useState<number>();
+  useEffect(() => {
+    const timer = setTimeout(() => setRested(at), restMs);
+    return () => clearTimeout(timer);
+  }, [at]);
+  const resting = at !== undefined && at === rested;
+  const streams = spec.lines.map((line) => line.stream);
+  return useLoad<Series[]>(resting ? plotPath(picture, streams, [at, at + microsecond], 1) : undefined).data;
+}
+
+interface Props { spec: PlotSpec; drawn: Drawn[]; timeline: Timeline; inSight(): boolean; focus(stream?: string): void }
+
+export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode {
+  const at = useCursor(timeline);
+  const exact = useExact(spec, timeline, at !== undefined && inSight() ? at : undefined);
+  const valueOf = (series: Series): number | undefined => {
+    if (at === undefined) return series.at_alert === "NaN" ? undefined : Number(series.at_alert);
+    return valueAt(exact?.find((s) => s.stream === series.stream) ?? series, at);
+  };
+  const short = spec.lines.length > 1 && spec.lines.every((line) => line.label.length <= 6);
+  const crowded = short && spec.lines.length > 8;
+  const digits = crowded ? 3 : short ? 5 : 6;
+  const show = (value?: number): string => {
+    if (value === undefined) return "–";
+    if (isBand(spec)) return stateName(value);
+    return number(value, Math.max(digits, String(Math.trunc(Math.abs(value))).length));
+  };
+  const columns = crowded && spec.lines.every((line) => line.label.length <= 3) ? "three" : short ? "two" : "";
+  const rough = at !== undefined && !exact;
+  return (
+    <ul class={`legend ${columns} ${rough ? "rough" : ""}`} onMouseLeave={() => focus()}>
+      {drawn.map(({ line, series }) => (
+        <li key={line.stream} class={line.weight} onMouseEnter={() => focus(line.stream)} title={line.label}>
+          {!isBand(spec) && <i style={{ borderColor: line.colour }} />}
+          {line.label && <span>{line.label}</span>}
+          <b>{show(valueOf(series))}</b>
+        </li>
+      ))}
+    </ul>
+  );
+}
