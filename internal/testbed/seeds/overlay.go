@@ -40,6 +40,10 @@ var edits = []edit{
 	{"runtime/proc.go", `\bcheaprandn\(`, "randn("},
 	{"runtime/proc.go", `(const randomizeScheduler =).*`, "${1} true"},
 
+	// A select visits its channels by serial number and not by address, since each timer among them draws a number.
+	{"runtime/chan.go", `(?m)^\tlock mutex$`, "${0}; serial uintptr"},
+	first("runtime/select.go", `\(c \*hchan\) sortkey`, "return replaySerial(c)"),
+
 	// Real time neither preempts a goroutine nor hands over a mutex.
 	first("runtime/proc.go", "retake", "return 0"),
 	first("runtime/sema.go", "internal_sync_nanotime", "return 1"),

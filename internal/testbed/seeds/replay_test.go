@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-var seeds = flag.String("seeds", "1-8,200001-200004,210001-210004", "the seeds to play twice")
+var seeds = flag.String("seeds", "1-16,200001-200008,200124,210001-210008", "the seeds to play twice")
 
 func built(t *testing.T, pkg string) *player {
 	t.Helper()

@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,9 @@ import (
 
 // many is enough keys for a map to order them by their hashes.
 const many = 40
+
+// noise differs in each process. It moves addresses and real time, which must change nothing.
+var noise = rand.New(rand.NewPCG(uint64(os.Getpid()), 0))
 
 func TestChance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -26,7 +31,18 @@ func TestChance(t *testing.T) {
 		fmt.Println("structs", walk(func(i int) struct{ in [1]any } { return struct{ in [1]any }{[1]any{&i}} }))
 		fmt.Println("select", selects())
 		fmt.Println("timers", finish(func() { time.Sleep(time.Second) }))
-		fmt.Println("busy", finish(compute))
+		fmt.Println("ties", ties())
+		fmt.Println("busy", finish(func() { compute(40 * time.Millisecond) }))
+
+		var contended sync.Mutex
+		fmt.Println("mutex", finish(func() {
+			for range 5 {
+				contended.Lock()
+				runtime.Gosched()
+				compute(100 * time.Microsecond)
+				contended.Unlock()
+			}
+		}))
 
 		parent, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -44,7 +60,7 @@ func TestFailure(t *testing.T) {
 
 func TestSpin(*testing.T) {
 	for {
-		compute()
+		compute(time.Second)
 	}
 }
 
@@ -74,6 +90,23 @@ func selects() (picks []int) {
 	return picks
 }
 
+// ties returns which of two timers wins each select, when both are due together.
+func ties() (picks []int) {
+	for range many {
+		var timers [2]*time.Timer
+		for _, i := range noise.Perm(2) {
+			timers[i] = time.NewTimer(time.Second)
+		}
+		select {
+		case <-timers[0].C:
+			picks = append(picks, 0)
+		case <-timers[1].C:
+			picks = append(picks, 1)
+		}
+	}
+	return picks
+}
+
 // finish returns the order in which goroutines get through some work.
 func finish(work func()) (order []int) {
 	var mu sync.Mutex
@@ -90,10 +123,11 @@ func finish(work func()) (order []int) {
 	return order
 }
 
-// compute takes long enough to be preempted.
-func compute() {
+// compute takes real time, up to roughly most.
+func compute(most time.Duration) {
+	const eachSum = 100 * time.Nanosecond
 	var sum [32]byte
-	for range 200_000 {
+	for range noise.Int64N(int64(most / eachSum)) {
 		sum = sha256.Sum256(sum[:])
 	}
 }
