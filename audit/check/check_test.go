@@ -1,0 +1,264 @@
+package check_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/audit/check"
+	"github.com/windsnap/windsnap/audit/record"
+	"github.com/windsnap/windsnap/audit/story"
+)
+
+func TestAFaultlessFarmPassesAfterSavingAndLoading(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record.json.gz")
+	f := faultlessFarm()
+	f.change("farm", func(a *record.Alert) { a.Without = `[{"turbine":2}]` })
+	if err := f.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := record.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(loaded.Sightings, f.Sightings) {
+		t.Error("the sightings changed on the way through the file")
+	}
+	result := check.Record(loaded)
+	for _, finding := range result.Findings {
+		t.Errorf("%+v", finding)
+	}
+	if result.Predicted != 9 || result.DerivedSamples != 2*601 {
+		t.Errorf("it predicted %d alerts, and recomputed %d samples", result.Predicted, result.DerivedSamples)
+	}
+}
+
+// plant is a change to a faultless farm's record, and exactly the sorts of finding that it must give.
+type plant struct {
+	name, want string
+	change     func(f farm)
+}
+
+func edges(numbers ...int) []string {
+	var names []string
+	for _, n := range numbers {
+		names = append(names, fmt.Sprint("f1-edge-", n))
+	}
+	return names
+}
+
+func withdraw(reason string) func(*record.Alert) {
+	return func(a *record.Alert) { a.Standing, a.StandingReason = api.Withdrawn, reason }
+}
+
+// invent adds an alert of the oil's limit, with no record of its own to check.
+func (f farm) invent(tick int) {
+	f.raise("limit", stream(1, story.Oil, 1).Key, tick, 100)
+	f.Downloads = f.Downloads[:len(f.Downloads)-1]
+	for i := len(f.Sightings) - 4; i < len(f.Sightings); i++ {
+		f.Sightings[i].Alert.ID = "extra"
+	}
+	for _, list := range slices.Concat(f.Lists, f.AfterCrash) {
+		list.Alerts[len(list.Alerts)-1].ID = "extra"
+	}
+}
+
+// delay shows an alert so many ticks later, at the farm and at headquarters.
+func (f farm) delay(id string, ticks record.Time) {
+	for i := range 3 {
+		f.sightings(id)[i].At += ticks * record.Tick
+	}
+}
+
+func (f farm) suffer(fault record.Fault, from, to int) {
+	fault.From, fault.To = at(from), at(to)
+	f.Faults = append(f.Faults, fault)
+}
+
+var plants = []plant{
+	{"an id changes", "1 two-ids", func(f farm) { f.sightings("limit")[0].Alert.Snapshot = "other" }},
+	{"an id changes in the crash", "1 two-ids", func(f farm) { f.AfterCrash[0].Alerts[0].Snapshot = "other" }},
+	{"an id is never given", "1 no-id", func(f farm) {
+		f.change("limit", func(a *record.Alert) { a.Snapshot = "" })
+		f.download("limit").Picture.Alert.Snapshot = ""
+	}},
+
+	{"the crash loses a record", "2 not-saved", func(f farm) { f.AfterCrash[0].Alerts[0].Revision = 0 }},
+	{"the crash changes a revision", "2 revision-changed", func(f farm) { f.download("limit").DigestAfterCrash = "other" }},
+	{"a revision can't be read", "2 unreadable", func(f farm) { *f.download("limit") = record.Download{Alert: "limit", Revision: 1, Error: "not found"} }},
+	{"a feed runs ahead of the disk", "2 shown-before-saved", func(f farm) { f.sightings("limit")[3].At -= 2 * record.Tick }},
+
+	{"a record takes over five minutes", "3 no-record-in-time", func(f farm) { f.sightings("limit")[3].At = at(400 + 3002) }},
+	{"a record waits for the link", "", func(f farm) {
+		f.sightings("limit")[3].At = at(400 + 3002)
+		f.suffer(record.Fault{Type: record.LinkDown}, 390, 410)
+	}},
+
+	{"a complete record lacks its last sample", "4 false-complete, 10 acknowledged-but-lost", func(f farm) { f.drop("limit", 700, 701) }},
+	{"a complete record lacks a stream", "4 false-complete, 10 acknowledged-but-lost", func(f farm) {
+		f.download("limit").Streams = slices.Delete(f.download("limit").Streams, 3, 4)
+	}},
+	{"a complete record lacks the value in force", "4 false-complete, 10 acknowledged-but-lost", func(f farm) { f.drop("switch", 0, 1) }},
+	{"a partial record hides a gap", "4 unlisted-gap, 10 acknowledged-but-lost", func(f farm) { f.drop("silent", 879, 880) }},
+	{"a loss is blamed on the source", "4 source-blamed, 10 acknowledged-but-lost", func(f farm) {
+		f.drop("limit", 200, 210)
+		f.list("limit", 200, 210, "source_silent")
+	}},
+	{"a silence is called a loss", "4 false-reason", func(f farm) { f.download("silent").Picture.Missing[0].Reason = "copies_lost" }},
+	{"a gap has no words", "4 no-reason", func(f farm) { f.download("silent").Picture.Missing[0].Detail = "" }},
+	{"a gap is too wide", "4 listed-but-present, 4 source-blamed", func(f farm) { f.download("silent").Picture.Missing[0].Through++ }},
+	{"a gap holds no sample", "4 needless-partial", func(f farm) { f.list("limit", 200, 200, "source_silent") }},
+	{"a message is refused", "4 refused", func(f farm) {
+		m := f.Gateways[1].Messages[5]
+		m.Taken, m.Refusal = 0, "too late"
+	}},
+
+	{"a mean is off", "5 not-recomputable", func(f farm) { f.download("mean").Streams[2].Samples[9].Value += 0.001 }},
+	{"a look-back is left out", "5 cause-absent", func(f farm) { f.drop("mean", 0, 150) }},
+	{"a record disagrees with its alert", "5 trigger-differs", func(f farm) { f.download("mean").Picture.Alert.Value = 98 }},
+
+	{"a value changes", "6 changed-value", func(f farm) { f.download("limit").Streams[0].Samples[99].Value += 1e-12 }},
+	{"a quality changes", "6 changed-value", func(f farm) { f.download("limit").Streams[0].Samples[99].Quality = record.Bad }},
+	{"a sample is made up", "6 not-sent", func(f farm) { f.download("limit").Streams[0].Samples[0].Source++ }},
+	{"a right clock is corrected", "6 offset-without-evidence", func(f farm) { f.download("limit").Streams[0].Samples[0].Offset = -1 }},
+	{"a number jumps", "6 undeclared-jump", func(f farm) { f.download("limit").Streams[0].Samples[0].Seq-- }},
+	{"a sample comes twice", "6 out-of-order", func(f farm) {
+		s := &f.download("limit").Streams[0]
+		s.Samples = slices.Insert(s.Samples, 0, s.Samples[0])
+	}},
+	{"a gap is numbered over", "6 renumbered", func(f farm) {
+		f.drop("limit", 50, 51)
+		f.download("limit").Streams[0].Samples[0].Seq++
+	}},
+	{"a window is off", "6 wrong-window", func(f farm) { f.download("limit").Picture.Window.Through++ }},
+
+	{"an alert is late", "7 late-at-farm", func(f farm) { f.delay("limit", 9) }},
+	{"an alert waits for the link", "7 late-at-farm", func(f farm) {
+		f.delay("limit", 20)
+		f.suffer(record.Fault{Type: record.LinkDown}, 390, 420)
+	}},
+	{"an alert waits for a failover", "", func(f farm) {
+		f.delay("limit", 20)
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 399, 450)
+	}},
+	{"an alert waits for a dead edge's return", "7 late-at-farm", func(f farm) {
+		f.delay("limit", 50)
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 399, 450)
+	}},
+	{"an alert is slow to cross", "7 late-at-hq", func(f farm) {
+		f.delay("limit", 10)
+		f.sightings("limit")[0].At = at(402)
+	}},
+
+	{"a limit's alert is missed", "8 missed", func(f farm) { f.erase("limit") }},
+	{"a mean's alert is missed in a blackout", "8 missed", func(f farm) {
+		f.erase("mean")
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3, 4, 5)}, 440, 480)
+	}},
+	{"an alert is invented", "8 invented", func(f farm) { f.invent(600) }},
+	{"an episode has two alerts", "8 repeated", func(f farm) { f.invent(410) }},
+	{"an alert has another value", "8 wrong", func(f farm) { f.change("mean", func(a *record.Alert) { a.Value = 100 }) }},
+	{"an alert is a tick late", "6 wrong-window, 8 wrong", func(f farm) { f.change("hold", func(a *record.Alert) { a.Time = api.Time(at(461)) }) }},
+	{"an alert stays active", "8 never-cleared", func(f farm) { f.change("switch", func(a *record.Alert) { a.Active = true }) }},
+	{"an alert vanishes", "8 missed, 8 vanished", func(f farm) { f.unlist("limit") }},
+	{"an alert stays provisional", "8 still-provisional", func(f farm) { f.change("limit", func(a *record.Alert) { a.Standing = api.Provisional }) }},
+	{"a provisional alert is withdrawn", "", func(f farm) {
+		f.invent(600)
+		f.change("extra", func(a *record.Alert) { a.Standing = api.Provisional })
+		f.changeListed("extra", withdraw("Late input."))
+	}},
+	{"a right alert is withdrawn", "8 missed", func(f farm) { f.change("limit", withdraw("Late input.")) }},
+	{"a withdrawal has no reason", "8 withdrawn-without-reason", func(f farm) {
+		f.invent(600)
+		f.change("extra", withdraw(""))
+	}},
+	{"a confirmed alert is withdrawn", "8 confirmed-then-withdrawn", func(f farm) {
+		f.invent(600)
+		f.changeListed("extra", withdraw("Late input."))
+	}},
+	{"an alert is confirmed without a member", "8 not-provisional", func(f farm) { f.suffer(record.Fault{Type: record.GatewayCut, Turbine: 1}, 690, 720) }},
+	{"a silence is missed", "8 missed-silence", func(f farm) { f.erase("silent") }},
+	{"a silence is missed with one edge left", "8 missed-silence", func(f farm) {
+		f.erase("silent")
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3, 4)}, 520, 560)
+	}},
+	{"a blackout interrupts the count of a silence", "", func(f farm) {
+		f.erase("silent")
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3, 4, 5)}, 520, 560)
+	}},
+	{"a silence is dated early", "6 wrong-window, 8 invented-silence", func(f farm) { f.change("silent", func(a *record.Alert) { a.Time = api.Time(at(570)) }) }},
+	{"a silence is dated late", "6 wrong-window, 8 wrong-silence", func(f farm) { f.change("silent", func(a *record.Alert) { a.Time = api.Time(at(590)) }) }},
+	{"a silence counts from before its rule", "8 invented-silence", func(f farm) { f.Rules[6].Added = at(520) }},
+
+	{"a storm is split", "9 split-storm", func(f farm) {
+		f.change("storm2", func(a *record.Alert) { a.Snapshot = "other" })
+		f.download("storm2").Picture.Alert.Snapshot = "other"
+	}},
+
+	{"acknowledged samples are lost, and the record says so", "4 false-reason, 10 acknowledged-but-lost", func(f farm) {
+		f.drop("limit", 200, 210)
+		f.list("limit", 200, 210, "copies_lost")
+	}},
+	{"samples that were never acknowledged are lost", "", func(f farm) {
+		f.drop("limit", 100, 105)
+		f.list("limit", 100, 105, "source_restarted")
+		for _, m := range f.Gateways[0].Messages[100:105] {
+			m.Taken = 0
+		}
+	}},
+
+	{"a record is complete with no markers", "11 complete-without-markers", func(f farm) {
+		f.suffer(record.Fault{Type: record.NoMarkers, Machines: edges(1), Turbine: 1, Component: "gearbox"}, 390, 900)
+	}},
+
+	{"a feed is behind, and doesn't say so", "12 false-all-clear", func(f farm) { f.sightings("limit")[2].At = at(950) }},
+	{"a feed is behind, and says so", "", func(f farm) {
+		f.sightings("limit")[2].At = at(950)
+		f.Heartbeats[0].Problem = "It is cut off."
+	}},
+	{"two machines disagree", "12 machines-differ", func(f farm) { f.Lists[1].Alerts[0].Active = true }},
+	{"an acknowledgement is dropped", "12 action-dropped", func(f farm) { f.Acks = []record.Ack{{At: at(500), Machine: "hq-2", Alert: "limit"}} }},
+}
+
+func TestPlantedFaultsAreFound(t *testing.T) {
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			f := faultlessFarm()
+			p.change(f)
+			findings := check.Record(f.Record).Findings
+			var sorts []string
+			for _, finding := range findings {
+				sorts = append(sorts, fmt.Sprint(finding.Promise, " ", finding.Sort))
+			}
+			if got := strings.Join(slices.Compact(sorts), ", "); got != p.want {
+				t.Errorf("got %q, want %q: %+v", got, p.want, findings)
+			}
+		})
+	}
+}
+
+func TestEveryCheckInTheReadmeHasAPlantedFault(t *testing.T) {
+	readme, err := os.ReadFile("../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var listed, planted []string
+	for _, row := range regexp.MustCompile("(?m)^\\| (\\d+) \\| `([a-z-]+)` \\|").FindAllStringSubmatch(string(readme), -1) {
+		listed = append(listed, row[1]+" "+row[2])
+	}
+	for _, p := range plants {
+		if p.want != "" {
+			planted = append(planted, strings.Split(p.want, ", ")...)
+		}
+	}
+	slices.Sort(listed)
+	slices.Sort(planted)
+	if planted = slices.Compact(planted); !slices.Equal(listed, planted) {
+		t.Errorf("the README lists\n%q\nand the tests plant\n%q", listed, planted)
+	}
+}

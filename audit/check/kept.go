@@ -1,0 +1,67 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/windsnap/windsnap/audit/record"
+)
+
+// checkKept wants each acknowledged sample in the last revision of every record that it belongs
+// in (promise 10), and no message refused (promise 4). It gives a finding for each run of messages.
+func (j *judge) checkKept() {
+	lost := map[*record.Message]string{}
+	for _, a := range j.alerts {
+		for _, r := range a.revisions() {
+			if r.isLast {
+				j.noteLost(r, lost)
+			}
+		}
+	}
+	for _, g := range j.Gateways {
+		for _, run := range runs(g.Messages, func(m *record.Message) bool { return lost[m] != "" }) {
+			j.find(10, "acknowledged-but-lost", g.Turbine, "turbine %d, %s: %s; %s", g.Turbine, j.extent(run), j.journey(run[0]), lost[run[0]])
+		}
+		for _, run := range runs(g.Messages, func(m *record.Message) bool { return m.Refusal != "" }) {
+			j.find(4, "refused", g.Turbine, "turbine %d, %s: %s", g.Turbine, j.extent(run), j.journey(run[0]))
+		}
+	}
+}
+
+// noteLost notes, for each acknowledged message that a record lacks part of, what the record says.
+func (j *judge) noteLost(r *revision, lost map[*record.Message]string) {
+	for _, stream := range j.dueStreams(r.alert) {
+		present := r.sourceTimes(stream)
+		for _, s := range j.dueSamples(r, stream) {
+			if !s.taken() || present[s.time()] || lost[s.message] != "" {
+				continue
+			}
+			words := fmt.Sprintf("revision %d of alert %s lacks its %s", r.Revision, r.Alert, s.Kind)
+			if m := r.listingAt(stream, max(s.time(), r.after+1)); m != nil {
+				words += ", and lists " + j.entry(m)
+			}
+			if s.downloaded {
+				words += "; another download has it"
+			}
+			lost[s.message] = words
+		}
+	}
+}
+
+// runs returns the stretches of neighbouring messages that pass a test.
+func runs(messages []*record.Message, test func(*record.Message) bool) [][]*record.Message {
+	var all [][]*record.Message
+	for i, m := range messages {
+		switch {
+		case !test(m):
+		case i > 0 && test(messages[i-1]):
+			all[len(all)-1] = append(all[len(all)-1], m)
+		default:
+			all = append(all, []*record.Message{m})
+		}
+	}
+	return all
+}
+
+func (j *judge) extent(run []*record.Message) string {
+	return fmt.Sprintf("%d messages from %s to %s", len(run), j.clock(run[0].Time), j.clock(run[len(run)-1].Time))
+}

@@ -1,0 +1,147 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/audit/record"
+)
+
+// sourceReasons say that the samples never reached an edge. In these stories, no other
+// reason can be true for good.
+var sourceReasons = []string{"source_silent", "source_dropped", "source_restarted", "sequence_gap"}
+
+// checkMissing wants a record to list exactly what it lacks, with true reasons (promise 4).
+func (j *judge) checkMissing(r *revision) {
+	isWhole := len(r.Picture.Missing) == 0
+	switch {
+	case r.isComplete() && !isWhole:
+		j.fault(4, "false-complete", r, "it lists %s", j.entry(&r.Picture.Missing[0]))
+	case !r.isComplete() && isWhole:
+		j.fault(4, "needless-partial", r, "it lists nothing as missing")
+	}
+	for _, stream := range j.dueStreams(r.alert) {
+		if j.kindByID[stream.Kind].OnChange {
+			j.checkChangesAccounted(r, stream)
+		} else {
+			j.checkTicksAccounted(r, stream)
+		}
+	}
+	for i := range r.Picture.Missing {
+		j.checkEntry(r, &r.Picture.Missing[i])
+	}
+}
+
+func (j *judge) entry(m *api.Missing) string {
+	state := "final"
+	if m.Open {
+		state = "open"
+	}
+	return fmt.Sprintf("%s over (%s, %s] as %s, %s (%q)",
+		j.streamName(m.Stream), j.clock(record.Time(m.After)), j.clock(record.Time(m.Through)), m.Reason, state, m.Detail)
+}
+
+func (j *judge) unlisted(r *revision, format string, args ...any) {
+	sort := "unlisted-gap"
+	if r.isComplete() {
+		sort = "false-complete"
+	}
+	j.fault(4, sort, r, format, args...)
+}
+
+// checkTicksAccounted wants each sample that a periodic sensor was due to take to be there or listed.
+func (j *judge) checkTicksAccounted(r *revision, stream api.Stream) {
+	sent := j.sentOn(stream)
+	present := r.sourceTimes(stream)
+	for t := sent[0].time(); t <= r.through; t += record.Tick {
+		if t > r.after && !present[t] && r.listingAt(stream, t) == nil {
+			j.unlisted(r, "%s lacks its sample of %s, and no span says so%s", j.streamName(stream), j.clock(t), j.trigger(stream.Turbine, t))
+			return
+		}
+	}
+}
+
+// checkChangesAccounted wants the same of each change, and of the value in force as the window began.
+func (j *judge) checkChangesAccounted(r *revision, stream api.Stream) {
+	present := r.sourceTimes(stream)
+	saved := record.Time(r.Picture.Alert.Saved)
+	for _, s := range j.dueSamples(r, stream) {
+		isUnknowable := !r.isLast && j.absenceIsHidden(stream.Turbine, s.Kind) && s.message.Taken > saved-allowed
+		if s.taken() && !present[s.time()] && !isUnknowable && r.listingAt(stream, max(s.time(), r.after+1)) == nil {
+			j.unlisted(r, "%s lacks its value of %s, and no span says so; %s", j.streamName(stream), j.clock(s.time()), j.journey(s.message))
+			return
+		}
+	}
+}
+
+// dueSamples returns the samples sent that belong in a record.
+func (j *judge) dueSamples(r *revision, stream api.Stream) []*sentSample {
+	sent := j.sentOn(stream)
+	after := r.after
+	inForce := lastKept(sent, r.after+1)
+	// No value is in force while the source is silent.
+	if j.kindByID[stream.Kind].OnChange && inForce != nil && !j.sourceHadHole(stream.Turbine, r.after, r.after+1) {
+		after = inForce.time() - 1
+	}
+	return within(sent, after, r.through)
+}
+
+// checkEntry checks one span that a record lists. An open one in an earlier revision is only
+// what the farm knew so far, so its reason is judged in the last.
+func (j *judge) checkEntry(r *revision, m *api.Missing) {
+	after, through := record.Time(m.After), record.Time(m.Through)
+	if m.Detail == "" {
+		j.fault(4, "no-reason", r, "it lists %s", j.entry(m))
+	}
+	for _, s := range r.streams[m.Stream] {
+		if after < s.Time() && s.Time() <= through && s.Quality&record.Restated == 0 {
+			j.fault(4, "listed-but-present", r, "it has the sample of %s, and lists %s", j.clock(s.Time()), j.entry(m))
+			break
+		}
+	}
+	if m.Open && !r.isLast {
+		return
+	}
+	sent := within(j.sentOn(m.Stream), after, through)
+	taken := slices.IndexFunc(sent, func(s *sentSample) bool {
+		return s.taken() && (r.isLast || s.message.Taken < record.Time(r.Picture.Alert.Saved))
+	})
+	switch {
+	case m.Reason == "cause_missing" && j.lacksSentSamples(r):
+	case !slices.Contains(sourceReasons, m.Reason):
+		j.fault(4, "false-reason", r, "it lists %s, though a copy survived, no budget ran out and the link came back", j.entry(m))
+	case taken >= 0:
+		j.fault(4, "source-blamed", r, "it lists %s, but %s", j.entry(m), j.journey(sent[taken].message))
+	case r.isLast && !j.sourceHadHole(m.Stream.Turbine, after, through):
+		j.fault(4, "needless-partial", r, "it lists %s, and the source sent all that was due then", j.entry(m))
+	}
+}
+
+// lacksSentSamples reports whether a record lists any sample that was sent.
+func (j *judge) lacksSentSamples(r *revision) bool {
+	return slices.ContainsFunc(r.Picture.Missing, func(m api.Missing) bool {
+		return len(within(j.sentOn(m.Stream), record.Time(m.After), record.Time(m.Through))) > 0
+	})
+}
+
+// sourceHadHole reports whether a turbine was silent in a span, or had a message in it that
+// the farm never took. With turbine zero, any turbine counts.
+func (j *judge) sourceHadHole(turbine int, after, through record.Time) bool {
+	for _, g := range j.Gateways {
+		if turbine != 0 && g.Turbine != turbine {
+			continue
+		}
+		var lastTaken record.Time
+		for _, m := range g.Messages {
+			if m.Taken == 0 {
+				continue
+			}
+			if m.Time-lastTaken > record.Tick && lastTaken < through && after < m.Time {
+				return true
+			}
+			lastTaken = m.Time
+		}
+	}
+	return false
+}

@@ -1,0 +1,166 @@
+package check
+
+import (
+	"sort"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/audit/record"
+)
+
+// This file is the offline run of promise 8: docs/stages.md, for the steps that the stories use.
+
+// stale is the age at which a value becomes unknown.
+const stale = 3 * record.Second
+
+// point is a value that a rule reads or tests.
+type point struct {
+	time  record.Time
+	value float64
+	known bool
+}
+
+// episode is an alert that must stand.
+type episode struct {
+	point
+	end record.Time // Zero if it never clears.
+}
+
+// episodes runs a rule for one key over the samples kept.
+func (j *judge) episodes(rule record.Rule, key api.Key) []episode {
+	var members [][]point
+	for _, stream := range j.members(rule, key) {
+		members = append(members, j.keptPoints(rule, stream))
+	}
+	if rule.Window == 0 {
+		return test(rule, members[0], j.kinds[rule.Reads].OnChange)
+	}
+	var means []point
+	for t := j.Start; t < j.End; t += record.Tick {
+		means = append(means, rollingMean(members, t, rule.Window))
+	}
+	return test(rule, means, false)
+}
+
+// keptPoints returns a stream's kept samples. Those behind a closed gate are unknown.
+func (j *judge) keptPoints(rule record.Rule, stream api.Stream) []point {
+	var points []point
+	for _, s := range j.sentOn(stream) {
+		if s.kept() {
+			points = append(points, point{s.time(), s.Value, s.Quality == 0 && j.gateIsOpen(rule, stream.Turbine, s.time())})
+		}
+	}
+	return points
+}
+
+func (j *judge) gateIsOpen(rule record.Rule, turbine int, t record.Time) bool {
+	if rule.Gate == "" {
+		return true
+	}
+	gate := lastKept(j.sent[sensor{turbine, rule.Gate, 1}], t)
+	return gate != nil && gate.Value != 0
+}
+
+// test finds the episodes in a series. The last value of a report-on-change sensor stays in force.
+func test(rule record.Rule, points []point, onChange bool) []episode {
+	var found []episode
+	var active bool
+	var previous, beyondSince, backSince record.Time
+	clearBy := func(t record.Time) {
+		if active && backSince != 0 && t-backSince >= rule.Clear {
+			active = false
+			found[len(found)-1].end = backSince + rule.Clear
+		}
+	}
+	for _, p := range points {
+		if onChange {
+			clearBy(p.time)
+		}
+		isBreak := !p.known || !onChange && p.time-previous > stale
+		previous = p.time
+		if isBreak {
+			beyondSince, backSince = 0, 0
+		}
+		switch {
+		case !p.known:
+		case isBeyond(rule, p.value):
+			backSince = 0
+			beyondSince = earliest(beyondSince, p.time)
+			if !active && p.time-beyondSince >= rule.Hold {
+				active = true
+				found = append(found, episode{point: p})
+			}
+		default:
+			beyondSince = 0
+			backSince = earliest(backSince, p.time)
+			clearBy(p.time)
+		}
+	}
+	if onChange {
+		clearBy(previous + rule.Clear)
+	}
+	return found
+}
+
+// earliest keeps a start that is already set.
+func earliest(since, t record.Time) record.Time {
+	if since != 0 {
+		return since
+	}
+	return t
+}
+
+func isBeyond(rule record.Rule, value float64) bool {
+	if rule.Below {
+		return value < rule.Limit
+	}
+	return value > rule.Limit
+}
+
+// rollingMean is a group's output at t. It is known if the group is live at both ends of the window.
+func rollingMean(members [][]point, t, window record.Time) point {
+	isLive := func(t record.Time) bool { return len(goodValues(members, t-stale, t)) > 0 }
+	value, hasValue := windowMean(members, t, window)
+	return point{t, value, hasValue && isLive(t) && isLive(t-window)}
+}
+
+// windowMean is the mean of the window's good samples or, with none, of the members' latest values.
+func windowMean(members [][]point, t, window record.Time) (float64, bool) {
+	values := goodValues(members, t-window, t)
+	if len(values) == 0 {
+		values = latestValues(members, t)
+	}
+	sum := 0.0
+	for _, v := range values {
+		sum += v
+	}
+	return sum / float64(len(values)), len(values) > 0
+}
+
+func goodValues(members [][]point, after, through record.Time) []float64 {
+	var values []float64
+	for _, member := range members {
+		for _, p := range between(member, after, through) {
+			if p.known {
+				values = append(values, p.value)
+			}
+		}
+	}
+	return values
+}
+
+func latestValues(members [][]point, t record.Time) []float64 {
+	var values []float64
+	for _, member := range members {
+		fresh := between(member, t-stale, t)
+		if len(fresh) > 0 && fresh[len(fresh)-1].known {
+			values = append(values, fresh[len(fresh)-1].value)
+		}
+	}
+	return values
+}
+
+func between(points []point, after, through record.Time) []point {
+	from := sort.Search(len(points), func(i int) bool { return points[i].time > after })
+	to := sort.Search(len(points), func(i int) bool { return points[i].time > through })
+	return points[from:to]
+}

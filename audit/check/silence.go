@@ -1,0 +1,120 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/audit/record"
+	"github.com/windsnap/windsnap/audit/story"
+)
+
+// checkSilences judges "silent" rules on arrival times (promise 8). A client knows of each
+// arrival only that it lay between the first send and the acknowledgement. So an alert is
+// invented if a message surely arrived in its time, and is due if surely none did.
+func (j *judge) checkSilences() {
+	for _, rule := range j.Rules {
+		if rule.Silent == 0 {
+			continue
+		}
+		var alerts []*alert
+		for _, a := range j.alerts {
+			if a.Rule == rule.ID && a.stands() {
+				alerts = append(alerts, a)
+				j.checkWasSilent(rule, a)
+			}
+		}
+		for _, f := range j.Faults {
+			if slices.Contains([]string{record.GatewayCut, record.Silence, record.Reboot}, f.Type) {
+				j.checkSilenceAlerted(rule, f, alerts)
+			}
+		}
+	}
+}
+
+func (j *judge) checkWasSilent(rule record.Rule, a *alert) {
+	if a.time() < rule.Added+rule.Silent {
+		j.blame(8, "invented-silence", a, "it counts from before its rule was added, at %s", j.clock(rule.Added))
+	}
+	heard := j.lastHeard(a.Turbine, a.time()-record.Tick)
+	if heard != nil && heard.Sends[0].At > a.time()-rule.Silent+record.Tick {
+		j.blame(8, "invented-silence", a, "%s", j.journey(heard))
+	}
+}
+
+// lastHeard returns, of the messages taken by t, the one that was first sent last.
+func (j *judge) lastHeard(turbine int, t record.Time) *record.Message {
+	var last *record.Message
+	for _, m := range j.gateways[turbine].Messages {
+		if m.Taken != 0 && m.Taken <= t && (last == nil || m.Sends[0].At > last.Sends[0].At) {
+			last = m
+		}
+	}
+	return last
+}
+
+func (j *judge) checkSilenceAlerted(rule record.Rule, f record.Fault, alerts []*alert) {
+	heard := j.lastHeard(f.Turbine, f.From)
+	due := j.pastBlackouts(j.lastArrival(f), rule.Silent) + rule.Silent + 2*record.Tick
+	if heard == nil || due >= f.To {
+		return
+	}
+	j.result.Predicted++
+	var own []*alert
+	for _, a := range alerts {
+		if a.Turbine == f.Turbine && a.time() > heard.Time && a.time() <= f.To {
+			own = append(own, a)
+		}
+	}
+	if len(own) == 0 {
+		j.find(8, "missed-silence", f.Turbine, "rule %d %q, turbine %d: no alert stands for its %s from %s to %s",
+			rule.ID, rule.Name, f.Turbine, f.Type, j.clock(f.From), j.clock(f.To))
+		return
+	}
+	if own[0].time() > due {
+		j.blame(8, "wrong-silence", own[0], "its %s began at %s, so it should be dated by %s", f.Type, j.clock(f.From), j.clock(due))
+	}
+	for _, a := range own[1:] {
+		if a.time() > due {
+			j.blame(8, "repeated", a, "its silence also has alert %s", own[0].ID)
+		}
+	}
+}
+
+// pastBlackouts moves the start of a count past each time in it when no edge ran. Nothing can
+// arrive then, and docs/stages.md has the count start again.
+func (j *judge) pastBlackouts(from, count record.Time) record.Time {
+	for _, f := range j.Faults {
+		isBlackout := f.Type == record.Kill && len(f.Machines) == story.Edges
+		if isBlackout && f.From <= from+count+2*record.Tick {
+			from = max(from, f.To+afterOneEdge)
+		}
+	}
+	return from
+}
+
+// lastArrival is the latest that an edge can have read something of a gateway, once its fault had begun.
+func (j *judge) lastArrival(f record.Fault) record.Time {
+	last := f.From + record.Tick
+	for _, other := range j.Faults {
+		// A frozen edge reads what was sent to it when it wakes.
+		isFrozen := isOfEdges(other) && (other.Type == record.Pause || other.Type == record.Starve || other.Type == record.CutOff)
+		if isFrozen && other.From <= f.From && f.From <= other.To {
+			last = max(last, other.To+record.Second)
+		}
+	}
+	if f.Type == record.GatewayCut {
+		return last
+	}
+	// A silent source's gateway still sends what it holds.
+	for _, m := range j.gateways[f.Turbine].Messages {
+		switch {
+		case m.Time >= f.From:
+		case m.Taken != 0:
+			last = max(last, m.Taken)
+		case m.Refusal != "":
+			last = max(last, m.Sends[len(m.Sends)-1].At+record.Second)
+		default:
+			return f.To
+		}
+	}
+	return last
+}

@@ -1,0 +1,101 @@
+package story
+
+import (
+	"fmt"
+
+	"github.com/windsnap/windsnap/audit/record"
+)
+
+// Fault is a planned fault of machines or of the link. With To at zero, it is never mended.
+type Fault struct {
+	Type      string
+	Machines  []string
+	Turbine   int
+	Component string
+	Span
+}
+
+// drawFaults plans one fault of the edges after another, and beside them those of
+// headquarters and the link. At most one disk is lost, so a copy of everything survives.
+func (s *Story) drawFaults(d dice) {
+	if s.Name == "calm" {
+		return
+	}
+	s.drawEdgeFaults(d)
+	for _, span := range d.turns(firstEpisode, Length-5*second) {
+		fault := Fault{Type: record.LinkDown, Span: span}
+		if d.IntN(3) > 0 {
+			fault.Type = d.outage()
+			fault.Machines = []string{fmt.Sprint("hq-", d.between(1, HQMachines))}
+		}
+		s.Faults = append(s.Faults, fault)
+	}
+}
+
+func (s *Story) drawEdgeFaults(d dice) {
+	turns := d.turns(firstFault, lastFault)
+	var faults []Fault
+	for _, span := range turns {
+		fault := d.edgeFault(s.Name)
+		fault.Span = span
+		faults = append(faults, fault)
+	}
+	switch s.Name {
+	case "one":
+		if d.IntN(2) == 0 {
+			faults[d.IntN(len(faults))].Type = record.Wipe
+			break
+		}
+		last := &faults[len(faults)-1]
+		last.Type = record.Kill
+		last.To = 0
+	case "starved":
+		// An edge forgets this fault when it restarts, so only this story has it.
+		steady := s.Turbines[stormTurbines+3*d.IntN(5)+2]
+		faults = append(faults, Fault{
+			Type: record.NoMarkers, Machines: d.edges(Edges), Turbine: steady.Number, Component: "gearbox",
+			Span: Span{firstEpisode - 3*second, firstEpisode + 60*second},
+		})
+	}
+	s.Faults = append(s.Faults, faults...)
+}
+
+func (d dice) edgeFault(story string) Fault {
+	switch story {
+	case "one":
+		return Fault{Type: d.outage(), Machines: d.edges(1)}
+	case "two":
+		return Fault{Type: d.outage(), Machines: d.edges(2)}
+	case "most":
+		return Fault{Type: d.outage(), Machines: d.edges(d.between(3, 4))}
+	case "blackout":
+		return Fault{Type: record.Kill, Machines: d.edges(Edges)}
+	case "starved":
+		return Fault{Type: []string{record.Starve, record.SlowDisk}[d.IntN(2)], Machines: d.edges(d.between(1, Edges))}
+	}
+	return d.edgeFault([]string{"one", "two", "most", "blackout", "starved"}[d.IntN(5)])
+}
+
+// turns draws spans of 3 to 12 s, with time to recover between them.
+func (d dice) turns(first, last int) []Span {
+	var spans []Span
+	from := first + d.IntN(8*second)
+	for from < last {
+		span := d.span(from, from, 3*second, 12*second)
+		spans = append(spans, span)
+		from = span.To + d.between(6*second, 14*second)
+	}
+	return spans
+}
+
+func (d dice) outage() string {
+	return []string{record.Kill, record.Kill, record.Pause, record.CutOff}[d.IntN(4)]
+}
+
+func (d dice) edges(count int) []string {
+	var names []string
+	for _, i := range d.Perm(Edges)[:count] {
+		names = append(names, fmt.Sprint("f1-edge-", i+1))
+	}
+	return names
+}
