@@ -1,0 +1,146 @@
+package series
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// These say only when a Feed goes on. What comes after it has is judged again.
+const (
+	leastPatience = 2 * sample.Second
+	mostPatience  = 30 * sample.Second
+	// trail is how far behind the clock a Feed stays where nothing says that a sample is due.
+	trail = 250 * sample.Millisecond
+	// giveUpAfter is how long past its patience a Feed waits for one sensor, while others report.
+	giveUpAfter = 3 * sample.Second
+)
+
+// Feed is the live end of one group. It gives each span once, as soon as it is whole.
+// It belongs to one goroutine.
+type Feed struct {
+	group   group
+	through sample.Time
+	spanned sample.Time // The latest end of a batch, or of a sign of life.
+	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
+	spans, samples habit
+}
+
+// NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
+func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
+	f := &Feed{group: group{shape: shape}, through: from}
+	had = slices.Clone(had)
+	slices.SortStableFunc(had, func(a, b log.Entry) int { return cmp.Compare(a.Arrived, b.Arrived) })
+	for i := range had {
+		f.Add(&had[i])
+	}
+	return f
+}
+
+// Add takes an entry, and may keep its data. What lies behind the frontier is not given again.
+func (f *Feed) Add(e *log.Entry) {
+	g := &f.group
+	if !e.Kinds.Has(g.shape.Kind) {
+		return
+	}
+	g.add(e)
+	spans := e.Form == log.Batch || g.shape.OnChange && e.Flags == 0
+	if spans && e.Span.To > f.spanned {
+		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
+		f.spanned = e.Span.To
+	}
+	oldest := sample.Forever
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		for _, l := range s.kept[s.settled:] {
+			if l.Farm() > s.newest() {
+				oldest = min(oldest, l.Farm())
+			}
+		}
+		s.settle()
+	}
+	// The time of a value that has long been in force says nothing of lag.
+	longInForce := g.shape.OnChange && e.Arrived-oldest > mostPatience
+	if oldest != sample.Forever && !longInForce && e.Flags&log.Carry == 0 {
+		f.samples.note(e.Arrived, oldest)
+	}
+}
+
+// Through returns the frontier.
+func (f *Feed) Through() sample.Time { return f.through }
+
+// Lag returns how late the source's samples have repeatedly been of late.
+func (f *Feed) Lag() sample.Time { return max(f.spans.lag, f.samples.lag) }
+
+// Patience returns how far behind the clock the frontier may wait for missing samples.
+func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPatience) }
+
+// Take returns the next stretch, as Read would give it, and false if there is none. It goes as far as
+// the data is whole. With goOn it also goes up to Patience before now, and leaves open holes.
+func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
+	g := &f.group
+	g.settle()
+	to := g.batches.coveredFrom(f.through)
+	switch {
+	case g.sensors == nil:
+	case g.shape.OnChange:
+		to = max(to, f.changesWhole(now))
+	default:
+		to = max(to, f.periodicWhole(now))
+	}
+	if goOn {
+		to = max(to, now-f.Patience())
+	}
+	if to <= f.through {
+		return Stretch{}, false
+	}
+	stretch := g.read(sample.Span{From: f.through, To: to}, true)
+	f.through = to
+	g.forget(to)
+	return stretch, true
+}
+
+// periodicWhole returns how far every sensor that has lately reported is unbroken.
+func (f *Feed) periodicWhole(now sample.Time) sample.Time {
+	g := &f.group
+	var newest sample.Time
+	for i := range g.sensors {
+		newest = max(newest, g.sensors[i].newest())
+	}
+	if newest == 0 {
+		return f.through
+	}
+	lately := newest - g.shape.Period - f.Patience() - giveUpAfter
+	whole := sample.Forever
+	for i := range g.sensors {
+		if s := &g.sensors[i]; s.newest() > max(0, lately) {
+			whole = min(whole, s.unbrokenFrom(f.through, now-trail, g.shape.Period))
+		}
+	}
+	return whole
+}
+
+// changesWhole returns how far no more changes are to be expected. A change itself never waits.
+func (f *Feed) changesWhole(now sample.Time) sample.Time {
+	g := &f.group
+	var changed sample.Time
+	followed := false
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		if _, n := s.within(sample.Span{To: now}); n > 0 {
+			changed = max(changed, s.kept[n-1].at())
+			followed = followed || g.life.followedFrom(&s.kept[n-1]) <= now
+		}
+	}
+	whole := now - trail
+	sendsOften := now-f.samples.last < f.Patience()
+	if sendsOften {
+		whole -= f.samples.lag
+	}
+	if followed {
+		whole = min(whole, f.spanned)
+	}
+	return max(whole, changed)
+}

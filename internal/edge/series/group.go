@@ -1,0 +1,279 @@
+package series
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Read returns what some entries say of a span. It takes them in any order, with repeats, and ignores
+// those of other kinds. Give it all that the log has for Around(shape, span), by arrival too if heard
+// is set: then a span read in parts has the same samples as one read whole.
+// The stretch may share memory with the entries.
+func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
+	return gather(entries, shape).read(span, heard)
+}
+
+// Around returns the span whose entries bear on a span.
+func Around(shape Shape, span sample.Span) sample.Span {
+	back := shape.memory()
+	return sample.Span{From: span.From - back, To: min(span.To+back+shape.reach(), sample.Forever)}
+}
+
+// memory is how long after its time a periodic sample, or a sign of life, can make a difference.
+func (shape Shape) memory() sample.Time { return shape.reach() + paceMemory + nudgeRoom }
+
+// Latest returns each sensor's last sample, with a zero time if it has none.
+func Latest(had []log.Entry, shape Shape) []sample.Point {
+	g := gather(had, shape)
+	latest := make([]sample.Point, shape.Sensors)
+	for i := range g.sensors {
+		if kept := g.sensors[i].kept; len(kept) > 0 {
+			latest[i] = kept[len(kept)-1].point()
+		}
+	}
+	var points []sample.Point
+	for _, b := range g.batches {
+		for r := range sample.Runs(b.runs) {
+			row := r.Rows(r.Count-1, r.Count)
+			for s := r.First; s < min(shape.Sensors, r.First+r.Sensors); s++ {
+				points = row.AppendPoints(points[:0], s)
+				if points[0].Time >= latest[s].Time {
+					latest[s] = points[0]
+				}
+			}
+		}
+	}
+	return latest
+}
+
+// group is what some entries say of one kind on one turbine. It doesn't depend on the order in which they were added.
+type group struct {
+	shape   Shape
+	batches batches
+	sensors []sensor // Nil until there is a field reading.
+	life    life
+	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
+	late [][]sample.Time
+
+	packer  column.Packer
+	columns [][]sample.Point
+}
+
+func gather(entries []log.Entry, shape Shape) *group {
+	g := &group{shape: shape}
+	for i := range entries {
+		g.add(&entries[i])
+	}
+	g.settle()
+	return g
+}
+
+// add takes an entry. Call settle before reading.
+func (g *group) add(e *log.Entry) {
+	switch {
+	case !e.Kinds.Has(g.shape.Kind):
+	case e.Form == log.Batch:
+		b := batchOf(e, g.shape.Kind)
+		g.batches = append(g.batches, b)
+		g.hearLateBatch(&b)
+	default:
+		g.addField(e)
+	}
+}
+
+func (g *group) addField(e *log.Entry) {
+	if g.shape.OnChange && e.Flags == 0 {
+		g.life.addSign(e, e.Span)
+	}
+	var place int32
+	for kind, section := range e.Sections() {
+		if kind != g.shape.Kind {
+			continue
+		}
+		if e.Flags&log.Carry != 0 {
+			g.addCarried(log.SectionBody(section))
+			continue
+		}
+		for r := range Readings(log.SectionBody(section)) {
+			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: e.ID, place: place})
+			place++
+			if r.Mode > Untimed {
+				continue
+			}
+			if !timelyFor(e.Arrived).Has(r.Farm()) {
+				g.hearLate(int(r.Sensor), e.Arrived)
+			}
+			if g.shape.OnChange {
+				g.life.addSign(e, sample.Span{From: r.Farm() - 1, To: r.Farm() + nudgeRoom})
+			}
+		}
+	}
+}
+
+func (g *group) addReading(l logged) {
+	if l.Mode == Follow {
+		g.life.addFollow(l.Farm())
+		return
+	}
+	if int(l.Sensor) >= g.shape.Sensors {
+		return // The catalogue no longer has it.
+	}
+	if g.sensors == nil {
+		g.sensors = make([]sensor, g.shape.Sensors)
+	}
+	s := &g.sensors[l.Sensor]
+	if l.Mode > Untimed {
+		s.addNotice(l)
+	} else {
+		s.kept = append(s.kept, l)
+	}
+}
+
+func (g *group) settle() {
+	g.batches = g.batches.settled()
+	for i := range g.sensors {
+		g.sensors[i].settle()
+	}
+}
+
+func (g *group) read(span sample.Span, heard bool) Stretch {
+	out := Stretch{Span: span}
+	if span.Empty() {
+		return out
+	}
+	if g.sensors == nil && !g.batches.overlap(span) {
+		out.Runs, out.Holes = g.batches.join(span), g.batches.holes(span)
+		if heard && g.anyLate(span) {
+			out.Heard, out.HeardApart = g.pack(g.hearings(span)), true
+		}
+		return out
+	}
+	var points [][]sample.Point
+	points, out.Holes = g.points(span)
+	out.Runs = g.pack(points)
+	if heard {
+		hearings := g.hearings(span)
+		out.HeardApart = !slices.EqualFunc(points, hearings, sameTimes)
+		if out.HeardApart {
+			out.Heard = g.pack(hearings)
+		}
+	}
+	return out
+}
+
+// pack makes runs. It numbers the samples that have no numbers, only so that they share runs.
+func (g *group) pack(sensors [][]sample.Point) []byte {
+	for _, points := range sensors {
+		for i := range points {
+			if points[i].Incarnation >= sample.Stepped {
+				points[i].Seq = uint64(i)
+			}
+		}
+	}
+	return g.packer.Append(nil, g.shape.Kind, sensors)
+}
+
+// points returns each sensor's samples in a span, which are good until the next call, and the span's holes.
+func (g *group) points(span sample.Span) ([][]sample.Point, []Hole) {
+	if len(g.batches) == 0 {
+		return g.fieldPoints(span)
+	}
+	wider := sample.Span{From: span.From - nudgeRoom, To: span.To}
+	points, fieldHoles := g.fieldPoints(wider)
+	for i, numbered := range g.batches.points(wider, g.shape.Sensors) {
+		merged := merge(append(numbered, points[i]...))
+		points[i] = slices.DeleteFunc(merged, func(p sample.Point) bool { return !span.Has(p.Time) })
+	}
+	var holes []Hole
+	for _, uncovered := range g.batches.holes(span) {
+		for _, missing := range fieldHoles {
+			hole := uncovered
+			hole.Span, hole.Some = hole.Span.Clip(missing.Span), missing.Some
+			if !hole.Span.Empty() {
+				holes = append(holes, hole)
+			}
+		}
+	}
+	return points, holes
+}
+
+func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
+	if g.columns == nil {
+		g.columns = make([][]sample.Point, g.shape.Sensors)
+	}
+	alive := g.life.sent.alive()
+	var gaps sample.Spans
+	for i := range g.columns {
+		points := g.columns[i][:0]
+		switch {
+		case g.sensors == nil:
+			gaps = append(gaps, span)
+		case g.shape.OnChange:
+			var unknown sample.Spans
+			points, unknown = g.sensors[i].appendChanges(points, span, &g.life, alive)
+			points = g.dropRestatedByBatches(points)
+			gaps = append(gaps, unknown...)
+		default:
+			points = g.sensors[i].appendPeriodic(points, span, g.shape.Period)
+			gaps = g.sensors[i].appendGaps(gaps, span, g.shape.Period)
+		}
+		g.columns[i] = points
+	}
+	return g.columns, holesOf(gaps, g.shape.Sensors)
+}
+
+// dropRestatedByBatches ends a field value wherever a batch source speaks for the kind, and restates for itself.
+func (g *group) dropRestatedByBatches(points []sample.Point) []sample.Point {
+	if len(g.batches) == 0 {
+		return points
+	}
+	return slices.DeleteFunc(points, func(p sample.Point) bool {
+		return p.Quality&sample.Restated != 0 && slices.ContainsFunc(g.batches, func(b batch) bool { return b.span.Has(p.Time) })
+	})
+}
+
+// holesOf turns the gaps of all of a group's sensors into its holes.
+func holesOf(gaps sample.Spans, sensors int) []Hole {
+	type edge struct {
+		at     sample.Time
+		change int
+	}
+	var edges []edge
+	for _, gap := range gaps {
+		edges = append(edges, edge{gap.From, 1}, edge{gap.To, -1})
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
+	var holes []Hole
+	missing := 0
+	for i := 0; i+1 < len(edges); i++ {
+		missing += edges[i].change
+		span := sample.Span{From: edges[i].at, To: edges[i+1].at}
+		some, last := missing < sensors, len(holes)-1
+		switch {
+		case missing == 0 || span.Empty():
+		case last >= 0 && holes[last].Span.To == span.From && holes[last].Some == some:
+			holes[last].Span.To = span.To
+		default:
+			holes = append(holes, Hole{Span: span, Reason: records.SourceSilent, Open: true, Some: some})
+		}
+	}
+	return holes
+}
+
+// forget drops what no longer bears on the time after t.
+func (g *group) forget(t sample.Time) {
+	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= t-nudgeRoom })
+	for i := range g.late {
+		g.late[i] = slices.DeleteFunc(g.late[i], func(arrived sample.Time) bool { return arrived <= t })
+	}
+	t -= g.shape.memory()
+	g.life.forget(t)
+	for i := range g.sensors {
+		g.sensors[i].forget(t)
+	}
+}

@@ -1,0 +1,33 @@
+package series
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// habit is the lag that a source has repeatedly had of late. It takes the worst lag in each of the last
+// slots of time in which anything arrived, and leaves out the two worst, which one backlog can account for.
+type habit struct {
+	worst [18]sample.Time
+	slot  int         // Of the last arrival.
+	last  sample.Time // That arrival.
+	lag   sample.Time
+}
+
+// note takes the oldest time that an arrival was the first to speak for.
+func (h *habit) note(arrived, oldest sample.Time) {
+	const slotLength = 5 * sample.Second
+	lag := max(0, arrived-oldest)
+	newSlot := arrived/slotLength > h.last/slotLength
+	h.last = max(h.last, arrived)
+	if newSlot {
+		h.slot = (h.slot + 1) % len(h.worst)
+	} else if lag <= h.worst[h.slot] {
+		return
+	}
+	h.worst[h.slot] = lag
+	sorted := h.worst
+	slices.Sort(sorted[:])
+	h.lag = sorted[len(sorted)-3]
+}

@@ -1,0 +1,112 @@
+package series
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Timely is how long after its time a sample may arrive, and still count as heard at that time.
+// Otherwise it is heard at its arrival.
+const Timely = 2 * sample.Second
+
+// timelyFor returns the times that are timely for an arrival.
+func timelyFor(arrived sample.Time) sample.Span {
+	return sample.Span{From: arrived - Timely - 1, To: sample.Forever}
+}
+
+func (g *group) hearLate(sensor int, arrived sample.Time) {
+	if sensor >= g.shape.Sensors {
+		return
+	}
+	if g.late == nil {
+		g.late = make([][]sample.Time, g.shape.Sensors)
+	}
+	if times := g.late[sensor]; len(times) == 0 || times[len(times)-1] != arrived {
+		g.late[sensor] = append(times, arrived)
+	}
+}
+
+func (g *group) hearLateBatch(b *batch) {
+	timely := timelyFor(b.arrived)
+	if b.span.From >= timely.From {
+		return
+	}
+	for r := range sample.Runs(b.runs) {
+		for s := r.First; s < r.First+r.Sensors && !timely.Has(r.Start); s++ {
+			g.hearLate(s, b.arrived)
+		}
+	}
+}
+
+// anyLate reports whether a late sample arrived in a span, or a batch may have had one for it.
+func (g *group) anyLate(span sample.Span) bool {
+	for _, times := range g.late {
+		if slices.ContainsFunc(times, span.Has) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(g.batches, func(b batch) bool {
+		part := b.span.Clip(span)
+		return !part.Empty() && part.From < timelyFor(b.arrived).From
+	})
+}
+
+// hearings returns a point for each time in a span at which each sensor was heard from.
+func (g *group) hearings(span sample.Span) [][]sample.Point {
+	heard := make([][]sample.Point, g.shape.Sensors)
+	hear := func(sensor int, t sample.Time) {
+		if sensor < len(heard) && span.Has(t) {
+			heard[sensor] = append(heard[sensor], sample.Point{Time: t, Incarnation: sample.Unnumbered})
+		}
+	}
+	for sensor, times := range g.late {
+		for _, t := range times {
+			hear(sensor, t)
+		}
+	}
+	for _, b := range g.batches {
+		for r := range sample.Runs(b.runs) {
+			timely := r.Clip(span.Clip(timelyFor(b.arrived)))
+			for cell := range timely.Count * r.Sensors {
+				hear(r.First+cell%r.Sensors, timely.Time(cell/r.Sensors))
+			}
+		}
+	}
+	for i := range g.sensors {
+		for _, t := range g.fieldHearings(&g.sensors[i], span) {
+			hear(i, t)
+		}
+	}
+	for i := range heard {
+		slices.SortFunc(heard[i], func(a, b sample.Point) int { return cmp.Compare(a.Time, b.Time) })
+		heard[i] = slices.Compact(heard[i])
+	}
+	return heard
+}
+
+// fieldHearings returns the times of a sensor's timely samples, and those at which its value is
+// restated for a gateway that was being heard.
+func (g *group) fieldHearings(s *sensor, span sample.Span) []sample.Time {
+	var times []sample.Time
+	for _, l := range s.kept[countThrough(s.kept, span.From):countThrough(s.kept, span.To)] {
+		if timelyFor(l.arrived).Has(l.Farm()) {
+			times = append(times, l.Farm())
+		}
+	}
+	if !g.shape.OnChange {
+		return times
+	}
+	points, _ := s.appendChanges(nil, span, &g.life, g.life.heard.alive())
+	for _, p := range g.dropRestatedByBatches(points) {
+		if p.Quality&sample.Restated != 0 {
+			times = append(times, p.Time)
+		}
+	}
+	return times
+}
+
+func sameTimes(a, b []sample.Point) bool {
+	return slices.EqualFunc(a, b, func(p, q sample.Point) bool { return p.Time == q.Time })
+}

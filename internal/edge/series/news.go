@@ -1,0 +1,128 @@
+package series
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// News returns the span in which Read's runs or holes differ once an entry is added to what the log had
+// for Around(shape, e.Span). It is empty for a resend, and ends at sample.Forever if the entry changes
+// a value that stays in force. It starts no earlier than Around does, though a batch may give the reason
+// for a longer hole. replaces is false if the entry only fills holes in which no sensor had samples.
+func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replaces bool) {
+	if !e.Kinds.Has(shape.Kind) {
+		return sample.Span{}, false
+	}
+	g := gather(had, shape)
+	window := sample.Span{From: e.Span.From - shape.memory(), To: e.Span.To + shape.memory()}
+	if e.Form == log.Batch && g.sensors == nil {
+		with := append(slices.Clone(g.batches), batchOf(e, shape.Kind)).settled()
+		holes := g.batches.holes(e.Span)
+		fillsHole := len(holes) == 1 && holes[0].Span == e.Span
+		resent := len(with) == len(g.batches)
+		if (fillsHole || resent) && !with.overlap(window) {
+			return holesDiffer(g.batches.holes(window), with.holes(window)), false
+		}
+	}
+	oldStates := g.states(window.To)
+	span, replaces = g.difference(e, window)
+	if !slices.Equal(oldStates, g.states(window.To)) {
+		lasting := sample.Span{From: e.Span.From, To: sample.Forever}
+		hadValue := slices.ContainsFunc(oldStates, func(s state) bool { return s.time != 0 })
+		return span.Hull(lasting), replaces || hadValue
+	}
+	return span, replaces
+}
+
+// difference adds an entry, and compares a window before and after.
+func (g *group) difference(e *log.Entry, window sample.Span) (span sample.Span, replaces bool) {
+	oldPoints, oldHoles := g.points(window)
+	g.columns = nil
+	g.add(e)
+	g.settle()
+	newPoints, newHoles := g.points(window)
+
+	var empty sample.Spans
+	for _, hole := range oldHoles {
+		if !hole.Some {
+			empty = append(empty, hole.Span)
+		}
+	}
+	for sensor := range newPoints {
+		for _, t := range timesThatDiffer(oldPoints[sensor], newPoints[sensor]) {
+			instant := sample.Span{From: t - 1, To: t}
+			span = span.Hull(instant)
+			replaces = replaces || !empty.Covers(instant)
+		}
+	}
+	return span.Hull(holesDiffer(oldHoles, newHoles)), replaces
+}
+
+func timesThatDiffer(a, b []sample.Point) []sample.Time {
+	var times []sample.Time
+	for len(a) > 0 || len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].Time < a[0].Time {
+			a, b = b, a
+		}
+		if len(b) > 0 && samePoint(a[0], b[0]) {
+			b = b[1:]
+		} else {
+			times = append(times, a[0].Time)
+		}
+		a = a[1:]
+	}
+	return times
+}
+
+// holesDiffer returns the shortest span outside which two lists of holes say the same.
+func holesDiffer(a, b []Hole) sample.Span {
+	var span sample.Span
+	for _, lists := range [...][2][]Hole{{a, b}, {b, a}} {
+		for _, hole := range lists[0] {
+			var alike sample.Spans
+			for _, other := range lists[1] {
+				meets := !other.Span.Clip(hole.Span).Empty()
+				if meets && other.Reason == hole.Reason && other.Open == hole.Open && other.Some == hole.Some {
+					alike = append(alike, other.Span)
+				}
+			}
+			for _, part := range alike.Holes(hole.Span) {
+				span = span.Hull(part)
+			}
+		}
+	}
+	return span
+}
+
+// state is all that a report-on-change sensor's past means for its future.
+type state struct {
+	time, offset, arrived sample.Time
+	value                 uint64
+	quality               sample.Quality
+	doubted, followed     bool
+}
+
+func (g *group) states(t sample.Time) []state {
+	if !g.shape.OnChange {
+		return nil
+	}
+	states := make([]state, g.shape.Sensors)
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		n := countThrough(s.kept, t)
+		if n == 0 {
+			continue
+		}
+		change := &s.kept[n-1]
+		states[i] = state{
+			time: change.at(), offset: change.Offset, arrived: change.arrived,
+			value: math.Float64bits(change.Value), quality: change.Quality,
+			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1})) > 0,
+			followed: g.life.followedFrom(change) <= t,
+		}
+	}
+	return states
+}

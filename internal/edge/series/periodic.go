@@ -1,0 +1,153 @@
+package series
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// slowestPace is the longest step that a sensor is believed to have, if its declared one is shorter.
+	slowestPace = 2 * sample.Second
+	// paceMemory is how far back from a sample its sensor's pace is judged.
+	paceMemory = 4500 * sample.Millisecond
+	// untimedJitter is how unevenly samples may arrive, where arrival gives them their times.
+	untimedJitter = 2 * sample.Second
+)
+
+// reach is the longest gap between two samples that may be no loss.
+func (shape Shape) reach() sample.Time { return max(slowestPace, shape.Period) * 7 / 4 }
+
+// clearance is how far to each side of a sample no other is due.
+func clearance(step sample.Time) sample.Time { return step - min(step/2, 2*sample.Second) }
+
+// appendPeriodic appends the samples in a span.
+func (s *sensor) appendPeriodic(points []sample.Point, span sample.Span, period sample.Time) []sample.Point {
+	lo, hi := s.within(span)
+	for i := lo; i < hi; i++ {
+		p := s.kept[i].point()
+		if s.stepped(i, period) {
+			p.Incarnation = sample.Stepped
+		}
+		points = append(points, p)
+	}
+	return points
+}
+
+// stepped reports whether a sample came over a time that earlier arrivals had filled.
+func (s *sensor) stepped(i int, period sample.Time) bool {
+	if i == 0 || s.kept[i].Mode == Untimed {
+		return false
+	}
+	if s.kept[i-1].Farm() == s.kept[i].Farm() {
+		return true
+	}
+	after := s.earlierArrival(i, 1)
+	if after == nil {
+		return false
+	}
+	before := s.earlierArrival(i, -1)
+	return before != nil && after.Farm()-before.Farm() <= period*3/2
+}
+
+// earlierArrival looks in one direction for a near neighbour that arrived before a sample.
+func (s *sensor) earlierArrival(i, direction int) *logged {
+	const neighbours = 3
+	for n := 1; n <= neighbours; n++ {
+		j := i + n*direction
+		if j >= 0 && j < len(s.kept) && byArrival(&s.kept[j], &s.kept[i]) < 0 {
+			return &s.kept[j]
+		}
+	}
+	return nil
+}
+
+// appendGaps appends the parts of a span in which samples were due, and are missing.
+func (s *sensor) appendGaps(gaps sample.Spans, span sample.Span, period sample.Time) sample.Spans {
+	for i := countThrough(s.kept, span.From) - 1; i < countThrough(s.kept, span.To); i++ {
+		if gap := s.gapAfter(i, period).Clip(span); !gap.Empty() {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+// gapAfter returns the span after a sample in which others are missing. Sample -1 is the start of time.
+func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
+	gap := sample.Span{To: sample.Forever}
+	hasNext := i+1 < len(s.kept)
+	if hasNext {
+		gap.To = s.kept[i+1].Farm() - clearance(period)
+	}
+	if i < 0 {
+		return gap
+	}
+	if hasNext && s.kept[i+1].Farm()-s.kept[i].Farm() <= period*3/2 {
+		return sample.Span{}
+	}
+	var room [16]sample.Time
+	steps := s.recentSteps(room[:0], i)
+	step := pace(steps, period)
+	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) {
+		return sample.Span{}
+	}
+	gap.From = s.kept[i].Farm() + clearance(step)
+	return gap
+}
+
+// recentSteps fills a buffer with the steps that led to a sample, the latest first.
+func (s *sensor) recentSteps(steps []sample.Time, i int) []sample.Time {
+	since := s.kept[i].Farm() - paceMemory
+	for ; i > 0 && len(steps) < cap(steps) && s.kept[i-1].Farm() > since; i-- {
+		if step := s.kept[i].Farm() - s.kept[i-1].Farm(); step > 0 {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// pace is the declared period or, if the sensor has not once kept to it of late, its usual step.
+func pace(steps []sample.Time, period sample.Time) sample.Time {
+	if len(steps) < 2 || slices.Min(steps) <= period*5/4 {
+		return period
+	}
+	var room [16]sample.Time
+	sorted := append(room[:0], steps...)
+	slices.Sort(sorted)
+	return min(sorted[(len(sorted)-1)/2], max(period, slowestPace))
+}
+
+// follows reports whether no sample is missing between two.
+func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
+	gap := next.Farm() - last.Farm()
+	switch {
+	case gap <= step*3/2, next.Mode == Untimed && gap <= untimedJitter:
+		return true
+	case gap > step*7/4:
+		return false
+	}
+	// Jitter or a loss? The last sample may itself have been early, so ask those before it too.
+	sum := gap
+	for _, earlier := range steps {
+		gap += earlier - step
+		sum += gap
+	}
+	return sum/sample.Time(len(steps)+1) <= step*3/2
+}
+
+// unbrokenFrom returns how far from a time the sensor has no gap. It passes a gap that began before
+// that time. Beyond its last sample it goes as far as no other is due, but not past a limit.
+func (s *sensor) unbrokenFrom(t, limit, period sample.Time) sample.Time {
+	last := len(s.kept) - 1
+	for i := max(0, countThrough(s.kept, t)-1); i < last; i++ {
+		if gap := s.gapAfter(i, period); !gap.Empty() && gap.From >= t {
+			return gap.From
+		}
+	}
+	// A sensor may be faster than it is declared to be.
+	step := period
+	if last > 0 {
+		step = min(step, s.kept[last].Farm()-s.kept[last-1].Farm())
+	}
+	return max(s.kept[last].at(), min(limit, s.newest()+clearance(step)))
+}

@@ -1,0 +1,214 @@
+package series
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Reading is one thing that a field gateway said of a sensor.
+type Reading struct {
+	Time    sample.Time // Source time.
+	Offset  sample.Time // Farm time minus source time.
+	Value   float64
+	Sensor  uint16
+	Quality sample.Quality
+	Mode    Mode
+}
+
+// Farm returns the reading's farm time.
+func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
+
+// Mode says what a Reading is. The first two are samples. The rest are notices about
+// report-on-change sensors, which have no value and are dated by the edge's clock.
+type Mode uint8
+
+// The modes.
+const (
+	// Timed came with a time of its own.
+	Timed Mode = iota
+	// Untimed has the time of its arrival, so it is never taken for a resend.
+	Untimed
+	// Doubt says that changes may have been lost. A value that arrived before it is no longer known.
+	Doubt
+	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time.
+	Affirm
+	// Follow says that the turbine sends periodic samples, which show when its gateway is alive.
+	// It is for the whole kind, and is repeated every FollowEvery.
+	Follow
+)
+
+// A section's body is a source time (i64), the power of ten in which times are counted (u8), and then
+// the readings, sensor by sensor. Each is a tag, and whatever differs from the reading before:
+//
+//	tagDetails: sensor uvarint, offset varint, quality u8, mode u8
+//	tagTime:    varint: how far the time is from its forecast
+//	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
+//
+// The forecast is one more step like the last or, for a sensor's first reading, the first of the sensor
+// before. So a time of a sensor's own costs a byte or two, and a shared one nothing.
+const (
+	tagNextSensor = 1 << iota
+	tagDetails
+	tagTime
+	tagFloat32
+	tagFloat64
+	placesShift = iota
+)
+
+var (
+	le   = binary.LittleEndian
+	tens = [...]sample.Time{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
+)
+
+// forecast guesses each time of a section from those before it.
+type forecast struct {
+	first, last, step sample.Time
+}
+
+func (f *forecast) guess(newSensor bool) sample.Time {
+	if newSensor {
+		return f.first
+	}
+	return f.last + f.step
+}
+
+func (f *forecast) learn(t sample.Time, newSensor bool) {
+	if newSensor {
+		f.first = t
+	} else {
+		f.step = t - f.last
+	}
+	f.last = t
+}
+
+// AppendReadings appends the body of a Field section, for log.AppendSection. It takes at least one
+// reading of one kind, in the order in which they were sent, and sorts them by sensor in place.
+func AppendReadings(dst []byte, readings []Reading) []byte {
+	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Sensor, b.Sensor) })
+	base, power := readings[0].Time, len(tens)-1
+	for i := range readings {
+		for (readings[i].Time-base)%tens[power] != 0 {
+			power--
+		}
+	}
+	dst = le.AppendUint64(dst, uint64(base))
+	dst = append(dst, byte(power))
+
+	times := forecast{first: base, last: base}
+	var last Reading
+	for i, r := range readings {
+		var tag byte
+		tagAt := len(dst)
+		dst = append(dst, 0)
+		alike := r.Offset == last.Offset && r.Quality == last.Quality && r.Mode == last.Mode
+		if !alike || r.Sensor-last.Sensor > 1 {
+			tag = tagDetails
+			dst = binary.AppendUvarint(dst, uint64(r.Sensor))
+			dst = binary.AppendVarint(dst, int64(r.Offset))
+			dst = append(dst, byte(r.Quality), byte(r.Mode))
+		} else if r.Sensor != last.Sensor {
+			tag = tagNextSensor
+		}
+		newSensor := i == 0 || r.Sensor != last.Sensor
+		if miss := r.Time - times.guess(newSensor); miss != 0 {
+			tag |= tagTime
+			dst = binary.AppendVarint(dst, int64(miss/tens[power]))
+		}
+		times.learn(r.Time, newSensor)
+		var form byte
+		dst, form = appendValue(dst, r.Value)
+		dst[tagAt] = tag | form
+		last = r
+	}
+	return dst
+}
+
+// appendValue appends a value in a short form that keeps every bit, and returns the tag's bits for that form.
+func appendValue(dst []byte, value float64) ([]byte, byte) {
+	bits := math.Float64bits(value)
+	if math.Float64bits(float64(float32(value))) == bits {
+		return le.AppendUint32(dst, math.Float32bits(float32(value))), tagFloat32
+	}
+	for places := range byte(8) {
+		digits := math.Round(value * float64(tens[places]))
+		fits := math.Abs(digits) < 1<<48
+		if fits && math.Float64bits(decimal(int64(digits), places)) == bits {
+			return binary.AppendVarint(dst, int64(digits)), places << placesShift
+		}
+	}
+	return le.AppendUint64(dst, bits), tagFloat64
+}
+
+func decimal(digits int64, places byte) float64 { return float64(digits) / float64(tens[places]) }
+
+// Readings ranges over a body that AppendReadings wrote.
+func Readings(body []byte) iter.Seq[Reading] {
+	return func(yield func(Reading) bool) {
+		in := cursor(body)
+		base := sample.Time(in.uint64())
+		unit := tens[in.byte()]
+		times := forecast{first: base, last: base}
+		var r Reading
+		for first := true; len(in) > 0; first = false {
+			tag, lastSensor := in.byte(), r.Sensor
+			if tag&tagNextSensor != 0 {
+				r.Sensor++
+			}
+			if tag&tagDetails != 0 {
+				r.Sensor = uint16(in.uvarint())
+				r.Offset = sample.Time(in.varint())
+				r.Quality = sample.Quality(in.byte())
+				r.Mode = Mode(in.byte())
+			}
+			newSensor := first || r.Sensor != lastSensor
+			r.Time = times.guess(newSensor)
+			if tag&tagTime != 0 {
+				r.Time += sample.Time(in.varint()) * unit
+			}
+			times.learn(r.Time, newSensor)
+			r.Value = in.value(tag)
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// cursor reads bytes that an edge wrote and the log has checked.
+type cursor []byte
+
+func (c *cursor) take(n int) []byte {
+	taken := (*c)[:n]
+	*c = (*c)[n:]
+	return taken
+}
+
+func (c *cursor) byte() byte     { return c.take(1)[0] }
+func (c *cursor) uint64() uint64 { return le.Uint64(c.take(8)) }
+
+func (c *cursor) uvarint() uint64 {
+	n, size := binary.Uvarint(*c)
+	c.take(size)
+	return n
+}
+
+func (c *cursor) varint() int64 {
+	n, size := binary.Varint(*c)
+	c.take(size)
+	return n
+}
+
+func (c *cursor) value(tag byte) float64 {
+	switch {
+	case tag&tagFloat32 != 0:
+		return float64(math.Float32frombits(le.Uint32(c.take(4))))
+	case tag&tagFloat64 != 0:
+		return math.Float64frombits(c.uint64())
+	}
+	return decimal(c.varint(), tag>>placesShift)
+}

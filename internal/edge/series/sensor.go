@@ -1,0 +1,166 @@
+package series
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// logged is a reading, with its place in the order of arrival.
+type logged struct {
+	Reading
+	arrived sample.Time
+	entry   log.ID
+	place   int32 // Within its section.
+	// nudge is what its farm time needs to be later than that of the sample before.
+	nudge int32
+}
+
+// at is the farm time at which the sample is served.
+func (l *logged) at() sample.Time { return l.Farm() + sample.Time(l.nudge) }
+
+func (l *logged) point() sample.Point {
+	p := sample.Point{Time: l.at(), Offset: l.Offset, Value: l.Value, Quality: l.Quality, Incarnation: sample.Unnumbered}
+	if l.Mode != Untimed {
+		p.Offset += sample.Time(l.nudge)
+	}
+	return p
+}
+
+func byArrival(a, b *logged) int {
+	if a.arrived != b.arrived {
+		return cmp.Compare(a.arrived, b.arrived)
+	}
+	return cmp.Or(cmp.Compare(a.entry.Taker, b.entry.Taker), cmp.Compare(a.entry.Number, b.entry.Number), cmp.Compare(a.place, b.place))
+}
+
+func byTime(a, b logged) int {
+	if a.Farm() != b.Farm() {
+		return cmp.Compare(a.Farm(), b.Farm())
+	}
+	return byArrival(&a, &b)
+}
+
+// repeats reports whether two samples of one time say the same.
+func repeats(a, b logged) bool {
+	return a.Mode == Timed && b.Mode == Timed && a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
+}
+
+// countThrough counts the readings of a sorted list that were sent with a time of t or less.
+func countThrough(list []logged, t sample.Time) int {
+	return sort.Search(len(list), func(i int) bool { return list[i].Farm() > t })
+}
+
+// sensor holds what field gateways said of one sensor.
+type sensor struct {
+	// kept are its samples, by time and then by arrival. Those from settled on have yet to be sorted in.
+	kept    []logged
+	settled int
+	// resends are put aside, and not forgotten, since an entry that arrived before them may still be added.
+	resends []logged
+	notices []logged // Doubt and Affirm, by time.
+}
+
+func (s *sensor) addNotice(notice logged) {
+	at, have := slices.BinarySearchFunc(s.notices, notice, byTime)
+	if !have {
+		s.notices = slices.Insert(s.notices, at, notice)
+	}
+}
+
+// settle sorts in the samples that were appended, and puts the resends aside.
+func (s *sensor) settle() {
+	earliest, rising := sample.Forever, true
+	for i := s.settled; i < len(s.kept); i++ {
+		earliest = min(earliest, s.kept[i].Farm())
+		rising = rising && (i == 0 || s.kept[i].Farm() > s.kept[i-1].at())
+	}
+	if !rising {
+		s.resolveAfter(earliest - 1)
+	}
+	s.settled = len(s.kept)
+}
+
+// resolveAfter works out again which samples are kept after a time.
+func (s *sensor) resolveAfter(t sample.Time) {
+	stay, stayAside := countThrough(s.kept[:s.settled], t), countThrough(s.resends, t)
+	rest := slices.Concat(s.kept[stay:], s.resends[stayAside:])
+	s.kept, s.resends = s.kept[:stay], s.resends[:stayAside]
+	slices.SortFunc(rest, byTime)
+	rest = slices.CompactFunc(rest, func(a, b logged) bool { return byTime(a, b) == 0 })
+	for len(rest) > 0 {
+		n := 1
+		for n < len(rest) && rest[n].Farm() == rest[0].Farm() && rest[n].entry == rest[0].entry {
+			n++
+		}
+		s.take(rest[:n])
+		rest = rest[n:]
+	}
+}
+
+// take keeps what is new among the samples that one message gave for one time. They are a resend
+// as far as they repeat the latest at that time: "on, off" sent twice is one pulse, not two.
+func (s *sensor) take(sent []logged) {
+	said := sent
+	if len(sent) > 1 {
+		said = slices.CompactFunc(slices.Clone(sent), repeats)
+	}
+	resent := min(len(said), len(s.kept))
+	for resent > 0 && !s.endsWith(said[:resent]) {
+		resent--
+	}
+	fresh := said[resent:]
+	for _, l := range sent {
+		if len(fresh) == 0 || l.place != fresh[0].place {
+			s.resends = append(s.resends, l)
+			continue
+		}
+		fresh = fresh[1:]
+		l.nudge = 0
+		if n := len(s.kept); n > 0 {
+			l.nudge = int32(max(0, s.kept[n-1].at()+1-l.Farm()))
+		}
+		s.kept = append(s.kept, l)
+	}
+}
+
+func (s *sensor) endsWith(said []logged) bool {
+	end := s.kept[len(s.kept)-len(said):]
+	return end[0].Farm() == said[0].Farm() && slices.EqualFunc(end, said, repeats)
+}
+
+// within returns the range of kept that is served in a span.
+func (s *sensor) within(span sample.Span) (lo, hi int) {
+	lo = sort.Search(len(s.kept), func(i int) bool { return s.kept[i].at() > span.From })
+	hi = sort.Search(len(s.kept), func(i int) bool { return s.kept[i].at() > span.To })
+	return lo, max(lo, hi)
+}
+
+// newest returns the last time that a sample was sent with, or zero.
+func (s *sensor) newest() sample.Time {
+	if s.settled == 0 {
+		return 0
+	}
+	return s.kept[s.settled-1].Farm()
+}
+
+// forget drops what is older than a time, except for what is still in force then.
+func (s *sensor) forget(t sample.Time) {
+	s.notices = s.notices[max(0, countThrough(s.notices, t)-1):]
+	if old := countThrough(s.kept, t); old > 1 {
+		// The sample before the last shows the sensor's pace.
+		t = s.kept[old-2].Farm() - 1
+		s.kept = s.kept[countThrough(s.kept, t):]
+		s.resends = s.resends[countThrough(s.resends, t):]
+		s.settled = len(s.kept)
+	}
+	// A gateway that polls may repeat one sample without end.
+	const mostResends = 1024
+	if len(s.resends) > mostResends {
+		s.resends = nil
+	}
+}
