@@ -23,6 +23,8 @@ import (
 type PublishOptions struct {
 	// Edges lists the ingest address of each of the farm's edge machines.
 	Edges []string
+	// First is the one of Edges to try first. By default, turbines take them in turn.
+	First string
 	// TLS comes from GatewayTLS. It may be nil only if Dial secures its own connections.
 	TLS     *tls.Config
 	Turbine int

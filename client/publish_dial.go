@@ -27,11 +27,14 @@ const (
 	settleFor = 300 * time.Millisecond
 )
 
-// spread orders the edges for a turbine. First choices go round robin. The rest are
-// hashed, so that a dead edge's turbines scatter.
-func spread(edges []string, turbine int) []string {
+// spread orders the edges for a turbine. Unless one is named, first choices go round robin.
+// The rest are hashed, so that a dead edge's turbines scatter.
+func spread(edges []string, first string, turbine int) []string {
 	order := slices.Compact(slices.Sorted(slices.Values(edges)))
 	home := max(0, turbine) % len(order)
+	if i := slices.Index(order, first); i >= 0 {
+		home = i
+	}
 	order[0], order[home] = order[home], order[0]
 	rank := func(addr string) uint64 { return xxhash.Sum64String(fmt.Sprint(addr, " ", turbine)) }
 	slices.SortFunc(order[1:], func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })

@@ -54,7 +54,7 @@ type edgeLink struct {
 
 func newEdgeLink(options PublishOptions) *edgeLink {
 	return &edgeLink{
-		PublishOptions: options, order: spread(options.Edges, options.Turbine), patience: stalledTicks,
+		PublishOptions: options, order: spread(options.Edges, options.First, options.Turbine), patience: stalledTicks,
 		clock: farmClock{started: time.Now()}, queue: batchQueue{budget: options.BufferBytes, pushed: make(chan struct{}, 1)},
 	}
 }

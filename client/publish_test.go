@@ -324,7 +324,7 @@ func TestTurbinesSpreadOverTheEdges(t *testing.T) {
 	}
 	firsts, seconds := map[string]int{}, map[string]bool{}
 	for turbine := 1; turbine <= 90; turbine++ {
-		order := spread(edges, turbine)
+		order := spread(edges, "", turbine)
 		if firsts[order[0]]++; order[0] == edges[0] {
 			seconds[order[1]] = true
 		}
