@@ -27,6 +27,7 @@ var errReported = errors.New("already reported")
 
 func main() {
 	launch.EndWithLauncher()
+	launch.FitPowerSwitch()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

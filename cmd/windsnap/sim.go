@@ -18,12 +18,12 @@ import (
 )
 
 type simFlags struct {
-	data, only, script, start, recording string
-	edges                                []string
-	seed                                 uint64
-	farm, turbines                       int
-	allFast, stdin                       bool
-	history, length                      time.Duration
+	data, only, script, start, recording, wiring string
+	edges, influx, mqtt                          []string
+	seed                                         uint64
+	farm, turbines                               int
+	allFast, stdin                               bool
+	history, length                              time.Duration
 }
 
 func init() {
@@ -38,6 +38,9 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&f.data, "data", "", "folder with gateway credentials")
 	flags.StringSliceVar(&f.edges, "edges", nil, "ingest addresses of the farm's edge machines")
+	flags.StringVar(&f.wiring, "wiring", "", "three gateways a turbine: split, on the batch protocol, or site, on three protocols")
+	flags.StringSliceVar(&f.influx, "influx", nil, "the edges' line protocol addresses, for --wiring site")
+	flags.StringSliceVar(&f.mqtt, "mqtt", nil, "the edges' MQTT addresses, for --wiring site")
 	flags.Uint64Var(&f.seed, "seed", 1, "picks the signals, and which turbines are fast and slow")
 	flags.IntVar(&f.farm, "farm", 1, "the farm's number")
 	flags.IntVar(&f.turbines, "turbines", 90, "how many turbines the farm has")
@@ -52,6 +55,7 @@ func init() {
 	cmd.MarkFlagsMutuallyExclusive("history", "start")
 	cmd.MarkFlagsMutuallyExclusive("recording", "script")
 	cmd.MarkFlagsMutuallyExclusive("recording", "stdin")
+	cmd.MarkFlagsMutuallyExclusive("recording", "wiring")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cobra.CheckErr(cmd.MarkFlagRequired("edges"))
 	root.AddCommand(cmd)
@@ -69,7 +73,7 @@ func (f *simFlags) run(cmd *cobra.Command) error {
 	}
 	out := json.NewEncoder(cmd.OutOrStdout())
 	options := sim.Options{
-		Farm: f.farm, Start: sample.At(time.Now().Add(-f.history)),
+		Farm: f.farm, Influx: f.influx, MQTT: f.mqtt, Start: sample.At(time.Now().Add(-f.history)),
 		Publish: client.PublishOptions{Edges: f.edges, TLS: config, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))},
 		Record: func(r sim.Record) {
 			if err := out.Encode(r); err != nil {
@@ -90,7 +94,7 @@ func (f *simFlags) run(cmd *cobra.Command) error {
 	if f.recording != "" {
 		return f.play(ctx, options, out)
 	}
-	if options.Model, err = f.model(); err != nil {
+	if options.Model, err = f.model(options.Start); err != nil {
 		return err
 	}
 	gateways, err := sim.NewGateways(options)
@@ -143,13 +147,21 @@ func (f *simFlags) play(ctx context.Context, options sim.Options, out *json.Enco
 	return out.Encode(played)
 }
 
-func (f *simFlags) model() (*sim.Model, error) {
+func (f *simFlags) model(start sample.Time) (*sim.Model, error) {
 	if f.farm < 1 || f.turbines < 1 {
 		return nil, errors.New("--farm and --turbines count from 1")
 	}
-	model, err := sim.New(f.seed, sim.Fleet(f.seed, f.farm, f.turbines, f.allFast))
-	if err != nil || f.script == "" {
-		return model, err
+	wiring := sim.Wiring(f.wiring)
+	if err := wiring.Check(); err != nil {
+		return nil, err
+	}
+	model, err := sim.New(f.seed, wiring.Declare(sim.Fleet(f.seed, f.farm, f.turbines, f.allFast)))
+	if err != nil {
+		return nil, err
+	}
+	model.Wire(wiring, start)
+	if f.script == "" {
+		return model, nil
 	}
 	file, err := os.Open(f.script)
 	if err != nil {

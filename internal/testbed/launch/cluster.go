@@ -62,7 +62,7 @@ func (c *Cluster) start(host string) (err error) {
 		return err
 	}
 	for _, n := range c.nodes {
-		for _, port := range append([]Port{n.Peer, n.Ingest}, n.ToHQ...) {
+		for _, port := range append([]Port{n.Peer, n.Ingest, n.Influx, n.MQTT}, n.ToHQ...) {
 			if c.Fleet.Relays && port != (Port{}) {
 				if err := c.relays.add(n.Name, port); err != nil {
 					return err

@@ -9,7 +9,7 @@ import (
 )
 
 // Commands says what Do takes.
-const Commands = "kill, restart, pause, resume, wipe, cut-off or reconnect, and a node's name;\n" +
+const Commands = "kill, power-off, restart, pause, resume, wipe, cut-off or reconnect, and a node's name;\n" +
 	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number and a turbine's"
 
 // Do carries out a command that a person typed.
@@ -19,7 +19,7 @@ func (c *Cluster) Do(line string) error {
 		return nil
 	}
 	onNode := map[string]func(string) error{
-		"kill": c.Kill, "restart": c.Restart, "pause": c.Pause, "resume": c.Resume,
+		"kill": c.Kill, "power-off": c.CutPower, "restart": c.Restart, "pause": c.Pause, "resume": c.Resume,
 		"wipe": c.Wipe, "cut-off": c.CutOff, "reconnect": c.Reconnect,
 	}
 	verb := words[0]

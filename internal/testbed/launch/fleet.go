@@ -30,6 +30,8 @@ type Fleet struct {
 	Turbines   int    `toml:"turbines"`
 	Generators int    `toml:"generators"`
 	AllFast    bool   `toml:"all_100hz"`
+	// Wiring says which gateways each turbine has.
+	Wiring sim.Wiring `toml:"wiring"`
 	// Script is a file of anomalies for the generators.
 	Script string `toml:"script"`
 	HoldMB *int64 `toml:"hold_mb"`
@@ -37,7 +39,9 @@ type Fleet struct {
 	Faults bool `toml:"faults"`
 	// Relays puts a relay in front of every port, so that a node can be cut off.
 	Relays bool `toml:"relays"`
-	Link   Link `toml:"link"`
+	// PowerSwitches lets a machine's power be cut, which drops its unsynced writes.
+	PowerSwitches bool `toml:"power_switches"`
+	Link          Link `toml:"link"`
 	// Place puts nodes on other machines. Without it, all run here on loopback.
 	Place     []Place `toml:"place"`
 	FirstPort int     `toml:"first_port"`
@@ -83,7 +87,9 @@ func LoadFleet(file string) (Fleet, error) {
 }
 
 // Catalog returns the fleet's catalogue, which its generators follow too.
-func (f *Fleet) Catalog() *catalog.Catalog { return sim.Fleet(f.Seed, f.Farms, f.Turbines, f.AllFast) }
+func (f *Fleet) Catalog() *catalog.Catalog {
+	return f.Wiring.Declare(sim.Fleet(f.Seed, f.Farms, f.Turbines, f.AllFast))
+}
 
 func (f *Fleet) validate() error {
 	for _, c := range []struct {
@@ -105,7 +111,7 @@ func (f *Fleet) validate() error {
 			return fmt.Errorf(`the place for %q needs a pattern and hosts, such as nodes = "f*-edge-*" and hosts = ["node{1..10}"]`, p.Nodes)
 		}
 	}
-	return nil
+	return f.Wiring.Check()
 }
 
 var hostRange = regexp.MustCompile(`^(.*)\{(\d{1,4})\.\.(\d{1,4})\}(.*)$`)

@@ -10,6 +10,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Role is what a node is. It is also the verb that runs it.
@@ -48,6 +50,9 @@ type Node struct {
 	Peer   Port `json:"peer,omitzero"`
 	Ingest Port `json:"ingest,omitzero"`
 	Web    Port `json:"web,omitzero"` // A link's is its control API.
+	// An edge has these two only if some gateways speak those protocols.
+	Influx Port `json:"influx,omitzero"`
+	MQTT   Port `json:"mqtt,omitzero"`
 	// ToHQ has a link's port for each headquarters machine.
 	ToHQ []Port `json:"to_hq,omitempty"`
 }
@@ -167,6 +172,9 @@ func (l *Layout) arrange() error {
 			n.Peer, n.Web = port(n, f.Relays), port(n, false)
 		case Edge:
 			n.Peer, n.Web, n.Ingest = port(n, f.Relays), port(n, false), port(n, f.Relays)
+			if f.Wiring == sim.Site {
+				n.Influx, n.MQTT = port(n, f.Relays), port(n, f.Relays)
+			}
 		case Satellite:
 			for range f.HQ {
 				n.ToHQ = append(n.ToHQ, port(n, f.Relays))

@@ -121,6 +121,10 @@ func (l *Layout) settings(n *Node) any {
 		return settings.HQ{Node: node}
 	}
 	edge := settings.Edge{Node: node, Farm: n.Farm, Ingest: n.Ingest.Bind, HoldMB: l.Fleet.HoldMB, Faults: l.Fleet.Faults}
+	if n.Influx != (Port{}) {
+		edge.Influx, edge.MQTT = n.Influx.Bind, n.MQTT.Bind
+		edge.FieldComponents = l.Fleet.Wiring.FieldComponents(l.Fleet.Catalog())
+	}
 	for i, hq := range l.Find(HQ, 0) {
 		to := hq.Peer
 		if !l.Fleet.Link.Off {
@@ -172,6 +176,12 @@ func (l *Layout) arguments(n *Node) []string {
 			fmt.Sprintf("--all-100hz=%t", f.AllFast), "--script", filepath.Join("..", scriptFile), "--stdin")
 		for _, edge := range l.Find(Edge, n.Farm) {
 			args = append(args, "--edges", edge.Ingest.Dial)
+			if edge.Influx != (Port{}) {
+				args = append(args, "--influx", edge.Influx.Dial, "--mqtt", edge.MQTT.Dial)
+			}
+		}
+		if f.Wiring != sim.OneGateway {
+			args = append(args, "--wiring", string(f.Wiring))
 		}
 		if start, err := os.ReadFile(filepath.Join(l.Dir, startFile)); err == nil {
 			args = append(args, "--start", string(start))

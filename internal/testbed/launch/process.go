@@ -62,6 +62,9 @@ func (c *Cluster) spawn(n *Node) (*process, error) {
 	if n.Role == Edge {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
 	}
+	if c.Fleet.PowerSwitches && (n.Role == Edge || n.Role == HQ) {
+		cmd.Env = append(cmd.Env, powerVariable+"=1")
+	}
 	ownGroup(cmd)
 	stdin, err := cmd.StdinPipe()
 	if err == nil {

@@ -1,45 +1,68 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // drainFor is how long a gateway that is going down waits for its last acknowledgement.
 const drainFor = 2 * time.Second
 
-// gateway sends one turbine through the public client.
+// gateway sends its part of one turbine, and follows the script's faults.
 type gateway struct {
 	*Turbine
-	all  *Gateways
-	made sample.Time // Guarded by all.making.
+	all    *Gateways
+	number int // Among the turbine's.
+	kinds  []sample.KindID
+	made   sample.Time // Guarded by all.making.
 
-	publisher   *client.Publisher // Nil while down.
+	outlet      outlet // Nil while down.
 	incarnation uint32
-	kinds       []gatewayKind
-	flushed     sample.Time
-	bytes       []byte
-	values      []float32
 
-	latest  atomic.Pointer[client.Publisher]
-	before  atomic.Pointer[client.PublisherStatus] // Of the incarnations before.
-	ahead   atomic.Int64                           // Source time minus true time.
+	latest  atomic.Pointer[life]
+	ahead   atomic.Int64 // Source time minus true time.
 	samples atomic.Int64
 }
 
-type gatewayKind struct {
-	id      sample.KindID
-	sensors client.SensorSet
-	next    uint64
+// outlet is one incarnation's way to the farm.
+type outlet interface {
+	// send takes the samples of a span, and does not wait for the network.
+	send(span sample.Span) error
+	status() status
+	// close waits until all is acknowledged or ctx ends. The rest is lost.
+	close(ctx context.Context)
+}
+
+// status is how far a gateway has come.
+type status struct {
+	edge string
+	// delivered is ahead of acknowledged only on a protocol that has no acknowledgement.
+	delivered, acknowledged time.Time
+	droppedBatches          int
+}
+
+// life is an incarnation, and how far those before it came.
+type life struct {
+	outlet
+	before status
+}
+
+func newGateway(all *Gateways, t *Turbine, number int) *gateway {
+	g := &gateway{Turbine: t, all: all, number: number, made: all.Start}
+	for _, kind := range t.Kinds() {
+		if t.model.wiring.Gateway(t.model.cat.Kinds[kind].Component) == number {
+			g.kinds = append(g.kinds, kind)
+		}
+	}
+	return g
 }
 
 func (g *gateway) run(ctx context.Context) error {
@@ -98,82 +121,61 @@ func (g *gateway) step(ctx context.Context, span sample.Span) error {
 	return nil
 }
 
-func (g *gateway) boot(ctx context.Context, incarnation uint32) (err error) {
-	options := g.all.Publish
-	options.Turbine, options.Incarnation, options.Dial = g.ID, incarnation, g.dial
-	options.Clock = func() time.Time { return time.Now().Add(time.Duration(g.ahead.Load())) }
-	if g.publisher, err = client.Publish(ctx, options); err != nil {
-		return err
-	}
-	before := g.status()
-	g.before.Store(&before)
-	g.latest.Store(g.publisher)
-	g.incarnation, g.kinds, g.flushed = incarnation, nil, 0
-	for _, id := range g.Kinds() {
-		sensors, err := g.publisher.Sensors(g.model.cat.Kinds[id].Name)
+func (g *gateway) boot(ctx context.Context, incarnation uint32) error {
+	switch wirings[g.model.wiring][g.number].protocol {
+	case Batch:
+		publisher, err := openBatch(ctx, g, incarnation)
 		if err != nil {
 			return err
 		}
-		g.kinds = append(g.kinds, gatewayKind{id: id, sensors: sensors})
+		g.outlet = publisher
+	case Sparkplug:
+		g.outlet = openField(ctx, g, g.all.MQTT, connectSparkplug, takenAfter)
+	case Line:
+		g.outlet = openField(ctx, g, g.all.Influx, connectLine, 0)
 	}
+	g.incarnation = incarnation
+	g.latest.Store(&life{g.outlet, g.status()})
 	return nil
 }
 
 func (g *gateway) shutDown(ctx context.Context) {
-	if g.publisher != nil {
+	if g.outlet != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainFor)
 		defer cancel()
-		_ = g.publisher.Close(ctx) // The log's progress shows what was not acknowledged.
-		g.publisher = nil
+		g.outlet.close(ctx)
+		g.outlet = nil
 	}
 }
 
+// send hands a span to the outlet, and logs it if it holds an anomaly.
 func (g *gateway) send(span sample.Span) error {
-	stamp := func(t sample.Time) time.Time { return (t + sample.Time(g.ahead.Load())).UTC() }
-	if span.From != g.flushed {
-		if err := g.publisher.Resume(stamp(span.From)); err != nil {
-			return err
-		}
-	}
-	samples := 0
-	for i := range g.kinds {
-		k := &g.kinds[i]
-		for r := range g.Layout(k.id, span) {
-			if r.Seq != k.next {
-				g.publisher.Lose(k.sensors, r.Seq-k.next)
-			}
-			g.bytes = g.AppendValues(g.bytes[:0], k.id, r.Start, r.Count)
-			g.values = slices.Grow(g.values[:0], len(g.bytes)/4)[:len(g.bytes)/4]
-			for i := range g.values {
-				g.values[i] = math.Float32frombits(le.Uint32(g.bytes[4*i:]))
-			}
-			if err := g.publisher.AddTable(k.sensors, stamp(r.Start), time.Duration(r.Step), g.values); err != nil {
-				return err
-			}
-			k.next, samples = r.Seq+uint64(r.Count), samples+len(g.values)
-		}
-	}
 	sent := time.Now().UTC()
-	if err := g.publisher.Flush(stamp(span.To)); err != nil {
+	if err := g.outlet.send(span); err != nil {
 		return err
 	}
-	g.flushed = span.To
-	g.samples.Add(int64(samples))
-	if slices.ContainsFunc(g.Events(), func(e Event) bool { return e.isAnomaly() && !e.reach(BatchEvery).Clip(span).Empty() }) {
-		g.all.record(Record{Type: Sent, At: sent, Farm: g.Farm, Turbine: g.ID, From: span.From.UTC(), Through: span.To.UTC()})
+	shows := func(e Event) bool {
+		return !e.reach(BatchEvery).Clip(span).Empty() &&
+			slices.ContainsFunc(g.kinds, func(kind sample.KindID) bool { return e.bends(g.model.cat.Kinds[kind].Name) })
+	}
+	if slices.ContainsFunc(g.Events(), shows) {
+		g.all.record(Record{Type: Sent, At: sent, Farm: g.Farm, Turbine: g.ID, Gateway: g.number, From: span.From.UTC(), Through: span.To.UTC()})
 	}
 	return nil
 }
 
+// stamp returns what the source's clock reads at a true time.
+func (g *gateway) stamp(t sample.Time) sample.Time { return t + sample.Time(g.ahead.Load()) }
+
+// firstChoice spreads a turbine's gateways over some edges.
+func (g *gateway) firstChoice(edges []string) int { return (g.ID + g.number) % len(edges) }
+
 // status covers all incarnations so far.
-func (g *gateway) status() (s client.PublisherStatus) {
-	if p := g.latest.Load(); p != nil {
-		before := g.before.Load()
-		s = p.Status()
-		s.DroppedBatches += before.DroppedBatches
-		if s.Acknowledged.IsZero() {
-			s.Acknowledged = before.Acknowledged
-		}
+func (g *gateway) status() (s status) {
+	if life := g.latest.Load(); life != nil {
+		s = life.status()
+		s.droppedBatches += life.before.droppedBatches
+		s.delivered, s.acknowledged = cmp.Or(s.delivered, life.before.delivered), cmp.Or(s.acknowledged, life.before.acknowledged)
 	}
 	return s
 }

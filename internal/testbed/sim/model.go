@@ -55,6 +55,9 @@ type Model struct {
 	profiles []profile // By kind.
 	turbines map[[2]int]*Turbine
 	adding   sync.Mutex
+
+	wiring Wiring
+	start  sample.Time
 }
 
 // New returns the model of a fleet, with a script of events.
@@ -114,7 +117,8 @@ func (m *Model) Add(e Event) error {
 type Turbine struct {
 	Farm, ID int
 	// Phase places the turbine's samples and batches: a batch ends at Phase plus a
-	// multiple of BatchEvery, and a sample is at Phase plus a multiple of its Step.
+	// multiple of BatchEvery, and a sample is at Phase plus a multiple of its Step. Where
+	// sensors have their own times, only Sensor and Points give their samples.
 	Phase sample.Time
 
 	model  *Model
@@ -137,14 +141,14 @@ func (t *Turbine) Step(kind sample.KindID) sample.Time {
 
 // SampleAt returns the time of a kind's first sample at or after at.
 func (t *Turbine) SampleAt(kind sample.KindID, at sample.Time) sample.Time {
-	return t.tickAfter(at-1, t.Step(kind))
+	return tickAfter(at-1, t.Phase, t.Step(kind))
 }
 
 // BatchEnd returns the end of the batch that holds at, which is when it is sent.
-func (t *Turbine) BatchEnd(at sample.Time) sample.Time { return t.tickAfter(at-1, BatchEvery) }
+func (t *Turbine) BatchEnd(at sample.Time) sample.Time { return tickAfter(at-1, t.Phase, BatchEvery) }
 
-func (t *Turbine) tickAfter(at, step sample.Time) sample.Time {
-	return t.Phase + ((at-t.Phase+step)/step)*step
+func tickAfter(at, phase, step sample.Time) sample.Time {
+	return phase + ((at-phase+step)/step)*step
 }
 
 // AppendRuns appends the encoded runs that the turbine sends for a kind in a span.
@@ -160,6 +164,10 @@ func (t *Turbine) AppendRuns(dst []byte, kind sample.KindID, span sample.Span) [
 
 // Points returns what the turbine sends for one sensor, counted from 0, in a span.
 func (t *Turbine) Points(kind sample.KindID, sensor int, span sample.Span) []sample.Point {
+	if t.model.wiring.OwnTimes() {
+		s := t.Sensor(kind, sensor)
+		return slices.Collect(s.Points(span))
+	}
 	var points []sample.Point
 	for r := range t.Layout(kind, span) {
 		r.First, r.Sensors = sensor, 1

@@ -3,7 +3,9 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +27,8 @@ const (
 	Refused = "refused"
 	// Sent is a batch that holds a scripted anomaly.
 	Sent = "sent"
+	// Rejected is a message of which the farm refused some samples for good.
+	Rejected = "rejected"
 	// Progress comes every second, and at the end.
 	Progress = "progress"
 )
@@ -39,7 +43,8 @@ type Record struct {
 
 	Farm    int       `json:"farm,omitempty"`
 	Turbine int       `json:"turbine,omitempty"`
-	From    time.Time `json:"from,omitzero"` // The batch's span, in true time.
+	Gateway int       `json:"gateway,omitempty"` // Among the turbine's, from 0.
+	From    time.Time `json:"from,omitzero"`     // The batch's span, in true time.
 	Through time.Time `json:"through,omitzero"`
 
 	Samples int64 `json:"samples,omitempty"` // Sent so far.
@@ -47,8 +52,18 @@ type Record struct {
 	// been since Ready. A scripted outage doesn't count.
 	Lag            float64           `json:"lag_s,omitempty"`
 	WorstLag       float64           `json:"worst_lag_s,omitempty"`
-	Acknowledged   map[int]time.Time `json:"acknowledged,omitempty"` // Farm time, by turbine.
+	Acknowledged   map[int]time.Time `json:"acknowledged,omitempty"` // Farm time, by turbine: the least of its gateways'.
 	DroppedBatches int               `json:"dropped_batches,omitempty"`
+	// Gateways is filled in where a turbine has several.
+	Gateways []GatewayProgress `json:"gateways,omitempty"`
+}
+
+// GatewayProgress is how far one of a turbine's gateways has come.
+type GatewayProgress struct {
+	Turbine      int       `json:"turbine"`
+	Gateway      int       `json:"gateway"`
+	Edge         string    `json:"edge,omitempty"` // The address in use.
+	Acknowledged time.Time `json:"acknowledged,omitzero"`
 }
 
 // Options says what Gateways send, and where.
@@ -60,6 +75,8 @@ type Options struct {
 	Start sample.Time
 	// Publish is each gateway's options, apart from its turbine, incarnation and clock.
 	Publish client.PublishOptions
+	// Influx and MQTT are the edges' addresses for those protocols, in the order of Publish.Edges.
+	Influx, MQTT []string
 	// Dawdle, if set, is called when a batch is due. The batch is made once it returns.
 	Dawdle func()
 	// Record, if set, takes the log. Calls don't overlap.
@@ -75,7 +92,7 @@ type Gateways struct {
 	recording sync.Mutex
 }
 
-// NewGateways prepares a gateway for each turbine.
+// NewGateways prepares each turbine's gateways.
 func NewGateways(options Options) (*Gateways, error) {
 	g := &Gateways{Options: options}
 	farm := g.Model.cat.Farm(g.Farm)
@@ -90,12 +107,17 @@ func NewGateways(options Options) (*Gateways, error) {
 	if g.Start == 0 {
 		g.Start = sample.Now()
 	}
+	if g.Model.wiring == Site && (len(g.Influx) == 0 || len(g.MQTT) == 0) {
+		return nil, errors.New("this wiring needs the edges' addresses for line protocol and for MQTT")
+	}
 	for _, id := range g.Turbines {
 		t := g.Model.Turbine(g.Farm, id)
 		if t == nil {
 			return nil, fmt.Errorf("farm %d has no turbine %d", g.Farm, id)
 		}
-		g.gateways = append(g.gateways, &gateway{Turbine: t, all: g, made: g.Start})
+		for number := range wirings[g.Model.wiring] {
+			g.gateways = append(g.gateways, newGateway(g, t, number))
+		}
 	}
 	return g, nil
 }
@@ -141,19 +163,23 @@ func (g *Gateways) progress() (r Record, started bool) {
 	for _, gateway := range g.gateways {
 		r.Samples += gateway.samples.Load()
 		status := gateway.status()
-		r.DroppedBatches += status.DroppedBatches
-		if !status.Acknowledged.IsZero() {
-			r.Acknowledged[gateway.ID] = status.Acknowledged
+		r.DroppedBatches += status.droppedBatches
+		if least, ok := r.Acknowledged[gateway.ID]; !ok || status.acknowledged.Before(least) {
+			r.Acknowledged[gateway.ID] = status.acknowledged
+		}
+		if g.Model.wiring != OneGateway {
+			r.Gateways = append(r.Gateways, GatewayProgress{gateway.ID, gateway.number, status.edge, status.acknowledged})
 		}
 		if since := gateway.liveSince(now); since <= now {
-			started = started && !status.Acknowledged.IsZero()
+			started = started && !status.delivered.IsZero()
 			oldest := max(since, g.Start)
-			if !status.Acknowledged.IsZero() {
-				oldest = max(oldest, sample.At(status.Acknowledged)+BatchEvery)
+			if !status.delivered.IsZero() {
+				oldest = max(oldest, sample.At(status.delivered)+BatchEvery)
 			}
 			r.Lag = max(r.Lag, (now - oldest).Seconds())
 		}
 	}
+	maps.DeleteFunc(r.Acknowledged, func(_ int, through time.Time) bool { return through.IsZero() })
 	return r, started
 }
 

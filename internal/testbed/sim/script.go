@@ -123,10 +123,6 @@ func (e *Event) reach(step sample.Time) sample.Span {
 	return s
 }
 
-func (e *Event) isAnomaly() bool {
-	return slices.Contains([]Type{Overheat, Spike, Step, Flap, GridFault}, e.Type)
-}
-
 // bends reports whether the event changes the values of a kind.
 func (e *Event) bends(kind string) bool {
 	switch e.Type {

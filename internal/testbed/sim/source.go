@@ -23,17 +23,22 @@ func (e *Event) stopsSource() bool { return e.Type == Reboot || e.Type == Silenc
 // Layout ranges over the runs that the turbine sends for a kind in a span, without
 // their values.
 func (t *Turbine) Layout(kind sample.KindID, span sample.Span) iter.Seq[sample.Run] {
+	return t.layout(kind, t.Phase, span)
+}
+
+// layout is Layout for sensors that are scanned at some phase.
+func (t *Turbine) layout(kind sample.KindID, phase sample.Time, span sample.Span) iter.Seq[sample.Run] {
 	return func(yield func(sample.Run) bool) {
 		step := t.Step(kind)
 		for _, part := range t.Lost(kind, span).Holes(span) {
-			start := t.tickAfter(part.From, step)
+			start := tickAfter(part.From, phase, step)
 			if start > part.To {
 				continue
 			}
 			incarnation, boot := t.bootBefore(start)
 			if !yield(sample.Run{
 				Kind: kind, Sensors: t.model.cat.Kinds[kind].Count, Count: int((part.To-start)/step) + 1,
-				Incarnation: incarnation, Seq: uint64((start - t.SampleAt(kind, boot)) / step), Start: start, Step: step,
+				Incarnation: incarnation, Seq: uint64((start - tickAfter(boot-1, phase, step)) / step), Start: start, Step: step,
 			}) {
 				return
 			}
