@@ -51,7 +51,7 @@ func Run(ctx context.Context, o Options) error {
 	d := &demo{Run: run, out: o.Out, began: time.Now()}
 	run.Say, run.Observe = d.say, d.observe
 	link := run.Layout.Fleet.Link
-	fmt.Fprintf(d.out, "Starting headquarters, %d edge machines, %d turbines and a satellite link (%g Mbps, %d ms round trip, %g%% loss).\n",
+	fmt.Fprintf(d.out, "Starting headquarters, %d edge machines, %d turbines with three gateways each, and a satellite link (%g Mbps, %d ms round trip, %g%% loss).\n",
 		rec.Story.Edges, rec.Story.Turbines, link.Mbps, link.RoundTripMS, link.LossPercent)
 	fmt.Fprintf(d.out, "The gearbox of turbine %d is going to overheat. The rule is\n\n  %s\n\n", rec.Story.Events[0].Turbine, story.GearboxRule)
 
@@ -117,6 +117,8 @@ func (d *demo) conclude(ctx context.Context, exit bool) error {
 	fmt.Fprintf(d.out, "\n  %s\n  From %s to %s UTC\n", picture.Headline,
 		(picture.Window.After + 1).UTC().Format("15:04:05.000"), picture.Window.Through.UTC().Format("15:04:05.000"))
 	d.listStreams(picture)
+	gateways, machines := d.origins(picture)
+	fmt.Fprintf(d.out, "  These came from %d gateways, through %d edge machines.\n", gateways, machines)
 	fmt.Fprintf(d.out, "\nAll %d saved samples are exactly those that were sent, and all %d calculated ones follow from them.\n", report.Raw, report.Derived)
 
 	link, err := d.HQ.SignInLink(ctx, "/alerts/"+a.ID)
@@ -130,6 +132,31 @@ func (d *demo) conclude(ctx context.Context, exit bool) error {
 		fmt.Fprintf(d.out, "This link signs you in once, and opens it:\n\n  %s\n\n", link)
 	}
 	return nil
+}
+
+// origins counts the gateways that sent a picture's streams, and the edges that took them during its window.
+func (d *demo) origins(picture api.Picture) (gateways, machines int) {
+	kinds, wiring := d.Record.Story.Catalog().Kinds, d.Record.Story.Wiring
+	senders := map[[2]int]bool{}
+	for _, part := range picture.Raw {
+		for _, turbine := range part.Turbines {
+			for _, kind := range part.Kinds {
+				senders[[2]int{turbine, wiring.Gateway(kinds[kind].Component)}] = true
+			}
+		}
+	}
+	edges := map[string]bool{}
+	for _, log := range d.Record.Generators {
+		for _, line := range log {
+			at := api.At(line.At)
+			for _, g := range line.Gateways {
+				if senders[[2]int{g.Turbine, g.Gateway}] && g.Edge != "" && picture.Window.After < at && at <= picture.Window.Through {
+					edges[g.Edge] = true
+				}
+			}
+		}
+	}
+	return len(senders), len(edges)
 }
 
 // listStreams prints the saved sensors by component, and then the rule's stages.

@@ -23,6 +23,7 @@ func TestDemo(t *testing.T) {
 	long(t)
 	dir := t.TempDir()
 	s := start(t, "demo", "--exit", "--dir", dir)
+	s.await("These came from 3 gateways, through 3 edge machines.", 1)
 	s.await("saved samples are exactly those that were sent", 1)
 	if status, left := s.status(), nodesIn(dir); status != 0 || left != 0 {
 		t.Errorf("status %d, with %d processes left", status, left)

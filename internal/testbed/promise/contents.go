@@ -18,6 +18,9 @@ func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *downloa
 			c.broken(PartialIsTrue, subject, "lacks %v %s for the reason %s (%q), which nothing in the run makes true", m.Stream, between(spanOf(m.Span)), m.Reason, m.Detail)
 		}
 	}
+	if p.Alert.Revision == a.picture.Alert.Revision {
+		c.checkKept(a, p)
+	}
 	if p.Alert.State == api.Partial && len(p.Missing) == 0 {
 		c.broken(PartialIsTrue, subject, "is partial, and lists nothing as missing")
 	}
@@ -50,15 +53,16 @@ func (c *checker) checkContents(subject any, state string, parts []api.Part, mis
 		}
 	}
 	for g, spans := range due {
+		if c.cat.Kinds[g.kind].OnChange && len(listed[g]) == 0 && judged(g) {
+			c.checkOpeningValues(subject, g, spans, d)
+		}
 		whole := d.whole[g]
 		if len(listed[g]) == 0 && !slices.ContainsFunc(spans, func(s sample.Span) bool { return !whole.Covers(s) }) || !judged(g) {
 			continue
 		}
-		t := c.model.Turbine(g.farm, g.turbine)
 		for sensor := range c.cat.Kinds[g.kind].Count {
-			c.checkStream(subject, state, listed[g], g.stream(sensor), spans, d.tracks[g.stream(sensor)], func(after sample.Time) sample.Time {
-				return t.SampleAt(sample.KindID(g.kind), after+1)
-			})
+			stream := g.stream(sensor)
+			c.checkStream(subject, state, listed[g], stream, spans, d.tracks[stream], c.timetable(stream).After)
 		}
 	}
 }

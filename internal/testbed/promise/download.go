@@ -21,7 +21,11 @@ type stretch struct {
 
 // track is what a download has of one stream.
 type track struct {
-	step      sample.Time
+	step sample.Time
+	// times is set for a sensor with its own times. Any other stream has a sample every step.
+	times timetable
+	// known is when a report-on-change sensor's value is first given, restated or not.
+	known     sample.Time
 	stretches []stretch
 	points    []oracle.Point // Only for derived streams and their causes.
 }
@@ -45,7 +49,11 @@ func (t *track) add(s stretch) bool {
 func (t *track) covered() (spans sample.Spans) {
 	if t != nil {
 		for _, s := range t.stretches {
-			spans = spans.Add(sample.Span{From: s.from - t.step, To: s.to + t.step - 1})
+			span := sample.Span{From: s.from - t.step, To: s.to + t.step - 1}
+			if t.times != nil {
+				span = sample.Span{From: t.times.Before(s.from), To: t.times.After(s.to) - 1}
+			}
+			spans = spans.Add(span)
 		}
 	}
 	return spans
@@ -55,6 +63,9 @@ func (t *track) covered() (spans sample.Spans) {
 func (t *track) hasIn(span sample.Span) bool {
 	return t != nil && slices.ContainsFunc(t.stretches, func(s stretch) bool {
 		next := s.from + max(0, (span.From-s.from+t.step)/t.step)*t.step
+		if t.times != nil {
+			next = t.times.After(max(span.From, s.from-1))
+		}
 		return next <= min(s.to, span.To)
 	})
 }
@@ -104,14 +115,21 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 			c.broken(Contiguous, subject, "has samples of %v, which does not exist", g.stream(r.First))
 			return nil
 		}
-		scratch = c.compareRun(subject, d, g, r, scratch[:0])
 		d.samples, d.whole[g] = d.samples+int64(r.Count*r.Sensors), nil
+		isCause := slices.Contains(causes, g.kind) && farm == a.Farm
+		if c.model.Wiring().OwnTimes() {
+			for column := range r.Sensors {
+				c.takeOwnTimes(subject, d, g, r, r.First+column, isCause)
+			}
+			return nil
+		}
+		scratch = c.compareRun(subject, d, g, r, scratch[:0])
 		for column := range r.Sensors {
 			stream := g.stream(r.First + column)
 			track := d.track(stream, t.Step(r.Kind))
 			if !track.add(stretch{r.Incarnation, r.Seq, r.Seq + uint64(r.Count) - 1, r.Time(0), r.End()}) {
 				c.broken(Contiguous, subject, "repeats or reorders samples of %v at %s", stream, clock(r.Time(0)))
-			} else if slices.Contains(causes, g.kind) && farm == a.Farm {
+			} else if isCause {
 				for row := range r.Count {
 					track.points = append(track.points, oracle.Point{Time: r.Time(row), Value: r.Value(row, column)})
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
@@ -26,7 +27,11 @@ func (c *checker) checkStory() {
 	for _, a := range c.rec.Story.Alerts {
 		due[place(a)] = append(due[place(a)], a)
 	}
-	for _, a := range c.alerts {
+	repeats := map[string]bool{}
+	for _, r := range c.rec.Story.Rules {
+		repeats[r.Name] = r.Repeats
+	}
+	for _, a := range c.standing() {
 		got := story.Alert{Rule: a.rule.Name, Farm: a.Farm, Turbine: a.Turbine, Sensor: a.Sensor, At: a.time() - sample.At(c.rec.Origin)}
 		if a.Sensor > 0 {
 			got.Kind = c.cat.Kinds[a.Kind].Name
@@ -35,24 +40,45 @@ func (c *checker) checkStory() {
 		i := slices.IndexFunc(here, func(d story.Alert) bool { return d.Is(got) })
 		switch {
 		case i < 0:
-			if !c.rec.Story.Open {
+			if !c.rec.Story.Open && !repeats[a.rule.Name] {
 				c.broken(AlertsAreRight, a, "is not in the story")
 			}
 			continue
 		case !saved(&a.Alert.Alert):
 			c.broken(EveryAlertEnds, a, "was still %s when the run ended", a.State)
-		case here[i].Outcome == story.Complete && a.State != api.Complete, here[i].Outcome == story.Partial && a.State != api.Partial:
+		case !allows(here[i].Outcome, a.State):
 			c.broken(PartialIsTrue, a, "ended %s, which its story does not allow", a.State)
 		}
 		due[place(got)] = slices.Delete(here, i, i+1)
 	}
 	for _, missed := range due {
 		for _, a := range missed {
-			if at := sample.At(c.rec.Origin) + a.At; !c.noCopy(a.Farm, a.Turbine, sample.Span{From: at - 1, To: at + a.Within}) {
+			at, key := sample.At(c.rec.Origin)+a.At, api.Key{Turbine: a.Turbine, Sensor: a.Sensor}
+			key.Kind = slices.IndexFunc(c.cat.Kinds, func(k catalog.Kind) bool { return k.Name == a.Kind })
+			if !c.noCopy(c.ruleNamed(a.Rule), a.Farm, key, sample.Span{From: at - 1, To: at + a.Within}) {
 				c.broken(AlertsAreRight, fmt.Sprintf("the story's alert %+v", a), "was not raised")
 			}
 		}
 	}
+}
+
+func allows(outcome story.Outcome, state string) bool {
+	switch outcome {
+	case story.Complete:
+		return state == api.Complete
+	case story.Partial, story.PartialIfKept:
+		return state == api.Partial
+	}
+	return true
+}
+
+func (c *checker) ruleNamed(name string) *rule {
+	for _, r := range c.rules {
+		if r.Name == name {
+			return r
+		}
+	}
+	return nil
 }
 
 // partition is the keys of one rule that share their data: a turbine's, or with turbine 0 a farm's.
@@ -84,7 +110,7 @@ func (c *checker) checkEpisodes() {
 	}
 	// Where a rule starts reading is the farm's choice, which only an alert's record tells.
 	starts := map[partition]sample.Time{}
-	for _, a := range c.alerts {
+	for _, a := range c.standing() {
 		p := of(a.rule, a.Farm, a.Turbine)
 		if raised[p] == nil {
 			all = append(all, p)
@@ -98,7 +124,16 @@ func (c *checker) checkEpisodes() {
 		if latest := sample.At(p.rule.InForce); !ok || start > latest {
 			start = latest
 		}
-		c.compareEpisodes(p, c.evaluate(p, start), raised[p])
+		expected, got := map[api.Key][]oracle.Alert{}, map[api.Key][]*alert{}
+		for _, a := range raised[p] {
+			expected[a.Key], got[a.Key] = nil, append(got[a.Key], a)
+		}
+		for _, e := range c.evaluate(p, start) {
+			expected[e.Key] = append(expected[e.Key], e)
+		}
+		for key := range expected {
+			c.compareEpisodes(p, expected[key], got[key])
+		}
 		return nil
 	})
 }
@@ -141,14 +176,15 @@ func (c *checker) sentPoints(run *oracle.Run, key api.Key) (points []oracle.Poin
 		return nil
 	}
 	t, kind := c.model.Turbine(run.Farm.ID, key.Turbine), sample.KindID(key.Kind)
+	protocol := c.protocol(group{t.Farm, t.ID, key.Kind})
 	var late sample.Spans
 	if clocked(run.Rule) {
 		late = c.scripted(group{t.Farm, t.ID, key.Kind}, sim.Outage)
 	}
 	for _, span := range late.Holes(sample.Span{From: max(run.Span.From, sample.At(c.rec.Start)), To: run.Span.To}) {
-		if !run.OnlySilent() {
+		if !run.OnlySilent() || c.model.Wiring().OwnTimes() {
 			for _, p := range t.Points(kind, key.Sensor-1, span) {
-				points = append(points, oracle.Point{Time: p.Time, Value: p.Value})
+				points = append(points, oracle.Point{Time: p.Time, Value: asSent(p.Value, protocol)})
 			}
 			continue
 		}
@@ -161,8 +197,15 @@ func (c *checker) sentPoints(run *oracle.Run, key api.Key) (points []oracle.Poin
 	return points
 }
 
+// compareEpisodes matches one key's alerts with those expected, which are by rising time.
 func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised []*alert) {
 	c.expected.Add(int64(len(expected)))
+	// Repeats that come faster than one a second may count as one chattering episode.
+	chatters := map[sample.Time]bool{}
+	for i := 1; i < len(expected); i++ {
+		was, now := expected[i-1], expected[i]
+		chatters[now.Time] = now.Severity <= was.Severity && now.Time-was.Time < second
+	}
 	r, inForce := c.on(p.rule, p.farm), sample.At(p.rule.InForce)
 	for _, a := range raised {
 		leeway := c.leeway(r, p, a)
@@ -179,7 +222,8 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 		expected = slices.Delete(expected, i, i+1)
 	}
 	for _, e := range expected {
-		if e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments && !c.noCopy(p.farm, e.Key.Turbine, sample.Span{From: e.Time - 1, To: e.Time}) {
+		due := e.Time > inForce && !chatters[e.Time] && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments
+		if due && !c.noCopy(p.rule, p.farm, e.Key, sample.Span{From: e.Time - 1, To: e.Time}) {
 			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
 			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)
 		}
@@ -187,8 +231,10 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 }
 
 // noCopy reports whether the sample that should raise an alert, some time in a span, may exist nowhere.
-func (c *checker) noCopy(farm, turbine int, span sample.Span) bool {
-	return turbine != 0 && c.undelivered(farm, turbine).Meets(span)
+func (c *checker) noCopy(r *rule, farm int, key api.Key, span sample.Span) bool {
+	return r != nil && key.Turbine != 0 && slices.ContainsFunc(inputKinds(c.on(r, farm), key), func(kind int) bool {
+		return c.undelivered(group{farm, key.Turbine, kind}).Meets(span)
+	})
 }
 
 // putOff returns the latest time that an alert may have. What was true before its rule came

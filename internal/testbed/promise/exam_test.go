@@ -45,6 +45,7 @@ func exam(t *testing.T, rules [][2]string, events ...sim.Event) *story.Story {
 		t.Fatal(err)
 	}
 	s.Rules, s.Events, s.Alerts, s.Open, s.Length = nil, events, nil, true, 45*second
+	s.Wiring = sim.OneGateway
 	for _, r := range rules {
 		s.Rules = append(s.Rules, story.Rule{Name: r[0], Text: r[1] + " | snapshot only nacelle temp", Class: story.Other})
 	}

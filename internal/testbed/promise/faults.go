@@ -81,38 +81,28 @@ func (c *checker) scripted(g group, types ...sim.Type) (spans sample.Spans) {
 	return spans
 }
 
-// undelivered returns the times whose samples no longer exist anywhere: the farm was down, and
-// the source lost power before the farm had acknowledged them.
-func (c *checker) undelivered(farm, turbine int) sample.Spans {
-	return c.backlog(farm, turbine, sim.Reboot, sim.Death)
-}
+// undelivered returns the times whose samples may exist nowhere: the farm was down, and
+// their gateway lost power before the farm had acknowledged them.
+func (c *checker) undelivered(g group) sample.Spans { return c.backlog(g, sim.Reboot, sim.Death) }
 
-// backlog returns the times whose samples a source still owed its farm after a blackout, when
+// backlog returns the times whose samples a gateway still owed its farm after a blackout, when
 // an event of some type stopped it.
-func (c *checker) backlog(farm, turbine int, stops ...sim.Type) (lost sample.Spans) {
-	for _, off := range c.scripted(group{farm: farm, turbine: turbine}, stops...) {
-		var acknowledged sample.Time
-		for _, log := range c.rec.Generators {
-			for _, line := range log {
-				if through, ok := line.Acknowledged[turbine]; ok && line.Farm == farm && off.Has(sample.At(line.At)) && !through.IsZero() {
-					acknowledged = max(acknowledged, sample.At(through))
-				}
-			}
-		}
-		for _, f := range c.rec.Faults {
+func (c *checker) backlog(g group, stops ...sim.Type) (owed sample.Spans) {
+	for _, off := range c.scripted(g, stops...) {
+		afterBlackout := slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
 			out := lasted(f)
-			if f.Farm != farm || f.Type != story.Blackout || off.From > out.To+restart {
-				continue
-			}
-			// What was acknowledged before the blackout was only in the farm's memory.
-			if acknowledged > begun(f)+inFlight {
-				lost = lost.Add(sample.Span{From: acknowledged, To: off.From})
-			} else {
-				lost = lost.Add(sample.Span{From: out.From - inFlight, To: off.From})
-			}
+			return f.Farm == g.farm && f.Type == story.Blackout && out.From-inFlight <= off.From && off.From <= out.To+restart
+		})
+		if !afterBlackout {
+			continue
 		}
+		from := sample.At(c.rec.Start)
+		if before := c.acknowledged[c.gatewayOf(g)].Clip(sample.Span{To: off.From}); len(before) > 0 {
+			from = before[len(before)-1].To
+		}
+		owed = owed.Add(sample.Span{From: from, To: off.From})
 	}
-	return lost
+	return owed
 }
 
 // befell reports whether the script has an event of some type for a turbine. Zero is any of the farm.

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 const (
@@ -23,6 +25,35 @@ const (
 )
 
 func saved(a *api.Alert) bool { return a.State == api.Partial || a.State == api.Complete }
+
+func standingOf(a *api.Alert) string { return cmp.Or(a.Standing, api.Confirmed) }
+
+// standing returns the alerts that were not withdrawn.
+func (c *checker) standing() []*alert {
+	return slices.DeleteFunc(slices.Clone(c.alerts), func(a *alert) bool { return a.Standing == api.Withdrawn })
+}
+
+// mayBecome reports whether an alert's standing may change so. In these stories, a confirmed alert
+// can be wrong only if its rule went on without a gateway that was cut off.
+func (c *checker) mayBecome(a *alert, was, now string) bool {
+	if was == api.Confirmed && now == api.Withdrawn {
+		return c.on(a.rule, a.Farm).AcrossTurbines() && c.befell(a.Farm, 0, sim.Outage)
+	}
+	return was == now || was == api.Provisional
+}
+
+// checkStanding checks that an alert was settled in the end.
+func (c *checker) checkStanding(a *alert) {
+	switch standingOf(&a.Alert.Alert) {
+	case api.Confirmed, api.Withdrawn:
+	case api.Provisional:
+		if sample.Time(a.Raised) < sample.At(c.rec.Ended)-lastMoments {
+			c.broken(AlertsAreRight, a, "was still provisional when the run ended")
+		}
+	default:
+		c.broken(AlertsAreRight, a, "has the standing %q, which does not exist", a.Standing)
+	}
+}
 
 // checkLists compares each machine's list of alerts with what the feeds showed.
 func (c *checker) checkLists(ctx context.Context, machines []Headquarters) error {
@@ -75,7 +106,11 @@ func (c *checker) checkLater(a *alert, was, now *api.Alert) {
 	if was.Snapshot != "" && now.Snapshot == "" {
 		c.broken(OneID, a, "had the snapshot id %s, and then none", was.Snapshot)
 	}
-	if saved(was) && (!saved(now) || now.Revision < was.Revision) || was.State == api.Complete && now.Revision != was.Revision {
+	if !c.mayBecome(a, standingOf(was), standingOf(now)) {
+		c.broken(AlertsAreRight, a, "was %s, and then %s", standingOf(was), standingOf(now))
+	}
+	final := was.State == api.Complete && was.Standing != api.Provisional
+	if saved(was) && (!saved(now) || now.Revision < was.Revision) || final && now.Revision != was.Revision {
 		c.broken(SavedMeansAcknowledged, a, "was saved as %s in revision %d, and then was %s in revision %d", was.State, was.Revision, now.State, now.Revision)
 	}
 }

@@ -117,6 +117,32 @@ func (f forgery) missInBlackout(rule string, acknowledged sample.Time) {
 	f.miss(rule)
 }
 
+func (f forgery) stand(rule, standing string) {
+	f.alerts(rule, func(a *api.Alert) { a.Standing = standing })
+}
+
+// loseInBlackout has a record list some of its alert's own stream as lost, from so long after the alert.
+func (f forgery) loseInBlackout(rule string, after, length sample.Time) {
+	a := f.alert(rule)
+	from := a.Time + api.Time(after)
+	f.fault(story.Blackout, 2, 20*second, 5*second)
+	f.drop(rule, f.Run.Story.Catalog().Kinds[a.Kind].Name, after, length)
+	f.alerts(rule, func(a *api.Alert) { a.State = api.Partial })
+	f.pictures(rule, func(p *api.Picture) {
+		p.Missing = []api.Missing{{
+			Stream: api.Stream{Farm: 1, Key: a.Key}, Count: 1, Span: api.Span{After: from, Through: from + api.Time(length)},
+			Reason: "copies_lost", Detail: "Every edge restarted.",
+		}}
+	})
+}
+
+// allClearWhileCutOff cuts off an edge whose feed shows no alert, and has it say that all is well at a time in the story.
+func (f forgery) allClearWhileCutOff(at sample.Time) {
+	f.fault(story.CutOff, 1, second, 10*second)
+	f.Run.Faults[0].Nodes = []string{"f1-edge-9"}
+	f.Run.AllClear = map[string][]time.Time{"f1-edge-9": {f.Run.Time(at)}}
+}
+
 // drop takes a kind's samples out of an alert's downloads, in a span that starts so long after the alert.
 func (f forgery) drop(rule, kind string, after, length sample.Time) {
 	from, kinds := sample.Time(f.alert(rule).Time)+after, f.Run.Story.Catalog().Kinds

@@ -1,4 +1,4 @@
-// Package promise checks a run against windsnap's nine promises, which docs/promises.md lists.
+// Package promise checks a run against windsnap's promises, which docs/promises.md lists.
 //
 // It sees only what clients sent and got back: the run's record, and what headquarters'
 // API still answers. It imports none of the engine. The language tells it what a rule's
@@ -41,6 +41,9 @@ const (
 	AlertingComesFirst
 	AlertsAreRight
 	StormsMerge
+	AcknowledgedMeansKept
+	MarkersFixTheCut
+	WhatIsShownIsTrue
 )
 
 const second = sample.Second
@@ -59,6 +62,8 @@ type Report struct {
 	// Raw counts the snapshots' samples that were compared with those sent, Derived the
 	// samples that were recomputed, and Expected the alerts that the rules should raise.
 	Raw, Derived, Expected int64
+	// Lost counts the acknowledged samples that a snapshot ended without.
+	Lost int64
 }
 
 // rule is a rule of the run, and what it means.
@@ -90,12 +95,16 @@ type checker struct {
 	rules  map[int]*rule
 	alerts []*alert
 	sent   map[batch]sample.Time
+	// acknowledged has the times for which each gateway was told that its samples are taken.
+	acknowledged map[gateway]sample.Spans
+	changes      sync.Map // The times of a report-on-change stream's samples, by stream.
 
 	raw, derived, expected atomic.Int64
 
 	mu         sync.Mutex
 	violations map[[2]string]record.Violation
-	saved      map[group]sample.Spans // The raw data that any snapshot holds.
+	saved      map[group]sample.Spans      // The raw data that any snapshot holds.
+	lost       map[api.Stream]sample.Spans // Acknowledged, and missing for good.
 }
 
 // Check checks a run that has been played. The machines take turns at answering, and each
@@ -115,15 +124,18 @@ func Check(ctx context.Context, rec *record.Run, machines ...Headquarters) (*Rep
 		c.checkFeed(a)
 		c.checkEnd(a)
 		c.checkLatency(a)
+		c.checkStanding(a)
 	}
 	c.checkStory()
 	c.checkEpisodes()
 	c.checkStorms()
 	c.checkLink()
+	c.checkRefusals()
+	c.checkAllClears()
 	violations := slices.SortedFunc(maps.Values(c.violations), func(a, b record.Violation) int {
 		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Text, b.Text))
 	})
-	return &Report{violations, c.raw.Load(), c.derived.Load(), c.expected.Load()}, nil
+	return &Report{violations, c.raw.Load(), c.derived.Load(), c.expected.Load(), c.lostSamples()}, nil
 }
 
 func newChecker(rec *record.Run) (*checker, error) {
@@ -133,8 +145,9 @@ func newChecker(rec *record.Run) (*checker, error) {
 	}
 	c := &checker{
 		rec: rec, model: model, cat: model.Catalog(), rules: map[int]*rule{}, sent: sentBatches(rec),
-		violations: map[[2]string]record.Violation{}, saved: map[group]sample.Spans{},
+		violations: map[[2]string]record.Violation{}, saved: map[group]sample.Spans{}, lost: map[api.Stream]sample.Spans{},
 	}
+	c.acknowledged = c.readAcknowledgements()
 	for i, r := range rec.Rules {
 		meaning := lang.Check(r.Text, c.cat, nil)
 		if meaning.Plan == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise"
 	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
@@ -191,6 +192,24 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"an alert with a wrong value", promise.AlertsAreRight, "has the value", func(f forgery) { f.alerts("lone", func(a *api.Alert) { a.Value++ }) }},
 		{"an alert that disappears", promise.AlertsAreRight, "is not in headquarters' list", func(f forgery) { f.List = f.List[1:] }},
 
+		{"an alert that is never settled", promise.AlertsAreRight, "still provisional", func(f forgery) { f.stand("lone", api.Provisional) }},
+		{"a true alert withdrawn", promise.AlertsAreRight, "was missed", func(f forgery) { f.stand("lone", api.Withdrawn) }},
+		{"a confirmed alert withdrawn", promise.AlertsAreRight, "was confirmed, and then withdrawn", func(f forgery) {
+			f.last("lone", 1).Alert.Standing = api.Withdrawn
+		}},
+		{"an alert that stands without its sample", promise.AlertsAreRight, "the sample that raised it was not kept", func(f forgery) {
+			f.loseInBlackout("lone", -second, 2*second)
+		}},
+
+		{"acknowledged samples lost in a blackout", promise.AcknowledgedMeansKept, "which was acknowledged", func(f forgery) {
+			f.loseInBlackout("lone", -5*second, second)
+		}},
+		{"well-formed samples refused", promise.AcknowledgedMeansKept, "refused", func(f forgery) {
+			f.Run.Generators["f1-sim-1"] = append(f.Run.Generators["f1-sim-1"], sim.Record{Type: sim.Rejected, Farm: 1, Turbine: 1})
+		}},
+
+		{"an all-clear from a machine that is cut off", promise.WhatIsShownIsTrue, "nothing new and no problem", func(f forgery) { f.allClearWhileCutOff(9 * second) }},
+
 		{"a split storm", promise.StormsMerge, "is split over 2 snapshots", func(f forgery) {
 			f.alerts("storm", func(a *api.Alert) { a.Snapshot = "other" })
 		}},
@@ -218,6 +237,8 @@ func TestWhatAFaultExcusesIsNoViolation(t *testing.T) {
 			f.delayAlert("lone", 1500*time.Millisecond, 0, 1)
 		},
 		"an alert whose only copy died with its source": func(f forgery) { f.missInBlackout("lone", 1900*milli) },
+		"a provisional alert that is confirmed":         func(f forgery) { f.sightings("lone")[0].Alert.Standing = api.Provisional },
+		"an all-clear before a machine can know better": func(f forgery) { f.allClearWhileCutOff(3 * second) },
 		"lost copies with two edges dead": func(f forgery) {
 			f.fault(story.Kill, 2, 15*second, 0)
 			f.blame("copies_lost")

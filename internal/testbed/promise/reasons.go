@@ -43,7 +43,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 			// A rule that waits for its source calculates nothing after that source's last sample.
 			return !clocked(c.on(a.rule, a.Farm)) && slices.ContainsFunc(causes, func(kind int) bool {
 				g := group{a.Farm, a.Turbine, kind}
-				return c.explains(c.silences(g, replaced), g, span)
+				return c.explains(c.silences(g, replaced), g.stream(0), c.cat.Kinds[kind].Count, span)
 			})
 		case "marker_not_arrived":
 			return onItsWay || bothCopiesLost
@@ -52,13 +52,17 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	}
 
 	g := groupOf(m.Stream)
+	explainedBy := func(down sample.Spans) bool { return c.explains(down, m.Stream, m.Count, span) }
 	switch m.Reason {
 	case "source_silent":
-		return c.explains(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)), g, span)
+		return explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
 	case "source_restarted":
-		return c.explains(c.scripted(g, sim.Reboot), g, span)
+		return explainedBy(c.scripted(g, sim.Reboot))
 	case "sequence_gap":
-		return c.explains(c.scripted(g, sim.Gap, sim.Silence), g, span)
+		if c.protocol(g) != sim.Batch { // Nothing shows that a field gateway has restarted.
+			return explainedBy(c.scripted(g, sim.Gap, sim.Silence, sim.Reboot))
+		}
+		return explainedBy(c.scripted(g, sim.Gap, sim.Silence))
 	case "source_dropped":
 		return c.droppedBatches()
 	case "copies_lost":
@@ -85,19 +89,29 @@ func (c *checker) silences(g group, sofar bool) sample.Spans {
 		for _, outage := range c.scripted(g, sim.Outage) {
 			down = down.Add(sample.Span{From: outage.From - inFlight, To: outage.To})
 		}
-		down = down.Union(c.backlog(g.farm, g.turbine, sim.Outage))
+		down = down.Union(c.backlog(g, sim.Outage))
 	}
 	return down
 }
 
-// explains reports whether every sample of a span was due while its source was down.
-func (c *checker) explains(down sample.Spans, g group, span sample.Span) bool {
+// explains reports whether every sample of some adjacent sensors in a span was due while their source was down.
+func (c *checker) explains(down sample.Spans, first api.Stream, sensors int, span sample.Span) bool {
+	g := groupOf(first)
 	// A source that goes down later also takes with it what it could not deliver.
 	if down.Meets(sample.Span{From: span.From, To: sample.Forever}) {
-		down = down.Union(c.undelivered(g.farm, g.turbine))
+		down = down.Union(c.undelivered(g))
 	}
-	t := c.model.Turbine(g.farm, g.turbine)
-	return !slices.ContainsFunc(down.Holes(span), func(s sample.Span) bool { return t.SampleAt(sample.KindID(g.kind), s.From+1) <= s.To })
+	// A switch that never changes has no sample due, and yet its source was up.
+	if c.cat.Kinds[g.kind].OnChange && !down.Meets(span) {
+		return false
+	}
+	for sensor := range sensors {
+		times := c.timetable(g.stream(first.Sensor - 1 + sensor))
+		if slices.ContainsFunc(down.Holes(span), func(s sample.Span) bool { return times.After(s.From) <= s.To }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *checker) droppedBatches() bool {

@@ -9,26 +9,32 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-const stormLength = 300 * sample.Millisecond
+const (
+	stormLength = 300 * sample.Millisecond
+	// longestSnapshot is the most time between the first and the last alert of a snapshot.
+	longestSnapshot = 20 * second
+)
 
 // The most that a farm may put on its link. The codec's size can't be known from outside,
 // so a sample is allowed what plain delta coding and zstd need on vibration.
 const (
 	bitsPerSample  = 12
+	bitsPerJitter  = 12 // One of 2,001 times.
 	bytesPerAlert  = 2_000
 	bytesPerStream = 100   // Of each snapshot: its last moments are sent redundantly.
 	bytesPerSecond = 5_000 // Heartbeats, health and acknowledgements.
 )
 
 // checkStorms checks that the alerts of each grid fault share one snapshot. One that a
-// fault kept from being raised with the others may have its own.
+// fault kept from being raised with the others may have its own, and so may those
+// that come after the end of the longest snapshot.
 func (c *checker) checkStorms() {
 	for _, e := range c.rec.Script {
 		if e.Type != sim.GridFault {
 			continue
 		}
 		members := map[string]int{}
-		for _, a := range c.alerts {
+		for _, a := range c.standing() {
 			if a.Farm != e.Farm || a.time() < e.At || a.time() > e.At+stormLength || a.Snapshot == "" {
 				continue
 			}
@@ -36,7 +42,10 @@ func (c *checker) checkStorms() {
 				members[a.Snapshot]++
 			}
 		}
-		if len(members) > 1 {
+		straddles := len(members) == 2 && slices.ContainsFunc(c.alerts, func(a *alert) bool {
+			return members[a.Snapshot] > 0 && a.Farm == e.Farm && a.time() <= e.At+stormLength-longestSnapshot
+		})
+		if len(members) > 1 && !straddles {
 			c.broken(StormsMerge, "the storm at "+clock(e.At), "on farm %d is split over %d snapshots, with %v alerts",
 				e.Farm, len(members), slices.Sorted(maps.Values(members)))
 		}
@@ -49,7 +58,14 @@ func (c *checker) checkLink() {
 	for g, spans := range c.saved {
 		sensors := int64(c.cat.Kinds[g.kind].Count)
 		rows := int64(spans.Len() / c.model.Turbine(g.farm, g.turbine).Step(sample.KindID(g.kind)))
-		allowed[g.farm] += sensors * (rows*bitsPerSample/8 + int64(len(spans))*bytesPerStream)
+		if c.cat.Kinds[g.kind].OnChange {
+			rows = int64(spans.Len() / second) // Its value is restated that often.
+		}
+		bits := int64(bitsPerSample)
+		if c.protocol(g) == sim.Line {
+			bits += bitsPerJitter
+		}
+		allowed[g.farm] += sensors * (rows*bits/8 + int64(len(spans))*bytesPerStream)
 	}
 	for _, a := range c.alerts {
 		allowed[a.Farm] += bytesPerAlert

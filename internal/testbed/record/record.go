@@ -45,6 +45,10 @@ type Run struct {
 	Faults []Fault    `json:"faults,omitempty"`
 	Feed   []Sighting `json:"feed,omitempty"` // In order of arrival.
 	Health []Health   `json:"health,omitempty"`
+	// AllClear has, by node, when its feed said that it had nothing new and no problem.
+	AllClear map[string][]time.Time `json:"all_clear,omitempty"`
+	// Loads has every load of the alert list by the story's readers.
+	Loads []ListLoad `json:"loads,omitempty"`
 	// Pictures has the status of up to 200 alerts of each class, and Snapshots the raw
 	// streams of every snapshot, both as headquarters gave them at the end.
 	Pictures  []api.Picture         `json:"pictures,omitempty"`
@@ -54,6 +58,14 @@ type Run struct {
 
 	Checked    bool        `json:"checked"`
 	Violations []Violation `json:"violations,omitempty"`
+	// LostSamples counts the acknowledged samples that a snapshot ended without.
+	LostSamples int64 `json:"lost_samples,omitempty"`
+}
+
+// ListLoad is one reader's request for the alert list.
+type ListLoad struct {
+	Seconds float64 `json:"seconds"`
+	Failed  bool    `json:"failed,omitempty"`
 }
 
 // Violation is a broken promise.
@@ -104,7 +116,7 @@ type Health struct {
 // New starts the record of a story.
 func New(name string, o story.Options) (*Run, error) {
 	s, err := story.New(name, o)
-	return &Run{Version: version, Name: name, Options: o, Story: s}, err
+	return &Run{Version: version, Name: name, Options: o, Story: s, AllClear: map[string][]time.Time{}}, err
 }
 
 // Schedule fixes when the generators' data starts, and the story's origin.
@@ -118,7 +130,12 @@ func (r *Run) Time(t sample.Time) time.Time { return r.Origin.Add(time.Duration(
 
 // Model returns the signals that the generators sent.
 func (r *Run) Model() (*sim.Model, error) {
-	return sim.New(r.Story.Seed, r.Story.Catalog(), r.Script...)
+	model, err := sim.New(r.Story.Seed, r.Story.Catalog(), r.Script...)
+	if err != nil {
+		return nil, err
+	}
+	model.Wire(r.Story.Wiring, sample.At(r.Start))
+	return model, nil
 }
 
 // Save writes the record into a cluster's folder.
@@ -137,7 +154,7 @@ func Load(dir string) (*Run, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no scenario: %w", dir, err)
 	}
-	r := &Run{}
+	r := &Run{AllClear: map[string][]time.Time{}}
 	if err := json.Unmarshal(text, r); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}

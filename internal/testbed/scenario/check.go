@@ -27,5 +27,6 @@ func (r *Run) Check(ctx context.Context) (*promise.Report, error) {
 		return nil, err
 	}
 	r.Record.Checked, r.Record.Violations = true, report.Violations
+	r.Record.LostSamples = report.Lost
 	return report, r.Record.Save(r.Layout.Dir)
 }

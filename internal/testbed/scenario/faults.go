@@ -1,9 +1,7 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +19,7 @@ func throughAPI(t story.FaultType) bool {
 	return t == story.StallRule || t == story.StallChannels || t == story.SlowDisk
 }
 
-// targets returns the nodes that a fault strikes. For story.Leader it returns every edge of the farm.
+// targets returns the nodes that a fault strikes. For a machine that goes by its job, it returns all that could have it.
 func targets(l *launch.Layout, f story.Fault) []*launch.Node {
 	role := launch.Edge
 	switch {
@@ -58,8 +56,8 @@ func (r *Run) strike(ctx context.Context, f story.Fault) error {
 		return err
 	}
 	nodes := targets(r.Layout, f)
-	if f.Machine == story.Leader {
-		nodes = []*launch.Node{r.leader(ctx, nodes)}
+	if f.Machine < 0 {
+		nodes = []*launch.Node{r.withJob(ctx, f, nodes)}
 	}
 	entry := scheduled(r.Record, f, nodes)
 	entry.Outside = r.cluster == nil && !throughAPI(f.Type)
@@ -101,6 +99,9 @@ func onEach(nodes []*launch.Node, do func(name string) error) error {
 // actions returns what begins a fault on one node, and what ends it.
 func (r *Run) actions(ctx context.Context, f story.Fault) (begin, end func(name string) error) {
 	c := r.cluster
+	if f.Unsynced {
+		return c.CutPower, c.Restart
+	}
 	switch f.Type {
 	case story.Kill, story.Blackout:
 		return c.Kill, c.Restart
@@ -147,31 +148,4 @@ func (r *Run) askFor(ctx context.Context, f story.Fault, name string) error {
 			return err
 		}
 	}
-}
-
-// leader returns the edge that leads the farm's ledger, or the first if none is known to.
-func (r *Run) leader(ctx context.Context, edges []*launch.Node) *launch.Node {
-	name, err := r.leaderName(ctx, edges)
-	if err != nil {
-		r.say("Striking %s in place of the leader: %v.", edges[0].Name, err)
-		return edges[0]
-	}
-	return r.Layout.Node(name)
-}
-
-func (r *Run) leaderName(ctx context.Context, edges []*launch.Node) (string, error) {
-	farm, err := r.Layout.API(edges...)
-	if err != nil {
-		return "", err
-	}
-	defer farm.Close()
-	fleet, err := farm.Fleet(ctx)
-	for _, f := range fleet.Farms {
-		for _, edge := range f.Edges {
-			if edge.Leader {
-				return edge.Name, nil
-			}
-		}
-	}
-	return "", cmp.Or(err, errors.New("the farm names none"))
 }

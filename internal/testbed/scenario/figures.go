@@ -28,6 +28,8 @@ type Figures struct {
 	Violations int    `json:"violations"`
 	// Late counts the violations that are only late alerts, which an overloaded machine causes too.
 	Late int `json:"late_alerts"`
+	// Lost counts the acknowledged samples that a snapshot ended without.
+	Lost int64 `json:"acknowledged_samples_lost"`
 
 	Alerts        int     `json:"alerts"`
 	Snapshots     int     `json:"snapshots"`
@@ -40,6 +42,11 @@ type Figures struct {
 	SamplesSaved int64 `json:"samples_saved"`
 	LinkFigures
 	MachineFigures
+
+	// These are of a story's readers, and of all their loads of the alert list.
+	ListLoads  int     `json:"list_loads,omitempty"`
+	ListFailed int     `json:"list_loads_failed,omitempty"`
+	ListP99    float64 `json:"list_load_p99_s,omitempty"`
 }
 
 // Times sum up some alerts, in seconds.
@@ -94,6 +101,8 @@ func (r *Run) Figures() (*Figures, error) {
 			f.Late++
 		}
 	}
+	f.Lost = rec.LostSamples
+	f.addListLoads(rec.Loads)
 	var saved []api.Part
 	for _, parts := range rec.Snapshots {
 		saved = append(saved, parts...)
@@ -124,6 +133,21 @@ func (r *Run) Figures() (*Figures, error) {
 	}
 	f.Times = classFigures(byClass[f.Headline], sent).Times
 	return f, nil
+}
+
+func (f *Figures) addListLoads(loads []record.ListLoad) {
+	if len(loads) == 0 {
+		return
+	}
+	var seconds []float64
+	for _, load := range loads {
+		seconds = append(seconds, load.Seconds)
+		if load.Failed {
+			f.ListFailed++
+		}
+	}
+	f.ListLoads = len(loads)
+	_, f.ListP99, _ = spread(seconds)
 }
 
 func classFigures(alerts []*record.Alert, sent func(*record.Alert) time.Time) *ClassFigures {
@@ -235,6 +259,9 @@ func samplesByFarm(cat *catalog.Catalog, parts []api.Part) map[int]float64 {
 	counts := map[int]float64{}
 	for group, set := range spans {
 		kind := &cat.Kinds[group[2]]
+		if kind.OnChange {
+			continue // Its few changes are not worth counting.
+		}
 		counts[group[0]] += set.Len().Seconds() * float64(kind.Count) * cat.Hz(cat.Farm(group[0]).Turbine(group[1]), kind.ID)
 	}
 	return counts

@@ -45,7 +45,9 @@ type Run struct {
 // fleetOf gives a fleet the shape that a story needs.
 func fleetOf(s *story.Story, f launch.Fleet) launch.Fleet {
 	f.Seed, f.HQ, f.Farms, f.Edges, f.Turbines, f.AllFast, f.HoldMB = s.Seed, s.HQ, s.Farms, s.Edges, s.Turbines, s.AllFast, s.HoldMB
+	f.Wiring = s.Wiring
 	for _, fault := range s.Faults {
+		f.PowerSwitches = f.PowerSwitches || fault.Unsynced
 		f.Faults = f.Faults || throughAPI(fault.Type)
 		f.Relays = f.Relays || fault.Type == story.CutOff && len(f.Place) == 0
 	}
@@ -130,10 +132,11 @@ func (r *Run) setUp(ctx context.Context) error {
 		return nil
 	}
 	// At full size the generators run in real time from the start, so that the story meets
-	// a farm in its steady state. A small run sends that much of the past instead.
+	// a farm in its steady state. A small run sends that much of the past instead, unless it has
+	// field gateways: a backlog on those is a story of its own.
 	const lead = time.Duration(story.Lead)
 	now := time.Now()
-	if r.Record.Story.Small {
+	if r.Record.Story.Small && r.Record.Story.Wiring != sim.Site {
 		return r.beginAfterHistory(ctx, now.Add(-lead))
 	}
 	r.Record.Schedule(now, now.Add(lead))
@@ -220,6 +223,9 @@ func (r *Run) play(ctx context.Context) error {
 	}
 	for _, f := range r.Record.Story.Faults {
 		background(func() error { return r.strike(ctx, f) })
+	}
+	for reader := range r.Record.Story.Readers {
+		background(func() error { return r.read(ctx, reader) })
 	}
 	background(func() error {
 		if r.cluster != nil {

@@ -54,6 +54,8 @@ func (r *Run) watch(ctx context.Context, n *launch.Node) error {
 		}
 		if len(sightings) > 0 {
 			r.note(func(*record.Run) { r.heard = append(r.heard, sightings) })
+		} else if b.Problem == "" {
+			r.note(func(rec *record.Run) { rec.AllClear[n.Name] = append(rec.AllClear[n.Name], at) })
 		}
 		return nil
 	})
@@ -83,9 +85,38 @@ func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
 	return nil
 }
 
+// read is one person who loads the newest alerts from headquarters, and does so again a second later.
+func (r *Run) read(ctx context.Context, reader int) error {
+	const pageSize = 200
+	s := r.Record.Story
+	hq, err := r.Layout.API(r.Layout.Find(launch.HQ, 0)...)
+	if err != nil {
+		return err
+	}
+	defer hq.Close()
+	next := r.Record.Time(sample.Second * sample.Time(reader) / sample.Time(s.Readers))
+	for next.Before(r.Record.Time(s.ReadFor)) {
+		if err := sleepUntil(ctx, next); err != nil {
+			return err
+		}
+		began := time.Now()
+		_, err := hq.Alerts(ctx, client.AlertSearch{Limit: pageSize})
+		load := record.ListLoad{Seconds: time.Since(began).Seconds(), Failed: err != nil}
+		r.note(func(rec *record.Run) { rec.Loads = append(rec.Loads, load) })
+		next = time.Now().Add(time.Second)
+	}
+	return nil
+}
+
 // awaitEnd returns when the story is over and its alerts have ended, or when overtime is.
 func (r *Run) awaitEnd(ctx context.Context) error {
 	end := r.Record.Time(r.Record.Story.Length)
+	certain := 0
+	for _, a := range r.Record.Story.Alerts {
+		if a.Outcome != story.PartialIfKept {
+			certain++
+		}
+	}
 	var tally record.Tally
 	for read := 0; time.Since(end) < overtime; {
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
@@ -98,7 +129,7 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 		if r.Observe != nil {
 			r.Observe(ctx, alerts)
 		}
-		if time.Now().After(end) && len(alerts) >= len(r.Record.Story.Alerts) && r.allEnded(ctx, alerts) {
+		if time.Now().After(end) && len(alerts) >= certain && r.allEnded(ctx, alerts) {
 			return sleepUntil(ctx, time.Now().Add(afterword))
 		}
 	}
@@ -106,11 +137,11 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 	return nil
 }
 
-// allEnded reports whether each alert is complete, or partial with nothing more to come.
+// allEnded reports whether each alert is settled, and complete or partial with nothing more to come.
 func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 	partial := map[string]bool{}
 	for _, a := range alerts {
-		if a.AtHQ.IsZero() || a.State != api.Complete && a.State != api.Partial {
+		if a.AtHQ.IsZero() || a.Standing == api.Provisional || a.State != api.Complete && a.State != api.Partial {
 			return false
 		}
 		if a.State == api.Partial {
@@ -123,7 +154,7 @@ func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 	}
 	for id := range partial {
 		snapshot, err := r.HQ.Snapshot(ctx, id)
-		if err != nil || slices.ContainsFunc(snapshot.Missing, func(m api.Missing) bool { return m.Open && !r.sourceDied(m) }) {
+		if err != nil || slices.ContainsFunc(snapshot.Missing, func(m api.Missing) bool { return m.Open && !r.neverComes(m) }) {
 			_ = sleepUntil(ctx, time.Now().Add(3*time.Second)) // A storm's status is costly, so it is asked for less often.
 			return false
 		}
@@ -131,10 +162,13 @@ func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 	return true
 }
 
-// sourceDied reports whether the story takes away the source of a missing span for good.
-func (r *Run) sourceDied(m api.Missing) bool {
+// neverComes reports whether a missing span waits for a source that the story has switched off.
+// A farm can't know that of a dead one, nor of a field gateway that has restarted.
+func (r *Run) neverComes(m api.Missing) bool {
 	return slices.ContainsFunc(r.Record.Script, func(e sim.Event) bool {
-		return e.Type == sim.Death && e.Farm == m.Stream.Farm && e.Turbine == m.Stream.Turbine
+		struck := e.Farm == m.Stream.Farm && (e.Turbine == 0 || e.Turbine == m.Stream.Turbine)
+		whileOff := m.Reason == "source_silent" && sample.Time(m.After) < e.At+e.For && e.At <= sample.Time(m.Through)
+		return struck && (e.Type == sim.Death || e.Type == sim.Reboot && r.Record.Story.Wiring == sim.Site && whileOff)
 	})
 }
 

@@ -2,6 +2,7 @@ package story
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,18 +59,43 @@ func (t *teller) cause(tr trouble, farm, turbine, sensor int, at sample.Time) *A
 	return &t.Alerts[len(t.Alerts)-1]
 }
 
-// singles adds lone alerts at random times, with the default related streams. In each
-// farm, five turbines raise six in ten.
-func (t *teller) singles(count int, length sample.Time) {
-	troubles := []trouble{
-		hotGearbox(),
+// jumps are troubles whose alert comes with their first sample.
+func jumps() []trouble {
+	return []trouble{
 		overLimit("generator winding temp", 6, 170, 190),
 		overLimit("transformer temp", 4, 150, 170),
 		overLimit("main bearing temp", 1, 110, 130),
 		overLimit("gearbox vibration", 16, 60, 80),
 		overLimit("nacelle temp", 1, 70, 85),
 	}
-	dice := t.dice(drawSingles)
+}
+
+func loneTroubles() []trouble { return append([]trouble{hotGearbox()}, jumps()...) }
+
+// crowding says that a few turbines of each farm get a share of the alerts, besides their part of the rest.
+type crowding struct {
+	few   int
+	share float64
+}
+
+// singles adds lone alerts at random times. In each farm, five turbines raise six in ten.
+func (t *teller) singles(count int, length sample.Time) {
+	t.lone(t.dice(drawSingles), loneTroubles(), count, second, length, crowding{few: 5, share: 0.6})
+}
+
+// burst adds lone alerts in a short time, on any turbines.
+func (t *teller) burst(dice *rand.Rand, count int, from, length sample.Time) {
+	t.lone(dice, jumps(), count, from, length, crowding{})
+}
+
+// alertKey is what one episode at a time can be about.
+type alertKey struct {
+	rule                  string
+	farm, turbine, sensor int
+}
+
+// lone adds alerts at random times, with the default related streams.
+func (t *teller) lone(dice *rand.Rand, troubles []trouble, count int, from, length sample.Time, crowd crowding) {
 	turbines := make([][]int, t.Farms)
 	for i := range turbines {
 		turbines[i] = t.sound(dice)
@@ -79,26 +105,26 @@ func (t *teller) singles(count int, length sample.Time) {
 	}
 	times := make([]sample.Time, count)
 	for i := range times {
-		times[i] = between(dice, second, second+length)
+		times[i] = between(dice, from, from+length)
 	}
 	slices.Sort(times)
-	freeAt := map[[4]int]sample.Time{}
 	for len(times) > 0 {
-		farm, which := dice.IntN(t.Farms), dice.IntN(len(troubles))
+		farm, tr := dice.IntN(t.Farms), pick(dice, troubles...)
 		among := turbines[farm]
-		if dice.Float64() < 0.6 {
-			among = among[:min(5, len(among))]
+		if dice.Float64() < crowd.share {
+			among = among[:min(crowd.few, len(among))]
 		}
-		tr, turbine, sensor := troubles[which], pick(dice, among...), 0
+		turbine, sensor := pick(dice, among...), 0
 		if tr.sensors > 0 {
 			sensor = 1 + dice.IntN(tr.sensors)
 		}
-		key, at := [4]int{farm, turbine, which, sensor}, times[0]-tr.after
+		key, at := alertKey{tr.rule.Name, farm, turbine, sensor}, times[0]-tr.after
+		episode := sample.Span{From: at, To: at + tr.rest()}
 		// A rule with a window gets the time to fill it, however late it came into force.
-		if at < freeAt[key] || tr.after > 0 && at < 7*second {
+		if t.episodes[key].Meets(episode) || tr.after > 0 && at < 7*second {
 			continue
 		}
-		freeAt[key] = at + tr.rest()
+		t.episodes[key] = t.episodes[key].Add(episode)
 		t.cause(tr, farm+1, turbine, sensor, at)
 		times = times[1:]
 	}

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -29,32 +30,74 @@ var wholeKindRules = []string{
 	"read grid frequency | group by farm | take average | alert if outside 46 to 54 for 1s",
 }
 
-// quietRules brings the rules in force to 500: a dozen over whole kinds, and the rest
-// over a few turbines each. Their limits are higher than any story takes a sensor.
-func (t *teller) quietRules() {
-	add := func(text string) {
-		t.rule(Rule{Name: fmt.Sprintf("quiet %d", len(t.Rules)+1), Text: text, Class: Other})
-	}
+// quiet adds a rule whose limit is higher than any story takes its sensors.
+func (t *teller) quiet(format string, args ...any) {
+	t.rule(Rule{Name: fmt.Sprintf("quiet %d", len(t.Rules)+1), Text: fmt.Sprintf(format, args...), Class: Other})
+}
+
+// analogKinds lists the analog kinds of which a turbine has at most so many sensors.
+func analogKinds(most int) []catalog.Kind {
+	return slices.DeleteFunc(catalog.Reference(0, 0).Kinds, func(k catalog.Kind) bool { return k.Class != catalog.Analog || k.Count > most })
+}
+
+// highLimit draws a limit near the top of a kind's range.
+func highLimit(dice *rand.Rand, kind catalog.Kind) float64 {
+	return math.Round(100*(kind.Min+(0.96+0.03*dice.Float64())*(kind.Max-kind.Min))) / 100
+}
+
+// turbineSteps draws steps that stay within a turbine, and the test that follows them.
+func turbineSteps(dice *rand.Rand, kind catalog.Kind) string {
+	window := pick(dice, "5s", "10s", "10s", "30s", "1 min")
+	steps := pick(dice, "", "", "rolling mean "+window+" | ", "rolling mean "+window+" | ", "rolling max "+window+" | ",
+		"group by turbine | take highest | ", "group by turbine | rolling mean "+window+" | ",
+		"only while producing | rolling mean "+window+" | ")
+	limit := highLimit(dice, kind)
+	return fmt.Sprintf("%s%s if above %g%s", steps, pick(dice, "warn", "alert", "critical"), limit, pick(dice, "", "", " for 5s"))
+}
+
+func (t *teller) wholeKindRules() {
 	for _, text := range wholeKindRules {
-		add(text)
+		t.quiet("%s", text)
 	}
-	kinds := slices.DeleteFunc(catalog.Reference(0, 0).Kinds, func(k catalog.Kind) bool { return k.Class != catalog.Analog })
+}
+
+// fewTurbineRules brings the rules in force to a number, with quiet ones over a few turbines each.
+func (t *teller) fewTurbineRules(total int) {
+	kinds := analogKinds(math.MaxInt)
 	dice := t.dice(drawQuiet)
-	for len(t.Rules) < size(t, 500, 30) {
+	for len(t.Rules) < total {
 		kind := pick(dice, kinds...)
 		turbines := dice.Perm(t.Turbines)[:2+dice.IntN(4)]
 		for i := range turbines {
 			turbines[i]++
 		}
 		slices.Sort(turbines)
-		window := pick(dice, "5s", "10s", "10s", "30s", "1 min")
-		steps := pick(dice, "", "", "rolling mean "+window+" | ", "rolling mean "+window+" | ", "rolling max "+window+" | ",
-			"group by turbine | take highest | ", "group by turbine | rolling mean "+window+" | ",
-			"only while producing | rolling mean "+window+" | ")
-		limit := math.Round(100*(kind.Min+(0.96+0.03*dice.Float64())*(kind.Max-kind.Min))) / 100
-		add(fmt.Sprintf("read %s | only turbines %s | %s%s if above %g%s", kind.Name, list(turbines), steps,
-			pick(dice, "warn", "alert", "critical"), limit, pick(dice, "", "", " for 5s")))
+		t.quiet("read %s | only turbines %s | %s", kind.Name, list(turbines), turbineSteps(dice, kind))
 	}
+}
+
+// manyRules is single with 5,000 rules. 500 are on every turbine: of those, 50 are across
+// turbines, and 20 look back an hour.
+func manyRules(t *teller) {
+	single(t)
+	t.wholeKindRules()
+	dice := t.dice(drawEverywhere)
+	few := analogKinds(3)
+	for range size(t, 49, 4) { // One of the whole-kind rules is across turbines too.
+		kind := pick(dice, few...)
+		steps := pick(dice, "group by farm | take average", "group by feeder | take highest", "group by feeder | rolling mean 10s", "compare with farm")
+		t.quiet("read %s | %s | warn if above %g", kind.Name, steps, highLimit(dice, kind))
+	}
+	for range size(t, 20, 2) {
+		kind := pick(dice, few...)
+		t.quiet("read %s | rolling %s 1 hour | warn if above %g", kind.Name, pick(dice, "mean", "max"), highLimit(dice, kind))
+	}
+	kinds := analogKinds(math.MaxInt)
+	for len(t.Rules) < size(t, 500, 40) {
+		kind := pick(dice, kinds...)
+		t.quiet("read %s | %s", kind.Name, turbineSteps(dice, kind))
+	}
+	t.fewTurbineRules(size(t, 5000, 300))
 }
 
 // reference adds the language's example rules. The story does not predict their alerts.

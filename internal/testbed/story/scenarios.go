@@ -25,13 +25,20 @@ var stories = map[string]func(*teller){
 	"mid-upload":          loaded(midUpload),
 	"whole-farm-lossy":    loaded(wholeFarmLossy),
 	"soak":                loaded(soak),
+	"site":                loaded(site),
+	"blackout":            loaded(blackout),
+	"peak-failure":        loaded(peakFailure),
+	"alert-rate":          loaded(alertRate),
+	"rules":               manyRules,
+	"flood":               loaded(flood),
 }
 
 // loaded tells a story among the quiet rules of a working farm.
 func loaded(tell func(*teller)) func(*teller) {
 	return func(t *teller) {
 		tell(t)
-		t.quietRules()
+		t.wholeKindRules()
+		t.fewTurbineRules(size(t, 500, 30))
 	}
 }
 
@@ -40,6 +47,7 @@ func (t *teller) onset() sample.Time { return between(t.dice(drawPlace), second,
 
 func demo(t *teller) {
 	t.Small, t.Edges, t.Turbines = true, 3, 6
+	t.Wiring = sim.Split
 	t.cause(hotGearbox(), 1, 4, 0, 0)
 }
 

@@ -50,13 +50,17 @@ type Story struct {
 	Turbines int  // In each farm.
 	AllFast  bool // Every sensor reports at 100 Hz.
 	HoldMB   *int64
+	Wiring   sim.Wiring `json:",omitzero"`
+	// Readers is how many people load the alert list, again and again, from the origin until ReadFor.
+	Readers int         `json:",omitzero"`
+	ReadFor sample.Time `json:",omitzero"`
 
 	// Length runs from the origin to the end of the last window or fault.
 	Length sample.Time
 	Rules  []Rule
 	Events []sim.Event
 	Faults []Fault // By rising At.
-	// Alerts must all be raised. Unless Open is set, no other may be.
+	// Alerts must all be raised. Unless Open is set, no other may be, but for a rule that Repeats.
 	Alerts []Alert
 	Open   bool
 }
@@ -84,6 +88,8 @@ type Rule struct {
 	// Reference rules come from the language's list of examples. They are added once data
 	// flows, since some alert on silence. One that names a farm the fleet lacks is left out.
 	Reference bool
+	// Repeats says that the story lists only each key's first alert.
+	Repeats bool `json:",omitzero"`
 }
 
 // Alert is an alert that the story causes, between At and At+Within.
@@ -110,6 +116,8 @@ const (
 	Complete Outcome = iota
 	Partial
 	Either
+	// PartialIfKept is for an alert whose sample may be lost before it is acknowledged.
+	PartialIfKept
 )
 
 // FaultType says what a Fault does for its length.
@@ -133,8 +141,13 @@ const (
 	SlowDisk      FaultType = "slow-disk"      // Each sync of one edge takes Value seconds longer.
 )
 
-// Leader, as a Fault's Machine, stands for whichever machine then leads the farm's ledger.
-const Leader = -1
+// As a Fault's Machine, these stand for whichever machine has that job when the fault strikes.
+const (
+	Leader     = -1 - iota // It leads the farm's ledger.
+	LinkHolder             // It holds the farm's connection to headquarters.
+	Plain                  // It is an edge that does neither.
+	InUse                  // It is the headquarters machine that farm 1 is sending to.
+)
 
 // Fault is one scheduled failure.
 type Fault struct {
@@ -147,6 +160,8 @@ type Fault struct {
 	Rule      string  `json:"rule,omitempty"`
 	Component string  `json:"component,omitempty"`
 	Value     float64 `json:"value,omitempty"`
+	// Unsynced makes a Blackout drop what the edges had written and not synced.
+	Unsynced bool `json:"unsynced,omitempty"`
 }
 
 // Names lists the stories.
@@ -167,9 +182,14 @@ func New(name string, o Options) (*Story, error) {
 	case o.Length != 0 && (o.Length < 10*second || o.Length > 24*sample.Hour):
 		return nil, fmt.Errorf("a soak lasts from 10 seconds to 24 hours")
 	}
-	t := &teller{Story: &Story{Name: name, Seed: o.Seed, Small: o.Small, HQ: 1, Farms: 1}, options: o}
+	t := &teller{Story: &Story{Name: name, Seed: o.Seed, Small: o.Small, HQ: 1, Farms: 1}, options: o, episodes: map[alertKey]sample.Spans{}}
 	t.Edges, t.Turbines = size(t, 10, 3), cmp.Or(o.Turbines, size(t, 90, 6))
 	tell(t)
+	if t.Wiring == sim.Site {
+		for i := range t.Alerts {
+			t.Alerts[i].Within += 2 * sim.Jitter
+		}
+	}
 	slices.SortStableFunc(t.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(t.Alerts, func(a, b Alert) int { return cmp.Compare(a.At, b.At) })
 	for _, a := range t.Alerts {
@@ -182,7 +202,9 @@ func New(name string, o Options) (*Story, error) {
 }
 
 // Catalog returns the story's fleet.
-func (s *Story) Catalog() *catalog.Catalog { return sim.Fleet(s.Seed, s.Farms, s.Turbines, s.AllFast) }
+func (s *Story) Catalog() *catalog.Catalog {
+	return s.Wiring.Declare(sim.Fleet(s.Seed, s.Farms, s.Turbines, s.AllFast))
+}
 
 // Script returns the generators' events, for a run with that origin.
 func (s *Story) Script(origin sample.Time) []sim.Event {
@@ -199,6 +221,8 @@ type teller struct {
 	options Options
 	// spared turbines of farm 1 raise no lone alerts, because their sources fail.
 	spared []int
+	// episodes has the times in which each key of a lone alert is taken.
+	episodes map[alertKey]sample.Spans
 }
 
 // Each part of a story draws from its own stream, so that it is the same in every story that has it.
@@ -208,6 +232,7 @@ const (
 	drawPlace
 	drawFaults
 	drawSources
+	drawEverywhere
 )
 
 func (t *teller) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(t.Seed, stream)) }

@@ -77,7 +77,7 @@ func checkAlerts(t *testing.T, s *Story) {
 				i := slices.IndexFunc(due, func(a Alert) bool { return a.Is(got) })
 				if i >= 0 {
 					due = slices.Delete(due, i, i+1)
-				} else if !s.Open {
+				} else if !s.Open && !r.Repeats {
 					t.Fatalf("%q raised %+v, which the story does not have", r.Text, got)
 				}
 			}
@@ -126,6 +126,65 @@ func TestFullSizeMeetsTheStatedConditions(t *testing.T) {
 	single, busy := tell(t, "single", Options{Seed: 3}), tell(t, "busy", Options{Seed: 3})
 	if len(single.Alerts) != 200 || !slices.Equal(single.Events, busy.Events[:200]) {
 		t.Error("busy must have the 200 alerts of single")
+	}
+}
+
+func TestTheHarsherStoriesMeetTheStatedConditions(t *testing.T) {
+	count := func(s *Story, class Class) (alerts int) {
+		classes := map[string]Class{}
+		for _, r := range s.Rules {
+			classes[r.Name] = r.Class
+		}
+		for _, a := range s.Alerts {
+			if classes[a.Rule] == class {
+				alerts++
+			}
+		}
+		return alerts
+	}
+	for name, want := range map[string]struct {
+		class          Class
+		alerts, faults int
+	}{
+		"site": {Single, 200, 0}, "blackout": {Storm, 6030, 1}, "peak-failure": {Single, 200 + 12*40, 12},
+		"alert-rate": {Single, 1800, 0}, "flood": {Storm, 60_030, 0},
+	} {
+		s := tell(t, name, Options{Seed: 3})
+		if got := count(s, want.class); got != want.alerts || len(s.Faults) != want.faults || len(s.Rules) != 500 {
+			t.Errorf("%s has %d alerts of the class %s, %d faults and %d rules", name, got, want.class, len(s.Faults), len(s.Rules))
+		}
+	}
+
+	byTurbine := make([]int, 91)
+	for _, a := range tell(t, "alert-rate", Options{Seed: 3}).Alerts {
+		byTurbine[a.Turbine]++
+	}
+	slices.Sort(byTurbine)
+	onFew := 0
+	for _, alerts := range byTurbine[len(byTurbine)-9:] {
+		onFew += alerts
+	}
+	if onFew <= 900 {
+		t.Errorf("the nine busiest turbines raise only %d of alert-rate's 1800", onFew)
+	}
+
+	s := tell(t, "rules", Options{Seed: 3})
+	cat := s.Catalog()
+	var everywhere, across, anHour int
+	for _, r := range s.Rules {
+		p := planOf(t, r, cat)
+		if p.Turbines == nil {
+			everywhere++
+		}
+		if p.AcrossTurbines() {
+			across++
+		}
+		if strings.Contains(r.Text, "1 hour") {
+			anHour++
+		}
+	}
+	if len(s.Rules) != 5000 || everywhere != 500 || across != 50 || anHour != 20 {
+		t.Errorf("of %d rules, %d are on every turbine, %d across turbines and %d look back an hour", len(s.Rules), everywhere, across, anHour)
 	}
 }
 
