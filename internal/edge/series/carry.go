@@ -12,13 +12,16 @@ import (
 func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	g := gather(had, shape)
 	var body []byte
-	if i := g.life.lastFollow(at); i >= 0 {
-		body = appendCarried(body, logged{Reading: Reading{Time: g.life.follows[i], Mode: Follow}})
+	if follows := g.life.follows.fromLast(at); len(follows) > 0 {
+		body = appendCarried(body, logged{Reading: Reading{Time: follows[0], Mode: Follow}})
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		if n := countThrough(s.notices, at); n > 0 {
 			body = appendCarried(body, s.notices[n-1])
+			if t, ok := g.life.replayNear(s.notices[n-1].Farm()); ok {
+				body = appendCarried(body, logged{Reading: Reading{Time: t, Mode: Replay}})
+			}
 		}
 		if n := countThrough(s.kept, at); n > 0 {
 			// All samples of the last time go, so that a resend of them is still known for one.

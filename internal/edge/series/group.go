@@ -102,7 +102,7 @@ func (g *group) addField(e *log.Entry) {
 		for r := range Readings(log.SectionBody(section)) {
 			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: e.ID, place: place})
 			place++
-			if r.Mode > Untimed {
+			if !r.IsSample() {
 				continue
 			}
 			if !timelyFor(e.Arrived).Has(r.Farm()) {
@@ -116,22 +116,25 @@ func (g *group) addField(e *log.Entry) {
 }
 
 func (g *group) addReading(l logged) {
-	if l.Mode == Follow {
-		g.life.addFollow(l.Farm())
-		return
+	switch {
+	case l.Mode == Follow:
+		g.life.follows.add(l.Farm())
+	case l.Mode == Replay:
+		g.life.replays.add(l.Farm())
+	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
+	case l.IsSample():
+		s := g.sensor(l.Sensor)
+		s.kept = append(s.kept, l)
+	default:
+		g.sensor(l.Sensor).addNotice(l)
 	}
-	if int(l.Sensor) >= g.shape.Sensors {
-		return // The catalogue no longer has it.
-	}
+}
+
+func (g *group) sensor(index uint16) *sensor {
 	if g.sensors == nil {
 		g.sensors = make([]sensor, g.shape.Sensors)
 	}
-	s := &g.sensors[l.Sensor]
-	if l.Mode > Untimed {
-		s.addNotice(l)
-	} else {
-		s.kept = append(s.kept, l)
-	}
+	return &g.sensors[index]
 }
 
 func (g *group) settle() {
@@ -272,8 +275,13 @@ func (g *group) forget(t sample.Time) {
 		g.late[i] = slices.DeleteFunc(g.late[i], func(arrived sample.Time) bool { return arrived <= t })
 	}
 	t -= g.shape.memory()
-	g.life.forget(t)
+	oldestDoubt := t
 	for i := range g.sensors {
-		g.sensors[i].forget(t)
+		s := &g.sensors[i]
+		s.forget(t)
+		if len(s.notices) > 0 && s.notices[0].Mode == Doubt {
+			oldestDoubt = min(oldestDoubt, s.notices[0].Farm())
+		}
 	}
+	g.life.forget(t, oldestDoubt-AliveGap)
 }

@@ -120,7 +120,7 @@ func (g *group) states(t sample.Time) []state {
 		states[i] = state{
 			time: change.at(), offset: change.Offset, arrived: change.arrived,
 			value: math.Float64bits(change.Value), quality: change.Quality,
-			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1})) > 0,
+			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1}, &g.life)) > 0,
 			followed: g.life.followedFrom(change) <= t,
 		}
 	}

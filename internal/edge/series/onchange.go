@@ -43,18 +43,36 @@ func (s *signs) forget(t sample.Time) {
 	}
 }
 
-// life says when a report-on-change group's values can be trusted to hold.
-type life struct {
-	follows []sample.Time // Of Follow notices, in order.
-	sent    signs         // By the times of samples.
-	heard   signs         // By when the farm heard them.
+// instants are in rising order.
+type instants []sample.Time
+
+func (list *instants) add(t sample.Time) {
+	at, have := slices.BinarySearch(*list, t)
+	if !have {
+		*list = slices.Insert(*list, at, t)
+	}
 }
 
-func (l *life) addFollow(t sample.Time) {
-	at, have := slices.BinarySearch(l.follows, t)
-	if !have {
-		l.follows = slices.Insert(l.follows, at, t)
+// first returns the first instant from a time on, or sample.Forever.
+func (list instants) first(t sample.Time) sample.Time {
+	i, _ := slices.BinarySearch(list, t)
+	if i == len(list) {
+		return sample.Forever
 	}
+	return list[i]
+}
+
+// fromLast returns the last instant up to a time, if there is one, and all later ones.
+func (list instants) fromLast(t sample.Time) instants {
+	after, _ := slices.BinarySearch(list, t+1)
+	return list[max(0, after-1):]
+}
+
+// life says when a report-on-change group's values can be trusted to hold.
+type life struct {
+	follows, replays instants // Of Follow and Replay notices.
+	sent             signs    // By the times of samples.
+	heard            signs    // By when the farm heard them.
 }
 
 // addSign takes a span of an entry's samples.
@@ -70,34 +88,33 @@ func (l *life) addSign(e *log.Entry, span sample.Span) {
 // followedFrom returns the time after which a change holds only while the gateway is alive.
 // On a turbine with no periodic samples that is never, since nothing could show it.
 func (l *life) followedFrom(change *logged) sample.Time {
-	i, _ := slices.BinarySearch(l.follows, change.Farm()-2*FollowEvery)
-	if i == len(l.follows) {
-		return sample.Forever
-	}
-	return l.follows[i]
+	return l.follows.first(change.Farm() - 2*FollowEvery)
 }
 
-// lastFollow returns the index of the last Follow notice up to a time, or -1.
-func (l *life) lastFollow(t sample.Time) int {
-	after, _ := slices.BinarySearch(l.follows, t+1)
-	return after - 1
+// replayNear returns the time of a Replay notice that voids a Doubt.
+func (l *life) replayNear(doubt sample.Time) (sample.Time, bool) {
+	t := l.replays.first(doubt - AliveGap)
+	return t, t <= doubt+AliveGap
 }
 
-func (l *life) forget(t sample.Time) {
-	l.follows = l.follows[max(0, l.lastFollow(t)):]
+// forget keeps the Replay notices from a time on, which may be earlier than the rest.
+func (l *life) forget(t, replaysFrom sample.Time) {
+	l.follows = l.follows.fromLast(t)
+	l.replays = l.replays.fromLast(replaysFrom)
 	l.sent.forget(t)
 	l.heard.forget(t)
 }
 
 // doubted returns the parts of a span in which a change that had arrived is in doubt.
-func (s *sensor) doubted(change *logged, span sample.Span) sample.Spans {
+func (s *sensor) doubted(change *logged, span sample.Span, l *life) sample.Spans {
 	var doubts sample.Spans
 	for i := max(0, countThrough(s.notices, span.From)-1); i < countThrough(s.notices, span.To); i++ {
 		doubt := sample.Span{From: s.notices[i].Farm(), To: sample.Forever}
 		if i+1 < len(s.notices) {
 			doubt.To = s.notices[i+1].Farm()
 		}
-		if s.notices[i].Mode == Doubt && doubt.From > change.arrived {
+		_, replayed := l.replayNear(doubt.From)
+		if s.notices[i].Mode == Doubt && doubt.From > change.arrived && !replayed {
 			doubts = doubts.Add(doubt.Clip(span))
 		}
 	}
@@ -124,7 +141,7 @@ func (s *sensor) appendChanges(points []sample.Point, span sample.Span, l *life,
 			held.From = change.at()
 		}
 		followed := held.Clip(sample.Span{From: l.followedFrom(change), To: sample.Forever})
-		gaps := alive.Holes(followed).Union(s.doubted(change, held))
+		gaps := alive.Holes(followed).Union(s.doubted(change, held, l))
 		for _, known := range gaps.Holes(held) {
 			const every = column.RestateEvery
 			for t := known.From - known.From%every + every; t <= known.To; t += every {

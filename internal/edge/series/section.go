@@ -23,8 +23,11 @@ type Reading struct {
 // Farm returns the reading's farm time.
 func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
 
+// IsSample reports whether the reading has a value.
+func (r *Reading) IsSample() bool { return r.Mode == Timed || r.Mode == Untimed }
+
 // Mode says what a Reading is. The first two are samples. The rest are notices about
-// report-on-change sensors, which have no value and are dated by the edge's clock.
+// report-on-change sensors, which have no value.
 type Mode uint8
 
 // The modes.
@@ -40,6 +43,9 @@ const (
 	// Follow says that the turbine sends periodic samples, which show when its gateway is alive.
 	// It is for the whole kind, and is repeated every FollowEvery.
 	Follow
+	// Replay says that the source has sent what it stored at about this farm time, while it was cut off.
+	// It is for the whole kind, and voids a Doubt within AliveGap of it.
+	Replay
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

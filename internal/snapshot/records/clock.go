@@ -1,0 +1,100 @@
+package records
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// MaxClocks is how many of a turbine's clocks the ledger keeps.
+const MaxClocks = 64
+
+// Clock gives an offset to what some of a turbine's sensors send by MQTT or line protocol.
+// Of a turbine's clocks, the last that has a sample's sensor and time counts.
+type Clock struct {
+	Turbine int
+	// Sensors are in rising order. An admin's clock has none, and is for all.
+	Sensors []SensorID  `cbor:",omitempty"`
+	From    sample.Time // The first source time that it is for.
+	Offset  sample.Time // Farm time minus source time. Zero ends an earlier one.
+	At      sample.Time // When it was set.
+	By      string      `cbor:",omitempty"` // The admin who set it.
+}
+
+// SensorID names a sensor within its turbine.
+type SensorID uint32
+
+// SensorOf returns the id of a kind's sensor, counted from 0.
+func SensorOf(kind sample.KindID, index uint16) SensorID { return SensorID(kind)<<16 | SensorID(index) }
+
+// Split is the reverse of SensorOf.
+func (id SensorID) Split() (kind sample.KindID, index int) {
+	return sample.KindID(id >> 16), int(uint16(id))
+}
+
+// ForAll reports whether the clock is an admin's word.
+func (c *Clock) ForAll() bool { return len(c.Sensors) == 0 }
+
+// Has reports whether the clock is for a sensor.
+func (c *Clock) Has(sensor SensorID) bool {
+	_, found := slices.BinarySearch(c.Sensors, sensor)
+	return found || c.ForAll()
+}
+
+// Agrees reports whether an offset is so near the clock's that both may be measurements of one error.
+func (c *Clock) Agrees(offset sample.Time) bool {
+	return max(c.Offset-offset, offset-c.Offset) <= sample.Second
+}
+
+// LastClock returns the last of a turbine's clocks that is for a sensor at a source time, or nil.
+func LastClock(clocks []Clock, sensor SensorID, t sample.Time) *Clock {
+	for i := len(clocks) - 1; i >= 0; i-- {
+		if clocks[i].From <= t && clocks[i].Has(sensor) {
+			return &clocks[i]
+		}
+	}
+	return nil
+}
+
+// AddClock returns a turbine's clocks with one more, and doesn't change the list that it is given.
+// When two edges have measured one error, the first wins.
+func AddClock(clocks []Clock, c Clock) []Clock {
+	clocks = slices.Clone(clocks)
+	if c.ForAll() {
+		return bounded(append(clocks, c))
+	}
+	c.Sensors = slices.DeleteFunc(slices.Clone(c.Sensors), func(sensor SensorID) bool {
+		last := LastClock(clocks, sensor, sample.Forever)
+		return last != nil && last.Agrees(c.Offset) && last.From <= c.From
+	})
+	if len(c.Sensors) == 0 {
+		return clocks
+	}
+	// Sensors that share a clock may come in separate messages.
+	for i := len(clocks) - 1; i >= 0; i-- {
+		other := &clocks[i]
+		sameStep := max(other.From-c.From, c.From-other.From) <= 2*sample.Second
+		if sameStep && other.Agrees(c.Offset) && !other.ForAll() {
+			sensors := slices.Concat(other.Sensors, c.Sensors)
+			slices.Sort(sensors)
+			other.Sensors, other.From = slices.Compact(sensors), min(other.From, c.From)
+			return clocks
+		}
+		if slices.ContainsFunc(c.Sensors, other.Has) {
+			break
+		}
+	}
+	return bounded(append(clocks, c))
+}
+
+// bounded drops the oldest clock of a list that is too long, but never an admin's latest word.
+func bounded(clocks []Clock) []Clock {
+	if len(clocks) <= MaxClocks {
+		return clocks
+	}
+	oldest := 0
+	if clocks[0].ForAll() && !slices.ContainsFunc(clocks[1:], func(c Clock) bool { return c.ForAll() }) {
+		oldest = 1
+	}
+	return slices.Delete(clocks, oldest, oldest+1)
+}
