@@ -27,6 +27,13 @@ type Check struct {
 	Marked      string       `json:"marked,omitempty"` // The line with Spot, and carets under it.
 	Cost        *Cost        `json:"cost,omitempty"`
 	Completions []Completion `json:"completions,omitempty"`
+	Starters    []Starter    `json:"starters,omitempty"` // Only for an empty text.
+}
+
+// Starter is a rule to begin from, which suits the site's catalogue.
+type Starter struct {
+	Name string `json:"name"`
+	Text string `json:"text"`
 }
 
 // Spot is a part of a rule's text, from Start up to but not including End.

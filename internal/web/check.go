@@ -22,14 +22,19 @@ func (s *Server) checkRule(c *call) (any, error) {
 		return nil, err
 	}
 	if req.Cursor == nil {
-		return checkOf(req.Text, s.checkLive(c.Context(), req.Text, config.Catalog)), nil
+		check := checkOf(req.Text, s.checkLive(c.Context(), req.Text, config.Catalog))
+		if req.Text == "" {
+			for _, starter := range lang.Starters(config.Catalog) {
+				check.Starters = append(check.Starters, api.Starter(starter))
+			}
+		}
+		return check, nil
 	}
 	// Someone is typing, so this waits for no farm.
 	check := checkOf(req.Text, lang.Check(req.Text, config.Catalog, nil))
 	offer := lang.Complete(req.Text, bytesBefore(req.Text, *req.Cursor), config.Catalog)
-	spot := spotOf(req.Text, offer.Start, offer.End)
 	for _, item := range offer.Items {
-		check.Completions = append(check.Completions, api.Completion{Spot: spot, Text: item.Text, Detail: item.Detail})
+		check.Completions = append(check.Completions, api.Completion{Spot: spotOf(req.Text, offer.Start, item.End), Text: item.Text, Detail: item.Detail})
 	}
 	return check, nil
 }

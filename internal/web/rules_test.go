@@ -24,7 +24,7 @@ func TestSpotsCountAsABrowserDoes(t *testing.T) {
 	equal(t, "outcome", check.Outcome, api.Stop)
 	equal(t, "spot", string(utf16.Decode(units[check.Spot.Start:check.Spot.End])), "warm")
 	first := check.Completions[0]
-	equal(t, "completes", string(utf16.Decode(units[first.Start:first.End])), "gearbox bea")
+	equal(t, "completes", string(utf16.Decode(units[first.Start:first.End])), "gearbox bearing temp")
 	equal(t, first.Text, strings.HasPrefix(first.Text, "gearbox bearing"), true)
 }
 

@@ -206,6 +206,10 @@ func headline(a *api.Alert, scope *assemble.Scope) string {
 			event += fmt.Sprintf(" (limit %s)", api.Float(test.Low))
 		case plan.Outside:
 			event += fmt.Sprintf(" (limits %s and %s)", api.Float(test.Low), api.Float(test.High))
+		case plan.Between:
+			event += fmt.Sprintf(" (between %s and %s)", api.Float(test.Low), api.Float(test.High))
+		case plan.Is, plan.Changes:
+			event += fmt.Sprintf(" (%s)", codeMeaning(&test, scope))
 		case plan.Stuck:
 			event = "was stuck at " + a.Reading()
 		case plan.Silent:

@@ -30,6 +30,10 @@ func triggerOf(scope *assemble.Scope, derived []api.Derived) api.Trigger {
 		if test.Check == plan.Above || test.Check == plan.Outside {
 			out.Limits = append(out.Limits, api.Limit{Name: test.Severity.String(), Above: true, Value: api.Float(test.High)})
 		}
+		if test.Check == plan.Between {
+			out.Limits = append(out.Limits,
+				api.Limit{Name: test.Severity.String(), Above: true, Value: api.Float(test.Low)}, api.Limit{Name: test.Severity.String(), Value: api.Float(test.High)})
+		}
 		if test.Check == plan.Below || test.Check == plan.Outside {
 			out.Limits = append(out.Limits, api.Limit{Name: test.Severity.String(), Value: api.Float(test.Low)})
 		}
@@ -38,6 +42,18 @@ func triggerOf(scope *assemble.Scope, derived []api.Derived) api.Trigger {
 		out.Limits = append(out.Limits, api.Limit{Name: "clear", Above: p.Clear.Check == plan.Above, Value: api.Float(p.Clear.Limit)})
 	}
 	return out
+}
+
+// codeMeaning is the catalogue's word for the code that raised an alert, or else its test.
+func codeMeaning(test *plan.Test, scope *assemble.Scope) string {
+	if a := scope.Alert; a.Key.Sensor > 0 && test.Match.Mask == 0 {
+		for _, state := range scope.Catalog.Kinds[a.Key.Kind].StateNames() {
+			if float64(state.Value) == a.Value {
+				return state.Name
+			}
+		}
+	}
+	return test.Match.Text
 }
 
 // inputsOf lists the sensors that the rule's "read" gave to an alert's key.

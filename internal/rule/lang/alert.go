@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -15,52 +17,39 @@ const mostTimes = 1000
 var (
 	severities   = map[string]plan.Severity{"warn": plan.Warn, "alert": plan.Alert, "critical": plan.Critical}
 	defaultClear = plan.Clear{For: 10 * sample.Second}
+	nearIf       = regexp.MustCompile(`^(i[^stn]|[^i]f|fi)$`)
 	opposite     = map[plan.Check]plan.Check{plan.Above: plan.Below, plan.Below: plan.Above}
 )
 
 // refuseInclusive stops at ">=" and its like, which would mean something slightly different.
-func (s *step) refuseInclusive() {
+func (s *step) refuseInclusive(v *value) {
 	from := s.at
 	if side := s.pick(inclusiveWords); s.at > from+1 || side != "" && s.tokens[from].text != side {
-		s.stop(span{s.tokens[from].start, s.look(0).start}, side+" ", "A rule can say '%s', which leaves out the limit itself. Did you mean that?", side)
+		s.stopAtInclusive(s.tokens[from].to(s.look(0).span), side, s.typed(s.look(0).span), v)
 	}
 	s.at = from
 }
 
+// stopAtInclusive offers a limit that leaves itself out in place of one that doesn't.
+func (s *step) stopAtInclusive(at span, side, limit string, v *value) {
+	if n, err := strconv.Atoi(limit); err == nil && v.whole {
+		same := fmt.Sprint(side, " ", n+map[string]int{"above": -1, "below": 1}[side])
+		s.stop(at, same, "A rule says '%s', which leaves out the limit itself. For whole numbers, '%s' means the same as what you wrote.", side, same)
+	}
+	s.stop(at, side+" "+limit, "A rule can say '%s', which leaves out the limit itself. Did you mean that?", side)
+}
+
 func (s *step) test() {
-	v := &s.value
 	t := plan.Test{Severity: severities[s.head], Group: s.group}
 	s.skip("me", "us")
-	if !s.accept("if", "when", "whenever", "on", "while") && len(s.look(0).text) == 2 && s.look(1).kind == word && !s.sees(checkWords) {
+	if !s.accept("if", "when", "whenever", "on", "while") && nearIf.MatchString(s.look(0).text) && s.look(1).kind == word {
 		s.stop(s.look(0).span, "if", "I don't know '%s' here. Did you mean 'if'?", s.typed(s.look(0).span))
 	}
-	s.skip(linkingVerbs...)
-	s.refuseInclusive()
-	s.refuseNameInTest()
-	if side := map[string]string{"on": "above", "off": "below"}[s.look(0).text]; side != "" && v.symbol == "" {
-		s.stop(s.look(0).span, side+" 0.5", "A switch is 1 when it is on and 0 when it is off. Did you mean '%s 0.5'?", side)
-	}
+	s.rephrase()
 	from := s.at
-	t.Check = plan.Check(s.need(checkWords))
-	checkAt, limitAt := s.since(from), span{}
-	switch t.Check {
-	case plan.Above, plan.Below:
-		s.refuseNameInTest()
-		var x float64
-		x, limitAt = s.limit(v)
-		setLimit(&t, x)
-		if side, n := s.match(sideWords, 1); s.look(0).text == "or" && plan.Check(side) == opposite[t.Check] {
-			s.at += 1 + n
-			t.Check = plan.Check(side)
-			x, _ = s.limit(v)
-			setLimit(&t, x)
-			t.Check, limitAt = plan.Outside, s.since(from)
-		}
-	case plan.Outside:
-		t.Low, t.High, limitAt = s.limits(v)
-	}
-	if t.Check == plan.Outside && t.Low >= t.High {
-		s.stop(s.since(from), "outside "+v.writeRange(t.High, "to", t.Low), "Every value is outside these limits. Write the lower limit first.")
+	var checkAt, limitAt span
+	if !s.codeTest(&t) {
+		checkAt, limitAt = s.limitTest(&t)
 	}
 	s.timing(&t)
 	if s.look(0).text == "or" || s.look(0).text == "and" && !slices.ContainsFunc([]int{1, 2}, func(n int) bool { m, _ := s.match(stepWords, n); return m != "" }) {
@@ -69,11 +58,57 @@ func (s *step) test() {
 	}
 	s.finish(holdWords)
 	s.addTest(t)
-	if t.Check != plan.Stuck && t.Check != plan.Silent {
+	switch {
+	case t.HasLimit():
 		s.questionLimit(t, checkAt, limitAt)
-	} else if t.Check == plan.Silent {
+	case t.Check == plan.Silent:
 		s.questionSilence(t, checkAt)
+	case t.Check == plan.Changes && t.For > 0:
+		s.stop(s.since(from), noFix, "A change takes a moment, so it has no 'for'. To count changes, write 'changes 3 times in 10 min'.")
 	}
+	s.questionTiming(t, s.since(from))
+}
+
+// limitTest reads a test that is not of codes, and returns where its check and its limits stand.
+func (s *step) limitTest(t *plan.Test) (checkAt, limitAt span) {
+	v := &s.value
+	s.skip(linkingVerbs...)
+	s.refuseInclusive(v)
+	s.refuseNameInTest()
+	from := s.at
+	t.Check = plan.Check(s.need(checkWords))
+	checkAt = s.since(from)
+	switch t.Check {
+	case plan.Above, plan.Below:
+		s.refuseNameInTest()
+		var x float64
+		x, limitAt = s.limit(v)
+		setLimit(t, x)
+		if side, n := s.match(sideWords, 1); s.look(0).text == "or" && plan.Check(side) == opposite[t.Check] {
+			s.at += 1 + n
+			t.Check = plan.Check(side)
+			x, _ = s.limit(v)
+			setLimit(t, x)
+			t.Check, limitAt = plan.Outside, s.since(from)
+		} else if t.Check == plan.Above && x > 0 && s.pick(eitherWayWords) != "" {
+			t.Check, t.Low = plan.Outside, -x
+		}
+	case plan.Outside, plan.Between:
+		t.Low, t.High, limitAt = s.limits(v)
+	}
+	if (t.Check == plan.Outside || t.Check == plan.Between) && t.Low >= t.High {
+		s.refuseFallingLimits(*t, s.since(from))
+	}
+	return checkAt, limitAt
+}
+
+func (s *step) refuseFallingLimits(t plan.Test, at span) {
+	turned := plan.Test{Check: t.Check, Low: t.High, High: t.Low}
+	if !s.value.wraps {
+		s.stop(at, s.testText(turned), "Write the lower limit first.")
+	}
+	turned.Check = map[plan.Check]plan.Check{plan.Outside: plan.Between, plan.Between: plan.Outside}[t.Check]
+	s.stop(at, s.testText(turned), "A test's limits can't go round through the end of the scale. The same sector, but for its two edges, is '%s'.", s.testText(turned))
 }
 
 func (s *step) refuseNameInTest() {
@@ -110,7 +145,12 @@ func limitOf(t plan.Test) float64 {
 // timing reads "for" a time, or "N times in" a time.
 func (s *step) timing(t *plan.Test) {
 	from, quiet := s.at, t.Check == plan.Stuck || t.Check == plan.Silent
+	side, length := s.match(sideWords, 0)
 	switch {
+	case side == "above" && s.look(length+1).text == "times":
+		n, _ := strconv.Atoi(s.look(length).text)
+		at := s.look(0).to(s.look(length).span)
+		s.stop(at, strconv.Itoa(n+1), "A rule names the count at which it alerts. '%s times' is '%d times'.", s.typed(at), n+1)
 	case s.accept("for", "during") || s.look(0).kind == number && s.timeUnit(1) != 0:
 		t.For = s.hold()
 	case s.look(0).kind == number && slices.Contains([]string{"times", "time", "x"}, s.look(1).text):
@@ -133,7 +173,7 @@ func (s *step) timing(t *plan.Test) {
 	}
 	if quiet && t.For == 0 {
 		s.finish(holdWords)
-		s.stop(span{s.tokens[from-1].end, s.span().end}, " for 30s", "'%s' needs to know for how long, such as '%[1]s for 30s'.", t.Check)
+		s.stop(span{s.tokens[from-1].end, s.span().end}, " for 30s", "'%s' needs to know for how long, such as '%[1]s for 30s'. The offer takes that time.", t.Check)
 	}
 }
 
@@ -146,7 +186,7 @@ func (s *step) addTest(t plan.Test) {
 		if o.Severity == t.Severity {
 			s.stop(s.span(), noFix, "This rule has '%s if' already. Use another severity ('warn', 'alert' or 'critical'), 'outside' for two limits, or a second rule.", t.Severity)
 		}
-		if o.Check == t.Check && grave.For <= mild.For && grave.Times <= mild.Times && grave.High <= mild.High && grave.Low >= mild.Low {
+		if o.Check == t.Check && t.Check != plan.Between && t.Match == nil && grave.For <= mild.For && grave.Times <= mild.Times && grave.High <= mild.High && grave.Low >= mild.Low {
 			s.ask(s.span(), noFix, "'%s if %s' is reached no later than '%s if %s', so you would never see the milder one. Are the limits the right way round?",
 				grave.Severity, s.testText(grave), mild.Severity, s.testText(mild))
 		}
@@ -162,6 +202,10 @@ func (c *checker) testText(t plan.Test) string {
 		text += " " + c.value.write(limitOf(t))
 	case plan.Outside:
 		text += " " + c.value.writeRange(t.Low, "to", t.High)
+	case plan.Between:
+		text += " " + c.value.writeRange(t.Low, "and", t.High)
+	case plan.Is, plan.Changes:
+		text = t.Match.Text
 	}
 	if t.Times > 0 {
 		return fmt.Sprintf("%s %d times in %s", text, t.Times, lasting(t.Within))
@@ -175,7 +219,7 @@ func (s *step) clear() {
 	}
 	s.accept("if", "when", "once")
 	s.skip(linkingVerbs...)
-	s.refuseInclusive()
+	s.refuseInclusive(&s.value)
 	from := s.at
 	switch how := s.need(clearWords); how {
 	case "manually":
@@ -204,8 +248,8 @@ func (s *step) checkClearLevel(sideAt, limitAt span) {
 		switch t.Check {
 		case plan.Stuck, plan.Silent:
 			continue
-		case plan.Outside:
-			s.stop(s.span(), "clear after 10s", "An 'outside' alert has two limits, so one clearing level doesn't fit it. Use 'clear after' and a time, or 'clear manually'.")
+		case plan.Outside, plan.Between, plan.Is, plan.Changes:
+			s.stop(s.span(), noFix, "One clearing level doesn't fit '%s if %s'. Use 'clear after' and a time, or 'clear manually'.", t.Severity, s.testText(t))
 		case c.Check:
 			s.stop(sideAt, string(opposite[c.Check]), "This alerts %s %s, so it must clear on the other side. Did you mean 'clear %s'?", t.Check, v.write(x), opposite[c.Check])
 		}
@@ -222,7 +266,7 @@ func (s *step) checkClearLevel(sideAt, limitAt span) {
 		}
 	}
 	if !limited {
-		s.stop(s.span(), "clear after 10s", "This alert has no limit, so it has no clearing level. Use 'clear after' and a time, or 'clear manually'.")
+		s.stop(s.span(), noFix, "This alert has no limit, so it has no clearing level. Use 'clear after' and a time, or 'clear manually'.")
 	}
 	if c.Check == plan.Below && c.Limit <= v.reach.low || c.Check == plan.Above && c.Limit >= v.reach.high {
 		s.ask(limitAt, noFix, "%s is never %s %s, so the alert would never clear. Is that what you meant?", capital(v.subject), c.Check, v.write(c.Limit))

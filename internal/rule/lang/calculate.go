@@ -29,8 +29,18 @@ var functions = map[string]plan.Func{
 // add ends a calculating step, once s.value describes its output.
 func (s *step) add(p plan.Step) {
 	s.finish(noWords)
+	s.questionDirection(p)
+	s.value.whole = p.Func == plan.CountAbove || p.Func == plan.CountBelow
 	p.Unit = s.value.String()
 	s.plan.Steps = append(s.plan.Steps, p)
+}
+
+// questionDirection asks about sums on what looks like a direction, but is not one in the catalogue.
+func (s *step) questionDirection(p plan.Step) {
+	k := &s.cat.Kinds[s.plan.Read[0].Kind]
+	if len(s.plan.Steps) == 0 && !p.Adds() && k.Class == catalog.Analog && k.LooksLikeDirection() {
+		s.ask(s.span(), noFix, "%s looks like a direction, but its kind in the catalogue doesn't say so, so 359 and 1 are 358 apart and average to 180. Is that what you meant?", capital(k.Name))
+	}
 }
 
 func (s *step) groupBy() {
@@ -38,7 +48,7 @@ func (s *step) groupBy() {
 	level := plan.Level(s.need(groupWords))
 	s.finish(noWords)
 	if s.group != "" && s.group != level {
-		s.stop(s.span(), "take average | "+s.typed(s.span()),
+		s.stop(s.span(), noFix,
 			"Nothing has merged 'group by %s' yet. Put 'take average', 'take highest' or another 'take' between the two.", s.group)
 	}
 	if !wider(level, s.value.level) {
@@ -77,7 +87,7 @@ func (s *step) take() {
 	p := plan.Step{Op: plan.Take, Func: functions[name], Wraps: v.wraps, Text: "take " + name}
 	if name == "count" {
 		s.skip("of", "turbines", "sensors", "those", "if")
-		s.refuseInclusive()
+		s.refuseInclusive(v)
 		side := s.need(sideWords)
 		p.Limit, _ = s.limit(v)
 		p.Func, p.Text = plan.Func("count "+side), "count "+side+" "+v.write(p.Limit)
@@ -104,7 +114,9 @@ func (s *step) take() {
 		if v.wraps {
 			s.stop(s.span(), "take average", "Directions can't be added up. Did you mean 'take average'?")
 		}
+		counts := v.counts
 		v.becomes("the total", interval{min(v.reach.low, float64(n)*v.reach.low), max(v.reach.high, float64(n)*v.reach.high)}, false)
+		v.counts = counts
 	case "spread":
 		if n == 1 {
 			s.ask(s.span(), noFix, "Each %s has only one of these values, so the spread is always 0. Is that what you meant?", p.Group)
@@ -121,7 +133,7 @@ func (s *step) take() {
 func (s *step) window() sample.Time {
 	t, at := s.duration()
 	if t > MaxLookBack {
-		s.stop(at, lasting(MaxLookBack), "%s", longBaselines)
+		s.stop(at, noFix, "%s", longBaselines)
 	}
 	if t%plan.Tick != 0 {
 		near := lasting(max(plan.Tick, (t+plan.Tick/2)/plan.Tick*plan.Tick))
@@ -137,7 +149,7 @@ func (s *step) rolling() {
 	if s.look(0).kind == number {
 		p.Window = s.window()
 		if s.done() {
-			s.stop(s.span(), "rolling mean "+lasting(p.Window), "Rolling what? Write %s before the time.", either(mapped(rollingWords.names, quote)))
+			s.stop(s.span(), noFix, "Rolling what? Write %s before the time.", either(mapped(rollingWords.names, quote)))
 		}
 	}
 	name := s.need(rollingWords)
@@ -150,6 +162,10 @@ func (s *step) rolling() {
 	if s.group != "" {
 		p.Group, _ = s.merge()
 	}
+	if v.swings && p.Func == plan.Mean && p.Window > longestSwing {
+		s.ask(s.span(), noFix, "The raw signal of %s swings through zero, so its mean stays near zero however strong it gets. To test that, use 'rolling rms' or 'rolling peak'. Is it the mean that you want?", v.subject)
+	}
+	v.swings = false
 	switch p.Func {
 	case plan.RMS, plan.Peak:
 		usual := interval{0, v.usual.size()}
@@ -166,7 +182,7 @@ func (s *step) rolling() {
 func (s *step) change() {
 	v := &s.value
 	s.accept("in")
-	p := plan.Step{Op: plan.Change, Window: s.window(), Wraps: v.wraps}
+	p := plan.Step{Op: plan.Change, Window: s.window(), Wraps: v.wraps, Counter: v.counts}
 	p.Text = s.head + " " + lasting(p.Window)
 	most, subject := v.reach.width(), "the change"
 	if s.head != "change over" {
@@ -178,8 +194,16 @@ func (s *step) change() {
 		}
 		v.per, most, subject = p.Per, most*float64(p.Per)/float64(p.Window), "the rate of change"
 	}
-	v.becomes(subject, interval{-most, most}, true)
+	reach := interval{-most, most}
+	if p.Counter {
+		reach.low = 0
+		s.note("When the counter wraps or is reset, there is no value for the next %s.", lasting(p.Window))
+	}
+	v.becomes(subject, reach, true)
 	v.usual, v.wraps = interval{}, p.Wraps && p.Op == plan.Change
+	if p.Counter {
+		v.usual = anything // A healthy counter may well keep rising.
+	}
 	s.add(p)
 }
 
@@ -243,7 +267,7 @@ func (s *step) checkPairing(list []plan.Sensors, other *value, at span) {
 		paired = paired || theirs > 0
 		if theirs > 1 && (own != theirs || len(s.names.kindNames(list)) > 1 || len(s.names.kindNames(s.plan.Read)) > 1) {
 			first := s.cat.Kinds[list[0].Kind].SensorName(append(slices.Clone(list[0].Only), 0)[0])
-			s.stop(at, first, "A turbine has %d of '%s' and %s here, so they don't pair one to one. Name one, such as '%s', or read the %d first and take the one from them.",
+			s.stop(at, noFix, "A turbine has %d of '%s' and %s here, so they don't pair one to one. Name one, such as '%s', or read the %d first and take the one from them.",
 				theirs, other.subject, counted(own, "value"), first, theirs)
 		}
 	})
@@ -274,7 +298,7 @@ func (s *step) compare() {
 			s.stop(at, near, "I don't know '%s' here. Did you mean '%s'?", s.typed(at), near)
 		}
 		if s.done() || s.look(0).text == "feeder" {
-			s.stop(s.rest(), " farm", "After 'compare with', write 'farm', 'neighbours' or a sensor.")
+			s.stop(s.rest(), noFix, "After 'compare with', write 'farm', 'neighbours' or a sensor.")
 		}
 		s.pairWith(plan.Compare)
 		return

@@ -21,10 +21,14 @@ type checker struct {
 	value   value      // After the steps so far.
 	group   plan.Level // A "group by" that no step has merged yet.
 	hasOnly bool
+	mask    int64 // The bit that a "bit" step picked.
 	saves   []save
 	watched places
 
 	readAt    span
+	whileAt   span
+	everyFarm *step       // Names turbines on several farms, and no farm.
+	namesFarm []*step     // The "only" steps that name a farm.
 	longest   sample.Time // The longest time in the rule, and where it stands.
 	longestAt span
 	notes     []string
@@ -102,6 +106,8 @@ func (c *checker) compile() {
 	}
 	each((*step).read, "read")
 	each((*step).only, "only", "except")
+	c.questionEveryFarm()
+	each((*step).pickBit, "bit")
 	each((*step).while, "only while")
 	c.findWatched()
 	for _, s := range steps {
@@ -115,6 +121,7 @@ func (c *checker) compile() {
 	c.needTest(steps)
 	c.plan.Clear, c.plan.Unit = defaultClear, c.value.String()
 	each((*step).clear, "clear")
+	c.questionGates()
 	c.relate()
 	c.checkLimits()
 }
@@ -135,7 +142,7 @@ func (s *step) unknownStep(first bool) {
 		lacks = "alert "
 	case s.sees(checkWords):
 		lacks = "alert if "
-	case s.sees(rollingWords) && hasTime:
+	case s.sees(rollingWords) && hasTime, hasTime && s.timeUnit(1) != 0 && rollingWords.has(s.look(2).text):
 		lacks = "rolling "
 	case s.sees(takeWords):
 		lacks = "take "
@@ -153,6 +160,9 @@ func (s *step) unknownStep(first bool) {
 func (c *checker) checkOrder(steps []*step) {
 	seen := map[string]bool{}
 	read := slices.IndexFunc(steps, func(s *step) bool { return s.head == "read" })
+	if read < 0 && isTest(steps[0]) {
+		steps[0].offerRead()
+	}
 	if read < 0 {
 		c.stop(steps[0].span(), noFix, "A rule begins with 'read' and the sensors, such as 'read %s'.", c.exampleName())
 	}
@@ -188,8 +198,11 @@ func (s *step) read() {
 	} else {
 		s.at = from
 	}
-	s.finish(noWords)
 	s.value = s.valueOf(s.plan.Read)
+	if s.accept("bit") {
+		s.pickBit()
+	}
+	s.finish(noWords)
 }
 
 func (c *checker) findWatched() {

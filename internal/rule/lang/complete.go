@@ -11,10 +11,9 @@ import (
 )
 
 // Completion is what could be typed at a place in a rule. An item replaces the
-// bytes from Start to End.
+// bytes from Start to its End.
 type Completion struct {
 	Start int    `json:"start"`
-	End   int    `json:"end"`
 	Items []Item `json:"items"`
 }
 
@@ -22,6 +21,7 @@ type Completion struct {
 type Item struct {
 	Text   string `json:"text"`
 	Detail string `json:"detail,omitempty"` // For sensors: how many, and their unit.
+	End    int    `json:"end"`              // At the cursor, or after the rest of the name that the cursor stands in.
 }
 
 const mostItems = 30
@@ -35,7 +35,7 @@ var (
 // Complete suggests steps, words and names for the text before a cursor, in bytes.
 func Complete(text string, cursor int, cat *catalog.Catalog) Completion {
 	cursor = max(0, min(cursor, len(text)))
-	none := Completion{Start: cursor, End: cursor}
+	none := Completion{Start: cursor}
 	if cursor > 4*MaxLength {
 		return none
 	}
@@ -54,10 +54,41 @@ func Complete(text string, cursor int, cat *catalog.Catalog) Completion {
 	for _, at := range starts[max(0, len(starts)-longestName):] {
 		before := strings.Fields(strings.ToLower(strings.ReplaceAll(typed[:at], ",", " , ")))
 		if items := matching(x.offers(before, strings.TrimSpace(text[:start]) == ""), typed[at:]); len(items) > 0 {
-			return Completion{Start: start + at, End: cursor, Items: items}
+			for i := range items {
+				items[i].End = x.endOf(items[i], text, start+at, cursor)
+			}
+			return Completion{Start: start + at, Items: items}
 		}
 	}
 	return none
+}
+
+var (
+	restOfWord = regexp.MustCompile(`^[^\s,|]*`)
+	nextWord   = regexp.MustCompile(`^ *\pL[^\s,|]*`)
+)
+
+// endOf returns the end of the text that an item replaces. That takes in the words after
+// the cursor that it would repeat, or that belong to the name that it replaces.
+func (x *index) endOf(item Item, text string, start, cursor int) int {
+	end := cursor
+	if cursor > start && text[cursor-1] != ' ' {
+		end += len(restOfWord.FindString(text[cursor:]))
+	}
+	own, after := stems(item.Text), end
+	for at := end; at-after < catalog.MaxName; {
+		length := len(nextWord.FindString(text[at:]))
+		if length == 0 {
+			break
+		}
+		at += length
+		words := stems(text[after:at])
+		repeats := len(words) <= len(own) && slices.Equal(words, own[len(own)-len(words):])
+		if repeats || item.Detail != "" && cursor > start && len(x.find(text[start:at]).sensors) > 0 {
+			end = at
+		}
+	}
+	return end
 }
 
 var plainDoubleQuotes = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`)
@@ -77,15 +108,15 @@ func (x *index) offers(before []string, firstStep bool) []Item {
 	case head == "read" && opening:
 		return append(x.items(), plain("all sensors")...)
 	case head == "only while" && (opening || last == "not"):
-		return append(plain(stateWords.names...), x.items()...)
+		return append(plain(mapped(x.knownStates(whole(x.inUse)), writtenState)...), x.items()...)
 	case head == "only while" && len(x.find(strings.Join(before[s.at:], " ")).sensors) > 0:
-		return plain("above", "below", "between", "is on")
+		return plain("above", "below", "between", "is on", "is one of", "is not", "bit")
 	case head == "snapshot" && last == "from":
 		return plain(append(slices.Clone(scopeWords.names), "farms")...)
 	case head == "snapshot" && (opening || last == "only"):
 		return append(x.items(), plain("everything")...)
 	case severities[head] != 0 && last == "if":
-		return plain(checkWords.names...)
+		return plain(append(slices.Clone(checkWords.names), "it is", "it is one of", "it is not", "it changes", "bit")...)
 	case !s.done():
 		return nil
 	case head == "minus", head == "difference from":
@@ -105,17 +136,17 @@ func (x *index) items() []Item {
 	sizes, kinds := map[string]int{}, map[string]int{}
 	for _, id := range x.inUse {
 		k := &x.cat.Kinds[id]
-		names = append(names, Item{written(k.Name), strings.TrimSuffix(fmt.Sprintf("%d on a turbine, %s", k.Count, k.Unit), ", ")})
-		for _, set := range []string{k.Component + " " + k.Name[strings.LastIndexByte(k.Name, ' ')+1:] + "s", k.Component} {
+		names = append(names, Item{Text: written(k.Name), Detail: strings.TrimSuffix(fmt.Sprintf("%d on a turbine, %s", k.Count, k.Unit), ", ")})
+		for _, set := range []string{setName(k), k.Component} {
 			if kinds[set]++; kinds[set] == 2 {
 				sets = append(sets, Item{Text: set})
 			}
 		}
 		for _, alias := range k.Aliases {
-			tags = append(tags, Item{written(alias), k.Name})
+			tags = append(tags, Item{Text: written(alias), Detail: k.Name})
 		}
 		for i, tag := range k.Tags {
-			tags = append(tags, Item{written(tag), k.SensorName(i)})
+			tags = append(tags, Item{Text: written(tag), Detail: k.SensorName(i)})
 		}
 	}
 	sets = slices.DeleteFunc(sets, func(set Item) bool {

@@ -139,7 +139,7 @@ func (c *checker) questionCost(cost Cost) {
 
 // checkLimits refuses a rule that looks back too far, or needs too much memory to do so.
 func (c *checker) checkLimits() {
-	c.allowForSlowSensors()
+	c.plan.AllowForRates(c.cat)
 	var windows, wait sample.Time
 	for _, s := range c.plan.Steps {
 		windows += s.Window

@@ -143,7 +143,10 @@ func (s *step) misspelt(v vocabulary) (string, span) {
 		}
 		typed := strings.Join(mapped(words, func(t token) string { return t.text }), " ")
 		sameLength := slices.DeleteFunc(slices.Clone(v.phrases), func(p string) bool { return strings.Count(p, " ") != n-1 })
-		if near := nearest(typed, sameLength); near != "" {
+		near := nearest(typed, sameLength)
+		rival := nearest(typed, slices.DeleteFunc(sameLength, func(p string) bool { return v.meanings[p] == v.meanings[near] }))
+		tied := rival != "" && distance([]rune(typed), []rune(rival)) == distance([]rune(typed), []rune(near))
+		if near != "" && !tied {
 			return near, words[0].to(words[n-1].span)
 		}
 	}

@@ -3,6 +3,7 @@ package lang
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,10 +21,11 @@ type index struct {
 	// The stems of each kind's name and component, by kind.
 	name, component [][]string
 	found           map[string]match
+	stateValues     map[sample.KindID]map[string][]float64
 }
 
 func newIndex(cat *catalog.Catalog) *index {
-	x := &index{cat: cat, exact: cat.Names(), inUse: cat.InUse(), found: map[string]match{}}
+	x := &index{cat: cat, exact: cat.Names(), inUse: cat.InUse(), found: map[string]match{}, stateValues: map[sample.KindID]map[string][]float64{}}
 	for i := range cat.Kinds {
 		x.name = append(x.name, stems(cat.Kinds[i].Name))
 		x.component = append(x.component, stems(cat.Kinds[i].Component))
@@ -38,11 +40,42 @@ func stems(name string) []string {
 	return mapped(strings.Fields(strings.ToLower(name)), func(w string) string {
 		if stem, ok := strings.CutSuffix(w, "ies"); ok && len(stem) > 2 {
 			w = stem + "y"
+		} else if stem, ok := strings.CutSuffix(w, "es"); ok && hisses(stem) {
+			w = stem
 		} else if len(w) > 3 && !strings.HasSuffix(w, "ss") {
 			w = strings.TrimSuffix(w, "s")
 		}
 		return cmp.Or(nameSynonyms[w], w)
 	})
+}
+
+// hisses reports whether a word's plural ends in "es".
+func hisses(word string) bool {
+	return slices.ContainsFunc([]string{"ch", "sh", "ss", "x"}, func(end string) bool { return len(word) > 2 && strings.HasSuffix(word, end) })
+}
+
+var (
+	englishEnd = regexp.MustCompile(`(^| )[A-Za-z][a-z]{2,}$`)
+	noPlural   = regexp.MustCompile(`([^s]s|[^e]ed|[vV]ibration)$`)
+	endsInY    = regexp.MustCompile(`[^aeiou]y$`)
+)
+
+// plural returns a name's plural or, if it has none that reads well, the name.
+func plural(name string) string {
+	switch {
+	case !englishEnd.MatchString(name) || noPlural.MatchString(name):
+		return name
+	case hisses(name):
+		return name + "es"
+	case endsInY.MatchString(name):
+		return strings.TrimSuffix(name, "y") + "ies"
+	}
+	return name + "s"
+}
+
+// setName is a name such as "gearbox temps", which may stand for a kind and its likes.
+func setName(k *catalog.Kind) string {
+	return k.Component + " " + plural(k.Name[strings.LastIndexByte(k.Name, ' ')+1:])
 }
 
 func whole(kinds []sample.KindID) []plan.Sensors {
@@ -201,6 +234,19 @@ func (x *index) unitsOf(list []plan.Sensors) []string {
 	return x.distinct(list, func(k *catalog.Kind) string { return cmp.Or(k.Unit, "no unit") })
 }
 
+// couldBeSlipFor rules out words that are close, but name other things: rotor and motor,
+// reactive and active, L2 and L3.
+func couldBeSlipFor(typed, known string) bool {
+	digits := func(s string) string {
+		return strings.Join(strings.FieldsFunc(s, func(r rune) bool { return r < '0' || r > '9' }), "")
+	}
+	if len(typed) < 3 || len(known) < 3 || digits(typed) != digits(known) {
+		return false
+	}
+	swapped := typed[0] == known[1] && typed[1] == known[0]
+	return typed[0] == known[0] || swapped || typed == known[1:]
+}
+
 // suggest returns a name that typed is probably a slip for, or "".
 func (x *index) suggest(typed string) string {
 	var known, names []string
@@ -213,7 +259,8 @@ func (x *index) suggest(typed string) string {
 	words := strings.Fields(typed)
 	for i, w := range words {
 		if stem := stems(w)[0]; !slices.Contains(known, stem) {
-			if near := cmp.Or(nearest(stem, known), nearest(strings.ToLower(w), known)); near != "" {
+			alike := slices.DeleteFunc(slices.Clone(known), func(k string) bool { return !couldBeSlipFor(stem, k) })
+			if near := cmp.Or(nearest(stem, alike), nearest(strings.ToLower(w), alike)); near != "" {
 				words[i] = near + strings.ToLower(w[len(strings.TrimSuffix(w, "s")):])
 			}
 		}
@@ -226,7 +273,8 @@ func (x *index) suggest(typed string) string {
 		candidates = append(candidates, fields[0]+strings.Join(fields[1:], " "))
 	}
 	folded := mapped(names, catalog.Fold)
-	if near := nearest(catalog.Fold(typed), folded); near != "" {
+	near := nearest(catalog.Fold(typed), folded)
+	if spaced := strings.Contains(typed, " ") && strings.Contains(near, " "); near != "" && !spaced && couldBeSlipFor(catalog.Fold(typed), near) {
 		candidates = append(candidates, names[slices.Index(folded, near)])
 	}
 	for _, c := range candidates {

@@ -75,21 +75,31 @@ func Check(text string, cat *catalog.Catalog, live Live) Result {
 	r := checkOnce(text, names, live)
 	if r.Problem != nil {
 		r.Problem.locate(text)
-		r.Problem.Fix = finishFix(r.Problem.Fix, names)
+		fix, further := finishFix(r.Problem.Fix, names)
+		r.Problem.Fix = fix
+		r.Problem.Message += further
+		r.Message += further
 	}
 	return r
 }
 
-// finishFix corrects the further slips of a corrected rule, or drops it.
-func finishFix(fix string, names *index) string {
+// finishFix corrects the further slips of a corrected rule and says what they were. If one
+// has no correction, it drops the rule and says why.
+func finishFix(fix string, names *index) (finished, further string) {
 	for tries := 0; fix != "" && tries < 6; tries++ {
 		next := checkOnce(fix, names, nil)
 		if next.Outcome != Stop {
-			return fix
+			return fix, further
 		}
-		fix = next.Problem.Fix
+		if next.Problem.Fix == "" {
+			return "", " After that, there is more to put right: " + next.Message
+		}
+		if further == "" {
+			further = " The offer also answers this:"
+		}
+		fix, further = next.Problem.Fix, further+" "+next.Message
 	}
-	return ""
+	return "", ""
 }
 
 func checkOnce(text string, names *index, live Live) (r Result) {

@@ -107,6 +107,7 @@ func TestCases(t *testing.T) {
 			}
 		case detail[0] == '~' && strings.Contains(r.Message, detail[2:]):
 		case detail[0] == '>' && r.Problem != nil && r.Problem.Fix == detail[2:]:
+		case detail == "!" && r.Problem != nil && r.Problem.Fix == "":
 		case detail[0] == '^' && r.Problem != nil && r.Problem.Spot == detail[2:]:
 		default:
 			t.Errorf("%s\n\twant %s\n\tgot %s %+v", rule, detail, r.Message, r.Problem)
@@ -158,10 +159,10 @@ func TestPlanDetails(t *testing.T) {
 		},
 		"read power | only while nacelle direction between 350 and 10 | warn if below 10": func(r Result) bool {
 			g := r.Plan.While[0]
-			return passes(g, 350) && passes(g, 0) && passes(g, 10) && !passes(g, 180)
+			return g.Passes(0, 350) && g.Passes(0, 0) && g.Passes(0, 10) && !g.Passes(0, 180)
 		},
 		"read power | only while producing and not curtailed | warn if below 10": func(r Result) bool {
-			return passes(r.Plan.While[0], catalog.StateCurtailed) && !passes(r.Plan.While[1], catalog.StateCurtailed)
+			return r.Plan.While[0].Passes(0, catalog.StateCurtailed) && !r.Plan.While[1].Passes(0, catalog.StateCurtailed)
 		},
 	} {
 		if r := checked(t, rule, fleet); r.Outcome == Stop || !holds(r) {
@@ -289,7 +290,7 @@ func TestStatedLimits(t *testing.T) {
 
 func TestReportMarksTheSpot(t *testing.T) {
 	rules := Read(strings.NewReader("\ufeff# One\r\n" + firstRule + "\r\n\r\nread brake temp\r\n  warn if above 90°C | roling mean 10s\r\n"))
-	const want = `rules.txt, line 5: I don't know the step 'roling'. Did you mean 'rolling mean 10s'?
+	const want = `rules.txt, line 5: I don't know the step 'roling'. Did you mean 'rolling mean 10s'? The offer also answers this: 'rolling mean 10s' comes after the alert, so the alert would not use it. Move it before the alert?
 
     warn if above 90°C | roling mean 10s
                          ^^^^^^
@@ -340,7 +341,7 @@ func FuzzCheck(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		checked(t, text, cat)
 		Split(text)
-		if c := Complete(text, len(text)*2/3, cat); c.Start > c.End || c.End > len(text) {
+		if c := Complete(text, len(text)*2/3, cat); slices.ContainsFunc(c.Items, func(i Item) bool { return c.Start > i.End || i.End > len(text) }) {
 			t.Errorf("completion %+v", c)
 		}
 	})

@@ -1,6 +1,7 @@
 package lang
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"regexp"
@@ -91,6 +92,10 @@ func (s *step) duration() (sample.Time, span) {
 	s.skip("over", "of", "for", "the", "last", "past", "window")
 	from := s.at
 	var total float64
+	saysOne := slices.Contains([]string{"last", "past", "per"}, s.tokens[s.at-1].text) && !strings.HasSuffix(s.look(0).text, "s")
+	if s.timeUnit(0) != 0 && !saysOne {
+		s.stop(s.look(0).span, noFix, "How many? Write a number before '%s', such as '10 %[1]s'.", s.typed(s.look(0).span))
+	}
 	if half := s.accept("half"); s.accept("a", "an", "one") || s.timeUnit(0) != 0 {
 		if total = float64(s.timeUnit(0)); half {
 			total /= 2
@@ -101,7 +106,7 @@ func (s *step) duration() (sample.Time, span) {
 	}
 	for total == 0 || s.look(0).kind == number && s.timeUnit(1) != 0 {
 		if s.done() {
-			s.stop(s.rest(), " 10s", "'%s' needs a time, such as 10s or 10 min.", s.typed(s.since(0)))
+			s.stop(s.rest(), noFix, "'%s' needs a time, such as 10s or 10 min.", s.typed(s.since(0)))
 		}
 		at := s.look(0).span
 		x := s.number(nil, "a time, such as 10s or 10 min,")
@@ -109,7 +114,7 @@ func (s *step) duration() (sample.Time, span) {
 			if near := nearest(s.look(0).text, slices.Sorted(maps.Keys(timeUnits))); near != "" && !s.sees(stepWords) {
 				s.stop(s.look(0).span, near, "I don't know the time '%s'. Did you mean '%s'?", s.typed(s.look(0).span), near)
 			}
-			s.stop(at, decimal(x)+"s", "%[1]s seconds or %[1]s minutes? Write '%[1]ss' or '%[1]s min'.", decimal(x))
+			s.stop(at, decimal(x)+"s", "%[1]s seconds or %[1]s minutes? Write '%[1]ss' or '%[1]s min'. The offer takes seconds.", decimal(x))
 		}
 		if x <= 0 {
 			s.stop(at, noFix, "A time must be more than zero.")
@@ -118,7 +123,7 @@ func (s *step) duration() (sample.Time, span) {
 		s.at++
 	}
 	if total < float64(sample.Millisecond) {
-		s.stop(s.since(from), "1 ms", "The shortest time is 1 ms.")
+		s.stop(s.since(from), noFix, "The shortest time is 1 ms.")
 	}
 	return sample.Time(math.Round(min(total, 1e18)/1e3)) * 1e3, s.since(from)
 }
@@ -128,7 +133,7 @@ func (s *step) hold() sample.Time {
 	s.skip("at", "least", "more", "longer", "than")
 	t, at := s.duration()
 	if t > MaxHold {
-		s.stop(at, lasting(MaxHold), "A rule can wait %s at most.", lasting(MaxHold))
+		s.stop(at, noFix, "A rule can wait %s at most.", lasting(MaxHold))
 	}
 	s.noteTime(t, at)
 	return t
@@ -180,20 +185,19 @@ func (s *step) convert(l limit, v *value) float64 {
 	own := v.measure
 	switch {
 	case v.mixed && l.hasUnit && l.unit != v.unit:
-		s.stop(l.at, decimal(l.x), "These sensors have different units (%s), so a limit in %s can't apply to them all. Read only the sensors that you mean.",
+		s.stop(l.at, noFix, "These sensors have different units (%s), so a limit in %s can't apply to them all. Read only the sensors that you mean.",
 			both(firstFew(s.names.unitsOf(s.plan.Read))), l.unit.symbol)
 	case l.hasUnit && l.unit.quantity != v.quantity:
-		fix := own.write(l.x)
-		s.stop(l.at, fix, "%s, and %s is %s. Did you mean '%s'?", v.measuredIn(), l.unit.symbol, l.unit.quantity, fix)
+		s.refuseUnit(l, v)
 	case v.per != 0 && l.per == 0:
 		if l.hasUnit {
 			own.unit = l.unit
 		}
 		perSecond, perMinute := own, own
 		perSecond.per, perMinute.per = sample.Second, sample.Minute
-		s.stop(l.at, own.write(l.x), "Each second or each minute? Write '%s' or '%s'.", perSecond.write(l.x), perMinute.write(l.x))
+		s.stop(l.at, noFix, "Each second or each minute? Write '%s' or '%s'.", perSecond.write(l.x), perMinute.write(l.x))
 	case v.per == 0 && l.per != 0:
-		s.stop(l.at, own.write(l.x), "'%s' is a rate. Put 'rate of change over' and a time before the alert, or write '%s'.", s.typed(l.at), own.write(l.x))
+		s.stop(l.at, noFix, "'%s' is a rate. Put 'rate of change over' and a time before the alert, or write '%s'.", s.typed(l.at), own.write(l.x))
 	case !l.hasUnit:
 		if earlier := (measure{unit: v.typedIn}); earlier.symbol != "" {
 			s.ask(l.at, earlier.write(l.x), "With no unit, this is %s, but an earlier limit is in %s. Did you mean %s?", own.write(l.x), earlier, earlier.write(l.x))
@@ -216,6 +220,20 @@ func (s *step) convert(l limit, v *value) float64 {
 		v.typedIn = l.unit
 	}
 	return x
+}
+
+// refuseUnit stops at a limit whose unit measures something else than the value.
+func (s *step) refuseUnit(l limit, v *value) {
+	clash := fmt.Sprintf("%s, and %s is %s.", v.measuredIn(), l.unit.symbol, l.unit.quantity)
+	switch {
+	case v.symbol == "":
+		s.stop(l.at, noFix, "%s Write the limit as the sensor gives it, with no unit.", clash)
+	case l.unit.quantity == percentage:
+		s.stop(l.at, noFix, "%s A rule doesn't know what it is a percentage of, such as a rated or an earlier value. Work the limit out in %s, or use 'compare with' the farm or a sensor 'in %%'.", clash, v.measure)
+	case couldBeLeftOver(l.unit, v.unit) && v.reach.has(l.x):
+		s.stop(l.at, v.write(l.x), "%s Did you mean '%s'? That only keeps the number, so check it.", clash, v.write(l.x))
+	}
+	s.stop(l.at, noFix, "%s One can't be turned into the other. Write the limit in %s, or read another sensor.", clash, v.measure)
 }
 
 // limits reads "A to B", "A and B" or "±A". The two may be in falling order.

@@ -87,8 +87,12 @@ func (s *step) farms() []int {
 // farmsAfter finds the farms in "turbines 3 and 4 of farm 7", and where they end.
 func (s *step) farmsAfter() (farms []int, end int) {
 	ahead := *s
-	for ahead.look(0).kind == number || slices.Contains([]string{",", "and", "to", "-"}, ahead.look(0).text) {
-		ahead.at++
+	for {
+		_, n := ahead.turbineAhead(nil)
+		if n == 0 && ahead.look(0).kind != number && !slices.Contains([]string{",", "and", "to", "-"}, ahead.look(0).text) {
+			break
+		}
+		ahead.at += max(1, n)
 	}
 	if ahead.accept("of", "in", "on", "at", "from") {
 		farms = ahead.farms()
@@ -96,7 +100,7 @@ func (s *step) farmsAfter() (farms []int, end int) {
 	return farms, ahead.at
 }
 
-// places reads the farms, feeders and turbines of an "only" or "except".
+// places reads the farms, feeders, turbines and models of an "only" or "except".
 func (s *step) places() places {
 	out := places{}
 	var farms []int
@@ -104,40 +108,99 @@ func (s *step) places() places {
 		named := s.farms()
 		if named != nil {
 			farms = named
+			s.noteFarmNamed()
 			if what, _ := s.match(placeWords, 1); s.look(0).text == "," && what != "" && what != "farms" {
 				s.at++
 			}
 		}
-		pick, end := func(*catalog.Turbine) bool { return true }, 0
-		if what, _ := s.match(placeWords, 0); named == nil || what == "turbines" || what == "feeders" {
-			what = s.need(placeWords)
-			if after, to := s.farmsAfter(); named == nil && after != nil {
-				farms, end = after, to
-			} else if farms == nil {
-				if farms = s.farmIDs(); len(farms) > 1 {
-					s.note("With no farm named, '%s' means those on every farm.", s.typed(s.span()))
-				}
-			}
-			pick = s.turbineList(what, farms)
+		var part places
+		if what, _ := s.match(placeWords, 0); named != nil && (what == "farms" || !s.seesPart(farms)) {
+			part = s.where(farms, func(*catalog.Turbine) bool { return true })
+		} else {
+			part, farms = s.part(farms, named == nil)
 		}
-		s.at = max(s.at, end)
-		for _, id := range farms {
-			for _, t := range s.cat.Farm(id).Turbines {
-				if pick(&t) {
-					out[id] = append(out[id], t.ID)
-				}
-			}
-			if out[id] != nil {
-				out[id] = sortedSet(out[id])
-			}
+		for farm, turbines := range part {
+			out[farm] = sortedSet(append(out[farm], turbines...))
 		}
 		from := s.at
 		s.skip(",", ";", "and", "&")
-		if ahead := *s; !s.sees(placeWords) && ahead.namedFarm() == 0 {
+		if ahead := *s; !s.seesPart(farms) && ahead.namedFarm() == 0 {
 			s.at = from
 			return out
 		}
 	}
+}
+
+// seesPart reports whether turbines, feeders or a model stand here.
+func (s *step) seesPart(farms []int) bool {
+	_, n := s.turbineAhead(farms)
+	_, m := s.modelAhead()
+	return s.sees(placeWords) || n > 0 || m > 0
+}
+
+// part reads turbines, feeders or models among some farms, which are nil if none was named.
+// If mayFollow, the farms may come after it instead. It returns the farms for the next part.
+func (s *step) part(farms []int, mayFollow bool) (places, []int) {
+	what := ""
+	if _, n := s.turbineAhead(farms); n > 0 && !s.sees(placeWords) {
+		what = "turbines"
+	} else if _, n := s.modelAhead(); n > 0 && !s.sees(placeWords) {
+		what = "models"
+	} else {
+		what = s.need(placeWords)
+	}
+	end := 0
+	if after, to := s.farmsAfter(); mayFollow && after != nil {
+		farms, end = after, to
+		s.noteFarmNamed()
+	}
+	among := farms
+	if among == nil {
+		among = s.farmIDs()
+	}
+	var part places
+	switch {
+	case what == "models":
+		part = s.where(among, s.modelList())
+	case what == "turbines" && s.look(0).kind != number && !s.done():
+		part = s.namedTurbines(among, farms == nil)
+	default:
+		part = s.where(among, s.turbineList(what, among))
+		if farms == nil && len(part) > 1 {
+			s.everyFarm = s
+		}
+	}
+	s.at = max(s.at, end)
+	return part, farms
+}
+
+// where lists the turbines of some farms that pass a test.
+func (c *checker) where(farms []int, keep func(*catalog.Turbine) bool) places {
+	out := places{}
+	for _, id := range farms {
+		for _, t := range c.cat.Farm(id).Turbines {
+			if keep(&t) {
+				out[id] = append(out[id], t.ID)
+			}
+		}
+	}
+	return out
+}
+
+func (s *step) noteFarmNamed() {
+	if s.head == "only" {
+		s.namesFarm = append(s.namesFarm, s)
+	}
+}
+
+// questionEveryFarm asks about turbines that are named with no farm, unless another step says which.
+func (c *checker) questionEveryFarm() {
+	s := c.everyFarm
+	if s == nil || slices.ContainsFunc(c.namesFarm, func(other *step) bool { return other != s }) {
+		return
+	}
+	c.ask(s.span(), noFix, "With no farm named, '%s' means those on every farm that has them. For one farm, put it first, as in '%s farm %d turbine %d'. Is it every farm's that you mean?",
+		c.typed(s.span()), s.head, c.cat.Farms[0].ID, c.cat.Farms[0].Turbines[0].ID)
 }
 
 func (s *step) turbineList(what string, farms []int) func(*catalog.Turbine) bool {
@@ -158,11 +221,7 @@ func (s *step) turbineList(what string, farms []int) func(*catalog.Turbine) bool
 }
 
 func (c *checker) everywhere() places {
-	all := places{}
-	for _, f := range c.cat.Farms {
-		all[f.ID] = mapped(f.Turbines, func(t catalog.Turbine) int { return t.ID })
-	}
-	return all
+	return c.where(c.farmIDs(), func(*catalog.Turbine) bool { return true })
 }
 
 // filter keeps the turbines that are in other, or those that are not.
@@ -178,13 +237,23 @@ func (p places) filter(other places, in bool) places {
 	return out
 }
 
+func (s *step) seesSiteState() bool {
+	_, n := s.stateAhead(whole(s.names.inUse))
+	ahead := *s
+	return n > 0 && !s.seesPart(nil) && ahead.namedFarm() == 0
+}
+
 func (s *step) only() {
-	if s.head == "only" && (s.sees(stateWords) || s.look(0).text == "not") {
+	if s.head == "only" && (s.sees(stateWords) || s.look(0).text == "not" || s.seesSiteState()) {
 		s.while()
 		return
 	}
 	if s.head == "except" && (s.look(0).text == "while" || s.look(0).text == "when") {
-		s.stop(s.tokens[0].to(s.look(0).span), "only while not", "'except' leaves out farms and turbines. For a condition, write 'only while not'.")
+		fix := "only while not"
+		if slices.ContainsFunc(s.tokens[s.at+1:], func(t token) bool { return t.text == "not" || slices.Contains(conditionEnders, t.text) }) {
+			fix = noFix // A "not" would cover only the first condition.
+		}
+		s.stop(s.tokens[0].to(s.look(0).span), fix, "'except' leaves out farms and turbines. For a condition, write 'only while not'.")
 	}
 	if s.plan.Turbines == nil {
 		s.plan.Turbines = s.everywhere()
@@ -206,12 +275,15 @@ func (c *checker) placesText() string {
 	if !c.hasOnly {
 		head, p = "except ", c.everywhere().filter(p, false)
 	}
+	if models := c.modelsText(p); models != "" {
+		return head + models
+	}
 	var order []string
 	farmsWith := map[string][]int{}
 	for _, id := range slices.Sorted(maps.Keys(p)) {
 		turbines := ""
 		if len(p[id]) < len(c.cat.Farm(id).Turbines) {
-			turbines = " " + numbered("turbine", p[id])
+			turbines = " " + turbinesText(c.cat.Farm(id), p[id])
 		}
 		if farmsWith[turbines] == nil {
 			order = append(order, turbines)

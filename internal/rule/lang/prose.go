@@ -88,7 +88,9 @@ func lasting(t sample.Time) string {
 }
 
 // ranges writes rising numbers as "1 to 6", "9" and so on.
-func ranges(ids []int) []string {
+func ranges(ids []int) []string { return rangesOf(ids, strconv.Itoa) }
+
+func rangesOf(ids []int, write func(int) string) []string {
 	var out []string
 	for i := 0; i < len(ids); {
 		n := 1
@@ -96,9 +98,9 @@ func ranges(ids []int) []string {
 			n++
 		}
 		if n < 3 {
-			out, i = append(out, strconv.Itoa(ids[i])), i+1
+			out, i = append(out, write(ids[i])), i+1
 		} else {
-			out, i = append(out, fmt.Sprintf("%d to %d", ids[i], ids[i+n-1])), i+n
+			out, i = append(out, write(ids[i])+" to "+write(ids[i+n-1])), i+n
 		}
 	}
 	return out

@@ -3,6 +3,7 @@ package lang
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -14,55 +15,79 @@ import (
 const warmCelsius = 60
 
 func trips(t plan.Test, x float64) bool {
+	if t.Check == plan.Between {
+		return t.Low <= x && x <= t.High
+	}
 	return t.Check != plan.Below && x > t.High || t.Check != plan.Above && x < t.Low
 }
 
+// alwaysTrips reports whether all of a range that is known meets a test.
+func alwaysTrips(t plan.Test, i interval) bool {
+	if t.Check == plan.Outside {
+		return i.known() && (i.low > t.High || i.high < t.Low)
+	}
+	return i.known() && trips(t, i.low) && trips(t, i.high)
+}
+
+func neverTrips(t plan.Test, i interval) bool {
+	if t.Check == plan.Between {
+		return t.High < i.low || t.Low > i.high
+	}
+	return !trips(t, i.low) && !trips(t, i.high)
+}
+
+const asMeant = "Is that what you meant?"
+
 // questionLimit asks about a limit that would never be passed, or always.
 func (s *step) questionLimit(t plan.Test, checkAt, limitAt span) {
-	v := &s.value
-	if v.mixed {
+	v, plain := &s.value, s.testText(plan.Test{Check: t.Check, Low: t.Low, High: t.High})
+	switch x := limitOf(t); {
+	case v.mixed:
 		if len(s.plan.Tests) == 1 {
 			s.ask(limitAt, noFix, "These sensors have different units (%s), so '%s' means something else for each: it applies in each sensor's own unit. Is that what you meant?",
 				both(firstFew(s.names.unitsOf(s.plan.Read))), s.testText(t))
 		}
-		return
+	case neverTrips(t, v.reach):
+		fix, question := offerOne(v.otherReadings(t, s.typed(limitAt)))
+		s.ask(limitAt, fix, "%s, so it will never be %s. %s", v.reachText(), plain, question)
+	case alwaysTrips(t, v.reach):
+		fix, question := offerOne(v.otherReadings(t, s.typed(limitAt)))
+		s.ask(limitAt, fix, "%s, so it will always be %s. %s", v.reachText(), plain, question)
+	case v.quantity == percentage && v.usual == interval{} && t.Check == plan.Below && x >= 50 && x < 100:
+		share := v.write(rounded(x-100, exactDigits))
+		s.ask(limitAt, share, "A comparison is 0%% when the two are equal, so this would alert nearly all the time. For less than %s of the other, write 'below %s'. Did you mean that?", v.write(x), share)
+	default:
+		s.questionUsualValues(t, plain, checkAt, limitAt)
 	}
-	x, flipped := limitOf(t), string(opposite[t.Check])
-	never := !trips(t, v.reach.low) && !trips(t, v.reach.high)
-	always := func(i interval) bool {
-		return i.known() && (t.Check != plan.Below && i.low > t.High || t.Check != plan.Above && i.high < t.Low)
+}
+
+// questionUsualValues asks about a limit that healthy turbines pass.
+func (s *step) questionUsualValues(t plan.Test, plain string, checkAt, limitAt span) {
+	v, x, flipped := &s.value, limitOf(t), opposite[t.Check]
+	oneSided := flipped != ""
+	tooWarm := !v.usual.known() && !v.derived && v.quantity == temperature && t.Check == plan.Below && x*v.scale+v.offset > warmCelsius
+	at, fix, question := checkAt, noFix, asMeant
+	if oneSided && (tooWarm || v.usual.known() && v.suits(flipped, x)) {
+		fix, question = string(flipped), "Did you mean '"+string(flipped)+" "+v.write(x)+"'?"
 	}
-	fix, question := noFix, "Is that what you meant?"
-	if never || always(v.reach) {
-		if near, ok := v.withoutExtraZeros(x); ok && t.Check != plan.Outside {
-			fix, question = v.write(near), "Did you mean "+v.write(near)+"?"
-		}
-		s.ask(limitAt, fix, "%s, so %s be %s. %s", v.reachText(), map[bool]string{true: "it will never", false: "it will always"}[never],
-			s.testText(plan.Test{Check: t.Check, Low: t.Low, High: t.High}), question)
-		return
-	}
-	at := checkAt
-	if t.Check != plan.Outside {
-		fix, question = flipped, "Did you mean '"+flipped+" "+v.write(x)+"'?"
-	}
-	if tenfold := rounded(10*x, exactDigits); t.Check == plan.Above && x < v.usual.low && tenfold > v.usual.high && v.reach.has(tenfold) {
-		at, fix, question = limitAt, v.write(tenfold), "Did you mean 'above "+v.write(tenfold)+"', or 'below "+v.write(x)+"'?"
+	if tenfold := rounded(10*x, exactDigits); t.Check == plan.Above && x < v.usual.low && v.suits(plan.Above, tenfold) {
+		at, fix, question = limitAt, v.write(tenfold), "Did you mean 'above "+v.write(tenfold)+"', as offered, or 'below "+v.write(x)+"'?"
 	}
 	alerting, known := s.alertingNow(t)
 	switch {
 	case known > 0 && alerting*2 > known && alerting > 1:
 		s.ask(at, fix, "This would alert on %s of %s right now. %s", thousands(alerting), counted(known, "turbine"), question)
-	case always(v.usual) && v.usual == interval{}:
-		if t.Check != plan.Outside {
-			at, fix, question = limitAt, v.write(-x), "Did you mean '"+string(t.Check)+" "+v.write(-x)+"', or '"+flipped+" "+v.write(x)+"'?"
+	case alwaysTrips(t, v.usual) && v.usual == interval{}:
+		if oneSided && v.reach.has(-x) {
+			at, fix, question = limitAt, v.write(-x), "Did you mean '"+string(t.Check)+" "+v.write(-x)+"', as offered, or '"+string(flipped)+" "+v.write(x)+"'?"
 		}
 		s.ask(at, fix, "%s is usually near 0, so this would alert nearly all the time. %s", capital(v.subject), question)
-	case always(v.usual):
+	case alwaysTrips(t, v.usual):
 		s.ask(at, fix, "The usual range of %s is %s, so this would alert on nearly every turbine. %s", v.subject, v.writeRange(v.usual.low, "to", v.usual.high), question)
-	case !v.usual.known() && !v.derived && v.quantity == temperature && t.Check == plan.Below && x*v.scale+v.offset > warmCelsius:
+	case tooWarm:
 		s.ask(at, fix, "This would alert on every turbine that is cooler than %s. %s", v.write(x), question)
 	case known > 0:
-		s.note("'%s' is true on %s of %s right now.", capital(s.testText(plan.Test{Check: t.Check, Low: t.Low, High: t.High})), thousands(alerting), counted(known, "turbine"))
+		s.note("'%s' is true on %s of %s right now.", capital(plain), thousands(alerting), counted(known, "turbine"))
 	}
 }
 
@@ -76,14 +101,49 @@ func (v *value) reachText() string {
 	return "A working sensor here measures " + v.writeRange(v.reach.low, "to", v.reach.high)
 }
 
-// withoutExtraZeros finds a limit in range that differs from x by its sign or a few zeros.
-func (v *value) withoutExtraZeros(x float64) (float64, bool) {
+// suits reports whether a working sensor could pass a limit, and a healthy turbine would not.
+func (v *value) suits(check plan.Check, x float64) bool {
+	healthy := v.usual.known() && (check == plan.Above && x < v.usual.high || check == plan.Below && x > v.usual.low)
+	return v.reach.low < x && x < v.reach.high && !healthy
+}
+
+// otherReadings lists what a limit that is out of range may have been meant as: with
+// fewer zeros, another sign or decimal point, or on another scale of temperature.
+func (v *value) otherReadings(t plan.Test, typed string) (limits []string) {
+	if opposite[t.Check] == "" {
+		return nil
+	}
+	x := limitOf(t)
 	for _, factor := range []float64{-1, 0.1, 0.01, 0.001, 10} {
-		if near := rounded(x*factor, exactDigits); (factor > 0 || x < 0) && v.reach.low < near && near < v.reach.high {
-			return near, true
+		near := rounded(x*factor, exactDigits)
+		slip := factor == -1 && x < 0 || factor == 10 || factor > 0 && near == math.Trunc(near)
+		if slip && v.suits(t.Check, near) {
+			limits = append(limits, v.write(near))
+			break
 		}
 	}
-	return 0, false
+	if bare := strings.Trim(typed, "+-−.,0123456789") == ""; !bare || v.quantity != temperature || v.derived {
+		return limits
+	}
+	for _, symbol := range []string{"°C", "°F", "K"} {
+		other := measure{unit: unitOf(symbol)}
+		if scale, shift := v.conversion(other.unit); v.suits(t.Check, x*scale+shift) {
+			limits = append(limits, other.write(x))
+		}
+	}
+	return limits
+}
+
+// offerOne asks which of some readings was meant. It offers one only if there is no other.
+func offerOne(readings []string) (fix, question string) {
+	if len(readings) == 0 {
+		return noFix, asMeant
+	}
+	question = "Did you mean " + either(readings) + "?"
+	if len(readings) > 1 {
+		return noFix, question
+	}
+	return readings[0], question
 }
 
 // alertingNow counts the turbines whose current values pass a test, as if they had
@@ -100,7 +160,7 @@ func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
 		}
 		known++
 		for _, g := range c.plan.While {
-			if now := c.latest(farm, turbine, g.Sensors); len(now) == 0 || slices.ContainsFunc(now, func(x float64) bool { return !passes(g, x) }) {
+			if !c.passesNow(farm, turbine, g) {
 				return
 			}
 		}
@@ -114,6 +174,17 @@ func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
 		}
 	})
 	return alerting, known
+}
+
+func (c *checker) passesNow(farm int, t *catalog.Turbine, g plan.Gate) (passes bool) {
+	for _, s := range g.Sensors {
+		for _, x := range c.latest(farm, t, []plan.Sensors{s}) {
+			if passes = g.Passes(s.Kind, x); !passes {
+				return false
+			}
+		}
+	}
+	return passes
 }
 
 func mergeNow(f plan.Func, values []float64) (mean float64) {

@@ -135,6 +135,8 @@ func (c *checker) sayTests() string {
 			return raises + " when " + who + " has sent nothing" + forText(t.For)
 		case t.Check == plan.Stuck:
 			return raises + " when " + who + " keeps sending the same value" + forText(t.For)
+		case t.Match != nil:
+			return raises + " when " + sayCodes(c.testText(t))
 		case t.For > 0:
 			return raises + " when " + subject + " " + c.testText(t) + " without a break"
 		}
@@ -144,7 +146,28 @@ func (c *checker) sayTests() string {
 	if level := c.keyLevel(); level != "" {
 		each = string(level)
 	}
-	return "It raises " + both(tests) + ", separately for each " + each + "."
+	text := "It raises " + both(tests) + ", separately for each " + each + "."
+	if slices.ContainsFunc(c.plan.Tests, c.hasSeveralCodes) {
+		text += " Each new value that does so is an alert of its own."
+	}
+	return text
+}
+
+// hasSeveralCodes reports whether a test can be met by one value after another.
+func (c *checker) hasSeveralCodes(t plan.Test) bool {
+	if t.Match == nil || t.Times > 0 {
+		return false
+	}
+	twoValued := t.Match.Mask != 0 || c.value.whole && c.value.reach.width() <= 1
+	return t.Check == plan.Changes || !twoValued && (t.Match.Not || len(t.Match.In) != 1)
+}
+
+// sayCodes turns "it is 4" into "a reading is 4".
+func sayCodes(test string) string {
+	if rest, ok := strings.CutPrefix(test, "it "); ok {
+		return "a reading " + rest
+	}
+	return test
 }
 
 func (c *checker) sayClear() string {
@@ -164,7 +187,7 @@ func (c *checker) saySaved(cost Cost) string {
 	parts := []string{"the rule's inputs and results"}
 	if c.savesDefaults() {
 		var names []string
-		if kinds := c.defaultKinds(); len(kinds) > 0 {
+		if kinds := c.cat.Related(); len(kinds) > 0 {
 			names = c.savedNames(kinds)
 		}
 		parts = append(parts, "that turbine's "+both(append(names, "the rest of the input's component")))

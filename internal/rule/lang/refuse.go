@@ -10,14 +10,15 @@ const (
 		"To allow for the season, use 'compare with farm' or 'minus' the ambient temperature."
 	acrossFarms = "A condition can't span farms: each farm decides its own alerts, also with its link down. " +
 		"Use 'group by farm' for an alert from each, and 'snapshot ... from all farms' to see them together."
-	commands = "A rule can't command a turbine: it only alerts, and the turbine's controller protects the machine. " +
+	timeOfDay = "A rule doesn't know the time of day. To quieten it for a while, shelve it."
+	commands  = "A rule can't command a turbine: it only alerts, and the turbine's controller protects the machine. " +
 		"Use 'message' to tell the operator what to do."
 )
 
 // refusals name what the language can't do, by the words that people use to ask for it.
 var refusals = []struct{ words, reason string }{
 	{"baseline yesterday week weeks month months year years weekly monthly daily seasonal historical history", longBaselines},
-	{"fft spectrum spectra spectral harmonic harmonics fourier bandpass band-pass envelope cepstrum",
+	{"fft spectrum spectra spectral harmonic harmonics fourier bandpass band-pass band low-pass lowpass high-pass highpass envelope cepstrum",
 		"A rule can't work out a spectrum. Use 'rolling rms' or 'rolling peak' for the level of vibration, and export a snapshot to study its frequencies."},
 	{"fleet fleet-wide", acrossFarms},
 	{"stop shutdown shut curtail derate trip restart feather set command halt", commands},
@@ -25,7 +26,9 @@ var refusals = []struct{ words, reason string }{
 	{"join let plus multiply multiplied divide divided ratio sqrt * + (",
 		"A rule has no formulas, brackets or joins. To relate two sensors, use 'minus', 'difference from' or 'compare with' a sensor 'in %'."},
 	{"predict forecast anomaly", "A rule can't predict or learn. Use 'rate of change over' a time to catch a trend early, or 'compare with farm' to find the odd one out."},
-	{"night weekend weekends weekdays daytime o'clock", "A rule doesn't know the time of day. To quieten it for a while, shelve it."},
+	{"night weekend weekends weekdays daytime o'clock", timeOfDay},
+	{"absolute abs magnitude", "A rule has no absolute value. To test both signs, write 'outside -10 to 10'. 'difference from' a sensor is never negative."},
+	{"curve", "A rule has no power curve of its own. If the turbine gives its expected power, use 'compare with' that sensor 'in %'. Otherwise use 'compare with neighbours in %'."},
 }
 
 func refusalFor(word string) string {
@@ -44,6 +47,9 @@ func (s *step) refuseByName() {
 		t := s.tokens[i]
 		if t.kind != word {
 			continue
+		}
+		if i > 0 && s.tokens[i-1].kind == number && (t.text[0] == ':' || t.text == "am" || t.text == "pm") {
+			s.stop(s.tokens[i-1].to(s.span()), noFix, "%s", timeOfDay)
 		}
 		if reason := refusalFor(t.text); reason != "" && len(s.names.similar(t.text)) == 0 || reason == commands && s.commanding(i) {
 			s.stop(t.to(s.span()), noFix, "%s", reason)

@@ -12,7 +12,7 @@ const longestName = 16 // Tokens.
 
 var (
 	nameFillers = []string{"the", "all", "its", "each", "every"}
-	nameEnders  = words(",|;|and|&|or|is|are|not|for|in|as|%|then|to|=|on|off")
+	nameEnders  = words(",|;|and|&|or|is|are|not|for|in|as|%|then|to|=|!|on|off|equals|isn't|isn’t")
 )
 
 // endsName reports whether a name may end before the token n places ahead.
@@ -67,7 +67,7 @@ func (s *step) accepted(m match, from int) []plan.Sensors {
 		if m.number > 0 {
 			choices = mapped(s.names.kindNames(m.sensors), func(name string) string { return name + " " + strconv.Itoa(m.number) })
 		}
-		s.stop(at, choices[0], "'%s' could be %s. Which do you mean? To read several, list them with commas.",
+		s.stop(at, noFix, "'%s' could be %s. Which do you mean? To read several, list them with commas.",
 			s.typed(at), either(firstFew(mapped(slices.Compact(choices), quote))))
 	}
 	most := s.names.perTurbine(whole(kindsOf(m.sensors)))
@@ -112,11 +112,7 @@ func (s *step) unknownName() {
 	}
 	at := s.look(0).to(s.look(shortest - 1).span)
 	if similar := s.names.similar(s.typed(at)); len(similar) > 0 {
-		fix := noFix
-		if len(similar) == 1 {
-			fix = written(similar[0])
-		}
-		s.stop(at, fix, "No sensor is called '%s'. Did you mean %s?", s.typed(at), either(firstFew(mapped(similar, quote))))
+		s.stop(at, noFix, "No sensor is called '%s'. The catalogue has similar words in %s.", s.typed(at), both(firstFew(mapped(similar, quote))))
 	}
 	s.stop(at, noFix, "No sensor is called '%s'. The catalogue has %s.", s.typed(at),
 		both(firstFew(mapped(s.names.kindNames(whole(s.names.inUse)), quote))))

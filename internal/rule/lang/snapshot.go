@@ -24,7 +24,10 @@ func (s *step) snapshot() {
 	sv := save{place: "this turbine", only: s.accept("only")}
 	s.accept("of")
 	if s.look(0).text == "from" && !s.seesName() {
-		s.stop(s.look(0).span, s.spelled(s.plan.Read)+" from", "Name the sensors to save before 'from'.")
+		s.stop(s.look(0).span, noFix, "Name the sensors to save before 'from'.")
+	}
+	if s.look(0).kind == number && s.timeUnit(1) != 0 && !s.seesName() {
+		s.stop(s.rest(), noFix, "A rule's snapshot holds %s before the alert and %s after it. A rule chooses its streams, but not its length.", lasting(plan.Before), lasting(plan.After))
 	}
 	from := s.at
 	list := s.sensorList()
@@ -39,7 +42,7 @@ func (s *step) snapshot() {
 	if s.accept("from", "for", "on", "in") {
 		s.skip("the", "its")
 		if s.look(0).text == "turbine" && s.look(1).kind == number || s.look(0).text == "turbines" {
-			s.stop(s.rest(), "whole farm", "A snapshot can't name turbines. Choose %s.", either(mapped(scopeWords.names, quote)))
+			s.stop(s.rest(), noFix, "A snapshot can't name turbines. Choose %s.", either(mapped(scopeWords.names, quote)))
 		}
 		if s.look(0).text != "farm" || s.look(1).kind != nothing && !s.endsName(1) {
 			sv.Farms = s.farms()
@@ -69,23 +72,13 @@ func (c *checker) savesOnly() bool {
 	return slices.ContainsFunc(c.saves, func(s save) bool { return s.only })
 }
 
-func (c *checker) savesDefaults() bool { return !c.savesOnly() && !c.plan.AcrossTurbines() }
-
-// defaultKinds is what an engineer wants of any turbine, as far as the catalogue has it.
-func (c *checker) defaultKinds() []sample.KindID {
-	return sortedSet(append(c.stateKinds(), c.names.where(func(k sample.KindID) bool {
-		is := func(have []string) func(string) bool {
-			return func(name string) bool { return slices.Equal(have, stems(name)) }
-		}
-		return slices.ContainsFunc([]string{"vibration", "pitch"}, is(c.names.component[k])) ||
-			slices.ContainsFunc([]string{"power", "active power", "nacelle temp", "wind speed", "rotor speed"}, is(c.names.name[k]))
-	})...))
-}
+// savesDefaults reports whether each alert is about one turbine, whose usual streams it then saves.
+func (c *checker) savesDefaults() bool { return !c.savesOnly() && !wider(c.keyLevel(), plan.Turbine) }
 
 // relate spells out the streams saved besides the causes.
 func (c *checker) relate() {
 	if c.savesDefaults() {
-		c.plan.Related = []plan.Related{{Kinds: c.defaultKinds(), OwnComponent: true, From: plan.Turbine}}
+		c.plan.Related = []plan.Related{{Kinds: c.cat.Related(), OwnComponent: true, From: plan.Turbine}}
 	}
 	for _, s := range c.saves {
 		c.plan.Related = append(c.plan.Related, s.Related)

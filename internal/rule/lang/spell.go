@@ -50,11 +50,10 @@ func (p *speller) fits(name string, kind sample.KindID) []plan.Sensors {
 // nameWhole uses the widest name that fits: a component, a set such as "gearbox temps", or the kind's own.
 func (p *speller) nameWhole(kind sample.KindID) bool {
 	k := &p.cat.Kinds[kind]
-	last := k.Name[strings.LastIndexByte(k.Name, ' ')+1:]
-	names := []string{k.Component, k.Component + " " + last + "s"}
+	names := []string{k.Component, setName(k)}
 	wide := len(names)
-	if k.Count > 1 && last != "vibration" {
-		names = append(names, k.Name+"s")
+	if k.Count > 1 {
+		names = append(names, plural(k.Name))
 	}
 	for i, name := range slices.Concat(names, []string{k.Name}, k.Aliases) {
 		found := p.fits(name, kind)

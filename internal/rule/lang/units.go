@@ -2,6 +2,7 @@ package lang
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -13,7 +14,23 @@ type unit struct {
 	scale, offset    float64
 }
 
-const temperature = "a temperature"
+const temperature, speed, acceleration, power, percentage = "a temperature", "a speed", "an acceleration", "a power", "a percentage"
+
+// kindred lists quantities that describe the same thing, so that a limit in one is no slip for another.
+var kindred = [][]string{
+	{speed, acceleration, "a length", "a speed of rotation", "a frequency", "an angle"},
+	{power, "a reactive power", "an apparent power", "an energy", "a current", "a voltage"},
+	{"a force", "a torque", "a strain", "a pressure"},
+}
+
+// couldBeLeftOver reports whether a limit's unit may be left over from a copied rule, and its number right.
+func couldBeLeftOver(typed, own unit) bool {
+	_, known := units[foldUnit(own.symbol)]
+	akin := slices.ContainsFunc(kindred, func(family []string) bool {
+		return slices.Contains(family, typed.quantity) && slices.Contains(family, own.quantity)
+	})
+	return known && !akin && typed.quantity != percentage && own.quantity != percentage
+}
 
 var units = func() map[string]unit {
 	all := map[string]unit{}
@@ -35,7 +52,7 @@ var units = func() map[string]unit {
 	add(1, -273.15, "K|kelvin")
 	scaled("an angle", "degrees|degree|deg|degs|°", 1.0, "rad|radians", 180/math.Pi)
 	scaled("a pressure", "bar|bars", 1.0, "mbar|millibar|hPa", 1e-3, "Pa", 1e-5, "kPa", 1e-2, "MPa", 10.0, "psi", 0.0689475729316836)
-	scaled("a power", "W|watt|watts", 1.0, "kW|kilowatt|kilowatts", 1e3, "MW|megawatt|megawatts", 1e6, "GW", 1e9)
+	scaled(power, "W|watt|watts", 1.0, "kW|kilowatt|kilowatts", 1e3, "MW|megawatt|megawatts", 1e6, "GW", 1e9)
 	scaled("a reactive power", "var", 1.0, "kvar", 1e3, "Mvar", 1e6)
 	scaled("an apparent power", "VA", 1.0, "kVA", 1e3, "MVA", 1e6)
 	scaled("an energy", "Wh", 1.0, "kWh", 1e3, "MWh", 1e6)
@@ -43,14 +60,14 @@ var units = func() map[string]unit {
 	scaled("a current", "A|amp|amps|ampere|amperes", 1.0, "mA", 1e-3, "kA", 1e3)
 	scaled("a frequency", "Hz|hertz", 1.0, "kHz", 1e3)
 	scaled("a speed of rotation", "rpm|r/min|rev/min|1/min", 1.0, "rad/s", 30/math.Pi)
-	scaled("a speed", "m/s|m/sec|mps|metres/second|meters/second", 1.0, "mm/s|mm/sec", 1e-3, "km/h|kph|kmh", 1/3.6,
+	scaled(speed, "m/s|m/sec|mps|metres/second|meters/second", 1.0, "mm/s|mm/sec", 1e-3, "km/h|kph|kmh", 1/3.6,
 		"mph", 0.44704, "knots|knot|kt|kts", 1852.0/3600, "in/s|ips", 0.0254)
-	scaled("an acceleration", "m/s²|m/s2|m/s^2", 1.0, "g", 9.80665, "mg", 9.80665e-3)
+	scaled(acceleration, "m/s²|m/s2|m/s^2", 1.0, "g", 9.80665, "mg", 9.80665e-3)
 	scaled("a torque", "Nm|N·m|N-m", 1.0, "kNm|kN·m|kN-m", 1e3, "MNm", 1e6)
 	scaled("a force", "N", 1.0, "kN", 1e3, "MN", 1e6)
 	scaled("a strain", "µm/m|um/m|microstrain|µε", 1.0, "mm/m", 1e3)
 	scaled("a length", "m|metres|meters", 1.0, "mm", 1e-3, "cm", 1e-2, "µm|um", 1e-6, "ft", 0.3048)
-	scaled("a percentage", "%|percent|per cent|pct", 1.0)
+	scaled(percentage, "%|percent|per cent|pct", 1.0)
 	return all
 }()
 

@@ -38,6 +38,9 @@ type value struct {
 	reach   interval   // What working sensors can give.
 	usual   interval   // What a healthy turbine gives.
 	wraps   bool       // It is a direction.
+	swings  bool       // It is a raw vibration.
+	counts  bool       // It only rises, unless it wraps or is reset.
+	whole   bool       // It is a whole number.
 	level   plan.Level // What has been merged into one value; "" for single sensors.
 	derived bool       // It is no longer on the scale of the sensors' own readings.
 	typedIn unit       // Another unit that an earlier limit on it was typed in.
@@ -50,11 +53,13 @@ func (c *checker) valueOf(list []plan.Sensors) value {
 		k := &c.cat.Kinds[s.Kind]
 		u, reach, usual := unitOf(k.Unit), declared(k.Min, k.Max), declared(k.UsualMin, k.UsualMax)
 		if i == 0 {
-			v = value{measure: measure{unit: u}, reach: reach, usual: usual, wraps: true}
+			v = value{measure: measure{unit: u}, reach: reach, usual: usual, wraps: true, swings: true, counts: true, whole: true}
 		}
 		v.mixed = v.mixed || u.quantity != v.quantity || u.scale != v.scale || u.offset != v.offset
 		v.reach, v.usual = v.reach.hull(reach), v.usual.hull(usual)
 		v.wraps = v.wraps && k.Class == catalog.Direction
+		v.swings, v.counts = v.swings && swings(k), v.counts && k.Class == catalog.Counter
+		v.whole = v.whole && (k.Class == catalog.State || k.Class == catalog.Switch)
 	}
 	if v.mixed {
 		v.unit, v.reach, v.usual = unitOf(""), anything, anything
@@ -67,11 +72,12 @@ func (c *checker) valueOf(list []plan.Sensors) value {
 func (v *value) becomes(subject string, reach interval, difference bool) {
 	v.subject, v.reach, v.usual, v.typedIn = subject, reach, anything, unit{}
 	v.difference, v.wraps, v.derived = v.difference || difference, false, true
+	v.swings, v.counts, v.whole = false, false, false
 }
 
 func (v *value) measuredIn() string {
 	has, is := " has", " is"
-	if strings.HasSuffix(v.subject, "s") || strings.Contains(v.subject, " and ") {
+	if strings.HasSuffix(v.subject, "s") && !v.derived || strings.Contains(v.subject, " and ") {
 		has, is = " have", " are"
 	}
 	if v.String() == "" {

@@ -6,22 +6,21 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-var states = map[string][]float64{
-	"producing":       {catalog.StateProducing, catalog.StateCurtailed},
-	"curtailed":       {catalog.StateCurtailed},
-	"in service mode": {catalog.StateService},
-}
+var (
+	gateFillers     = []string{"the", "turbine", "turbines", "it", "is", "are"}
+	conditionEnders = []string{",", "and", "&", "&&", "but", "while", "or", "for", "then"}
+)
 
 // while reads conditions joined by "and". A "for" covers all before it that have none.
 func (s *step) while() {
 	var gates []plan.Gate
+	s.whileAt = s.span()
 	for waiting := 0; ; {
-		if last := len(gates) - 1; last >= 0 && gates[last].In == nil && s.sees(sideWords) && !s.seesName() { // "above 5 and below 20"
+		if last := len(gates) - 1; last >= 0 && gates[last].In == nil && gates[last].InByKind == nil && s.sees(sideWords) && !s.seesName() { // "above 5 and below 20"
 			gates = append(gates, s.sensorGate(gates[last].Sensors, s.since(0), false))
 		} else {
 			gates = append(gates, s.gate())
@@ -38,7 +37,7 @@ func (s *step) while() {
 		}
 	}
 	if s.look(0).text == "or" {
-		s.stop(s.look(0).span, noFix, "Conditions are joined by 'and'. For 'or', write two rules.")
+		s.stop(s.look(0).span, noFix, "Conditions are joined by 'and'. For 'or', write two rules. For several states or codes, write the sensor and 'is one of'.")
 	}
 	s.finish(joinWords)
 	all := append(s.plan.While, gates...)
@@ -55,23 +54,21 @@ func (s *step) while() {
 	}
 }
 
-// passes reports whether a gate lets a value through.
-func passes(g plan.Gate, x float64) bool {
-	if g.In != nil {
-		return slices.Contains(g.In, x) != g.Not
-	}
-	return (g.Low < x && x < g.High || g.Inclusive && (x == g.Low || x == g.High)) != g.Not
+func sameSensors(a, b []plan.Sensors) bool {
+	return slices.EqualFunc(a, b, func(x, y plan.Sensors) bool { return x.Kind == y.Kind && slices.Equal(x.Only, y.Only) })
 }
 
 // exclusive reports whether two gates on the same sensors let no value through.
 func exclusive(a, b plan.Gate) bool {
-	if !slices.EqualFunc(a.Sensors, b.Sensors, func(x, y plan.Sensors) bool { return x.Kind == y.Kind && slices.Equal(x.Only, y.Only) }) {
+	if !sameSensors(a.Sensors, b.Sensors) || a.Mask != b.Mask {
 		return false
 	}
-	for _, edge := range slices.Concat(a.In, b.In, []float64{a.Low, a.High, b.Low, b.High}) {
-		for _, x := range []float64{math.Nextafter(edge, math.Inf(-1)), edge, math.Nextafter(edge, math.Inf(1))} {
-			if !math.IsInf(x, 0) && passes(a, x) && passes(b, x) {
-				return false
+	for _, s := range a.Sensors {
+		for _, edge := range slices.Concat(a.In, b.In, a.InByKind[s.Kind], b.InByKind[s.Kind], []float64{a.Low, a.High, b.Low, b.High, float64(a.Mask)}) {
+			for _, x := range []float64{math.Nextafter(edge, math.Inf(-1)), edge, math.Nextafter(edge, math.Inf(1))} {
+				if !math.IsInf(x, 0) && a.Passes(s.Kind, x) && b.Passes(s.Kind, x) {
+					return false
+				}
 			}
 		}
 	}
@@ -80,58 +77,48 @@ func exclusive(a, b plan.Gate) bool {
 
 func (s *step) gate() plan.Gate {
 	from := s.at
-	s.skip("the", "turbine", "turbines", "it", "is", "are")
-	not := s.accept("not")
-	if state := s.pick(stateWords); state != "" {
-		g := plan.Gate{Sensors: whole(s.stateKinds()), In: slices.Clone(states[state]), Not: not, Text: state}
-		if len(g.Sensors) == 0 {
-			s.stop(s.since(from), noFix, "The catalogue has no turbine state sensor, so I can't tell when a turbine is %s. Use a sensor and a limit instead.", state)
-		}
-		if not {
-			g.Text = "not " + state
-		}
+	s.skip(gateFillers...)
+	if g, ok := s.stateGate(s.accept("not")); ok {
 		return g
 	}
-	if near, at := s.misspelt(stateWords); near != "" && !s.seesName() {
+	if near, at := s.misspelt(stateWords); near != "" && !s.seesName() && !s.sees(stateWords) {
 		s.stop(at, near, "I don't know '%s' here. Did you mean '%s'?", s.typed(at), near)
 	}
 	if s.done() || s.sees(gateWords) && !s.seesName() {
 		s.stop(s.look(0).span, noFix, "After '%s', write a state (%s), or a sensor and a limit.", s.typed(s.since(0)), either(mapped(stateWords.names, quote)))
 	}
+	if known := s.names.knownStates(whole(s.names.inUse)); known != nil && s.endsCondition(1) && !s.seesName() {
+		s.refuseByName()
+		s.stopAtState(known)
+	}
 	s.at = from
-	not = s.accept("not")
+	not := s.accept("not")
 	from = s.at
 	list := s.names.merged(s.sensors())
 	return s.sensorGate(list, s.since(from), not)
 }
 
-// stateKinds is the sensors that say whether a turbine is producing.
-func (c *checker) stateKinds() []sample.KindID {
-	all := c.names.where(func(k sample.KindID) bool { return c.cat.Kinds[k].Class == catalog.State })
-	named := slices.DeleteFunc(slices.Clone(all), func(k sample.KindID) bool { return catalog.Fold(c.cat.Kinds[k].Name) != "turbine state" })
-	if len(named) > 0 {
-		return named
-	}
-	return all
-}
-
 func (s *step) sensorGate(list []plan.Sensors, nameAt span, not bool) plan.Gate {
 	g := plan.Gate{Sensors: list, Low: math.Inf(-1), High: math.Inf(1)}
 	v, name := s.valueOf(g.Sensors), s.oneName(g.Sensors, nameAt)
+	var mask int64
+	if s.accept("bit") {
+		mask = s.bitMask(&v)
+		name += " " + bitName(mask)
+	}
 	s.skip(linkingVerbs...)
+	if codes, ok := s.codeGate(list, &v, mask, not); ok {
+		codes.Sensors, codes.Text = list, name+" "+codes.Text
+		return codes
+	}
+	if mask != 0 {
+		s.stop(s.rest(), noFix, "Here a bit 'is on' or 'is off'.")
+	}
 	g.Not = s.accept("not") != not
-	s.refuseInclusive()
+	s.refuseInclusive(&v)
 	var at span
 	how := s.need(gateWords)
 	switch how {
-	case "on", "off":
-		if v.symbol != "" {
-			s.stop(nameAt, noFix, "%s, so it is not on or off. Write 'above' or 'below' and a limit.", v.measuredIn())
-		}
-		if (how == "on") != g.Not {
-			return plan.Gate{Sensors: g.Sensors, In: []float64{0}, Not: true, Text: name + " is on"}
-		}
-		return plan.Gate{Sensors: g.Sensors, In: []float64{0}, Text: name + " is off"}
 	case "above":
 		g.Low, at = s.limit(&v)
 		how += " " + v.write(g.Low)
@@ -166,7 +153,7 @@ func (c *checker) oneName(list []plan.Sensors, at span) string {
 		c.stop(at, noFix, "'%s' is sensors with different units. Name one of %s.", c.typed(at), either(firstFew(mapped(c.names.kindNames(list), quote))))
 	}
 	if len(names) > 1 {
-		c.stop(at, names[0], "'%s' could be %s. Which do you mean?", c.typed(at), either(firstFew(mapped(names, quote))))
+		c.stop(at, noFix, "'%s' could be %s. Which do you mean?", c.typed(at), either(firstFew(mapped(names, quote))))
 	}
 	return names[0]
 }

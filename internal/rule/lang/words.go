@@ -33,30 +33,31 @@ const messageEntry = "message|msg|say|note"
 
 var (
 	stepWords = words(
-		"read|watch|monitor|get|select",
+		"read|reads|watch|monitor|get|select",
 		"only while|only when|only if|while|when|where",
 		"only|only on|only for|only at|only in",
 		"except|except for|except on|exclude|excluding|but not|skip",
 		"group by|grouped by|groupby|group per|group|per|by|for each|for every",
-		"take|take the",
+		"take|take the|takes",
 		"count",
 		"rolling|moving|running|sliding",
 		"change over|change|changes|delta",
 		"rate of change over|rate of change|rate|slope",
-		"minus|subtract",
+		"minus|subtract|subtracts",
 		"difference from|difference|difference to|difference with|diff from|diff",
-		"compare with|compare|compare to|compared with|compared to|compare against|versus|vs",
-		"warn|warning",
-		"alert|alarm|notify",
-		"critical|critical alert|critical alarm",
+		"compare with|compare|compare to|compares with|compared with|compared to|compare against|versus|vs",
+		"bit",
+		"warn|warning|warns|warnings|raise a warning",
+		"alert|alarm|notify|alerts|alarms|notifies|raise an alert|raise an alarm",
+		"critical|critical alert|critical alarm|critical alerts|critical alarms",
 		"clear|clears|reset",
-		"snapshot|snapshots|save|capture|record",
+		"snapshot|snapshots|save|saves|capture|record",
 		messageEntry,
 	)
 	messageWords = words(messageEntry)
 	groupWords   = words("turbine|turbines|wtg|machine", "feeder|feeders|string", "farm|farms|wind farm|site|park")
 	takeWords    = words("highest|max|maximum|largest|biggest|hottest", "lowest|min|minimum|smallest|coldest",
-		"average|mean|avg", "total|sum", "spread|range", "count")
+		"average|mean|avg", "total|sum", "spread|range|max minus min|highest minus lowest", "count")
 	rollingWords = words("mean|average|avg", "max|maximum|highest", "min|minimum|lowest", "rms|root mean square", "peak",
 		"std dev|stddev|stdev|std|std-dev|std. dev.|sd|standard deviation|std deviation")
 	peerWords    = words("farm|whole farm|rest of farm|rest of the farm|other turbines", "neighbours|neighbors|neighbour|neighbor")
@@ -66,17 +67,22 @@ var (
 		"below|under|<|less than|lower than|fewer than|colder than|smaller than",
 	}
 	sideWords  = words(sideEntries...)
-	checkWords = words(append(slices.Clone(sideEntries), "outside|outside of|not between|not within|out of",
-		"stuck|frozen|unchanged|flat", "silent|missing|quiet|no data|offline|not reporting")...)
-	gateWords      = words(append(slices.Clone(sideEntries), "between|within|from", "outside|outside of", "on", "off")...)
+	checkWords = words(append(slices.Clone(sideEntries), "outside|outside of|not between|not within|out of", "between",
+		"stuck|frozen|unchanged|flat|hasn't changed|hasn’t changed|has not changed|doesn't change|doesn’t change|does not change|not changing", "silent|missing|quiet|no data|offline|not reporting")...)
+	gateWords      = words(append(slices.Clone(sideEntries), "between|within|from", "outside|outside of")...)
 	inclusiveWords = words("above|>=|at least|at or above|above or equal to", "below|<=|at most|at or below|below or equal to")
 	stateWords     = words("producing|generating|in production", "curtailed|derated",
-		"in service mode|service mode|in maintenance|in maintenance mode")
-	clearWords = words(append(slices.Clone(sideEntries), "after", "manually|manual|by hand")...)
-	scopeWords = words("this turbine|turbine|same turbine", "neighbours|neighbors|neighbour|neighbor",
+		"in service mode|service mode|in maintenance|in maintenance mode", "stopped|at standstill", "faulted|in fault|tripped")
+	changeWords = words("changes|change|changed|has changed|changes value")
+	// codeWords stand before codes, with or without "is".
+	codeWords = words("is|equals|equal to|equal|=|= =|becomes|turns", "one of|any of",
+		"not|isn't|isn’t|! =|other than|not equal to", "not one of|none of|not any of")
+	eitherWayWords = words("either way|in either direction|both ways")
+	clearWords     = words(append(slices.Clone(sideEntries), "after", "manually|manual|by hand")...)
+	scopeWords     = words("this turbine|turbine|same turbine", "neighbours|neighbors|neighbour|neighbor",
 		"feeder|this feeder|whole feeder|same feeder", "whole farm|this farm|farm|entire farm|same farm|all turbines",
 		"all farms|every farm|fleet|whole fleet")
-	placeWords = words("farms|farm|site|sites|wind farm", "turbines|turbine|wtg", "feeders|feeder")
+	placeWords = words("farms|farm|site|sites|wind farm", "turbines|turbine|wtg", "feeders|feeder", "models|model|turbine model|turbine models")
 	allWords   = words("all sensors|everything|every sensor|all streams|all signals")
 	holdWords  = words("for", "times")
 	joinWords  = words("and", "for")

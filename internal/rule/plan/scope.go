@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -58,30 +57,6 @@ func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
 		}
 	}
 	return out
-}
-
-// longestInterval bounds what a recording's sparsest column can ask of a rule.
-const longestInterval = 7 * 24 * sample.Hour
-
-// Interval is the declared time between a kind's samples on a turbine: zero if it reports on change.
-func Interval(cat *catalog.Catalog, t *catalog.Turbine, kind sample.KindID) sample.Time {
-	hz := cat.Hz(t, kind)
-	if cat.Kinds[kind].OnChange || hz <= 0 {
-		return 0
-	}
-	return sample.Time(math.Round(min(1000/hz, 1000*longestInterval.Seconds()))) * sample.Millisecond
-}
-
-// StaleAt is the age at which a value becomes unknown, if samples come at an interval.
-func StaleAt(interval sample.Time) sample.Time { return max(Stale, interval*3/2) }
-
-// StaleOn is the age at which the sensors' values on one turbine become unknown.
-func (s *Sensors) StaleOn(cat *catalog.Catalog, t *catalog.Turbine) sample.Time {
-	slowest := max(Stale, s.Stale)
-	if !s.ByTurbine {
-		return slowest
-	}
-	return min(slowest, StaleAt(Interval(cat, t, s.Kind)))
 }
 
 // StaleAfter is the age at which the slowest of some sensors' values becomes unknown.

@@ -178,6 +178,7 @@ func TestFilesOfRealLoggers(t *testing.T) {
 		{"spring's missing hour is no silence", "read oil | alert if silent for 30 min", "time,oil\n2024-03-31 01:50,0\n2024-03-31 03:00,0\n", "Europe/Berlin", "0 alerts in 10m"},
 		{"a time that never was", oil, "time,oil\n2024-03-31 02:30,0\n", "Europe/Berlin", "went forward"},
 		{"a time's own zone wins", oil, "time,oil\n2024-05-01T12:00:00Z,99\n", "Europe/Berlin", "2024-05-01T12:00:00Z"},
+		{"a fleet's rule takes the file's rate", "read power | only farm 9 | alert if above 5 for 10 min", "time,power\n0,9\n600,9\n", "", "1 alert"},
 		{"rows out of order", oil, "time,oil\n2024-05-01 12:50,0\n2024-05-01 12:00,0\n", "", "sort the rows"},
 		{"directions by their headers", "read wind direction | difference from yaw position | alert if above 1", "time,wind direction (deg),yaw position (deg)\n0,358,1\n", "", " is 3 deg"},
 	} {

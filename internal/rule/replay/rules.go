@@ -39,5 +39,6 @@ func Check(rule lang.Source, recorded, fleet *catalog.Catalog) lang.Result {
 		}
 	}
 	r.Plan.Turbines = nil
+	r.Plan.AllowForRates(recorded)
 	return r
 }
