@@ -34,7 +34,7 @@ type options struct {
 func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "picks the story, its values and its faults")
-	flag.StringVar(&o.story, "story", "", "one of "+strings.Join(story.Names(), ", ")+"; by default, seeds take them in turn")
+	flag.StringVar(&o.story, "story", "", "one of "+strings.Join(story.Names(), ", ")+"; by default, seeds take all but the last in turn")
 	flag.BoolVar(&o.steadyGateways, "steady-gateways", false, "no gateway is cut off, falls silent, sends out of order or has a skewed clock")
 	flag.IntVar(&o.ballast, "load", 200, "sensors at 100 Hz on each of the storm's 12 turbines, up to 1024")
 	flag.DurationVar(&o.quiet, "quiet", 20*time.Second, "how long the feeds must be still before the answers count as final")

@@ -18,7 +18,13 @@ type Fault struct {
 // drawFaults plans one fault of the edges after another, and beside them those of
 // headquarters and the link. At most one disk is lost, so a copy of everything survives.
 func (s *Story) drawFaults(d dice) {
-	if s.Name == "calm" {
+	switch s.Name {
+	case "calm":
+		return
+	case "no-quorum":
+		// The edges stay away past the deadline of the alerts around their death.
+		span := d.span(firstEpisode, firstEpisode+15*second, 330*second, 330*second)
+		s.Faults = []Fault{{Type: record.Kill, Machines: d.edges(3), Span: span}}
 		return
 	}
 	s.drawEdgeFaults(d)

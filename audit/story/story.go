@@ -35,9 +35,10 @@ type Story struct {
 	Faults   []Fault
 }
 
-// Names lists the stories, which differ in what happens to the edges.
+// Names lists the stories, which differ in what happens to the edges. The last takes seven
+// minutes, and so is played only when it is named.
 func Names() []string {
-	return []string{"calm", "one", "two", "most", "blackout", "starved", "mixed"}
+	return []string{"calm", "one", "two", "most", "blackout", "starved", "mixed", "no-quorum"}
 }
 
 // dice draws a story's choices.
@@ -57,7 +58,7 @@ func (d dice) span(earliest, latest, shortest, longest int) Span {
 func Draw(seed uint64, name string, steadyGateways bool) (*Story, error) {
 	names := Names()
 	if name == "" {
-		name = names[seed%uint64(len(names))]
+		name = names[seed%uint64(len(names)-1)]
 	}
 	if !slices.Contains(names, name) {
 		return nil, fmt.Errorf("there is no story %q: choose from %v", name, names)
