@@ -438,3 +438,62 @@ The throwaway tests gave this. The last row is new, and is a way to move a right
 | A right clock, and resends that keep an age of 4 s: in order at the source's pace, or just two, 3.5 s apart | Not moved | **Moved by 4.0 or 4.1 s**, as before `35f1939` |
 
 `c5270b7` was then taken out, so the released engine is that of the 20 seeds above.
+
+## The committed audit
+
+The three programs above were thrown away, so nobody could rerun them. [`audit/`](../audit/README.md) is written to stay. Its author read the twelve promises and the docs, and none of the engine's code.
+
+### Choices
+
+| Question | Choice | Why, and what lost |
+|---|---|---|
+| Judge while running, or afterwards | Save a record, and judge that | A run takes 2.5 minutes and never repeats exactly. A record is 8 MB, and is judged again in 4 s, so a mistake of the checker costs no rerun |
+| When a loss is excused | Never | No story uses up a budget or loses a second disk, and a test holds the stories to that. The earlier programs accepted `copies_lost` for 75 s before two edges died, which hid promise 10's breach |
+| What the offline run reads | Samples that were acknowledged, or are in any download | A sample with no answer may rightly be kept or not. The downloads say which |
+| When QoS 0 is taken | After two answered pings, 1 s apart | A write that succeeds only shows that the kernel has the bytes |
+| `silent`, with arrival times unknown | Bound each arrival by its first send and its answer | An alert is then surely false, surely due, or left alone |
+| A record for the tests | Built in code, with alerts and means worked out by hand | A recording would be megabytes, would need an engine with no fault, and would age with the API |
+
+### Release 0.1.0's engine
+
+Seeds 1 to 14 ran once each at `ab1502e`, which only moves 0.1.0's folders. Four ran at once, on a shared 32-core computer with a load average of up to 80. The audit's own longest stall was 0.11 s.
+They had 87,320 alerts, of which 84,000 were in storms. The 3,687 downloads had 5.3 M raw and 0.38 M derived samples. **Every seed failed.** Each cell adds up two seeds.
+
+| Promise and finding | `calm` | `one` | `two` | `most` | `blackout` | `starved` | `mixed` |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| 4 `false-reason` | 0 | 0 | 55 | 69 | 386 | 0 | 191 |
+| 4 `needless-partial` | 38 | 44 | 26 | 77 | 44 | 44 | 43 |
+| 4 `refused` | 0 | 0 | 4 | 23 | 0 | 0 | 3 |
+| 4 `source-blamed` | 0 | 0 | 23 | 139 | 42 | 0 | 92 |
+| 4 `unlisted-gap` | 0 | 0 | 0 | 13 | 1 | 0 | 3 |
+| 8 `invented-silence` | 26 | 30 | 29 | 26 | 30 | 25 | 27 |
+| 8 `missed` | 13 | 11 | 12 | 21 | 9 | 7 | 21 |
+| 8 `missed-silence` | 0 | 0 | 0 | 1 | 2 | 0 | 1 |
+| 8 `never-cleared` | 0 | 0 | 0 | 1 | 1 | 0 | 0 |
+| 8 `not-provisional` | 6 | 5 | 5 | 1 | 1 | 6 | 3 |
+| 8 `wrong` | 7 | 5 | 6 | 11 | 5 | 6 | 9 |
+| 8 `wrong-silence` | 0 | 0 | 0 | 1 | 0 | 0 | 0 |
+| 10 `acknowledged-but-lost` | 0 | 0 | 6 | 35 | 66 | 0 | 20 |
+| 11 `complete-without-markers` | 0 | 0 | 0 | 0 | 0 | 5 | 0 |
+| 12 `action-dropped` | 0 | 1 | 0 | 1 | 0 | 0 | 0 |
+
+Promises 1, 2, 3, 5, 6, 7 and 9 had no finding. What lies behind the rest:
+
+- **Promise 8 fails with no machine failing.** A gateway is cut off, overheats and replays, and a rule that also tests `silent` never judges the backlog. That happened on the batch protocol too.
+  A farm-wide mean goes on without such a gateway, is shown as final, and keeps a wrong value or time.
+- **Promise 10 fails when two or more edges do.** After a blackout, the field protocols' acknowledged samples are `copies_lost`. In a trial run with two edges failing at a time, a Sparkplug backlog of 17.6 s was taken, and listed as `source_silent`.
+- Nearly every `invented-silence` is of a new `silent` rule, which counts from before it was added.
+- After a Sparkplug node reconnects and replays everything, its report-on-change streams are partial, and alerts behind such a gate are missed.
+- With a component's markers suppressed, its alerts were complete on time.
+- Twice, an edge said that it had taken an acknowledgement, and headquarters never had it. In the case that was traced, the alert was still pending, and no machine ever showed the acknowledgement.
+
+As a control, `-seed 7 -steady-gateways` has no fault at all. At `54c1f16`, where a silence no longer counts from before its rule, it had no finding: all 6,260 alerts were as predicted, to the sample.
+
+### The audit's own mistakes
+
+- Its first control run passed with 15 more alerts than it had predicted. They were those of the new `silent` rule, and it had not asked when a rule began. The counts in the summary showed it.
+- It wanted the value in force at a window's start even when the source was then silent, and called that a lost sample.
+- It wanted a `silent` alert on time through a blackout. Nothing can arrive then, and `docs/stages.md` starts the count again. That is allowed only when every edge was dead.
+- It took the generator's certificate to be for the whole farm. It is for that generator's turbines, so those on the batch protocol come first.
+
+All four were mended before the 14 seeds.
