@@ -482,7 +482,7 @@ Promises 1, 2, 3, 5, 6, 7 and 9 had no finding. What lies behind the rest:
 - **Promise 8 fails with no machine failing.** A gateway is cut off, overheats and replays, and a rule that also tests `silent` never judges the backlog. That happened on the batch protocol too.
   A farm-wide mean goes on without such a gateway, is shown as final, and keeps a wrong value or time.
 - **Promise 10 fails when two or more edges do.** After a blackout, the field protocols' acknowledged samples are `copies_lost`. In a trial run with two edges failing at a time, a Sparkplug backlog of 17.6 s was taken, and listed as `source_silent`.
-- Nearly every `invented-silence` is of a new `silent` rule, which counts from before it was added.
+- 187 of the 193 `invented-silence` are of a new `silent` rule, which counts from before it was added.
 - After a Sparkplug node reconnects and replays everything, its report-on-change streams are partial, and alerts behind such a gate are missed.
 - With a component's markers suppressed, its alerts were complete on time.
 - Twice, an edge said that it had taken an acknowledgement, and headquarters never had it. In the case that was traced, the alert was still pending, and no machine ever showed the acknowledgement.
