@@ -1,0 +1,52 @@
+package log
+
+import (
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	aboutName = "about"
+	// version is that of all the folder's files.
+	version = 1
+)
+
+// about is what a log knows beside its entries. Its file is one blob.
+type about struct {
+	Version int
+	Born    sample.Time
+	Last    Stamp            // No stamp is given twice, even if every entry has been dropped.
+	Lost    map[int]lossRows // By turbine. The map is replaced, never changed.
+	// Unnamed are the times at which entries arrived that are too damaged to tell what they were.
+	Unnamed sample.Spans
+}
+
+func (a *about) lost(q Query) []Loss {
+	lost := a.Lost[q.Turbine].within(q)
+	for _, span := range a.Unnamed.Clip(q.Span) {
+		lost = append(lost, Loss{Kinds: q.Kinds, Span: span, Reason: records.DiskFailed})
+	}
+	return lost
+}
+
+// loseUnnamed notes that the entries between two stamps can't be read.
+func (a *about) loseUnnamed(from, to Stamp) {
+	// Live samples are dated a little before they arrive.
+	a.Unnamed = a.Unnamed.Add(sample.Span{From: sample.Time(from) - sample.Second, To: sample.Time(to)})
+}
+
+func (l *Log) saveAbout(a about) error {
+	blob, _ := appendBlob(nil, records.Marshal(a))
+	return l.writeFile(aboutName, blob)
+}
+
+func (l *Log) writeFile(name string, content []byte) error {
+	file, err := durable.Replace(l.opts.FS, l.path(name), content)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", l.path(name), err)
+	}
+	return file.Close()
+}

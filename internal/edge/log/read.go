@@ -1,0 +1,202 @@
+package log
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Query asks for what a log has of some kinds of one turbine.
+type Query struct {
+	Turbine int
+	Kinds   sample.Kinds
+	Span    sample.Span
+	Arrived bool // Also the entries that arrived in the span, whatever their own.
+}
+
+// Found is the answer to a Query.
+type Found struct {
+	Entries []Entry
+	Lost    []Loss
+}
+
+// Read returns, in any order, all that is needed to know a span:
+//
+//   - the entries whose spans meet it;
+//   - the Changes and Carry entries from before it that no Carry has replaced by its start;
+//   - for each kind that has no batch at its end, the next batch, which explains the hole.
+//
+// Entries from disk are cut down to the kinds that were asked for. Those from memory are whole.
+func (l *Log) Read(q Query) Found {
+	for {
+		r := l.beginRead(q)
+		if r.readSpan() == nil && r.readNextBatches() == nil {
+			r.found.Lost = append(r.found.Lost, r.damage.rows().within(q)...)
+			return r.found
+		}
+	}
+}
+
+// reading is one try at a Read. Its methods fail only with errSifted.
+type reading struct {
+	log *Log
+	Query
+	carries carries // All the turbine's.
+	latest  carries // Those that are in force at the span's start.
+
+	within []*view
+	later  []laterPart
+
+	found   Found
+	damage  lossDraft
+	covered sample.Kinds // Those that have a batch at the span's end.
+}
+
+// laterPart may have the first batch after a span.
+type laterPart struct {
+	view
+	kinds sample.Kinds
+	from  sample.Time // It has none that starts earlier.
+}
+
+func (l *Log) beginRead(q Query) *reading {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := &reading{log: l, Query: q, carries: l.carries[q.Turbine], damage: lossDraft{}}
+	r.latest = r.carries.latest(q.Kinds, q.Span.From)
+	r.found.Lost = l.about.lost(q)
+	for _, s := range l.segments {
+		p := s.parts[q.Turbine]
+		if p == nil || !p.Kinds.Meets(q.Kinds) {
+			continue
+		}
+		if r.mayWant(s, p) {
+			r.within = append(r.within, viewOf(s, p))
+		}
+		if p.Batched.Meets(q.Kinds) && p.Spans[len(p.Spans)-1].To > q.Span.To {
+			next := slices.IndexFunc(p.Spans, func(span sample.Span) bool { return span.To > q.Span.To })
+			r.later = append(r.later, laterPart{view: *viewOf(s, p), kinds: p.Batched, from: p.Spans[next].From})
+		}
+	}
+	return r
+}
+
+func (r *reading) mayWant(s *segment, p *part) bool {
+	meets := slices.ContainsFunc(p.Spans, func(span sample.Span) bool { return meet(span, r.Span) })
+	if meets || r.Arrived && meet(p.Arrived, r.Span) {
+		return true
+	}
+	if !p.Lasting.Meets(r.Kinds) || p.LastingSpan.From >= r.Span.To {
+		return false
+	}
+	return r.latest.inForce(s.last, p.LastingSpan.To, both(p.Lasting, r.Kinds)) != ""
+}
+
+// wants returns the kinds for which a record has something to say of the span.
+func (r *reading) wants(e *record) sample.Kinds {
+	switch {
+	case meet(e.extent(), r.Span), r.Arrived && r.Span.Has(e.Arrived):
+		return both(e.Kinds, r.Kinds)
+	case e.lasts() && e.Span.To <= r.Span.From:
+		return r.latest.inForce(e.stamp, e.Span.To, both(e.Kinds, r.Kinds))
+	}
+	return ""
+}
+
+func (r *reading) readSpan() error {
+	for _, v := range r.within {
+		err := r.log.open(v)
+		if errors.Is(err, errSifted) {
+			return err
+		}
+		if err != nil {
+			r.damage.addPart(v, r.carries)
+			continue
+		}
+		wanted := make([]sample.Kinds, len(v.records))
+		for row, e := range v.records {
+			wanted[row] = r.wants(e)
+			if e.Form == Batch && e.Span.Has(r.Span.To) {
+				r.covered = with(r.covered, e.Kinds)
+			}
+		}
+		r.take(v, wanted)
+		v.close()
+	}
+	return nil
+}
+
+func (r *reading) take(v *view, wanted []sample.Kinds) {
+	loaded, damaged := r.log.load(v, wanted)
+	for _, e := range loaded {
+		r.found.Entries = append(r.found.Entries, e.Entry)
+	}
+	r.damage.addDamage(v, wanted, damaged, r.carries)
+}
+
+// nextBatch is the earliest batch of a kind that has been found after the span.
+type nextBatch struct {
+	view *view
+	row  int
+	from sample.Time
+}
+
+func (r *reading) readNextBatches() error {
+	open := r.Kinds.Minus(r.covered)
+	if open == "" {
+		return nil
+	}
+	slices.SortStableFunc(r.later, func(a, b laterPart) int { return cmp.Compare(a.from, b.from) })
+	next := map[sample.KindID]nextBatch{}
+	var opened []*view
+	for i := range r.later {
+		p := &r.later[i]
+		for kind, batch := range next {
+			if batch.from <= p.from && open.Has(kind) {
+				open = open.Minus(sample.KindsOf(kind))
+			}
+		}
+		if open == "" {
+			break
+		}
+		if !p.kinds.Meets(open) {
+			continue
+		}
+		err := r.log.open(&p.view)
+		if errors.Is(err, errSifted) {
+			return err
+		}
+		if err == nil {
+			defer p.close()
+			opened = append(opened, &p.view)
+			r.findNextBatches(&p.view, open, next)
+		}
+	}
+	for _, v := range opened {
+		wanted := make([]sample.Kinds, len(v.records))
+		for kind, batch := range next {
+			if batch.view == v {
+				wanted[batch.row] = wanted[batch.row].Or(sample.KindsOf(kind))
+			}
+		}
+		r.take(v, wanted)
+	}
+	return nil
+}
+
+func (r *reading) findNextBatches(v *view, kinds sample.Kinds, next map[sample.KindID]nextBatch) {
+	for row, e := range v.records {
+		from := e.extent().From
+		if e.Form != Batch || from < r.Span.To {
+			continue
+		}
+		for kind := range both(e.Kinds, kinds).All() {
+			best, found := next[kind]
+			if !found || from < best.from {
+				next[kind] = nextBatch{view: v, row: row, from: from}
+			}
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package log
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// record is an entry in this log.
+type record struct {
+	stamp Stamp
+	Entry
+}
+
+// size is what the record takes in a tail file, and about what it takes in memory.
+func (r *record) size() int64 { return int64(frameHeader + entryHeader + len(r.Kinds) + len(r.Data)) }
+
+// extent is the entry's span, or its last instant if that is empty.
+func (e *Entry) extent() sample.Span {
+	return sample.Span{From: min(e.Span.From, e.Span.To-1), To: e.Span.To}
+}
+
+// lasts reports whether the entry stays in force after its span.
+func (e *Entry) lasts() bool { return e.Flags&(Changes|Carry) != 0 }
+
+// segment is the entries between two stamps, and one file. Log.mu guards it.
+// A packed segment never changes, but for leaving memory: sifting makes a new one.
+type segment struct {
+	first, last Stamp
+	parts       map[int]*part // By turbine.
+	size        int64         // Of its file.
+
+	records []*record // By rising stamp. Nil once it has left memory.
+	memory  int64
+	written int // How many of the records its tail file has, synced.
+
+	sealed bool // It takes no more entries.
+	packed bool // Its file is a block.
+	round  int  // How often it has been sifted.
+	bodyAt int64
+
+	begun, touched time.Time // When it took its first and last entries.
+	checked        time.Time // When a remnant was last held against the pins.
+}
+
+func newSegment(first Stamp, now time.Time) *segment {
+	return &segment{first: first, last: first, parts: map[int]*part{}, begun: now, touched: now}
+}
+
+func (s *segment) isRemnant() bool { return s.round > 0 }
+
+const (
+	tailName  = "%016x.tail"
+	blockName = "%016x-%016x-%d.block"
+)
+
+func (s *segment) tailName() string  { return fmt.Sprintf(tailName, s.first) }
+func (s *segment) blockName() string { return fmt.Sprintf(blockName, s.first, s.last, s.round) }
+
+func (s *segment) add(r *record) {
+	s.last = max(s.last, r.stamp)
+	s.records = append(s.records, r)
+	s.memory += r.size()
+	s.size += r.size()
+	p := s.parts[r.Turbine]
+	if p == nil {
+		p = &part{Turbine: r.Turbine}
+		s.parts[r.Turbine] = p
+	}
+	p.add(r)
+}
+
+// leaveMemory makes reads of a packed segment go to its block.
+func (s *segment) leaveMemory() {
+	s.records, s.memory = nil, 0
+	for _, p := range s.parts {
+		p.records = nil
+	}
+}
+
+// part is one turbine's share of a segment. Its exported fields are always in memory,
+// and say whether a read need look inside.
+type part struct {
+	_       struct{} `cbor:",toarray"`
+	Turbine int
+	Kinds   sample.Kinds
+	Spans   sample.Spans
+	Arrived sample.Span
+	Batched sample.Kinds // Those that have Batch entries.
+	// Lasting are the kinds that have entries which stay in force, and LastingSpan holds those entries' spans.
+	Lasting     sample.Kinds
+	LastingSpan sample.Span
+	Carries     carries
+	Table       place // In a block's body.
+
+	records []*record
+}
+
+func (p *part) add(r *record) {
+	p.records = append(p.records, r)
+	p.Kinds = with(p.Kinds, r.Kinds)
+	p.Spans = cover(p.Spans, r.extent(), r.Form)
+	p.Arrived = widen(p.Arrived, sample.Span{From: r.Arrived - 1, To: r.Arrived})
+	if r.Form == Batch {
+		p.Batched = with(p.Batched, r.Kinds)
+	}
+	if r.lasts() {
+		p.Lasting = with(p.Lasting, r.Kinds)
+		p.LastingSpan = widen(p.LastingSpan, r.extent())
+	}
+	if r.Flags&Carry != 0 {
+		p.Carries = append(p.Carries, carryOf(r))
+	}
+}
+
+func widen(hull, span sample.Span) sample.Span {
+	if hull.Empty() {
+		return span
+	}
+	return hull.Hull(span)
+}
+
+func meet(a, b sample.Span) bool { return a.From < b.To && b.From < a.To }
+
+// fieldGap is the longest pause between Field entries that is taken for their sensors' pace.
+// Such entries span only their samples, whereas batches follow one another with no gap.
+const fieldGap = 15 * sample.Second
+
+// cover adds the span of an entry to a set, in place.
+func cover(set sample.Spans, span sample.Span, form Form) sample.Spans {
+	var gap sample.Time
+	if form == Field {
+		gap = fieldGap
+	}
+	lo := sort.Search(len(set), func(i int) bool { return set[i].To+gap >= span.From })
+	hi := lo
+	for ; hi < len(set) && set[hi].From-gap <= span.To; hi++ {
+		span = span.Hull(set[hi])
+	}
+	if hi == lo+1 {
+		set[lo] = span
+		return set
+	}
+	return slices.Replace(set, lo, hi, span)
+}

@@ -1,0 +1,113 @@
+package log
+
+import (
+	"hash/crc32"
+	"slices"
+)
+
+// A tail file is frames, each of one entry:
+//
+//	checksum of the rest of the head u32, size of the head u32, size of the data u32, checksum of the data u32,
+//	stamp i64, the stamp that was synced before i64, the entry with no data; and then its data
+//
+// The head has a checksum of its own so that damaged data can be named, and the next frame found.
+// Checksums start from the file's first stamp, so that a gateway's values can't pass for a frame.
+const (
+	frameHeader = 32
+	maxHead     = frameHeader + entryHeader + 1<<16/8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendFrame(dst []byte, r *record, first, synced Stamp) []byte {
+	start := len(dst)
+	dst = le.AppendUint64(dst, 0)
+	dst = le.AppendUint32(dst, uint32(len(r.Data)))
+	dst = le.AppendUint32(dst, crc32.Update(uint32(first), castagnoli, r.Data))
+	dst = le.AppendUint64(dst, uint64(r.stamp))
+	dst = le.AppendUint64(dst, uint64(synced))
+	dst = r.appendHeader(dst)
+	head := dst[start:]
+	le.PutUint32(head[4:], uint32(len(head)))
+	le.PutUint32(head, crc32.Update(uint32(first), castagnoli, head[4:]))
+	return append(dst, r.Data...)
+}
+
+// appendHeader appends the encoding of the entry with no data.
+func (e *Entry) appendHeader(dst []byte) []byte {
+	header := *e
+	header.Data = nil
+	return header.Append(dst)
+}
+
+// frame is what could be read of one.
+type frame struct {
+	*record
+	synced Stamp
+	size   int
+	whole  bool // Its data is good too.
+}
+
+func parseFrame(data []byte, first Stamp) (f frame, ok bool) {
+	if len(data) < frameHeader {
+		return f, false
+	}
+	head := int(le.Uint32(data[4:]))
+	if head < frameHeader+entryHeader || head > min(maxHead, len(data)) {
+		return f, false
+	}
+	if crc32.Update(uint32(first), castagnoli, data[4:head]) != le.Uint32(data) {
+		return f, false
+	}
+	e, _, err := Parse(data[frameHeader:head])
+	if err != nil {
+		return f, false
+	}
+	f.size = min(head+int(le.Uint32(data[8:])), len(data))
+	e.Data = data[head:f.size:f.size]
+	f.record = &record{stamp: Stamp(le.Uint64(data[16:])), Entry: e}
+	f.synced = Stamp(le.Uint64(data[24:]))
+	f.whole = crc32.Update(uint32(first), castagnoli, e.Data) == le.Uint32(data[12:])
+	return f, true
+}
+
+// gap is a stretch of a tail file in which no frame could be read, between two stamps.
+type gap struct{ after, before Stamp }
+
+// tailContent is what a tail file holds. What a power loss has torn was never acknowledged, and is left out.
+type tailContent struct {
+	records []*record
+	damaged []*record // Only their headers are good.
+	gaps    []gap
+}
+
+// parseTail reads a tail file. next is the first stamp of the segment after it, or zero.
+// A bad frame is damage if a later frame or segment shows that it had been synced.
+func parseTail(data []byte, first, next Stamp) (content tailContent) {
+	last, synced := first-1, next-1
+	lost := false
+	for len(data) > 0 {
+		f, ok := parseFrame(data, first)
+		if !ok {
+			lost = true
+			data = data[1:]
+			continue
+		}
+		if lost {
+			content.gaps = append(content.gaps, gap{after: last, before: f.stamp})
+		}
+		if f.whole {
+			content.records = append(content.records, f.record)
+		} else {
+			content.damaged = append(content.damaged, f.record)
+		}
+		lost, last, synced = false, f.stamp, max(synced, f.synced)
+		data = data[f.size:]
+	}
+	if lost {
+		content.gaps = append(content.gaps, gap{after: last, before: next})
+	}
+	content.damaged = slices.DeleteFunc(content.damaged, func(r *record) bool { return r.stamp > synced })
+	content.gaps = slices.DeleteFunc(content.gaps, func(g gap) bool { return g.after >= synced })
+	return content
+}

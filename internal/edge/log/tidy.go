@@ -1,0 +1,242 @@
+package log
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+)
+
+const (
+	// A segment is sealed after segmentAge, if by then it has its share of the budget. So a
+	// small budget is kept in small steps, and a quiet farm doesn't make thousands of files.
+	segmentAge     = 10 * time.Second
+	budgetSegments = 512
+
+	// recheck is how soon a remnant is held against the pins again.
+	recheck = 10 * time.Second
+	// smallRemnant is a size that is always worth joining to the next.
+	smallRemnant = 64 << 10
+
+	// With less than lowSpace free, the oldest entries go as if the budget were used up. The ledger needs room too.
+	// With less than noSpace, pinned ones go as well.
+	lowSpace = 256 << 20
+	noSpace  = 32 << 20
+	// The reserve is an empty file with space set aside. Dropping entries takes some writing first,
+	// for which it is given up if something else fills the disk.
+	reserveName = "reserve"
+	reserveSize = 64 << 20
+)
+
+func (l *Log) keepTidying(ctx context.Context) {
+	seconds := chans.Every(ctx, time.Second)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-seconds:
+		case <-l.untidy:
+		}
+		err := l.tidy(ctx)
+		l.mu.Lock()
+		wasFailing := l.tidyErr != nil
+		l.tidyErr = err
+		l.mu.Unlock()
+		if err != nil && !wasFailing {
+			l.opts.Log.Error("can't tidy the sample log", "err", err)
+		}
+	}
+}
+
+// tidy does all the work on files but committing. Only it packs, replaces or removes segments.
+func (l *Log) tidy(ctx context.Context) error {
+	l.sealOld()
+	l.keepReserve()
+	errs := []error{l.retryAbout()}
+	// A step reports whether it did something. Each comes round again, so that none starves the others.
+	steps := []func() (bool, error){l.makeRoom, l.packNext, l.joinRemnants}
+	for len(steps) > 0 && ctx.Err() == nil {
+		l.trimMemory()
+		busy := false
+		steps = slices.DeleteFunc(steps, func(step func() (bool, error)) bool {
+			did, err := step()
+			busy = busy || did
+			errs = append(errs, err)
+			return err != nil
+		})
+		if !busy {
+			break
+		}
+	}
+	_, err := l.releaseRemnant()
+	return errors.Join(append(errs, err)...)
+}
+
+func (l *Log) sealOld() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.newest()
+	if s != nil && !s.sealed && time.Since(s.begun) >= segmentAge && s.size >= l.opts.Budget/budgetSegments {
+		s.sealed = true
+	}
+}
+
+func (l *Log) retryAbout() error {
+	if !l.aboutUnsaved {
+		return nil
+	}
+	err := l.saveAbout(l.about)
+	l.aboutUnsaved = err != nil
+	return err
+}
+
+func (l *Log) trimMemory() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var memory int64
+	for _, s := range slices.Backward(l.segments) {
+		memory += s.memory
+		if s.packed && s.records != nil && (memory > maxMemory || time.Since(s.touched) > recent) {
+			s.leaveMemory()
+		}
+	}
+}
+
+// packNext packs the oldest segment that is ready.
+func (l *Log) packNext() (bool, error) {
+	s := l.find(func(s *segment) bool { return s.sealed && !s.packed && s.written == len(s.records) })
+	if s == nil {
+		return false, nil
+	}
+	file, packed := pack(s)
+	if err := l.writeFile(packed.blockName(), file); err != nil {
+		return false, err
+	}
+	l.mu.Lock()
+	l.replace([]*segment{s}, packed)
+	l.unpacked -= s.memory
+	l.mu.Unlock()
+	l.remove(s.tailName())
+	return true, nil
+}
+
+// find returns the oldest segment that fits, or nil.
+func (l *Log) find(fits func(*segment) bool) *segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.segments, fits); i >= 0 {
+		return l.segments[i]
+	}
+	return nil
+}
+
+// replace puts one segment, or none, in the place of some neighbours. The caller holds l.mu.
+func (l *Log) replace(old []*segment, with ...*segment) {
+	i := slices.Index(l.segments, old[0])
+	l.segments = slices.Concat(l.segments[:i], with, l.segments[i+len(old):])
+}
+
+// remnants returns the remnants in order, or none while the pins are not known.
+func (l *Log) remnants() (list []*segment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if l.pins == nil || !s.isRemnant() {
+			break
+		}
+		list = append(list, s)
+	}
+	return list
+}
+
+func (l *Log) freeSpace() int64 {
+	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
+	if err != nil {
+		return lowSpace // Then only the budgets count.
+	}
+	return int64(usage.AvailBytes)
+}
+
+func (l *Log) keepReserve() {
+	free := l.freeSpace()
+	if free < noSpace {
+		l.remove(reserveName)
+		l.hasReserve = false
+	}
+	if l.hasReserve || free < lowSpace {
+		return
+	}
+	file, err := l.opts.FS.Create(l.path(reserveName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		// Not every file system can set space aside. The log then relies on lowSpace alone.
+		_ = file.Preallocate(0, reserveSize)
+		l.hasReserve = file.Close() == nil
+	}
+}
+
+// makeRoom sifts the oldest block, if the budget or the disk calls for it.
+func (l *Log) makeRoom() (bool, error) {
+	usage, free := l.Usage(), l.freeSpace()
+	l.mu.Lock()
+	pinsKnown := l.pins != nil
+	l.mu.Unlock()
+	if !pinsKnown || usage.Kept <= l.opts.Budget && free >= lowSpace {
+		return false, nil
+	}
+	s := l.find(func(s *segment) bool { return !s.isRemnant() })
+	if s == nil || !s.packed || time.Since(s.touched) <= recent {
+		if free < noSpace {
+			return l.dropPinned()
+		}
+		return false, nil
+	}
+	outboxFull := usage.Pinned >= l.opts.PinBudget
+	if outboxFull {
+		released, err := l.releaseRemnant()
+		if released || err != nil {
+			return released, err
+		}
+	}
+	return l.sift([]*segment{s}, !outboxFull, 0)
+}
+
+// dropPinned gives up the oldest remnant that has anything pinned.
+func (l *Log) dropPinned() (bool, error) {
+	for _, s := range l.remnants() {
+		did, err := l.sift([]*segment{s}, false, anyShare)
+		if did || err != nil {
+			return did, err
+		}
+	}
+	return false, nil
+}
+
+// releaseRemnant sifts again the remnant that has waited longest, if enough of it is no longer needed.
+func (l *Log) releaseRemnant() (bool, error) {
+	list := l.remnants()
+	if len(list) == 0 {
+		return false, nil
+	}
+	s := slices.MinFunc(list, func(a, b *segment) int { return a.checked.Compare(b.checked) })
+	if time.Since(s.checked) < recheck {
+		return false, nil
+	}
+	s.checked = time.Now()
+	return l.sift([]*segment{s}, true, 0.25)
+}
+
+// joinRemnants joins two neighbours, unless the older is much the larger: so no byte is copied often.
+func (l *Log) joinRemnants() (bool, error) {
+	list := l.remnants()
+	for i := len(list) - 1; i > 0; i-- {
+		older, newer := list[i-1], list[i]
+		if older.size+newer.size <= maxSegment/2 && older.size <= max(2*newer.size, smallRemnant) {
+			return l.sift([]*segment{older, newer}, true, 0)
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,121 @@
+package log
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// errSifted says that a block was replaced while it was being read, so the read must begin again.
+var errSifted = errors.New("the block has been sifted")
+
+// view reads one part, from memory or from its block, with no lock held.
+type view struct {
+	segment *segment
+	part    *part
+	// records are whole if the part was in memory. Otherwise open reads them, with no data.
+	records []*record
+
+	file   vfs.File
+	body   io.ReaderAt
+	chunks []chunkPlace
+}
+
+// viewOf needs l.mu held.
+func viewOf(s *segment, p *part) *view { return &view{segment: s, part: p, records: p.records} }
+
+// viewsOf needs l.mu held.
+func viewsOf(s *segment) (views []*view) {
+	for _, turbine := range slices.Sorted(maps.Keys(s.parts)) {
+		views = append(views, viewOf(s, s.parts[turbine]))
+	}
+	return views
+}
+
+// open reads the part's table, unless it is in memory. If it succeeds, close must follow.
+func (l *Log) open(v *view) error {
+	if v.records != nil {
+		return nil
+	}
+	file, err := l.opts.FS.Open(l.path(v.segment.blockName()))
+	if err != nil {
+		return l.unreadable(v.segment, err)
+	}
+	v.file = file
+	v.body = io.NewSectionReader(file, v.segment.bodyAt, v.segment.size)
+	v.records, v.chunks, err = readTable(v.body, v.part.Table)
+	if err != nil {
+		v.close()
+		return l.unreadable(v.segment, err)
+	}
+	return nil
+}
+
+func (v *view) close() {
+	if v.file != nil {
+		_ = v.file.Close() // It was only read.
+	}
+}
+
+// unreadable reports an error in reading a block, unless that block is gone for a good reason.
+func (l *Log) unreadable(s *segment, err error) error {
+	l.mu.Lock()
+	present := slices.Contains(l.segments, s)
+	l.mu.Unlock()
+	if !present {
+		return errSifted
+	}
+	l.trouble(records.DiskFailed, "part of the sample log can't be read", "file", s.blockName(), "err", err)
+	return err
+}
+
+// load returns the records for which some kinds are wanted; wanted goes with v.records. From disk they are cut
+// down to those kinds. They don't speak for the damaged kinds, whose chunks could not be read.
+func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged sample.Kinds) {
+	var all sample.Kinds
+	for _, kinds := range wanted {
+		all = with(all, kinds)
+	}
+	data := make([][]byte, len(v.records))
+	for _, c := range v.chunks {
+		if !all.Has(c.kind) {
+			continue
+		}
+		chunk, err := readBlob(v.body, c.place)
+		if err != nil {
+			_ = l.unreadable(v.segment, err) // An open file stays readable when it is sifted.
+			damaged = damaged.Or(sample.KindsOf(c.kind))
+			continue
+		}
+		for row, section := range chunkSections(chunk) {
+			switch {
+			case !wanted[row].Has(c.kind):
+			case data[row] == nil:
+				data[row] = section
+			default:
+				data[row] = append(data[row], section...)
+			}
+		}
+	}
+	for row, r := range v.records {
+		kinds := wanted[row]
+		if damaged != "" {
+			kinds = kinds.Minus(damaged)
+		}
+		if kinds == "" {
+			continue
+		}
+		if v.file != nil {
+			r = &record{stamp: r.stamp, Entry: r.Entry}
+			r.Kinds, r.Data = kinds, data[row]
+		}
+		loaded = append(loaded, r)
+	}
+	return loaded, damaged
+}
