@@ -132,8 +132,7 @@ func TestBudgetAndPins(t *testing.T) {
 		last := r.Last()
 		r.Pin(nil)
 		time.Sleep(2 * time.Minute)
-		r.stop()
-		r.start(r.disk)
+		r.cutPower(nil)
 		if u := r.Usage(); u.Kept+u.Pinned+u.Memory != 0 || len(r.files(".block")) != 0 || r.Last() != last {
 			t.Fatalf("after the pin has gone: %+v, last %d", u, r.Last())
 		}

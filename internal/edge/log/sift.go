@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -183,5 +184,5 @@ func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	for _, s := range old {
 		l.remove(s.blockName())
 	}
-	return nil
+	return durable.SyncDir(l.opts.FS, l.opts.Dir)
 }
