@@ -15,6 +15,9 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	if follows := g.life.follows.fromLast(at); len(follows) > 0 {
 		body = appendCarried(body, logged{Reading: Reading{Time: follows[0], Mode: Follow}})
 	}
+	if replays := g.life.replays.fromLast(at); len(replays) > 0 {
+		body = appendCarried(body, logged{Reading: Reading{Time: replays[0], Mode: Replay}})
+	}
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		if n := countThrough(s.notices, at); n > 0 {

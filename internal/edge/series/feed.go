@@ -23,6 +23,7 @@ const (
 type Feed struct {
 	group   group
 	through sample.Time
+	holed   sample.Time // The end of the last hole that it left.
 	spanned sample.Time // The latest end of a batch, or of a sign of life.
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
 	spans, samples habit
@@ -30,7 +31,7 @@ type Feed struct {
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
 func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
-	f := &Feed{group: group{shape: shape}, through: from}
+	f := &Feed{group: group{shape: shape}, through: from, holed: from}
 	had = slices.Clone(had)
 	slices.SortStableFunc(had, func(a, b log.Entry) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	for i := range had {
@@ -39,33 +40,62 @@ func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
 	return f
 }
 
-// Add takes an entry, and may keep its data. What lies behind the frontier is not given again.
-func (f *Feed) Add(e *log.Entry) {
+// Add takes an entry, and may keep its data. It reports whether the entry may bear on what lies
+// behind the frontier, which is not given again: News can tell.
+func (f *Feed) Add(e *log.Entry) (behind bool) {
 	g := &f.group
 	if !e.Kinds.Has(g.shape.Kind) {
-		return
+		return false
 	}
-	g.add(e)
-	spans := e.Form == log.Batch || g.shape.OnChange && e.Flags == 0
-	if spans && e.Span.To > f.spanned {
+	past := sample.Span{To: f.through}
+	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
+	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
 		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
 		f.spanned = e.Span.To
 	}
+	if e.Form == log.Batch {
+		g.add(e)
+		return e.Span.From < f.through || e.Before != ""
+	}
+
+	alive := g.life.sent.alive().Clip(past)
+	earliest := g.addField(e)
+	revives := g.sensors != nil && !slices.Equal(alive, g.life.sent.alive().Clip(past))
+	closesGap := f.settle(e)
+	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
+	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
+}
+
+// settle sorts in an entry's samples, and learns from their lag.
+// It reports whether they change a gap in which the frontier lies.
+func (f *Feed) settle(e *log.Entry) (closesGap bool) {
+	g := &f.group
+	inHole := !g.shape.OnChange && f.holed > f.through-g.shape.reach()
 	oldest := sample.Forever
 	for i := range g.sensors {
 		s := &g.sensors[i]
+		if s.settled == len(s.kept) {
+			continue
+		}
 		for _, l := range s.kept[s.settled:] {
 			if l.Farm() > s.newest() {
 				oldest = min(oldest, l.Farm())
 			}
 		}
+		var gap sample.Span
+		if inHole {
+			before := sensor{kept: s.kept[:s.settled]}
+			gap = before.gapBehind(f.through, g.shape.Period)
+		}
 		s.settle()
+		closesGap = closesGap || inHole && gap != s.gapBehind(f.through, g.shape.Period)
 	}
 	// The time of a value that has long been in force says nothing of lag.
 	longInForce := g.shape.OnChange && e.Arrived-oldest > mostPatience
 	if oldest != sample.Forever && !longInForce && e.Flags&log.Carry == 0 {
 		f.samples.note(e.Arrived, oldest)
 	}
+	return closesGap
 }
 
 // Through returns the frontier.
@@ -98,6 +128,9 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	}
 	stretch := g.read(sample.Span{From: f.through, To: to}, true)
 	f.through = to
+	if n := len(stretch.Holes); n > 0 {
+		f.holed = stretch.Holes[n-1].Span.To
+	}
 	g.forget(to)
 	return stretch, true
 }
@@ -129,7 +162,7 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 	followed := false
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		if _, n := s.within(sample.Span{To: now}); n > 0 {
+		if n := s.servedThrough(now); n > 0 {
 			changed = max(changed, s.kept[n-1].at())
 			followed = followed || g.life.followedFrom(&s.kept[n-1]) <= now
 		}

@@ -60,6 +60,7 @@ type group struct {
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
 
+	forgot  sample.Time // When forget last went through the sensors.
 	packer  column.Packer
 	columns [][]sample.Point
 }
@@ -86,7 +87,9 @@ func (g *group) add(e *log.Entry) {
 	}
 }
 
-func (g *group) addField(e *log.Entry) {
+// addField returns the earliest time that the entry's readings speak of.
+func (g *group) addField(e *log.Entry) sample.Time {
+	earliest := sample.Forever
 	if g.shape.OnChange && e.Flags == 0 {
 		g.life.addSign(e, e.Span)
 	}
@@ -102,6 +105,10 @@ func (g *group) addField(e *log.Entry) {
 		for r := range Readings(log.SectionBody(section)) {
 			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: e.ID, place: place})
 			place++
+			earliest = min(earliest, r.Farm())
+			if r.Mode == Replay {
+				earliest = min(earliest, r.Farm()-AliveGap)
+			}
 			if !r.IsSample() {
 				continue
 			}
@@ -113,6 +120,7 @@ func (g *group) addField(e *log.Entry) {
 			}
 		}
 	}
+	return earliest
 }
 
 func (g *group) addReading(l logged) {
@@ -159,7 +167,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	var points [][]sample.Point
 	points, out.Holes = g.points(span)
 	out.Runs = g.pack(points)
-	if heard {
+	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)
 		out.HeardApart = !slices.EqualFunc(points, hearings, sameTimes)
 		if out.HeardApart {
@@ -274,6 +282,10 @@ func (g *group) forget(t sample.Time) {
 	for i := range g.late {
 		g.late[i] = slices.DeleteFunc(g.late[i], func(arrived sample.Time) bool { return arrived <= t })
 	}
+	if t < g.forgot+sample.Second {
+		return
+	}
+	g.forgot = t
 	t -= g.shape.memory()
 	oldestDoubt := t
 	for i := range g.sensors {

@@ -53,6 +53,23 @@ func (g *group) anyLate(span sample.Span) bool {
 	})
 }
 
+// heardAsSent is a quick test that is true of most spans of periodic field samples: each was heard at the time at which it is served.
+func (g *group) heardAsSent(span sample.Span) bool {
+	if g.shape.OnChange || len(g.batches) > 0 || g.anyLate(span) {
+		return false
+	}
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		end := countThrough(s.kept, span.To)
+		for j := s.servedThrough(span.From); j < end; j++ {
+			if l := &s.kept[j]; l.nudge != 0 || !timelyFor(l.arrived).Has(l.Farm()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // hearings returns a point for each time in a span at which each sensor was heard from.
 func (g *group) hearings(span sample.Span) [][]sample.Point {
 	heard := make([][]sample.Point, g.shape.Sensors)

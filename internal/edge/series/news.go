@@ -31,8 +31,9 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 	span, replaces = g.difference(e, window)
 	if !slices.Equal(oldStates, g.states(window.To)) {
 		lasting := sample.Span{From: e.Span.From, To: sample.Forever}
-		hadValue := slices.ContainsFunc(oldStates, func(s state) bool { return s.time != 0 })
-		return span.Hull(lasting), replaces || hadValue
+		// Other sensors may have values later on, which had doesn't show.
+		onlyValue := shape.Sensors == 1 && oldStates[0].time == 0
+		return span.Hull(lasting), replaces || !onlyValue
 	}
 	return span, replaces
 }

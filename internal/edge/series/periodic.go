@@ -64,7 +64,8 @@ func (s *sensor) earlierArrival(i, direction int) *logged {
 
 // appendGaps appends the parts of a span in which samples were due, and are missing.
 func (s *sensor) appendGaps(gaps sample.Spans, span sample.Span, period sample.Time) sample.Spans {
-	for i := countThrough(s.kept, span.From) - 1; i < countThrough(s.kept, span.To); i++ {
+	end := countThrough(s.kept, span.To)
+	for i := countThrough(s.kept, span.From) - 1; i < end; i++ {
 		if gap := s.gapAfter(i, period).Clip(span); !gap.Empty() {
 			gaps = append(gaps, gap)
 		}
@@ -92,6 +93,15 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 		return sample.Span{}
 	}
 	gap.From = s.kept[i].Farm() + clearance(step)
+	return gap
+}
+
+// gapBehind returns the part up to a time of the gap after the last sample by then.
+func (s *sensor) gapBehind(t, period sample.Time) sample.Span {
+	gap := s.gapAfter(countThrough(s.kept, t)-1, period).Clip(sample.Span{To: t})
+	if gap.Empty() {
+		return sample.Span{}
+	}
 	return gap
 }
 
@@ -127,12 +137,16 @@ func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 		return false
 	}
 	// Jitter or a loss? The last sample may itself have been early, so ask those before it too.
-	sum := gap
+	sum, count := gap, sample.Time(1)
 	for _, earlier := range steps {
+		if earlier > step*7/4 {
+			break
+		}
 		gap += earlier - step
 		sum += gap
+		count++
 	}
-	return sum/sample.Time(len(steps)+1) <= step*3/2
+	return sum/count <= step*3/2
 }
 
 // unbrokenFrom returns how far from a time the sensor has no gap. It passes a gap that began before

@@ -52,7 +52,12 @@ func repeats(a, b logged) bool {
 
 // countThrough counts the readings of a sorted list that were sent with a time of t or less.
 func countThrough(list []logged, t sample.Time) int {
-	return sort.Search(len(list), func(i int) bool { return list[i].Farm() > t })
+	// A feed asks about the last few.
+	lo := max(0, len(list)-4)
+	if lo > 0 && list[lo-1].Farm() > t {
+		lo = 0
+	}
+	return lo + sort.Search(len(list)-lo, func(i int) bool { return list[lo+i].Farm() > t })
 }
 
 // sensor holds what field gateways said of one sensor.
@@ -135,9 +140,15 @@ func (s *sensor) endsWith(said []logged) bool {
 
 // within returns the range of kept that is served in a span.
 func (s *sensor) within(span sample.Span) (lo, hi int) {
-	lo = sort.Search(len(s.kept), func(i int) bool { return s.kept[i].at() > span.From })
-	hi = sort.Search(len(s.kept), func(i int) bool { return s.kept[i].at() > span.To })
-	return lo, max(lo, hi)
+	return s.servedThrough(span.From), s.servedThrough(max(span.From, span.To))
+}
+
+func (s *sensor) servedThrough(t sample.Time) int {
+	n := countThrough(s.kept, t)
+	for n > 0 && s.kept[n-1].at() > t {
+		n--
+	}
+	return n
 }
 
 // newest returns the last time that a sample was sent with, or zero.

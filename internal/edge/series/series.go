@@ -1,4 +1,9 @@
 // Package series reads one group's samples out of log entries.
+//
+// What it gives depends only on the set of entries: not on their order, on repeats, or on a clock.
+// So every edge that has the same entries serves the same samples, and a late entry only adds to the set.
+// It puts samples in order, drops resends, finds holes, and restates report-on-change values.
+// It also owns the format of Field sections, which package field writes through AppendReadings.
 package series
 
 import (
