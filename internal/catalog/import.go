@@ -121,8 +121,8 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 	return c, nil
 }
 
-// match finds for each row the earlier kind that it continues, or nil. Rows that have
-// kept their names choose first, and then those that were renamed.
+// match finds for each row the earlier kind that it continues, or nil. Kinds in use, which
+// gateways may be sending, are given out before dropped ones, and by their own names first.
 func (im *importer) match(previous *Catalog) []*Kind {
 	byName := map[string][]*Kind{}
 	for i := range previous.Kinds {
@@ -132,7 +132,8 @@ func (im *importer) match(previous *Catalog) []*Kind {
 		}
 	}
 	matches, taken := make([]*Kind, len(im.rows)), map[*Kind]bool{}
-	for _, renamed := range []bool{false, true} {
+	inUse := previous.InUse()
+	for _, round := range []struct{ dropped, renamed bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		for i := range im.rows {
 			r := &im.rows[i]
 			if matches[i] != nil {
@@ -140,7 +141,9 @@ func (im *importer) match(previous *Catalog) []*Kind {
 			}
 			for _, name := range append(r.wholeNames(), r.Tags...) {
 				for _, old := range byName[Fold(name)] {
-					fits := !taken[old] && (renamed || Fold(old.Name) == Fold(r.Name)) && r.continues(old)
+					_, used := slices.BinarySearch(inUse, old.ID)
+					due := (used || round.dropped) && (round.renamed || Fold(old.Name) == Fold(r.Name))
+					fits := due && !taken[old] && r.continues(old)
 					// Of several that fit, the one that the same model had wins.
 					if fits && (matches[i] == nil || previous.modelHas(im.firstModel(r), old.ID)) {
 						matches[i] = old

@@ -77,6 +77,17 @@ func TestARenamedSensorKeepsItsIDAndItsOldName(t *testing.T) {
 	}
 }
 
+func TestARenameToADroppedSensorsNameKeepsTheIDInUse(t *testing.T) {
+	var c *Catalog
+	for _, row := range []string{"power,kW,1,", "ActPow,kW,1,P1", "power,kW,1,P1"} {
+		c = imported(t, c, "name,unit,hz,tags\n"+row, oneTurbine)
+	}
+	if got := c.Names().Find("ActPow"); !slices.Equal(got, []Sensor{{1, 0}}) || c.Kinds[1].Name != "power" {
+		t.Errorf("%v %+v", got, c.Kinds)
+	}
+	survivesItsSheets(t, c)
+}
+
 func TestTurbinesByName(t *testing.T) {
 	c := imported(t, nil, "name,unit,hz\npower,kW,1\n", `farm,turbine,turbine name,neighbours
 1,HOT_T10,,MAR_A1; B1
