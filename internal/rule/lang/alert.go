@@ -72,6 +72,7 @@ func (s *step) test() {
 // limitTest reads a test that is not of codes, and returns where its check and its limits stand.
 func (s *step) limitTest(t *plan.Test) (checkAt, limitAt span) {
 	v := &s.value
+	s.skip(testFillers...)
 	s.skip(linkingVerbs...)
 	s.refuseInclusive(v)
 	s.refuseNameInTest()
@@ -120,7 +121,11 @@ func (s *step) refuseNameInTest() {
 	if before := s.tokens[s.at-1].text; sideWords.has(before) || before == "than" {
 		s.stop(at, noFix, "A limit is a number. To compare two sensors, put '| minus %s' before the alert.", s.typed(at))
 	}
-	p := s.problem(span{at.start, s.look(n).start}, "", "The alert tests what the rule reads, so it names no sensor. For a condition on another sensor, use '| only while'.")
+	removed := span{at.start, s.look(n).start}
+	if before := s.tokens[s.at-1]; slices.Contains(testFillers, before.text) {
+		removed.start = before.start
+	}
+	p := s.problem(removed, "", "The alert tests what the rule reads, so it names no sensor. For a condition on another sensor, use '| only while'.")
 	if p.End = at.end; slices.ContainsFunc(s.plan.Read, func(r plan.Sensors) bool { return !slices.Contains(named, r.Kind) }) {
 		p.Fix = ""
 	}

@@ -54,7 +54,7 @@ func bitName(mask int64) string { return fmt.Sprint("bit ", bits.TrailingZeros64
 // codeTest reads a test of codes, states or a bit, if one stands here.
 func (s *step) codeTest(t *plan.Test) bool {
 	v, from, mask := &s.value, s.at, s.mask
-	s.skip("its", "the")
+	s.skip(testFillers...)
 	if s.accept("bit") {
 		mask = s.bitMask(v)
 	}
@@ -67,6 +67,9 @@ func (s *step) codeTest(t *plan.Test) bool {
 		g.Text = subject + " " + g.Text
 		t.Check, t.Match = plan.Is, &g
 	} else if s.pick(changeWords) != "" {
+		if s.look(0).text == "from" {
+			s.stop(s.rest(), noFix, "A rule can't ask for the value before a change. Test the new one with 'is', or any change with 'changes'.")
+		}
 		if v.symbol != "" {
 			s.stop(s.since(from), noFix, "%s, so nearly every sample is a change. Put 'change over' and a time before the alert, and give it a limit.", v.measuredIn())
 		}

@@ -120,6 +120,9 @@ func (s *step) places() places {
 			part, farms = s.part(farms, named == nil)
 		}
 		for farm, turbines := range part {
+			if len(out[farm]) == len(s.cat.Farm(farm).Turbines) && len(turbines) < len(out[farm]) {
+				s.ask(s.span(), noFix, "This names all of farm %d, so naming some of its turbines too adds nothing. For just those, write them straight after the farm: 'farm %[1]d turbine %d'. Is it the whole farm that you mean?", farm, turbines[0])
+			}
 			out[farm] = sortedSet(append(out[farm], turbines...))
 		}
 		from := s.at

@@ -91,6 +91,8 @@ var (
 
 	// pipeStandIns are what people type between two steps in place of a pipe.
 	pipeStandIns = []string{",", ";", "and", "then", "l", "i", "/", "\\", "!", "-", ">"}
+	// testFillers add nothing at the start of a test.
+	testFillers = []string{"the", "its"}
 	// linkingVerbs add nothing before a comparison.
 	linkingVerbs = []string{"it", "it's", "it’s", "is", "are", "value", "goes", "go", "gets", "rises", "falls", "drops", "stays", "back"}
 )
