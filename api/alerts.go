@@ -38,20 +38,26 @@ type Alert struct {
 	Severity    string `json:"severity"`          // "warn", "alert" or "critical".
 	Value       Float  `json:"value"`
 	Unit        string `json:"unit,omitempty"`
+	// ValueName says what Value is: "gear oil temp", or "gear oil temp, difference from farm".
+	ValueName string `json:"value_name,omitempty"`
+	Silent    bool   `json:"silent,omitempty"` // Value is how long the sensors had been silent.
 
 	Time     Time `json:"time"`               // Of the sample that made the rule true.
 	Raised   Time `json:"raised"`             // When the farm's detector fired.
 	Received Time `json:"received,omitempty"` // When headquarters first had it.
 
-	Standing string `json:"standing,omitempty"`
+	Standing       string `json:"standing,omitempty"`
+	StandingReason string `json:"standing_reason,omitempty"` // In plain words.
+	Without        []Skip `json:"without,omitempty"`         // The input that it was last judged without.
 
-	Active    bool   `json:"active"`
-	Cleared   Time   `json:"cleared,omitempty"`
-	ClearedBy string `json:"cleared_by,omitempty"` // Empty when the value recovered.
-	Unchecked bool   `json:"unchecked,omitempty"`  // Active, but its "only while" is false or part of its group has no value.
-	Shelved   bool   `json:"shelved,omitempty"`    // A shelf covers it now, or did when it cleared.
-	Ack       *Ack   `json:"ack,omitempty"`        // The first.
-	Notes     []Note `json:"notes,omitempty"`      // Oldest first.
+	Active    bool    `json:"active"`
+	Cleared   Time    `json:"cleared,omitempty"`
+	ClearedBy string  `json:"cleared_by,omitempty"` // Empty when the value recovered.
+	Unchecked bool    `json:"unchecked,omitempty"`  // Active, but its "only while" is false or part of its group has no value.
+	Shelved   bool    `json:"shelved,omitempty"`    // A shelf covers it now, or did when it cleared.
+	Ack       *Ack    `json:"ack,omitempty"`        // The first.
+	Notes     []Note  `json:"notes,omitempty"`      // Oldest first.
+	Review    *Review `json:"review,omitempty"`     // Only at headquarters.
 	// WaitsForFarm says that an acknowledgement or clear, made at headquarters, has not reached the farm.
 	WaitsForFarm bool `json:"waits_for_farm,omitempty"`
 
@@ -84,6 +90,8 @@ type Note struct {
 type AlertPage struct {
 	Alerts []Alert `json:"alerts"`
 	Next   string  `json:"next,omitempty"` // Pass as "page" for older ones.
+	// Problem says why this machine may be missing alerts. Another may do better.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Action asks to acknowledge or clear the listed alerts, or all of a snapshot's.
@@ -135,4 +143,7 @@ type Shelf struct {
 	By      string `json:"by,omitempty"`
 	From    Time   `json:"from,omitempty"`
 	Until   Time   `json:"until"`
+	// WaitingFarms have not yet confirmed the shelf or, if it has Ended, still apply it. Only at headquarters.
+	WaitingFarms []int `json:"waiting_farms,omitempty"`
+	Ended        bool  `json:"ended,omitempty"`
 }

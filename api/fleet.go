@@ -1,5 +1,9 @@
 package api
 
+// ProblemHeader is on every answer of a machine that is not ready for work, and says why.
+// What it answers is then all that it knows, and another machine may know more.
+const ProblemHeader = "Windsnap-Problem"
+
 // Node says which machine answered, and to whom.
 type Node struct {
 	Role    string `json:"role"` // "hq" or "edge".
@@ -22,12 +26,24 @@ type Fleet struct {
 	Farms   []Farm    `json:"farms"`
 }
 
+// The values of Farm.Alerting.
+const (
+	AlertingYes     = "yes"
+	AlertingNo      = "no"
+	AlertingUnknown = "unknown"
+)
+
 // Farm is the health of one farm and its link.
 type Farm struct {
 	ID       int    `json:"id"`
 	Name     string `json:"name,omitempty"`
 	Turbines int    `json:"turbines"`
 	LinkUp   bool   `json:"link_up"`
+	// Alerting says whether a fault on the farm would raise an alert there now.
+	Alerting    string   `json:"alerting"`
+	Problems    []string `json:"problems,omitempty"` // In plain words. Each machine has its own, too.
+	SensorsSeen int      `json:"sensors_seen"`
+	SensorsDue  int      `json:"sensors_due"` // All that the catalogue gives the farm.
 	// LastContact is when a message last crossed the link. At headquarters, the
 	// fields below are as old as that.
 	LastContact  Time      `json:"last_contact,omitempty"`
@@ -96,21 +112,6 @@ type CatalogChange struct {
 	Sensors  int      `json:"sensors"`
 	Rules    int      `json:"rules"` // Checked again.
 	Notes    []string `json:"notes,omitempty"`
-}
-
-// The events that a Webhook can take.
-const (
-	HookAlertRaised   = "alert_raised"
-	HookSnapshotSaved = "snapshot_saved"
-)
-
-// Webhook is an address to which headquarters posts events.
-type Webhook struct {
-	ID     string   `json:"id,omitempty"`
-	URL    string   `json:"url"` // Listed without its path, which often is a secret.
-	Events []string `json:"events,omitempty"`
-	// Secret signs each delivery. It is shown once, when the webhook is added.
-	Secret string `json:"secret,omitempty"`
 }
 
 // Retention says how long headquarters keeps snapshots that are not on hold.

@@ -1,11 +1,58 @@
 package api
 
+// The events that a Webhook can take.
+const (
+	HookAlertRaised    = "alert_raised"
+	HookAlertConfirmed = "alert_confirmed" // One that was provisional.
+	HookAlertWithdrawn = "alert_withdrawn"
+	HookAlertCleared   = "alert_cleared"
+	HookSnapshotSaved  = "snapshot_saved"
+	HookLinkLost       = "link_lost"
+	HookLinkRestored   = "link_restored"
+)
+
+// HookEvents lists the events that a Webhook can take.
+func HookEvents() []string {
+	return []string{HookAlertRaised, HookAlertConfirmed, HookAlertWithdrawn, HookAlertCleared, HookSnapshotSaved, HookLinkLost, HookLinkRestored}
+}
+
+// The formats of a Webhook.
+const (
+	FormatJSON  = "json" // A Delivery.
+	FormatSlack = "slack"
+	FormatTeams = "teams"
+	FormatMail  = "mail"
+)
+
+// Webhook is an address to which headquarters sends events.
+type Webhook struct {
+	ID string `json:"id,omitempty"`
+	// URL is listed without its path or password, which often are secrets. For mail it is
+	// the server's: smtp://USER:PASSWORD@HOST:PORT, or smtps://.
+	URL    string   `json:"url"`
+	Format string   `json:"format,omitempty"`
+	Events []string `json:"events,omitempty"`
+	HookFilter
+	From string   `json:"from,omitempty"` // For mail.
+	To   []string `json:"to,omitempty"`
+	// Secret signs each delivery of FormatJSON. It is shown once, when the webhook is added.
+	Secret string `json:"secret,omitempty"`
+}
+
+// HookFilter narrows what a Webhook is told of. A field that is zero selects all.
+type HookFilter struct {
+	Farms    []int  `json:"farms,omitempty"`
+	Rules    []int  `json:"rules,omitempty"`
+	Severity string `json:"severity,omitempty"` // The lowest.
+}
+
 // Delivery is the body that headquarters posts to a Webhook.
 type Delivery struct {
-	ID    string `json:"id"`    // The same for every attempt.
-	Event string `json:"event"` // HookAlertRaised or HookSnapshotSaved.
-	Text  string `json:"text"`  // One line for a person, which ends in Link.
-	Link  string `json:"link"`  // The page of the first of Alerts.
+	ID    string `json:"id"`             // The same for every attempt.
+	Event string `json:"event"`          // One of HookEvents.
+	Text  string `json:"text"`           // One line for a person, which ends in Link.
+	Link  string `json:"link"`           // The page of the first of Alerts, or of the fleet.
+	Farm  int    `json:"farm,omitempty"` // Whose link was lost or restored.
 	// Count is how many alerts the message stands for, and Partial how many of their
 	// saved snapshots are partial.
 	Count   int `json:"count"`

@@ -79,6 +79,10 @@ type Rule struct {
 	Catalog int    `json:"catalog"` // The catalogue version that it was checked against.
 	// Unchanged answers a request to add or change a rule that was so already.
 	Unchanged bool `json:"unchanged,omitempty"`
+	Removed   bool `json:"removed,omitempty"`
+	// WaitingFarms have not yet reported running this version or, if it is Removed, stopping.
+	// It is given when rules are fetched.
+	WaitingFarms []int `json:"waiting_farms,omitempty"`
 	// Check is given when one rule is fetched, added or changed.
 	Check *Check `json:"check,omitempty"`
 	// Coverage is given for a rule that is in force.

@@ -26,9 +26,9 @@ type Snapshot struct {
 	Saved  Time           `json:"saved,omitempty"`
 	// Contents is the union of the members' raw streams, as it stands now.
 	Contents
-	Members []Alert `json:"members"` // Oldest first.
-	Rules   []Rule  `json:"rules"`   // As they ran.
-	Review  *Review `json:"review,omitempty"`
+	Members []Alert `json:"members"`          // Oldest first.
+	Rules   []Rule  `json:"rules"`            // As they ran.
+	Review  *Review `json:"review,omitempty"` // If all members have the same.
 }
 
 // Contents is what a snapshot should hold, and what it lacks.
@@ -140,7 +140,7 @@ type Skip struct {
 	Lost bool `json:"lost,omitempty"`
 }
 
-// Review is an engineer's judgement of a snapshot.
+// Review is an engineer's judgement of an alert and its snapshot.
 type Review struct {
 	Verdict string `json:"verdict"`
 	Note    string `json:"note"`
@@ -154,6 +154,15 @@ type ReviewRequest struct {
 	Verdict *string `json:"verdict,omitempty"` // One of Verdicts, or empty.
 	Note    *string `json:"note,omitempty"`
 	Hold    *bool   `json:"hold,omitempty"`
+	// Check refuses the change if a review is later than Seen: the latest At that the caller saw, if any.
+	Check bool `json:"check,omitempty"`
+	Seen  Time `json:"seen,omitempty"`
+}
+
+// AlertsReview makes the same change to the review of each of some alerts.
+type AlertsReview struct {
+	Alerts []string `json:"alerts"`
+	ReviewRequest
 }
 
 // Verdicts lists what a Review can say.

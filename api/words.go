@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -46,6 +47,15 @@ func (a *Alert) Reading() string {
 		return a.Value.String()
 	}
 	return a.Value.String() + " " + a.Unit
+}
+
+// NamedReading says what the value is, too: "gear oil temp, difference from farm: 14.3 °C".
+func (a *Alert) NamedReading() string {
+	name := cmp.Or(a.ValueName, a.SensorName)
+	if name != a.SensorName && !a.Silent {
+		name += ":"
+	}
+	return strings.TrimSpace(name + " " + a.Reading())
 }
 
 // Count writes a number with its noun: "1 turbine", "1,260 turbines".

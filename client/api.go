@@ -32,6 +32,8 @@ type APIOptions struct {
 	RootCAs *x509.CertPool
 	// Transport, if set, carries the requests, and RootCAs is not used.
 	Transport http.RoundTripper
+	// OnProblem, if set, is told when no machine was ready, and an answer may be incomplete.
+	OnProblem func(address, problem string)
 }
 
 // API calls the HTTP API of headquarters or of a farm. It stays with one machine
@@ -41,12 +43,13 @@ type API struct {
 	addresses []string
 	token     string
 	http      *http.Client
+	onProblem func(address, problem string)
 	current   atomic.Int64 // Index into addresses.
 }
 
 // NewAPI checks the options. It connects to nothing yet.
 func NewAPI(o APIOptions) (*API, error) {
-	a := &API{token: strings.TrimSpace(o.Token)}
+	a := &API{token: strings.TrimSpace(o.Token), onProblem: o.OnProblem}
 	for _, address := range o.Addresses {
 		base, err := apiBase(strings.TrimSpace(address))
 		if err != nil {
@@ -104,9 +107,10 @@ type apiRequest struct {
 	repeatable bool
 }
 
-// open returns the body of the first good answer.
+// open returns the body of the first good answer. When reading, it prefers a machine that is ready.
 func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
 	var failures []error
+	var doubtful *apiBody // The first answer of a machine that is not ready.
 	once := !r.repeatable && r.method != http.MethodGet
 	if once {
 		a.findReady(ctx)
@@ -118,18 +122,34 @@ func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
 		trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }}
 		body, err := a.openAt(httptrace.WithClientTrace(ctx, trace), at, r)
 		refusal, refused := errors.AsType[*api.Error](err)
-		if err == nil || refused && refusal.Status < http.StatusInternalServerError {
-			return body, err
-		}
-		a.leave(at)
-		if once && sent.Load() && !refused {
+		switch {
+		case refused && refusal.Status < http.StatusInternalServerError:
+			doubtful.discard()
+			return nil, err
+		case err == nil && (body.problem == "" || r.method != http.MethodGet):
+			doubtful.discard()
+			return body, nil
+		case err == nil && doubtful == nil:
+			doubtful = body
+		case err == nil:
+			body.discard()
+		case once && sent.Load() && !refused:
 			err = fmt.Errorf("%w; the change may still take effect", err)
 		}
-		if failures = append(failures, err); ctx.Err() != nil || once && (sent.Load() || refused) {
+		a.leave(at)
+		failures = append(failures, err)
+		if ctx.Err() != nil || once && (sent.Load() || refused) {
 			break
 		}
 	}
-	return nil, errors.Join(failures...)
+	if doubtful == nil {
+		return nil, errors.Join(failures...)
+	}
+	a.current.Store(int64(doubtful.at))
+	if a.onProblem != nil {
+		a.onProblem(a.addresses[doubtful.at], doubtful.problem)
+	}
+	return doubtful, nil
 }
 
 // findReady moves to a machine that is ready, for a request that gets only one try.
@@ -148,7 +168,7 @@ func (a *API) leave(at int) { a.current.CompareAndSwap(int64(at), int64((at+1)%l
 
 // openAt asks one machine. While it waits, it checks that the machine is alive: a
 // frozen one accepts connections, and would look like a slow answer for ever.
-func (a *API) openAt(ctx context.Context, at int, r apiRequest) (io.ReadCloser, error) {
+func (a *API) openAt(ctx context.Context, at int, r apiRequest) (*apiBody, error) {
 	var body io.Reader
 	if r.body != nil {
 		data, err := json.Marshal(r.body)
@@ -184,7 +204,7 @@ func (a *API) openAt(ctx context.Context, at int, r apiRequest) (io.ReadCloser, 
 		}
 		return nil, fmt.Errorf("no answer from %s: %w", a.addresses[at], err)
 	}
-	answer := apiBody{resp.Body, cancel}
+	answer := &apiBody{resp.Body, cancel, at, resp.Header.Get(api.ProblemHeader)}
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return answer, nil
 	}
@@ -246,10 +266,19 @@ func (a *API) WaitReady(ctx context.Context) error {
 
 type apiBody struct {
 	io.ReadCloser
-	cancel context.CancelCauseFunc
+	cancel  context.CancelCauseFunc
+	at      int // The machine that answered.
+	problem string
 }
 
-func (b apiBody) Close() error {
+// discard closes an answer that will not be read, if there is one.
+func (b *apiBody) discard() {
+	if b != nil {
+		_ = b.Close()
+	}
+}
+
+func (b *apiBody) Close() error {
 	defer b.cancel(nil)
 	return b.ReadCloser.Close()
 }

@@ -94,6 +94,11 @@ func (a *API) Rules(ctx context.Context) ([]api.Rule, error) {
 	return apiGet[[]api.Rule](ctx, a, "/rules", nil)
 }
 
+// AllRules is Rules, followed at headquarters by those that have been removed.
+func (a *API) AllRules(ctx context.Context) ([]api.Rule, error) {
+	return apiGet[[]api.Rule](ctx, a, "/rules", apiQuery("removed", new(true)))
+}
+
 // Rule returns one rule, with its read-back and coverage.
 func (a *API) Rule(ctx context.Context, id int) (api.Rule, error) {
 	return apiGet[api.Rule](ctx, a, fmt.Sprint("/rules/", id), nil)
@@ -119,6 +124,13 @@ func (a *API) UndoRule(ctx context.Context, id int) (api.RuleChange, error) {
 	return apiOnce[api.RuleChange](ctx, a, http.MethodPost, fmt.Sprint("/rules/", id, "/undo"), nil)
 }
 
+// UndoRuleAt is UndoRule, but is refused unless the rule is still at a version. It takes
+// the rule out of force only if mayRemove is set.
+func (a *API) UndoRuleAt(ctx context.Context, id, version int, mayRemove bool) (api.RuleChange, error) {
+	query := apiQuery("version", version, "remove", &mayRemove)
+	return apiCall[api.RuleChange](ctx, a, apiRequest{method: http.MethodPost, path: fmt.Sprint("/rules/", id, "/undo"), query: query})
+}
+
 // Probe returns the current value at each step of a rule on one turbine.
 func (a *API) Probe(ctx context.Context, rule, farm, turbine int) ([]api.Probe, error) {
 	return apiGet[[]api.Probe](ctx, a, fmt.Sprint("/rules/", rule, "/probe"), apiQuery("farm", farm, "turbine", turbine))
@@ -139,13 +151,14 @@ func (f AlertFilter) query(more ...any) url.Values {
 type AlertSearch struct {
 	AlertFilter
 	Since, Until           api.Time
-	State                  string
+	State, Standing        string
 	Active, Acked, Shelved *bool
 	Limit                  int // Zero for all.
 }
 
 func (s AlertSearch) search(more ...any) url.Values {
-	return s.query(append(more, "since", s.Since, "until", s.Until, "state", s.State, "active", s.Active, "acked", s.Acked, "shelved", s.Shelved)...)
+	return s.query(append(more, "since", s.Since, "until", s.Until, "state", s.State, "standing", s.Standing,
+		"active", s.Active, "acked", s.Acked, "shelved", s.Shelved)...)
 }
 
 // Alerts searches, and returns the newest first.
@@ -181,7 +194,7 @@ func (a *API) Clear(ctx context.Context, action api.Action) (api.Done, error) {
 	return apiSafe[api.Done](ctx, a, http.MethodPost, "/alerts/clear", action)
 }
 
-// Shelves lists the shelves that have not expired.
+// Shelves lists the shelves that have not expired, or whose end has not reached every farm.
 func (a *API) Shelves(ctx context.Context) ([]api.Shelf, error) {
 	return apiGet[[]api.Shelf](ctx, a, "/shelves", nil)
 }
@@ -204,7 +217,12 @@ func (a *API) Snapshot(ctx context.Context, id string) (api.Snapshot, error) {
 	return apiGet[api.Snapshot](ctx, a, "/snapshots/"+url.PathEscape(id), nil)
 }
 
-// Review sets a snapshot's verdict, note or hold.
+// ReviewAlerts sets the verdict, note or hold of some alerts.
+func (a *API) ReviewAlerts(ctx context.Context, req api.AlertsReview) (api.Done, error) {
+	return apiSafe[api.Done](ctx, a, http.MethodPatch, "/alerts/review", req)
+}
+
+// Review sets the verdict, note or hold of all of a snapshot's alerts.
 func (a *API) Review(ctx context.Context, snapshot string, req api.ReviewRequest) (api.Review, error) {
 	return apiSafe[api.Review](ctx, a, http.MethodPatch, "/snapshots/"+url.PathEscape(snapshot)+"/review", req)
 }

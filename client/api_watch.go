@@ -91,7 +91,10 @@ func (w *apiWatch) follow(ctx context.Context, at int) error {
 		// An election passes in a heartbeat or two. A machine that is cut off stays so.
 		if batch.Problem == "" {
 			troubled = 0
-		} else if troubled++; troubled >= 3 && len(w.addresses) > 1 {
+		} else if len(batch.Events) == 0 {
+			troubled++
+		}
+		if troubled >= 3 && len(w.addresses) > 1 {
 			return errors.New(batch.Problem)
 		}
 	}

@@ -136,27 +136,6 @@ func auditCommand() *cobra.Command {
 	return cmd
 }
 
-func webhooksCommand() *cobra.Command {
-	var events []string
-	add := Command("add URL", "Post events to an address", cobra.ExactArgs(1), func(s *Session) error {
-		hook, err := s.AddWebhook(s.Ctx, api.Webhook{URL: s.Args[0], Events: events})
-		return s.show(hook, err, func() {
-			s.say("Added webhook %s for %s.\nIts deliveries are signed with this secret, which is not shown again: %s", hook.ID, strings.Join(hook.Events, " and "), hook.Secret)
-		})
-	})
-	add.Flags().StringSliceVar(&events, "event", nil, api.HookAlertRaised+" or "+api.HookSnapshotSaved+" (default: both)")
-	return group("webhooks", "Manage where headquarters posts alerts and saved snapshots", add,
-		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
-			hooks, err := s.Webhooks(s.Ctx)
-			return s.show(hooks, err, func() {
-				columns(s, hooks, "There is no webhook.", "WEBHOOK|ADDRESS|EVENTS", func(h *api.Webhook) []any { return []any{h.ID, h.URL, strings.Join(h.Events, ", ")} })
-			})
-		}),
-		Command("remove WEBHOOK", "Stop posting to one", cobra.ExactArgs(1), func(s *Session) error {
-			return s.done(s.RemoveWebhook(s.Ctx, s.Args[0]), "Removed webhook %s.", s.Args[0])
-		}))
-}
-
 func retentionCommand() *cobra.Command {
 	var yes bool
 	cmd := Command("retention [DAYS | off]", "Show or set how long headquarters keeps snapshots", cobra.MaximumNArgs(1), func(s *Session) error {

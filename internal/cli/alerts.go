@@ -26,7 +26,7 @@ func alertsCommand() *cobra.Command {
 		alertsAction("clear", "Clear alerts by hand, or all of a snapshot's", "Cleared", (*client.API).Clear),
 		Command("shelves", "List what is shelved", cobra.NoArgs, listShelves),
 		Command("unshelve SHELF", "End a shelf now", cobra.ExactArgs(1), func(s *Session) error {
-			return s.done(s.Unshelve(s.Ctx, s.Args[0]), "Ended shelf %s.", s.Args[0])
+			return s.sent(s.done(s.Unshelve(s.Ctx, s.Args[0]), "Ended shelf %s.", s.Args[0]))
 		}))
 }
 
@@ -89,7 +89,7 @@ func (r *row) what() string {
 }
 
 func (r *row) describe() string {
-	return strings.TrimSpace(fmt.Sprintf("%s %s (%s)", r.SensorName, r.Reading(), cmp.Or(r.RuleName, fmt.Sprint("rule ", r.Rule))))
+	return fmt.Sprintf("%s (%s)", r.NamedReading(), cmp.Or(r.RuleName, fmt.Sprint("rule ", r.Rule)))
 }
 
 // tally says how a row's alerts divide: "cleared", or "12 active; 3 cleared".
@@ -116,6 +116,9 @@ func status(a *api.Alert) string {
 	if a.Active {
 		words = "active"
 	}
+	if a.Standing == api.Provisional || a.Standing == api.Withdrawn {
+		words += ", " + a.Standing
+	}
 	if a.Active && a.Unchecked {
 		words += ", unchecked"
 	}
@@ -125,14 +128,17 @@ func status(a *api.Alert) string {
 	if a.Shelved {
 		words += ", shelved"
 	}
+	if a.WaitsForFarm {
+		words += ", not yet at the farm"
+	}
 	return words
 }
 
 // searchFlags is filterFlags for alerts that are past.
 type searchFlags struct {
 	filterFlags
-	since, until, state string
-	active, unacked     bool
+	since, until, state, standing string
+	active, unacked               bool
 }
 
 func (f *searchFlags) attach(cmd *cobra.Command) {
@@ -140,12 +146,13 @@ func (f *searchFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.since, "since", "", "only after this `time`, or this long ago: 8h, 7d")
 	cmd.Flags().StringVar(&f.until, "until", "", "only up to this `time`, or this long ago")
 	cmd.Flags().StringVar(&f.state, "state", "", "only those whose snapshot is pending, collecting, partial or complete")
+	cmd.Flags().StringVar(&f.standing, "standing", "", "only those that are provisional, confirmed or withdrawn")
 	cmd.Flags().BoolVar(&f.active, "active", false, "only those that have not cleared")
 	cmd.Flags().BoolVar(&f.unacked, "unacked", false, "only those that nobody has acknowledged")
 }
 
 func (f *searchFlags) search(s *Session) (search client.AlertSearch, err error) {
-	search.State = f.state
+	search.State, search.Standing = f.state, f.standing
 	if search.AlertFilter, err = f.filter(s); err != nil {
 		return search, err
 	}
@@ -154,6 +161,9 @@ func (f *searchFlags) search(s *Session) (search client.AlertSearch, err error) 
 	}
 	if search.Until, err = parseTime("until", f.until, time.Now(), -1); err != nil {
 		return search, err
+	}
+	if _, err := time.Parse(time.DateOnly, strings.TrimSpace(f.until)); err == nil {
+		search.Until += api.Time(24*time.Hour - 1) // The day is included.
 	}
 	if s.cmd.Flags().Changed("active") {
 		search.Active = &f.active
@@ -184,6 +194,7 @@ func alertsList() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer s.noteUnlinked(search.Farm, "Its latest alerts are not here")
 		rows := fold(alerts)
 		if each || s.asJSON {
 			rows = rows[:0]
@@ -245,6 +256,7 @@ func alertsAction(use, short, verb string, do func(*client.API, context.Context,
 			}
 			total.Count += done.Count
 		}
+		defer s.noteUnlinked(0, "If these alerts are its own, it hears of this when the link is back")
 		return s.show(total, nil, func() {
 			if total.Count == 0 {
 				s.say("%s already.", verb)
@@ -276,6 +288,7 @@ func alertsShelve() *cobra.Command {
 		made, err := s.Shelve(s.Ctx, shelf)
 		return s.show(made, err, func() {
 			s.say("Shelved %s until %s. \"windsnap alerts unshelve %s\" ends that sooner.", made.Subject(), when(made.Until), made.ID)
+			s.noteUnlinked(made.Farm, notDelivered)
 		})
 	})
 	cmd.Example = `  windsnap alerts shelve --farm 3 --turbine 41 --for 6h --reason "crew up the tower"`
@@ -292,7 +305,13 @@ func listShelves(s *Session) error {
 	shelves, err := s.Shelves(s.Ctx)
 	return s.show(shelves, err, func() {
 		columns(s, shelves, "Nothing is shelved.", "SHELF|WHAT|UNTIL|BY|REASON", func(h *api.Shelf) []any {
-			return []any{h.ID, h.Subject(), when(h.Until), h.By, h.Reason}
+			until := when(h.Until)
+			if h.Ended {
+				until = "ended, but still in force at " + api.Numbered("farm", h.WaitingFarms)
+			} else if h.WaitingFarms != nil {
+				until += "; not yet at " + api.Numbered("farm", h.WaitingFarms)
+			}
+			return []any{h.ID, h.Subject(), until, h.By, h.Reason}
 		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,10 @@ func Command(use, short string, args cobra.PositionalArgs, run func(*Session) er
 		options, own, err := connection(given)
 		if err != nil {
 			return err
+		}
+		var warned sync.Once
+		options.OnProblem = func(address, problem string) {
+			warned.Do(func() { s.note("THIS MAY BE INCOMPLETE: it is from %s, and %s.", address, problem) })
 		}
 		if s.API, err = client.NewAPI(options); err != nil {
 			return err

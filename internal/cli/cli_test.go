@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/cli"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -140,4 +143,24 @@ func TestAdministration(t *testing.T) {
 	t.Setenv("WINDSNAP_TOKEN", "")
 	t.Setenv("WINDSNAP_TOKEN_FILE", "")
 	sh.run("users,list", "error: that needs the role admin, and wall has the role viewer")
+}
+
+func TestDoubtsAreSaidAloud(t *testing.T) {
+	sh := newShell(t)
+	sh.backend.With(func(s *webtest.State) { s.Fleet.HQ = make([]records.EdgeHealth, 1) })
+	sh.run("rules,add,--name,Hot,"+hot, "Added rule 1", "no link to farm 1")
+	sh.run("rules,undo,Hot", "error:", "would remove the rule", "--yes")
+	sh.backend.With(func(s *webtest.State) {
+		s.Fleet.Farms = []web.Farm{{ID: 1, Rules: []records.RuleStatus{{Rule: 1, Version: 1}}}}
+	})
+	sh.run("rules,undo,Hot,--yes", "Removed rule 1")
+	sh.run("rules,list", "removed, but still running at farm 1")
+	sh.backend.Put(web.Alert{Alert: records.Alert{
+		Farm: 1, Rule: 1, Version: 1, Severity: plan.Alert, Standing: records.Withdrawn,
+		Time: sample.Time(api.At(time.Date(2027, 1, 5, 23, 0, 0, 0, time.UTC))),
+	}})
+	sh.run("alerts,list,--rule,Hot,--until,2027-01-05,--standing,withdrawn", ", withdrawn", "Its latest alerts are not here")
+	sh.run("alerts,list,--standing,confirmed", "No alert matches")
+	sh.run("export,alerts,-o,-", "standing reason", ",withdrawn,")
+	sh.run("fleet", "unknown", "farm 1: There is no link")
 }

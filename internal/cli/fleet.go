@@ -75,18 +75,20 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	if hq != nil {
 		s.say("Headquarters: %s\n", strings.Join(hq, ", "))
 	}
-	columns(s, fleet.Farms, "There is no farm yet.", "FARM|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|HORIZON LAG", func(f *api.Farm) []any {
+	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|HORIZON LAG", func(f *api.Farm) []any {
 		name := strings.TrimSpace(fmt.Sprint(f.ID, " ", f.Name))
-		if f.LastContact == 0 && len(f.Edges) == 0 {
-			return []any{name, "never heard from", "", "", "", "", ""}
+		for _, problem := range f.Problems {
+			problems = append(problems, fmt.Sprintf("farm %d: %s", f.ID, problem))
 		}
-		var live, seen, due int
+		if f.LastContact == 0 && len(f.Edges) == 0 {
+			return []any{name, f.Alerting, "never heard from", "", "", "", "", ""}
+		}
+		var live int
 		var lag float64
 		for _, m := range f.Edges {
 			if check(fmt.Sprint("farm ", f.ID), &m); m.State == "live" {
-				live, seen, lag = live+1, seen+m.SensorsSeen, max(lag, m.HorizonLag)
+				live, lag = live+1, max(lag, m.HorizonLag)
 			}
-			due += m.SensorsDue
 		}
 		link, rules, upload := "up", "current", size(f.BacklogBytes)
 		switch {
@@ -103,7 +105,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		if f.Oldest != 0 && f.BacklogBytes > 0 {
 			upload += fmt.Sprint(", oldest ", between(f.Oldest, fleet.Now))
 		}
-		return []any{name, link, rules, outOf(live, len(f.Edges)), outOf(seen, due), upload, fmt.Sprintf("%.1f s", lag)}
+		return []any{name, f.Alerting, link, rules, outOf(live, len(f.Edges)), outOf(f.SensorsSeen, f.SensorsDue), upload, fmt.Sprintf("%.1f s", lag)}
 	})
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")
@@ -115,6 +117,31 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	if problems != nil {
 		s.say("\nProblems:\n%s", indent(strings.Join(problems, "\n")))
 	}
+}
+
+const notDelivered = "It goes on as before until the link is back"
+
+// noteUnlinked says what follows if headquarters has no link to a farm. Zero stands for any.
+func (s *Session) noteUnlinked(farm int, consequence string) {
+	fleet, err := s.Fleet(s.Ctx)
+	if err != nil {
+		s.note("Could not check the farms' links: %s", err)
+		return
+	}
+	atHQ := len(fleet.HQ) > 0
+	for _, f := range fleet.Farms {
+		if atHQ && !f.LinkUp && (farm == 0 || farm == f.ID) {
+			s.note("There is no link to farm %d. %s.", f.ID, consequence)
+		}
+	}
+}
+
+// sent follows a change that the farms must hear of, unless it has failed.
+func (s *Session) sent(err error) error {
+	if err == nil {
+		s.noteUnlinked(0, notDelivered)
+	}
+	return err
 }
 
 func outOf(n, all int) string { return api.Count(n, "") + " of " + api.Count(all, "") }

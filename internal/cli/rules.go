@@ -17,27 +17,26 @@ import (
 
 func rulesCommand() *cobra.Command {
 	return group("rules", "Add, list and change the rules in force",
-		rulesAdd(), rulesChange(), rulesWhy(),
+		rulesAdd(), rulesChange(), rulesWhy(), rulesUndo(),
 		Command("list", "List the rules, and what each is watching", cobra.NoArgs, listRules),
 		Command("show RULE", "Say a rule back in plain words, with what it is not watching", cobra.ExactArgs(1), showRule),
 		Command("remove RULE", "Take a rule out of force", cobra.ExactArgs(1), removeRule),
-		Command("history [RULE]", "Show who changed what", cobra.MaximumNArgs(1), ruleHistory),
-		Command("undo RULE", "Take back a rule's last change or its removal", cobra.ExactArgs(1), undoRule))
+		Command("history [RULE]", "Show who changed what", cobra.MaximumNArgs(1), ruleHistory))
 }
 
-// ruleID takes a rule's number or the name of one in force. Nothing gives zero.
+// ruleID takes a rule's number or name. One in force comes before a removed one. Nothing gives zero.
 func (s *Session) ruleID(text string) (int, error) {
 	if id, err := strconv.Atoi(text); text == "" || err == nil && id > 0 {
 		return id, nil
 	}
-	rules, err := s.Rules(s.Ctx)
+	rules, err := s.AllRules(s.Ctx)
 	if err != nil {
 		return 0, err
 	}
 	if i := slices.IndexFunc(rules, func(r api.Rule) bool { return catalog.Fold(r.Name) == catalog.Fold(text) }); i >= 0 {
 		return rules[i].ID, nil
 	}
-	return 0, fmt.Errorf("no rule in force is named %q; \"windsnap rules list\" has their names and numbers", text)
+	return 0, fmt.Errorf("no rule is named %q; \"windsnap rules list\" has their names and numbers", text)
 }
 
 // ruleFlags is what adding and changing share.
@@ -129,7 +128,7 @@ func rulesAdd() *cobra.Command {
 				return err
 			}
 		}
-		return nil
+		return s.sent(nil)
 	})
 	cmd.Example = "  windsnap rules add 'read gearbox temps | group by turbine | rolling mean 10s | alert if above 95'"
 	return f.attach(cmd)
@@ -157,7 +156,7 @@ func rulesChange() *cobra.Command {
 			return errors.New("give the new text, --name or --trial")
 		}
 		rule, err := s.ChangeRule(s.Ctx, id, requests[0])
-		return s.show(rule, err, func() { s.savedRule("Changed", &rule, true) })
+		return s.sent(s.show(rule, err, func() { s.savedRule("Changed", &rule, true) }))
 	}))
 }
 
@@ -183,9 +182,13 @@ func (s *Session) readBack(check *api.Check) {
 }
 
 func listRules(s *Session) error {
-	rules, err := s.Rules(s.Ctx)
+	rules, err := s.AllRules(s.Ctx)
+	rules = slices.DeleteFunc(rules, func(r api.Rule) bool { return r.Removed && (r.WaitingFarms == nil || s.asJSON) })
 	return s.show(rules, err, func() {
 		columns(s, rules, "No rule is in force.", "RULE|VERSION|NAME|NOW", func(r *api.Rule) []any {
+			if r.Removed {
+				return []any{r.ID, r.Version, r.Name, "removed, but still running at " + api.Numbered("farm", r.WaitingFarms)}
+			}
 			return []any{r.ID, r.Version, r.Name, r.Coverage.Summary}
 		})
 	})
@@ -223,7 +226,7 @@ func removeRule(s *Session) error {
 	if err != nil {
 		return err
 	}
-	return s.done(s.RemoveRule(s.Ctx, id), "Removed rule %d. \"windsnap rules undo %[1]d\" brings it back.", id)
+	return s.sent(s.done(s.RemoveRule(s.Ctx, id), "Removed rule %d. \"windsnap rules undo %[1]d\" brings it back.", id))
 }
 
 func ruleHistory(s *Session) error {
@@ -246,13 +249,45 @@ func ruleHistory(s *Session) error {
 	})
 }
 
-func undoRule(s *Session) error {
-	id, err := s.ruleID(s.Args[0])
-	if err != nil {
-		return err
+func rulesUndo() *cobra.Command {
+	var yes bool
+	cmd := Command("undo RULE", "Take back a rule's last change or its removal", cobra.ExactArgs(1), func(s *Session) error {
+		id, err := s.ruleID(s.Args[0])
+		if err != nil {
+			return err
+		}
+		history, err := s.RuleHistory(s.Ctx, id)
+		if err != nil {
+			return err
+		}
+		node, err := s.Node(s.Ctx)
+		if err != nil {
+			return err
+		}
+		if id == 0 || len(history) == 0 {
+			return errors.New("say which rule")
+		}
+		if doubt := undoDoubt(history, node.You.Name); doubt != "" && !yes && !s.confirm(doubt+" Go ahead?") {
+			return fmt.Errorf("nothing was undone. %s --yes goes ahead without asking", doubt)
+		}
+		change, err := s.UndoRuleAt(s.Ctx, id, history[len(history)-1].Version, true)
+		return s.sent(s.show(change, err, func() { s.say("%s %s\n\n%s", capital(change.What), ruleTitle(&change.Rule), indent(change.Text)) }))
+	})
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "also if that removes the rule, or takes back someone else's change")
+	return cmd
+}
+
+// undoDoubt says why an undo may not be what the person expects, or is "".
+func undoDoubt(history []api.RuleChange, person string) string {
+	made := slices.DeleteFunc(slices.Clone(history), func(c api.RuleChange) bool { return c.What == "rechecked" })
+	n := len(made)
+	switch {
+	case n < 2 || made[n-2].What == "removed":
+		return "This would remove the rule."
+	case made[n-1].By != person:
+		return fmt.Sprintf("This would take back what %s did at %s.", made[n-1].By, when(made[n-1].At))
 	}
-	change, err := s.UndoRule(s.Ctx, id)
-	return s.show(change, err, func() { s.say("%s %s\n\n%s", capital(change.What), ruleTitle(&change.Rule), indent(change.Text)) })
+	return ""
 }
 
 func rulesWhy() *cobra.Command {

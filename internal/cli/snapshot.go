@@ -108,8 +108,14 @@ func (s *Session) picture(p *api.Picture) {
 	if a.Message != "" {
 		s.field("Message", "%s", a.Message)
 	}
+	if a.StandingReason != "" {
+		s.field("Standing", "%s: %s", a.Standing, a.StandingReason)
+	}
 	if a.Ack != nil {
-		s.field("Acked", "%s", strings.TrimSuffix(fmt.Sprintf("by %s at %s: %s", a.Ack.By, when(a.Ack.At), a.Ack.Note), ": "))
+		s.field("Acked", "by %s at %s", a.Ack.By, when(a.Ack.At))
+	}
+	for _, note := range a.Notes {
+		s.field("Note", "%s (%s) at %s: %s", note.By, note.Action, when(note.At), note.Note)
 	}
 	s.field("Rule", "%d, version %d: %s", a.Rule, a.RuleVersion, oneLine(p.Provenance.Rule.Text))
 	state := a.State
@@ -292,16 +298,10 @@ func (s *Session) save(path string, from io.Reader) (int64, error) {
 func snapshotReview() *cobra.Command {
 	var verdict, note string
 	var hold bool
-	cmd := Command("review (ALERT | SNAPSHOT | latest)", "Give a snapshot a verdict and a note, or hold it against deletion", cobra.ExactArgs(1), func(s *Session) error {
+	cmd := Command("review (ALERT | SNAPSHOT | latest)", "Give an alert, or all of a snapshot's, a verdict and a note, or a hold against deletion", cobra.ExactArgs(1), func(s *Session) error {
 		alert, snapshot, err := s.target(false)
 		if err != nil {
 			return err
-		}
-		if alert != "" {
-			a, err := s.Alert(s.Ctx, alert)
-			if snapshot = a.Snapshot; err != nil || snapshot == "" {
-				return cmp.Or(err, errors.New("the alert has no snapshot id yet"))
-			}
 		}
 		var req api.ReviewRequest
 		if s.cmd.Flags().Changed("verdict") {
@@ -313,8 +313,15 @@ func snapshotReview() *cobra.Command {
 		if s.cmd.Flags().Changed("hold") {
 			req.Hold = &hold
 		}
-		review, err := s.Review(s.Ctx, snapshot, req)
-		return s.show(review, err, func() { s.say("Snapshot %s: %s", snapshot, reviewWords(&review)) })
+		if alert == "" {
+			review, err := s.Review(s.Ctx, snapshot, req)
+			return s.show(review, err, func() { s.say("Snapshot %s: %s", snapshot, reviewWords(&review)) })
+		}
+		if _, err := s.ReviewAlerts(s.Ctx, api.AlertsReview{Alerts: []string{alert}, ReviewRequest: req}); err != nil {
+			return err
+		}
+		a, err := s.Alert(s.Ctx, alert)
+		return s.show(a.Review, err, func() { s.say("Alert %s: %s", alert, reviewWords(a.Review)) })
 	})
 	cmd.Flags().StringVar(&verdict, "verdict", "", "one of: "+strings.Join(api.Verdicts(), ", "))
 	cmd.Flags().StringVar(&note, "note", "", "`words` for whoever looks next")

@@ -85,6 +85,9 @@ func (w *watcher) flush() {
 				if w.heard-r.Time > lateAfter {
 					line += fmt.Sprintf(" [late by %s]", between(r.Time, w.heard))
 				}
+				if r.Standing == api.Provisional {
+					line += " [provisional]"
+				}
 				if r.Message != "" {
 					line += " — " + r.Message
 				}
@@ -101,6 +104,8 @@ func eventWord(e *api.Event) string {
 		return "shelved"
 	case e.Type == api.EventRaised:
 		return "RAISED"
+	case e.Type == api.EventCleared && a.Standing == api.Withdrawn:
+		return api.Withdrawn
 	case e.Type == api.EventSnapshot:
 		return a.State
 	case e.Type == api.EventUpdated || e.Type == api.EventCurrent:

@@ -100,7 +100,8 @@ type AlertSheet struct{ l *lines }
 func NewAlertSheet(w io.Writer, o Options) AlertSheet {
 	l := newLines(w, o)
 	l.text(strings.Split("time (UTC),farm,feeder,turbine,sensor,severity,value,unit,rule,rule version,rule name,message,"+
-		"active,cleared (UTC),cleared by,shelved,acknowledged (UTC),acknowledged by,note,alert,snapshot,snapshot state,saved (UTC)", ",")...)
+		"active,cleared (UTC),cleared by,shelved,acknowledged (UTC),acknowledged by,note,alert,snapshot,snapshot state,saved (UTC),"+
+		"value is,standing,standing reason,all notes,verdict,review note,never delete", ",")...)
 	l.end()
 	return AlertSheet{l}
 }
@@ -121,7 +122,17 @@ func (s AlertSheet) Add(alerts []api.Alert) error {
 		l.time(ack.At)
 		l.text(ack.By, ack.Note, a.ID, a.Snapshot, a.State)
 		l.time(a.Saved)
+		review := cmp.Or(a.Review, &api.Review{})
+		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold))
 		l.end()
 	}
 	return s.l.err
+}
+
+func allNotes(notes []api.Note) string {
+	lines := make([]string, len(notes))
+	for i, note := range notes {
+		lines[i] = fmt.Sprintf("%s (%s): %s", note.By, note.Action, note.Note)
+	}
+	return strings.Join(lines, "\n")
 }

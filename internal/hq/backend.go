@@ -24,9 +24,13 @@ func (h *HQ) Feed() *web.Feed { return h.feed }
 func (h *HQ) row(id records.AlertID) (*index.Row, error) {
 	row, err := index.GetRow(h.archive, id)
 	if err == nil && row.Value == nil {
-		err = fmt.Errorf("%w: headquarters has no alert %s", web.ErrNotFound, id)
+		err = noAlert(id)
 	}
 	return row.Value, err
+}
+
+func noAlert(id records.AlertID) error {
+	return fmt.Errorf("%w: headquarters has no alert %s", web.ErrNotFound, id)
 }
 
 // Alert returns one alert.
@@ -35,12 +39,16 @@ func (h *HQ) Alert(_ context.Context, id records.AlertID) (web.Alert, error) {
 	if err != nil {
 		return web.Alert{}, err
 	}
-	return row.View(), nil
+	return h.reviewed(row.View()), nil
 }
 
 // Alerts searches the alerts.
 func (h *HQ) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
-	return index.Search(ctx, h.archive, q)
+	alerts, err := index.Search(ctx, h.archive, q)
+	for i := range alerts {
+		alerts[i] = h.reviewed(alerts[i])
+	}
+	return alerts, err
 }
 
 // Act records people's handling of a farm's alerts. It shows here at once, and goes to
@@ -52,6 +60,7 @@ func (h *HQ) Act(ctx context.Context, farm int, actions []records.Action) error 
 			byAlert[action.Alert] = append(byAlert[action.Alert], action)
 		}
 		if err := h.update(ctx, func(b *archive.Batch) error {
+			rows := h.newRowWriter()
 			for id, actions := range byAlert {
 				before, err := index.GetRow(h.archive, id)
 				if err != nil {
@@ -67,31 +76,16 @@ func (h *HQ) Act(ctx context.Context, farm int, actions []records.Action) error 
 					}
 				}
 				if len(after.Actions) > len(before.Value.Actions) {
-					index.PutRow(b, before, &after)
+					rows.put(b, before, &after)
 				}
 			}
+			rows.finish(b)
 			return nil
 		}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// Review returns a snapshot's review, which is zero if it has none.
-func (h *HQ) Review(_ context.Context, snapshot string) (web.Review, error) {
-	record, err := index.Get[web.Review](h.archive, index.Reviews.Named(snapshot))
-	if record.Value == nil {
-		return web.Review{}, err
-	}
-	return *record.Value, nil
-}
-
-// SetReview replaces a snapshot's review.
-func (h *HQ) SetReview(ctx context.Context, snapshot string, r web.Review) error {
-	var b archive.Batch
-	index.Set(&b, index.Reviews.Named(snapshot), r)
-	return h.write(ctx, &b)
 }
 
 // Picture returns a revision of an alert's snapshot. Zero is the latest or, if there

@@ -254,6 +254,9 @@ func TestActionsAndShelvesGoUntilTheFarmShowsThem(t *testing.T) {
 		if heard := f.forget(); slices.ContainsFunc(heard, isAction) || slices.ContainsFunc(heard, isShelf) || !slices.Contains(m.Shelves(), own) {
 			r.Errorf("the farm heard %+v, and the shelves are %+v", heard, m.Shelves())
 		}
+		if fleet, err := m.Fleet(r.Context()); err != nil || fleet.Farms[0].Shelves["crew"].Changed != shelf.Changed {
+			r.Errorf("another machine knows this of the farm's shelves: %+v, %v", fleet.Farms, err)
+		}
 	})
 }
 

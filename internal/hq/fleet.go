@@ -75,7 +75,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		record := v.farms[id]
-		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), LastContact: record.LastContact, Config: record.Config, Health: record.Health}
+		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), LastContact: record.LastContact, Config: record.Config, Health: record.Health, Shelves: record.Shelves}
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()
@@ -117,6 +117,9 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "The samples have not come from farm %d yet.", farm)
+	if h.restoredLately() {
+		fmt.Fprintf(&text, " Headquarters was restored from a backup at %s, and samples that it had taken since that backup are gone.", clock(h.view().lineage.At))
+	}
 	if backlog := record.Health.BacklogBytes; backlog >= 1e6 {
 		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)
 	}

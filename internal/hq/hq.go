@@ -70,6 +70,8 @@ type HQ struct {
 	rules  ruleCache
 	live   liveCache
 	judge  atomic.Pointer[judge.Judge] // Nil unless this machine leads.
+	// currentAt is the latest moment at which this machine is known to have had every change.
+	currentAt atomic.Pointer[time.Time]
 	// misshelved says that an active alert may be out of step with the shelves.
 	misshelved atomic.Bool
 	// hookEvents wakes the delivery of webhooks.
@@ -140,6 +142,7 @@ func Start(o Options) (*HQ, error) {
 		return nil, errors.Join(err, o.Listener.Close(), h.archive.Close())
 	}
 	h.work.Go(h.watch)
+	h.work.Go(h.proveCurrent)
 	h.work.Go(h.accept)
 	h.work.Go(h.heartbeat)
 	return h, nil

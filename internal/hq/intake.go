@@ -128,6 +128,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	now := sample.Now()
 	began := min(max(a.Time, a.Raised-lateDetector), now)
 	row := &index.Row{Alert: *a, Received: now, Due: max(began, s.opened) + recordWithin, Open: true}
+	row.Recovered, row.Alert.Resent = a.Resent, false
 	if pending != nil {
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
 	}
@@ -154,6 +155,8 @@ func revisedRow(old *index.Row, a *records.Alert) *index.Row {
 	have := &row.Alert
 	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked
 	have.Ack, have.Remarks = a.Ack, a.Remarks
+	have.Standing, have.StandingReason = a.Standing, a.StandingReason
+	have.Value, have.Without = a.Value, a.Without
 	// A complete record keeps the seals that it was checked against.
 	if old.Latest().State != records.Complete && !judge.SameSeals(have.Seals, a.Seals) {
 		have.Seals = a.Seals

@@ -2,7 +2,6 @@ package hq
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -16,37 +15,22 @@ import (
 const (
 	// watchEvery is how often a machine looks at who leads.
 	watchEvery = 100 * time.Millisecond
-	// leaderlessLimit is how long a machine keeps its farms while it can store nothing.
+	// unreadyLimit is how long a machine keeps its farms while it can store nothing.
 	// It is longer than an election, and after it they try another machine.
-	leaderlessLimit = 2500 * time.Millisecond
+	unreadyLimit = 2500 * time.Millisecond
 )
-
-var (
-	errCatchingUp = errors.New("this headquarters machine is still catching up with the others")
-	errNoMajority = errors.New("this headquarters machine cannot reach most of the others")
-)
-
-// Ready says why the machine can't do its work, or returns nil.
-func (h *HQ) Ready() error {
-	switch {
-	case h.view() == nil:
-		return errCatchingUp
-	case h.archive.Leader() == "":
-		return errNoMajority
-	}
-	return nil
-}
 
 // watch does the leader's work while this machine leads.
 func (h *HQ) watch() {
 	var resign func()
-	led := time.Now()
+	ready := time.Now()
 	for ok := true; ok; ok = chans.Sleep(h.ctx, watchEvery) {
 		leader := h.archive.Leader()
-		if leader != "" {
-			led = time.Now()
-		} else if time.Since(led) > leaderlessLimit {
-			h.dropSessions(errNoMajority)
+		trouble := h.Ready()
+		if trouble == nil {
+			ready = time.Now()
+		} else if time.Since(ready) > unreadyLimit {
+			h.dropSessions(trouble)
 		}
 		switch leads := leader == h.opts.Settings.Name && h.view() != nil; {
 		case leads && resign == nil:
@@ -67,11 +51,12 @@ func (h *HQ) lead() (resign func()) {
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
+	work.Go(func() { h.followLinks(ctx) })
 	work.Go(func() { h.followShelves(ctx) })
 	work.Go(func() {
 		hook.Deliver(ctx, hook.Config{
 			Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents,
-			Site: h.server.Site(), Transport: h.opts.Hooks, Log: h.log,
+			FarmName: h.farmName, Site: h.server.Site(), Transport: h.opts.Hooks, Log: h.log,
 		})
 	})
 	return func() {

@@ -27,6 +27,8 @@ type view struct {
 	policy  web.Policy
 	shelves []records.Shelf
 	farms   map[int]*farmRecord
+	// snapshotReviews never changes.
+	snapshotReviews map[string]web.Review
 }
 
 // firstConfig is in force until the first edit. It has the reference turbine and no farms.
@@ -57,7 +59,7 @@ func (h *HQ) readView() (*view, error) {
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
 	}
-	if err := errors.Join(err, h.readLineage(v), h.readPolicy(v), h.readShelves(v)); err != nil {
+	if err := errors.Join(err, h.readLineage(v), h.readPolicy(v), h.readShelves(v), h.readSnapshotReviews(v)); err != nil {
 		return nil, err
 	}
 	return v, nil
@@ -182,9 +184,9 @@ func (h *HQ) announce(changes []index.Change) {
 	for _, c := range changes {
 		after := c.After.Value
 		if c.Before == nil {
-			h.feed.Publish(nil, after.View())
+			h.feed.Publish(nil, h.reviewed(after.View()))
 		} else {
-			h.feed.Publish(new(c.Before.View()), after.View())
+			h.feed.Publish(new(h.reviewed(c.Before.View())), h.reviewed(after.View()))
 		}
 		farm := after.Alert.Farm
 		if len(after.Revisions) > 0 && (c.Before == nil || len(c.Before.Revisions) != len(after.Revisions)) {

@@ -124,7 +124,8 @@ func TestRetention(t *testing.T) {
 		}
 		expired, held, active := saved(1, old-sample.Hour, true), saved(1, old, true), saved(2, old-2*sample.Hour, false)
 		neighbour := saved(2, old-20*sample.Second, true) // Its samples lie partly in the held one's window.
-		r.check(r.any().SetReview(r.Context(), held.Alert.Snapshot, web.Review{Hold: true}))
+		hold := func(web.Review) (web.Review, error) { return web.Review{Hold: true}, nil }
+		r.check(r.any().Review(r.Context(), []records.AlertID{held.Alert.ID()}, hold))
 		count := r.served(r.picture(r.any(), held, 1))
 
 		// Machines that are off let days pass quickly.

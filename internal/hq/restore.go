@@ -104,6 +104,30 @@ func (h *HQ) restoredLately() bool {
 	return v != nil && v.lineage.At != 0 && sample.Now()-v.lineage.At < lossShown
 }
 
+// reconcileActive asks for every alert that is active at only one end, or older here than at the
+// farm. It runs for every connection, since nothing shows that an old disk image has been put back.
+func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
+	lacking := maps.Clone(atFarm)
+	var differing []records.AlertID
+	err := index.Each(s.archive, index.Active, sample.Forever, func(rows []index.Record[index.Row]) error {
+		for _, row := range rows {
+			if a := &row.Value.Alert; a.Farm == s.farm {
+				rev, active := atFarm[a.ID()]
+				if !active || a.Rev < rev {
+					differing = append(differing, a.ID())
+				}
+				delete(lacking, a.ID())
+			}
+		}
+		return nil
+	})
+	differing = append(differing, slices.Sorted(maps.Keys(lacking))...)
+	if err == nil && len(differing) > 0 {
+		s.send(&records.Down{Unknown: differing})
+	}
+	return err
+}
+
 // losses tells, in plain words, of the farms that ran changes which headquarters has lost.
 func (v *view) losses(now sample.Time) []string {
 	var out []string

@@ -10,11 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
+	"github.com/windsnap/windsnap/internal/web"
 )
 
 func (r *rig) backup() *memdisk.Disk {
@@ -132,6 +135,48 @@ func TestAnEmptyHeadquartersLeavesAFarmItsRules(t *testing.T) {
 		time.Sleep(time.Minute)
 		if said := r.problems(); slices.ContainsFunc(f.forget(), isConfig) || !strings.Contains(said, "until the catalogue here has the farm") {
 			r.Errorf("the farm got a configuration without it, or health says %q", said)
+		}
+	})
+}
+
+func TestARestorePutsActiveAlertsRightAndRepeatsNoWebhook(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		hook := r.listen(api.HookAlertRaised, api.HookAlertCleared, api.HookSnapshotSaved)
+		rule, f := r.rule(oilRule), r.connected(1)
+		ended, steady, later := r.alert(rule, 1, 1, sample.Now()), r.alert(rule, 1, 2, sample.Now()), r.alert(rule, 1, 3, sample.Now())
+		f.raise(ended, steady) // Their message is still to be made when the backup is taken.
+		backup := r.backup()
+		f.wait(5 * time.Second)
+		ended.Alert.Rev, ended.Alert.Cleared = 1, sample.Now()
+		f.raise(ended)
+		f.wait(5 * time.Second)
+		f.raise(later)
+		f.wait(5 * time.Second)
+		r.restore(backup)
+
+		lost := records.Shelf{ID: "lost", Rule: rule.ID, Until: sample.Now() + sample.Hour, Changed: sample.Now()}
+		f.connect(r.any(), records.Hello{Active: map[records.AlertID]int{steady.Alert.ID(): 0, later.Alert.ID(): 0}})
+		asked := f.awaitDown("the question", func(d *records.Down) bool { return d.Unknown != nil }).Unknown
+		if !slices.Equal(asked, []records.AlertID{ended.Alert.ID(), later.Alert.ID()}) {
+			r.Errorf("it asked for %v", asked)
+		}
+		ended.Alert.Resent, later.Alert.Resent = true, true
+		f.send(records.Up{Alerts: []records.Alert{*ended.Alert, *later.Alert}, Shelves: []records.Shelf{lost}})
+		f.awaitDown("the lost shelf's end", func(d *records.Down) bool { return len(d.Shelves) == 1 && d.Shelves[0].Until <= sample.Now() })
+		f.wait(20 * time.Second)
+
+		active, err := r.any().Alerts(r.Context(), web.Query{Active: new(true)})
+		if err != nil || len(active) != 2 || slices.ContainsFunc(active, func(a web.Alert) bool { return a.ID() == ended.Alert.ID() }) {
+			r.Errorf("active: %+v, %v", active, err)
+		}
+		for scope, want := range map[*assemble.Scope]int{ended: 2, steady: 1, later: 1} {
+			ids := map[string]bool{}
+			for _, d := range hook.about(scope) {
+				ids[d.ID] = true
+			}
+			if len(ids) != want {
+				r.Errorf("turbine %d's messages have %d ids, want %d", scope.Alert.Key.Turbine, len(ids), want)
+			}
 		}
 	})
 }

@@ -57,15 +57,20 @@ func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {
 // sweep is one pass of retention. Its spans are by farm.
 type sweep struct {
 	*HQ
-	cutoff        sample.Time
-	kept, deleted map[int]sample.Spans
+	cutoff          sample.Time
+	kept, deleted   map[int]sample.Spans
+	snapshotReviews map[string]web.Review
 }
 
 // expireAlerts deletes the alerts that were saved before cutoff, unless they are on
 // hold, active or still being revised. Then it deletes the samples that no other alert
 // needs. In that order, a crash leaves spare samples, and never a snapshot without them.
 func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
-	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}}
+	v := h.view()
+	if v == nil {
+		return errCatchingUp
+	}
+	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}, v.snapshotReviews}
 	if err := index.Each(h.archive, index.Every, cutoff+nearby, func(rows []index.Record[index.Row]) error {
 		return s.rows(ctx, rows)
 	}); err != nil {
@@ -98,7 +103,6 @@ func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
 
 func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
 	var b archive.Batch
-	reviews := map[string]index.Record[web.Review]{}
 	var going []*assemble.Scope
 	for _, record := range rows {
 		row := record.Value
@@ -108,14 +112,12 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		} else if err != nil {
 			return err
 		}
-		review, seen := reviews[row.Alert.Snapshot]
-		if !seen {
-			if review, err = index.Get[web.Review](s.archive, index.Reviews.Named(row.Alert.Snapshot)); err != nil {
-				return err
-			}
-			reviews[row.Alert.Snapshot], b.If = review, append(b.If, review.Unchanged())
+		a := row.View()
+		if row.Review == nil {
+			a.Review = s.snapshotReviews[a.Snapshot]
 		}
-		if review.Value != nil && review.Value.Hold || row.Open || row.View().Cleared == 0 || max(row.Alert.Time, row.Latest().Saved) > s.cutoff {
+		recent := max(a.Time, a.Saved) > s.cutoff
+		if a.Review.Hold || row.Open || a.Cleared == 0 || recent {
 			addSpans(s.kept, scope)
 			continue
 		}

@@ -15,11 +15,11 @@ type rowWriter struct {
 	shelves records.Shelves
 	policy  web.Policy
 	now     sample.Time
-	raised  []*index.Row
+	news    hook.News
 }
 
 func (h *HQ) newRowWriter() *rowWriter {
-	return &rowWriter{shelves: h.Shelves(), policy: h.Policy(), now: sample.Now()}
+	return &rowWriter{shelves: h.Shelves(), policy: h.Policy(), now: sample.Now(), news: hook.News{}}
 }
 
 // put stores after, which nobody else may have yet, in place of before.
@@ -29,14 +29,12 @@ func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after 
 		after.Alert.Shelved = w.shelves.Cover(new(after.View().Alert), w.now)
 	}
 	after.ShelvedLate = after.Alert.Shelved && old.Announced()
-	if after.Announced() && !old.Announced() {
-		w.raised = append(w.raised, after)
-	}
+	w.news.Note(old, after)
 	index.PutRow(b, before, after)
 }
 
 // finish completes the batch.
 func (w *rowWriter) finish(b *archive.Batch) {
 	index.SortLists(b)
-	hook.QueueRaised(b, w.policy, w.raised)
+	w.news.Queue(b, w.policy)
 }

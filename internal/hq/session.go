@@ -232,6 +232,9 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have}})
+	if err := s.reconcileActive(hello.Active); err != nil {
+		return err
+	}
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
 		unknown := map[records.AlertID]bool{}
 		if err := s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
 )
 
 // shelvesEvery is how soon the start or end of a shelf shows.
@@ -124,11 +126,40 @@ func (s *session) confirmShelves(shelves []records.Shelf) error {
 		return nil
 	}
 	return s.tell(func() error {
+		s.endLostShelves(shelves)
+		t, now := &s.steward, sample.Now()
+		copies := map[string]web.ShelfCopy{}
+		maps.Copy(copies, t.record.Shelves)
 		for _, shelf := range shelves {
-			if version := int64(shelf.Changed); version >= s.steward.shelved[shelf.ID].version {
-				s.steward.shelved[shelf.ID] = delivery{version: version, confirmed: true}
+			if version := int64(shelf.Changed); version >= t.shelved[shelf.ID].version {
+				t.shelved[shelf.ID] = delivery{version: version, confirmed: true}
+			}
+			if shelf.Changed > copies[shelf.ID].Changed {
+				copies[shelf.ID] = web.ShelfCopy{Changed: shelf.Changed, Until: shelf.Until}
 			}
 		}
-		return nil
+		maps.DeleteFunc(copies, func(_ string, c web.ShelfCopy) bool { return now-c.Until > shelfMemory })
+		if maps.Equal(copies, t.record.Shelves) {
+			return nil
+		}
+		t.record.Shelves = copies
+		return s.record(s.ctx, &archive.Batch{})
 	})
+}
+
+// endLostShelves ends at the farm any shelf for all farms that headquarters no longer has,
+// as after a restore. Nobody could end it otherwise.
+func (s *session) endLostShelves(shelves []records.Shelf) {
+	v, now := s.view(), sample.Now()
+	var ends []records.Shelf
+	for _, shelf := range shelves {
+		known := v == nil || slices.ContainsFunc(v.shelves, func(ours records.Shelf) bool { return ours.ID == shelf.ID })
+		if shelf.Farm == 0 && shelf.Until > now && !known {
+			shelf.Until, shelf.Changed = now, shelf.Changed+1
+			ends = append(ends, shelf)
+		}
+	}
+	if len(ends) > 0 {
+		s.send(&records.Down{Shelves: ends})
+	}
 }

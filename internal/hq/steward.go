@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
 )
 
 const (
@@ -38,6 +39,7 @@ type farmRecord struct {
 	Config      int
 	Waivers     map[int]sample.Time `cbor:",omitempty"`
 	Health      records.Health
+	Shelves     map[string]web.ShelfCopy `cbor:",omitempty"`
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
 	Lost   int         `cbor:",omitempty"`
 	LostAt sample.Time `cbor:",omitempty"`
@@ -188,19 +190,9 @@ func (s *session) status(status *records.Status, durable bool) error {
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true
 	}
-	if config := s.Config(); len(status.Rules) > 0 && config != nil {
-		for _, rule := range status.Rules {
-			if status.At >= t.coverageAt[rule.Rule] {
-				t.coverage[rule.Rule], t.coverageAt[rule.Rule] = rule, status.At
-			}
-		}
+	if s.cover(status) {
 		var list []records.RuleStatus
 		for _, id := range slices.Sorted(maps.Keys(t.coverage)) {
-			if status.Config >= config.Version && findRule(config, id) == nil {
-				delete(t.coverage, id)
-				delete(t.coverageAt, id)
-				continue
-			}
 			list = append(list, t.coverage[id])
 		}
 		b.Set, durable = []archive.Pair{{Key: index.Coverage.Key(uint64(s.farm)), Value: records.Pack(list)}}, true
@@ -209,6 +201,22 @@ func (s *session) status(status *records.Status, durable bool) error {
 		return nil
 	}
 	return s.record(s.ctx, &b)
+}
+
+// cover takes in what the farm's rules watch, and forgets the rules that it has stopped.
+// It reports whether anything may have changed.
+func (s *session) cover(status *records.Status) bool {
+	t := &s.steward
+	for _, rule := range status.Rules {
+		if status.At >= t.coverageAt[rule.Rule] {
+			t.coverage[rule.Rule], t.coverageAt[rule.Rule] = rule, status.At
+		}
+	}
+	had := len(t.coverage)
+	if config := s.Config(); config != nil && status.Config >= config.Version {
+		maps.DeleteFunc(t.coverage, func(id int, _ records.RuleStatus) bool { return findRule(config, id) == nil })
+	}
+	return len(status.Rules) > 0 || len(t.coverage) < had
 }
 
 // supply sends the farm whatever it lacks.

@@ -44,6 +44,8 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 		Time: api.Time(a.Time), Raised: api.Time(a.Raised), Received: api.Time(a.Received),
 		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: s.isShelved(a),
 		Snapshot: a.Snapshot, State: a.ShownState(), WaitsForFarm: a.WaitsForFarm,
+		Standing: string(a.Stands()), StandingReason: a.StandingReason, Without: skipsOf(a.Without),
+		Review: reviewOf(a.Review),
 	}
 	if hasRecord(a) {
 		out.Revision, out.Saved = a.Revision, api.Time(a.Saved)
@@ -57,11 +59,14 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule != nil {
 		out.RuleName, out.Message, out.Unit = rule.Name, rule.Plan.Message, rule.Plan.UnitAt(a.Severity)
-		out.Test = rule.Test
+		out.Test, out.Silent = rule.Test, rule.Plan.SilentAt(a.Severity)
 	} else if config := s.Backend.Config(); config != nil {
 		cat = config.Catalog
 	}
 	out.SensorName = sensorName(cat, a.Key)
+	if rule != nil && cat != nil {
+		out.ValueName = valueName(&out, &rule.Plan, cat)
+	}
 	return out
 }
 
@@ -130,20 +135,30 @@ func (s *Server) showAlert(c *call) (any, error) {
 	return s.alertOf(&a), nil
 }
 
+func severityNames() []string {
+	return []string{plan.Warn.String(), plan.Alert.String(), plan.Critical.String()}
+}
+
+// severityNamed returns zero for a name that is not one.
+func severityNamed(name string) plan.Severity {
+	return plan.Severity(1 + slices.Index(severityNames(), name))
+}
+
 // filter reads the parameters that a search and the feed share.
 func (p *params) filter() Query {
-	severities := []string{plan.Warn.String(), plan.Alert.String(), plan.Critical.String()}
 	return Query{
 		Farm: p.number("farm", math.MaxInt32), Turbine: p.number("turbine", math.MaxInt32), Rule: p.number("rule", math.MaxInt32),
 		Snapshot: p.text("snapshot"),
-		Severity: plan.Severity(1 + slices.Index(severities, p.choice("severity", severities...))),
+		Severity: severityNamed(p.choice("severity", severityNames()...)),
 	}
 }
 
 // search reads the parameters of a search, apart from its paging.
 func (p *params) search() Query {
 	q := p.filter()
-	q.Since, q.Until = p.time("since"), p.time("until")
+	q.Since, _ = p.period("since")
+	_, q.Until = p.period("until")
+	q.Standing = records.Standing(p.choice("standing", api.Provisional, api.Confirmed, api.Withdrawn))
 	q.State = p.choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
 	q.Active, q.Acked, q.Shelved = p.flag("active"), p.flag("acked"), p.flag("shelved")
 	return q
@@ -167,7 +182,7 @@ func (s *Server) listAlerts(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var page api.AlertPage
+	page := api.AlertPage{Problem: s.problem()}
 	if len(alerts) > limit {
 		alerts = alerts[:limit]
 		last := &alerts[limit-1]
@@ -234,9 +249,14 @@ func (s *Server) targets(c *call, req *api.Action) ([]Alert, error) {
 	if req.Snapshot != "" {
 		return s.members(c, req.Snapshot)
 	}
-	slices.Sort(req.Alerts)
+	return s.findAlerts(c, req.Alerts)
+}
+
+// findAlerts returns each of the named alerts once.
+func (s *Server) findAlerts(c *call, ids []string) ([]Alert, error) {
+	slices.Sort(ids)
 	var alerts []Alert
-	for _, id := range slices.Compact(req.Alerts) {
+	for _, id := range slices.Compact(ids) {
 		a, err := s.findAlert(c, id)
 		if err != nil {
 			return nil, err

@@ -25,7 +25,7 @@ func (s *Server) require(role api.Role, next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		account, err := s.authenticate(r)
+		account, err := s.admit(r)
 		switch {
 		case err != nil:
 			w.Header().Set("WWW-Authenticate", `Bearer realm="windsnap"`)
@@ -33,10 +33,41 @@ func (s *Server) require(role api.Role, next http.Handler) http.Handler {
 		case !access.Allows(account.Role, role):
 			s.fail(w, r, forbidden("that needs the role %s, and %s has the role %s", role, account.Name, account.Role))
 		default:
+			if problem := s.problem(); problem != "" {
+				w.Header().Set(api.ProblemHeader, problem)
+			}
 			who := api.Caller{Name: account.Name, Role: account.Role}
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 		}
 	})
+}
+
+// problem says why this machine's answers may be incomplete, or is "".
+func (s *Server) problem() string {
+	if err := s.Backend.Ready(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// current refuses at a headquarters machine that may be behind. Its alerts may be out of date,
+// and so may its list of who is allowed in. An edge goes on, since the farm depends on it.
+func (s *Server) current(ctx context.Context) error {
+	if s.hq == nil {
+		return nil
+	}
+	if err := s.hq.Current(ctx); err != nil {
+		return unavailable("%s; try another machine", err)
+	}
+	return nil
+}
+
+// admit returns the account that a request may be served as.
+func (s *Server) admit(r *http.Request) (*access.Account, error) {
+	if err := s.current(r.Context()); err != nil {
+		return nil, err
+	}
+	return s.authenticate(r)
 }
 
 func mustSignIn(message string) error {

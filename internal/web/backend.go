@@ -12,6 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/listing"
@@ -85,6 +86,9 @@ type Record struct {
 
 // Headquarters is what only headquarters serves. Its Backend implements this too.
 type Headquarters interface {
+	// Current says why this machine may lack changes that others have, or returns nil.
+	// It is called for every request, and may wait out an election.
+	Current(ctx context.Context) error
 	// Edit makes e.Apply(Config()) the configuration, and adds e.Rules to the
 	// history. It fails with ErrConflict unless e.Base is the current version.
 	Edit(ctx context.Context, e Edit) error
@@ -97,9 +101,9 @@ type Headquarters interface {
 	Picture(ctx context.Context, id records.AlertID, revision int) (*assemble.Picture, error)
 	// Revisions lists the saved revisions of an alert's record, oldest first.
 	Revisions(ctx context.Context, id records.AlertID) ([]assemble.Revision, error)
-	// Review returns a snapshot's review, which is zero if it has none.
-	Review(ctx context.Context, snapshot string) (Review, error)
-	SetReview(ctx context.Context, snapshot string, r Review) error
+	// Review replaces each alert's review with what change makes of it, unless that fails.
+	// If someone else changes one meanwhile, change is called for it again.
+	Review(ctx context.Context, ids []records.AlertID, change func(Review) (Review, error)) error
 	Policy() Policy
 	// SetPolicy fails with ErrConflict unless p.Version is one more than the current one.
 	SetPolicy(ctx context.Context, p Policy) error
@@ -124,6 +128,7 @@ type (
 	Alert    = listing.Alert
 	Query    = listing.Query
 	Position = listing.Position
+	Review   = listing.Review
 )
 
 // Fleet is the health of what a node can see.
@@ -140,17 +145,14 @@ type Farm struct {
 	Config      int
 	Health      records.Health
 	Rules       []records.RuleStatus // All of them.
+	// Shelves has the farm's copy of each shelf, by id, as it last told headquarters.
+	Shelves map[string]ShelfCopy
 	// ReceivedBytes counts the messages that this headquarters process has had from the farm.
 	ReceivedBytes int64
 }
 
-// Review is an engineer's judgement of a snapshot.
-type Review struct {
-	Verdict, Note string
-	Hold          bool // Retention must not delete it.
-	By            string
-	At            sample.Time
-}
+// ShelfCopy is what matters of the version of a shelf that a farm has.
+type ShelfCopy struct{ Changed, Until sample.Time }
 
 // Policy is headquarters' own settings, which don't go to the farms.
 type Policy struct {
@@ -159,8 +161,16 @@ type Policy struct {
 	RetentionDays int // Zero keeps snapshots for ever.
 }
 
-// Webhook is an address to which headquarters posts events.
+// Webhook is an address to which headquarters sends events, as in api.Webhook.
 type Webhook struct {
 	ID, URL, Secret string
-	Events          []string // api.HookAlertRaised, api.HookSnapshotSaved.
+	Events          []string
+	// Key signs deliveries. Without one, the bytes of Secret do.
+	Key      []byte        `cbor:",omitempty"`
+	Format   string        `cbor:",omitempty"` // Empty means api.FormatJSON.
+	Farms    []int         `cbor:",omitempty"`
+	Rules    []int         `cbor:",omitempty"`
+	Severity plan.Severity `cbor:",omitempty"`
+	From     string        `cbor:",omitempty"`
+	To       []string      `cbor:",omitempty"`
 }

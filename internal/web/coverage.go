@@ -36,9 +36,30 @@ func (s *Server) coverage(c *call, config *records.Config) (*coverage, error) {
 	return cov, nil
 }
 
+// waiting lists the farms that run something other than this version of a rule. One that
+// the rule leaves out, or any if it is removed, may still run an earlier version.
+func (cov *coverage) waiting(rule *records.Rule, removed bool) []int {
+	var farms []int
+	for i, farm := range cov.farms {
+		status := cov.statuses[i][rule.ID]
+		runsAnother := status != nil && (removed || status.Version != rule.Version)
+		runsNone := status == nil && !removed && len(rule.Plan.Watched(cov.cat, farm.ID)) > 0
+		if runsAnother || runsNone {
+			farms = append(farms, farm.ID)
+		}
+	}
+	return farms
+}
+
+func (cov *coverage) describe(rule *records.Rule) api.Rule {
+	out := ruleOf(rule)
+	out.Coverage, out.WaitingFarms = cov.of(rule), cov.waiting(rule, false)
+	return out
+}
+
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var behind, unheard []int
+	var unheard []int
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
 		if len(turbines) == 0 {
@@ -56,14 +77,12 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		}
 		if one.Stale = cov.atHQ && !farm.LinkUp; one.Stale {
 			unheard = append(unheard, farm.ID)
-		} else if one.Version != rule.Version {
-			behind = append(behind, farm.ID)
 		}
 		out.Turbines, out.Watched, out.WouldFire = out.Turbines+one.Turbines, out.Watched+one.Watched, out.WouldFire+one.WouldFire
 		out.Farms = append(out.Farms, one)
 	}
 	out.Summary = fmt.Sprintf("watching %s of %s", api.Count(out.Watched, ""), api.Count(out.Turbines, "turbine"))
-	if behind != nil {
+	if behind := cov.waiting(rule, false); behind != nil {
 		out.Summary += fmt.Sprintf("; version %d not yet reported by %s", rule.Version, api.Numbered("farm", behind))
 	}
 	if unheard != nil {
@@ -76,6 +95,11 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 }
 
 func (s *Server) listRules(c *call) (any, error) {
+	p := c.params()
+	removed := p.flag("removed")
+	if err := p.done(); err != nil {
+		return nil, err
+	}
 	config, err := s.config()
 	if err != nil {
 		return nil, err
@@ -86,10 +110,32 @@ func (s *Server) listRules(c *call) (any, error) {
 	}
 	out := make([]api.Rule, len(config.Rules))
 	for i := range config.Rules {
-		out[i] = ruleOf(&config.Rules[i])
-		out[i].Coverage = cov.of(&config.Rules[i])
+		out[i] = cov.describe(&config.Rules[i])
 	}
-	return out, nil
+	if removed == nil || !*removed || s.hq == nil {
+		return out, nil
+	}
+	gone, err := s.removedRules(c, config, cov)
+	return append(out, gone...), err
+}
+
+// removedRules returns the last version of each rule that is no longer in force.
+func (s *Server) removedRules(c *call, config *records.Config, cov *coverage) ([]api.Rule, error) {
+	history, err := s.hq.RuleHistory(c.Context(), 0)
+	last := map[int]records.Rule{}
+	for _, change := range history {
+		if rule := change.Rule; change.What == RuleRemoved && ruleIn(config, rule.ID) == nil {
+			last[rule.ID] = rule
+		}
+	}
+	var out []api.Rule
+	for _, id := range slices.Sorted(maps.Keys(last)) {
+		rule := last[id]
+		one := ruleOf(&rule)
+		one.Removed, one.WaitingFarms = true, cov.waiting(&rule, true)
+		out = append(out, one)
+	}
+	return out, err
 }
 
 func (s *Server) showRule(c *call) (any, error) {
@@ -105,8 +151,8 @@ func (s *Server) showRule(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := ruleOf(rule)
-	out.Check, out.Coverage = checkOf(rule.Text, lang.Check(rule.Text, config.Catalog, nil)), cov.of(rule)
+	out := cov.describe(rule)
+	out.Check = checkOf(rule.Text, lang.Check(rule.Text, config.Catalog, nil))
 	return out, nil
 }
 

@@ -67,11 +67,11 @@ func (s *Server) feed(c *call) error {
 		case <-c.Context().Done():
 			return nil
 		case <-ticker.C:
+			err = cmp.Or(err, l.send(feed.cursor(next), nil))
 			// A revoked token or ended session must not go on listening.
-			if _, err := s.authenticate(c.Request); err != nil {
+			if _, err := s.admit(c.Request); err != nil {
 				return nil
 			}
-			err = cmp.Or(err, l.send(feed.cursor(next), nil))
 		}
 	}
 	return nil // The listener has gone.
@@ -106,12 +106,7 @@ func (l *listener) restate() error {
 
 // send writes one api.Batch, joining the JSON of its events.
 func (l *listener) send(cursor string, events []*event) error {
-	head := api.Batch{Cursor: cursor, Now: api.Time(sample.Now()), Events: []api.Event{}}
-	if len(events) == 0 {
-		if err := l.Backend.Ready(); err != nil {
-			head.Problem = err.Error()
-		}
-	}
+	head := api.Batch{Cursor: cursor, Now: api.Time(sample.Now()), Problem: l.problem(), Events: []api.Event{}}
 	b := l.buffer[:0]
 	if cursor != "" {
 		b = fmt.Appendf(b, "id: %s\n", cursor)

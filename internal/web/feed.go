@@ -3,6 +3,8 @@ package web
 import (
 	"crypto/rand"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -80,18 +82,22 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	}
 	add(before.Snapshot == "" && after.Snapshot != "", api.EventAssigned)
 	add(before.Cleared == 0 && after.Cleared != 0, api.EventCleared)
-	add(handlingOf(before) != handlingOf(&after), api.EventUpdated)
+	add(handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without), api.EventUpdated)
 	add(hasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 
 // handling is what an "updated" event tells of.
 type handling struct {
 	acked, unchecked, shelved, waitsForFarm bool
+	standing                                records.Standing
+	reason                                  string
+	review                                  Review
+	valueBits                               uint64
 	remarks                                 int
 }
 
 func handlingOf(a *Alert) handling {
-	return handling{a.Ack != nil, a.Unchecked, a.Shelved, a.WaitsForFarm, len(a.Remarks)}
+	return handling{a.Ack != nil, a.Unchecked, a.Shelved, a.WaitsForFarm, a.Stands(), a.StandingReason, a.Review, math.Float64bits(a.Value), len(a.Remarks)}
 }
 
 // update announces as updated the alerts that read returns. One that was published meanwhile

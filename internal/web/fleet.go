@@ -49,7 +49,9 @@ func (s *Server) fleet(c *call) (any, error) {
 		out.Problem = err.Error()
 	}
 	var farms []catalog.Farm
+	cat := &catalog.Catalog{}
 	if config, err := s.config(); err == nil {
+		cat = config.Catalog
 		out.Config, farms = config.Version, slices.Clone(s.farms(config.Catalog))
 	}
 	// A farm that the catalogue doesn't have yet is shown too: that is when it is being installed.
@@ -60,13 +62,15 @@ func (s *Server) fleet(c *call) (any, error) {
 	}
 	for _, farm := range farms {
 		f := fleet.farm(farm.ID)
-		out.Farms = append(out.Farms, api.Farm{
+		one := api.Farm{
 			ID: farm.ID, Name: farm.Name, Turbines: len(farm.Turbines),
 			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
-			ReceivedBytes: f.ReceivedBytes,
-		})
+			ReceivedBytes: f.ReceivedBytes, SensorsDue: sensorsOf(cat, &farm),
+		}
+		s.diagnose(&one)
+		out.Farms = append(out.Farms, one)
 	}
 	return out, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -74,13 +75,22 @@ func (p *params) flag(name string) *bool {
 	return nil
 }
 
-func (p *params) time(name string) sample.Time {
+// period returns the first and last instants of a day in UTC, or one instant twice.
+func (p *params) period(name string) (first, last sample.Time) {
+	text := p.text(name)
+	if text == "" {
+		return 0, 0
+	}
+	var length sample.Time
+	if len(text) == len(time.DateOnly) {
+		text, length = text+"T00:00:00Z", 24*sample.Hour-1
+	}
 	var t api.Time
 	// A zone's "+" that was not escaped arrives as a space.
-	if text := p.text(name); text != "" && t.UnmarshalText([]byte(strings.ReplaceAll(text, " ", "+"))) != nil {
-		p.refuse(name, "a time such as 2027-01-05T16:00:00Z")
+	if t.UnmarshalText([]byte(strings.ReplaceAll(text, " ", "+"))) != nil {
+		p.refuse(name, "a time such as 2027-01-05T16:00:00Z, or a day in UTC such as 2027-01-05")
 	}
-	return sample.Time(t)
+	return sample.Time(t), sample.Time(t) + length
 }
 
 // done also refuses a parameter that was never asked for: a misspelt filter must

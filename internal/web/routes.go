@@ -68,7 +68,8 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/alerts/{alert}/export", api.Viewer, s.stream(s.exportAlert)},
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/export", api.Viewer, s.stream(s.exportSnapshot)},
 		{"GET " + api.Prefix + "/alerts.csv", api.Viewer, s.stream(s.exportAlerts)},
-		s.v1("PATCH /snapshots/{snapshot}/review", api.Operator, s.atHQ(s.review)),
+		s.v1("PATCH /snapshots/{snapshot}/review", api.Operator, s.atHQ(s.reviewSnapshot)),
+		s.v1("PATCH /alerts/review", api.Operator, s.atHQ(s.reviewAlerts)),
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.v1("DELETE /machines/{name}", api.Admin, s.retire),

@@ -163,8 +163,8 @@ func (s *Server) changeRule(c *call) (any, error) {
 			rule.Name = defaultName(without(config, old.ID), check.Tidy, rule.ID)
 		}
 		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial {
-			if req.Version != 0 && req.Version != old.Version {
-				return conflict("rule %d is now at version %d, not %d: look at that change first", old.ID, old.Version, req.Version)
+			if err := stillAt(old, req.Version); err != nil {
+				return err
 			}
 			rule.Version++
 			e.add(c, RuleChanged, rule)
@@ -185,21 +185,41 @@ func without(config *records.Config, id int) *records.Config {
 	return (&Edit{Rules: []RuleChange{{Rule: records.Rule{ID: id}, What: RuleRemoved}}}).Apply(config)
 }
 
+// stillAt refuses a change by someone who last saw another version. Zero passes.
+func stillAt(rule *records.Rule, seen int) error {
+	if seen != 0 && seen != rule.Version {
+		return conflict("rule %d is now at version %d, not %d: look at that change first", rule.ID, rule.Version, seen)
+	}
+	return nil
+}
+
 func (s *Server) removeRule(c *call) (any, error) {
+	p := c.params()
+	seen := p.number("version", math.MaxInt32)
+	if err := p.done(); err != nil {
+		return nil, err
+	}
 	return nil, s.saveRule(c, func(config *records.Config, e *Edit) error {
 		old, err := s.findRule(c, config)
-		if err == nil {
-			rule := *old
-			rule.Version++
-			e.add(c, RuleRemoved, rule)
+		if err != nil {
+			return err
 		}
-		return err
+		rule := *old
+		rule.Version++
+		e.add(c, RuleRemoved, rule)
+		return stillAt(old, seen)
 	})
 }
 
 // undoRule brings back the rule as it was before the last change that a person made
 // to it. That is a change too, so a second undo takes the first back.
 func (s *Server) undoRule(c *call) (any, error) {
+	p := c.params()
+	seen, remove := p.number("version", math.MaxInt32), p.flag("remove")
+	if err := p.done(); err != nil {
+		return nil, err
+	}
+	mayRemove := seen == 0 || remove != nil && *remove
 	var out api.RuleChange
 	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
 		id, err := strconv.Atoi(c.PathValue("rule"))
@@ -211,6 +231,9 @@ func (s *Server) undoRule(c *call) (any, error) {
 			return err
 		}
 		latest := history[len(history)-1].Rule
+		if err := stillAt(&latest, seen); err != nil {
+			return err
+		}
 		history = slices.DeleteFunc(slices.Clone(history), func(change RuleChange) bool { return change.What == RuleRechecked })
 		rule, what := latest, RuleRemoved
 		if n := len(history); n > 1 && history[n-2].What != RuleRemoved {
@@ -218,6 +241,9 @@ func (s *Server) undoRule(c *call) (any, error) {
 			if _, err := compile(&rule, config.Catalog, true); err != nil {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
 			}
+		}
+		if what == RuleRemoved && !mayRemove {
+			return conflict("undoing would remove rule %d, since its last change put it in force: say remove=true to go ahead", id)
 		}
 		rule.Version = max(latest.Version+1, config.Floor)
 		e.add(c, what, rule)

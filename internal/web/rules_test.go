@@ -83,7 +83,7 @@ func TestCoverageCountsWhatNoFarmReports(t *testing.T) {
 		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}}
 	})
 	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage
-	equal(t, "summary", coverage.Summary, "watching 88 of 180 turbines; no link to farm 2")
+	equal(t, "summary", coverage.Summary, "watching 88 of 180 turbines; version 1 not yet reported by farm 2; no link to farm 2")
 	equal(t, "blind on farm 2", len(coverage.Farms[1].Blind[0].Turbines), 90)
 }
 

@@ -182,6 +182,9 @@ func (s *Server) signIn(c *call) (any, error) {
 	if err := c.readUpTo(4<<10, &req); err != nil {
 		return nil, err
 	}
+	if err := s.current(c.Context()); err != nil {
+		return nil, err
+	}
 	account, err := s.checkPassword(c, req.Name, req.Password)
 	if err != nil {
 		return nil, err

@@ -24,22 +24,63 @@ func shelfOf(s records.Shelf) api.Shelf {
 	}
 }
 
-// shelves returns those that have not expired, the first to expire first.
-func (s *Server) shelves() []records.Shelf {
-	now := sample.Now()
-	live := slices.DeleteFunc(slices.Clone(s.Backend.Shelves()), func(shelf records.Shelf) bool {
-		return shelf.Until <= now || shelf.Until <= shelf.From
-	})
-	slices.SortFunc(live, func(a, b records.Shelf) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.ID, b.ID)) })
-	return live
+func ended(shelf records.Shelf, now sample.Time) bool {
+	return shelf.Until <= now || shelf.Until <= shelf.From
 }
 
-func (s *Server) listShelves(*call) (any, error) {
-	out := []api.Shelf{}
-	for _, shelf := range s.shelves() {
-		out = append(out, shelfOf(shelf))
+// shelves returns those that have not ended.
+func (s *Server) shelves() []records.Shelf {
+	now := sample.Now()
+	return slices.DeleteFunc(slices.Clone(s.Backend.Shelves()), func(shelf records.Shelf) bool { return ended(shelf, now) })
+}
+
+// listShelves includes a shelf that has been ended, for as long as some farm still applies it.
+func (s *Server) listShelves(c *call) (any, error) {
+	farms, err := s.shelvingFarms(c)
+	if err != nil {
+		return nil, err
 	}
+	now := sample.Now()
+	out := []api.Shelf{}
+	for _, shelf := range s.Backend.Shelves() {
+		one := shelfOf(shelf)
+		one.Ended, one.WaitingFarms = ended(shelf, now), awaiting(farms, shelf, now)
+		if !one.Ended || one.WaitingFarms != nil {
+			out = append(out, one)
+		}
+	}
+	slices.SortFunc(out, func(a, b api.Shelf) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.ID, b.ID)) })
 	return out, nil
+}
+
+// shelvingFarms returns the farms to which this machine passes shelves on.
+func (s *Server) shelvingFarms(c *call) ([]Farm, error) {
+	if s.hq == nil {
+		return nil, nil
+	}
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	cov, err := s.coverage(c, config)
+	if err != nil {
+		return nil, err
+	}
+	return cov.farms, nil
+}
+
+// awaiting lists the farms where a shelf does not yet work as it does here.
+func awaiting(farms []Farm, shelf records.Shelf, now sample.Time) []int {
+	var ids []int
+	for _, farm := range farms {
+		has := farm.Shelves[shelf.ID]
+		concerned := shelf.Farm == 0 || shelf.Farm == farm.ID
+		matters := !ended(shelf, now) || has.Until > now
+		if concerned && matters && has.Changed < shelf.Changed {
+			ids = append(ids, farm.ID)
+		}
+	}
+	return ids
 }
 
 func (s *Server) shelve(c *call) (any, error) {
@@ -75,10 +116,15 @@ func (s *Server) shelve(c *call) (any, error) {
 	if err := short("reason", shelf.Reason, 500); err != nil {
 		return nil, err
 	}
+	farms, err := s.shelvingFarms(c)
+	if err != nil {
+		return nil, err
+	}
 	if shelf, err = s.putShelf(c, shelf); err != nil {
 		return nil, err
 	}
 	out := shelfOf(shelf)
+	out.WaitingFarms = awaiting(farms, shelf, now)
 	s.audit(c, "shelved %s until %s (%s): %s", out.Subject(), shelf.Until.UTC().Format(time.RFC3339), shelf.ID, shelf.Reason)
 	return out, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -135,8 +134,8 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *ass
 	}
 	out.Alert, out.Contents, out.Provenance = s.alertOf(&a), contentsOf(scope, pic), provenanceOf(scope)
 	out.Headline, out.Trigger, out.Models = headline(&out.Alert, scope), triggerOf(scope, out.Derived), modelsOf(scope)
-	out.Review, err = s.reviewOf(c, a.Snapshot)
-	return out, pic, err
+	out.Review = out.Alert.Review
+	return out, pic, nil
 }
 
 // savedPicture opens a revision by its number, and sets the alert's state to that
@@ -169,55 +168,15 @@ func provenanceOf(scope *assemble.Scope) api.Provenance {
 		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt})
 		skips = seal.Skips
 	}
-	for _, skip := range skips {
-		out.Skips = append(out.Skips, api.Skip{Turbine: skip.Group.Turbine, Kind: int(skip.Group.Kind), Span: spanOf(skip.Span), Lost: skip.Lost})
-	}
+	out.Skips = skipsOf(skips)
 	return out
 }
 
-// headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling
-// mean 10s, was 96.2 °C (limit 95)".
-func headline(a *api.Alert, scope *assemble.Scope) string {
-	p, subject := &scope.Rule.Plan, a.SensorName
-	if subject == "" {
-		var names []string
-		for _, read := range p.Read {
-			names = append(names, scope.Catalog.Kinds[read.Kind].Name)
-		}
-		if names = slices.Compact(names); len(names) > 2 {
-			names = []string{names[0], fmt.Sprintf("%d more", len(names)-1)}
-		}
-		subject = strings.Join(names, " and ")
+func skipsOf(skips []records.Skip) (out []api.Skip) {
+	for _, skip := range skips {
+		out = append(out, api.Skip{Turbine: skip.Group.Turbine, Kind: int(skip.Group.Kind), Span: spanOf(skip.Span), Lost: skip.Lost})
 	}
-	for i, step := range p.Steps {
-		if subject += ", " + step.Text; i == len(p.Steps)-1 {
-			subject += ","
-		}
-	}
-	event := "was " + a.Reading()
-	for _, test := range p.Tests {
-		if test.Severity != scope.Alert.Severity {
-			continue
-		}
-		switch test.Check {
-		case plan.Above:
-			event += fmt.Sprintf(" (limit %s)", api.Float(test.High))
-		case plan.Below:
-			event += fmt.Sprintf(" (limit %s)", api.Float(test.Low))
-		case plan.Outside:
-			event += fmt.Sprintf(" (limits %s and %s)", api.Float(test.Low), api.Float(test.High))
-		case plan.Between:
-			event += fmt.Sprintf(" (between %s and %s)", api.Float(test.Low), api.Float(test.High))
-		case plan.Is, plan.Changes:
-			event += fmt.Sprintf(" (%s)", codeMeaning(&test, scope))
-		case plan.Stuck:
-			event = "was stuck at " + a.Reading()
-		case plan.Silent:
-			event = "fell silent"
-		}
-		break
-	}
-	return fmt.Sprintf("F%s: %s %s", a.Place()[1:], subject, event)
+	return out
 }
 
 // openSnapshot is openPicture for all the alerts of the snapshot in the path.
@@ -233,7 +192,7 @@ func (s *Server) openSnapshot(c *call) (*api.Snapshot, *assemble.Picture, error)
 		if scopes[i], err = s.scope(&members[i]); err != nil {
 			return nil, nil, err
 		}
-		if rule := ruleOf(scopes[i].Rule); !slices.Contains(out.Rules, rule) {
+		if rule := ruleOf(scopes[i].Rule); !slices.ContainsFunc(out.Rules, func(r api.Rule) bool { return r.ID == rule.ID && r.Version == rule.Version }) {
 			out.Rules = append(out.Rules, rule)
 		}
 		out.States[member.State]++
@@ -253,8 +212,8 @@ func (s *Server) openSnapshot(c *call) (*api.Snapshot, *assemble.Picture, error)
 		}
 	}
 	out.Contents = contentsOf(union, pic)
-	out.Review, err = s.reviewOf(c, id)
-	return out, pic, err
+	out.Review = sharedReview(members)
+	return out, pic, nil
 }
 
 func (s *Server) showPicture(c *call) (any, error) {
@@ -278,59 +237,4 @@ func (s *Server) showSnapshot(c *call) (any, error) {
 	defer s.surveying.leave()
 	out, _, err := s.openSnapshot(c)
 	return out, err
-}
-
-func (s *Server) reviewOf(c *call, snapshot string) (*api.Review, error) {
-	if s.hq == nil || snapshot == "" {
-		return nil, nil
-	}
-	r, err := s.hq.Review(c.Context(), snapshot)
-	if err != nil || r == (Review{}) {
-		return nil, err
-	}
-	return &api.Review{Verdict: r.Verdict, Note: r.Note, Hold: r.Hold, By: r.By, At: api.Time(r.At)}, nil
-}
-
-func (s *Server) review(c *call) (any, error) {
-	var req api.ReviewRequest
-	if err := c.read(&req); err != nil {
-		return nil, err
-	}
-	id := c.PathValue("snapshot")
-	if _, err := s.members(c, id); err != nil {
-		return nil, err
-	}
-	var what []string
-	err := s.retry(c, func() error {
-		r, err := s.hq.Review(c.Context(), id)
-		if err != nil {
-			return err
-		}
-		what, r.By, r.At = nil, c.who.Name, sample.Now()
-		if req.Verdict != nil {
-			r.Verdict = strings.ToLower(strings.TrimSpace(*req.Verdict))
-			if r.Verdict != "" && !slices.Contains(api.Verdicts(), r.Verdict) {
-				return badRequest("a verdict is one of: %s", strings.Join(api.Verdicts(), ", "))
-			}
-			what = append(what, fmt.Sprintf("verdict %q", r.Verdict))
-		}
-		if req.Note != nil {
-			r.Note, what = *req.Note, append(what, fmt.Sprintf("note %q", *req.Note))
-		}
-		if req.Hold != nil {
-			r.Hold, what = *req.Hold, append(what, fmt.Sprintf("hold %t", *req.Hold))
-		}
-		if what == nil {
-			return badRequest("give a verdict, a note or hold")
-		}
-		if err := short("note", r.Note, maxNote); err != nil {
-			return err
-		}
-		return s.hq.SetReview(c.Context(), id, r)
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.audit(c, "reviewed snapshot %s: %s", id, strings.Join(what, ", "))
-	return s.reviewOf(c, id)
 }

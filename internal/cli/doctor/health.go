@@ -73,10 +73,10 @@ func (d *doctor) link(f *api.Farm) {
 }
 
 func (d *doctor) edges(f *api.Farm) {
-	var seen, due int
+	seen, due := f.SensorsSeen, f.SensorsDue
 	var furthest api.Machine
 	for _, m := range f.Edges {
-		if seen, due = seen+m.SensorsSeen, due+m.SensorsDue; m.State == "live" && math.Abs(m.ClockOffset) > math.Abs(furthest.ClockOffset) {
+		if m.State == "live" && math.Abs(m.ClockOffset) > math.Abs(furthest.ClockOffset) {
 			furthest = m
 		}
 		if m.OutboxBudget > 0 && m.OutboxBytes > m.OutboxBudget/10*8 {

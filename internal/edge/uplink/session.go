@@ -89,12 +89,16 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
 }
 
 func (s *session) hello() error {
-	var hello records.Hello
+	hello := records.Hello{Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
 		hello.Config, hello.Wanted = state.ConfigVersion(), wanted(state.CutList(), sample.Now())
 		for _, id := range state.Order {
-			if alert := state.Alerts[id]; alert.AtHQ && alert.State != records.Complete {
+			alert := state.Alerts[id]
+			if alert.AtHQ && alert.State != records.Complete {
 				hello.Waiting = append(hello.Waiting, id)
+			}
+			if alert.AtHQ && alert.Cleared == 0 {
+				hello.Active[id] = alert.Rev
 			}
 		}
 	})
@@ -163,7 +167,13 @@ func (s *session) sendAlerts(ctx context.Context) error {
 
 func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
 	var shelves records.Shelves
-	s.Farm.Read(func(state *state.State) { shelves = state.Shelves })
+	s.Farm.Read(func(state *state.State) {
+		shelves = state.Shelves
+		for i := range alerts {
+			known := state.Alerts[alerts[i].ID()]
+			alerts[i].Resent = known != nil && known.AtHQ
+		}
+	})
 	slices.SortFunc(alerts, records.CompareAlerts)
 	for batch := range slices.Chunk(alerts, alertsAMessage) {
 		var meaning unsaved

@@ -173,8 +173,8 @@ func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 			return 0, fmt.Errorf("a piece of farm %d, turbine %d covers no time", p.Farm, p.Piece.Group.Turbine)
 		}
 	}
-	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve ||
-		len(b.Clear)+len(b.Delete)+len(b.Drop) == 0 && free < reserve/2 {
+	deletes := len(b.Clear)+len(b.Delete)+len(b.Drop) > 0
+	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve || !deletes && a.Full() {
 		return 0, ErrFull
 	}
 	if b.large() {
@@ -237,6 +237,12 @@ func (a *Archive) Ready() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return ready && a.index != nil
+}
+
+// Full reports whether the disk has too little room even for records. Deleting still works.
+func (a *Archive) Full() bool {
+	free, reserve := a.space()
+	return free < reserve/2
 }
 
 // Leader names the machine that leads, or is "" if none is known.

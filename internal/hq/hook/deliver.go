@@ -1,17 +1,11 @@
 package hook
 
 import (
-	"bytes"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -40,6 +34,7 @@ type Config struct {
 	Archive   *archive.Archive
 	Policy    func() web.Policy
 	Describe  func(*web.Alert) api.Alert
+	FarmName  func(farm int) string
 	Site      string            // Where people reach the pages, with no final slash.
 	Queued    <-chan struct{}   // Signalled when events are stored.
 	Transport http.RoundTripper // Nil uses the real network.
@@ -140,6 +135,7 @@ func (c *Config) advance(ctx context.Context, hook web.Webhook) (pause time.Dura
 }
 
 // gather moves the waiting events of the oldest one's type into a message.
+// Each change of a link is a message of its own.
 func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
 	var first, last event
 	var ids []records.AlertID
@@ -153,7 +149,11 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 			first = e
 			b.If = append(b.If, archive.Condition{Key: slices.Clone(key), Value: slices.Clone(value)})
 		}
-		if e.Type == first.Type {
+		// An alert's end must not overtake its start.
+		if e.Type == api.HookAlertRaised && first.Type != e.Type && first.Type != api.HookSnapshotSaved {
+			return false
+		}
+		if e.Type == first.Type && (e.Farm == 0 || len(b.Delete) == 0) {
 			last, ids, b.Delete = e, append(ids, e.Alerts...), append(b.Delete, slices.Clone(key))
 		}
 		return len(b.Delete) < eventsPerMessage
@@ -164,41 +164,10 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 	if wait := min(last.At+quiet, first.At+gatherLimit) - sample.Now(); wait > 0 {
 		return time.Duration(min(wait, quiet)), false, nil
 	}
-	message, err := c.compose(last, ids)
+	last.Alerts = ids
+	message, err := c.compose(hookID, last)
 	if message != nil {
 		index.Set(b, index.HookPosts.Named(hookID), message)
 	}
 	return 0, false, err
-}
-
-func (c *Config) send(ctx context.Context, hook web.Webhook, message *post) error {
-	ctx, cancel := context.WithTimeout(ctx, postLimit)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.URL, bytes.NewReader(message.Body))
-	if err != nil {
-		return errors.New("the address is not valid") // The error would quote it, and it may be a secret.
-	}
-	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
-	mac := hmac.New(sha256.New, []byte(hook.Secret))
-	mac.Write([]byte(message.ID + "." + timestamp + "."))
-	mac.Write(message.Body)
-	req.Header.Set("Content-Type", "application/json")
-	req.Header.Set("Webhook-Id", message.ID)
-	req.Header.Set("Webhook-Timestamp", timestamp)
-	req.Header.Set("Webhook-Signature", "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
-
-	// The transport alone follows no redirect, and its errors don't quote the address.
-	if user := req.URL.User; user != nil {
-		password, _ := user.Password()
-		req.SetBasicAuth(user.Username(), password)
-	}
-	resp, err := c.Transport.RoundTrip(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered with status %d", resp.StatusCode)
-	}
-	return nil
 }

@@ -2,7 +2,8 @@ package hook
 
 import (
 	"cmp"
-	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -20,15 +21,18 @@ const listed = 20
 type post struct {
 	ID   string
 	At   sample.Time // Of its last event.
-	Body []byte
+	Body []byte      // An api.Delivery, whatever the webhook's format.
 }
 
-// compose makes one message of alerts. It returns nil if they have all been deleted.
-func (c *Config) compose(last event, ids []records.AlertID) (*post, error) {
-	slices.Sort(ids)
-	var rows []*index.Row
-	message := api.Delivery{ID: rand.Text(), Event: last.Type}
-	for _, id := range slices.Compact(ids) {
+// compose makes one message of an event. It returns nil if its alerts have all been deleted.
+// The id follows from what the message tells, so one that is made again after a restore keeps it.
+func (c *Config) compose(hookID string, e event) (*post, error) {
+	message := api.Delivery{Event: e.Type, Farm: e.Farm, Alerts: []api.Alert{}}
+	identity := sha256.New()
+	fmt.Fprintln(identity, hookID, e.Type, e.Farm, int64(e.Since))
+	var worst []*index.Row
+	slices.Sort(e.Alerts)
+	for _, id := range slices.Compact(e.Alerts) {
 		row, err := index.GetRow(c.Archive, id)
 		if err != nil {
 			return nil, err
@@ -37,42 +41,36 @@ func (c *Config) compose(last event, ids []records.AlertID) (*post, error) {
 			continue
 		}
 		message.Count++
-		// The worst come first, so that a flood cannot hide an unrelated critical alert.
-		at, _ := slices.BinarySearchFunc(rows, row.Value, func(a, b *index.Row) int {
-			return cmp.Or(cmp.Compare(b.Alert.Severity, a.Alert.Severity), cmp.Compare(a.Alert.Time, b.Alert.Time))
-		})
-		rows = slices.Insert(rows, at, row.Value)
-		rows = rows[:min(len(rows), listed)]
-		if last.Type == api.HookSnapshotSaved && row.Value.Latest().State == records.Partial {
+		worst = keepWorst(worst, row.Value)
+		fmt.Fprintln(identity, id)
+		if e.Type == api.HookSnapshotSaved && row.Value.Latest().State == records.Partial {
 			message.Partial++
+			fmt.Fprintln(identity, records.Partial)
 		}
 	}
-	if len(rows) == 0 {
-		return nil, nil
-	}
-	for _, row := range rows {
+	for _, row := range worst {
 		message.Alerts = append(message.Alerts, c.Describe(new(row.View())))
 	}
-	message.Link = c.Site + "/alerts/" + message.Alerts[0].ID
-	message.Text = headline(&message) + " " + message.Link
+	switch {
+	case e.Farm != 0:
+		message.Link, message.Text = c.Site+"/fleet", c.linkText(e)
+	case message.Count == 0:
+		return nil, nil
+	default:
+		message.Link, message.Text = c.Site+"/alerts/"+message.Alerts[0].ID, c.alertsText(&message)
+	}
+	message.Text += " " + message.Link
+	message.ID = base32.StdEncoding.EncodeToString(identity.Sum(nil))[:26]
 	body, err := json.Marshal(message)
-	return &post{message.ID, last.At, body}, err
+	return &post{message.ID, e.At, body}, err
 }
 
-func headline(m *api.Delivery) string {
-	first := &m.Alerts[0]
-	what := fmt.Sprintf("farm %d", first.Farm)
-	if first.Turbine != 0 {
-		what += fmt.Sprintf(", turbine %d", first.Turbine)
-	}
-	what += fmt.Sprintf(": %s (%s)", cmp.Or(first.RuleName, fmt.Sprintf("rule %d", first.Rule)), first.Severity)
-	switch {
-	case m.Event == api.HookAlertRaised && m.Count == 1:
-		return "Alert on " + what + "."
-	case m.Event == api.HookAlertRaised:
-		return fmt.Sprintf("%d alerts, led by %s.", m.Count, what)
-	case m.Count == 1:
-		return fmt.Sprintf("Snapshot saved, %s, for %s.", first.State, what)
-	}
-	return fmt.Sprintf("Snapshots saved for %d alerts, %d of them partial, led by %s.", m.Count, m.Partial, what)
+// keepWorst adds a row to those that are listed. The worst come first, so that a flood
+// cannot hide an unrelated critical alert.
+func keepWorst(rows []*index.Row, row *index.Row) []*index.Row {
+	at, _ := slices.BinarySearchFunc(rows, row, func(a, b *index.Row) int {
+		return cmp.Or(cmp.Compare(b.Alert.Severity, a.Alert.Severity), cmp.Compare(a.Alert.Time, b.Alert.Time))
+	})
+	rows = slices.Insert(rows, at, row)
+	return rows[:min(len(rows), listed)]
 }

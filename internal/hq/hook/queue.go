@@ -1,7 +1,7 @@
-// Package hook tells other systems of alerts and saved snapshots, by webhook.
+// Package hook tells people and other systems of alerts, snapshots and links, by webhook or mail.
 //
 // An event is queued in the same batch as the change that it tells of. The leader
-// gathers a webhook's events into one message, stores that, and posts it until it is
+// gathers a webhook's events into one message, stores that, and sends it until it is
 // accepted. So a failover loses nothing, and a repeat has the same id and bytes.
 package hook
 
@@ -16,44 +16,95 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// event is some alerts to which one thing happened at once.
+// event is some alerts to which one thing happened at once, or a change of one farm's link.
 type event struct {
 	Type   string
 	At     sample.Time
 	Alerts []records.AlertID
+	Farm   int         `cbor:",omitempty"`
+	Since  sample.Time `cbor:",omitempty"` // When the link went down.
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
 
-// QueueRaised adds to a batch the event for new alerts.
-func QueueRaised(b *archive.Batch, policy web.Policy, rows []*index.Row) {
-	queue(b, policy, api.HookAlertRaised, rows, func(*index.Row) bool { return true })
+// store adds the event to a webhook's queue. The number tells it from others of the same moment.
+func (e event) store(b *archive.Batch, hookID string, number uint64) {
+	index.Set(b, append(eventsOf(hookID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
+}
+
+// News is what one batch does to alerts, by event.
+type News map[string][]*index.Row
+
+// Note works out what a change of a row is news of. Before is nil for a new alert.
+func (n News) Note(before, after *index.Row) {
+	// Nobody hears the end of an alert whose start they have not heard.
+	if !after.Announced() {
+		return
+	}
+	add := func(happened bool, kind string) {
+		if happened {
+			n[kind] = append(n[kind], after)
+		}
+	}
+	var was records.Alert
+	if before.Announced() {
+		was = before.View().Alert
+	}
+	is := after.View().Alert
+	justRecovered := after.Recovered && !before.Committed()
+	add(!before.Announced() && !justRecovered, api.HookAlertRaised)
+	add(was.Standing == records.Provisional && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
+	add(was.Standing != records.Withdrawn && is.Standing == records.Withdrawn, api.HookAlertWithdrawn)
+	add(was.Cleared == 0 && is.Cleared != 0, api.HookAlertCleared)
+}
+
+// Queue adds the news to a batch, in the order in which things happen to an alert.
+func (n News) Queue(b *archive.Batch, policy web.Policy) {
+	now := sample.Now()
+	for order, kind := range api.HookEvents() {
+		queue(b, policy, event{Type: kind, At: now + sample.Time(order)}, n[kind])
+	}
 }
 
 // QueueSaved adds to a batch the event for rows with a new revision. Only an alert's
 // first record and its complete one are news.
 func QueueSaved(b *archive.Batch, policy web.Policy, rows []*index.Row) {
-	queue(b, policy, api.HookSnapshotSaved, rows, func(row *index.Row) bool {
-		return len(row.Revisions) == 1 || row.Latest().State == records.Complete
-	})
+	stale := func(row *index.Row) bool {
+		first := len(row.Revisions) == 1 && !row.Recovered
+		return row.Alert.Shelved || !first && row.Latest().State != records.Complete
+	}
+	queue(b, policy, event{Type: api.HookSnapshotSaved, At: sample.Now()}, slices.DeleteFunc(slices.Clone(rows), stale))
 }
 
-func queue(b *archive.Batch, policy web.Policy, kind string, rows []*index.Row, news func(*index.Row) bool) {
-	if len(policy.Webhooks) == 0 {
-		return
-	}
-	e := event{Type: kind, At: sample.Now()}
-	for _, row := range rows {
-		if !row.Alert.Shelved && news(row) {
-			e.Alerts = append(e.Alerts, row.Alert.ID())
-		}
-	}
+func queue(b *archive.Batch, policy web.Policy, e event, rows []*index.Row) {
 	for _, hook := range policy.Webhooks {
-		if len(e.Alerts) > 0 && slices.Contains(hook.Events, kind) {
-			index.Set(b, append(eventsOf(hook.ID), index.HookEvents.Named(kind, uint64(e.At), uint64(e.Alerts[0]))...), e)
+		if !slices.Contains(hook.Events, e.Type) {
+			continue
+		}
+		e.Alerts = nil
+		for _, row := range rows {
+			a := &row.Alert
+			if selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
+				e.Alerts = append(e.Alerts, a.ID())
+			}
+		}
+		if len(e.Alerts) > 0 {
+			e.store(b, hook.ID, uint64(e.Alerts[0]))
 		}
 	}
 }
+
+// QueueLink adds to a batch api.HookLinkLost or api.HookLinkRestored, for a link that went down at a time.
+func QueueLink(b *archive.Batch, policy web.Policy, kind string, farm int, since sample.Time) {
+	e := event{Type: kind, At: sample.Now(), Farm: farm, Since: since}
+	for _, hook := range policy.Webhooks {
+		if slices.Contains(hook.Events, kind) && selects(hook.Farms, farm) {
+			e.store(b, hook.ID, uint64(farm))
+		}
+	}
+}
+
+func selects(filter []int, id int) bool { return len(filter) == 0 || slices.Contains(filter, id) }
 
 // Forget adds to a batch the deletion of all that waits for webhooks that a new policy removes.
 func Forget(b *archive.Batch, before, after web.Policy) {

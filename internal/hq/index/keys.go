@@ -22,7 +22,7 @@ const (
 	Lists    Table = 'l' // term, time, id: the facts that never change.
 	Sheets   Table = 's' // end of its span, digest: a Blob of a picture.Sheet.
 	Deriveds Table = 'd' // alert id, digest: a Blob of a picture.Derived.
-	Reviews  Table = 'v' // snapshot: web.Review.
+	Reviews  Table = 'v' // snapshot: listing.Review. Only 0.1.0 wrote these; now each Row has its own.
 	Cuts     Table = 'x' // farm, cut id: report.Cut.
 	Shelves  Table = 'h' // shelf id: report.Shelf.
 
@@ -39,6 +39,7 @@ const (
 	Machines Table = 'm' // name: a headquarters machine's own report.
 
 	HookEvents Table = 'e' // webhook, time, alert id, event: alert ids.
+	HookLinks  Table = 'i' // farm: when its link went down, while webhooks believe that it is.
 	HookPosts  Table = 'o' // webhook: the message being delivered.
 )
 

@@ -23,13 +23,15 @@ var (
 	// Active lists the alerts that have not cleared.
 	Active = Term{kind: 'a'}
 	// Open lists the rows that are Open, which includes all that have no record yet.
-	Open     = Term{kind: 'o'}
-	partial  = Term{kind: 'p'}
-	acked    = Term{kind: 'k'}
-	unacked  = Term{kind: 'u'}
-	shelved  = Term{kind: 'h'}
-	severe   = Term{kind: '2'}
-	critical = Term{kind: '3'}
+	Open        = Term{kind: 'o'}
+	partial     = Term{kind: 'p'}
+	acked       = Term{kind: 'k'}
+	unacked     = Term{kind: 'u'}
+	shelved     = Term{kind: 'h'}
+	provisional = Term{kind: 'v'}
+	withdrawn   = Term{kind: 'w'}
+	severe      = Term{kind: '2'}
+	critical    = Term{kind: '3'}
 )
 
 // WithActions lists a farm's rows that have Actions.
@@ -76,6 +78,8 @@ func terms(r *Row) []Term {
 	add(a.Ack != nil, acked)
 	add(a.Ack == nil, unacked)
 	add(a.Shelved, shelved)
+	add(a.Standing == records.Provisional, provisional)
+	add(a.Standing == records.Withdrawn, withdrawn)
 	add(a.Severity >= plan.Alert, severe)
 	add(a.Severity >= plan.Critical, critical)
 	add(len(r.Actions) > 0, WithActions(a.Farm))

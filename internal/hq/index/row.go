@@ -30,6 +30,9 @@ type Row struct {
 	Reopened int `cbor:"7,keyasint,omitempty"`
 	// ShelvedLate says that the alert is shelved, and had been announced before that.
 	ShelvedLate bool `cbor:"20,keyasint,omitempty"`
+	// Recovered says that a restore lost the alert, whose webhooks had gone, and the farm sent it again.
+	Recovered bool            `cbor:"21,keyasint,omitempty"`
+	Review    *listing.Review `cbor:"22,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
@@ -67,6 +70,9 @@ func (r *Row) View() listing.Alert {
 		a.Take(action)
 	}
 	a.WaitsForFarm = len(r.Actions) > 0
+	if r.Review != nil {
+		a.Review = *r.Review
+	}
 	return a
 }
 

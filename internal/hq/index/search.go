@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/listing"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -135,6 +136,8 @@ func listsFor(q *listing.Query) []Term {
 	add(q.State == api.Partial, partial)
 	add(is(q.Active, true), Active)
 	add(is(q.Shelved, true), shelved)
+	add(q.Standing == records.Provisional, provisional)
+	add(q.Standing == records.Withdrawn, withdrawn)
 	add(q.Turbine != 0, ofTurbine(q.Turbine))
 	add(q.Farm != 0 && q.Rule != 0, ofFarmRule(q.Farm, q.Rule))
 	add(q.Farm == 0 && q.Rule != 0, ofRule(q.Rule))

@@ -56,7 +56,7 @@ func row(rng *rand.Rand, at sample.Time, rare int) *index.Row {
 	r := &index.Row{Received: at, Due: at, Alert: records.Alert{
 		Farm: farm, Rule: skewed(rng, 500), Version: 1, Key: plan.Key{Turbine: skewed(rng, 90), Sensor: 1 + rng.IntN(1000)},
 		Severity: plan.Severity(skewed(rng, 3)), Time: at, Raised: at, Value: rng.Float64(),
-		Snapshot: fmt.Sprintf("s%d-%d", farm, at/(10*sample.Second)), Shelved: unusual(), Cleared: at + sample.Minute,
+		Snapshot: fmt.Sprintf("s%d-%d", farm, at/(10*sample.Second)), Shelved: unusual(), Standing: standings[rng.IntN(4)], Cleared: at + sample.Minute,
 	}}
 	if unusual() {
 		r.Alert.Cleared = 0
@@ -108,6 +108,7 @@ func query(rng *rand.Rand) listing.Query {
 	sometimes(6, func() { q.Severity = plan.Severity(1 + rng.IntN(3)) })
 	sometimes(6, func() { q.Active = new(rng.IntN(2) == 0) })
 	sometimes(6, func() { q.Acked = new(rng.IntN(2) == 0) })
+	sometimes(6, func() { q.Standing = standings[1+rng.IntN(3)] })
 	sometimes(6, func() { q.Shelved = new(rng.IntN(2) == 0) })
 	return q
 }
@@ -202,3 +203,5 @@ func BenchmarkSearch(b *testing.B) {
 	b.ReportMetric(times[len(times)-1].Seconds()*1e3, "max-ms")
 	b.ReportMetric(0, "ns/op")
 }
+
+var standings = []records.Standing{"", records.Provisional, records.Confirmed, records.Withdrawn}

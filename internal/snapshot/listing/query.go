@@ -24,6 +24,15 @@ type Alert struct {
 	Received sample.Time // When headquarters first had the alert. Zero at a farm.
 	// WaitsForFarm says that it shows an action, taken at headquarters, that the farm has not confirmed.
 	WaitsForFarm bool
+	Review       Review // Zero if it has none, and at a farm.
+}
+
+// Review is an engineer's judgement of an alert and its snapshot.
+type Review struct {
+	Verdict, Note string
+	Hold          bool // Retention must not delete it.
+	By            string
+	At            sample.Time
 }
 
 // Query selects alerts. A field that is zero selects all.
@@ -33,6 +42,7 @@ type Query struct {
 	Severity               plan.Severity // The lowest.
 	Since, Until           sample.Time   // Since <= Alert.Time <= Until.
 	State                  string        // api.Pending, Collecting, Partial or Complete.
+	Standing               records.Standing
 	Active, Acked, Shelved *bool
 	// Before continues an earlier search: only alerts that sort below it are selected.
 	// Until is then no later than Before.Time.
@@ -57,7 +67,7 @@ func (q *Query) Match(a *Alert) bool {
 	return (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
 		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
-		(q.State == "" || q.State == a.ShownState()) &&
+		(q.State == "" || q.State == a.ShownState()) && (q.Standing == "" || q.Standing == a.Stands()) &&
 		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) &&
 		(q.Before.Time == 0 || a.Time < q.Before.Time || a.Time == q.Before.Time && a.ID() < q.Before.ID)
 }

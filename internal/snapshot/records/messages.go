@@ -28,6 +28,8 @@ type Hello struct {
 	Wanted sample.Spans
 	// Waiting lists the alerts that headquarters has, and that the farm has not seen complete.
 	Waiting []AlertID
+	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
+	Active map[AlertID]int `cbor:",omitempty"`
 }
 
 // Status is a farm's report on itself, every second or two. The latest At wins.
@@ -88,7 +90,7 @@ type Down struct {
 	// Actions and Shelves are sent again until the farm's own records show them.
 	Actions []Action `cbor:"7,keyasint,omitempty"`
 	Shelves []Shelf  `cbor:"8,keyasint,omitempty"`
-	// Unknown asks again for those of Hello.Waiting that a restore has lost.
+	// Unknown asks again for the alerts that a restore has lost or put back to an older state.
 	Unknown []AlertID `cbor:"9,keyasint,omitempty"`
 }
 

@@ -54,6 +54,8 @@ type Alert struct {
 	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
 	// Shelved is not the ledger's to decide. Each machine that shows the alert works it out, with Shelves.Cover.
 	Shelved bool `cbor:",omitempty"`
+	// Resent is set only on the link. It says that headquarters has acknowledged the alert before.
+	Resent bool `cbor:",omitempty"`
 
 	// Rev counts changes to the fields below. The highest wins.
 	Rev       int         `cbor:",omitempty"`
@@ -62,10 +64,26 @@ type Alert struct {
 	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
 	Ack       *Ack        `cbor:",omitempty"` // The earliest.
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
+	Standing  Standing    `cbor:",omitempty"`
+	// StandingReason says in plain words what input was missing, or what the late input showed.
+	StandingReason string `cbor:",omitempty"`
 	// Without is the input that it was last judged without. Value is among the fields that can change.
 	Without []Skip `cbor:",omitempty"`
 	Seals   []Seal `cbor:",omitempty"` // One for each step of the plan, or fewer.
 }
+
+// Standing says whether late input can still overturn an alert. Empty means Confirmed.
+type Standing string
+
+// The standings. A withdrawn alert is also cleared.
+const (
+	Provisional Standing = "provisional"
+	Confirmed   Standing = "confirmed"
+	Withdrawn   Standing = "withdrawn"
+)
+
+// Stands returns the alert's standing, which is never empty.
+func (a *Alert) Stands() Standing { return cmp.Or(a.Standing, Confirmed) }
 
 // ID returns the alert's identity.
 func (a *Alert) ID() AlertID {

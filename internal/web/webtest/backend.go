@@ -33,7 +33,6 @@ type State struct {
 	Pieces   assemble.PieceFunc
 	Shelves  []records.Shelf
 	Records  web.RecordSet
-	Reviews  map[string]web.Review
 	Policy   web.Policy
 	Fleet    web.Fleet
 	Faults   []api.Fault
@@ -46,7 +45,7 @@ type State struct {
 func NewBackend(cat *catalog.Catalog) *Backend {
 	return &Backend{feed: web.NewFeed(), state: State{
 		Config: &records.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
-		Alerts: map[records.AlertID]web.Alert{}, Reviews: map[string]web.Review{},
+		Alerts: map[records.AlertID]web.Alert{},
 		Pieces: func(assemble.Place, sample.Span) ([]records.Piece, error) { return nil, nil },
 	}}
 }
@@ -81,6 +80,8 @@ func (b *Backend) Put(alerts ...web.Alert) {
 
 func (b *Backend) Feed() *web.Feed { return b.feed }
 func (b *Backend) Ready() error    { return read(b, func(s *State) error { return s.CutOff }) }
+
+func (b *Backend) Current(context.Context) error { return b.Ready() }
 
 func (b *Backend) Config() *records.Config {
 	return read(b, func(s *State) *records.Config { return s.Config })
@@ -209,12 +210,17 @@ func (b *Backend) RuleHistory(_ context.Context, id int) ([]web.RuleChange, erro
 	return slices.DeleteFunc(all, func(c web.RuleChange) bool { return id != 0 && c.Rule.ID != id }), nil
 }
 
-func (b *Backend) Review(_ context.Context, snapshot string) (web.Review, error) {
-	return read(b, func(s *State) web.Review { return s.Reviews[snapshot] }), nil
-}
-
-func (b *Backend) SetReview(_ context.Context, snapshot string, r web.Review) error {
-	b.With(func(s *State) { s.Reviews[snapshot] = r })
+func (b *Backend) Review(ctx context.Context, ids []records.AlertID, change func(web.Review) (web.Review, error)) error {
+	for _, id := range ids {
+		a, err := b.Alert(ctx, id)
+		if err != nil {
+			return err
+		}
+		if a.Review, err = change(a.Review); err != nil {
+			return err
+		}
+		b.Put(a)
+	}
 	return nil
 }
 

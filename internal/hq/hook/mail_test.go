@@ -1,0 +1,32 @@
+package hook
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/emersion/go-smtp"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// idle is a session that is never given any mail.
+type idle struct{ smtp.Session }
+
+func (idle) Reset()        {}
+func (idle) Logout() error { return nil }
+
+func TestAMailPasswordNeedsTLS(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return idle{}, nil }))
+	server.AllowInsecureAuth = true
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	hook := web.Webhook{URL: "smtp://ada:hush@" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+	err := sendMail(t.Context(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
+	if err == nil || !strings.Contains(err.Error(), "STARTTLS") || strings.Contains(err.Error(), "hush") {
+		t.Errorf("sending gave %v", err)
+	}
+}

@@ -1,0 +1,73 @@
+package hook
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// farm gives "farm 3 (Long Ridge)".
+func (c *Config) farm(id int) string {
+	if name := c.FarmName(id); name != "" {
+		return fmt.Sprintf("farm %d (%s)", id, name)
+	}
+	return fmt.Sprint("farm ", id)
+}
+
+func clock(t sample.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
+
+func (c *Config) linkText(e event) string {
+	if e.Type == api.HookLinkLost {
+		return fmt.Sprintf("No link to %s since %s. Its alerts will not be sent here until the link is back.", c.farm(e.Farm), clock(e.Since))
+	}
+	return fmt.Sprintf("The link to %s is back. It had been down since %s.", c.farm(e.Farm), clock(e.Since))
+}
+
+// about gives "farm 3 (Long Ridge), turbine 41: oil temp 96.2 °C (hot gearbox, critical) at ...".
+func (c *Config) about(a *api.Alert) string {
+	place := c.farm(a.Farm) + strings.TrimPrefix(a.Place(), fmt.Sprint("farm ", a.Farm))
+	labels := []string{cmp.Or(a.RuleName, fmt.Sprint("rule ", a.Rule)), a.Severity}
+	if a.Standing != api.Confirmed {
+		labels = append(labels, a.Standing)
+	}
+	return fmt.Sprintf("%s: %s (%s) at %s", place, a.NamedReading(), strings.Join(labels, ", "), clock(sample.Time(a.Time)))
+}
+
+func (c *Config) alertsText(m *api.Delivery) string {
+	first := &m.Alerts[0]
+	var one, many, more string
+	switch m.Event {
+	case api.HookAlertRaised:
+		one, many, more = "Alert on", "%d alerts", first.Message
+	case api.HookAlertConfirmed:
+		one, many, more = "Confirmed on", "%d alerts confirmed", first.Message
+	case api.HookAlertWithdrawn:
+		one, many, more = "Withdrawn on", "%d alerts withdrawn", first.StandingReason
+	case api.HookAlertCleared:
+		one, many = "Cleared on", "%d alerts cleared"
+	default:
+		one = fmt.Sprintf("Snapshot saved, %s, for", first.State)
+		many = fmt.Sprintf("Snapshots saved for %%d alerts, %d of them partial", m.Partial)
+	}
+	opening := one
+	if m.Count > 1 {
+		opening = fmt.Sprintf(many, m.Count) + ", led by"
+	}
+	text := fmt.Sprintf("%s %s. %s", opening, c.about(first), more)
+	return strings.Join(strings.Fields(text), " ")
+}
+
+// lines words a message for people: its text without the link, and then a line for each other alert.
+func (c *Config) lines(m *api.Delivery) []string {
+	lines := []string{strings.TrimSuffix(m.Text, " "+m.Link)}
+	for i := 1; i < len(m.Alerts); i++ {
+		lines = append(lines, "Also "+c.about(&m.Alerts[i]))
+	}
+	if rest := m.Count - len(m.Alerts); rest > 0 {
+		lines = append(lines, fmt.Sprintf("And %d more.", rest))
+	}
+	return lines
+}

@@ -1,0 +1,64 @@
+package hq
+
+import (
+	"context"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// Review implements web.Headquarters.
+func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(web.Review) (web.Review, error)) error {
+	for some := range slices.Chunk(ids, rowsPerBatch) {
+		if err := h.update(ctx, func(b *archive.Batch) error {
+			for _, id := range some {
+				if err := h.reviewRow(b, id, change); err != nil {
+					return err
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(web.Review) (web.Review, error)) error {
+	row, err := index.GetRow(h.archive, id)
+	if err != nil {
+		return err
+	}
+	if row.Value == nil {
+		return noAlert(id)
+	}
+	old := h.reviewed(row.Value.View()).Review
+	review, err := change(old)
+	if err != nil || review == old {
+		return err
+	}
+	after := *row.Value
+	after.Review = &review
+	index.PutRow(b, row, &after)
+	return nil
+}
+
+// reviewed gives an alert that has no review of its own the one that 0.1.0 stored for its snapshot.
+func (h *HQ) reviewed(a web.Alert) web.Alert {
+	if v := h.view(); v != nil && a.Review == (web.Review{}) {
+		a.Review = v.snapshotReviews[a.Snapshot]
+	}
+	return a
+}
+
+func (h *HQ) readSnapshotReviews(v *view) error {
+	reviews, err := index.All[web.Review](h.archive, index.Reviews.Range())
+	v.snapshotReviews = map[string]web.Review{}
+	for _, review := range reviews {
+		v.snapshotReviews[string(review.Key[1:])] = *review.Value
+	}
+	return err
+}

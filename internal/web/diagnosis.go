@@ -1,0 +1,48 @@
+package web
+
+import (
+	"fmt"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+func sensorsOf(cat *catalog.Catalog, farm *catalog.Farm) (count int) {
+	for i := range farm.Turbines {
+		for k := range cat.Kinds {
+			if kind := &cat.Kinds[k]; cat.Has(&farm.Turbines[i], kind.ID) {
+				count += kind.Count
+			}
+		}
+	}
+	return count
+}
+
+// diagnose says whether a farm is alerting, and what is wrong with it. It says yes only on evidence.
+func (s *Server) diagnose(f *api.Farm) {
+	live := 0
+	for _, edge := range f.Edges {
+		if edge.State == "live" {
+			live++
+			f.SensorsSeen += edge.SensorsSeen
+		}
+	}
+	problem := func(format string, args ...any) { f.Problems = append(f.Problems, fmt.Sprintf(format, args...)) }
+	f.Alerting = api.AlertingUnknown
+	switch {
+	case s.hq != nil && !f.LinkUp:
+		problem("There is no link to the farm. Nothing is known of its machines or alerts now, and changes made here wait.")
+	case len(f.Edges) == 0:
+		problem("The farm has not yet reported on its machines.")
+	case 2*live <= len(f.Edges):
+		problem("The farm has lost its quorum, with %d of %s in touch. Do not count on its alerts.", live, api.Count(len(f.Edges), "edge machine"))
+	case f.SensorsSeen == 0:
+		f.Alerting = api.AlertingNo
+		problem("The farm hears no sensor, so only a rule about silence can fire.")
+	default:
+		f.Alerting = api.AlertingYes
+	}
+	if s.hq == nil && !f.LinkUp {
+		problem("There is no link to headquarters. Snapshots wait here.")
+	}
+}

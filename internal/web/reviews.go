@@ -1,0 +1,130 @@
+package web
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func reviewOf(r Review) *api.Review {
+	if r == (Review{}) {
+		return nil
+	}
+	return &api.Review{Verdict: r.Verdict, Note: r.Note, Hold: r.Hold, By: r.By, At: api.Time(r.At)}
+}
+
+func sameJudgement(a, b Review) bool {
+	return a.Verdict == b.Verdict && a.Note == b.Note && a.Hold == b.Hold
+}
+
+// sharedReview returns the review that all the alerts agree on, or nil.
+func sharedReview(alerts []Alert) *api.Review {
+	first := alerts[0].Review
+	if slices.ContainsFunc(alerts, func(a Alert) bool { return !sameJudgement(a.Review, first) }) {
+		return nil
+	}
+	return reviewOf(first)
+}
+
+func (s *Server) reviewAlerts(c *call) (any, error) {
+	var req api.AlertsReview
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	if len(req.Alerts) == 0 {
+		return nil, badRequest("say which alerts")
+	}
+	alerts, err := s.findAlerts(c, req.Alerts)
+	if err != nil {
+		return nil, err
+	}
+	what := "alert " + alerts[0].ID().String()
+	if len(alerts) > 1 {
+		what += fmt.Sprintf(" and %d more", len(alerts)-1)
+	}
+	return api.Done{Count: len(alerts)}, s.review(c, what, alerts, &req.ReviewRequest)
+}
+
+// reviewSnapshot reviews each of a snapshot's alerts, and answers with the first one's review.
+func (s *Server) reviewSnapshot(c *call) (any, error) {
+	var req api.ReviewRequest
+	if err := c.read(&req); err != nil {
+		return nil, err
+	}
+	id := c.PathValue("snapshot")
+	alerts, err := s.members(c, id)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.review(c, "snapshot "+id, alerts, &req); err != nil {
+		return nil, err
+	}
+	first, err := s.Backend.Alert(c.Context(), alerts[0].ID())
+	return reviewOf(first.Review), err
+}
+
+func (s *Server) review(c *call, what string, alerts []Alert, req *api.ReviewRequest) error {
+	changes, err := checkReview(req)
+	if err != nil {
+		return err
+	}
+	now := sample.Now()
+	change := func(old Review) (Review, error) { return revised(old, req, c.who.Name, now) }
+	ids := make([]records.AlertID, len(alerts))
+	// A flood is stored in parts, so what can be refused is refused before the first.
+	for i := range alerts {
+		if _, err := change(alerts[i].Review); err != nil {
+			return err
+		}
+		ids[i] = alerts[i].ID()
+	}
+	if err := s.hq.Review(c.Context(), ids, change); err != nil {
+		return err
+	}
+	s.audit(c, "reviewed %s: %s", what, strings.Join(changes, ", "))
+	return nil
+}
+
+// checkReview tidies a request, and says in words what it changes.
+func checkReview(req *api.ReviewRequest) (changes []string, err error) {
+	if req.Verdict != nil {
+		*req.Verdict = strings.ToLower(strings.TrimSpace(*req.Verdict))
+		if *req.Verdict != "" && !slices.Contains(api.Verdicts(), *req.Verdict) {
+			return nil, badRequest("a verdict is one of: %s", strings.Join(api.Verdicts(), ", "))
+		}
+		changes = append(changes, fmt.Sprintf("verdict %q", *req.Verdict))
+	}
+	if req.Note != nil {
+		if err := short("note", *req.Note, maxNote); err != nil {
+			return nil, err
+		}
+		changes = append(changes, fmt.Sprintf("note %q", *req.Note))
+	}
+	if req.Hold != nil {
+		changes = append(changes, fmt.Sprintf("hold %t", *req.Hold))
+	}
+	if changes == nil {
+		return nil, badRequest("give a verdict, a note or hold")
+	}
+	return changes, nil
+}
+
+// revised applies a request to a review, unless it would overwrite one that the person has not seen.
+func revised(old Review, req *api.ReviewRequest, by string, now sample.Time) (Review, error) {
+	r := Review{
+		Verdict: *cmp.Or(req.Verdict, &old.Verdict), Note: *cmp.Or(req.Note, &old.Note), Hold: *cmp.Or(req.Hold, &old.Hold),
+		By: by, At: max(now, old.At+1),
+	}
+	switch {
+	case old.At != 0 && sameJudgement(r, old):
+		return old, nil
+	case req.Check && old.At > sample.Time(req.Seen):
+		return old, conflict("%s has saved a review meanwhile: look at that first", old.By)
+	}
+	return r, nil
+}

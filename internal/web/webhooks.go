@@ -1,0 +1,185 @@
+package web
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
+	"net/mail"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	maxWebhooks = 32
+	// standardPrefix marks a secret of Standard Webhooks, whose key is the Base64 after it.
+	standardPrefix = "whsec_"
+)
+
+// webhookOf leaves out all of the address that could be a secret.
+func webhookOf(w Webhook) api.Webhook {
+	out := api.Webhook{ID: w.ID, Format: cmp.Or(w.Format, api.FormatJSON), Events: w.Events, From: w.From, To: w.To}
+	out.Farms, out.Rules = w.Farms, w.Rules
+	if w.Severity != 0 {
+		out.Severity = w.Severity.String()
+	}
+	if u, err := url.Parse(w.URL); err == nil {
+		out.URL = u.Scheme + "://" + u.Host + "/…"
+	}
+	return out
+}
+
+func (s *Server) listWebhooks(*call) (any, error) {
+	hooks := []api.Webhook{}
+	for _, w := range s.hq.Policy().Webhooks {
+		hooks = append(hooks, webhookOf(w))
+	}
+	return hooks, nil
+}
+
+func (s *Server) addWebhook(c *call) (any, error) {
+	var req api.Webhook
+	if err := c.readUpTo(16<<10, &req); err != nil {
+		return nil, err
+	}
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	hook := Webhook{ID: newID("w")}
+	if err := hook.setAddress(&req); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(hook.setEvents(req.Events), hook.setFilter(req.HookFilter, config), hook.setSecret(req.Secret)); err != nil {
+		return nil, err
+	}
+	err = s.editPolicy(c, func(p *Policy) error {
+		if len(p.Webhooks) >= maxWebhooks {
+			return conflict("there are already %d webhooks: remove one first", maxWebhooks)
+		}
+		p.Webhooks = append(p.Webhooks, hook)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	out := webhookOf(hook)
+	s.audit(c, "added webhook %s to %s", out.ID, out.URL)
+	out.Secret = hook.Secret
+	return out, nil
+}
+
+func (w *Webhook) setAddress(req *api.Webhook) error {
+	w.URL, w.Format = strings.TrimSpace(req.URL), strings.ToLower(req.Format)
+	u, err := url.Parse(w.URL)
+	if err != nil || u.Hostname() == "" || !slices.Contains([]string{"https", "http", "smtp", "smtps"}, u.Scheme) {
+		return badRequest("a webhook's address starts with https:// or http:// and a host, or for mail with smtp:// or smtps://")
+	}
+	if strings.HasPrefix(u.Scheme, "smtp") {
+		return w.setMail(req)
+	}
+	w.Format = cmp.Or(w.Format, api.FormatJSON)
+	switch {
+	case w.Format == api.FormatMail || req.From != "" || len(req.To) > 0:
+		return badRequest("mail needs a mail server's address, which starts with smtp:// or smtps://")
+	case !slices.Contains([]string{api.FormatJSON, api.FormatSlack, api.FormatTeams}, w.Format):
+		return badRequest("%q is not a format: choose from json, slack, teams and mail", req.Format)
+	}
+	return nil
+}
+
+func (w *Webhook) setMail(req *api.Webhook) error {
+	w.Format, w.From, w.To = cmp.Or(w.Format, api.FormatMail), req.From, req.To
+	switch {
+	case w.Format != api.FormatMail:
+		return badRequest("a mail server takes only the format mail")
+	case w.From == "" || len(w.To) == 0:
+		return badRequest("mail needs a sender (from) and at least one recipient (to)")
+	}
+	for _, address := range append([]string{w.From}, w.To...) {
+		if _, err := mail.ParseAddress(address); err != nil {
+			return badRequest("%q is not one mail address", address)
+		}
+	}
+	return nil
+}
+
+// setEvents gives a program the events that make a work order, and people those that need them.
+func (w *Webhook) setEvents(events []string) error {
+	for _, event := range events {
+		if !slices.Contains(api.HookEvents(), event) {
+			return badRequest("%q is not an event: choose from %s", event, strings.Join(api.HookEvents(), ", "))
+		}
+	}
+	switch {
+	case len(events) > 0:
+		w.Events = events
+	case w.Format == api.FormatJSON:
+		w.Events = []string{api.HookAlertRaised, api.HookSnapshotSaved}
+	default:
+		w.Events = []string{api.HookAlertRaised, api.HookAlertWithdrawn, api.HookLinkLost, api.HookLinkRestored}
+	}
+	return nil
+}
+
+// setFilter refuses a filter that could never match.
+func (w *Webhook) setFilter(filter api.HookFilter, config *records.Config) error {
+	w.Farms, w.Rules, w.Severity = filter.Farms, filter.Rules, severityNamed(strings.ToLower(filter.Severity))
+	if filter.Severity != "" && w.Severity == 0 {
+		return badRequest("severity must be one of %s, not %q", strings.Join(severityNames(), ", "), filter.Severity)
+	}
+	for _, farm := range w.Farms {
+		if config.Catalog.Farm(farm) == nil {
+			return notFound("there is no farm %d", farm)
+		}
+	}
+	for _, rule := range w.Rules {
+		if ruleIn(config, rule) == nil {
+			return notFound("there is no rule %d", rule)
+		}
+	}
+	return nil
+}
+
+func (w *Webhook) setSecret(secret string) error {
+	switch {
+	case w.Format != api.FormatJSON && secret != "":
+		return badRequest("only the format json is signed with a secret")
+	case w.Format != api.FormatJSON:
+		return nil
+	case secret == "":
+		key := make([]byte, 32)
+		rand.Read(key)
+		secret = standardPrefix + base64.StdEncoding.EncodeToString(key)
+	}
+	w.Secret = secret
+	encoded, standard := strings.CutPrefix(secret, standardPrefix)
+	if !standard {
+		return nil
+	}
+	key, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(encoded, "="))
+	if err != nil || len(key) == 0 {
+		return badRequest("a secret that starts with %s goes on in Base64", standardPrefix)
+	}
+	w.Key = key
+	return nil
+}
+
+func (s *Server) removeWebhook(c *call) (any, error) {
+	id := c.PathValue("id")
+	err := s.editPolicy(c, func(p *Policy) error {
+		i := slices.IndexFunc(p.Webhooks, func(w Webhook) bool { return w.ID == id })
+		if i < 0 {
+			return notFound("there is no webhook %q", id)
+		}
+		p.Webhooks = slices.Delete(p.Webhooks, i, i+1)
+		return nil
+	})
+	if err == nil {
+		s.audit(c, "removed webhook %s", id)
+	}
+	return nil, err
+}

@@ -1,0 +1,76 @@
+package web
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+)
+
+// subjectOf names an alert's sensor or, if its rule merges several, their kinds.
+func subjectOf(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
+	if a.SensorName != "" {
+		return a.SensorName
+	}
+	var names []string
+	for _, read := range p.Read {
+		names = append(names, cat.Kinds[read.Kind].Name)
+	}
+	names = slices.Compact(names)
+	if len(names) > 2 {
+		return fmt.Sprintf("%s and %d more", names[0], len(names)-1)
+	}
+	return strings.Join(names, " and ")
+}
+
+// valueName says what an alert's value is. After any step, it is not the sensor's reading.
+func valueName(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
+	words := []string{subjectOf(a, p, cat)}
+	if a.Silent {
+		return words[0] + ", silent for"
+	}
+	for _, step := range p.Steps {
+		words = append(words, strings.Replace(step.Text, "compare with ", "difference from ", 1))
+	}
+	return strings.Join(words, ", ")
+}
+
+// headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling
+// mean 10s, was 96.2 °C (limit 95)".
+func headline(a *api.Alert, scope *assemble.Scope) string {
+	p := &scope.Rule.Plan
+	subject := subjectOf(a, p, scope.Catalog)
+	for i, step := range p.Steps {
+		if subject += ", " + step.Text; i == len(p.Steps)-1 {
+			subject += ","
+		}
+	}
+	event := "was " + a.Reading()
+	for _, test := range p.Tests {
+		if test.Severity != scope.Alert.Severity {
+			continue
+		}
+		switch test.Check {
+		case plan.Above:
+			event += fmt.Sprintf(" (limit %s)", api.Float(test.High))
+		case plan.Below:
+			event += fmt.Sprintf(" (limit %s)", api.Float(test.Low))
+		case plan.Outside:
+			event += fmt.Sprintf(" (limits %s and %s)", api.Float(test.Low), api.Float(test.High))
+		case plan.Between:
+			event += fmt.Sprintf(" (between %s and %s)", api.Float(test.Low), api.Float(test.High))
+		case plan.Is, plan.Changes:
+			event += fmt.Sprintf(" (%s)", codeMeaning(&test, scope))
+		case plan.Stuck:
+			event = "was stuck at " + a.Reading()
+		case plan.Silent:
+			event = "fell silent"
+		}
+		break
+	}
+	return fmt.Sprintf("F%s: %s %s", a.Place()[1:], subject, event)
+}

@@ -1,0 +1,50 @@
+# Keeping what is shown true
+
+Each fault here was a fact that was decided once, and then shown after it had stopped being so. All were found by scripts
+that drive a real cluster, and none by the tests, which checked each feature only at the moment that it was used.
+
+## Shelves
+
+The ledger stamped `Shelved` on an alert as it was raised. A critical alert that began under a five-second shelf stayed hidden for good, with no webhook.
+
+| Option | Why not, or why |
+|---|---|
+| The ledger revises alerts when a shelf starts or ends | It reads no clock, so someone must propose each expiry. With the link down, a shelf made at headquarters would do nothing there |
+| Everyone works it out on reading | Right for a farm. Headquarters drops shelves after 30 days and keeps alerts for years, so history would change, and `shelved=true` would have no index |
+| A farm works it out; headquarters stores it and keeps it in step | Chosen |
+
+Headquarters' leader goes through the active alerts when the set of shelves in force changes. That alone leaves a race: another machine can store an alert,
+judged by the old set, just after the pass. A second pass some seconds later would rest a right answer on a timeout. So the leader also checks each row as it is applied.
+
+Messages on the link arrive in any order, and alerts go in a faster class than shelves. After an outage, an alert would overtake the shelf that the site had made for it, and page someone.
+So a message of alerts carries the shelves that name them.
+
+An alert is announced once. Sending `alert_raised` again at the end of each shelf would make a second work order for one fault.
+
+## A machine that is behind
+
+Readiness asked whether a leader was known. A follower with a full disk knows its leader and applies nothing, and no read asked at all.
+A list of causes would always lack one, so the machine now tests the effect: twice a second it passes a Raft read barrier, and it answers for 2 s from the start of the last that succeeded.
+
+A barrier for each request would be stricter, but every read would then wait behind the largest batch being applied. This was not measured.
+Marking the answer, as an edge does, is not enough at headquarters, because the list of tokens is as stale as the alerts. An edge must go on: it may be all that the site has.
+A lone headquarters machine is never behind, and must stay reachable for someone to free its disk.
+
+A wrong guess: the first tests held a follower back with a slow disk, and then with one whose syncs fail. Neither did. It applied the next committed entries all the same, and was rightly current.
+
+## After a restore
+
+The farm sent again only the alerts that it had not seen complete, and only if headquarters had noticed a restore. An old disk image with the same rules shows no sign of one.
+So every hello now lists the active alerts with their revisions, and headquarters asks for those that differ.
+It does not clear an alert that the farm no longer knows: a wrong guess there would hide a live fault.
+
+Webhook ids were random, so events that were queued in the backup went again under new ones. They are now a digest of the event and its alerts.
+That is not enough for alerts that the farm sends again, which come in one heap and so in other groups. Those are marked, and not announced.
+The price is a message that was still undelivered when headquarters was lost.
+
+## Notes and reviews
+
+"The first acknowledgement wins" needs an order, and an outage has none. Notes are now a set that only grows, so the farm and headquarters agree whatever arrives first.
+
+A review belonged to a snapshot, which is only a matter of timing: unrelated alerts share one, and a flood can have two. It now lives in the alert's row, where retention's condition already guards it.
+Reviews that 0.1.0 stored are read as each member's until it gets its own. Copying them at start-up would have needed a write before the first read, on a disk that may be full.
