@@ -30,6 +30,9 @@ A barrier for each request would be stricter, but every read would then wait beh
 Marking the answer, as an edge does, is not enough at headquarters, because the list of tokens is as stale as the alerts. An edge must go on: it may be all that the site has.
 A lone headquarters machine is never behind, and must stay reachable for someone to free its disk.
 
+The chaos scenario then caught an all-clear from a machine that had come back, 20 s after an alert that its feed had not shown. A resumed feed sent its opening heartbeat
+before the events that the listener had missed. A heartbeat now goes only when nothing is left to send, and the machine's state is read before the feed is.
+
 A wrong guess: the first tests held a follower back with a slow disk, and then with one whose syncs fail. Neither did. It applied the next committed entries all the same, and was rightly current.
 
 ## After a restore

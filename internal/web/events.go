@@ -22,14 +22,15 @@ const (
 type listener struct {
 	*Server
 	*call
-	query  Query
-	buffer []byte
+	query   Query
+	buffer  []byte
+	trouble string // The machine's problem, if it had one just before the feed was last read.
 }
 
 // feed serves server-sent events. Each is an api.Batch, and its id is the cursor.
 func (s *Server) feed(c *call) error {
 	p := c.params()
-	l := listener{Server: s, call: c, query: p.filter()}
+	l := listener{Server: s, call: c, query: p.filter(), trouble: s.problem()}
 	cursor := cmp.Or(c.Header.Get("Last-Event-ID"), p.text("cursor"))
 	if err := p.done(); err != nil {
 		return err
@@ -48,33 +49,46 @@ func (s *Server) feed(c *call) error {
 			return err
 		}
 	}
-	ticker := time.NewTicker(heartbeat)
+	l.follow(next)
+	return nil
+}
+
+// follow sends the feed from event number next on, until the listener goes or must start again.
+func (l *listener) follow(next uint64) {
+	feed, ticker := l.Backend.Feed(), time.NewTicker(heartbeat)
 	defer ticker.Stop()
-	for err := l.send(feed.cursor(next), nil); err == nil; {
+	for beatDue := true; ; {
+		// The problem is taken first, so that a heartbeat without one comes after all that it vouches for.
+		l.trouble = l.problem()
 		events, wake, ok := feed.read(next, batchSize)
 		if !ok {
-			return nil // The listener is too slow. When it comes back, it has the alerts restated.
+			return // The listener is too slow. When it comes back, it has the alerts restated.
 		}
 		next += uint64(len(events))
-		if events = slices.DeleteFunc(events, func(e *event) bool { return !l.query.Match(&e.alert) }); len(events) > 0 {
-			err = l.send(feed.cursor(next), events)
+		caughtUp := len(events) == 0
+		events = slices.DeleteFunc(events, func(e *event) bool { return !l.query.Match(&e.alert) })
+		if len(events) > 0 || caughtUp && beatDue {
+			if l.send(feed.cursor(next), events) != nil {
+				return
+			}
 		}
-		if wake == nil {
+		if caughtUp {
+			beatDue = false
+		} else {
 			wake = closed()
 		}
 		select {
 		case <-wake:
-		case <-c.Context().Done():
-			return nil
+		case <-l.Context().Done():
+			return
 		case <-ticker.C:
-			err = cmp.Or(err, l.send(feed.cursor(next), nil))
-			// A revoked token or ended session must not go on listening.
-			if _, err := s.admit(c.Request); err != nil {
-				return nil
+			beatDue = true
+			// A revoked token or ended session must not go on listening, nor anyone at a machine that is behind.
+			if _, err := l.admit(l.Request); err != nil {
+				return
 			}
 		}
 	}
-	return nil // The listener has gone.
 }
 
 func closed() <-chan struct{} {
@@ -106,7 +120,7 @@ func (l *listener) restate() error {
 
 // send writes one api.Batch, joining the JSON of its events.
 func (l *listener) send(cursor string, events []*event) error {
-	head := api.Batch{Cursor: cursor, Now: api.Time(sample.Now()), Problem: l.problem(), Events: []api.Event{}}
+	head := api.Batch{Cursor: cursor, Now: api.Time(sample.Now()), Problem: l.trouble, Events: []api.Event{}}
 	b := l.buffer[:0]
 	if cursor != "" {
 		b = fmt.Appendf(b, "id: %s\n", cursor)

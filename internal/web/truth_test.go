@@ -1,8 +1,11 @@
 package web_test
 
 import (
+	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +38,25 @@ func TestACutOffEdgeMarksItsAnswersAndClientsPreferAnother(t *testing.T) {
 	}
 	equal(t, "with a sound edge too", list(cutOff.URL, sound.URL), "2 nothing")
 	equal(t, "with no other", list(cutOff.URL, cutOff.URL), "1 out of touch")
+}
+
+func TestAResumedFeedGivesNoAllClearBeforeWhatWasMissed(t *testing.T) {
+	backend, site := headquarters(t)
+	firstBatch := func(cursor string) (batch api.Batch) {
+		body := must.Get(site.Get(t.Context(), "/feed", url.Values{"cursor": {cursor}}))
+		defer body.Close()
+		for lines := bufio.NewScanner(body); lines.Scan(); {
+			if data, ok := strings.CutPrefix(lines.Text(), "data: "); ok {
+				must.Do(json.Unmarshal([]byte(data), &batch))
+				break
+			}
+		}
+		return batch
+	}
+	missed := stormAt(t, site, 1)
+	cursor := firstBatch("").Cursor
+	backend.Put(missed...)
+	equal(t, "events in the first batch", len(firstBatch(cursor).Events), 1)
 }
 
 func TestEachAlertHasItsOwnReview(t *testing.T) {
