@@ -487,6 +487,8 @@ Promises 1, 2, 3, 5, 6, 7 and 9 had no finding. What lies behind the rest:
 - With a component's markers suppressed, its alerts were complete on time.
 - Twice, an edge said that it had taken an acknowledgement, and headquarters never had it. In the case that was traced, the alert was still pending, and no machine ever showed the acknowledgement.
 
+**Promise 3 fails with no quorum.** In `-seed 15 -story no-quorum`, three edges were dead for 330 s, and 5,045 alerts had no record within their five minutes. Most were the storm's.
+
 As a control, `-seed 7 -steady-gateways` has no fault at all. At `54c1f16`, where a silence no longer counts from before its rule, it had no finding: all 6,260 alerts were as predicted, to the sample.
 
 ### The audit's own mistakes
