@@ -55,7 +55,8 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	}
 	if e.Form == log.Batch {
 		g.add(e)
-		return e.Span.From < f.through || e.Before != ""
+		endsHole := e.Before != "" || f.holed == f.through && e.Span.From > f.through
+		return e.Span.From < f.through || endsHole
 	}
 
 	alive := g.life.sent.alive().Clip(past)
