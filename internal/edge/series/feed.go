@@ -55,7 +55,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	}
 	if e.Form == log.Batch {
 		g.add(e)
-		endsHole := e.Before != "" || f.holed == f.through && e.Span.From > f.through
+		endsHole := e.Before != "" || f.nearHole() && e.Span.From > f.through
 		return e.Span.From < f.through || endsHole
 	}
 
@@ -67,11 +67,14 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
 }
 
+// nearHole reports whether the frontier lies in a hole, or has only just left one.
+func (f *Feed) nearHole() bool { return f.holed > f.through-f.group.shape.memory() }
+
 // settle sorts in an entry's samples, and learns from their lag.
 // It reports whether they change a gap in which the frontier lies.
 func (f *Feed) settle(e *log.Entry) (closesGap bool) {
 	g := &f.group
-	inHole := !g.shape.OnChange && f.holed > f.through-g.shape.reach()
+	inHole := !g.shape.OnChange && f.nearHole()
 	oldest := sample.Forever
 	for i := range g.sensors {
 		s := &g.sensors[i]
