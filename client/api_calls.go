@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 )
@@ -235,6 +236,16 @@ func (a *API) Fleet(ctx context.Context) (api.Fleet, error) {
 // Retire removes a machine from this API's group for good.
 func (a *API) Retire(ctx context.Context, name string) error {
 	return a.remove(ctx, "/machines/", name)
+}
+
+// Offsets returns the corrections of a turbine's clocks, oldest first. Use the API of the turbine's farm.
+func (a *API) Offsets(ctx context.Context, turbine string) ([]api.Offset, error) {
+	return apiGet[[]api.Offset](ctx, a, "/turbines/"+url.PathEscape(turbine)+"/offsets", nil)
+}
+
+// SetOffset has a farm add an offset to the times that a turbine sends by MQTT or line protocol from now on.
+func (a *API) SetOffset(ctx context.Context, turbine string, offset time.Duration) ([]api.Offset, error) {
+	return apiSafe[[]api.Offset](ctx, a, http.MethodPost, "/turbines/"+url.PathEscape(turbine)+"/offsets", api.Offset{Offset: int64(offset)})
 }
 
 // Inject starts a fault on the edge that answers, so use an API with one address.

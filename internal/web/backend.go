@@ -116,6 +116,13 @@ type Gauges interface {
 	Readings(ctx context.Context, kinds []sample.KindID) map[assemble.Place][]float64
 }
 
+// Timekeeper is implemented by the Backend of an edge.
+type Timekeeper interface {
+	// Clocks returns the offsets that the farm's ledger has for a turbine.
+	Clocks(turbine int) []records.Clock
+	SetClock(ctx context.Context, clock records.Clock) error
+}
+
 // Injector is implemented by the Backend of an edge. It is used only where the
 // settings allow faults.
 type Injector interface {

@@ -21,6 +21,18 @@ type Clock struct {
 	By      string      `cbor:",omitempty"` // The admin who set it.
 }
 
+// AdminClock returns the clock that gives an admin's offset to all that a turbine sends from now on.
+func AdminClock(clocks []Clock, turbine int, offset sample.Time, by string, now sample.Time) Clock {
+	// It must reach back to the source's present time, which this offset or the last admin's may tell.
+	behind := max(offset, 0)
+	for _, c := range clocks {
+		if c.ForAll() {
+			behind = max(offset, c.Offset, 0)
+		}
+	}
+	return Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by}
+}
+
 // SensorID names a sensor within its turbine.
 type SensorID uint32
 

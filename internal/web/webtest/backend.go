@@ -37,6 +37,7 @@ type State struct {
 	Fleet    web.Fleet
 	Faults   []api.Fault
 	Retired  []string
+	Clocks   map[int][]records.Clock
 	// CutOff, if set, is what Ready says, and how Write fails.
 	CutOff error
 }
@@ -45,7 +46,7 @@ type State struct {
 func NewBackend(cat *catalog.Catalog) *Backend {
 	return &Backend{feed: web.NewFeed(), state: State{
 		Config: &records.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
-		Alerts: map[records.AlertID]web.Alert{},
+		Alerts: map[records.AlertID]web.Alert{}, Clocks: map[int][]records.Clock{},
 		Pieces: func(assemble.Place, sample.Span) ([]records.Piece, error) { return nil, nil },
 	}}
 }
@@ -164,6 +165,15 @@ func (b *Backend) Shelve(_ context.Context, shelf records.Shelf) error {
 
 func (b *Backend) Retire(_ context.Context, name string) error {
 	b.With(func(s *State) { s.Retired = append(s.Retired, name) })
+	return nil
+}
+
+func (b *Backend) Clocks(turbine int) []records.Clock {
+	return read(b, func(s *State) []records.Clock { return s.Clocks[turbine] })
+}
+
+func (b *Backend) SetClock(_ context.Context, clock records.Clock) error {
+	b.With(func(s *State) { s.Clocks[clock.Turbine] = records.AddClock(s.Clocks[clock.Turbine], clock) })
 	return nil
 }
 

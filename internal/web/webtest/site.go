@@ -36,7 +36,8 @@ func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 		o.Node.Name, o.Backend = "e1", struct {
 			web.Backend
 			web.Injector
-		}{b, b}
+			web.Timekeeper
+		}{b, b, b}
 	}
 	if err := access.WriteSetup(o.Node.Data, Token); err != nil {
 		t.Fatal(err)

@@ -1,0 +1,14 @@
+package api
+
+// Offset corrects the times that some of a turbine's sensors send by MQTT or line protocol.
+// Of a turbine's offsets, the last that has a sample's sensor and source time counts.
+type Offset struct {
+	// Offset is farm time minus source time. It is all that a request gives. Zero ends an earlier offset.
+	Offset int64 `json:"offset_ns,string"`
+	// From is the first source time that it is for.
+	From Time `json:"from,omitempty"`
+	Set  Time `json:"set,omitempty"`
+	// By is the admin who set it, for all sensors. Otherwise the farm did, for Sensors, whose samples were dated after their arrival.
+	By      string   `json:"by,omitempty"`
+	Sensors []string `json:"sensors,omitempty"`
+}
