@@ -2,6 +2,7 @@ package log
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -36,6 +37,43 @@ func (a *about) lost(q Query) []Loss {
 func (a *about) loseUnnamed(from, to Stamp) {
 	// Live samples are dated a little before they arrive.
 	a.Unnamed = a.Unnamed.Add(sample.Span{From: sample.Time(from) - sample.Second, To: sample.Time(to)})
+}
+
+// NoteLost durably adds to the losses, by turbine. It is for samples that were lost before they came to this log.
+func (l *Log) NoteLost(losses map[int][]Loss) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	l.tidying <- struct{}{}
+	defer func() { <-l.tidying }()
+	drafts := map[int]lossDraft{}
+	for turbine, list := range losses {
+		drafts[turbine] = l.about.Lost[turbine].draft()
+		for _, loss := range list {
+			for kind := range loss.Kinds.All() {
+				drafts[turbine].add(kind, loss.Reason, loss.Span, Batch)
+			}
+		}
+	}
+	next := l.about.with(drafts)
+	if err := l.saveAbout(next); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.about = next
+	return nil
+}
+
+// with returns a copy in which some turbines have new losses.
+func (a about) with(drafts map[int]lossDraft) about {
+	lost := map[int]lossRows{}
+	maps.Copy(lost, a.Lost)
+	for turbine, draft := range drafts {
+		lost[turbine] = draft.rows()
+	}
+	a.Lost = lost
+	return a
 }
 
 func (l *Log) saveAbout(a about) error {

@@ -3,17 +3,19 @@ package log
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // A chunk is the sections of one kind and turbine: the size of its list (u32); the list, which has for each
-// section its entry's row in the table and its size, as uvarints; and the sections.
+// section its entry's row in the table and its size, as uvarints; the sections; and zeros up to a multiple
+// of four bytes. It is stored as four planes, so that the like bytes of its values lie together.
 
 // chunkWriter sorts sections by kind. Its buffers are used again for each turbine.
 type chunkWriter struct {
-	kinds []chunkDraft // By kind.
-	chunk []byte
+	kinds         []chunkDraft // By kind.
+	chunk, planes []byte
 }
 
 type chunkDraft struct {
@@ -42,7 +44,9 @@ func (w *chunkWriter) drain() iter.Seq2[sample.KindID, []byte] {
 			w.chunk = append(w.chunk, d.list...)
 			w.chunk = append(w.chunk, d.sections...)
 			d.list, d.sections = d.list[:0], d.sections[:0]
-			if !yield(sample.KindID(kind), w.chunk) {
+			w.chunk = append(w.chunk, make([]byte, -len(w.chunk)&3)...)
+			w.planes = toPlanes(w.planes, w.chunk)
+			if !yield(sample.KindID(kind), w.planes) {
 				return
 			}
 		}
@@ -50,8 +54,9 @@ func (w *chunkWriter) drain() iter.Seq2[sample.KindID, []byte] {
 }
 
 // chunkSections ranges over a chunk's sections, each with its entry's row.
-func chunkSections(chunk []byte) iter.Seq2[int, []byte] {
+func chunkSections(planes []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
+		chunk := fromPlanes(planes)
 		end := 4 + le.Uint32(chunk)
 		list, sections := chunk[4:end], chunk[end:]
 		for len(list) > 0 {
@@ -63,4 +68,26 @@ func chunkSections(chunk []byte) iter.Seq2[int, []byte] {
 			list, sections = list[n+m:], sections[size:]
 		}
 	}
+}
+
+// toPlanes returns the first byte of every four, then the second, and so on. It uses the room of dst.
+func toPlanes(dst, words []byte) []byte {
+	dst = slices.Grow(dst[:0], len(words))[:len(words)]
+	n := len(words) / 4
+	a, b, c, d := dst[:n], dst[n:2*n], dst[2*n:3*n], dst[3*n:]
+	for i := range n {
+		word := le.Uint32(words[4*i:])
+		a[i], b[i], c[i], d[i] = byte(word), byte(word>>8), byte(word>>16), byte(word>>24)
+	}
+	return dst
+}
+
+func fromPlanes(planes []byte) []byte {
+	words := make([]byte, len(planes))
+	n := len(planes) / 4
+	a, b, c, d := planes[:n], planes[n:2*n], planes[2*n:3*n], planes[3*n:]
+	for i := range n {
+		le.PutUint32(words[4*i:], uint32(a[i])|uint32(b[i])<<8|uint32(c[i])<<16|uint32(d[i])<<24)
+	}
+	return words
 }

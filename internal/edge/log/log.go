@@ -64,14 +64,17 @@ type Log struct {
 	closing chan struct{}
 	turn    chan struct{} // Held by whoever works on the files: Run, and then Close.
 
-	writer     tailWriter // The committing goroutine's own.
-	hasReserve bool       // The tidying goroutine's own.
+	writer tailWriter // The committing goroutine's own.
+
+	// tidying is held while blocks or the about file are worked on. Changing about needs mu as well.
+	tidying      chan struct{}
+	aboutUnsaved bool
+	hasReserve   bool
 
 	mu           sync.Mutex
 	segments     []*segment // By rising stamp. The slice is replaced or appended to, never changed.
 	carries      map[int]carries
 	about        about
-	aboutUnsaved bool
 	pins         map[sample.Group]sample.Spans // Nil until the first Pin.
 	last, synced Stamp
 	closed       bool

@@ -25,7 +25,7 @@ func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts:  opts,
 		hurry: make(chan struct{}, 1), untidy: make(chan struct{}, 1), closing: make(chan struct{}), turn: make(chan struct{}, 1),
-		carries: map[int]carries{}, troubledAt: map[records.Reason]time.Time{},
+		tidying: make(chan struct{}, 1), carries: map[int]carries{}, troubledAt: map[records.Reason]time.Time{},
 	}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("open the sample log in %s: %w", opts.Dir, err)
@@ -197,16 +197,13 @@ func (l *Log) recoverTail(s *segment, next Stamp) error {
 	for _, g := range content.gaps {
 		l.about.loseUnnamed(g.after, max(g.before, g.after+1))
 	}
-	if l.about.Lost == nil {
-		l.about.Lost = map[int]lossRows{}
-	}
 	for _, r := range content.damaged {
 		s.last = max(s.last, r.stamp)
 		lost := l.about.Lost[r.Turbine].draft()
 		for kind := range r.Kinds.All() {
 			lost.add(kind, records.DiskFailed, l.carries[r.Turbine].reach(r, kind), r.Form)
 		}
-		l.about.Lost[r.Turbine] = lost.rows()
+		l.about = l.about.with(map[int]lossDraft{r.Turbine: lost})
 	}
 	return nil
 }

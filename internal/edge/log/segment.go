@@ -103,24 +103,17 @@ func (p *part) add(r *record) {
 	p.records = append(p.records, r)
 	p.Kinds = with(p.Kinds, r.Kinds)
 	p.Spans = cover(p.Spans, r.extent(), r.Form)
-	p.Arrived = widen(p.Arrived, sample.Span{From: r.Arrived - 1, To: r.Arrived})
+	p.Arrived = p.Arrived.Hull(sample.Span{From: r.Arrived - 1, To: r.Arrived})
 	if r.Form == Batch {
 		p.Batched = with(p.Batched, r.Kinds)
 	}
 	if r.lasts() {
 		p.Lasting = with(p.Lasting, r.Kinds)
-		p.LastingSpan = widen(p.LastingSpan, r.extent())
+		p.LastingSpan = p.LastingSpan.Hull(r.extent())
 	}
 	if r.Flags&Carry != 0 {
 		p.Carries = append(p.Carries, carryOf(r))
 	}
-}
-
-func widen(hull, span sample.Span) sample.Span {
-	if hull.Empty() {
-		return span
-	}
-	return hull.Hull(span)
 }
 
 func meet(a, b sample.Span) bool { return a.From < b.To && b.From < a.To }

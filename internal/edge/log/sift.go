@@ -3,7 +3,6 @@ package log
 import (
 	"errors"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -148,13 +147,8 @@ func holeBefore(r *record) sample.Span {
 
 // install writes down the losses and the remnant, and then removes the old files.
 func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
-	next := l.about // Only this goroutine changes it.
+	next := l.about.with(sv.lost)
 	next.Last = max(next.Last, remnant.last)
-	next.Lost = map[int]lossRows{}
-	maps.Copy(next.Lost, sv.before)
-	for turbine, lost := range sv.lost {
-		next.Lost[turbine] = lost.rows()
-	}
 	if err := l.saveAbout(next); err != nil {
 		return err
 	}

@@ -54,6 +54,8 @@ func (l *Log) keepTidying(ctx context.Context) {
 
 // tidy does all the work on files but committing. Only it packs, replaces or removes segments.
 func (l *Log) tidy(ctx context.Context) error {
+	l.tidying <- struct{}{}
+	defer func() { <-l.tidying }()
 	l.sealOld()
 	l.keepReserve()
 	errs := []error{l.retryAbout()}
