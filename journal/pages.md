@@ -59,6 +59,29 @@ The list fetches pages until it has a screenful of rows, not of alerts, and fetc
   Inserting text over a coloured selection still logs a blocked inline style, with no visible effect.
 - A time axis under each of 21 plots was noise, and its labels ran into those of the y axis. There is now one ruler, which stays at the top.
 
+## The legend
+
+It used to read the thinned points in view. Zoomed to before the alert, the last of those was the sample just past the right edge: 82 °C for an alert at 115 °C. At full width it was a bucket's lowest, highest or last sample, and so usually a neighbour.
+
+- Keeping the alert's sample among the thinned points would have mended only views that contain the alert.
+- A second request for each plot would have doubled the requests before the first plot. So each series carries `at_alert`, found in samples that are decoded anyway.
+- The cursor can be anywhere, so it does ask, for the plots in sight, once it has rested for 120 ms. Until then its values are in italics.
+
+Both mean the last sample at or before the time, as a rule does. The nearest sample, used before, could be one from after the alert.
+
+## Drafts
+
+Asking before a page is left would cover links and closing the tab, but not the Back button, a session that expires or a crash. So typed text goes to the browser's storage at once, under the account's name, and nothing asks.
+The cost is that a person may take a draft for a saved rule, so it is tagged, and listed above the rules.
+
+A draft holds what it began from. A conflict is then a comparison with what is in force, and needs no state of its own: it shows before Save is pressed, and survives a reload.
+Rules compare wording and not versions, because a new catalogue gives every rule a version that nobody wrote. A verdict's draft holds only the touched fields, so a note can't untick somebody's "Never delete".
+
+## Many gaps
+
+A sensor declared at 30 Hz and sent at 10 Hz made 600 lines, because reasons were grouped by wording and each gap's wording has its sequence numbers. They are now grouped by reason when there are over three wordings.
+The rate is counted from the samples. The spacing of the gaps would give it only when one sample lies between them. With a real gateway and two such sensors, 1,200 lines became three.
+
 ## Connections
 
 Only the Alerts page holds the live feed; the others poll. Over plain HTTP a browser allows six connections to a host, so six open snapshots would otherwise have stalled every tab.

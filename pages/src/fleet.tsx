@@ -15,20 +15,29 @@ function machineTroubles(machines: Machine[]): string[] {
   return machines.flatMap((m) => (m.state === "down" ? [`${m.name} is down.`] : (m.problems ?? []).map((p) => `${m.name}: ${sentence(p)}`)));
 }
 
-function farmTroubles(farm: Farm, atHQ: boolean): string[] {
-  const since = farm.last_contact ? ` since ${when(farm.last_contact)} UTC` : "";
-  if (!farm.link_up && atHQ) return [`No link to farm ${farm.id}${since}: its alerts ring on site, and will arrive here late.`];
-  return [
-    ...(farm.link_up ? [] : [`No link to headquarters${since}: alerts still ring here, and snapshots wait at the farm.`]),
-    ...machineTroubles(farm.edges),
-    ...(lagOf(farm) >= lagging ? [`A rule on farm ${farm.id} is ${duration(lagOf(farm))} behind its sensors.`] : []),
-  ];
+/** What is wrong with a farm as a whole. */
+function ownTroubles(farm: Farm): string[] {
+  const lastHeard = !farm.link_up && farm.last_contact ? [`The last contact was at ${when(farm.last_contact)} UTC.`] : [];
+  return [...(farm.problems ?? []), ...lastHeard];
 }
 
-/** What is wrong in the fleet, in sentences. */
-export function troubles(fleet: Fleet, atHQ: boolean): string[] {
-  return [...(fleet.problem ? [sentence(fleet.problem)] : []), ...machineTroubles(fleet.hq ?? []), ...fleet.farms.flatMap((f) => farmTroubles(f, atHQ))];
+function farmTroubles(farm: Farm, atHQ: boolean): string[] {
+  const own = ownTroubles(farm);
+  const whole = own.length ? [`${atHQ ? `Farm ${farm.id}: ` : ""}${own.join(" ")}`] : [];
+  // What a farm last said of its machines is no news.
+  if (atHQ && !farm.link_up) return whole;
+  const lag = lagOf(farm) >= lagging ? [`A rule on farm ${farm.id} is ${duration(lagOf(farm))} behind its sensors.`] : [];
+  return [...whole, ...machineTroubles(farm.edges), ...lag];
 }
+
+/** What is wrong in the fleet, in sentences. Farms that may not be alerting come first, since only the start is shown. */
+export function troubles(fleet: Fleet, atHQ: boolean): string[] {
+  const of = (alerting: Farm["alerting"]): string[] => fleet.farms.filter((f) => f.alerting === alerting).flatMap((f) => farmTroubles(f, atHQ));
+  const own = fleet.problem ? [sentence(fleet.problem)] : [];
+  return [...own, ...of("no"), ...of("unknown"), ...machineTroubles(fleet.hq ?? []), ...of("yes")];
+}
+
+const alertingTags = { yes: <Tag tone="good">Yes</Tag>, no: <Tag tone="bad">No</Tag>, unknown: <Tag tone="warn">Not known</Tag> };
 
 const MachineState = ({ machine: m }: { machine: Machine }) => (
   <><Tag tone={({ live: "good", joining: "busy", down: "bad" } as const)[m.state]}>{capital(m.state)}</Tag> {m.leader && <Tag>Leader</Tag>}</>
@@ -78,21 +87,24 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
     <tbody>
       <tr>
         <td class="nowrap"><Twisty open={open} label={`Machines of farm ${farm.id}`} toggle={() => choose(!open)} /> <b>Farm {farm.id}</b> {farm.name} <span class="quiet">{count(farm.turbines, "turbine")}</span></td>
+        <td>{alertingTags[farm.alerting]}</td>
         <td>
           {farm.link_up
             ? <><Tag tone="good">Up</Tag> {farm.link_bits_per_s > 0 && `${number(farm.link_bits_per_s / 1e6, 2)} Mbps`}</>
             : <><Tag tone="bad">Down</Tag> {farm.last_contact ? `for ${duration(between(farm.last_contact, fleet.now))}` : "never heard from"}</>}
         </td>
         <td class={old}>{live < farm.edges.length ? <Tag tone="bad">{live} of {farm.edges.length} live</Tag> : `${live} live`}</td>
+        <td class={`num ${old}`}>{count(farm.sensors_seen)} <span class="quiet">of {count(farm.sensors_due)}</span></td>
         <td class={`num ${old}`}>{farm.backlog_bytes ? bytes(farm.backlog_bytes) : "none"}</td>
         <td class={`num ${old}`}>{farm.oldest_unsent ? duration(between(farm.oldest_unsent, fleet.now)) : "–"}</td>
         <td class={`num ${old}`}>{count(farm.open_cuts)}</td>
         <td class={`num ${old}`}><Lag seconds={lagOf(farm)} /></td>
         <td>{farm.config >= fleet.config ? "Current" : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
+      {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
       {open && farm.edges.length > 0 && (
         <tr class="detail">
-          <td colSpan={8}>
+          <td colSpan={10}>
             {old && farm.last_contact && <p class="quiet">As last reported, at {when(farm.last_contact)} UTC.</p>}
             <div class={old}><Edges edges={farm.edges} /></div>
           </td>
@@ -104,23 +116,28 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
 
 export function FleetPage() {
   useTitle("Fleet");
-  const { fleet } = useSite();
+  const { fleet, atHQ } = useSite();
   if (!fleet) return null;
   const edges = fleet.farms.flatMap((f) => f.edges);
+  // The figures of a farm without its link are old, and would pass for good news.
+  const heard = fleet.farms.filter((f) => f.link_up || !atHQ);
+  const live = heard.flatMap((f) => f.edges).filter((m) => m.state === "live");
+  const ifHeard = (value: string): string => (heard.length ? value : "Not known");
   const figure = (label: string, value: string) => <div><dt>{label}</dt><dd>{value}</dd></div>;
   return (
     <>
       <div class="title"><h1>Fleet</h1></div>
       <dl class="card figures">
+        {figure("Farms known to be watching", `${fleet.farms.filter((f) => f.alerting === "yes").length} of ${fleet.farms.length}`)}
         {figure("Links up", `${fleet.farms.filter((f) => f.link_up).length} of ${fleet.farms.length}`)}
-        {figure("Edge machines live", `${edges.filter((m) => m.state === "live").length} of ${edges.length}`)}
-        {figure("Waiting to be sent", bytes(fleet.farms.reduce((sum, f) => sum + f.backlog_bytes, 0)))}
-        {figure("Longest horizon lag", duration(Math.max(0, ...fleet.farms.map(lagOf))))}
+        {figure("Edge machines known live", `${live.length} of ${edges.length}`)}
+        {figure("Waiting to be sent", ifHeard(bytes(heard.reduce((sum, f) => sum + f.backlog_bytes, 0))))}
+        {figure("Longest horizon lag", ifHeard(duration(Math.max(0, ...heard.map(lagOf)))))}
       </dl>
       <Card title="Farms" aside="Horizon lag is how far the slowest rule is behind the sensors.">
         <table>
           <thead>
-            <tr><th>Farm</th><th>Link</th><th>Machines</th><th class="num">Backlog</th><th class="num">Oldest unsent</th><th class="num">Open snapshots</th><th class="num">Horizon lag</th><th>Rules</th></tr>
+            <tr><th>Farm</th><th>Watching</th><th>Link</th><th>Machines</th><th class="num">Sensors heard</th><th class="num">Backlog</th><th class="num">Oldest unsent</th><th class="num">Open snapshots</th><th class="num">Horizon lag</th><th>Rules</th></tr>
           </thead>
           {fleet.farms.map((farm) => <FarmRows key={farm.id} farm={farm} fleet={fleet} />)}
         </table>

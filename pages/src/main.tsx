@@ -8,7 +8,7 @@ import { Field, Problem, useAction } from "./lib/parts";
 import { useAddress, useTitle } from "./lib/router";
 import { SiteContext } from "./lib/site";
 import type { Fleet, Node } from "./lib/types";
-import { clock } from "./lib/words";
+import { clock, sentence } from "./lib/words";
 import { RulesPage } from "./rules/list";
 import { RulePage } from "./rules/page";
 import { FirstAlert, SnapshotPage } from "./snapshot/page";
@@ -61,16 +61,17 @@ function Frame({ node }: { node: Node }) {
           <Brand />
           {tab("alerts", "Alerts")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
-          {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "No connection" : `${clock(fleet.now)} UTC`}</span>}
+          {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}
           <span class="who">{node.you.name}</span>
           <button class="link" onClick={() => run(() => call("DELETE", "/session").then(() => location.reload()))}>Sign out</button>
         </nav>
         {error ? (
           <p class="banner dead" role="alert">
-            <b>No connection to {node.name}{fleet && ` since ${clock(fleet.now)} UTC`}.</b> What you see is out of date, and new alerts will not appear. Trying again…
+            <b>{error.status ? `${node.name} can't answer` : `No connection to ${node.name}`}{fleet && ` since ${clock(fleet.now)} UTC`}.</b>{" "}
+            {error.status > 0 && sentence(error.message)} What you see is out of date, and new alerts will not appear. Trying again…
           </p>
         ) : down.length > 0 && (
-          <p class="banner" role="status">{down.slice(0, 3).join(" ")} {down.length > 3 && `And ${down.length - 3} more. `}<a href="/fleet">See the fleet</a></p>
+          <p class={`banner ${fleet!.farms.some((f) => f.alerting === "no") ? "dead" : ""}`} role="status">{down.slice(0, 3).join(" ")} {down.length > 3 && `And ${down.length - 3} more. `}<a href="/fleet">See the fleet</a></p>
         )}
       </div>
       <main class={error ? "stale" : ""}>

@@ -9,10 +9,24 @@ const dialog = () => page.getByRole("dialog");
 
 let bob;
 
-setUp("turbines = 2\n");
+setUp("turbines = 2\nhq = 3\nrelays = true\n");
+
+test("a rule to start from suits the catalogue", async () => {
+  await signIn(page, `${site.hq}/rules/new`, "ann");
+  await press("A sensor gone quiet");
+  await shows(page.locator(".read-back"), /has sent nothing for/);
+});
+
+test("a suggestion replaces the whole name that the cursor is in", async () => {
+  await write("read gearbox bearing temp");
+  for (const _ of "ing temp") await editor().press("ArrowLeft");
+  await editor().press("Control+Space");
+  await page.locator(".cm-tooltip-autocomplete:not(.cm-tooltip-autocomplete-disabled)").getByRole("option", { name: /^gearbox bearing temp\d/ }).click();
+  await page.locator(".cm-tooltip-autocomplete").waitFor({ state: "detached" });
+  await shows(editor(), "read gearbox bearing temp");
+});
 
 test("the count of what is true right now follows the sensors", async () => {
-  await signIn(page, `${site.hq}/rules/new`, "ann");
   await write(above(100));
   await see("true on 0 of 2 turbines right now");
   await site.command("overheat 1 1");
@@ -52,7 +66,7 @@ test("after someone else's save, an edit is kept, shown beside theirs, and can b
   await page.reload();
   await shows(editor(), above(121));
   await page.getByRole("button", { name: "Save changes", disabled: true }).waitFor();
-  await press("Keep my text");
+  await press("Keep mine");
   await press("Save changes");
   await inForce(above(121));
   assert.equal((await rule()).name, "hot oil");
@@ -72,6 +86,19 @@ test("a save that crosses another is refused, and the other's text can be taken"
   await inForce(above(124));
 });
 
+test("undo and remove are refused if the rule changes while their dialog is open", async () => {
+  for (const [button, verb, limit] of [["Undo last change…", "Undo", 125], ["Remove…", "Remove", 126]]) {
+    await see(`Version ${(await rule()).version}`);
+    await press(button);
+    await site.api("PATCH", "/rules/1", { text: above(limit) });
+    await press(verb, dialog());
+    await dialog().getByRole("alert").waitFor();
+    await press("Cancel");
+    assert.equal((await rule()).text, above(limit));
+  }
+  await shows(editor(), above(126));
+});
+
 test("an edit outlasts the rule's removal", async () => {
   await write(above(127));
   await site.api("DELETE", "/rules/1");
@@ -81,4 +108,15 @@ test("an edit outlasts the rule's removal", async () => {
   await shows(editor(), above(127));
   await press("Save changes");
   await inForce(above(127));
+});
+
+test("a headquarters machine that is cut off says why it can't answer, and gives no all-clear", async () => {
+  await page.goto(`${site.hq}/alerts?turbine=99`);
+  await see("No active alert matches.");
+  await site.command("cut-off hq-1");
+  await shows(page.locator(".top .banner.dead"), /^hq-1 can't answer since.*another machine/s);
+  await soon(async () => assert.doesNotMatch(await page.locator("main").innerText(), /No active alert/));
+  await site.command("reconnect hq-1");
+  await page.locator(".stale").first().waitFor({ state: "detached" });
+  await see("No active alert matches.");
 });

@@ -260,10 +260,10 @@ test("a storm opens as an overview, on its first alert", async () => {
 test("with the link down the farm's pages work, and headquarters shows the alert as late", async () => {
   await page.goto(site.hq);
   await site.command("link-down 1");
-  await see("No link to farm 1");
+  await see("Farm 1: There is no link");
   const farm = await newPage();
   await signIn(farm, site.farm, "vic");
-  await see("No link to headquarters", farm);
+  await see("no link to headquarters", farm);
   await site.command("overheat 1 3");
   const overheated = Date.now();
   await farm.getByRole("link", { name: "Farm 1, turbine 3" }).click();

@@ -56,6 +56,14 @@ export async function write(rule, on = page) {
   await on.keyboard.insertText(rule);
 }
 export const alerts = async (search) => (await site.api("GET", `/alerts?${search}`)).alerts;
+/** Changes what a tab is told by the API, for states that a small cluster can't be put in at will. */
+export async function amend(pattern, change, on = page) {
+  await on.route(pattern, async (route) => {
+    const response = await route.fetch(), json = await response.json();
+    change(json);
+    await route.fulfill({ response, json });
+  });
+}
 export const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".plot canvas") && !document.querySelector(".plot[aria-busy=true]"));
 export const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary.match(/^watching (\d+) of \1 turbines$/));
 

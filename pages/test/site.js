@@ -51,7 +51,7 @@ export function apiOf(url, token) {
   };
 }
 
-const cures = { pause: "resume", "link-down": "link-up" };
+const cures = { pause: "resume", "link-down": "link-up", "cut-off": "reconnect" };
 
 /** Starts a fleet file's cluster, which is kept if dir is given. WINDSNAP names a program to use in place of building one. */
 export async function up({ fleet = "", dir }) {
@@ -98,7 +98,7 @@ export async function up({ fleet = "", dir }) {
     hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], token, api: apiOf(hq, token),
     /** Types a line of the console, such as "overheat 1 3". */
     command,
-    /** Resumes every node that is still paused, and brings up every link that is still down. */
+    /** Resumes every node that is still paused or cut off, and brings up every link that is still down. */
     async mend() {
       for (const line of owed) await command(line);
     },

@@ -1,11 +1,11 @@
 // The search above the list of alerts.
 import type { VNode } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { prefix, query, useLoad } from "../lib/api";
+import { prefix, query } from "../lib/api";
 import { Field } from "../lib/parts";
 import { go } from "../lib/router";
 import { useSite } from "../lib/site";
-import type { Rule, RuleChange } from "../lib/types";
+import type { Rule } from "../lib/types";
 import { instant, ruleName } from "../lib/words";
 import { Bell } from "./bell";
 import type { Row } from "./fold";
@@ -13,6 +13,7 @@ import type { Search } from "./live";
 
 const statuses = {
   "active=true": "Active", "acked=false": "Not acknowledged", "active=false": "Cleared", "shelved=true": "Shelved",
+  "standing=provisional": "Provisional", "standing=withdrawn": "Withdrawn",
   "state=collecting": "Snapshot collecting", "state=partial": "Snapshot partial", "state=complete": "Snapshot complete",
 };
 
@@ -51,27 +52,25 @@ function Moment({ end, value = "", set }: { end: keyof typeof ends; value?: stri
   );
 }
 
-/** The names of rules that are no longer in force, by id. Only headquarters has their history, so a farm has those of its alerts. */
-function useRemovedRules(rules: Rule[] | undefined, rows: Row[], chosen?: string): Map<number, string> {
-  const { atHQ } = useSite();
-  const inForce = rules?.map((r) => r.id) ?? [];
-  const history = useLoad<RuleChange[]>(atHQ && rules ? "/rules/history" : undefined, { version: String(inForce) }).data ?? [];
+/** The names of rules that are no longer in force, by id. A farm may know one only from its alerts. */
+function removedRules(rules: Rule[], rows: Row[], chosen?: string): [number, string][] {
   const names = new Map<number, string>();
-  if (!rules) return names;
   if (Number(chosen)) names.set(Number(chosen), `Rule ${chosen}`);
   for (const [a] of rows) names.set(a.rule, ruleName(a));
-  for (const change of history) names.set(change.id, change.name);
-  for (const id of inForce) names.delete(id);
-  return names;
+  for (const rule of rules) {
+    if (rule.removed) names.set(rule.id, rule.name);
+    else names.delete(rule.id);
+  }
+  return [...names];
 }
 
 export function Filters({ search, rules, rows = [], unseen }: { search: Search; rules?: Rule[]; rows?: Row[]; unseen?: Row[] }): VNode {
   const { fleet, atHQ } = useSite();
-  const removed = [...useRemovedRules(rules, rows, search.rule)];
+  const removed = rules ? removedRules(rules, rows, search.rule) : [];
   const set = (changes: Search) => go(`/alerts${query({ ...search, ...changes })}`, true);
   const bind = (name: string) => ({ value: search[name] ?? "", onInput: (e: Event) => set({ [name]: (e.target as HTMLInputElement).value }) });
   const status = Object.keys(statuses).find((s) => search[s.split("=")[0]] === s.split("=")[1]) ?? "";
-  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
+  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", standing: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
   return (
     <div class="filters" role="search">
       {atHQ && <Field label="Farm"><select {...bind("farm")}><option value="">All</option>{fleet?.farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
@@ -79,7 +78,7 @@ export function Filters({ search, rules, rows = [], unseen }: { search: Search; 
       <Field label="Rule">
         <select {...bind("rule")}>
           <option value="">All</option>
-          {rules?.map((r) => <option key={r.id} value={r.id}>{r.name}</option>)}
+          {rules?.filter((r) => !r.removed).map((r) => <option key={r.id} value={r.id}>{r.name}</option>)}
           {removed.length > 0 && <optgroup label="Removed">{removed.map(([id, name]) => <option key={id} value={id}>{name}</option>)}</optgroup>}
         </select>
       </Field>

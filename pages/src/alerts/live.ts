@@ -19,12 +19,18 @@ const tests: Record<string, (a: Alert, want: string) => boolean> = {
   since: (a, want) => millis(a.time) >= Date.parse(want),
   until: (a, want) => millis(a.time) <= Date.parse(want),
   state: (a, want) => a.state === want,
+  standing: (a, want) => (a.standing ?? "confirmed") === want,
   active: (a, want) => String(a.active) === want,
   acked: (a, want) => String(!!a.ack) === want,
   shelved: (a, want) => String(!!a.shelved) === want,
 };
 
-export const searchOf = (params: URLSearchParams): Search => Object.fromEntries([...params].filter(([name, value]) => value && Object.hasOwn(tests, name)));
+export function searchOf(params: URLSearchParams): Search {
+  const search = Object.fromEntries([...params].filter(([name, value]) => value && Object.hasOwn(tests, name)));
+  // As in the API, a search that ends on a day includes all of it.
+  if (/^\d{4}-\d\d-\d\d$/.test(search.until)) search.until += "T23:59:59.999999999Z";
+  return search;
+}
 
 const silenceMs = 4000; // The feed says something every second.
 const redrawMs = 150;
@@ -37,6 +43,8 @@ export interface Live {
   error?: Error;
   /** Set while the feed is silent: when it last spoke. */
   deadSince?: number;
+  /** Why this machine may be missing alerts. */
+  problem?: string;
   /** Set if there are older alerts than those in rows. */
   older?: () => void;
 }
@@ -48,6 +56,7 @@ class Session {
   private stop = new AbortController();
   private next?: string;
   private loaded = false;
+  private problem?: string;
   private redraw?: number;
   heard = Date.now();
   started = false;
@@ -55,10 +64,11 @@ class Session {
   constructor(private search: Search, private show: (live: Live) => void) {
     this.feed.onerror = () => this.feed.close();
     this.feed.onmessage = (message) => {
-      const { events } = JSON.parse(message.data) as Batch;
+      const { events, problem } = JSON.parse(message.data) as Batch;
       this.heard = Date.now();
       for (const { alert } of events) this.alerts.set(alert.id, alert);
-      if (events.length) this.changed();
+      if (events.length || problem !== this.problem) this.changed();
+      this.problem = problem;
       // Searching only once the feed is open leaves no gap between the two.
       if (!this.started) this.load(true);
       this.started = true;
@@ -93,7 +103,7 @@ class Session {
   }
 
   private publish() {
-    this.show({ rows: this.rows(), older: this.next ? () => this.load(false) : undefined });
+    this.show({ rows: this.rows(), problem: this.problem, older: this.next ? () => this.load(false) : undefined });
   }
 
   private async fetch(search: Search, limit: number, page?: string) {

@@ -1,14 +1,15 @@
 // The Alerts page: a search, the live list, and the shelves.
-import { call, query, useLoad, type Loaded } from "../lib/api";
-import { Card, Problem, useAction, useMore } from "../lib/parts";
+import { query, useLoad } from "../lib/api";
+import { Card, Problem, useMore } from "../lib/parts";
 import { useTitle } from "../lib/router";
-import { useSite } from "../lib/site";
+import { useSite, type Site } from "../lib/site";
 import type { Rule, Shelf } from "../lib/types";
-import { clock, count, instant, place, when } from "../lib/words";
+import { clock, count, instant, numbered, sentence } from "../lib/words";
 import { Filters } from "./filters";
 import type { Row } from "./fold";
-import { searchOf, useLive } from "./live";
+import { searchOf, useLive, type Search } from "./live";
 import { AlertRow } from "./row";
+import { Shelves } from "./shelves";
 
 function List({ title, rows, empty, older, changed }: { title: string; rows: Row[]; empty: string; older?(): void; changed(): void }) {
   const [shown, more] = useMore(rows, 200, 200);
@@ -26,40 +27,27 @@ function List({ title, rows, empty, older, changed }: { title: string; rows: Row
   );
 }
 
-function Shelves({ shelves, rules }: { shelves: Loaded<Shelf[]>; rules: Rule[] }) {
-  const { operates } = useSite();
-  const { busy, error, run } = useAction();
-  if (!shelves.data?.length) return null;
-  return (
-    <Card title="Shelves" id="shelves" aside="These don't ring until the shelf ends.">
-      <Problem error={error} />
-      <table class="shelves">
-        <thead><tr><th>Where</th><th>Rule</th><th>Reason</th><th>By</th><th>Until (UTC)</th><th /></tr></thead>
-        <tbody>
-          {shelves.data.map((s) => (
-            <tr key={s.id}>
-              <td>{place(s) || "Every farm"}</td>
-              <td>{s.rule ? (rules.find((r) => r.id === s.rule)?.name ?? `Rule ${s.rule}`) : "Every rule"}</td>
-              <td>{s.reason}</td><td>{s.by}</td><td>{when(s.until)}</td>
-              <td class="num">{operates && <button class="small" disabled={busy} onClick={() => run(() => call("DELETE", `/shelves/${s.id}`).then(shelves.reload))}>End now</button>}</td>
-            </tr>
-          ))}
-        </tbody>
-      </table>
-    </Card>
-  );
+/** An empty list is an all-clear only if every farm in the search is known to be watching. */
+function calmWords(search: Search, { fleet, dead }: Site, doubted: boolean): string {
+  const searching = !!query(search);
+  const doubtful = fleet?.farms.filter((f) => f.alerting !== "yes" && (!search.farm || f.id === Number(search.farm))) ?? [];
+  if (fleet && !dead && !doubted && !doubtful.length) return searching ? "No active alert matches." : "No active alerts.";
+  const why = doubtful.length ? ` That is no all-clear for ${numbered("farm", doubtful.map((f) => f.id))}: see the warning above.` : "";
+  return `This machine knows of no active alert${searching ? " that matches" : ""}.${why}`;
 }
 
 export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const search = searchOf(params);
-  const { rows, error, deadSince, older } = useLive(search);
-  const rules = useLoad<Rule[]>("/rules", { every: 15_000 }).data;
+  const { rows, error, deadSince, problem, older } = useLive(search);
+  const site = useSite();
+  const everyRule = useLoad<Rule[]>("/rules?removed=true", { every: 15_000 }).data;
+  const rules = everyRule?.filter((r) => !r.removed);
   const shelves = useLoad<Shelf[]>("/shelves", { every: 5000 });
   const ringing = (row: Row) => row.some((a) => a.active && !a.shelved);
   const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
-  useTitle(unseen?.length ? `(${unseen.length}) Alerts` : "Alerts", !!deadSince);
+  useTitle(unseen?.length ? `(${unseen.length}) Alerts` : "Alerts", !!deadSince || !!problem);
   return (
     <>
       <div class="title">
@@ -68,14 +56,15 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}
-        <Filters search={search} rules={rules} rows={rows} unseen={unseen} />
+        <Filters search={search} rules={everyRule} rows={rows} unseen={unseen} />
       </div>
       {deadSince && <p class="banner dead" role="alert"><b>This list is not live.</b> Nothing has been heard since {clock(instant(deadSince))} UTC. Trying again…</p>}
+      {problem && !deadSince && <p class="banner dead" role="alert"><b>This list may lack alerts.</b> {sentence(problem)}</p>}
       <Problem error={error} />
       {rows && (
         <div class={deadSince ? "stale" : ""}>
-          <List title="Active" rows={rows.filter(ringing)} empty={searching ? "No active alert matches." : "No active alerts."} changed={shelves.reload} />
-          <Shelves shelves={shelves} rules={rules ?? []} />
+          <List title="Active" rows={rows.filter(ringing)} empty={calmWords(search, site, !!problem || !!deadSince)} changed={shelves.reload} />
+          <Shelves shelves={shelves} rules={everyRule ?? []} />
           <List title="Cleared or shelved" rows={rows.filter((row) => !ringing(row))} empty={searching ? "No other alert matches." : "None yet."} older={older} changed={shelves.reload} />
         </div>
       )}

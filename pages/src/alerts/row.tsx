@@ -1,14 +1,15 @@
 // One row of the Alerts page: an alert, or a flood.
 import { useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
-import { Problem, SeverityMark, Tag, Twisty, useAction, useMore } from "../lib/parts";
+import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
-import { between, capital, clock, count, duration, numbered, place, reading, ruleName, when, within } from "../lib/words";
-import { ReviewDialog } from "../snapshot/review";
+import { between, clock, count, duration, numbered, place, ruleName, valueOf, what, when, within } from "../lib/words";
+import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
 import type { Row } from "./fold";
-import { Acknowledged, act, Condition, Handling, Late, SnapshotState } from "./handling";
+import { changeAlerts, Handling } from "./handling";
 import { rank } from "./live";
+import { ReviewDialog, Reviews } from "./review";
 
 function Members({ row }: { row: Row }) {
   const [shown, more] = useMore(row, 10);
@@ -20,9 +21,9 @@ function Members({ row }: { row: Row }) {
             <tr key={a.id}>
               <td>{clock(a.time, true)}</td>
               <td><a href={`/alerts/${a.id}`}>{place(a)}</a></td>
-              <td>{a.sensor_name ?? ruleName(a)}</td>
-              <td class="num">{reading(a.value, a.unit)}</td>
-              <td><Condition alert={a} /></td>
+              <td>{what(a)}<StandingReason alert={a} /></td>
+              <td class="num">{valueOf(a)}</td>
+              <td><Condition alerts={[a]} /></td>
               <td><SnapshotState state={a.state} /></td>
             </tr>
           ))}
@@ -36,26 +37,20 @@ function Members({ row }: { row: Row }) {
 function Detail({ row, changed }: { row: Row; changed(): void }) {
   const { operates, atHQ, showDialog } = useSite();
   const first = row[0];
-  const { data: picture, reload } = useLoad<Picture>(atHQ && first.snapshot ? `/alerts/${first.id}/snapshot` : undefined);
-  const review = picture?.review;
+  const picture = useLoad<Picture>(atHQ && first.snapshot ? `/alerts/${first.id}/snapshot` : undefined).data;
   return (
     <div class="alert-detail stack">
       <div class="buttons">
         {operates && <Handling alerts={row} done={changed} />}
-        {operates && picture && <button onClick={() => showDialog(<ReviewDialog picture={picture} saved={reload} />)}>Verdict…</button>}
+        {operates && atHQ && <button onClick={() => showDialog(<ReviewDialog alerts={row} />)}>Verdict…</button>}
         <a class="button" href={`/rules/${first.rule}`}>Open the rule</a>
         <span class="wide">{picture?.headline}</span>
       </div>
-      <Acknowledged ack={first.ack} />
-      {review && <p><Tag tone="busy">{capital(review.verdict || "undecided")}</Tag> by {review.by}{review.note && <>: <q>{review.note}</q></>}</p>}
+      <Notes alerts={row} />
+      <Reviews alerts={row} />
       {row.length > 1 && <Members row={row} />}
     </div>
   );
-}
-
-function FloodCondition({ row }: { row: Row }) {
-  const active = row.filter((a) => a.active).length;
-  return active ? <Tag tone="bad">{count(active)} active</Tag> : <Tag>All cleared</Tag>;
 }
 
 const worstState = (row: Row) => (["pending", "collecting", "partial", "complete"] as State[]).find((state) => row.some((a) => a.state === state))!;
@@ -73,6 +68,8 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
   const worst = row.reduce((a: Alert, b) => (rank[b.severity] > rank[a.severity] ? b : a));
   const unacked = row.filter((a) => !a.ack);
   const rules = [...new Set(row.map(ruleName))].join(", ");
+  const subject = first.value_name ?? first.sensor_name;
+  const lastNote = notesOf(row).findLast((n) => n.note);
   return (
     <tbody class={`alert-row ${worst.severity} ${unacked.length && !first.shelved ? "new" : ""}`}>
       <tr>
@@ -82,17 +79,19 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
         <td class="what">
           <a href={`/alerts/${first.id}`}>{flood && `Flood of ${count(row.length, "alert")}: `}{rules}</a>
           {flood
-            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. First: {within(first)}{first.sensor_name && `, ${first.sensor_name}`}</p>
-            : first.sensor_name && <p class="quiet">{first.sensor_name}</p>}
+            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. First: {within(first)}{subject && `, ${subject}`}</p>
+            : subject && <p class="quiet">{subject}</p>}
+          {!flood && <StandingReason alert={first} />}
           {first.message && <p class="instruction">{first.message}</p>}
+          {lastNote && !open && <p><span class="quiet">{lastNote.by}: </span><q>{lastNote.note}</q></p>}
           <Problem error={error} />
         </td>
-        <td class="num">{reading(first.value, first.unit)}</td>
-        <td>{flood ? <FloodCondition row={row} /> : <Condition alert={first} />} {first.shelved && <Tag>Shelved</Tag>}</td>
+        <td class="num">{valueOf(first)}</td>
+        <td><Condition alerts={row} /></td>
         <td><SnapshotState state={worstState(row)} /></td>
         <td class="num">
-          {!unacked.length ? <span class="quiet" title={first.ack!.note}>Seen by {first.ack!.by}</span>
-            : operates ? <button class="small" disabled={busy} onClick={() => run(() => act("ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>
+          {!unacked.length ? <span class="quiet">Seen by {first.ack!.by}</span>
+            : operates ? <button class="small" disabled={busy} onClick={() => run(() => changeAlerts("POST", "ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>
             : "Not acknowledged"}
         </td>
       </tr>

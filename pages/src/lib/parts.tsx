@@ -3,7 +3,7 @@ import type { ComponentChildren, VNode } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useSite } from "./site";
 import type { Severity } from "./types";
-import { capital, count, sentence } from "./words";
+import { capital, count, numbered, sentence } from "./words";
 
 export type Tone = "good" | "busy" | "warn" | "bad" | "plain";
 type Children = { children?: ComponentChildren };
@@ -48,6 +48,25 @@ export const Unsaved = ({ discard }: { discard(): void }): VNode => (
   <p class="buttons quiet"><Tag tone="warn">Not saved</Tag> This browser keeps your draft. <button type="button" class="small" onClick={discard}>Discard it</button></p>
 );
 
+/** Shows what somebody else saved while a draft was being written, and asks which stands. */
+export function Conflict({ what, keep, discard, children }: Children & { what: string; keep(): void; discard(): void }): VNode {
+  return (
+    <div class="verdict ask stack" role="alert">
+      <p><b>{what}, after you began your draft.</b></p>
+      {children}
+      <div class="buttons">
+        <button type="button" onClick={keep}>Keep mine</button>
+        <button type="button" onClick={discard}>Take theirs</button>
+        <span class="quiet wide">If you keep yours, saving it replaces theirs.</span>
+      </div>
+    </div>
+  );
+}
+
+/** Names the farms that a change made at headquarters has not reached. */
+export const Waiting = ({ farms, words }: { farms?: number[]; words: string }): VNode | null =>
+  farms?.length ? <Tag tone="warn">{words} {numbered("farm", farms)}</Tag> : null;
+
 /** Takes over the sending of a form. */
 export function fieldsOf(e: SubmitEvent): Record<string, string> {
   e.preventDefault();
@@ -71,7 +90,7 @@ export function useAction() {
 }
 
 /** A dialog for Site.showDialog, which closes once its form has been acted on. */
-export function FormDialog({ title, verb, act, children }: Children & { title: string; verb: string; act(fields: Record<string, string>): Promise<unknown> }) {
+export function FormDialog({ title, verb, act, disabled, children }: Children & { title: string; verb: string; disabled?: boolean; act(fields: Record<string, string>): Promise<unknown> }) {
   const { showDialog } = useSite();
   const { busy, error, submit } = useAction();
   const box = useRef<HTMLDialogElement>(null), close = () => showDialog();
@@ -84,7 +103,7 @@ export function FormDialog({ title, verb, act, children }: Children & { title: s
         <Problem error={error} />
         <div class="buttons end">
           <button type="button" onClick={close}>Cancel</button>
-          <button class="primary" disabled={busy}>{verb}</button>
+          <button class="primary" disabled={busy || disabled}>{verb}</button>
         </div>
       </form>
     </dialog>

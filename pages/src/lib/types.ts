@@ -11,22 +11,28 @@ export interface Key { feeder?: number; turbine?: number; kind?: number; sensor?
 
 export interface Node { role: "hq" | "edge"; farm?: number; name: string; you: { name: string; role: string } }
 
+export interface Ack { by: string; note?: string; at: Time }
+export interface Note extends Ack { action: "ack" | "clear" }
 export interface Alert extends Key {
   id: string; farm: number; sensor_name?: string;
   rule: number; rule_version: number; rule_name?: string; message?: string;
-  severity: Severity; value: Float; unit?: string;
+  severity: Severity; value: Float; unit?: string; value_name?: string;
   time: Time; raised: Time; received?: Time;
   active: boolean; cleared?: Time; cleared_by?: string; unchecked?: boolean; shelved?: boolean;
-  ack?: { by: string; note?: string; at: Time };
+  standing?: "provisional" | "confirmed" | "withdrawn"; standing_reason?: string;
+  ack?: Ack; notes?: Note[]; waits_for_farm?: boolean; review?: Review;
   snapshot?: string; state: State; revision?: number; saved?: Time;
 }
 export interface AlertPage { alerts: Alert[]; next?: string }
 export interface Batch { problem?: string; events: { alert: Alert }[] }
-export interface Shelf { id: string; farm?: number; turbine?: number; rule?: number; reason: string; by: string; until: Time }
+export interface Shelf {
+  id: string; farm?: number; turbine?: number; rule?: number; reason: string; by: string; until: Time;
+  ended?: boolean; waiting_farms?: number[];
+}
 
 export interface Kind {
   id: number; name: string; component: string; count: number; unit: string; hz: number;
-  class?: string; on_change?: boolean; aliases?: string[]; tags?: string[];
+  class?: string; on_change?: boolean; aliases?: string[]; tags?: string[]; states?: { value: number; name: string }[];
 }
 export interface Turbine { id: number; neighbours?: number[]; hz?: number }
 export interface Catalog { farms: { id: number; turbines: Turbine[] }[] }
@@ -49,7 +55,6 @@ export interface Picture {
     seals?: { step: number; sum: string }[];
     skips?: (Span & { turbine: number; kind: number })[];
   };
-  review?: Review;
 }
 export interface Series {
   stream: string; count: number; min: Float; max: Float; at_alert: Float;
@@ -61,6 +66,7 @@ export interface Check {
   outcome: "ok" | "ask" | "stop"; tidy?: string; message?: string; read_back?: string; notes?: string[];
   spot?: Spot; fix?: string;
   cost?: { sensors: number; bytes: number; link_seconds: number };
+  starters?: { name: string; text: string }[];
   completions?: (Spot & { text: string; detail?: string })[];
 }
 export interface Coverage {
@@ -70,7 +76,10 @@ export interface Coverage {
     blind?: { reason: string; turbines: number[] }[];
   }[];
 }
-export interface Rule { id: number; version: number; name: string; text: string; trial?: boolean; catalog: number; coverage?: Coverage }
+export interface Rule {
+  id: number; version: number; name: string; text: string; trial?: boolean; catalog: number;
+  coverage?: Coverage; removed?: boolean; waiting_farms?: number[];
+}
 export interface RuleChange extends Rule { what: string; by: string; at: Time }
 export interface Probe extends Key { step: string; sensor_name?: string; time?: Time; value: Float; note?: string }
 
@@ -83,5 +92,6 @@ export interface Machine {
 export interface Farm {
   id: number; name?: string; turbines: number; link_up: boolean; last_contact?: Time; config: number;
   open_cuts: number; backlog_bytes: number; oldest_unsent?: Time; link_bits_per_s: number; edges: Machine[];
+  alerting: "yes" | "no" | "unknown"; problems?: string[]; sensors_seen: number; sensors_due: number;
 }
 export interface Fleet { now: Time; config: number; problem?: string; hq?: Machine[]; farms: Farm[] }

@@ -11,9 +11,14 @@ export const capital = (text: string) => text.charAt(0).toUpperCase() + text.sli
 /** Ends a message with a full stop, and starts it with a capital unless it starts with a machine's name. */
 export const sentence = (text: string) => text.replace(/^[a-z]+ /, capital).replace(/[^.?!]$/, "$&.");
 
-export const number = (value: Float, digits = 6) => (value === "NaN" ? "unknown" : String(Number(Number(value).toPrecision(digits))));
+/** Rounds to some digits, but never a whole one: a fault code or a counter must keep them all. */
+export function number(value: Float, digits = 6): string {
+  if (value === "NaN") return "unknown";
+  const whole = String(Math.trunc(Math.abs(Number(value)))).length;
+  return String(Number(Number(value).toPrecision(Math.max(digits, whole))));
+}
 
-export const reading = (value: Float, unit?: string) => number(value) + (unit && value !== "NaN" ? ` ${unit}` : "");
+const reading = (value: Float, unit?: string) => number(value) + (unit && value !== "NaN" ? ` ${unit}` : "");
 
 export function bytes(n: number): string {
   const power = Math.min(4, Math.floor(Math.log10(Math.max(1, n)) / 3));
@@ -72,3 +77,8 @@ export function place(at: { farm?: number; feeder?: number; turbine?: number }):
 export const within = (a: Alert) => place({ ...a, farm: 0 }).toLowerCase() || "the whole farm";
 
 export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;
+
+/** What an alert's value is of, such as a sensor's difference from the farm. */
+export const what = (a: Alert): string => a.value_name ?? a.sensor_name ?? ruleName(a);
+
+export const valueOf = (a: Alert): string => reading(a.value, a.unit);

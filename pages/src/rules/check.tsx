@@ -2,6 +2,7 @@
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { call } from "../lib/api";
+import { Problem, useAction } from "../lib/parts";
 import type { Check } from "../lib/types";
 
 const pauseMs = 200;
@@ -61,4 +62,13 @@ export function ReadBack({ check, fix }: { check: Check; fix?(text: string): voi
       )}
     </>
   );
+}
+
+/** Rules to begin from, which suit the site's own catalogue. */
+export function Starters({ start }: { start(text: string): void }): VNode {
+  const [starters, setStarters] = useState<Check["starters"]>();
+  const { error, run } = useAction();
+  useEffect(() => void run(async () => setStarters((await call<Check>("POST", "/rules/check", { text: "" })).starters)), []);
+  if (!starters) return <Problem error={error} />;
+  return <p class="buttons quiet">Or start from: {starters.map((s) => <button class="small" onClick={() => start(s.text)}>{s.name}</button>)}</p>;
 }

@@ -7,7 +7,7 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { call } from "../lib/api";
 import type { Check } from "../lib/types";
 
-export const example = "read gearbox temps | group by turbine | take highest | rolling mean 10s | alert if above 95";
+const example = "read gearbox temps | group by turbine | take highest | rolling mean 10s | alert if above 95";
 
 async function suggest({ state, pos, explicit }: CompletionContext) {
   const { completions = [] } = await call<Check>("POST", "/rules/check", { text: state.doc.toString(), cursor: pos });

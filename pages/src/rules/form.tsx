@@ -3,20 +3,13 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { call, query } from "../lib/api";
 import { useDraft } from "../lib/drafts";
-import { Field, FormDialog, Problem, Unsaved, useAction } from "../lib/parts";
+import { Conflict, Field, FormDialog, Problem, Unsaved, useAction } from "../lib/parts";
 import { go } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, RuleChange } from "../lib/types";
 import { when } from "../lib/words";
-import { ReadBack, useCheck } from "./check";
-import { Editor, example } from "./editor";
-
-const examples = {
-  "Too hot": example,
-  "Too low, while producing": "read gearbox oil pressure | only while producing | critical if below 1.5 bar for 10s",
-  "The odd one out": "read gearbox oil temp | rolling mean 10 min | compare with farm | warn if above 8°C for 30 min",
-  "A sensor gone quiet": "read gearbox temps | warn if silent for 30s",
-};
+import { ReadBack, Starters, useCheck } from "./check";
+import { Editor } from "./editor";
 
 type Wording = Pick<Rule, "text" | "name" | "trial">;
 
@@ -35,18 +28,13 @@ function Remove({ rule }: { rule: Rule }): VNode {
   );
 }
 
-function Conflict({ rule, change, keep, discard }: { rule: Rule; change?: RuleChange; keep(): void; discard(): void }): VNode {
-  const who = change?.version === rule.version ? `${change.by} saved version ${rule.version} at ${when(change.at)} UTC` : `Version ${rule.version} was saved`;
+function TheirVersion({ rule, change, keep, discard }: { rule: Rule; change?: RuleChange; keep(): void; discard(): void }): VNode {
+  const what = change?.version === rule.version ? `${change.by} saved version ${rule.version} at ${when(change.at)} UTC` : `Version ${rule.version} was saved`;
   return (
-    <div class="verdict ask stack" role="alert">
-      <p><b>{who}, after you began your edit.</b> It is named “{rule.name}”, {rule.trial ? "is on trial" : "is running"}, and reads:</p>
+    <Conflict what={what} keep={keep} discard={discard}>
+      <p>It is named “{rule.name}”, {rule.trial ? "is on trial" : "is running"}, and reads:</p>
       <pre>{rule.text}</pre>
-      <div class="buttons">
-        <button onClick={keep}>Keep my text</button>
-        <button onClick={discard}>Take theirs</button>
-        <span class="quiet wide">If you keep yours, saving it replaces theirs.</span>
-      </div>
-    </div>
+    </Conflict>
   );
 }
 
@@ -100,10 +88,10 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
   return (
     <section class="card stack body" inert={busy}>
       <Editor text={text} check={current} readOnly={!editable} changed={(typed) => edit({ text: typed })} />
-      {conflict && <Conflict rule={rule} change={lastChange} keep={keepMine} discard={discard} />}
+      {conflict && <TheirVersion rule={rule} change={lastChange} keep={keepMine} discard={discard} />}
       <Problem error={checkError} />
       {check && <div class={`stack ${current ? "" : "old"}`}><ReadBack check={check} fix={editable && current ? (fixed) => edit({ text: fixed }) : undefined} /></div>}
-      {!text && <p class="buttons quiet">Or start from: {Object.entries(examples).map(([label, sample]) => <button class="small" onClick={() => edit({ text: sample })}>{label}</button>)}</p>}
+      {!text && editable && <Starters start={(starter) => edit({ text: starter })} />}
       {editable ? (
         <>
           <Field label="Name (optional)"><input value={name} maxLength={100} placeholder={rule?.name ?? "Shown with each alert"} onInput={(e) => edit({ name: e.currentTarget.value })} /></Field>

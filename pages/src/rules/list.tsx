@@ -3,11 +3,11 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
 import { useDrafts } from "../lib/drafts";
-import { Card, Meter, Problem, Tag, useMore } from "../lib/parts";
+import { Card, Meter, Problem, Tag, useMore, Waiting } from "../lib/parts";
 import { useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
-import type { Rule, RuleChange } from "../lib/types";
-import { count, numbered, when } from "../lib/words";
+import type { Rule } from "../lib/types";
+import { count, numbered } from "../lib/words";
 import type { RuleDraft } from "./form";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
@@ -16,30 +16,35 @@ const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{t
 
 function RuleRow({ rule }: { rule: Rule }) {
   const { watched, turbines, would_fire = 0, farms } = rule.coverage!;
-  const unheard = farms.filter((f) => f.stale), behind = farms.filter((f) => !f.stale && f.version !== rule.version);
-  const ids = (some: typeof farms) => numbered("farm", some.map((f) => f.farm));
+  const unheard = farms.filter((f) => f.stale).map((f) => f.farm);
   return (
     <tr>
       <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><OneLine text={rule.text} /></td>
-      <td class="nowrap">{rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">would have raised {count(would_fire)}</p></> : "Running"}</td>
       <td class="nowrap">
-        <Meter share={watched / (turbines || 1)} tone={blind(rule) ? "warn" : "good"} /> {count(watched)} of {count(turbines, "turbine")}
-        {behind.length > 0 && <p class="quiet">not yet on {ids(behind)}</p>}
-        {unheard.length > 0 && <p class="quiet">no link to {ids(unheard)}</p>}
+        {rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">would have raised {count(would_fire)}</p></> : "Running"}
+        <p><Waiting farms={rule.waiting_farms} words={`Version ${rule.version} not yet on`} /></p>
       </td>
-      <td class="num">{rule.version}</td>
+      <td class="nowrap">
+        <Meter share={watched / (turbines || 1)} tone={blind(rule) || unheard.length ? "warn" : "good"} /> {count(watched)} of {count(turbines, "turbine")}
+        {unheard.length > 0 && <p class="quiet">as last heard: no link to {numbered("farm", unheard)}</p>}
+      </td>
+      <td class="num version">{rule.version}</td>
       <td><a href={`/alerts?rule=${rule.id}`}>Alerts</a></td>
     </tr>
   );
 }
 
-function Removed() {
-  const history = useLoad<RuleChange[]>("/rules/history").data ?? [];
-  const removed = [...new Map(history.map((c) => [c.id, c])).values()].filter((c) => c.what === "removed").sort((a, b) => b.at.localeCompare(a.at));
+function Removed({ rules }: { rules: Rule[] }): VNode | null {
+  const stillRunning = (rule: Rule): number => rule.waiting_farms?.length ?? 0;
+  const removed = rules.toSorted((a, b) => stillRunning(b) - stillRunning(a) || b.id - a.id);
   const [shown, more] = useMore(removed, 5);
   return removed.length > 0 ? (
     <Card title="Removed" aside="Open one to bring it back.">
-      <table><tbody>{shown.map((c) => <tr key={c.id}><td class="wide"><a href={`/rules/${c.id}`}>{c.name}</a></td><td class="nowrap quiet">by {c.by} at {when(c.at)} UTC</td></tr>)}</tbody></table>
+      <table>
+        <tbody>
+          {shown.map((r) => <tr key={r.id}><td class="wide"><a href={`/rules/${r.id}`}>{r.name}</a></td><td class="num"><Waiting farms={r.waiting_farms} words="Still running on" /></td></tr>)}
+        </tbody>
+      </table>
       {more}
     </Card>
   ) : null;
@@ -66,7 +71,8 @@ function Drafts({ rules }: { rules: Rule[] }): VNode | null {
 export function RulesPage() {
   useTitle("Rules");
   const { operates, atHQ } = useSite();
-  const { data, error } = useLoad<Rule[]>("/rules", { every: 3000 });
+  const { data: all, error } = useLoad<Rule[]>("/rules?removed=true", { every: 3000 });
+  const data = all?.filter((r) => !r.removed);
   const [search, setSearch] = useState("");
   const words = search.toLowerCase().split(/\s+/);
   const found = (data ?? []).filter((r) => words.every((word) => `${r.name} ${r.text}`.toLowerCase().includes(word)));
@@ -94,7 +100,7 @@ export function RulesPage() {
           {more}
         </section>
       )}
-      {atHQ && <Removed />}
+      {atHQ && all && <Removed rules={all.filter((r) => r.removed)} />}
     </>
   );
 }

@@ -1,7 +1,7 @@
 // One rule: its editor and read-back, and beside them how it is doing.
 import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
-import { Card, Problem, Tag } from "../lib/parts";
+import { Card, Problem, Tag, Waiting } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, RuleChange } from "../lib/types";
@@ -45,7 +45,8 @@ function OldRule({ id }: { id: string }) {
   const { atHQ } = useSite();
   const { data, error, reload } = useLoad<Rule>(`/rules/${id}`, { every: 2000 });
   const gone = error?.status === 404, rule = gone ? undefined : data;
-  const history = useLoad<RuleChange[]>(atHQ ? `/rules/history?rule=${id}` : undefined, { version: rule?.version }).data;
+  const removed = useLoad<Rule[]>(gone ? "/rules?removed=true" : undefined, { every: 2000 }).data?.find((r) => r.id === Number(id));
+  const history = useLoad<RuleChange[]>(atHQ ? `/rules/history?rule=${id}` : undefined, { version: (rule ?? removed)?.version }).data;
   // The answer to a save is newer than the last look at the rule, until the next.
   const [justSaved, setJustSaved] = useState<Rule>();
   const newest = rule && justSaved && justSaved.version > rule.version ? justSaved : rule;
@@ -60,7 +61,8 @@ function OldRule({ id }: { id: string }) {
       <div class="title">
         <h1><a href="/rules">Rules</a> / {name}</h1>
         {rule && <Tag tone={rule.trial ? "busy" : "good"}>{rule.trial ? "On trial" : "Running"}</Tag>}
-        {gone && history && <Tag>Removed</Tag>}
+        {rule && <Waiting farms={rule.waiting_farms} words={`Version ${rule.version} not yet on`} />}
+        {gone && history && <><Tag>Removed</Tag><Waiting farms={removed?.waiting_farms} words="Still running on" /></>}
       </div>
       {!(gone && history) && <Problem error={error} />}
       <div class="columns rule">

@@ -42,8 +42,8 @@ export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode 
   const digits = crowded ? 3 : short ? 5 : 6;
   const show = (value?: number): string => {
     if (value === undefined) return "–";
-    if (isBand(spec)) return stateName(value);
-    return number(value, Math.max(digits, String(Math.trunc(Math.abs(value))).length));
+    if (isBand(spec)) return stateName(spec.lines[0].kind!, value);
+    return number(value, digits);
   };
   const columns = crowded && spec.lines.every((line) => line.label.length <= 3) ? "three" : short ? "two" : "";
   const rough = at !== undefined && !exact;

@@ -1,7 +1,9 @@
 // The Snapshot page: one alert's picture, from the headline down to the verdict.
 import { useEffect } from "preact/hooks";
+import { Condition, Late, Notes, StandingReason } from "../alerts/condition";
 import { flood } from "../alerts/fold";
-import { Acknowledged, Condition, Handling, Late } from "../alerts/handling";
+import { Handling } from "../alerts/handling";
+import { ReviewForm } from "../alerts/review";
 import { query, useLoad } from "../lib/api";
 import { Card, Problem, SeverityMark, Tag } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
@@ -13,7 +15,6 @@ import { CopyLink, Export } from "./export";
 import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
 import { Provenance } from "./provenance";
-import { ReviewForm } from "./review";
 import { Sequence } from "./sequence";
 import { Status } from "./status";
 import { plotOf, triggerPlots } from "./streams";
@@ -59,9 +60,9 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
   const { alert } = picture;
   const [choices, choose] = useChoices(picture);
   // The first few members tell a storm from a lone alert, long before all of a storm's have come.
-  const few = useLoad<AlertPage>(membersPath(alert.snapshot, flood), { every: alert.saved ? 0 : 2000, version: alert.saved });
+  const few = useLoad<AlertPage>(membersPath(alert.snapshot, flood), { every: alert.saved ? 10_000 : 2000, version: alert.saved });
   const storm = !!few.data?.next;
-  const all = useLoad<AlertPage>(storm ? membersPath(alert.snapshot, maxMembers) : undefined, { every: alert.saved ? 0 : 10_000, version: alert.saved });
+  const all = useLoad<AlertPage>(storm ? membersPath(alert.snapshot, maxMembers) : undefined, { every: alert.saved ? 60_000 : 10_000, version: alert.saved });
   const members = storm ? all : few;
   const sequence = members.data?.alerts.length
     ? <Sequence members={members.data.alerts} cut={!!members.data.next} current={alert.id} />
@@ -76,10 +77,8 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
             <span>{day(alert.time)}, {clock(alert.time, true)} UTC</span>
             <LocalTime alert={alert} />
             <span>Snapshot <code>{alert.snapshot ?? "not yet numbered"}</code></span>
-            <Condition alert={alert} /><Late alert={alert} />
-            {alert.shelved && <Tag>Shelved</Tag>}
-            {picture.review?.verdict && <Tag tone="busy">{capital(picture.review.verdict)}</Tag>}
-            <Acknowledged ack={alert.ack} />
+            <Condition alerts={[alert]} /><Late alert={alert} />
+            {alert.review?.verdict && <Tag tone="busy">{capital(alert.review.verdict)}</Tag>}
           </p>
           <div class="buttons">
             {operates && <Handling alerts={[alert]} done={reload} />}
@@ -88,6 +87,8 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
           </div>
         </div>
         {alert.message && <p class="instruction">{alert.message}</p>}
+        <StandingReason alert={alert} />
+        <Notes alerts={[alert]} />
       </header>
       <Status picture={picture} />
       {storm && sequence}
@@ -97,7 +98,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       <Provenance picture={picture} />
       <div class="columns">
         {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
-        {atHQ && alert.snapshot && <Card title="Verdict"><ReviewForm picture={picture} saved={reload} /></Card>}
+        {atHQ && <Card title="Verdict"><ReviewForm alert={alert} saved={reload} /></Card>}
       </div>
     </article>
   );

@@ -1,15 +1,20 @@
 // Draws streams, gaps and limits on a chart.
-import type { Series } from "../lib/types";
-import { duration, number } from "../lib/words";
+import type { Kind, Series } from "../lib/types";
+import { capital, duration, number } from "../lib/words";
 import type { Range, Sheet } from "./chart";
 import type { Line, PlotSpec } from "./streams";
 
 export interface Drawn { line: Line; series: Series }
 
-const states = [["Stopped", "--plain-soft"], ["Producing", "--good-soft"], ["Curtailed", "--busy-soft"], ["Service", "--warn-soft"], ["Fault", "--bad-soft"]];
+const standardStates = ["stopped", "producing", "curtailed", "in service mode", "faulted"].map((name, value) => ({ name, value }));
+const stateFills: Record<string, string> = { producing: "--good-soft", curtailed: "--busy-soft", "in service mode": "--warn-soft", faulted: "--bad-soft" };
 
 export const isBand = (spec: PlotSpec) => spec.lines.length === 1 && spec.lines[0].kind?.class === "state";
-export const stateName = (value: number) => states[value]?.[0] ?? `State ${value}`;
+
+/** The word for a value of a turbine's state: the site's own, if its catalogue has any. */
+const stateWord = (kind: Kind, value: number): string => (kind.states ?? standardStates).find((s) => s.value === value)?.name ?? `state ${value}`;
+
+export const stateName = (kind: Kind, value: number): string => capital(stateWord(kind, value));
 
 /** A sensor whose value holds until its next sample. */
 const holds = ({ kind }: Line) => !!kind && (!!kind.on_change || kind.class === "state" || kind.class === "switch");
@@ -85,18 +90,18 @@ function stroke(sheet: Sheet, { line, series }: Drawn, end: number, dim: boolean
   ctx.globalAlpha = 1;
 }
 
-function band(sheet: Sheet, { times = [], values = [] }: Series, end: number) {
+function band(sheet: Sheet, { line, series: { times = [], values = [] } }: Drawn, end: number) {
   const { ctx, x, left, top, width, height } = sheet;
   for (let i = 0, next = 0; i < values.length; i = next) {
     while (values[next] === values[i]) next++;
     const state = values[i];
     if (state === null) continue;
     const from = Math.max(left, x(times[i])), to = Math.min(left + width, x(times[next] ?? end));
-    ctx.fillStyle = sheet.colour(`var(${(states[state] ?? states[0])[1]})`);
+    ctx.fillStyle = sheet.colour(`var(${stateFills[stateWord(line.kind!, state)] ?? "--plain-soft"})`);
     ctx.fillRect(from, top, Math.max(2, to - from), height);
     if (i) rule(sheet, from, top, from, top + height, "var(--quiet)");
     Object.assign(ctx, { textAlign: "left", textBaseline: "middle", fillStyle: sheet.colour("var(--ink)") });
-    if (to - from > 70) ctx.fillText(stateName(state), from + 8, top + height / 2);
+    if (to - from > 70) ctx.fillText(stateName(line.kind!, state), from + 8, top + height / 2);
   }
 }
 
@@ -109,7 +114,7 @@ export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: num
   }
   hatch(sheet, drawn);
   for (const d of drawn.toReversed()) {
-    if (isBand(spec)) band(sheet, d.series, end);
+    if (isBand(spec)) band(sheet, d, end);
     else stroke(sheet, d, end, focus !== undefined && focus !== d.line.stream);
   }
   ctx.fillStyle = sheet.colour("var(--warn)");

@@ -1,10 +1,11 @@
 // The alerts that share a snapshot: in order and, for a storm, by turbine and time.
+import type { VNode } from "preact";
 import { useCallback, useMemo, useState } from "preact/hooks";
 import { flood } from "../alerts/fold";
 import { Card, SeverityMark, Tag, useMore } from "../lib/parts";
 import { go } from "../lib/router";
 import type { Alert } from "../lib/types";
-import { between, clock, count, duration, offset, place, reading, ruleName, within } from "../lib/words";
+import { between, clock, count, duration, offset, place, valueOf, what, within } from "../lib/words";
 import { Chart, type Range, type Sheet } from "./chart";
 import { label } from "./paint";
 
@@ -13,8 +14,6 @@ interface Event { alert: Alert; at: number }
 
 const clockErrors = [0.001, 0.01, 0.1, 2];
 const inks = { warn: "var(--warn)", alert: "var(--alert)", critical: "var(--bad)" };
-
-const what = (a: Alert) => a.sensor_name ?? ruleName(a);
 
 /** The events that can't be put before or after one. A turbine's own alerts share a clock. */
 function tiedWith(events: Event[], e: Event, error: number): Event[] {
@@ -61,7 +60,13 @@ function Overview({ events, current }: { events: Event[]; current: string }) {
 }
 
 /** members is newest first, as a search gives them; cut says that there are older ones. */
-export function Sequence({ members, cut, current }: { members: Alert[]; cut: boolean; current: string }) {
+export function Sequence({ members, cut, current }: { members: Alert[]; cut: boolean; current: string }): VNode | null {
+  // A withdrawn alert is no event, and must not pass for the first.
+  const standing = useMemo(() => members.filter((a) => a.standing !== "withdrawn"), [members]);
+  return standing.length ? <Events members={standing} withdrawn={members.length - standing.length} cut={cut} current={current} /> : null;
+}
+
+function Events({ members, withdrawn, cut, current }: { members: Alert[]; withdrawn: number; cut: boolean; current: string }): VNode {
   const [error, setError] = useState(0.01);
   const events = useMemo(() => members.toReversed().map((alert) => ({ alert, at: between(members.at(-1)!.time, alert.time) })), [members]);
   const storm = events.length > flood;
@@ -83,6 +88,7 @@ export function Sequence({ members, cut, current }: { members: Alert[]; cut: boo
           {rivals > 0 && `, tied with ${count(rivals, "other turbine")} within the clock error`}.
         </p>
       )}
+      {withdrawn > 0 && <p class="lead quiet">Left out: {count(withdrawn, "withdrawn alert")}.</p>}
       {storm && <Overview events={events} current={current} />}
       {shown.length > 0 && (
         <table>
@@ -95,8 +101,8 @@ export function Sequence({ members, cut, current }: { members: Alert[]; cut: boo
                 <td>{tiedWith(events, e, error).length > 0 ? <Tag title="Another alert is closer in time than the clocks can tell apart.">Tied</Tag> : events.indexOf(e) + 1}</td>
                 <td><SeverityMark severity={e.alert.severity} /></td>
                 <td><a href={`/alerts/${e.alert.id}`}>{place(e.alert)}</a></td>
-                <td>{what(e.alert)}</td>
-                <td class="num">{reading(e.alert.value, e.alert.unit)}</td>
+                <td>{what(e.alert)} {e.alert.standing === "provisional" && <Tag tone="warn">Provisional</Tag>}</td>
+                <td class="num">{valueOf(e.alert)}</td>
               </tr>
             ))}
           </tbody>
