@@ -101,3 +101,21 @@ func TestALostLinkIsToldOnceThroughAFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestAReviewOutlastsAllThatTheFarmSendsLater(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
+		pending := *scope.Alert
+		pending.Snapshot = ""
+		f.send(records.Up{Alerts: []records.Alert{pending}})
+		review := web.Review{Verdict: "real fault", Hold: true}
+		r.check(r.any().Review(r.Context(), []records.AlertID{pending.ID()}, func(web.Review) (web.Review, error) { return review, nil }))
+		f.raise(scope)
+		scope.Alert.Rev, scope.Alert.Cleared = 1, sample.Now()
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
+		if got, err := r.any().Alert(r.Context(), pending.ID()); err != nil || got.Review != review {
+			r.Errorf("its review is %+v: %v", got.Review, err)
+		}
+	})
+}

@@ -131,6 +131,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	row.Recovered, row.Alert.Resent = a.Resent, false
 	if pending != nil {
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
+		row.Review = pending.Review
 	}
 	if a.Snapshot == "" {
 		return row, nil
