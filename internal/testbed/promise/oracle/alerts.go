@@ -191,8 +191,13 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		longestGap = max(longestGap, m.stale)
 	}
 	backSince := sample.Forever
+	restarts := r.restarts(key)
+	var roll rollCall
 	for {
 		t := nextTick
+		if len(restarts) > 0 {
+			t = min(t, restarts[0])
+		}
 		for _, m := range members {
 			if len(m.points) > 0 {
 				t = min(t, m.points[0].Time)
@@ -214,6 +219,8 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if t == nextTick {
 			nextTick += tick
 		}
+		restarts = slices.DeleteFunc(restarts, func(at sample.Time) bool { return at == t })
+		waits := episode > 0 && roll.waits(t, back)
 
 		for _, c := range r.Clears {
 			// A clear that comes after the next episode has begun does nothing to that one.
@@ -221,7 +228,8 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 				end(c.At)
 			}
 		}
-		if (met > episode || r.hasNewCode(members, met, t)) && t > r.Since {
+		if (met > episode || met > 0 && waits || r.hasNewCode(members, met, t)) && t > r.Since {
+			roll = callRoll(members, t)
 			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})
 			if len(members) == 1 && members[0].last.Time == t {
 				alerts[len(alerts)-1].Value = members[0].last.Value
@@ -233,10 +241,24 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if before = t; back {
 			backSince = min(backSince, t)
 		}
-		if met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual {
+		if met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual && roll.allThere(t-r.Clear.For, t) {
 			end(t)
 		}
 	}
+}
+
+// restarts lists the tick after an edit and after each clear by hand, when a test that is still met raises again.
+func (r *Run) restarts(key api.Key) (ticks []sample.Time) {
+	if r.Since > r.Span.From {
+		ticks = append(ticks, (r.Since/tick+1)*tick)
+	}
+	for _, c := range r.Clears {
+		if c.Key == key {
+			ticks = append(ticks, (c.At/tick+1)*tick)
+		}
+	}
+	slices.Sort(ticks)
+	return ticks
 }
 
 // judge returns the highest severity that a key meets at t, and whether it is back from every test.
