@@ -30,6 +30,7 @@ var (
 	jobs   = flag.Int("j", runtime.GOMAXPROCS(0), "how many seeds to play at a time")
 	order  = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines")
 	story  = flag.String("run", "", "play the test of this name, in place of a seed")
+	kinds  = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits")
 	traces = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
 	limit  = flag.Duration("limit", 10*time.Minute, "fail a run that takes longer than this in real time")
 )

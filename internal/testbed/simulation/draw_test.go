@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -31,10 +32,15 @@ type drawer struct {
 	moments []sample.Time // The anomalies' times, which faults aim at.
 	spent   map[int]bool  // The groups that have lost a machine's log for good.
 	touched map[[2]int]bool
+	plain   bool // Its rules are limits on raw samples.
 }
 
-func draw(seed uint64) *script {
+func draw(seed uint64, allowed []kind) *script {
 	d := &drawer{script: &script{seed: seed}, Rand: rand.New(rand.NewPCG(seed, 0)), spent: map[int]bool{}, touched: map[[2]int]bool{}}
+	if seed >= firstOfKinds {
+		d.story(allowed)
+		return d.script
+	}
 	d.hq, d.farms, d.edges, d.turbines = pick(d, 1, 1, 3), pick(d, 1, 1, 1, 2), pick(d, 3, 3, 3, 4, 5), pick(d, 3, 4)
 	if d.farms > 1 {
 		d.edges, d.turbines = 3, 3
@@ -106,15 +112,22 @@ func (d *drawer) addRule(r rule) {
 	}
 }
 
-func (d *drawer) attendance() {
-	for range d.IntN(4) {
+func (d *drawer) clears(count int) {
+	for range count {
 		d.add(fault{kind: clearByHand, at: pick(d, d.moments...) + d.between(0, 14*second), farm: d.farm()})
 	}
+}
+
+func (d *drawer) attendance() {
+	d.clears(d.IntN(4))
 	first := len(d.moments)
 	d.addRule(savesSwitch)
-	d.switchings = []sample.Time{d.between(-minute, busy)}
+	times := []sample.Time{d.between(-minute, busy)}
 	for _, at := range d.moments[first:] {
-		d.switchings = append(d.switchings, at-plan.Before+d.between(0, second), at+d.between(-plan.Before, plan.After))
+		times = append(times, at-plan.Before+d.between(0, second), at+d.between(-plan.Before, plan.After))
+	}
+	for i, at := range slices.Compact(slices.Sorted(slices.Values(times))) {
+		d.taps = append(d.taps, tap{at, float64(i + 1)})
 	}
 }
 
@@ -122,6 +135,15 @@ func (d *drawer) attendance() {
 func (d *drawer) starvation() (alone bool) {
 	d.addRule(farmTotal)
 	d.addRule(brieflySilent)
+	d.starve()
+	alone = d.IntN(3) == 0
+	if alone {
+		d.holdMB, d.outboxMB = nil, nil
+	}
+	return alone
+}
+
+func (d *drawer) starve() {
 	longest := pick(d, 0.3, 0.8, 1.5, 3)
 	if d.relentless = d.seed > peckishSeeds; d.relentless {
 		longest = pick(d, longest, 3)
@@ -144,11 +166,6 @@ func (d *drawer) starvation() (alone bool) {
 		}
 		d.add(f)
 	}
-	alone = d.IntN(3) == 0
-	if alone {
-		d.holdMB, d.outboxMB = nil, nil
-	}
-	return alone
 }
 
 // moment is any time, or one close to an anomaly or to the end of its window.

@@ -67,7 +67,6 @@ func TestDiskStaysFull(t *testing.T) {
 			s.add(fault{kind: fullDisk, at: second, length: 75 * second, farm: 1, machine: machine})
 			play(t, s, func(r *run) {
 				r.at(75*second, func() {
-					r.expect()
 					r.alerts = r.list(r.groups[0])
 					allComplete(r)
 				})
@@ -100,8 +99,8 @@ func TestShownAlertOutlivesItsMachineAndItsData(t *testing.T) {
 	}
 	s.add(fault{kind: powerOff, at: 13 * second, length: never, farm: 1, machine: 1}, fault{kind: kill, at: 13 * second, length: second, farm: 1, machine: 2})
 	play(t, s, nil, func(r *run) {
-		if len(r.alerts) != 3 {
-			r.Errorf("%d alerts are left of 3", len(r.alerts))
+		if len(r.listed) != 3 {
+			r.Errorf("%d alerts are left of 3", len(r.listed))
 		}
 	})
 }

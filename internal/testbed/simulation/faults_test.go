@@ -49,7 +49,8 @@ const (
 	suppressMarkers faultKind = api.FaultSuppressMarkers
 
 	clearByHand faultKind = "clear by hand" // The farm's newest active alert.
-	editRule    faultKind = "edit a rule"
+	editRule    faultKind = "edit a rule"   // Its message.
+	changeRule  faultKind = "change a rule" // To the fault's text. With none, it is removed.
 	editCatalog faultKind = "edit the catalogue"
 )
 
@@ -64,72 +65,78 @@ type fault struct {
 	value      float64 // Bits a second, a share of packets, or seconds of a sync or of the longest stall.
 	paths      paths   // Those that are starved.
 
-	rule, turbine int
-	component     string
+	rule, turbine   int
+	component, text string
 }
 
 func (f fault) String() string {
-	return fmt.Sprintf("%7.3f s for %.1f s: %s, farm %d machine %d (value %g, rule %d, turbine %d, component %q) %s",
-		f.at.Seconds(), f.length.Seconds(), f.kind, f.farm, f.machine, f.value, f.rule, f.turbine, f.component, f.paths)
+	length := fmt.Sprintf("%.1f s", f.length.Seconds())
+	if f.length == never {
+		length = "ever"
+	}
+	return fmt.Sprintf("%7.3f s for %s: %s, farm %d machine %d (value %g, rule %d, turbine %d, component %q) %s%s",
+		f.at.Seconds(), length, f.kind, f.farm, f.machine, f.value, f.rule, f.turbine, f.component, f.paths, f.text)
 }
 
 func (f fault) is(kinds ...faultKind) bool { return slices.Contains(kinds, f.kind) }
 
 // strike starts a fault, and returns what ends it.
-func (w *world) strike(f *fault) (undo []func()) {
-	g := w.groups[f.farm]
+func (r *run) strike(f *fault) (undo []func()) {
+	g := r.groups[f.farm]
 	if f.machine == leader {
 		f.machine = 1 + slices.Index(g.machines, g.leader.Load())
 	}
-	w.log.of("script").Info(f.String())
+	r.log.of("script").Info(f.String())
 	switch f.kind {
 	case blackout:
 		for _, m := range g.machines {
-			undo = append(undo, w.stop(m, powerOff))
+			undo = append(undo, r.stop(m, powerOff))
 		}
 	case addEdge:
-		m := w.addMachine(g)
+		m := r.addMachine(g)
 		m.joins = true
-		w.shapeLink(g)
-		w.boot(m)
+		r.shapeLink(g)
+		r.boot(m)
 	case linkDown, linkDeaf, linkMute, linkFade, linkLoss:
 		g.link = append(g.link, f)
-		w.shapeLink(g)
+		r.shapeLink(g)
 		undo = append(undo, func() {
 			g.link = slices.DeleteFunc(g.link, func(o *fault) bool { return o == f })
-			w.shapeLink(g)
+			r.shapeLink(g)
 		})
 	case stallRule, stallChannels, suppressMarkers:
-		for _, request := range w.requests(f) {
+		for _, request := range r.requests(f) {
 			for _, m := range g.machines {
-				w.work.Go(func() {
-					ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+				r.work.Go(func() {
+					ctx, cancel := context.WithTimeout(r.ctx, time.Second)
 					defer cancel()
-					w.mustBeValid(m.api.Inject(ctx, request)) // A machine that is down misses it.
+					r.mustBeValid(m.api.Inject(ctx, request)) // A machine that is down misses it.
 				})
 			}
 		}
 	case starve:
-		return w.starve(f)
+		return r.starve(f)
 	case stutter, lateGateway: // Their stalls are planned before the run.
 	case editRule:
-		text := fmt.Sprintf("%s | message \"edited at %d\"", w.rules[f.rule-1].text, f.at/milli)
-		w.insist(func() error {
-			_, err := w.groups[0].api.ChangeRule(w.ctx, f.rule, api.RuleRequest{Text: text, Confirm: true})
+		text := fmt.Sprintf("%s | message \"edited at %d\"", r.rules[f.rule-1].text, f.at/milli)
+		r.insist(func() error {
+			_, err := r.groups[0].api.ChangeRule(r.ctx, f.rule, api.RuleRequest{Text: text, Confirm: true})
 			return err
 		})
+	case changeRule:
+		r.changeRule(f.rule, f.text)
 	case clearByHand:
-		w.insist(func() error {
-			active, err := g.api.Alerts(w.ctx, client.AlertSearch{Active: new(true), Limit: 1})
+		r.insist(func() error {
+			active, err := g.api.Alerts(r.ctx, client.AlertSearch{Active: new(true), Limit: 1})
 			if len(active) > 0 {
-				_, err = g.api.Clear(w.ctx, api.Action{Alerts: []string{active[0].ID}})
+				_, err = g.api.Clear(r.ctx, api.Action{Alerts: []string{active[0].ID}})
 			}
 			return err
 		})
 	case editCatalog:
-		w.insist(w.addKind)
+		r.insist(r.addKind)
 	default:
-		return w.strikeMachine(f, g.machines[f.machine-1])
+		return r.strikeMachine(f, g.machines[f.machine-1])
 	}
 	return undo
 }
@@ -228,7 +235,7 @@ func (w *world) mustBeValid(err error) {
 // insist does what an operator would: it tries until the request is taken.
 func (w *world) insist(request func() error) {
 	w.work.Go(func() {
-		for tries := 0; w.ctx.Err() == nil && tries < 20; tries++ {
+		for tries := 0; w.ctx.Err() == nil && tries < 150; tries++ {
 			err := request()
 			if err == nil {
 				return

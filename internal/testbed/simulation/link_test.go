@@ -42,11 +42,8 @@ func TestHeadquartersFails(t *testing.T) {
 					start()
 				}
 				r.sleepUntil(r.now() + 10*second)
-				check := &audit{run: r}
 				for _, a := range saved {
-					if check.checkSamples(a); r.picture(a).Alert.State != api.Complete || len(check.violations) > 0 {
-						r.Errorf("%s is no longer whole: %v", r.describe(a), check.violations)
-					}
+					r.wantWhole(a)
 				}
 				for _, m := range r.groups[1].machines {
 					r.boot(m)
@@ -136,5 +133,19 @@ func TestHeadquartersRepairsItself(t *testing.T) {
 				})
 			}, allComplete)
 		})
+	}
+}
+
+// wantWhole checks one record now.
+func (r *run) wantWhole(alert api.Alert) {
+	rec, err := r.fetchAll(alert)
+	r.check(err)
+	r.sent.mu.Lock()
+	defer r.sent.mu.Unlock()
+	a := r.newAudit()
+	a.horizon = sample.Now()
+	a.checkRecords([]*record{rec})
+	if rec.Alert.State != api.Complete || len(a.violations) > 0 {
+		r.Errorf("%s is no longer whole: %v", r.describe(alert), a.violations)
 	}
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/assemble"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -28,7 +26,7 @@ func TestSuppressedMarkerSpoilsOnlyItsDescendants(t *testing.T) {
 				}
 				var steps []int
 				for _, m := range r.picture(a).Missing {
-					if steps = append(steps, m.Stream.Step); records.Reason(m.Reason) != assemble.MarkerMissing {
+					if steps = append(steps, m.Stream.Step); m.Reason != "marker_not_arrived" {
 						r.Errorf("%v is missing for the reason %s", m.Stream, m.Reason)
 					}
 				}
@@ -79,7 +77,7 @@ func TestSlowMarker(t *testing.T) {
 		t.Run(string(kind)+" with no hold", func(t *testing.T) {
 			s := stalled()
 			s.holdMB = new(int64(0))
-			play(t, s, func(r *run) { r.at(51*second, r.wantProblem) }, partialFor(records.HoldFull))
+			play(t, s, func(r *run) { r.at(51*second, r.wantProblem) }, partialFor("hold_full"))
 		})
 	}
 }
@@ -89,7 +87,7 @@ func TestNoOutbox(t *testing.T) {
 	s.outboxMB = new(int64(0))
 	s.trip(rawLimit, 1, 1, 5*second)
 	s.add(fault{kind: linkDown, at: second, length: minute, farm: 1})
-	play(t, s, func(r *run) { r.at(29*second, r.wantProblem) }, partialFor(records.OutboxFull))
+	play(t, s, func(r *run) { r.at(29*second, r.wantProblem) }, partialFor("outbox_full"))
 }
 
 func TestHoldStaysAllButEmpty(t *testing.T) {

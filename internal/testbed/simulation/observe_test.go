@@ -47,14 +47,16 @@ type history struct {
 	// When it was first seen at its farm and at headquarters, and there as saved.
 	atFarm, atHQ, saved sample.Time
 	snapshot            string
-	revision            int // The highest that any machine has shown.
-	complete, partial   bool
+	revision            int      // The highest that any machine has shown.
+	completeAt          api.Time // Its time when it was first shown complete.
+	partial             bool
 }
 
 // feeds follows the live feed of every machine.
 type feeds struct {
 	mu         sync.Mutex
 	alerts     map[string]*history
+	inOrder    []*history
 	violations []string
 	older      []string // Each time that one machine went back to an earlier revision.
 }
@@ -86,7 +88,7 @@ func (f *feeds) see(atHQ bool, a api.Alert) {
 	h := f.alerts[a.ID]
 	if h == nil {
 		h = &history{first: a}
-		f.alerts[a.ID] = h
+		f.alerts[a.ID], f.inOrder = h, append(f.inOrder, h)
 	}
 	note := func(at *sample.Time, now bool) {
 		if now && *at == 0 {
@@ -99,10 +101,13 @@ func (f *feeds) see(atHQ bool, a api.Alert) {
 	if h.snapshot == "" {
 		h.snapshot = a.Snapshot
 	} else if a.Snapshot != "" && a.Snapshot != h.snapshot {
-		f.violations = append(f.violations, fmt.Sprintf("promise 1: alert %s was shown in snapshots %s and %s", a.ID, h.snapshot, a.Snapshot))
+		f.violations = append(f.violations, fmt.Sprintf("promise 1, id: alert %s was shown in snapshots %s and %s", a.ID, h.snapshot, a.Snapshot))
 	}
 	h.revision = max(h.revision, a.Revision)
-	h.complete, h.partial = h.complete || a.State == api.Complete, h.partial || a.State == api.Partial
+	h.partial = h.partial || a.State == api.Partial
+	if a.State == api.Complete && h.completeAt == 0 {
+		h.completeAt = a.Time
+	}
 }
 
 // traffic watches the links for samples that are sent again after their acknowledgement.
@@ -110,6 +115,12 @@ type traffic struct {
 	mu     sync.Mutex
 	saved  map[place][]savedSpans
 	resent []string
+}
+
+func (t *traffic) violations() []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.resent
 }
 
 type place struct {
@@ -155,7 +166,7 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 			known := saved.at < c.began || saved.at > c.began+5*second && sample.Now()-saved.at > 5*second
 			for _, span := range withSamples(p) {
 				if again := saved.spans.Clip(span); known && len(again) > 0 {
-					c.resent = append(c.resent, fmt.Sprintf("promise 9: farm %d sent %.3f s of %v again, %.3f s after its acknowledgement",
+					c.resent = append(c.resent, fmt.Sprintf("promise 9, resent: farm %d sent %.3f s of %v again, %.3f s after its acknowledgement",
 						c.farm, again.Len().Seconds(), p.Group, (sample.Now()-saved.at).Seconds()))
 				}
 			}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
-	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,11 +14,11 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -38,11 +36,14 @@ type run struct {
 	*world
 	origin, dataFrom sample.Time
 	model            *sim.Model
-	expected         []expectation
+	whole            *catalog.Catalog
+	meanings         map[ruleAt]*oracle.Rule
+	sent             sentLog
+	changes          changes
 	feeds            feeds
 	steps            []step
-	// alerts is what headquarters lists, as of the last audit.
-	alerts []api.Alert
+	// listed is what headquarters lists as of the last audit, by rising time. alerts is those of them that stand.
+	listed, alerts []api.Alert
 }
 
 type step struct {
@@ -55,26 +56,32 @@ type step struct {
 func play(t *testing.T, s *script, before, after func(*run)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		r := &run{origin: sample.Now() + setUp, feeds: feeds{alerts: map[string]*history{}}}
-		r.world = &world{
-			T: t, script: s, ctx: ctx, rng: rand.New(rand.NewPCG(s.seed, 1)), log: &logbook{origin: r.origin.UTC()},
-			traffic: traffic{saved: map[place][]savedSpans{}},
-		}
-		defer r.finish(cancel)
+		r, finish := newRun(t, s)
+		defer finish()
 		r.build()
 		r.configure()
 		if before != nil {
 			before(r)
 		}
 		r.perform()
-		for _, violation := range r.settle() {
-			t.Error(violation)
-		}
-		if after != nil && !t.Failed() {
+		r.violated(r.settle())
+		if after != nil && len(r.failures) == 0 {
 			after(r)
 		}
 	})
+}
+
+func newRun(t *testing.T, s *script) (r *run, finish func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	r = &run{
+		origin: sample.Now() + setUp, whole: s.wholeCatalog(), meanings: map[ruleAt]*oracle.Rule{},
+		sent: sentLog{sensors: map[api.Stream]*sensor{}}, feeds: feeds{alerts: map[string]*history{}},
+	}
+	r.world = &world{
+		verdict: &verdict{T: t}, script: s, ctx: ctx, rng: rand.New(rand.NewPCG(s.seed, 1)), log: &logbook{origin: r.origin.UTC()},
+		traffic: traffic{saved: map[place][]savedSpans{}},
+	}
+	return r, func() { r.finish(cancel) }
 }
 
 // now counts from the origin.
@@ -87,7 +94,7 @@ func (r *run) configure() {
 	defer cancel()
 	hq := r.groups[0].api
 	r.check(hq.WaitReady(ctx))
-	_, err := hq.SetCatalog(ctx, r.wholeCatalog())
+	_, err := hq.SetCatalog(ctx, r.whole)
 	r.check(err)
 	for _, g := range r.groups[1:] {
 		r.check(g.api.WaitReady(ctx))
@@ -104,65 +111,50 @@ func (r *run) configure() {
 		r.Fatalf("the fleet took %v to start", time.Duration(setUp+r.now()))
 	}
 	r.sleepUntil(0)
+	r.begun = true
 	for _, g := range r.groups {
 		for _, m := range g.machines {
 			m.oldDisk = m.disk.Crash(nil)
+			m.disk.Slow(r.sync)
 			r.follow(m)
 		}
 	}
 }
 
 func (r *run) startGateways() {
-	events := slices.Clone(r.events)
-	for i := range events {
-		events[i].At += r.origin
+	var anomalies []sim.Event
+	for _, e := range r.events {
+		if isAnomaly(e) {
+			e.At += r.origin
+			anomalies = append(anomalies, e)
+		}
 	}
 	var err error
-	r.model, err = sim.New(r.seed, r.catalog(), events...)
+	r.model, err = sim.New(r.seed, r.catalog(), anomalies...)
 	r.check(err)
-	if r.dataFrom = sample.Now(); !r.fresh {
+	r.dataFrom = sample.Now() / milli * milli
+	if !r.fresh {
 		r.dataFrom -= minute
 	}
-	for _, g := range r.groups[1:] {
+	for farm := 1; farm <= r.farms; farm++ {
 		for turbine := 1; turbine <= r.turbines; turbine++ {
-			r.startGateway(g, turbine)
+			for n := range r.habits() {
+				r.sent.gateways = append(r.sent.gateways, r.newGateway(farm, turbine, n+1))
+			}
 		}
 	}
-}
-
-func gatewayAddr(farm, turbine int) string {
-	return fmt.Sprintf("gateway %d of farm %d", turbine, farm)
-}
-
-func (r *run) startGateway(g *group, turbine int) {
-	addr := gatewayAddr(g.farm, turbine)
-	host := r.net.Host(addr, trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"})
-	publish := client.PublishOptions{Log: r.log.of(fmt.Sprint("gateways-", g.farm)), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		return host.Dial(ctx, addr, ingestService, anyone)
-	}}
-	for _, m := range g.machines {
-		publish.Edges = append(publish.Edges, m.addr())
+	for _, g := range r.sent.gateways {
 		r.at(0, func() {
-			r.net.Set(addr, m.addr(), memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
+			for _, edge := range g.edges {
+				r.net.Set(g.addr, edge, memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
+			}
+		})
+		r.work.Go(func() {
+			if err := g.play(); err != nil {
+				r.Errorf("gateway, error: at %s, %v", r.when(sample.Now()), err)
+			}
 		})
 	}
-	for _, f := range r.faults { // An operator lists a new machine on the gateways first.
-		if f.kind == addEdge && f.farm == g.farm {
-			publish.Edges = append(publish.Edges, ipOf(g.farm, len(publish.Edges)+1)+port)
-		}
-	}
-	if r.switchings != nil {
-		publish.Components = r.startSwitch(publish, turbine)
-	}
-	gateways, err := sim.NewGateways(sim.Options{
-		Model: r.model, Farm: g.farm, Turbines: []int{turbine}, Start: r.dataFrom, Publish: publish, Dawdle: r.dawdle(g.farm, turbine),
-	})
-	r.check(err)
-	r.work.Go(func() {
-		if err := gateways.Run(r.ctx); err != nil {
-			r.Error(err)
-		}
-	})
 }
 
 // at adds a step. Steps run in order, and one that waits delays the next.
@@ -199,26 +191,43 @@ func (r *run) perform() {
 
 // settle waits until the promises hold, or their time is up, and returns what is wrong.
 func (r *run) settle() []string {
-	r.expect()
+	const lag = 25 * second // For windows, late gateways and the audit's horizon to pass an event.
 	quiet := r.now() + 10*second
-	for _, e := range r.model.Catalog().Farms {
-		for _, t := range e.Turbines {
-			for _, e := range r.model.Turbine(e.ID, t.ID).Events() {
-				if e.For < never {
-					quiet = max(quiet, e.At+e.For-r.origin+5*second)
-				}
+	for _, e := range r.events {
+		if isAnomaly(e) {
+			quiet = max(quiet, e.At+min(e.For, 2*sample.Hour)+lag)
+		}
+	}
+	for _, m := range r.allMishaps() {
+		quiet = max(quiet, m.At+m.For%never+lag)
+		if m.Type == sim.Death {
+			quiet = max(quiet, m.At+r.longestSilence()+lag)
+		}
+	}
+	for _, t := range r.taps {
+		quiet = max(quiet, t.at+lag)
+	}
+	r.sleepUntil(quiet)
+	for wait := 2 * time.Second; r.now() < quiet+deadline+plan.After; wait += wait / 4 {
+		wrong := r.audit(false)
+		if len(wrong) == 0 || r.now() > quiet+plan.After && r.failsAsExpected(wrong) {
+			break
+		}
+		time.Sleep(wait)
+	}
+	return r.audit(true)
+}
+
+// longestSilence is the longest time for which a rule waits to call a source silent.
+func (r *run) longestSilence() (longest sample.Time) {
+	for _, rule := range r.rules {
+		for _, test := range r.ruleOn(1, rule.text).Tests {
+			if test.Check == plan.Silent {
+				longest = max(longest, test.For)
 			}
 		}
 	}
-	for _, e := range r.expected {
-		quiet = max(quiet, e.Time-r.origin+plan.After+second)
-	}
-	r.sleepUntil(quiet)
-	for wait := 2 * time.Second; len(r.audit(false)) > 0 && r.now() < quiet+deadline; wait += time.Second {
-		time.Sleep(wait)
-	}
-	violations := r.audit(true)
-	return violations[:min(len(violations), 12)]
+	return longest
 }
 
 func (r *run) finish(cancel func()) {
@@ -231,6 +240,7 @@ func (r *run) finish(cancel func()) {
 	r.operator.Close()
 	r.work.Wait()
 	time.Sleep(time.Minute) // For the HTTP client's and server's own timers.
+	r.conclude()
 	if !r.Failed() {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -39,16 +38,16 @@ func TestLosingCopies(t *testing.T) {
 	t.Run("around a source's silence", func(t *testing.T) {
 		s := twoDeaths(0)
 		s.events = append(s.events, sim.Event{Type: sim.Silence, Farm: 1, At: 5 * second, For: 5 * second})
-		play(t, s, nil, partialFor(records.SourceSilent))
+		play(t, s, nil, partialFor("source_silent"))
 	})
 	t.Run("with the gateways' too", func(t *testing.T) {
 		s := twoDeaths(0)
 		s.events = append(s.events, sim.Event{Type: sim.Reboot, Farm: 1, At: 19 * second, For: second})
 		play(t, s, nil, func(r *run) {
-			partialFor(records.CopiesLost, records.SourceSilent, "source_restarted")(r)
+			partialFor("copies_lost", "source_silent", "source_restarted")(r)
 			lost := map[[2]int]bool{}
 			for _, m := range r.picture(r.alerts[0]).Missing {
-				if m.Reason == string(records.CopiesLost) && spanOf(m.Span).Len() > 2*second {
+				if m.Reason == "copies_lost" && spanOf(m.Span).Len() > 2*second {
 					lost[[2]int{m.Stream.Turbine, m.Stream.Kind}] = true
 				}
 			}
@@ -104,11 +103,11 @@ func TestSilenceIsNoLossOfCopies(t *testing.T) {
 					s.events = append(s.events, sim.Event{Type: sim.Silence, Farm: 1, Turbine: turbine, At: silence.From, For: silence.Len()})
 				}
 				play(t, s, nil, func(r *run) {
-					partialFor(records.SourceSilent)(r)
+					partialFor("source_silent")(r)
 					first, err := r.groups[0].api.Picture(r.ctx, r.alerts[0].ID, 1)
 					r.check(err)
 					for _, m := range first.Missing {
-						if m.Reason != string(records.SourceSilent) {
+						if m.Reason != "source_silent" {
 							r.Errorf("in the first record, %v lacks %s for the reason %s", m.Stream, r.relative(spanOf(m.Span)), m.Reason)
 						}
 					}

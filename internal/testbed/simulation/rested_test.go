@@ -8,7 +8,7 @@ import (
 )
 
 // The source stops while its gateway is still resending. Its last samples raise an alert,
-// which shows when the resend ended.
+// which shows when the resend ended. The rule's 10 s of silence count from their arrival at the latest.
 func TestSilenceIsSeenWhenAReplayEnds(t *testing.T) {
 	s := small(silent, rawLimit)
 	s.gatewayBits = 1.5e5
@@ -20,7 +20,7 @@ func TestSilenceIsSeenWhenAReplayEnds(t *testing.T) {
 			r.Fatalf("%d alerts", len(r.alerts))
 		}
 		replayed, noticed := sample.Time(r.alerts[0].Raised)-r.origin, sample.Time(r.alerts[1].Raised)-r.origin
-		if replayed < 34*second || noticed > replayed+4*second {
+		if replayed < 34*second || noticed > replayed+10*second+4*second {
 			r.Errorf("the replay ended at %.1f s, and the silence was seen at %.1f s", replayed.Seconds(), noticed.Seconds())
 		}
 	})

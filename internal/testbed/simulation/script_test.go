@@ -37,9 +37,14 @@ type script struct {
 	relentless bool
 	rules      []rule
 	events     []sim.Event
-	// switchings is when each turbine's report-on-change sensor changes. Nil leaves it out.
-	switchings []sample.Time
-	faults     []fault
+	// gateways describes those of each turbine. Nil is one that sends everything by the batch protocol.
+	gateways []habit
+	mishaps  []mishap
+	// taps is the changes of each turbine's report-on-change sensor, by rising time. Nil leaves the sensor out.
+	taps []tap
+	// kinds names what a seed has drawn.
+	kinds  []kind
+	faults []fault
 }
 
 // small is the least that can lose a machine.
@@ -90,11 +95,58 @@ var (
 	everything = rule{"everything", "read nacelle temp | alert if above 70 | snapshot everything from whole farm", rawLimit.anomaly}
 	flapper    = rule{"flapper", "read slip ring temp | warn if above 150 | clear below 100",
 		sim.Event{Type: sim.Flap, Kind: "slip ring temp", Value: 170, For: 20 * second, Period: 2 * second}}
+	// hotOrSilent and twoComponents run on the clock, and go on without a source that is late.
+	hotOrSilent   = rule{"hot or silent", "read nacelle temp | critical if above 70 | warn if silent for 60s", rawLimit.anomaly}
+	twoComponents = rule{"two components", "read nacelle temp, slip ring temp | group by turbine | critical if above 80", rawLimit.anomaly}
+	held          = rule{"held", "read nacelle temp | alert if above 70 for 90s | snapshot only power",
+		sim.Event{Type: sim.Step, Kind: "nacelle temp", Value: 85, For: 95 * second}}
+	longMean = rule{"long mean", "read slip ring temp | rolling mean 80s | alert if below -20 | snapshot only power",
+		sim.Event{Type: sim.Step, Kind: "slip ring temp", Value: -45, For: 90 * second}}
 )
 
-func (r rule) isAcross() bool { return r == acrossTurbines || r == farmTotal }
+// habits describes each turbine's gateways. Unless the script has its own, the report-on-change sensor has one that never fails.
+func (s *script) habits() []habit {
+	switch {
+	case s.gateways != nil:
+		return s.gateways
+	case s.taps != nil:
+		return []habit{{protocol: batch, components: components}, {protocol: batch, components: []string{tapComponent}, steady: true}}
+	}
+	return []habit{{protocol: batch, components: components}}
+}
 
-func (r rule) isOnSilence() bool { return r == silent || r == brieflySilent }
+// fieldComponents is the edges' setting of that name: what the field protocols send, if the batch protocol sends the rest.
+func (s *script) fieldComponents() (names []string) {
+	if !slices.ContainsFunc(s.habits(), func(h habit) bool { return h.protocol == batch }) {
+		return nil
+	}
+	for _, h := range s.habits() {
+		if h.protocol != batch {
+			names = append(names, h.components...)
+		}
+	}
+	return names
+}
+
+func isAnomaly(e sim.Event) bool {
+	return slices.Contains([]sim.Type{sim.Overheat, sim.Spike, sim.Step, sim.Flap, sim.GridFault}, e.Type)
+}
+
+// allMishaps adds the events that befall all of a turbine's gateways.
+func (s *script) allMishaps() []mishap {
+	all := slices.Clone(s.mishaps)
+	for _, e := range s.events {
+		if !isAnomaly(e) {
+			all = append(all, mishap{Event: e})
+		}
+	}
+	for i := range all {
+		if all[i].Type == sim.Death {
+			all[i].For = never
+		}
+	}
+	return all
+}
 
 // trip causes a rule's anomaly on a turbine, or with zero on all of a farm.
 func (s *script) trip(r rule, farm, turbine int, at sample.Time) {
@@ -105,7 +157,7 @@ func (s *script) trip(r rule, farm, turbine int, at sample.Time) {
 
 func (s *script) add(faults ...fault) { s.faults = append(s.faults, faults...) }
 
-// String lists the script, for the report of a failure.
+// String lists the script, for the report of a failure. A turbine or gateway of 0 is all of them.
 func (s *script) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d headquarters machines; %d farms of %d edges and %d turbines", s.hq, s.farms, s.edges, s.turbines)
@@ -116,14 +168,26 @@ func (s *script) String() string {
 	if s.outboxMB != nil {
 		fmt.Fprintf(&b, "; outbox %d MB", *s.outboxMB)
 	}
-	for _, at := range s.switchings {
-		fmt.Fprintf(&b, "; switching at %.3f s", at.Seconds())
+	if s.kinds != nil {
+		fmt.Fprintf(&b, "\ndrawn: %v", s.kinds)
+	}
+	for i, h := range s.habits() {
+		fmt.Fprintf(&b, "\ngateway %d: %v", i+1, h)
+	}
+	for _, t := range s.taps {
+		fmt.Fprintf(&b, "\n%7.3f s: the tap goes to %g", t.at.Seconds(), t.value)
 	}
 	for i, r := range s.rules {
 		fmt.Fprintf(&b, "\nrule %d: %s", i+1, r.text)
 	}
 	for _, e := range s.events {
-		fmt.Fprintf(&b, "\n%7.3f s for %.1f s: %s %s on farm %d turbine %d", e.At.Seconds(), e.For.Seconds(), e.Type, e.Kind, e.Farm, e.Turbine)
+		if isAnomaly(e) {
+			fmt.Fprintf(&b, "\n%7.3f s for %.1f s: %s %s on farm %d turbine %d", e.At.Seconds(), e.For.Seconds(), e.Type, e.Kind, e.Farm, e.Turbine)
+		}
+	}
+	for _, m := range s.allMishaps() {
+		fmt.Fprintf(&b, "\n%7.3f s for %.1f s: %s %s (value %g) on farm %d turbine %d gateway %d",
+			m.At.Seconds(), (m.For % never).Seconds(), m.Type, m.Kind, m.Value, m.Farm, m.Turbine, m.gateway)
 	}
 	for _, f := range s.faults {
 		fmt.Fprintf(&b, "\n%v", f)

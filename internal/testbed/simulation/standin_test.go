@@ -21,7 +21,7 @@ func TestAHomeThatReturnsAcknowledgesNothingBehindItsSuccessor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			hot := []sample.Time{22 * second}
 			playField(t, fieldStory{
-				edges: 5, faults: faults, roams: true, taps: []tap{{0, 1}}, hot: hot, alerts: map[int][]sample.Time{whileTapped: hot},
+				edges: 5, faults: faults, roams: true, taps: []tap{{0, 1}}, hot: hot, alerts: 1,
 			})
 		})
 	}
@@ -34,8 +34,8 @@ func TestReportOnChangeOutlastsMostEdges(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			hot := []sample.Time{46 * second}
 			playField(t, fieldStory{
-				edges: 5, faults: losing(kind, 12*second, 2, 3, 4), whole: kind != powerOff, taps: []tap{{0, 0}, {39900 * milli, 1}},
-				hot: hot, alerts: map[int][]sample.Time{whileTapped: hot},
+				edges: 5, faults: losing(kind, 12*second, 2, 3, 4), taps: []tap{{0, 0}, {39900 * milli, 1}},
+				hot: hot, alerts: 1,
 			})
 		})
 	}

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -42,14 +40,6 @@ func (p paths) String() string {
 
 func (f fault) longest() sample.Time { return sample.Time(f.value * float64(second)) }
 
-// isMild reports whether a fault's stalls are too short for any edge to be taken for dead.
-func (f fault) isMild() bool { return f.is(starve, stutter) && f.longest() < 400*milli }
-
-// stopsFarm reports whether a fault's stalls leave a farm without a quorum.
-func (f fault) stopsFarm() bool {
-	return f.machine == 0 && f.longest() > second && (f.kind == stutter || f.paths&(fromPeers|toPeers) != 0)
-}
-
 // respite is the longest time between two stalls.
 func (s *script) respite(longest sample.Time) sample.Time {
 	if s.relentless {
@@ -83,8 +73,10 @@ func (w *world) shapeStalls(g *group) {
 	}
 	for i, m := range g.machines {
 		for turbine := 1; turbine <= w.turbines; turbine++ {
-			set(gatewayAddr(g.farm, turbine), m.addr(), longest(i, fromGateways))
-			set(m.addr(), gatewayAddr(g.farm, turbine), longest(i, toGateways))
+			for n := range w.habits() {
+				set(gatewayAddr(g.farm, turbine, n+1), m.addr(), longest(i, fromGateways))
+				set(m.addr(), gatewayAddr(g.farm, turbine, n+1), longest(i, toGateways))
+			}
 		}
 		for j, other := range g.machines {
 			set(m.addr(), other.addr(), max(longest(i, toPeers), longest(j, fromPeers)))
@@ -130,59 +122,4 @@ func (r *run) dawdle(farm, turbine int) func() {
 			}
 		}
 	}
-}
-
-// injectedDelay is the most that stalls can have added to an alert's way, which took a span.
-func (r *run) injectedDelay(farm int, way sample.Span) (delay sample.Time) {
-	// A batch goes to an edge, a holder and a task. After a move, each of those takes a round trip first.
-	hops := map[faultKind]sample.Time{lateGateway: 1, starve: 6, stutter: 1}
-	way = sample.Span{From: way.From - r.origin, To: way.To - r.origin}
-	for _, f := range r.faults {
-		if f.farm != farm || way.Clip(sample.Span{From: f.at, To: f.at + f.length + 3*second}).Empty() {
-			continue
-		}
-		delay += hops[f.kind] * f.longest()
-		var paused sample.Spans
-		for i := range r.groups[farm].machines {
-			if f.kind == stutter && (f.machine == 0 || f.machine == i+1) {
-				paused = paused.Union(r.stalls(&f, i))
-			}
-		}
-		if f.machine == 0 && f.paths&(fromPeers|toPeers) != 0 && !f.isMild() { // Some path between edges nearly always seems dead.
-			paused = sample.Spans{{From: f.at, To: f.at + f.length}}
-		}
-		if delay += paused.Clip(way).Len(); f.stopsFarm() {
-			delay += recovery // The farm has had no quorum, and waits for its gateways as after a start.
-		}
-	}
-	return delay
-}
-
-// movedBySkips reports whether an alert across turbines is an expected one that came later, by no
-// more than its record says that the rule went without gateways that the script kept away.
-func (r *run) movedBySkips(e expectation, got api.Alert) bool {
-	const patience = 2 * second // The rule waits this long for a laggard.
-	late := sample.Time(got.Time) - e.Time
-	if !r.rules[e.rule-1].isAcross() || !e.isOf(got) || late <= 0 || late > 10*second {
-		return false
-	}
-	picture, err := r.groups[0].api.Picture(r.ctx, got.ID, 0)
-	if err != nil {
-		return false
-	}
-	var skipped sample.Spans
-	for _, skip := range picture.Provenance.Skips {
-		span := spanOf(skip.Span).Clip(sample.Span{From: e.Time - 6*second, To: sample.Time(got.Time)})
-		var away sample.Time
-		for _, f := range r.faults {
-			holdsUp := f.kind == starve && f.paths&fromGateways != 0 || f.kind == lateGateway && (f.turbine == 0 || f.turbine == skip.Turbine)
-			if holdsUp && f.farm == e.farm && !span.Clip(sample.Span{From: r.origin + f.at - second, To: r.origin + f.at + f.length}).Empty() {
-				away += f.longest()
-			}
-		}
-		if away > patience {
-			skipped = skipped.Add(span)
-		}
-	}
-	return len(skipped) > 0 && late <= skipped.Len()+plan.Tick
 }

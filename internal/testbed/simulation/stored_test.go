@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path"
@@ -69,12 +68,8 @@ func TestEveryReleasesFoldersOpen(t *testing.T) {
 }
 
 func reopen(t *testing.T, file string) {
-	ctx, cancel := context.WithCancel(t.Context())
-	r := &run{world: &world{
-		T: t, script: storedFleet(), ctx: ctx, rng: rand.New(rand.NewPCG(1, 1)), log: &logbook{origin: time.Now()},
-		traffic: traffic{saved: map[place][]savedSpans{}},
-	}}
-	defer r.finish(cancel)
+	r, finish := newRun(t, storedFleet())
+	defer finish()
 	r.build()
 	folders, err := zip.OpenReader(file)
 	r.check(err)
@@ -118,7 +113,7 @@ func reopen(t *testing.T, file string) {
 	r.compareSums(want.Saved)
 	r.compareSums(want.Unsent)
 	for _, id := range want.Pending {
-		if a, err := hq.api.Alert(ctx, id); err != nil || a.Revision == 0 {
+		if a, err := hq.api.Alert(r.ctx, id); err != nil || a.Revision == 0 {
 			r.Errorf("the pending alert %s has no record at headquarters: %+v, %v", id, a, err)
 		}
 	}

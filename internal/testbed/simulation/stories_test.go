@@ -9,7 +9,6 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -25,8 +24,8 @@ func quickOrLong(quick, full sample.Time) sample.Time {
 }
 
 func allComplete(r *run) {
-	if len(r.alerts) == 0 || len(r.alerts) != len(r.expected) {
-		r.Errorf("%d alerts, want %d", len(r.alerts), len(r.expected))
+	if len(r.alerts) == 0 {
+		r.Error("there is no alert")
 	}
 	for _, a := range r.alerts {
 		if a.State != api.Complete {
@@ -35,14 +34,21 @@ func allComplete(r *run) {
 	}
 }
 
+func completeAlerts(count int) func(*run) {
+	return func(r *run) {
+		allComplete(r)
+		standing(count)(r)
+	}
+}
+
 // partialFor wants one alert, which lacks raw samples for one of some reasons only.
-func partialFor(reasons ...records.Reason) func(*run) {
+func partialFor(reasons ...string) func(*run) {
 	return func(r *run) {
 		if len(r.alerts) != 1 || r.alerts[0].State != api.Partial {
 			r.Fatalf("want one partial alert, got %+v", r.alerts)
 		}
 		for _, m := range r.picture(r.alerts[0]).Missing {
-			if m.Stream.Step == 0 && !slices.Contains(reasons, records.Reason(m.Reason)) {
+			if m.Stream.Step == 0 && !slices.Contains(reasons, m.Reason) {
 				r.Errorf("%v lacks samples for the reason %s", m.Stream, m.Reason)
 			}
 		}
@@ -59,6 +65,10 @@ func (r *run) list(g *group) []api.Alert {
 	alerts, err := g.api.Alerts(r.ctx, client.AlertSearch{})
 	r.check(err)
 	return alerts
+}
+
+func (r *run) clearedByHand() []api.Alert {
+	return slices.DeleteFunc(slices.Clone(r.alerts), func(a api.Alert) bool { return a.ClearedBy != operator })
 }
 
 func (r *run) snapshots() int {
@@ -113,9 +123,9 @@ func TestSourcesFail(t *testing.T) {
 		sim.Event
 		check func(*run)
 	}{
-		"reboot":             {sim.Event{Type: sim.Reboot, At: 25 * second, For: 5 * second}, partialFor(records.SourceSilent, "source_restarted")},
+		"reboot":             {sim.Event{Type: sim.Reboot, At: 25 * second, For: 5 * second}, partialFor("source_silent", "source_restarted")},
 		"gap":                {sim.Event{Type: sim.Gap, At: 25 * second, For: second}, partialFor("sequence_gap")},
-		"death":              {sim.Event{Type: sim.Death, At: 14 * second}, partialFor(records.SourceSilent)},
+		"death":              {sim.Event{Type: sim.Death, At: 14 * second}, partialFor("source_silent")},
 		"two-minute replay":  {sim.Event{Type: sim.Outage, At: second, For: 2 * minute}, allComplete},
 		"clock is hours off": {sim.Event{Type: sim.Clock, At: -10 * minute, Value: 3 * 3600}, allComplete},
 		"clock steps":        {sim.Event{Type: sim.Clock, At: 8 * second, Value: -3600}, allComplete},
@@ -134,15 +144,14 @@ func TestAlertOnANewFarm(t *testing.T) {
 	s := small(rawLimit)
 	s.fresh = true
 	s.trip(rawLimit, 1, 1, second)
-	play(t, s, nil, partialFor(records.SourceSilent))
+	play(t, s, nil, partialFor("source_silent"))
 }
 
 func TestEditsInMidSnapshot(t *testing.T) {
 	s := everyRule(10 * second)
 	s.add(fault{kind: editRule, at: 9 * second, rule: 2}, fault{kind: editCatalog, at: 11 * second}, fault{kind: editRule, at: 30 * second, rule: 4})
-	play(t, s, func(r *run) {
-		r.at(20*second, func() { r.check(r.groups[0].api.RemoveRule(r.ctx, 3)) })
-	}, func(r *run) {
+	s.add(fault{kind: changeRule, at: 20 * second, rule: 3})
+	play(t, s, nil, func(r *run) {
 		if rule, err := r.groups[1].api.Rule(r.ctx, 2); err != nil || rule.Version != 3 {
 			r.Errorf("the farm runs %+v, %v", rule, err)
 		}
@@ -151,25 +160,37 @@ func TestEditsInMidSnapshot(t *testing.T) {
 }
 
 func TestEditsThatEndARule(t *testing.T) {
-	s := small(rolling, storm)
-	s.trip(rolling, 1, 3, second)
-	s.trip(storm, 1, 0, 8*second)
-	play(t, s, func(r *run) {
-		r.at(12*second, func() {
-			hq := r.groups[0].api
-			_, err := hq.ChangeRule(r.ctx, 1, api.RuleRequest{Text: "read gearbox temps | rolling max 2s | alert if above 150", Confirm: true})
-			r.check(err)
-			cat, err := hq.Catalog(r.ctx)
-			r.check(err)
-			cat.Farms[0].Turbines = append(cat.Farms[0].Turbines, catalog.Turbine{ID: 4, Feeder: 1})
-			_, err = hq.SetCatalog(r.ctx, cat)
-			r.check(err)
+	for name, after := range map[string]sample.Time{"the rule first": 5 * milli, "the catalogue first": -5 * milli} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rolling, storm)
+			s.trip(rolling, 1, 3, second)
+			s.trip(storm, 1, 0, 8*second)
+			s.add(fault{kind: changeRule, at: 12 * second, rule: 1, text: "read gearbox temps | rolling max 2s | alert if above 150"})
+			play(t, s, func(r *run) { r.at(12*second+after, r.addTurbine) }, func(r *run) {
+				if allComplete(r); slices.ContainsFunc(r.alerts, func(a api.Alert) bool { return a.Active || a.RuleVersion != 1 }) {
+					r.Errorf("got %+v", r.alerts)
+				}
+			})
 		})
-	}, func(r *run) {
-		if allComplete(r); slices.ContainsFunc(r.alerts, func(a api.Alert) bool { return a.Active || a.RuleVersion != 1 }) {
-			r.Errorf("got %+v", r.alerts)
-		}
-	})
+	}
+}
+
+func (r *run) addTurbine() {
+	hq := r.groups[0].api
+	cat, err := hq.Catalog(r.ctx)
+	r.check(err)
+	cat.Farms[0].Turbines = append(cat.Farms[0].Turbines, catalog.Turbine{ID: r.turbines + 1, Feeder: 1})
+	_, err = hq.SetCatalog(r.ctx, cat)
+	r.check(err)
+}
+
+// The other member has long been back, and must not end the episode by itself.
+func TestMemberThatTurnsBadEndsNoEpisode(t *testing.T) {
+	s := small(twoComponents)
+	s.trip(twoComponents, 1, 1, 5*second)
+	s.trip(twoComponents, 1, 1, 11*second)
+	s.mishaps = []mishap{{Event: sim.Event{Type: badQuality, Farm: 1, Kind: "nacelle temp", At: 8 * second, For: second}}}
+	play(t, s, nil, completeAlerts(1))
 }
 
 func TestClearByHandRaisesAgain(t *testing.T) {

@@ -2,94 +2,49 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
-	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// A script with switchings gives each turbine a sensor that reports on change, with a gateway
-// of its own that never fails. Its value and sequence number both count its changes.
-const switchName = "tap position"
+// A script with taps gives each turbine a sensor that reports on change. It starts at 0.
+const switchName, tapComponent = "tap position", "tap"
+
+// tap is a value that the report-on-change sensor takes.
+type tap struct {
+	at    sample.Time
+	value float64
+}
+
+var (
+	whileTapped = rule{"while tapped", "read nacelle temp | only while tap position above 0.5 | alert if above 70 | snapshot only power", rawLimit.anomaly}
+	tapIsHigh   = rule{name: "tap is high", text: "read tap position | alert if above 2.5 | snapshot only power"}
+)
 
 var savesSwitch = rule{"saves the switch", "read gearbox bearing temp 1 | alert if below -20 | snapshot tap position",
 	sim.Event{Type: sim.Step, Kind: "gearbox bearing temp", Sensor: 1, Value: -30, For: second}}
 
-// switchKind follows the reference kinds.
-func (r *run) switchKind() int { return len(r.model.Catalog().Kinds) }
-
 // wholeCatalog is the catalogue that headquarters is given.
 func (s *script) wholeCatalog() *catalog.Catalog {
 	cat := s.catalog()
-	if s.switchings != nil {
+	if s.taps != nil {
 		id := sample.KindID(len(cat.Kinds))
-		cat.Kinds = append(cat.Kinds, catalog.Kind{ID: id, Name: switchName, Component: "tap", Count: 1, Hz: 1, Max: 1000, OnChange: true})
+		cat.Kinds = append(cat.Kinds, catalog.Kind{ID: id, Name: switchName, Component: tapComponent, Count: 1, Hz: 1, Max: 1000, OnChange: true})
 		cat.Models[0].Kinds = append(cat.Models[0].Kinds, id)
 	}
 	return cat
 }
 
-// changes returns the times of the switch's samples.
-func (r *run) changes() []sample.Time {
-	times := []sample.Time{r.dataFrom + milli}
-	for _, at := range slices.Compact(slices.Sorted(slices.Values(r.switchings))) {
-		if r.origin+at > times[0] {
-			times = append(times, r.origin+at)
+func (s *script) tapAt(at sample.Time) (value float64) {
+	for _, t := range s.taps {
+		if t.at <= at {
+			value = t.value
 		}
 	}
-	return times
-}
-
-// startSwitch takes the options of the turbine's main gateway, and returns that one's components.
-func (r *run) startSwitch(options client.PublishOptions, turbine int) (others []string) {
-	options.Turbine, options.Incarnation, options.Components = turbine, 1, []string{"tap"}
-	r.work.Go(func() {
-		if err := r.sendSwitch(options); err != nil && r.ctx.Err() == nil {
-			r.Error(err)
-		}
-	})
-	return components
-}
-
-func (r *run) sendSwitch(options client.PublishOptions) error {
-	p, err := client.Publish(r.ctx, options)
-	if err != nil {
-		return err
-	}
-	defer p.Close(r.ctx)
-	sensor, err := p.Sensors(switchName)
-	changes, next := r.changes(), 0
-	for through := r.dataFrom + sim.BatchEvery; err == nil && r.ctx.Err() == nil; through += sim.BatchEvery {
-		r.sleepUntil(through - r.origin)
-		for ; err == nil && next < len(changes) && changes[next] <= through; next++ {
-			err = p.Add(sensor, changes[next].UTC(), float64(next))
-		}
-		if err == nil {
-			err = p.Flush(through.UTC())
-		}
-	}
-	return err
-}
-
-// isSwitching reports whether a sample of the switch is one that it sent.
-func (r *run) isSwitching(s *api.Sample) bool {
-	changes := r.changes()
-	return s.Seq < uint64(len(changes)) && s.Source == int64(changes[s.Seq]) && float64(s.Value) == float64(s.Seq)
-}
-
-// eachSwitching visits the switch's changes in a window, and the last before it.
-func (r *run) eachSwitching(stream api.Stream, window sample.Span, visit func(key numbered, at, within sample.Time, sent bool)) {
-	changes := r.changes()
-	for i, at := range changes {
-		if at <= window.To && (i+1 == len(changes) || changes[i+1] > window.From) {
-			visit(numbered{stream, 1, uint64(i)}, max(at, window.From), 0, true)
-		}
-	}
+	return value
 }
 
 func TestValueFromBeforeTheWindow(t *testing.T) {
@@ -108,7 +63,7 @@ func TestValueFromBeforeTheWindow(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", changed after ", changesAfter.Seconds()), func(t *testing.T) {
 				s := small(savesSwitch)
 				s.trip(savesSwitch, 1, 0, c.at)
-				s.switchings = []sample.Time{-40*second - 500*milli, c.at - plan.Before + changesAfter}
+				s.taps = []tap{{-40*second - 500*milli, 1}, {c.at - plan.Before + changesAfter, 2}}
 				s.add(c.faults...)
 				play(t, s, nil, allComplete)
 			})

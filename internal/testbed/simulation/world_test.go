@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +19,9 @@ import (
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
+	"github.com/windsnap/windsnap/internal/edge/ingest/mqtt"
 	"github.com/windsnap/windsnap/internal/hq"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -32,6 +34,8 @@ const (
 	port          = ":7000"
 	dataDir       = "/data"
 	ingestService = "ingest/1"
+	influxService = "influx/1"
+	mqttService   = "mqtt/1"
 	webService    = "web/1"
 	// operator is whom the API takes the holder of the set-up token for.
 	operator = "setup"
@@ -45,7 +49,7 @@ func anyone(trust.Identity) bool { return true }
 
 // world is the machines of one run. Only the goroutine that plays the script changes them.
 type world struct {
-	*testing.T
+	*verdict
 	*script
 	ctx  context.Context // Ends with the run.
 	work sync.WaitGroup
@@ -60,19 +64,19 @@ type world struct {
 	operator  *memnet.Host
 	groups    []*group // Headquarters, and then each farm.
 	traffic   traffic
-	// booted, if set, is told of each edge that starts.
-	booted func(*machine, *memnet.Host, *edge.Edge)
+	begun     bool // The origin has come, and disks take their time.
 }
 
 // group is headquarters or a farm.
 type group struct {
-	farm     int
-	founders map[string]string
-	machines []*machine
-	api      *client.API
-	leader   atomic.Pointer[machine] // The edge that last dialled headquarters.
-	link     []*fault                // Those in force.
-	starved  []*fault                // Likewise.
+	farm         int
+	founders     map[string]string
+	machines     []*machine
+	gatewayCreds *trust.Credentials
+	api          *client.API
+	leader       atomic.Pointer[machine] // The edge that last dialled headquarters.
+	link         []*fault                // Those in force.
+	starved      []*fault                // Likewise.
 }
 
 type machine struct {
@@ -123,6 +127,10 @@ func (w *world) build() {
 			size = w.hq
 		}
 		w.groups = append(w.groups, g)
+		if farm > 0 {
+			g.gatewayCreds, err = w.authority.Issue(trust.Identity{Role: trust.Gateway, Farm: farm, Name: "gateways"})
+			w.check(err)
+		}
 		for range size {
 			m := w.addMachine(g)
 			g.founders[m.name] = m.addr()
@@ -209,7 +217,7 @@ func (w *world) boot(m *machine) {
 		w.check(err)
 		server.Handler, p.close = h.Handler(), h.Close
 	} else {
-		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Faults: true}
+		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Faults: true, FieldComponents: w.fieldComponents()}
 		for _, h := range w.groups[0].machines {
 			set.HQ = append(set.HQ, h.addr())
 		}
@@ -219,15 +227,22 @@ func (w *world) boot(m *machine) {
 		})
 		w.check(err)
 		server.Handler, p.close = e.Web().Handler(), e.Close
-		if w.booted != nil {
-			w.booted(m, host, e)
-		}
+		w.serveField(m, host, e)
 	}
 	listener := host.Listen(webService, anyone)
 	w.work.Go(func() { _ = server.Serve(listener) }) // It ends with the host.
 	m.process = p
-	m.disk.Slow(w.sync)
+	if w.begun {
+		m.disk.Slow(w.sync)
+	}
 	p.pause(m.paused > 0)
+}
+
+// serveField gives an edge its listeners for line protocol and MQTT.
+func (w *world) serveField(m *machine, host *memnet.Host, e *edge.Edge) {
+	lines, messages := host.Listen(influxService, anyone), host.Listen(mqttService, anyone)
+	w.work.Go(func() { influx.Serve(w.ctx, lines, field.TLS(m.creds), e.Inputs()) })
+	w.work.Go(func() { mqtt.Serve(w.ctx, messages, field.TLS(m.creds), e.Inputs()) })
 }
 
 // halt ends a machine's process. Its peers hear of that unless the power is cut.

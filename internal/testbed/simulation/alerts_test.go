@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+)
+
+// Promise 8: the alerts that stand are exactly those of an offline run over the samples kept.
+//
+// Two things that decide them are not known outside the farm: which unacknowledged samples it
+// kept, and the instant at which an edit took effect. So there must be some choice of those
+// with which the alerts are exactly right.
+
+func stands(a api.Alert) bool { return a.Standing != api.Withdrawn }
+
+func severityOf(a api.Alert) plan.Severity {
+	return plan.Severity(slices.Index([]string{"none", "warn", "alert", "critical"}, a.Severity))
+}
+
+func (a *audit) checkAlerts() {
+	for _, alert := range a.listed {
+		switch {
+		case alert.Standing == api.Provisional:
+			a.fail("promise 8, provisional: %s is still provisional", a.describe(alert))
+		case !stands(alert) && alert.Active:
+			a.fail("promise 8, episode: %s is withdrawn, and still active", a.describe(alert))
+		}
+	}
+	for farm := 1; farm <= a.farms; farm++ {
+		for rule := 1; rule <= len(a.rules); rule++ {
+			got := slices.DeleteFunc(slices.Clone(a.listed), func(x api.Alert) bool { return x.Farm != farm || x.Rule != rule })
+			a.violations = append(a.violations, a.bestFit(farm, rule, got)...)
+			a.checkSilences(farm, rule, got)
+		}
+	}
+}
+
+// bestFit returns what is wrong with a rule's alerts, on the guess that suits them best.
+func (a *audit) bestFit(farm, rule int, got []api.Alert) []string {
+	best := guess{}
+	wrong := a.fit(farm, rule, got, best)
+	for _, doubt := range a.doubts(farm, rule) {
+		for _, cut := range doubt.cuts {
+			if len(wrong) == 0 {
+				return nil
+			}
+			next := maps.Clone(best)
+			next[doubt.start] = cut
+			if left := a.fit(farm, rule, got, next); len(left) < len(wrong) {
+				best, wrong = next, left
+			}
+		}
+	}
+	return wrong
+}
+
+// doubt is the true times at which the farm may have stopped getting one start's samples.
+type doubt struct {
+	start
+	cuts []sample.Time
+}
+
+func (a *audit) doubts(farm, rule int) (all []doubt) {
+	const most = 40 // The farm seldom has more than a few seconds that it has not acknowledged.
+	for _, s := range a.inputs(a.ruleOn(farm, a.rules[rule-1].text), api.Key{}) {
+		for _, x := range s.readings[:s.through(a.horizon)] {
+			if !x.inDoubt() {
+				continue
+			}
+			from, cut := start{s.gateway, x.boot}, s.gateway.model.BatchEnd(x.taken)
+			i := slices.IndexFunc(all, func(d doubt) bool { return d.start == from })
+			if i < 0 {
+				i, all = len(all), append(all, doubt{from, []sample.Time{sample.Forever}})
+			}
+			if len(all[i].cuts) < most && !slices.Contains(all[i].cuts, cut) {
+				all[i].cuts = append(all[i].cuts, cut)
+			}
+		}
+	}
+	return all
+}
+
+// fit compares a rule's alerts with the offline run's, on one guess and the time of its edit that suits them best.
+func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
+	var clears []oracle.Clear
+	for _, x := range got {
+		if x.ClearedBy == operator && stands(x) {
+			clears = append(clears, oracle.Clear{Key: x.Key, Raised: sample.Time(x.Time), At: sample.Time(x.Cleared)})
+		}
+	}
+	first, change := a.offline(farm, a.rules[rule-1].text, g), a.changeOf(farm, rule)
+	if change == nil {
+		return a.match(first, rule, first.alerts(sample.Span{To: sample.Forever}, clears), got)
+	}
+	if change.To == sample.Forever {
+		return []string{fmt.Sprintf("recovery, edit: farm %d doesn't show the change of rule %d, asked for at %s", farm, rule, a.when(change.From))}
+	}
+	times := []sample.Time{change.From, change.To}
+	for _, x := range got {
+		for _, t := range []api.Time{x.Time - 1, x.Time, x.Cleared} {
+			if change.Has(sample.Time(t)) {
+				times = append(times, sample.Time(t))
+			}
+		}
+	}
+	var edited *offline
+	if change.text != "" {
+		edited = a.offline(farm, change.text, g)
+	}
+	for i, at := range times {
+		want := first.alerts(sample.Span{To: at}, clears)
+		if edited != nil {
+			want = append(want, edited.alerts(sample.Span{From: at, To: sample.Forever}, clears)...)
+		}
+		if left := a.match(first, rule, want, got); i == 0 || len(left) < len(wrong) {
+			wrong = left
+		}
+	}
+	return wrong
+}
+
+// match pairs expected alerts with those that stand, one for one. It leaves out those from before
+// the origin, when the rule may not have been in force: the wind alone can trip one.
+func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert) (wrong []string) {
+	byKey, paired := map[api.Key][]*api.Alert{}, map[*api.Alert]bool{}
+	var standing []*api.Alert
+	for i, x := range got {
+		if stands(x) && !o.SilentAt(severityOf(x)) {
+			byKey[x.Key], standing = append(byKey[x.Key], &got[i]), append(standing, &got[i])
+		}
+	}
+	for _, e := range want {
+		i := slices.IndexFunc(byKey[e.Key], func(x *api.Alert) bool {
+			return e.earliest <= sample.Time(x.Time) && sample.Time(x.Time) <= e.latest && severityOf(*x) == e.Severity && !paired[x]
+		})
+		if i >= 0 {
+			paired[byKey[e.Key][i]] = true
+			wrong = append(wrong, a.compareAlert(o, e, *byKey[e.Key][i])...)
+		} else if e.Time > a.origin {
+			wrong = append(wrong, fmt.Sprintf("promise 8, missed: rule %d has no %v on farm %d turbine %d sensor %d at %s, with the value %v%s",
+				rule, e.Severity, o.farm, e.Key.Turbine, e.Key.Sensor, a.when(e.Time), e.Value, e.why))
+		}
+	}
+	for _, x := range standing {
+		if !paired[x] && sample.Time(x.Time) > a.origin {
+			wrong = append(wrong, "promise 8, invented: the samples kept don't cause "+a.describe(*x))
+		}
+	}
+	return wrong
+}
+
+// compareAlert checks an alert's value, and that it is active only while its episode lasts.
+func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong []string) {
+	if !math.IsNaN(want.Value) && !o.Agree(len(o.Steps), want.Value, float64(got.Value)) {
+		wrong = append(wrong, fmt.Sprintf("promise 8, value: %s has the value %v, and the samples kept give %v%s", a.describe(got), float64(got.Value), want.Value, want.why))
+	}
+	hasEnded := want.Until < a.horizon-5*second
+	if hasEnded && got.Active && !got.Unchecked {
+		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s is active, and its episode ended at %s", a.describe(got), a.when(want.Until)))
+	}
+	endedEarly := !got.Active && got.ClearedBy == "" && sample.Time(got.Cleared) < min(want.Until, a.horizon)-second
+	if endedEarly && want.earliest == want.latest && a.changeOf(got.Farm, got.Rule) == nil {
+		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s ended at %s, and its episode ends at %s", a.describe(got), a.when(sample.Time(got.Cleared)), a.when(want.Until)))
+	}
+	return wrong
+}

@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// start names one start of one gateway.
+type start struct {
+	gateway *gateway
+	boot    uint32
+}
+
+// guess says, for each start of a gateway, up to which true time the farm kept the samples that are in doubt.
+type guess map[start]sample.Time
+
+func (g guess) keeps(x *reading) bool {
+	return x.kept() || x.inDoubt() && x.taken <= g[start{x.sensor.gateway, x.boot}]
+}
+
+// offline is one rule, run on one farm over the samples kept, by the oracle's arithmetic.
+type offline struct {
+	*oracle.Run
+	*audit
+	farm    int
+	guess   guess
+	outputs map[api.Stream][]oracle.Point
+}
+
+// ruleOn returns what a rule's text means on a farm.
+func (r *run) ruleOn(farm int, text string) *oracle.Rule {
+	if rule := r.meanings[ruleAt{farm, text}]; rule != nil {
+		return rule
+	}
+	checked := lang.Check(text, r.whole, nil)
+	if checked.Plan == nil {
+		r.Fatalf("%q is not a rule: %+v", text, checked)
+	}
+	rule := &oracle.Rule{Condition: &checked.Plan.Condition, Catalog: r.whole, Farm: r.whole.Farm(farm)}
+	r.meanings[ruleAt{farm, text}] = rule
+	return rule
+}
+
+func (a *audit) offline(farm int, text string, g guess) *offline {
+	o := &offline{audit: a, farm: farm, guess: g, outputs: map[api.Stream][]oracle.Point{}}
+	o.Run = &oracle.Run{Rule: a.ruleOn(farm, text), Span: sample.Span{From: a.dataFrom, To: a.horizon}, Read: o.read}
+	return o
+}
+
+func (o *offline) read(step int, key api.Key) []oracle.Point {
+	id := api.Stream{Step: step, Farm: o.farm, Key: key}
+	if _, ok := o.outputs[id]; !ok && step > 0 {
+		o.outputs[id] = o.Outputs(step, key, o.Span)
+	} else if !ok {
+		o.outputs[id] = o.points(o.sent.sensors[id])
+	}
+	return o.outputs[id]
+}
+
+func (o *offline) points(s *sensor) (points []oracle.Point) {
+	for _, x := range s.readings[:s.through(o.horizon)] {
+		if o.guess.keeps(x) {
+			points = append(points, oracle.Point{Time: x.at, Value: x.good()})
+		}
+	}
+	if s.kind.OnChange {
+		return restated(points, s.gateway.during(sim.Reboot, sim.Silence, sim.Death), o.horizon)
+	}
+	return points
+}
+
+// restated repeats a report-on-change sensor's value each second, until the next or until its gateway stops.
+func restated(changes []oracle.Point, stopped sample.Spans, end sample.Time) (points []oracle.Point) {
+	for i, p := range changes {
+		until := end
+		if i+1 < len(changes) {
+			until = changes[i+1].Time
+		}
+		points = append(points, p)
+		for t := p.Time + second; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
+			points = append(points, oracle.Point{Time: t, Value: p.Value})
+		}
+	}
+	return points
+}
+
+// inputs lists the sensors on which a key's alerts depend.
+func (r *run) inputs(rule *oracle.Rule, key api.Key) (sensors []*sensor) {
+	within, read := api.Key{Turbine: key.Turbine}, rule.Read
+	if rule.AcrossTurbines() {
+		within = api.Key{}
+	}
+	for _, step := range rule.Steps {
+		read = slices.Concat(read, step.Other)
+	}
+	for _, gate := range rule.While {
+		read = slices.Concat(read, gate.Sensors)
+	}
+	for _, turbine := range rule.Turbines(within) {
+		for _, k := range rule.Sensors(turbine, read) {
+			sensors = append(sensors, r.sent.sensors[api.Stream{Farm: rule.Farm.ID, Key: k}])
+		}
+	}
+	return sensors
+}
+
+// expectation is an alert that the offline run raises.
+type expectation struct {
+	oracle.Alert
+	// The alert's time must be from earliest to latest. They differ only where the promises fix no one time.
+	earliest, latest sample.Time
+	why              string
+}
+
+// restartSlack is how long after an edit or a clear by hand a test that is still met may raise its new
+// alert: "by the next tick", and a sensor's next sample.
+const restartSlack = 2 * plan.Tick
+
+// alerts returns those of the rule's limits, which hold for a span. Silence is checked apart.
+func (o *offline) alerts(inForce sample.Span, clears []oracle.Clear) (found []expectation) {
+	limits, rule := *o.Condition, *o.Rule
+	limits.Tests = slices.DeleteFunc(slices.Clone(limits.Tests), func(t plan.Test) bool { return t.Check == plan.Silent })
+	if len(limits.Tests) == 0 {
+		return nil
+	}
+	rule.Condition = &limits
+	run := oracle.Run{Rule: &rule, Span: o.Span, Read: o.read, Since: inForce.From, Clears: clears}
+	for _, alert := range run.Alerts(api.Key{}) {
+		if alert.Time > inForce.To {
+			continue
+		}
+		alert.Until = min(alert.Until, inForce.To)
+		e := expectation{Alert: alert, earliest: alert.Time, latest: alert.Time}
+		restarts := []sample.Time{inForce.From}
+		for _, c := range clears {
+			if c.Key == alert.Key {
+				restarts = append(restarts, c.At)
+			}
+		}
+		for _, at := range restarts {
+			if at < e.Time && e.Time <= at+restartSlack {
+				e.earliest, e.latest, e.Value, e.why = at, at+restartSlack, math.NaN(), ", again after an edit or a clear at "+o.when(at)
+			}
+		}
+		if x := o.trigger(alert); x != nil {
+			e.earliest, e.latest, e.why = e.earliest-x.early, e.latest+x.late, e.why+", from "+o.tell(x)
+		}
+		found = append(found, e)
+	}
+	slices.SortStableFunc(found, func(a, b expectation) int { return cmp.Compare(a.Time, b.Time) })
+	return found
+}
+
+// trigger returns the sample that raised an alert of a rule with no steps.
+func (o *offline) trigger(alert oracle.Alert) *reading {
+	if len(o.Steps) > 0 {
+		return nil
+	}
+	for _, key := range o.Members(0, alert.Key) {
+		for _, x := range o.sent.sensors[api.Stream{Farm: o.farm, Key: key}].in(instant(alert.Time)) {
+			if o.isBeyond(x) {
+				return x
+			}
+		}
+	}
+	return nil
+}
+
+func (o *offline) isBeyond(x *reading) bool {
+	return slices.ContainsFunc(o.Tests, func(t plan.Test) bool {
+		return t.Check == plan.Above && x.good() > t.High || t.Check == plan.Below && x.good() < t.Low
+	})
+}

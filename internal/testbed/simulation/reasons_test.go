@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Promises 4 and 10: a record lacks only what the farm never had, or lost with every disk that had it
+// or to a budget, and each reason is true. The reasons are the API's codes, from docs/snapshots.md.
+
+// ofTheSource are the reasons that say that the farm never got the samples.
+var ofTheSource = []string{"source_silent", "source_dropped", "source_restarted", "sequence_gap"}
+
+func (a *audit) checkReasons(rec *record) {
+	if isComplete := rec.Alert.State == api.Complete; isComplete != (len(rec.Missing) == 0) {
+		a.failIn(rec, "promise 4, listed", "has %d things missing", len(rec.Missing))
+	}
+	for _, m := range rec.Missing {
+		for _, stream := range streamsOf(m) {
+			if promise, why := a.untrue(rec, m, stream); why != "" {
+				a.failIn(rec, promise, "lacks %v from %s as %s (%q, open %t), but %s", stream, a.relative(spanOf(m.Span)), m.Reason, m.Detail, m.Open, why)
+			}
+		}
+	}
+	for _, earlier := range rec.earlier {
+		a.checkEarlierReasons(rec, earlier)
+	}
+}
+
+func streamsOf(m api.Missing) (streams []api.Stream) {
+	for i := range m.Count {
+		streams = append(streams, m.Stream)
+		streams[i].Sensor += i
+	}
+	return streams
+}
+
+// untrue says why a reason is false once every fault has healed, or nothing if it is true.
+func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, why string) {
+	const falseReason = "promise 4, reason"
+	span, from := spanOf(m.Span), a.sent.sensors[stream]
+	switch m.Reason {
+	case "hold_full":
+		return falseReason, unless(isZero(a.holdMB), "that budget has room")
+	case "outbox_full":
+		return falseReason, unless(isZero(a.outboxMB), "that budget has room")
+	case "cause_missing":
+		lacksRaw := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.After < m.Through })
+		return falseReason, unless(lacksRaw && stream.Step > 0, "no raw sample is missing before it")
+	}
+	if stream.Step > 0 {
+		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.Reason == m.Reason })
+		return falseReason, unless(m.Reason == "source_silent" && sourceStopped, "the farm has all that the step reads")
+	}
+	if from == nil { // A sensor that no gateway has.
+		return falseReason, unless(m.Reason == "source_silent", "nothing was ever sent of it")
+	}
+	if m.Reason == "copies_lost" && span.From < a.lostBefore(stream.Farm) {
+		return "", ""
+	}
+	if from.declaresStep(m) {
+		return "", ""
+	}
+	if x := from.keptIn(span, sample.Forever); x != nil {
+		return "promise 10, lost", "a disk that took it survives: " + a.tell(x)
+	}
+	if !slices.Contains(ofTheSource, m.Reason) {
+		return falseReason, "no sample of that span was ever acknowledged"
+	}
+	return falseReason, a.untrueOfTheSource(m.Reason, from, span)
+}
+
+// declaresStep reports whether a span is listed because the sensor has two runs of samples there. The record must still have both.
+func (s *sensor) declaresStep(m api.Missing) bool {
+	return m.Reason == "source_restarted" && s.overlaps.Covers(spanOf(m.Span))
+}
+
+func unless(isTrue bool, otherwise string) string {
+	if isTrue {
+		return ""
+	}
+	return otherwise
+}
+
+func isZero(budget *int64) bool { return budget != nil && *budget == 0 }
+
+// keptIn returns a sample of a span that the farm had by some time, or nil.
+func (s *sensor) keptIn(span sample.Span, by sample.Time) *reading {
+	for _, x := range s.in(span) {
+		if x.within(span) && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
+			return x
+		}
+	}
+	return nil
+}
+
+// untrueOfTheSource checks a reason against the samples that were kept on either side of its span.
+func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) string {
+	g := s.gateway
+	if s.kind.OnChange {
+		stopped := g.during(sim.Reboot, sim.Silence, sim.Death)
+		first := slices.IndexFunc(s.readings, (*reading).kept)
+		hadNoValue := first < 0 || span.From < s.readings[first].latest()
+		// What a gateway had not had acknowledged when it stopped includes its word that nothing had changed.
+		return unless(hadNoValue || stopped.Meets(sample.Span{From: span.From - 6*second, To: sample.Forever}), "its gateway never stopped")
+	}
+	var before *reading
+	var broke, restarted, dropped bool
+	for _, x := range s.readings {
+		if !x.kept() {
+			dropped = dropped || x.earliest() <= span.To && x.latest() > span.From
+			continue
+		}
+		isAround := x.latest() > span.From && (before == nil || before.earliest() < span.To)
+		if isAround && (before == nil || !x.follows(before)) {
+			broke = true
+			restarted = restarted || before != nil && (x.boot != before.boot || x.stamp-x.taken != before.stamp-before.taken)
+		}
+		before = x
+	}
+	hasEnded := before == nil || before.earliest() < span.To
+	switch {
+	case !broke && !hasEnded:
+		return "its source lost nothing there"
+	case reason == "source_restarted":
+		return unless(restarted, "its gateway neither restarted nor stepped its clock there")
+	case reason == "source_dropped":
+		return unless(dropped, "its gateway dropped nothing there")
+	}
+	return ""
+}
+
+// checkEarlierReasons wants no revision to blame a source for samples that were acknowledged before the alert was raised.
+func (a *audit) checkEarlierReasons(rec *record, earlier api.Picture) {
+	for _, m := range earlier.Missing {
+		from := a.sent.sensors[m.Stream]
+		if from == nil || !slices.Contains(ofTheSource, m.Reason) || from.declaresStep(m) {
+			continue
+		}
+		if x := from.keptIn(spanOf(m.Span), sample.Time(earlier.Alert.Raised)-second); x != nil {
+			a.failIn(rec, "promise 4, reason", "lacked a span from %s as %s in revision %d, but the farm had %s",
+				a.relative(spanOf(m.Span)), m.Reason, earlier.Alert.Revision, a.tell(x))
+		}
+	}
+}
+
+// lostBefore returns the last time at which a farm lost enough disks to lose both copies of a sample, or zero.
+func (r *run) lostBefore(farm int) (last sample.Time) {
+	var disks int
+	for _, f := range r.faults {
+		isForGood := f.is(wipe, oldDisk) || f.is(kill, powerOff) && f.length == never
+		if f.farm == farm && isForGood {
+			disks, last = disks+1, max(last, r.origin+f.at)
+		}
+	}
+	if disks < min(2, r.edges) {
+		return 0
+	}
+	return last
+}

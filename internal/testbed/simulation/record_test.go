@@ -1,0 +1,306 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// record is an alert's latest record, as headquarters serves it.
+type record struct {
+	*api.Picture
+	earlier []api.Picture // The revisions before.
+	// samples is nil if it was not downloaded.
+	samples map[api.Stream][]api.Sample
+	// readings has what was sent for each raw sample, or nil for one that was not.
+	readings map[api.Stream][]*reading
+}
+
+func spanOf(s api.Span) sample.Span {
+	return sample.Span{From: sample.Time(s.After), To: sample.Time(s.Through)}
+}
+
+func window(a api.Alert) sample.Span { return plan.Window(sample.Time(a.Time)) }
+
+func (r *run) fetchPicture(alert api.Alert) (*record, error) {
+	picture, err := r.groups[0].api.Picture(r.ctx, alert.ID, 0)
+	return &record{Picture: &picture}, err
+}
+
+func (r *run) fetchAll(alert api.Alert) (*record, error) {
+	hq := r.groups[0].api
+	d, err := hq.Download(r.ctx, client.SampleRequest{Alert: alert.ID})
+	if err != nil {
+		return nil, err
+	}
+	defer d.Close()
+	rec := &record{Picture: d.Manifest.Picture, samples: map[api.Stream][]api.Sample{}, readings: map[api.Stream][]*reading{}}
+	err = d.Each(func(s *api.Sample) error {
+		rec.samples[s.Stream] = append(rec.samples[s.Stream], *s)
+		return nil
+	})
+	for revision := 1; err == nil && revision < rec.Alert.Revision; revision++ {
+		var picture api.Picture
+		picture, err = hq.Picture(r.ctx, alert.ID, revision)
+		rec.earlier = append(rec.earlier, picture)
+	}
+	return rec, err
+}
+
+// listed returns the spans that a record says a stream lacks.
+func (rec *record) listed(stream api.Stream) (spans sample.Spans) {
+	for _, m := range rec.Missing {
+		if m.Covers(stream) {
+			spans = spans.Add(spanOf(m.Span))
+		}
+	}
+	return spans
+}
+
+// streams lists those that were downloaded, in a fixed order.
+func (rec *record) streams() (all []api.Stream) {
+	for stream := range rec.samples {
+		all = append(all, stream)
+	}
+	sort.Slice(all, func(i, j int) bool { return all[i].String() < all[j].String() })
+	return all
+}
+
+// identify finds each raw sample in the log, and checks it against what was sent (promise 6).
+func (a *audit) identify(rec *record) {
+	for _, stream := range rec.streams() {
+		from := a.sent.sensors[stream]
+		if stream.Step > 0 {
+			continue
+		}
+		stamped := map[sample.Time][]*reading{}
+		if from != nil {
+			for _, x := range from.readings {
+				stamped[x.stamp] = append(stamped[x.stamp], x)
+			}
+		}
+		seen := map[*reading]bool{}
+		for _, s := range rec.samples[stream] {
+			x := a.identifyOne(rec, &s, stamped[sample.Time(s.Source)], seen)
+			rec.readings[stream] = append(rec.readings[stream], x)
+		}
+	}
+}
+
+func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, seen map[*reading]bool) (found *reading) {
+	isRestated, at := s.Quality&api.Restated != 0, sample.Time(s.Time)
+	for _, x := range sameStamp {
+		isSame := x.sent != 0 && float64(x.value) == float64(s.Value) && x.quality == s.Quality&^api.Restated
+		hasItsNumber := x.sensor.gateway.protocol != batch || x.boot == s.Incarnation && x.seq == s.Seq
+		if isSame && hasItsNumber && (found == nil || seen[found] != isRestated) {
+			found = x
+		}
+	}
+	if found == nil {
+		a.failIn(rec, "promise 6, not sent", "has %v = %v, quality %d, stamped %s, incarnation %d number %d, and no such sample was sent",
+			s.Stream, float64(s.Value), s.Quality, a.when(sample.Time(s.Source)), s.Incarnation, s.Seq)
+		return nil
+	}
+	found.shown = true
+	if isRestated {
+		a.checkRestated(rec, found, at)
+		return found
+	}
+	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
+	isDeclared := func(c api.Clock) bool {
+		return c.Farm == s.Stream.Farm && c.Turbine == s.Stream.Turbine && c.Offset == s.Offset && spanOf(c.Span).Has(at)
+	}
+	switch {
+	case seen[found]:
+		a.failIn(rec, "promise 6, twice", "has a sample twice: %s", a.tell(found))
+	case at < found.earliest() || at > found.latest() || found.acked != 0 && at > found.acked+fromTheFuture:
+		a.failIn(rec, "promise 6, shifted", "dates a sample %s, by an offset of %v s: %s", a.when(at), sample.Time(s.Offset).Seconds(), a.tell(found))
+	case max(s.Offset, -s.Offset) >= int64(milli) && !slices.ContainsFunc(rec.Clocks, isDeclared):
+		a.failIn(rec, "promise 6, shifted", "doesn't declare the offset of %v s: %s", sample.Time(s.Offset).Seconds(), a.tell(found))
+	}
+	seen[found] = true
+	return found
+}
+
+// checkRestated wants a restated value to be the one that stood.
+func (a *audit) checkRestated(rec *record, x *reading, at sample.Time) {
+	for _, later := range x.sensor.readings[slices.Index(x.sensor.readings, x)+1:] {
+		if later.kept() && later.latest() < at {
+			a.failIn(rec, "promise 6, outdated", "restates %v at %s, after the change to %s", x.value, a.when(at), a.tell(later))
+			return
+		}
+	}
+}
+
+// checkRaw wants every sample that was kept, and every hole listed (promises 4, 6 and 10).
+func (a *audit) checkRaw(rec *record) {
+	due := map[*sensor]sample.Spans{}
+	var order []*sensor
+	for _, part := range rec.Raw {
+		span := spanOf(part.Span)
+		if span.Clip(window(rec.Alert)) != window(rec.Alert) {
+			a.failIn(rec, "promise 6, window", "has a part from %s, which doesn't span its window", a.relative(span))
+		}
+		for _, s := range a.sensorsOf(part) {
+			if due[s] == nil {
+				order = append(order, s)
+			}
+			due[s] = due[s].Add(span)
+		}
+	}
+	for _, s := range a.inputs(a.ruleOn(rec.Alert.Farm, rec.Provenance.Rule.Text), rec.Alert.Key) {
+		if due[s] == nil && s.Turbine == rec.Alert.Turbine && (rec.Alert.Sensor == 0 || s.Kind == rec.Alert.Kind) {
+			a.failIn(rec, "promise 5, cause", "leaves out %v, which its rule reads", s)
+		}
+	}
+	for _, s := range order {
+		a.checkKept(rec, s, due[s][0])
+		a.checkHoles(rec, s, due[s][0])
+	}
+}
+
+func (r *run) sensorsOf(part api.Part) (sensors []*sensor) {
+	for _, turbine := range part.Turbines {
+		for _, kind := range part.Kinds {
+			for id := (api.Stream{Farm: part.Farm, Key: api.Key{Turbine: turbine, Kind: kind, Sensor: 1}}); r.sent.sensors[id] != nil; id.Sensor++ {
+				sensors = append(sensors, r.sent.sensors[id])
+			}
+		}
+	}
+	return sensors
+}
+
+func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
+	listed, there := rec.listed(s.Stream), map[twin]bool{}
+	lacking := listed.Minus(s.overlaps) // In an overlap, a listed span declares the step.
+	var taken sample.Span               // Of the first and last that it has. What lies between is due, whatever offset the farm chose.
+	for i, x := range rec.readings[s.Stream] {
+		if got := rec.samples[s.Stream][i]; x != nil && got.Quality&api.Restated == 0 {
+			taken = instant(x.taken).Hull(taken)
+			if lacking.Meets(instant(sample.Time(got.Time))) {
+				a.failIn(rec, "promise 4, listed", "lists as missing a sample that it has: %s", a.tell(x))
+			}
+		}
+		if x != nil {
+			there[x.twin()] = true
+		}
+	}
+	start := window(rec.Alert).From
+	var standing *reading // A report-on-change sensor's value at the window's start.
+	for _, x := range s.readings {
+		if s.kind.OnChange && x.kept() && x.latest() <= start {
+			standing = x
+		}
+		isDue := x.kept() && (x.within(span) || x.early > 0 && taken.Has(x.taken))
+		isListed := lacking.Meets(sample.Span{From: x.earliest() - 1, To: x.latest()}) // Then its reason is checked.
+		if isDue && !there[x.twin()] && !isListed {
+			a.failIn(rec, "promise 4, unlisted", "neither has nor lists %s", a.tell(x))
+		}
+	}
+	hasValueAtStart := len(rec.samples[s.Stream]) > 0 && sample.Time(rec.samples[s.Stream][0].Time) <= start+1
+	isSettled := standing == nil || there[standing.twin()] || standing.early > 0 && hasValueAtStart
+	if !isSettled && !listed.Meets(instant(start+1)) {
+		a.failIn(rec, "promise 4, unlisted", "neither has nor lists the value at its window's start: %s", a.tell(standing))
+	}
+}
+
+// checkHoles wants numbers that rise by one, and the record to list where the source lost samples or restarted.
+func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
+	listed, samples, readings := rec.listed(s.Stream), rec.samples[s.Stream], rec.readings[s.Stream]
+	if s.kind.OnChange || slices.Contains(readings, nil) {
+		return
+	}
+	for i := 1; i < len(samples); i++ {
+		before, got := samples[i-1], samples[i]
+		between := sample.Span{From: sample.Time(before.Time), To: sample.Time(got.Time)}
+		wereNeighbours := readings[i].boot == readings[i-1].boot && readings[i].seq == readings[i-1].seq+1
+		areNeighbours := got.Incarnation == before.Incarnation && got.Seq == before.Seq+1
+		isExact := readings[i].early == 0 && readings[i-1].early == 0 && !s.overlaps.Meets(between.Hull(instant(between.To)))
+		// A field protocol has no numbers, so only a long enough pause shows a loss or a restart.
+		shows := s.gateway.protocol == batch || between.Len() > 3*s.gateway.model.Step(s.kind.ID)/2
+		if isExact && (!areNeighbours || !wereNeighbours && shows) && !listed.Meets(between) {
+			a.failIn(rec, "promise 6, contiguous", "goes from number %d of incarnation %d to number %d of incarnation %d, and lists no gap from %s, before %s",
+				before.Seq, before.Incarnation, got.Seq, got.Incarnation, a.relative(between), a.tell(readings[i]))
+		}
+	}
+	isOffset := func(c api.Clock) bool { return c.Farm == s.Farm && c.Turbine == s.Turbine }
+	for _, overlap := range s.overlaps.Clip(span) {
+		if overlap.Len() > 3*beat && !listed.Meets(overlap) && !slices.ContainsFunc(rec.Clocks, isOffset) {
+			a.failIn(rec, "promise 6, contiguous", "doesn't declare that %v has two runs of samples from %s", s, a.relative(overlap))
+		}
+	}
+	// At a span's ends, docs/snapshots.md lets up to three spacings pass if times are irregular.
+	margin := s.gateway.model.Step(s.kind.ID)
+	if s.gateway.ownStamps {
+		margin *= 3
+	}
+	ends := []sample.Span{span}
+	if len(samples) > 0 {
+		ends = []sample.Span{{From: span.From, To: sample.Time(samples[0].Time)}, {From: sample.Time(samples[len(samples)-1].Time), To: span.To}}
+	}
+	for _, end := range ends {
+		if end.Len() > margin && !listed.Meets(end) {
+			a.failIn(rec, "promise 4, unlisted", "has nothing of %v from %s, and doesn't say so", s, a.relative(end))
+		}
+	}
+}
+
+// checkDerived wants each derived sample's causes, and the value that the samples kept give (promise 5).
+func (a *audit) checkDerived(rec *record) {
+	type numbered struct {
+		api.Stream
+		incarnation uint32
+		seq         uint64
+	}
+	have := map[numbered]bool{}
+	for stream, samples := range rec.samples {
+		for _, s := range samples {
+			have[numbered{stream, s.Incarnation, s.Seq}] = true
+		}
+	}
+	for _, listed := range rec.Derived {
+		if len(rec.samples[listed.Stream]) == 0 && len(rec.listed(listed.Stream)) == 0 {
+			a.failIn(rec, "promise 4, unlisted", "neither has nor lists %v", listed.Stream)
+		}
+	}
+	for _, stream := range rec.streams() {
+		for _, s := range rec.samples[stream] {
+			for _, r := range s.Consumed {
+				if !have[numbered{r.Stream, r.Incarnation, r.First}] || !have[numbered{r.Stream, r.Incarnation, r.Last}] {
+					a.failIn(rec, "promise 5, cause", "has %v at %s, and lacks its causes %d to %d of %v", stream, a.when(sample.Time(s.Time)), r.First, r.Last, r.Stream)
+				}
+			}
+		}
+		if stream.Step > 0 {
+			a.checkOutputs(rec, stream)
+		}
+	}
+}
+
+func (a *audit) checkOutputs(rec *record, stream api.Stream) {
+	key := ruleAt{rec.Alert.Farm, rec.Provenance.Rule.Text}
+	if a.runs[key] == nil {
+		a.runs[key] = a.offline(key.farm, key.text, nil)
+	}
+	o := a.runs[key]
+	want := o.read(stream.Step, stream.Key)
+	whole := a.origin - 3*second + o.LookBack() // Before this, a step may reach back to before its rule was in force.
+	if original := a.rules[rec.Alert.Rule-1].text; key.text != original && a.changeOf(key.farm, rec.Alert.Rule) != nil {
+		whole = max(whole, min(sample.Time(rec.Provenance.DataFrom), sample.Time(rec.Alert.Time))+o.LookBack())
+	}
+	for _, s := range rec.samples[stream] {
+		at := sample.Time(s.Time)
+		i := sort.Search(len(want), func(i int) bool { return want[i].Time >= at })
+		if i == len(want) || at < whole && (math.IsNaN(float64(s.Value)) || at < a.origin) {
+			continue
+		}
+		if !o.Agree(stream.Step, want[i].Value, float64(s.Value)) || want[i].Time != at {
+			a.failIn(rec, "promise 5, value", "has %v = %v at %s, and the samples kept give %v", stream, float64(s.Value), a.when(at), want[i].Value)
+		}
+	}
+}

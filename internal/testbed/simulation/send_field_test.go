@@ -1,0 +1,171 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
+)
+
+// patience is how long a field gateway waits for an edge before it tries the next.
+const patience = 3 * time.Second
+
+// errRefused is an answer that says not to send the message again.
+var errRefused = errors.New("refused")
+
+// wire is one of the field protocols.
+type wire interface {
+	// post sends a message to an edge, and returns the readings that now count as acknowledged.
+	post(ctx context.Context, addr string, message []*reading) (acked []*reading, err error)
+	// hangUp ends the connection, and returns what was posted on it and must be sent again.
+	hangUp() (again []*reading)
+}
+
+// fieldSender queues readings, and sends one message at a time until some edge takes it.
+type fieldSender struct {
+	*gateway
+	own    *memnet.Host
+	config *tls.Config
+	rng    *rand.Rand
+	cancel func()
+	done   chan struct{}
+
+	mu    sync.Mutex
+	queue []*reading // Oldest first.
+}
+
+func (g *gateway) startField() *fieldSender {
+	ctx, cancel := context.WithCancel(g.run.ctx)
+	f := &fieldSender{
+		gateway: g, own: g.host, cancel: cancel, done: make(chan struct{}),
+		config: g.run.groups[g.farm].gatewayCreds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: g.farm}),
+		rng:    rand.New(rand.NewPCG(g.run.seed, uint64(g.booted)+uint64(g.turbine))),
+	}
+	wires := map[protocol]wire{line: newLineWire(f), mqttJSON: &jsonWire{broker{fieldSender: f}}, sparkplug: &sparkplugWire{broker: broker{fieldSender: f}}}
+	go func() {
+		defer close(f.done)
+		f.work(ctx, wires[g.protocol])
+	}()
+	return f
+}
+
+func (f *fieldSender) send(_ sample.Span, readings []*reading) error {
+	f.run.sent.add(readings, 0)
+	f.enqueue(readings)
+	return nil
+}
+
+func (f *fieldSender) collect() {}
+
+func (f *fieldSender) stop() {
+	f.cancel()
+	<-f.done
+}
+
+func (f *fieldSender) enqueue(readings []*reading) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isLater := len(f.queue) == 0 || !slices.ContainsFunc(readings, func(x *reading) bool { return x.taken < f.queue[len(f.queue)-1].taken })
+	unsorted := len(f.queue)
+	if !isLater {
+		unsorted = 0
+	}
+	f.queue = append(f.queue, readings...)
+	slices.SortStableFunc(f.queue[unsorted:], func(a, b *reading) int { return cmp.Compare(a.taken, b.taken) })
+}
+
+// dequeue returns the next message, and whether more is waiting.
+func (f *fieldSender) dequeue() (message []*reading, more bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	size := min(len(f.queue), cmp.Or(f.most, 1000))
+	var first int
+	switch f.backlog {
+	case newestFirst:
+		first = len(f.queue) - size
+	case anyOrder:
+		first = f.rng.IntN(len(f.queue) - size + 1)
+	}
+	message = slices.Clone(f.queue[first : first+size])
+	f.queue = slices.Delete(f.queue, first, first+size)
+	return message, len(f.queue) > 0
+}
+
+func (f *fieldSender) work(ctx context.Context, w wire) {
+	defer w.hangUp()
+	edge := f.turbine + f.kinds[0][0].Kind
+	every := cmp.Or(f.every, 100*milli)
+	for ctx.Err() == nil {
+		message, more := f.dequeue()
+		for !f.try(ctx, w, f.edges[edge%len(f.edges)], message) && ctx.Err() == nil {
+			f.enqueue(w.hangUp())
+			edge++
+			chans.Sleep(ctx, 100*time.Millisecond)
+		}
+		if f.roams {
+			edge++
+		}
+		if !more { // It wakes just after the gateway has read its sensors.
+			chans.Sleep(ctx, time.Duration(every-(sample.Now()-f.model.Phase-milli)%every))
+		}
+	}
+}
+
+// try reports whether a message is done with.
+func (f *fieldSender) try(ctx context.Context, w wire, addr string, message []*reading) bool {
+	if f.isCutOff() {
+		return false
+	}
+	attempt, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	acked, err := w.post(attempt, addr, message)
+	f.run.sent.markAcked(acked)
+	if errors.Is(err, errRefused) {
+		f.run.sent.markAbandoned(message)
+		f.run.sent.refused(fmt.Sprintf("at %s, %s answered %s, for its samples taken from %s to %s: %v",
+			f.run.when(sample.Now()), addr, f.addr, f.run.when(message[0].taken), f.run.when(message[len(message)-1].taken), err))
+		return true
+	}
+	if err != nil && ctx.Err() == nil {
+		f.run.log.of(f.addr).Info("moving on", "from", addr, "error", err)
+	}
+	return err == nil
+}
+
+func (f *fieldSender) connect(ctx context.Context, addr, service string) (net.Conn, error) {
+	conn, err := f.dial(ctx, f.own, addr, service)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Client(conn, f.config), nil
+}
+
+// moments splits a message where the time or the quality changes.
+func moments(message []*reading) (all [][]*reading) {
+	for len(message) > 0 {
+		first := message[0]
+		n := slices.IndexFunc(message[1:], func(x *reading) bool {
+			return x.stamp != first.stamp || x.quality != first.quality || x.sensor == first.sensor
+		}) + 1
+		if n == 0 {
+			n = len(message)
+		}
+		all, message = append(all, message[:n]), message[n:]
+	}
+	return all
+}
+
+var qualityWords = [...]string{"good", "bad", "uncertain"}
+
+func (x *reading) name() string { return x.sensor.kind.SensorName(x.sensor.Sensor - 1) }

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// broker is an MQTT 5 connection to an edge, with one request under way at a time.
+type broker struct {
+	*fieldSender
+	addr string
+	conn net.Conn
+	// commanded says that the edge has published something.
+	commanded bool
+}
+
+// open connects, unless it is connected to that edge.
+func (b *broker) open(ctx context.Context, addr string) (isNew bool, err error) {
+	if b.conn != nil && b.addr == addr {
+		return false, nil
+	}
+	b.close()
+	b.conn, err = b.connect(ctx, addr, mqttService)
+	if err != nil {
+		return false, err
+	}
+	b.addr = addr
+	hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, KeepAlive: 60, ClientID: b.gateway.addr, Properties: &packets.Properties{}}
+	answer, err := b.ask(ctx, hello)
+	if err != nil {
+		return false, err
+	}
+	if ack, ok := answer.(*packets.Connack); !ok || ack.ReasonCode != 0 {
+		return false, fmt.Errorf("connect: %v", answer)
+	}
+	return true, nil
+}
+
+// ask sends packets, and returns the first that the edge sends in answer.
+func (b *broker) ask(ctx context.Context, requests ...io.WriterTo) (packets.Packet, error) {
+	conn := b.conn
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(sample.Now().UTC()) })()
+	var out bytes.Buffer
+	for _, p := range requests {
+		if _, err := p.WriteTo(&out); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := conn.Write(out.Bytes()); err != nil {
+		return nil, err
+	}
+	for {
+		p, err := packets.ReadPacket(conn)
+		switch {
+		case err != nil:
+			return nil, err
+		case p.Type == packets.DISCONNECT:
+			return nil, fmt.Errorf("disconnected: %v", p.Content)
+		case p.Type != packets.PUBLISH:
+			return p.Content, nil
+		}
+		b.commanded = true
+	}
+}
+
+func (b *broker) close() {
+	if b.conn != nil {
+		b.conn.Close()
+		b.conn = nil
+	}
+}
+
+// jsonWire sends JSON records at QoS 1.
+type jsonWire struct{ broker }
+
+func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([]*reading, error) {
+	if len(message) == 0 {
+		return nil, nil
+	}
+	type record struct {
+		Time    int64              `json:"time"`
+		Quality string             `json:"quality"`
+		Values  map[string]float64 `json:"values"`
+	}
+	var records []record
+	for _, moment := range moments(message) {
+		values := map[string]float64{}
+		for _, x := range moment {
+			values[x.name()] = float64(x.value)
+		}
+		records = append(records, record{int64(moment[0].stamp / milli), qualityWords[moment[0].quality], values})
+	}
+	payload, err := json.Marshal(records)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := w.open(ctx, addr); err != nil {
+		return nil, err
+	}
+	w.run.sent.markSent(message, sample.Now())
+	answer, err := w.ask(ctx, &packets.Publish{Topic: fmt.Sprint("windsnap/", w.turbine), QoS: 1, PacketID: 1, Payload: payload, Properties: &packets.Properties{}})
+	if err != nil {
+		return nil, err
+	}
+	ack, ok := answer.(*packets.Puback)
+	switch {
+	case !ok:
+		return nil, fmt.Errorf("publish: %v", answer)
+	case ack.ReasonCode >= packets.PubackUnspecifiedError:
+		return nil, fmt.Errorf("%w: %s", errRefused, ack.Properties.ReasonString)
+	}
+	return message, nil
+}
+
+func (w *jsonWire) hangUp() []*reading {
+	w.close()
+	return nil
+}

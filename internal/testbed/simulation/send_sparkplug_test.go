@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/eclipse/paho.golang/packets"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// sparkplugWire is a Sparkplug B node that stores and forwards. Its data has no acknowledgement,
+// and counts as taken a second after it arrives. The answer to a ping shows that a message has
+// arrived, and the answer to one sent a second later that the edge has had its second.
+type sparkplugWire struct {
+	broker
+	seq      uint8
+	declared []*sensor
+	arrived  []arrival
+}
+
+type arrival struct {
+	at       sample.Time
+	readings []*reading
+}
+
+func (w *sparkplugWire) post(ctx context.Context, addr string, message []*reading) (acked []*reading, err error) {
+	if len(message) == 0 && len(w.arrived) == 0 {
+		return nil, nil
+	}
+	isNew, err := w.open(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	if isNew {
+		commands := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: w.topic("NCMD")}}, Properties: &packets.Properties{}}
+		if _, err := w.ask(ctx, commands); err != nil {
+			return nil, err
+		}
+	}
+	var requests []io.WriterTo
+	isUndeclared := func(x *reading) bool { return !slices.Contains(w.declared, x.sensor) }
+	if isNew || w.commanded || slices.ContainsFunc(message, isUndeclared) {
+		requests = append(requests, w.birth())
+	}
+	if len(message) > 0 {
+		requests = append(requests, w.publish("NDATA", message))
+	}
+	asked := sample.Now()
+	if _, err := w.ask(ctx, append(requests, &packets.Pingreq{})...); err != nil {
+		return nil, err
+	}
+	for len(w.arrived) > 0 && w.arrived[0].at+second <= asked {
+		acked, w.arrived = append(acked, w.arrived[0].readings...), w.arrived[1:]
+	}
+	if len(message) > 0 {
+		w.arrived = append(w.arrived, arrival{sample.Now(), message})
+	}
+	return acked, nil
+}
+
+func (w *sparkplugWire) topic(typ string) string {
+	return fmt.Sprintf("spBv1.0/%s/%s/WTG%d", w.components[0], typ, w.turbine)
+}
+
+// birth declares each sensor with its latest sample.
+func (w *sparkplugWire) birth() *packets.Publish {
+	var latest []*reading
+	w.seq, w.declared, w.commanded = 0, nil, false
+	w.run.sent.mu.Lock()
+	for _, s := range slices.Concat(w.kinds...) {
+		if n := len(s.readings); n > 0 && s.readings[n-1].abandoned == 0 {
+			latest, w.declared = append(latest, s.readings[n-1]), append(w.declared, s)
+		}
+	}
+	w.run.sent.mu.Unlock()
+	return w.publish("NBIRTH", latest)
+}
+
+// The numbers of fields and values in Sparkplug B's payload.
+const (
+	payloadMetric, payloadSeq                                 = 2, 3
+	metricName, metricTimestamp, metricDatatype               = 1, 3, 4
+	metricHistorical, metricProperties, metricFloat           = 5, 9, 12
+	propertyKey, propertyValue, propertyType, propertyInteger = 1, 2, 1, 3
+	typeInt32, typeFloat                                      = 3, 9
+)
+
+var sparkplugQualities = [...]uint64{192, 0, 500}
+
+func (w *sparkplugWire) publish(typ string, readings []*reading) *packets.Publish {
+	number := func(out []byte, field protowire.Number, v uint64) []byte {
+		return protowire.AppendVarint(protowire.AppendTag(out, field, protowire.VarintType), v)
+	}
+	nested := func(out []byte, field protowire.Number, v []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(out, field, protowire.BytesType), v)
+	}
+	now := sample.Now()
+	payload := number(nil, payloadSeq, uint64(w.seq))
+	for _, x := range readings {
+		metric := nested(nil, metricName, []byte(x.name()))
+		metric = number(metric, metricTimestamp, uint64(x.stamp/milli))
+		metric = number(metric, metricDatatype, typeFloat)
+		isStored := typ != "NBIRTH" && x.taken < now-w.every-second
+		metric = number(metric, metricHistorical, protowire.EncodeBool(isStored))
+		if x.quality != 0 {
+			quality := number(number(nil, propertyType, typeInt32), propertyInteger, sparkplugQualities[x.quality])
+			metric = nested(metric, metricProperties, nested(nested(nil, propertyKey, []byte("Quality")), propertyValue, quality))
+		}
+		metric = protowire.AppendFixed32(protowire.AppendTag(metric, metricFloat, protowire.Fixed32Type), math.Float32bits(x.value))
+		payload = nested(payload, payloadMetric, metric)
+	}
+	w.seq++
+	w.run.sent.markSent(readings, now)
+	return &packets.Publish{Topic: w.topic(typ), Payload: payload, Properties: &packets.Properties{}}
+}
+
+func (w *sparkplugWire) hangUp() (again []*reading) {
+	w.close()
+	for _, a := range w.arrived {
+		again = append(again, a.readings...)
+	}
+	w.arrived = nil
+	return again
+}

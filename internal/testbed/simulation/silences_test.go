@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
+// its sending to its acknowledgement. So an alert must lie in a silence that there may have been,
+// and each silence that there certainly was must have one.
+
+// beat allows for the 100 ms of a batch, of a tick, and of a gateway's look for acknowledgements.
+const beat = 300 * milli
+
+func (a *audit) checkSilences(farm, id int, got []api.Alert) {
+	rule := a.ruleOn(farm, a.rules[id-1].text)
+	i := slices.IndexFunc(rule.Tests, func(t plan.Test) bool { return t.Check == plan.Silent })
+	if i < 0 {
+		return
+	}
+	test := rule.Tests[i]
+	keys := rule.Keys(0, api.Key{})
+	if test.Group == plan.Turbine {
+		for i := range keys {
+			keys[i] = api.Key{Turbine: keys[i].Turbine}
+		}
+	}
+	for _, key := range slices.Compact(keys) {
+		s := silences{audit: a, Test: test, farm: farm, rule: id, key: key, slack: beat}
+		for _, k := range rule.Members(0, key) {
+			s.hear(a.sent.sensors[api.Stream{Farm: farm, Key: k}])
+		}
+		slices.SortStableFunc(s.heard, func(a, b arrived) int { return cmp.Compare(a.From, b.From) })
+		s.got = slices.DeleteFunc(slices.Clone(got), func(x api.Alert) bool { return x.Key != key || !stands(x) })
+		s.checkEachIsTrue()
+		s.checkNoneIsMissed()
+	}
+}
+
+// silences is what one key of a "silent" test may have heard.
+type silences struct {
+	*audit
+	plan.Test
+	farm, rule int
+	key        api.Key
+	slack      sample.Time
+	heard      []arrived // By when they were sent.
+	got        []api.Alert
+}
+
+// arrived is the span in which a sample reached the farm, if it did.
+type arrived struct {
+	sample.Span
+	at   sample.Time
+	sure bool
+}
+
+func (s *silences) hear(from *sensor) {
+	if slices.ContainsFunc(from.gateway.events, func(e sim.Event) bool { return e.Type == sim.Clock }) {
+		s.slack = beat + clockTolerance
+	}
+	for _, x := range from.readings {
+		if x.sent != 0 {
+			by := cmp.Or(x.acked, x.abandoned, sample.Forever)
+			s.heard = append(s.heard, arrived{sample.Span{From: x.sent - 1, To: by}, x.at, x.acked != 0})
+		}
+	}
+}
+
+// possible returns the times that an alert may have. It may be dated from the last sample's own time.
+func (s *silences) possible() (times sample.Spans) {
+	next := sample.Now() // By when the next sample had certainly come.
+	for _, h := range slices.Backward(s.heard) {
+		if next-h.From >= s.For-beat {
+			times = times.Add(sample.Span{From: min(h.From, h.at) + s.For - s.slack, To: next + s.slack})
+		}
+		if h.sure {
+			next = min(next, h.To)
+		}
+	}
+	return times
+}
+
+// certain returns the spans in which nothing can have come.
+func (s *silences) certain() sample.Spans {
+	var busy sample.Spans
+	for _, h := range s.heard {
+		busy = busy.Add(h.Span)
+	}
+	return slices.DeleteFunc(busy.Holes(sample.Span{From: s.origin, To: s.horizon}), func(quiet sample.Span) bool { return quiet.Len() < s.For })
+}
+
+func (s *silences) checkEachIsTrue() {
+	possible, certain := s.possible(), s.certain()
+	var last *api.Alert
+	for _, x := range s.got {
+		at := sample.Time(x.Time)
+		if severityOf(x) != s.Severity {
+			continue
+		}
+		if !possible.Meets(instant(at)) {
+			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
+		}
+		if last != nil && last.ClearedBy == "" {
+			between := sample.Span{From: sample.Time(last.Time), To: at}
+			if last.Active && !last.Unchecked || last.Cleared > x.Time || certain.Covers(between) {
+				s.fail("promise 8, repeated: %s is of the same episode as %s", s.describe(x), s.describe(*last))
+			}
+		}
+		longHeard := !possible.Meets(sample.Span{From: s.horizon - 20*second, To: sample.Forever})
+		if x.Active && !x.Unchecked && longHeard && !slices.ContainsFunc(s.got, func(o api.Alert) bool { return o.Active && severityOf(o) > s.Severity }) {
+			s.fail("promise 8, episode: %s is active, and its sensors have long been heard again", s.describe(x))
+		}
+		last = &x
+	}
+}
+
+func (s *silences) checkNoneIsMissed() {
+	deaf := s.allAway(s.farm)
+	for _, quiet := range s.certain() {
+		for _, listening := range deaf.Holes(quiet) {
+			due := sample.Span{From: listening.From + s.For, To: listening.To}
+			s.wantActive(quiet, due)
+			for _, x := range s.got {
+				if cleared := sample.Time(x.Cleared); x.ClearedBy == operator && due.Has(cleared) {
+					s.wantActive(quiet, sample.Span{From: cleared + restartSlack, To: due.To})
+				}
+			}
+		}
+	}
+}
+
+// wantActive wants an alert to be active from the start of a span. A farm in trouble may date it later in the span.
+func (s *silences) wantActive(quiet, due sample.Span) {
+	if due.Len() < s.slack+second {
+		return
+	}
+	by := due.From + s.slack
+	if s.troubled(s.farm).Meets(quiet) {
+		by = quiet.To + s.slack
+	}
+	if !slices.ContainsFunc(s.got, func(x api.Alert) bool {
+		lasts := x.Active || sample.Time(x.Cleared) > due.From || x.ClearedBy == operator && sample.Time(x.Cleared) > due.From-restartSlack
+		return severityOf(x) >= s.Severity && sample.Time(x.Time) <= by && lasts
+	}) {
+		s.fail("promise 8, missed: rule %d has no %v on farm %d turbine %d sensor %d by %s, though nothing of it was sent from %s",
+			s.rule, s.Severity, s.farm, s.key.Turbine, s.key.Sensor, s.when(by), s.relative(quiet))
+	}
+}

@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// recovery is how long a farm gets to find its feet after a fault of its machines.
+const recovery = 15 * second
+
+// hurts are the faults that a machine of a group suffers.
+var hurts = []faultKind{kill, powerOff, wipe, oldDisk, blackout, retire, pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge, starve, stutter}
+
+// troubled returns when a farm's machines or rules have faults, or are recovering. "A fault may cost time."
+// A machine that has gone for good is no trouble once the farm has recovered.
+func (r *run) troubled(farm int) (spans sample.Spans) {
+	for _, f := range r.faults {
+		if f.farm == farm && (f.is(hurts...) || f.is(stallRule, stallChannels)) {
+			spans = spans.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length%never + recovery})
+		}
+	}
+	return spans
+}
+
+// allAway returns when no edge of a farm can listen, or one has only just begun to.
+func (r *run) allAway(farm int) sample.Spans {
+	all := sample.Spans{{To: sample.Forever}}
+	for machine := 1; machine <= r.edges; machine++ {
+		var away sample.Spans
+		for _, f := range r.faults {
+			isAway := f.kind == blackout || f.is(kill, powerOff, wipe, oldDisk, pause, stutter) && (f.machine == machine || f.machine == 0)
+			if f.farm == farm && isAway {
+				away = away.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + recovery})
+			}
+		}
+		all = all.Minus(all.Minus(away))
+	}
+	return all
+}
+
+// checkTimes checks how soon each alert was shown (promise 7), and how soon it ended (promise 3).
+func (a *audit) checkTimes() {
+	a.feeds.mu.Lock()
+	defer a.feeds.mu.Unlock()
+	faults := slices.SortedFunc(slices.Values(a.faults), func(a, b fault) int { return cmp.Compare(a.at, b.at) })
+	for _, alert := range a.listed {
+		h := a.feeds.alerts[alert.ID]
+		if h == nil {
+			a.fail("promise 8, shown: no feed showed %s", a.describe(alert))
+			continue
+		}
+		if stands(alert) {
+			a.checkShownInTime(alert, h)
+		}
+		from := sample.Time(alert.Raised)
+		for _, f := range faults {
+			if f.disconnects(alert.Farm) && a.origin+f.at < from+deadline {
+				from = max(from, a.origin+f.at+f.length)
+			}
+		}
+		if h.saved == 0 || h.saved > from+deadline {
+			a.fail("promise 3, late: %s was shown saved at %s, and its farm was connected from %s", a.describe(alert), a.when(h.saved), a.when(from))
+		}
+	}
+}
+
+// disconnects reports whether a fault can come, for a while, between a farm's alert and headquarters.
+// An edge that is away may be the only one that knows of it. One that never returns earns no time.
+func (f fault) disconnects(farm int) bool {
+	isOnItsWay := f.farm == 0 || f.farm == farm
+	return isOnItsWay && f.length != never && (f.is(linkDown, linkDeaf, linkMute) || f.is(hurts...))
+}
+
+// checkShownInTime wants an alert at its farm within a second of its input, if none of the farm's machines is in trouble.
+func (a *audit) checkShownInTime(alert api.Alert, h *history) {
+	at, rule := sample.Time(alert.Time), a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text)
+	due := a.inputSent(rule, alert) + second + 4*sample.Time(a.sync+a.jitter)
+	if change := a.changeOf(alert.Farm, alert.Rule); change != nil && change.Has(at-restartSlack) {
+		due = max(due, change.To+second)
+	}
+	isLate := h.atFarm == 0 || h.atFarm > due
+	if isLate && !a.troubled(alert.Farm).Meets(sample.Span{From: min(at, due) - second, To: due}) {
+		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
+	}
+}
+
+// inputSent returns when a farm had all that it needs to raise an alert, or had waited long enough to go on without.
+func (a *audit) inputSent(rule *oracle.Rule, alert api.Alert) sample.Time {
+	const wait = 3 * second // About 2 s for a laggard, and a beat.
+	at := sample.Time(alert.Time)
+	if rule.SilentAt(severityOf(alert)) {
+		return at + wait + a.lateness(rule, alert)
+	}
+	ready := at
+	for _, s := range a.inputs(rule, alert.Key) {
+		next := s.in(sample.Span{From: at - 1, To: at + wait})
+		isSteady := len(next) > 0 && next[0].acked != 0 && next[0].at < at+beat && !s.kind.OnChange
+		if !isSteady {
+			ready = max(ready, at+wait+s.gateway.every)
+		}
+		through := at
+		if len(next) > 0 { // With a wrong clock, which sample has the alert's time depends on the offset.
+			through = next[0].at + next[0].early
+		}
+		ready = max(ready, a.allReached(s, through))
+	}
+	return ready
+}
+
+// lateness returns how much later than its own time the last sample before a silence may have come.
+func (a *audit) lateness(rule *oracle.Rule, alert api.Alert) (late sample.Time) {
+	for _, s := range a.inputs(rule, alert.Key) {
+		if n := s.through(sample.Time(alert.Time)); n > 0 {
+			late = max(late, a.allReached(s, sample.Time(alert.Time))-s.readings[n-1].at)
+		}
+	}
+	return late
+}
+
+// allReached returns when the last of a sensor's samples up to a farm time got to the farm.
+func (a *audit) allReached(s *sensor, through sample.Time) sample.Time {
+	if a.reachedBy[s] == nil {
+		by, troubled, connecting := []sample.Time{0}, a.troubled(s.Farm), s.gateway.during(sim.Outage, sim.Reboot)
+		for i, x := range s.readings {
+			by = append(by, max(by[i], a.reached(x, troubled, connecting)))
+		}
+		a.reachedBy[s] = by
+	}
+	return a.reachedBy[s][s.through(through)]
+}
+
+// reached returns when a sample got to the farm. That is when it was sent, unless its gateway had first to connect, or its path is slow.
+func (a *audit) reached(x *reading, troubled, connecting sample.Spans) sample.Time {
+	lately := sample.Span{From: x.sent - recovery, To: x.sent}
+	if a.gatewayBits > 0 || connecting.Meets(lately) || troubled.Meets(sample.Span{From: x.sent - 1, To: x.acked}) {
+		return max(x.sent, x.acked, x.abandoned)
+	}
+	return x.sent
+}
