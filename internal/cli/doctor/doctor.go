@@ -70,7 +70,7 @@ func Run(ctx context.Context, o Options) bool {
 	if d.api != nil {
 		defer d.api.Close()
 	}
-	for _, check := range []func(){d.disk, d.memory, d.peers, d.headquarters, d.health, d.gateways} {
+	for _, check := range []func(){d.disk, d.sync, d.memory, d.peers, d.headquarters, d.health, d.gateways} {
 		check()
 	}
 	if o.TestAlert {

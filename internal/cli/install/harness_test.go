@@ -151,11 +151,12 @@ func (s *site) farm(m *machine) (farm api.Farm, live []string) {
 	return farm, live
 }
 
-// diagnose returns the doctor's findings that are not good, one a line.
+// diagnose returns the doctor's findings that are not good, one a line. How long a sync takes is not the tests' to judge.
 func (s *site) diagnose(m *machine) string {
 	var text strings.Builder
 	doctor.Run(s.Context(), doctor.Options{Dir: m.Dir, Report: func(f doctor.Finding) {
-		if f.Level != doctor.Good {
+		busyMachine := f.Check == "disk sync" && strings.Contains(f.Text, " takes ")
+		if f.Level != doctor.Good && !busyMachine {
 			if fmt.Fprintln(&text, f.Level, f.Check, f.Text); f.Fix == "" {
 				s.Errorf("%q does not say what to do", f.Text)
 			}

@@ -4,6 +4,7 @@ package log_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -130,7 +131,7 @@ func BenchmarkFullLog(b *testing.B) {
 			}
 		}
 	}
-	for l.Usage().Memory > 520<<20 {
+	for len(must.Get(filepath.Glob(opts.Dir+"/*.tail"))) > 1 {
 		time.Sleep(time.Second)
 	}
 	_ = l.Close()
