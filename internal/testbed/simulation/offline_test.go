@@ -35,18 +35,20 @@ type offline struct {
 	outputs map[api.Stream][]oracle.Point
 }
 
-// ruleOn returns what a rule's text means on a farm.
+// planOf returns what a rule's text means.
+func (r *run) planOf(text string) *plan.Plan {
+	if r.plans[text] == nil {
+		checked := lang.Check(text, r.whole, nil)
+		if checked.Plan == nil {
+			r.Fatalf("%q is not a rule: %+v", text, checked)
+		}
+		r.plans[text] = checked.Plan
+	}
+	return r.plans[text]
+}
+
 func (r *run) ruleOn(farm int, text string) *oracle.Rule {
-	if rule := r.meanings[ruleAt{farm, text}]; rule != nil {
-		return rule
-	}
-	checked := lang.Check(text, r.whole, nil)
-	if checked.Plan == nil {
-		r.Fatalf("%q is not a rule: %+v", text, checked)
-	}
-	rule := &oracle.Rule{Condition: &checked.Plan.Condition, Catalog: r.whole, Farm: r.whole.Farm(farm)}
-	r.meanings[ruleAt{farm, text}] = rule
-	return rule
+	return &oracle.Rule{Condition: &r.planOf(text).Condition, Catalog: r.whole, Farm: r.whole.Farm(farm)}
 }
 
 func (a *audit) offline(farm int, text string, g guess) *offline {

@@ -52,6 +52,7 @@ var forgeries = []struct {
 	{"a silence unnoticed", "promise 8, missed", func(f *forgery) { f.alerts = f.alerts[:2] }},
 	{"a silence too short", "promise 8, invented", func(f *forgery) { f.alerts[2].Time -= api.Time(second) }},
 	{"a silence twice", "promise 8, repeated", func(f *forgery) { f.repeat(2, second, "") }},
+	{"a related stream left out", "promise 4, scope", func(f *forgery) { f.record.Raw = f.record.Raw[:1] }},
 	{"a sample left out", "promise 4, unlisted", func(f *forgery) { f.drop() }},
 	{"a sample blamed on its source", "promise 10, lost", func(f *forgery) { f.list(f.drop(), "source_silent") }},
 	{"a sample blamed on disks", "promise 10, lost", func(f *forgery) { f.list(f.drop(), "copies_lost") }},

@@ -18,7 +18,6 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -37,7 +36,7 @@ type run struct {
 	origin, dataFrom sample.Time
 	model            *sim.Model
 	whole            *catalog.Catalog
-	meanings         map[ruleAt]*oracle.Rule
+	plans            map[string]*plan.Plan
 	sent             sentLog
 	changes          changes
 	feeds            feeds
@@ -74,7 +73,7 @@ func play(t *testing.T, s *script, before, after func(*run)) {
 func newRun(t *testing.T, s *script) (r *run, finish func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	r = &run{
-		origin: sample.Now() + setUp, whole: s.wholeCatalog(), meanings: map[ruleAt]*oracle.Rule{},
+		origin: sample.Now() + setUp, whole: s.wholeCatalog(), plans: map[string]*plan.Plan{},
 		sent: sentLog{sensors: map[api.Stream]*sensor{}}, feeds: feeds{alerts: map[string]*history{}},
 	}
 	r.world = &world{
@@ -221,7 +220,7 @@ func (r *run) settle() []string {
 // longestSilence is the longest time for which a rule waits to call a source silent.
 func (r *run) longestSilence() (longest sample.Time) {
 	for _, rule := range r.rules {
-		for _, test := range r.ruleOn(1, rule.text).Tests {
+		for _, test := range r.planOf(rule.text).Tests {
 			if test.Check == plan.Silent {
 				longest = max(longest, test.For)
 			}

@@ -153,14 +153,39 @@ func (a *audit) checkRaw(rec *record) {
 			due[s] = due[s].Add(span)
 		}
 	}
-	for _, s := range a.inputs(a.ruleOn(rec.Alert.Farm, rec.Provenance.Rule.Text), rec.Alert.Key) {
-		if due[s] == nil && s.Turbine == rec.Alert.Turbine && (rec.Alert.Sensor == 0 || s.Kind == rec.Alert.Kind) {
-			a.failIn(rec, "promise 5, cause", "leaves out %v, which its rule reads", s)
-		}
-	}
+	a.checkScope(rec, due)
 	for _, s := range order {
 		a.checkKept(rec, s, due[s][0])
 		a.checkHoles(rec, s, due[s][0])
+	}
+}
+
+// checkScope wants the streams that the rule reads on the alert's turbine, those that it names, and its last step.
+func (a *audit) checkScope(rec *record, due map[*sensor]sample.Spans) {
+	alert, text := rec.Alert, rec.Provenance.Rule.Text
+	rule := a.ruleOn(alert.Farm, text)
+	wanted := slices.DeleteFunc(a.inputs(rule, alert.Key), func(s *sensor) bool {
+		isAnothersKind := alert.Sensor != 0 && len(rule.Steps) == 0 && s.Kind != alert.Kind
+		return alert.Turbine != 0 && s.Turbine != alert.Turbine || isAnothersKind
+	})
+	for _, related := range a.planOf(text).Related {
+		for _, g := range a.sent.gateways {
+			isNear := g.farm == alert.Farm && (g.turbine == alert.Turbine || related.From == plan.Farm)
+			for _, sensors := range g.kinds {
+				if (isNear || slices.Contains(related.Farms, g.farm)) && slices.Contains(related.Kinds, sensors[0].kind.ID) {
+					wanted = append(wanted, sensors...)
+				}
+			}
+		}
+	}
+	for _, s := range wanted {
+		if due[s] == nil {
+			a.failIn(rec, "promise 4, scope", "leaves out %v", s)
+		}
+	}
+	hasLastStep := slices.ContainsFunc(rec.Derived, func(d api.Derived) bool { return d.Stream.Step == len(rule.Steps) })
+	if len(rule.Steps) > 0 && !hasLastStep {
+		a.failIn(rec, "promise 4, scope", "leaves out its rule's last step")
 	}
 }
 

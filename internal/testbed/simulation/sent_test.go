@@ -87,10 +87,11 @@ func (s *sensor) through(t sample.Time) int {
 func (s *sensor) insert(x *reading) {
 	const apart = milli / 1000
 	i := s.through(x.at)
-	if last := len(s.readings) - 1; last >= 0 && s.readings[last].at >= x.at {
+	hasItsTime := i > 0 && s.readings[i-1].at == x.at
+	if hasItsTime || i < len(s.readings) && s.readings[i].at < x.at+beat {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - beat, To: x.at + beat})
 	}
-	if i > 0 && s.readings[i-1].at == x.at {
+	if hasItsTime {
 		x.late, s.readings[i-1].late = max(x.late, apart), max(s.readings[i-1].late, apart)
 	}
 	s.readings = slices.Insert(s.readings, i, x)

@@ -7,12 +7,11 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
-// its sending to its acknowledgement. So an alert must lie in a silence that there may have been,
-// and each silence that there certainly was must have one.
+// its sending to its acknowledgement, and one that came within 2 s may count as heard at its own time.
+// So an alert must lie in a silence that there may have been, and each silence that there certainly was must have one.
 
 // beat allows for the 100 ms of a batch, of a tick, and of a gateway's look for acknowledgements.
 const beat = 300 * milli
@@ -31,7 +30,7 @@ func (a *audit) checkSilences(farm, id int, got []api.Alert) {
 		}
 	}
 	for _, key := range slices.Compact(keys) {
-		s := silences{audit: a, Test: test, farm: farm, rule: id, key: key, slack: beat}
+		s := silences{audit: a, Test: test, farm: farm, rule: id, key: key}
 		for _, k := range rule.Members(0, key) {
 			s.hear(a.sent.sensors[api.Stream{Farm: farm, Key: k}])
 		}
@@ -48,7 +47,6 @@ type silences struct {
 	plan.Test
 	farm, rule int
 	key        api.Key
-	slack      sample.Time
 	heard      []arrived // By when they were sent.
 	got        []api.Alert
 }
@@ -61,14 +59,15 @@ type arrived struct {
 }
 
 func (s *silences) hear(from *sensor) {
-	if slices.ContainsFunc(from.gateway.events, func(e sim.Event) bool { return e.Type == sim.Clock }) {
-		s.slack = beat + clockTolerance
-	}
 	for _, x := range from.readings {
-		if x.sent != 0 {
-			by := cmp.Or(x.acked, x.abandoned, sample.Forever)
-			s.heard = append(s.heard, arrived{sample.Span{From: x.sent - 1, To: by}, x.at, x.acked != 0})
+		if x.sent == 0 {
+			continue
 		}
+		way := sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, x.abandoned, sample.Forever)}
+		if x.sent-x.at <= clockTolerance {
+			way = way.Hull(instant(x.at))
+		}
+		s.heard = append(s.heard, arrived{way, x.at, x.acked != 0})
 	}
 }
 
@@ -77,7 +76,7 @@ func (s *silences) possible() (times sample.Spans) {
 	next := sample.Now() // By when the next sample had certainly come.
 	for _, h := range slices.Backward(s.heard) {
 		if next-h.From >= s.For-beat {
-			times = times.Add(sample.Span{From: min(h.From, h.at) + s.For - s.slack, To: next + s.slack})
+			times = times.Add(sample.Span{From: min(h.From, h.at) + s.For - beat, To: next + beat})
 		}
 		if h.sure {
 			next = min(next, h.To)
@@ -137,12 +136,12 @@ func (s *silences) checkNoneIsMissed() {
 
 // wantActive wants an alert to be active from the start of a span. A farm in trouble may date it later in the span.
 func (s *silences) wantActive(quiet, due sample.Span) {
-	if due.Len() < s.slack+second {
+	if due.Len() < beat+second {
 		return
 	}
-	by := due.From + s.slack
+	by := due.From + beat
 	if s.troubled(s.farm).Meets(quiet) {
-		by = quiet.To + s.slack
+		by = quiet.To + beat
 	}
 	if !slices.ContainsFunc(s.got, func(x api.Alert) bool {
 		lasts := x.Active || sample.Time(x.Cleared) > due.From || x.ClearedBy == operator && sample.Time(x.Cleared) > due.From-restartSlack

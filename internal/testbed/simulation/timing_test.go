@@ -83,10 +83,26 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if change := a.changeOf(alert.Farm, alert.Rule); change != nil && change.Has(at-restartSlack) {
 		due = max(due, change.To+second)
 	}
+	if a.hadBacklog(rule, alert) {
+		due += replay
+	}
 	isLate := h.atFarm == 0 || h.atFarm > due
 	if isLate && !a.troubled(alert.Farm).Meets(sample.Span{From: min(at, due) - second, To: due}) {
 		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
 	}
+}
+
+// replay is how much longer docs/promises.md gives an alert whose input came out of turn.
+const replay = 10 * second
+
+// hadBacklog reports whether a gateway of an alert's input had been away, or had a wrong clock, in the time that its rule may look back over.
+func (a *audit) hadBacklog(rule *oracle.Rule, alert api.Alert) bool {
+	at := sample.Time(alert.Time)
+	read := sample.Span{From: at - rule.WarmUp(), To: at + 3*second}
+	return slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool {
+		hasWrongClock := s.gateway.protocol != batch && slices.ContainsFunc(s.gateway.events, func(e sim.Event) bool { return e.Type == sim.Clock })
+		return hasWrongClock || s.gateway.during(sim.Outage, sim.Reboot).Meets(read)
+	})
 }
 
 // inputSent returns when a farm had all that it needs to raise an alert, or had waited long enough to go on without.
