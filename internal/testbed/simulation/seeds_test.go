@@ -14,7 +14,10 @@ const onceFailed = "24,34,54,94,149,215,277,597,1191,1966,2042,2121,2195,2426,26
 	"201013,201083,201089,201134,201256,201266,202126,202277,202331,202698,202893,210083,210090,210128,210168,210183,210255,210513,211396,211551,213050,216236," +
 	"171157,551770,552051"
 
-var seeds = flag.String("seeds", onceFailed, "the seeds to run, such as 17,40-50")
+// ofKinds are a few of the seeds that draw kinds of story.
+const ofKinds = "1000008,1000009,1000011,1000017,1000020,1000025,1000027,1000030"
+
+var seeds = flag.String("seeds", onceFailed+","+ofKinds, "the seeds to run, such as 17,40-50")
 
 var kinds = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits; the default is all")
 

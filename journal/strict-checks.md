@@ -1,0 +1,86 @@
+# Checks that can't be talked round
+
+## The problem
+
+Release 0.1.0 passed 2,500 new seeds of its simulation, and lost acknowledged samples with one fault or none. The checks were the reason.
+
+- Expected alerts came from `stage`, the engine's own arithmetic, fed with the model's signals. A fault in `stage` was on both sides.
+- About twelve functions (`mayLose`, `lostIn`, `goneForGood`, `unsent`, `owed`, `blind`, `doubtful`, `overrun`, `cameBackFromTheDead`, `followsAnEarlyEnd`, `movedBySkips`, `injectedDelay`)
+  worked out from the script what the engine might have lost, and excused it. They were a model of the design's weaknesses, not of the promises. One imported the engine's history length.
+- Nothing recorded acknowledgements, so "acknowledged and lost" could not even be stated.
+- Seeds had one batch gateway a turbine. Line protocol had a few stories with a checker of their own, and MQTT had none.
+
+## What we chose
+
+**A log of what was sent.** The simulation has its own gateways, on all four protocols. Each notes every sample with its true time, stamp, number, and when it was sent and acknowledged.
+That gives three classes: acknowledged (must be kept), never sent (must not appear), and in doubt. Every check is a statement about that log and the API's answers.
+The script is used for three things only: whether two disks are gone, whether a budget is zero, and whether a time limit applies.
+
+**Unknowns are searched, not excused.** Nobody outside knows which samples in doubt the farm kept, or at which instant an edit took effect.
+
+| Option | Why not, or why |
+|---|---|
+| Accept anything near a sample in doubt | That is `doubtful` again: 15 s either way, and it hid real misses |
+| Ask the engine what it kept | The check would then trust what it checks |
+| Require that *some* choice makes the alerts exactly right | Chosen. A sample that any record shows is kept. For the rest, a gateway's start has one cut, since it sends in order or has one message under way. The search runs only after a mismatch |
+
+**`silent` has two bounds.** A sample arrived between its sending and its acknowledgement. An alert must lie in a pause that there may have been, and a pause that there certainly was must have one.
+We first took arrival literally. The new engine counts a sample that is under 2 s old as heard at its own time, so that its silences are a function of the log. The two differ only for a pause within 2 s of the limit. The check allows either.
+
+**Wrong clocks.** The first draft let any sample of a stepped clock lie anywhere between its stamp and its true time, and so could check only plain limits.
+The engine's design then fixed the answer: runs are merged by time, and only a clock over 2 s ahead gets an offset. So the log sorts by farm time, every rule is checked exactly, and the range remains only for that one case.
+
+**Old seeds keep their stories.** Kinds of story start at seed 1,000,000, so the 81 seeds that once found faults still draw them.
+
+## What the checks found in 0.1.0's engine
+
+| Story | Violation |
+|---|---|
+| A gateway is cut off for 20 s and overheats, under `critical if above 70 \| warn if silent for 60s`, or a rule that groups two components | Batch and Sparkplug: missed. Line protocol and JSON: the backlog is refused as `late` |
+| Every edge loses power 20 ms after an alert's sample | Batch: 29.6 s of acknowledged samples are `copies_lost`. The field protocols keep those, and give `copies_lost` for a span in which nothing was acknowledged |
+| An alert just after a 5 s blackout | Field protocols: acknowledged samples lost, and the alert moved |
+| `for 5m` with a 5 s blackout | Missed, on all four protocols |
+| A clock 1.9 s fast is put right by a reboot | Acknowledged, dropped and missed |
+| Three of five edges die with the leader | The farm shows the alerts, and HQ never has them |
+| A pending alert returns 20,000 alerts later | Shown in a second snapshot |
+
+Of the 81 old seeds, 27 failed in each of two runs, 213050 among them with the alert that had an excuse of its own. Of 200 new seeds with every kind, 141 failed:
+
+| Violation | Seeds | Violation | Seeds |
+|---|---:|---|---:|
+| Acknowledged and lost | 72 | Wrong derived value | 20 |
+| False reason | 51 | Neither there nor listed | 15 |
+| Missed alert | 44 | Shifted in time | 13 |
+| Refused | 41 | Step back not declared | 11 |
+| Late alert | 30 | Episode ended wrongly | 10 |
+| Invented alert | 24 | Wrong alert value, outdated switch, no record | 7, 3, 1 |
+
+With the batch protocol alone, and no backlog or machine fault, 2 of 120 failed: one for a clock put right by a reboot, and one by a fault of the check.
+
+Two faults were new, and need no failure at all:
+
+- Under `group by` with no merging step, a member that turns bad ends the episode at once if the others have long been back, so the alert repeats. The detector decides on the sample, before the tick's roll call. A check that used `stage` could not have seen this.
+- A catalogue edit followed within milliseconds by a change of a rule's tests leaves the old alert active for ever.
+
+## Our own mistakes
+
+- The audit passed the fast-clock story with no alert at all. It judged up to 5 s before its own time, and ran 5 s after the anomaly, so the expected alert was beyond its horizon.
+  Only the story's own count of alerts showed that. It now waits 25 s, and most stories state their count.
+- The oracle raised again after a clear or an edit only at the next sample. The docs say by the next tick, which matters when the value has just come back, and for a switch. 3 of 80 seeds showed it.
+- A clock event has no length, so the test for "has a wrong clock" was always false.
+- The watcher of an edit asked a retired edge, which never shows the new rule.
+
+While most seeds fail, a fault of the checks can hide behind the engine's. So we swept the kinds that the old engine handles, and read each failure. The rest could only be read through.
+`TestChecksCatchForgeries` guards the other direction, with 21 forgeries on two protocols.
+
+## Cost
+
+A passing seed takes 2.3 s of processor time under the `seeds` command, on a loaded machine. In a profile of 20 seeds, the checks took 5% and the gateways 8%.
+A failing seed takes about twice as long, since it waits out promise 3's five minutes. A test on the list of expected failures stops waiting after 30 s.
+
+## Not checked
+
+- A span declared unjudged. The API has no such thing yet, so a budget of zero excuses no alert.
+- Samples without times, report-on-change on Sparkplug, and good, bad, good with one value and time. The promises don't give one right alert for these.
+- The oracle's roll call covers only a `group by` with no merging step.
+- The list marks every seed `sometimes`, since plain `go test` doesn't fix the order of goroutines. Such an entry's passing is logged, and is no failure.
