@@ -101,9 +101,10 @@ test("a shelf quiets an active alert at once, and its end brings the alert back"
 });
 
 test("a provisional or withdrawn alert says so, and why", async () => {
+  const without = [1, 3, 4].map((turbine) => ({ turbine, kind: hot.kind ?? 0, after: hot.time, through: hot.time }));
   const standings = {
     [odd.id]: { standing: "provisional", standing_reason: "turbine 3 has not been heard", value: 16_777_217 },
-    [hot.id]: { standing: "withdrawn", standing_reason: "late samples show that it stayed below the limit" },
+    [hot.id]: { standing: "withdrawn", standing_reason: "late samples show that it stayed below the limit", without },
   };
   const tab = await newPage();
   await signIn(tab, `${site.hq}/fleet`, "vic");
@@ -116,6 +117,7 @@ test("a provisional or withdrawn alert says so, and why", async () => {
   assert.doesNotMatch(await rowOf(hot, tab).innerText(), /Cleared by/);
   await rowOf(hot, tab).getByRole("link", { name: "hot", exact: true }).click();
   await shows(tab.locator(".headline"), /Withdrawn: Late samples show/);
+  await see("It was judged without gearbox oil temp of turbines 1, 3–4", tab);
   await tab.unrouteAll({ behavior: "ignoreErrors" });
   await tab.close();
 });

@@ -11,6 +11,7 @@ export interface Key { feeder?: number; turbine?: number; kind?: number; sensor?
 
 export interface Node { role: "hq" | "edge"; farm?: number; name: string; you: { name: string; role: string } }
 
+export interface Skip extends Span { turbine: number; kind: number }
 export interface Ack { by: string; note?: string; at: Time }
 export interface Note extends Ack { action: "ack" | "clear" }
 export interface Alert extends Key {
@@ -19,7 +20,7 @@ export interface Alert extends Key {
   severity: Severity; value: Float; unit?: string; value_name?: string;
   time: Time; raised: Time; received?: Time;
   active: boolean; cleared?: Time; cleared_by?: string; unchecked?: boolean; shelved?: boolean;
-  standing?: "provisional" | "confirmed" | "withdrawn"; standing_reason?: string;
+  standing?: "provisional" | "confirmed" | "withdrawn"; standing_reason?: string; without?: Skip[];
   ack?: Ack; notes?: Note[]; waits_for_farm?: boolean; review?: Review;
   snapshot?: string; state: State; revision?: number; saved?: Time;
 }
@@ -52,8 +53,8 @@ export interface Picture {
   revisions: { revision: number; state: State; saved: Time }[];
   provenance: {
     rule: Rule;
-    seals?: { step: number; sum: string }[];
-    skips?: (Span & { turbine: number; kind: number })[];
+    seals?: { step: number; sum: string; rebuilt?: boolean }[];
+    skips?: Skip[];
   };
 }
 export interface Series {

@@ -29,11 +29,12 @@ function Undo({ changes, undone }: Props): VNode {
   );
 }
 
-export function History({ changes, undone }: Props): VNode {
+/** version is the newest that the page has seen. The history may be a moment behind it, and can't be undone from until it has caught up. */
+export function History({ changes, version = 0, undone }: Props & { version?: number }): VNode {
   const { operates, showDialog } = useSite();
   const [shown, more] = useMore(changes.toReversed(), 6);
   const undo = operates && (
-    <button class="small" onClick={() => showDialog(<Undo changes={changes} undone={undone} />)}>
+    <button class="small" disabled={changes.at(-1)!.version < version} onClick={() => showDialog(<Undo changes={changes} undone={undone} />)}>
       {changes.at(-1)!.what === "removed" ? "Bring it back…" : "Undo last change…"}
     </button>
   );

@@ -46,10 +46,11 @@ function OldRule({ id }: { id: string }) {
   const { data, error, reload } = useLoad<Rule>(`/rules/${id}`, { every: 2000 });
   const gone = error?.status === 404, rule = gone ? undefined : data;
   const removed = useLoad<Rule[]>(gone ? "/rules?removed=true" : undefined, { every: 2000 }).data?.find((r) => r.id === Number(id));
-  const history = useLoad<RuleChange[]>(atHQ ? `/rules/history?rule=${id}` : undefined, { version: (rule ?? removed)?.version }).data;
   // The answer to a save is newer than the last look at the rule, until the next.
   const [justSaved, setJustSaved] = useState<Rule>();
   const newest = rule && justSaved && justSaved.version > rule.version ? justSaved : rule;
+  const version = (newest ?? removed)?.version;
+  const history = useLoad<RuleChange[]>(atHQ ? `/rules/history?rule=${id}` : undefined, { version }).data;
   const saved = (next: Rule): void => {
     setJustSaved(next);
     reload();
@@ -69,7 +70,7 @@ function OldRule({ id }: { id: string }) {
         <div>
           {newest && <RuleForm address={`/rules/${id}`} rule={newest} lastChange={history?.at(-1)} saved={saved} />}
           {gone && <LeftDraft address={`/rules/${id}`} />}
-          {history && <History changes={history} undone={reload} />}
+          {history && <History changes={history} version={version} undone={reload} />}
         </div>
         {rule && <div><Coverage rule={rule} /><WhyNot rule={rule} /></div>}
       </div>

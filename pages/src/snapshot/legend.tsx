@@ -5,7 +5,7 @@ import { useLoad } from "../lib/api";
 import type { Series } from "../lib/types";
 import { number } from "../lib/words";
 import { isBand, stateName, type Drawn } from "./paint";
-import { plotPath, type PlotSpec } from "./streams";
+import { arrival, plotPath, type PlotSpec } from "./streams";
 import { useCursor, type Timeline } from "./timeline";
 
 const restMs = 120;
@@ -25,7 +25,7 @@ function useExact(spec: PlotSpec, { picture }: Timeline, at: number | undefined)
   }, [at]);
   const resting = at !== undefined && at === rested;
   const streams = spec.lines.map((line) => line.stream);
-  return useLoad<Series[]>(resting ? plotPath(picture, streams, [at, at + microsecond], 1) : undefined).data;
+  return useLoad<Series[]>(resting ? plotPath(picture, streams, [at, at + microsecond], 1) : undefined, { version: arrival(picture) }).data;
 }
 
 interface Props { spec: PlotSpec; drawn: Drawn[]; timeline: Timeline; inSight(): boolean; focus(stream?: string): void }

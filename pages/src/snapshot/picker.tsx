@@ -4,8 +4,7 @@ import { query, useLoad } from "../lib/api";
 import { Card, Problem, Twisty } from "../lib/parts";
 import type { Catalog, Kind, Picture, Series, Turbine } from "../lib/types";
 import { capital, count, number, numbered, place } from "../lib/words";
-import { arrival } from "./plot";
-import { catalogPath, choiceOf, home, kindsOn, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice, type Place } from "./streams";
+import { arrival, catalogPath, choiceOf, home, kindsOn, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice, type Place } from "./streams";
 
 export interface Choosing { picture: Picture; choices: Choice[]; choose(choices: Choice[]): void }
 

@@ -2,18 +2,15 @@
 import { useCallback, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
 import { Problem } from "../lib/parts";
-import type { Picture, Series } from "../lib/types";
+import type { Series } from "../lib/types";
 import { Chart, type Sheet } from "./chart";
 import { Legend } from "./legend";
 import { isBand, paintPlot, valueRange } from "./paint";
-import { plotPath, type PlotSpec } from "./streams";
+import { arrival, plotPath, type PlotSpec } from "./streams";
 import type { Timeline } from "./timeline";
 
 /** Plots that are out of sight wait this long, so that those in sight come first. */
 const offScreenMs = 600;
-
-/** Changes whenever more of a picture has arrived. */
-export const arrival = (p: Picture) => [p.progress?.share, p.missing?.length, p.missing?.at(-1)?.after].join();
 
 export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timeline: Timeline; height: number; remove?(): void }) {
   const { picture, view: wantedView, zoom, cursor, all } = timeline;

@@ -1,14 +1,23 @@
 // Where a snapshot came from, and what was checked.
-import { Card } from "../lib/parts";
-import type { Picture } from "../lib/types";
-import { between, count, duration, offset, place, when } from "../lib/words";
+import type { VNode } from "preact";
+import { Card, useMore } from "../lib/parts";
+import type { Picture, Skip } from "../lib/types";
+import { between, capital, count, duration, numbered, offset, place, sentence, when } from "../lib/words";
 import { kindOf, spanIn } from "./streams";
 
-function causeCheck({ derived, missing = [] }: Picture): string {
+function causeCheck({ derived, missing = [], provenance }: Picture): string {
   const unproved = new Set(missing.filter((m) => m.stream.startsWith("step")).map((m) => m.stream)).size;
   if (!derived.length) return "The rule calculates nothing: it tests the samples as they were sent.";
   if (unproved) return `Part of ${unproved} of the ${count(derived.length, "calculated stream")} can't be proved from the samples here, and is left out.`;
+  if (provenance.seals?.some((s) => s.rebuilt)) return "Every step was calculated from the samples here. After a failover the farm had no checksum for some, so those could not be compared.";
   return "Passed. Every step was calculated again from the samples here, and matches the farm's checksum.";
+}
+
+/** Names input that a rule did without. Turbines that lack the same are one line. */
+function Skips({ picture: p, skips, lead }: { picture: Picture; skips: Skip[]; lead: string }): VNode {
+  const [shown, more] = useMore([...Map.groupBy(skips, (s) => `${s.kind} ${spanIn(p, s)}`).values()], 5);
+  const line = (alike: Skip[]): string => `${lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${numbered("turbine", alike.map((s) => s.turbine))} from ${spanIn(p, alike[0])}.`;
+  return <>{shown.map((alike) => <p>{line(alike)}</p>)}{more}</>;
 }
 
 export function Provenance({ picture: p }: { picture: Picture }) {
@@ -24,19 +33,24 @@ export function Provenance({ picture: p }: { picture: Picture }) {
           The farm raised it {duration(between(a.time, a.raised))} after the sample
           {a.received && `, and headquarters had it ${duration(between(a.raised, a.received))} later`}.
         </dd>
+        <dt>Standing</dt>
+        <dd>
+          {capital(a.standing ?? "confirmed")}. {a.standing_reason && sentence(a.standing_reason)}
+          {a.without && <Skips picture={p} skips={a.without} lead="It was judged without" />}
+        </dd>
         {progress && (
           <>
             <dt>Clocks</dt>
             <dd>
-              {p.clocks?.map((c) => <p><b>{place(c)}: corrected by {offset(Number(c.offset_ns) / 1e9)}</b>, from {spanIn(p, c)}.</p>) ?? "No clock needed correcting. "}
-              Times are each turbine's own. An error of under 2 s is not corrected, so the order between turbines is only as good as their clocks.
+              {p.clocks?.map((c) => <p><b>{place(c)}: corrected by {offset(Number(c.offset_ns) / 1e9)}</b>, from {spanIn(p, c)}.</p>) ?? "No offset was applied. "}
+              Times are each turbine's own. The order between turbines is only as good as their clocks.
             </dd>
             <dt>Gap check</dt>
             <dd>{flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}</dd>
             <dt>Cause check</dt>
             <dd>
               {causeCheck(p)} {seals?.map((s) => <code class="quiet">step {s.step}: {s.sum} </code>)}
-              {skips?.map((s) => <p>The rule went on without {kindOf(p, s.kind)?.name ?? "an input"} of turbine {s.turbine} from {spanIn(p, s)}.</p>)}
+              {skips && <Skips picture={p} skips={skips} lead="The rule went on without" />}
             </dd>
           </>
         )}

@@ -41,6 +41,9 @@ export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm$
 export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;
 export const upTo = (n: number) => Array.from({ length: n }, (_, i) => i + 1);
 
+/** Changes whenever more of a picture has arrived. */
+export const arrival = (p: Picture): string => [p.progress?.share, p.missing?.length, p.missing?.at(-1)?.after].join();
+
 /** Asks for some streams over a span of seconds from the alert, thinned to that many buckets. */
 export function plotPath({ alert }: Picture, streams: string[], [from, to]: [number, number], buckets: number): string {
   return `/alerts/${alert.id}/plot${query({ stream: streams, from, to, buckets, revision: alert.revision })}`;
