@@ -141,6 +141,25 @@ test("600 gaps in a stream are two lines, with its real and declared rates", asy
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
+test("a record shows the way that its markers took, and an offset beside the times that it moved", async () => {
+  const kind = hot.kind ?? 0;
+  await amend(/\/snapshot\?/, (picture) => {
+    const { window: span, provenance } = picture;
+    const markers = [{ ...span, by: "f1-edge-2", opened: hot.time, closed: span.through }];
+    const positions = [{ first_sensor: 1, count: 1, incarnation: 4294967295, first: "18446744073709551000", last: "18446744073709551599" }];
+    provenance.channels = [{ farm: 1, turbine: 2, kind, name: "gearbox oil temp", cause: true, markers, positions, digest: "00c0ffee" }];
+    provenance.recomputed_value = 61.5;
+    picture.clocks = [{ ...span, farm: 1, turbine: 2, offset_ns: "-8000000000", sensors: [{ kind, first_sensor: 1, count: 1 }] }];
+  });
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
+  await shows(page.locator("#markers"), /Gearbox oil temp Farm 1, turbine 2 Input\s+f1-edge-2\s+0\.000 s\s+\+30\.000 s\s+−30 s to \+30 s\s+18446744073709551000 to 18446744073709551599 \(windsnap's numbers\)/);
+  await shows(page.locator("#provenance"), /give 61\.5 °C at the alert's time.*Farm 1, turbine 2: shifted by −8 s \(gearbox oil temp\)/s);
+  await shows(page.locator(".status"), /An offset was added to the times of turbine 2/);
+  const shifted = await page.locator(".plot", { hasText: "Times shifted by −8 s" }).locator("h3").allTextContents();
+  assert.deepEqual(shifted.map((title) => title.split(" °C")[0]), ["Raw input", "Gearbox oil temp"]);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("with the link down, no change looks delivered until it is", async () => {
   await page.goto(site.hq);
   await site.command("link-down 1");

@@ -42,18 +42,30 @@ export interface Part extends Span { farm: number; turbines: number[]; kinds: nu
 export interface Missing extends Span { stream: string; count: number; name: string; reason: string; detail: string; open?: boolean }
 export interface Limit { name: Severity | "clear"; above?: boolean; value: number }
 export interface Review { verdict: string; note: string; hold: boolean; by: string; at: Time }
+export interface Sensors { first_sensor: number; count: number }
+export interface Clock extends Span { farm: number; turbine: number; offset_ns: string; sensors?: (Sensors & { kind: number })[] }
+export interface Passage { by?: string; opened?: Time; closed?: Time; edition?: number }
+export interface Seal extends Passage { step: number; through: Time; sum: string; rebuilt?: boolean }
+export interface Position extends Sensors { incarnation: number; first: string; last: string }
+export interface Channel {
+  farm: number; turbine: number; kind: number; name: string; cause?: boolean;
+  markers?: (Passage & Span)[]; positions?: Position[]; holes?: Span[]; digest: string;
+}
 export interface Picture {
   alert: Alert; headline: string; window: Span; raw: Part[]; kinds: Kind[]; at_hq?: boolean; unchecked?: number;
   progress?: { streams: number; whole: number; share: number };
   missing?: Missing[];
-  clocks?: (Span & { farm: number; turbine: number; offset_ns: string })[];
+  clocks?: Clock[];
+  numbered_by_windsnap?: { farm: number; turbine: number; kinds: number[] }[];
   models: { farm: number; turbines: number[]; kinds: number[] }[];
   trigger: { inputs: string[]; tested: string[]; same_scale?: boolean; limits: Limit[]; hold_s?: number };
   derived: (Span & { stream: string; text: string; unit?: string })[];
   revisions: { revision: number; state: State; saved: Time }[];
   provenance: {
     rule: Rule;
-    seals?: { step: number; sum: string; rebuilt?: boolean }[];
+    seals?: Seal[];
+    channels?: Channel[]; channels_omitted?: number;
+    recomputed_value?: Float;
     skips?: Skip[];
   };
 }

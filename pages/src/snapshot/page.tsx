@@ -12,6 +12,7 @@ import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
 import { useChoices } from "./choices";
 import { CopyLink, Export } from "./export";
+import { Markers } from "./markers";
 import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
 import { Provenance } from "./provenance";
@@ -96,6 +97,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       {!storm && sequence}
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
       <Provenance picture={picture} />
+      <Markers picture={picture} />
       <div class="columns">
         {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
         {atHQ && <Card title="Verdict"><ReviewForm alert={alert} saved={reload} /></Card>}

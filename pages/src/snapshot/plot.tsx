@@ -6,7 +6,7 @@ import type { Series } from "../lib/types";
 import { Chart, type Sheet } from "./chart";
 import { Legend } from "./legend";
 import { isBand, paintPlot, valueRange } from "./paint";
-import { arrival, plotPath, type PlotSpec } from "./streams";
+import { arrival, offsetNote, plotPath, type PlotSpec } from "./streams";
 import type { Timeline } from "./timeline";
 
 /** Plots that are out of sight wait this long, so that those in sight come first. */
@@ -36,12 +36,14 @@ export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timel
   const view = shown?.view ?? wantedView;
   const y = useMemo(() => (isBand(spec) ? undefined : valueRange(spec, drawn, view)), [drawn, view]);
   const paint = useCallback((sheet: Sheet) => paintPlot(sheet, spec, drawn, all[1], focus), [drawn, focus]);
+  const shifted = offsetNote(picture, spec);
   const tall = isBand(spec) ? 34 : height;
   return (
     <div class={`plot ${isBand(spec) ? "band" : ""}`} ref={box} aria-busy={!data || !settled || view !== wantedView} style={{ "--height": `${tall}px` }}>
       <div class="about">
         <h3>{spec.title} <span class="quiet">{spec.unit}</span>{remove && <button class="remove" aria-label={`Remove ${spec.title}`} onClick={remove}>×</button>}</h3>
         {spec.note && <p class="quiet">{spec.note}</p>}
+        {shifted && <p><b>{shifted}</b></p>}
         <Legend spec={spec} drawn={drawn} timeline={timeline} inSight={() => !!box.current && inSight()} focus={setFocus} />
       </div>
       {error ? <Problem error={error} /> : data && <Chart x={view} y={y} ticks={false} height={tall} label={`Plot of ${spec.title}`} paint={paint} zoom={zoom} hover={cursor.move} />}

@@ -1,9 +1,9 @@
 // Where a snapshot came from, and what was checked.
 import type { VNode } from "preact";
 import { Card, useMore } from "../lib/parts";
-import type { Picture, Skip } from "../lib/types";
-import { between, capital, count, duration, numbered, offset, place, sentence, when } from "../lib/words";
-import { kindOf, spanIn } from "./streams";
+import type { Clock, Picture, Skip } from "../lib/types";
+import { between, capital, count, duration, number, numbered, place, sentence, valueOf, when } from "../lib/words";
+import { clockOffset, kindOf, sensorsOf, spanIn } from "./streams";
 
 function causeCheck({ derived, missing = [], provenance }: Picture): string {
   const unproved = new Set(missing.filter((m) => m.stream.startsWith("step")).map((m) => m.stream)).size;
@@ -20,8 +20,24 @@ function Skips({ picture: p, skips, lead }: { picture: Picture; skips: Skip[]; l
   return <>{shown.map((alike) => <p>{line(alike)}</p>)}{more}</>;
 }
 
+function Clocks({ picture: p }: { picture: Picture }): VNode {
+  const [shown, more] = useMore(p.clocks ?? [], 5);
+  const sensors = (clock: Clock): string => {
+    const runs = clock.sensors?.map((run) => {
+      const kind = kindOf(p, run.kind);
+      return run.count < kind.count ? `${kind.name} ${numbered("sensor", sensorsOf(run))}` : kind.name;
+    });
+    if (!runs) return "";
+    return runs.length > 5 ? ` (${runs.slice(0, 4).join(", ")} and ${runs.length - 4} more)` : ` (${runs.join(", ")})`;
+  };
+  if (!shown.length) return <>No offset was applied. </>;
+  return <>{shown.map((c) => <p><b>{place(c)}: shifted by {clockOffset(c)}</b>{sensors(c)}, from {spanIn(p, c)}.</p>)}{more}</>;
+}
+
 export function Provenance({ picture: p }: { picture: Picture }) {
-  const { alert: a, provenance: { rule, seals, skips }, progress } = p;
+  const { alert: a, provenance: { rule, skips, recomputed_value: recomputed }, progress } = p;
+  const differs = recomputed !== undefined && number(recomputed) !== number(a.value);
+  const ownNumbers = p.numbered_by_windsnap?.map((n) => n.turbine) ?? [];
   const flawed = progress ? progress.streams - progress.whole : 0;
   return (
     <Card title="Provenance" id="provenance">
@@ -36,20 +52,24 @@ export function Provenance({ picture: p }: { picture: Picture }) {
         <dt>Standing</dt>
         <dd>
           {capital(a.standing ?? "confirmed")}. {a.standing_reason && sentence(a.standing_reason)}
+          {differs && <p><b>The samples here give {valueOf({ ...a, value: recomputed })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
           {a.without && <Skips picture={p} skips={a.without} lead="It was judged without" />}
         </dd>
         {progress && (
           <>
             <dt>Clocks</dt>
             <dd>
-              {p.clocks?.map((c) => <p><b>{place(c)}: corrected by {offset(Number(c.offset_ns) / 1e9)}</b>, from {spanIn(p, c)}.</p>) ?? "No offset was applied. "}
+              <Clocks picture={p} />
               Times are each turbine's own. The order between turbines is only as good as their clocks.
             </dd>
             <dt>Gap check</dt>
-            <dd>{flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}</dd>
+            <dd>
+              {flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}
+              {ownNumbers.length > 0 && ` Some streams of ${numbered("turbine", ownNumbers)} came without numbers. Theirs are windsnap's, and hold only within this revision.`}
+            </dd>
             <dt>Cause check</dt>
             <dd>
-              {causeCheck(p)} {seals?.map((s) => <code class="quiet">step {s.step}: {s.sum} </code>)}
+              {causeCheck(p)}
               {skips && <Skips picture={p} skips={skips} lead="The rule went on without" />}
             </dd>
           </>

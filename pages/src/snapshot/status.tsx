@@ -42,7 +42,7 @@ export function Status({ picture: p }: { picture: Picture }) {
       {p.missing && <MissingList picture={p} missing={p.missing} />}
       {p.unchecked && !p.at_hq && <p class="reason quiet">Another {count(p.unchecked, "stream")} are not counted here. Headquarters checks them.</p>}
       {!!p.clocks?.length && (
-        <p class="reason"><b>A clock was wrong</b> on {numbered("turbine", p.clocks.map((c) => c.turbine))}, and its times were corrected. <a href="#provenance">See by how much</a></p>
+        <p class="reason"><b>An offset was added to the times</b> of {numbered("turbine", p.clocks.map((c) => c.turbine))}. <a href="#provenance">See by how much</a></p>
       )}
     </section>
   );

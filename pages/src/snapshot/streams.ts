@@ -1,6 +1,6 @@
 // Which streams a snapshot has, and how they are grouped into plots.
 import { query } from "../lib/api";
-import type { Catalog, Key, Kind, Limit, Picture, Span, Turbine } from "../lib/types";
+import type { Catalog, Clock, Key, Kind, Limit, Picture, Sensors, Span, Turbine } from "../lib/types";
 import { between, capital, offset, place } from "../lib/words";
 
 export interface Stream extends Key { step?: number; farm: number }
@@ -40,6 +40,22 @@ export const sensorName = (kind: Kind, sensor: number) => (kind.count > 1 ? `${k
 export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm${c.farm}.turbine${c.turbine}.kind${c.kind}.sensor${sensor}`;
 export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;
 export const upTo = (n: number) => Array.from({ length: n }, (_, i) => i + 1);
+
+export const sensorsOf = ({ first_sensor, count }: Sensors): number[] => upTo(count).map((n) => first_sensor + n - 1);
+
+/** "+8 s". */
+export const clockOffset = (clock: Clock): string => offset(Number(clock.offset_ns) / 1e9);
+
+/** Says which offsets were added to the times of a plot's lines, or is empty. */
+export function offsetNote(p: Picture, spec: PlotSpec): string {
+  const shifts = (clock: Clock, s: Stream): boolean => {
+    const onTurbine = !s.step && s.farm === clock.farm && s.turbine === clock.turbine;
+    return onTurbine && (clock.sensors?.some((run) => run.kind === s.kind && sensorsOf(run).includes(s.sensor!)) ?? true);
+  };
+  const streams = spec.lines.map((line) => parse(line.stream));
+  const offsets = new Set(p.clocks?.filter((clock) => streams.some((s) => shifts(clock, s))).map(clockOffset));
+  return offsets.size ? `Times shifted by ${[...offsets].join(", ")}` : "";
+}
 
 /** Changes whenever more of a picture has arrived. */
 export const arrival = (p: Picture): string => [p.progress?.share, p.missing?.length, p.missing?.at(-1)?.after].join();
