@@ -75,7 +75,7 @@ func (r *Run) strike(ctx context.Context, f story.Fault) error {
 	if err := onEach(nodes, begin); err != nil || f.For == 0 {
 		return err
 	}
-	if err := sleepUntil(ctx, time.Now().Add(time.Duration(f.For))); err != nil {
+	if err := sleepUntil(ctx, entry.From.Add(time.Duration(f.For))); err != nil {
 		return err
 	}
 	err := onEach(nodes, end)
