@@ -72,3 +72,66 @@ The baseline and `a08fd37` ran alternately, three times each, on a 32-core machi
 | `ingest-one-rule`, the same | 7.29, 6.93, 7.35 | 10.6, 10.4, 11.5 |
 
 A lone alert was near its floor from the first commit, and its alert latency has not improved. The codec made the difference for storms and wide alerts.
+
+## Stock parts
+
+Release 0.1.0 claimed to be 22 to 25 times as fast as stock parts. Those parts waited until the window's end before they sent anything, which no good team would do.
+Nearly all of the claim was that one choice. So experiments/baseline was made as good as we could make it, a step at a time.
+
+Time to picture in seconds, one figure for each seed. The machine's load average was between 30 and 140 throughout, which shows in single runs.
+
+| Sender | Values | `single`, p99 | `storm`, max | `wide` | `whole-farm` |
+|---|---|---|---|---|---|
+| Waits for the window's end, and shares no samples, as in 0.1.0 | Dictionary | 9.6, 7.4, 9.7 | 24.2, 22.8, 22.6 | 51.0, 51.1, 51.4 | 330, 336, 334 |
+| Six slices, shared between alerts, paced, on one connection | Dictionary | 1.40, 1.47, 1.37 | 1.24, 1.06, 0.72 | 23.2, 26.9, 23.2 | 310, 305, 313 |
+| Eight slices, four connections, and the end twice on ten more | Dictionary | 0.42, 0.48, 0.76 | 0.49, 1.02, 0.46 | 19.4, 19.0, 19.9 | 294, 286, 296 |
+| Waits for the window's end, on one connection | Differences | 2.1, 22.4, 22.6 | 15.0, 14.8, 14.8 | | |
+| Eight slices, on one connection | Differences | 1.25, 0.93, 1.41 | 0.41, 0.87, 0.39 | | |
+| **Eight slices, four connections, and the end twice on ten more** | Differences | **0.48, 0.67, 0.49** | 1.15, 0.85, 0.50 | **15.4, 16.3, 15.2** | **172, 166, 168** |
+| **Ten slices, one connection, and the last 1.2 s twice on two more** | Differences | | **0.53, 0.39, 0.40** | | |
+| windsnap 0.1.0, in the same sitting | | 0.54, 0.60, 0.64 | 1.93, 1.31, 1.23 | | 142, 141, 137 |
+| windsnap 0.1.0, on a quiet machine and other seeds | | 0.43, 0.44, 0.45 | 0.88, 0.91, 0.92 | 7.4, 7.4, 7.8 | 136, 136, 137 |
+
+The bold figures are published. The two of 22 s were not explained. With Cubic, the first sender took 81 to 112 s on a storm and could not keep up with `single`. Cubic was not tried again.
+
+### What mattered
+
+- **Sending early** is worth 20 times on a storm, and 7 on lone alerts.
+- **What is left of a lone alert's p99 is one lost packet**, which costs TCP a round trip or a probe timeout. More connections alone gave 0.99 and 1.45 s, against 1.44 and 1.32 s on one.
+  Sending the end twice, on connections that carry little else, is what brought it to 0.5 s. It does the job of windsnap's repair packets.
+- **Differences in converter steps, with byte stream split,** took a whole farm from 11.0 bits a sample to 6.8, against windsnap's 6.1 with all its headers.
+  Small slices gained most, from 19 bits to 12.6, since each had paid for a dictionary. Vibration gains least, so `wide` went only from 11.8 to 10.8.
+
+### Tuning
+
+Slices and copies were tuned on seeds from 11 on, and the published runs are of seeds 1 to 3.
+
+| `single`, with dictionaries: slices, and how much of the end goes twice | p99 on seeds 11 and 12 |
+|---|---|
+| 0, 20, 27.5, 30; 1 s | 1.13, 0.88 |
+| 0, 15, 25, 28.5, 29.7, 30; 2 s | 0.68, 0.80 |
+| 0, 15, 25, 28, 29.5, 30; 2 s | 0.51, 0.77 |
+| 0, 15, 24, 27.5, 29, 29.6, 29.9, 30; 2 s | 0.74, 0.60 |
+| 0, 10, 20, 25, 28, 29.3, 29.8, 30; 2.5 s | 0.79, 0.56 |
+
+The last four can't be told apart on two seeds. The last was chosen for its storms, of 0.42 and 0.43 s. That was luck, as six seeds later showed:
+
+| `storm`, with differences | Seeds 11 to 16 |
+|---|---|
+| The tuning for lone alerts | 1.10, 0.79, 1.10, 0.74, 0.39, 0.77 |
+| The same, with only the last 1 s twice | 0.59, 1.12, 0.41, 0.86, 0.40, 0.41 |
+| The same slices, on one connection | 0.92, 0.39, 0.41, 0.39, 5.08, 0.75 |
+| Ten slices, and the last 1.2 s twice | 0.47, 0.64, 0.47, 0.55, 0.40, 0.52 |
+| Those, on one connection and two spare | 0.54, 0.52, 0.53, 0.51, 0.44, 0.52 |
+
+A storm's stream takes a quarter of the link, so its second copies probably queue behind one another unless the slices are short. The storm got its own tuning, which is generous: a real sender would have to choose between the two as it ran.
+
+### Wrong guesses
+
+- We expected to stay several times ahead on lone alerts, as we are of a sender with one connection. Two copies of the last few kilobytes closed that gap.
+- We had taken Parquet's own encodings of floats for the best that stock parts could do, and so our codec for 1.8 times better. Given the converter's step, twenty lines come within about 10% on a whole farm.
+
+### What we can claim
+
+Level on lone alerts, behind on a storm, and 1.2 to 2 times as fast where the link is the limit. The stock parts leave out the gateways' batches, which are worth up to 0.1 s, and all of the work that makes a picture trustworthy.
+windsnap's case is that it does that work at about the speed of a bare file copy. A storm is the one place where the copy shows that time is left to win.

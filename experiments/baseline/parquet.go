@@ -3,33 +3,36 @@ package main
 import (
 	"bytes"
 	"log"
-	"sync"
+	"math"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// format is a way to lay samples out in Parquet.
+// format is a way to lay samples out in Parquet. A row is an evenly spaced series: its
+// first time and number, its step, and a list of values.
 type format struct {
 	name string
-	// perSample gives each sample a row, with its time and number. Otherwise a row is
-	// an evenly spaced series: its first time and number, its step, and a list of values.
-	perSample bool
-	values    encoding.Encoding
-	codec     *zstd.Codec
+	// differences stores each value as the converter's steps since the last, in zigzag
+	// form. The reader must know each kind's step. Otherwise values are floats.
+	differences bool
+	values      encoding.Encoding
+	codec       *zstd.Codec
 }
 
 var formats = func() (all []format) {
-	for _, layout := range []string{"sample", "series"} {
+	for _, form := range []string{"floats", "differences"} {
 		for _, values := range []encoding.Encoding{&parquet.Plain, &parquet.ByteStreamSplit, &parquet.RLEDictionary} {
 			for _, level := range []zstd.Level{zstd.SpeedDefault, zstd.SpeedBestCompression} {
-				all = append(all, format{layout + "/" + values.String() + "/" + level.String(), layout == "sample", values, &zstd.Codec{Level: level}})
+				all = append(all, format{form + "/" + values.String() + "/" + level.String(), form == "differences", values, &zstd.Codec{Level: level}})
 			}
 		}
 	}
@@ -40,10 +43,11 @@ var formats = func() (all []format) {
 var labels = []string{"kind", "sensor", "seq", "step", "time", "turbine"}
 
 func (f format) schema() *parquet.Schema {
-	group := parquet.Group{"value": parquet.Encoded(parquet.Leaf(parquet.FloatType), f.values)}
-	if !f.perSample {
-		group["value"] = parquet.Repeated(group["value"])
+	leaf := parquet.Leaf(parquet.FloatType)
+	if f.differences {
+		leaf = parquet.Leaf(parquet.Int32Type)
 	}
+	group := parquet.Group{"value": parquet.Repeated(parquet.Encoded(leaf, f.values))}
 	for _, label := range labels {
 		group[label] = parquet.Encoded(parquet.Int(64), &parquet.DeltaBinaryPacked)
 	}
@@ -52,38 +56,38 @@ func (f format) schema() *parquet.Schema {
 
 type turbineRuns struct {
 	place
-	runs []byte
+	runs       []byte
+	resolution float64
 }
 
-// encode writes a file with a row group for each kind, so that each has its own dictionary.
+// groupBytes is how many bytes of raw samples repay a row group's entry in the footer.
+const groupBytes = 40_000
+
+// encode writes a file. A kind with many samples gets a row group, and so a dictionary, of its own.
 func (f format) encode(groups []turbineRuns) []byte {
 	var out bytes.Buffer
 	w := parquet.NewGenericWriter[any](&out, f.schema(), parquet.Compression(f.codec),
-		parquet.PageBufferSize(1<<20), parquet.DataPageStatistics(false))
+		parquet.PageBufferSize(1<<20), parquet.DataPageStatistics(false), parquet.SkipPageBounds("value"))
 	var values []parquet.Value
+	unflushed := 0
 	for i, g := range groups {
-		if i > 0 && g.Kind != groups[i-1].Kind {
+		if unflushed >= groupBytes && g.Kind != groups[i-1].Kind {
 			must.Do(w.Flush())
+			unflushed = 0
 		}
+		unflushed += len(g.runs)
 		columns := w.ColumnWriters()
 		for run := range sample.Runs(g.runs) {
 			if run.Times != nil || run.Quality != nil || run.Wide {
 				log.Fatal("these layouts hold only good, evenly spaced float32 samples")
 			}
 			for sensor := range run.Sensors {
-				rows := 1
-				if f.perSample {
-					rows = run.Count
-				}
-				first := []int64{int64(run.Kind), int64(run.First + sensor), int64(run.Seq), int64(run.Step), int64(run.Start), int64(g.Turbine)}
-				for column, step := range []int64{0, 0, 1, 0, int64(run.Step), 0} {
-					values = values[:0]
-					for row := range int64(rows) {
-						values = append(values, parquet.Int64Value(first[column]+row*step).Level(0, 0, column))
-					}
+				for column, label := range []int64{int64(run.Kind), int64(run.First + sensor), int64(run.Seq), int64(run.Step), int64(run.Start), int64(g.Turbine)} {
+					values = append(values[:0], parquet.Int64Value(label).Level(0, 0, column))
 					must.Get(columns[column].WriteRowValues(values))
 				}
-				must.Get(columns[len(labels)].WriteRowValues(f.appendValues(values[:0], run, sensor)))
+				values = f.appendValues(values[:0], run, sensor, g.resolution)
+				must.Get(columns[len(labels)].WriteRowValues(values))
 			}
 		}
 	}
@@ -91,64 +95,65 @@ func (f format) encode(groups []turbineRuns) []byte {
 	return out.Bytes()
 }
 
-func (f format) appendValues(values []parquet.Value, run *sample.Run, sensor int) []parquet.Value {
+func (f format) appendValues(values []parquet.Value, run *sample.Run, sensor int, resolution float64) []parquet.Value {
+	var last int64
 	for row := range run.Count {
-		repetition, definition := min(row, 1), 1
-		if f.perSample {
-			repetition, definition = 0, 0
+		value := parquet.FloatValue(float32(run.Value(row, sensor)))
+		if f.differences {
+			code := int64(math.Round(run.Value(row, sensor) / resolution))
+			value, last = parquet.Int32Value(int32(protowire.EncodeZigZag(code-last))), code
 		}
-		values = append(values, parquet.FloatValue(float32(run.Value(row, sensor))).Level(repetition, definition, len(labels)))
+		values = append(values, value.Level(min(row, 1), 1, len(labels)))
 	}
 	return values
 }
 
 // verify reads a file back, and compares its values with those written.
-func verify(data []byte, groups []turbineRuns) {
+func (f format) verify(data []byte, groups []turbineRuns) {
 	reader := parquet.NewGenericReader[any](bytes.NewReader(data))
 	defer reader.Close()
-	var got []float32
-	rows := make([]parquet.Row, 16)
-	for n := 1; n > 0; {
-		n, _ = reader.ReadRows(rows)
-		for _, row := range rows[:n] {
-			for _, v := range row[len(labels):] {
-				got = append(got, v.Float())
-			}
-		}
-	}
+	rows := make([]parquet.Row, 1)
 	for _, g := range groups {
 		for run := range sample.Runs(g.runs) {
-			for i := range run.Sensors * run.Count {
-				if len(got) == 0 || float64(got[0]) != run.Value(i%run.Count, i/run.Count) {
-					log.Fatal("a file does not read back as written")
+			for sensor := range run.Sensors {
+				if n, _ := reader.ReadRows(rows); n != 1 || len(rows[0]) != len(labels)+run.Count {
+					log.Fatal("a file lacks samples that were written")
 				}
-				got = got[1:]
+				var code int64
+				for row, value := range rows[0][len(labels):] {
+					got := value.Float()
+					if f.differences {
+						code += protowire.DecodeZigZag(uint64(value.Uint32()))
+						got = float32(float64(code) * g.resolution)
+					}
+					if float64(got) != run.Value(row, sensor) {
+						log.Fatal("a file does not read back as written")
+					}
+				}
 			}
 		}
 	}
 }
 
-// writeAll fills in the files of the snapshots, and checks the first of each. Only the
-// writing is timed: the samples are in memory by then.
-func writeAll(model *sim.Model, snapshots []*snapshot, f format) {
-	var all sync.WaitGroup
-	slots := make(chan struct{}, 6)
-	for _, s := range snapshots {
-		for i, file := range s.files {
-			slots <- struct{}{}
-			all.Go(func() {
-				defer func() { <-slots }()
-				var groups []turbineRuns
-				for _, p := range file.places {
-					groups = append(groups, turbineRuns{p, model.Turbine(p.farm, p.Turbine).AppendRuns(nil, p.Kind, s.scope[p])})
-				}
-				start := time.Now()
-				file.data = f.encode(groups)
-				if file.took = time.Since(start); i == 0 {
-					verify(file.data, groups)
-				}
-			})
-		}
+// writeAll fills in the files, and checks every tenth. Only the writing is timed: the
+// samples are in memory by then.
+func writeAll(model *sim.Model, files []*file, f format) {
+	var all errgroup.Group
+	all.SetLimit(4)
+	for i, file := range files {
+		all.Go(func() error {
+			var groups []turbineRuns
+			for _, p := range file.pieces {
+				groups = append(groups, turbineRuns{p.place, model.Turbine(p.farm, p.Turbine).AppendRuns(nil, p.Kind, p.span), model.Resolution(p.Kind)})
+			}
+			start := time.Now()
+			file.data = f.encode(groups)
+			file.took = time.Since(start)
+			if i%10 == 0 {
+				f.verify(file.data, groups)
+			}
+			return nil
+		})
 	}
-	all.Wait()
+	must.Do(all.Wait())
 }

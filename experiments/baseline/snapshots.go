@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"log"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,9 +16,8 @@ import (
 
 const (
 	origin = 1_800_000_000 * sample.Second
-	// fileSamples splits a large snapshot, so that its files are written in parallel,
-	// cross while others are written, and let a lone alert's file in between.
-	fileSamples = 500_000
+	// window is how long after an alert its snapshot ends.
+	window = time.Duration(plan.After)
 )
 
 // snapshot is the samples that one lone alert, or one whole storm, needs.
@@ -27,21 +25,14 @@ type snapshot struct {
 	class story.Class
 	at    time.Duration // Of the alert, from the origin.
 	scope map[place]sample.Span
-	files []*file
+	files []*file // All that hold some of its samples. Lone alerts share files.
 }
+
+func (s *snapshot) deadline() time.Duration { return s.at + window }
 
 type place struct {
 	farm int
 	sample.Group
-}
-
-// file is one Parquet file of a snapshot.
-type file struct {
-	farm    int
-	places  []place
-	samples int
-	data    []byte
-	took    time.Duration // To write it.
 }
 
 // tell returns a scenario's signals and snapshots, by rising time.
@@ -76,33 +67,6 @@ func tell(name string, seed uint64) (*sim.Model, []*snapshot) {
 			}
 		}
 	}
-	for _, s := range snapshots {
-		s.split(model)
-	}
 	slices.SortStableFunc(snapshots, func(a, b *snapshot) int { return cmp.Compare(a.at, b.at) })
 	return model, snapshots
-}
-
-// split deals the groups into files, like kinds together.
-func (s *snapshot) split(model *sim.Model) {
-	var f *file
-	for _, p := range slices.SortedFunc(maps.Keys(s.scope), func(a, b place) int {
-		return cmp.Or(a.farm-b.farm, int(a.Kind)-int(b.Kind), a.Turbine-b.Turbine)
-	}) {
-		if f == nil || f.farm != p.farm || f.samples >= fileSamples {
-			f = &file{farm: p.farm}
-			s.files = append(s.files, f)
-		}
-		f.places = append(f.places, p)
-		for run := range model.Turbine(p.farm, p.Turbine).Layout(p.Kind, s.scope[p]) {
-			f.samples += run.Count * run.Sensors
-		}
-	}
-}
-
-func (s *snapshot) size() (samples, bytes int) {
-	for _, f := range s.files {
-		samples, bytes = samples+f.samples, bytes+len(f.data)
-	}
-	return samples, bytes
 }

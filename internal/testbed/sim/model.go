@@ -90,6 +90,9 @@ func New(seed uint64, cat *catalog.Catalog, script ...Event) (*Model, error) {
 // Catalog returns the fleet that the model was made for.
 func (m *Model) Catalog() *catalog.Catalog { return m.cat }
 
+// Resolution returns the step of a kind's converter. Each value is the float32 nearest to a multiple of it.
+func (m *Model) Resolution(kind sample.KindID) float64 { return m.profiles[kind].step }
+
 // Turbine returns one turbine's signals, or nil if the fleet has no such turbine.
 func (m *Model) Turbine(farm, id int) *Turbine { return m.turbines[[2]int{farm, id}] }
 
