@@ -61,7 +61,7 @@ type Alert struct {
 	// WaitsForFarm says that an acknowledgement or clear, made at headquarters, has not reached the farm.
 	WaitsForFarm bool `json:"waits_for_farm,omitempty"`
 
-	Snapshot string `json:"snapshot,omitempty"` // Empty while State is Pending.
+	Snapshot string `json:"snapshot,omitempty"` // Empty while State is Pending, and in a Partial record of a farm with no quorum.
 	State    string `json:"state"`
 	Revision int    `json:"revision,omitempty"` // Of the saved record, from 1.
 	Saved    Time   `json:"saved,omitempty"`

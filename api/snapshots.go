@@ -2,7 +2,7 @@ package api
 
 // Picture is the status of the part of a snapshot that one alert needs.
 type Picture struct {
-	// Alert's State, Revision and Saved are those of the revision that is described.
+	// Alert's State, Revision, Saved and Value are those of the revision that is described.
 	Alert    Alert  `json:"alert"`
 	Headline string `json:"headline"`
 	Contents
@@ -43,14 +43,31 @@ type Contents struct {
 	Progress *Progress `json:"progress,omitempty"`
 	Missing  []Missing `json:"missing,omitzero"`
 	Clocks   []Clock   `json:"clocks,omitempty"`
+	// Numbered lists the streams whose protocol has no sequence numbers. Theirs are windsnap's, and hold only within this revision.
+	Numbered []TurbineKinds `json:"numbered_by_windsnap,omitempty"`
 }
 
-// Clock is a span in which a turbine's source clock was plainly wrong.
+// TurbineKinds is some kinds of one turbine.
+type TurbineKinds struct {
+	Farm    int   `json:"farm"`
+	Turbine int   `json:"turbine"`
+	Kinds   []int `json:"kinds"`
+}
+
+// Sensors is adjacent sensors of one kind.
+type Sensors struct {
+	Kind  int `json:"kind"`
+	First int `json:"first_sensor"` // From 1.
+	Count int `json:"count"`
+}
+
+// Clock is a span in which an offset was added to the times of some of a turbine's sensors.
 type Clock struct {
 	Farm    int   `json:"farm"`
 	Turbine int   `json:"turbine"`
 	Offset  int64 `json:"offset_ns,string"` // Farm time minus source time.
 	Span
+	Sensors []Sensors `json:"sensors,omitempty"` // A record of release 0.1.0 lists none.
 }
 
 // Progress says how much of the raw data has arrived.
@@ -119,6 +136,50 @@ type Provenance struct {
 	LeadNS int64  `json:"lead_ns,omitempty"`
 	Seals  []Seal `json:"seals,omitempty"`
 	Skips  []Skip `json:"skips,omitempty"`
+	// RecomputedValue is what the snapshot's samples give at the alert's time. In a complete
+	// record it is the alert's value, unless the alert was withdrawn.
+	RecomputedValue *Float `json:"recomputed_value,omitempty"`
+	// Channels is given with a saved revision: the causes first, and then related streams up to a limit.
+	Channels        []Channel `json:"channels,omitempty"`
+	ChannelsOmitted int       `json:"channels_omitted,omitempty"`
+}
+
+// Channel is the way that one kind of one turbine took into a snapshot.
+type Channel struct {
+	Farm    int    `json:"farm"`
+	Turbine int    `json:"turbine"`
+	Kind    int    `json:"kind"`
+	Name    string `json:"name"`
+	Cause   bool   `json:"cause,omitempty"` // The rule reads it.
+	// Markers is by rising time. Samples that release 0.1.0 recorded have none.
+	Markers   []Markers  `json:"markers"`
+	Positions []Position `json:"positions"`
+	Holes     []Span     `json:"holes,omitempty"`
+	Digest    string     `json:"digest"` // Of the revision's samples.
+}
+
+// Markers is a span that one source stage sent between an opening and a closing marker.
+type Markers struct {
+	Passage
+	Span
+}
+
+// Passage is where and when a snapshot's markers passed a stage.
+type Passage struct {
+	By     string `json:"by,omitempty"` // The edge machine.
+	Opened Time   `json:"opened,omitempty"`
+	Closed Time   `json:"closed,omitempty"`
+	// Edition rises when the farm records or seals a span again, with samples that came late.
+	Edition uint64 `json:"edition,omitempty"`
+}
+
+// Position is the first and last sequence numbers that some sensors have in one incarnation.
+type Position struct {
+	FirstSensor int    `json:"first_sensor"` // From 1.
+	Count       int    `json:"count"`
+	Incarnation uint32 `json:"incarnation"`
+	First       uint64 `json:"first,string"`
+	Last        uint64 `json:"last,string"`
 }
 
 // Seal is the farm's record of one step's window.
@@ -127,9 +188,10 @@ type Seal struct {
 	Through Time   `json:"through"`
 	Sum     string `json:"sum"`
 	Ended   bool   `json:"ended,omitempty"` // A source fell silent before the window's end.
-	// Rebuilt says that a failover left the farm unable to vouch for the step. It is then
+	// Rebuilt says that the farm had lost some of the step's causes, and could not vouch for it. It is then
 	// calculated from the snapshot's samples alone, and Sum is not of it.
 	Rebuilt bool `json:"rebuilt,omitempty"`
+	Passage
 }
 
 // Skip is input that the rule went on without, and so did not calculate from.

@@ -65,6 +65,9 @@ func writeCOMTRADE(b *bundle, s *sheet) []string {
 	b.text(name+".hdr", func(w io.Writer) {
 		say(w, "%s", s.manifest.headline())
 		say(w, "%s", s.manifest.Status())
+		for _, remark := range s.manifest.Remarks {
+			say(w, "%s", remark)
+		}
 		if len(changes) == 0 {
 			say(w, "Nothing in this record was resampled or rounded.")
 		}

@@ -39,6 +39,9 @@ func (m *Manifest) Status() string {
 func writeReadme(w io.Writer, m *Manifest) {
 	say(w, "%s", m.headline())
 	say(w, "%s", m.Status())
+	for _, remark := range m.Remarks {
+		say(w, "%s", remark)
+	}
 	say(w, "")
 	entry := func(name, text string) { say(w, "%-14s %s", name, text) }
 	switch m.Options.Format {

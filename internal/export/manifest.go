@@ -26,6 +26,8 @@ type Manifest struct {
 	Options Options `json:"options"`
 	// Manifest is the status, with the rule, the alerts and what is missing.
 	api.Manifest
+	// Remarks says in plain words which times have an offset, and whose sequence numbers are windsnap's.
+	Remarks []string `json:"remarks,omitempty"`
 	// Plan is one alert's rule as the engine ran it, as report.Marshal encodes it.
 	Plan   []byte  `json:"plan,omitempty"`
 	Tables []Table `json:"tables"`

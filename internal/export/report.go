@@ -21,7 +21,7 @@ type Report struct {
 	Recomputed int `json:"recomputed"` // Derived samples.
 	Seals      int `json:"seals"`      // Steps that match the farm's own checksum.
 
-	Notes    []string `json:"notes"` // What could not be checked, or is not part of the export.
+	Notes    []string `json:"notes"` // Offsets, what could not be checked, and what is not part of the export.
 	Problems []string `json:"problems"`
 }
 

@@ -24,7 +24,7 @@ import (
 //
 // It fails only if ctx ends.
 func (e *Export) Verify(ctx context.Context) (*Report, error) {
-	r := &Report{Subject: e.headline(), State: e.State, Status: e.Status(), Manifest: e.Sum, Files: len(e.Files), Notes: []string{}, Problems: []string{}}
+	r := &Report{Subject: e.headline(), State: e.State, Status: e.Status(), Manifest: e.Sum, Files: len(e.Files), Notes: e.remarks(), Problems: []string{}}
 	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
 	if e.State != e.state() {
 		r.problem("the manifest says %s, but what it lists is %s", e.State, e.state())

@@ -95,19 +95,26 @@ func (h *HQ) Picture(ctx context.Context, id records.AlertID, revision int) (*as
 	if err != nil {
 		return nil, err
 	}
-	scope, err := h.scope(&row.Alert)
-	if err != nil {
-		return nil, err
-	}
 	if revision == 0 {
-		if revision = len(row.Revisions); revision == 0 {
-			return h.Survey(ctx, scope)
-		}
+		revision = len(row.Revisions)
 	}
 	if revision < 0 || revision > len(row.Revisions) {
 		return nil, fmt.Errorf("%w: alert %s has no revision %d", web.ErrNotFound, id, revision)
 	}
-	found, err := row.Revisions[revision-1].Findings(h.archive, len(scope.Parts))
+	var saved index.Revision
+	if revision > 0 {
+		saved = row.Revisions[revision-1]
+	}
+	scope, err := h.scope(row.AlertAt(saved))
+	switch {
+	case err != nil:
+		return nil, err
+	case revision == 0:
+		return h.Survey(ctx, scope)
+	case saved.Pending:
+		return assemble.Unrecorded(scope)
+	}
+	found, err := saved.Findings(h.archive, len(scope.Parts))
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/hq/judge"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -102,10 +101,12 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 	for ids := range slices.Chunk(ids, rowsPerBatch) {
 		batches.Go(func() error {
 			return s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-				if row.Value.Committed() {
-					return revisedRow(row.Value, latest[ids[i]]), nil
+				a := latest[ids[i]]
+				stillPending := row.Value != nil && a.Snapshot == ""
+				if row.Value.Committed() || stillPending {
+					return s.revisedRow(row.Value, a)
 				}
-				return s.newRow(latest[ids[i]], row.Value)
+				return s.newRow(a, row.Value)
 			}, s.addCuts)
 		})
 	}
@@ -122,17 +123,16 @@ func supersedes(a, old *records.Alert) bool {
 // newRow makes an alert's row, in place of the one that it had while pending, if any.
 // The ledger may have committed another edge's finding of it, and that is what the farm captures.
 func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, error) {
-	if pending != nil && a.Snapshot == "" {
-		return nil, nil
-	}
 	now := sample.Now()
 	began := min(max(a.Time, a.Raised-lateDetector), now)
-	row := &index.Row{Alert: *a, Received: now, Due: max(began, s.opened) + recordWithin, Open: true}
-	row.Recovered, row.Alert.Resent = a.Resent, false
+	row := &index.Row{Received: now, Recovered: a.Resent}
 	if pending != nil {
+		row.Alert, row.Revisions, row.Review = pending.Alert, pending.Revisions, pending.Review
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
-		row.Review = pending.Review
 	}
+	row.SetAlert(*a)
+	row.Alert.Resent = false
+	row.Due, row.Open = max(began, s.opened)+recordWithin, true
 	if a.Snapshot == "" {
 		return row, nil
 	}
@@ -140,7 +140,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.
 		s.log.Error("stored an alert without a snapshot", "alert", a.ID(), "error", err)
-		row.Open, row.Revisions = false, []index.Revision{{State: records.Partial, Saved: now}}
+		row.Open, row.Revisions = false, append(slices.Clip(row.Revisions), index.Revision{State: records.Partial, Saved: now})
 	case err != nil:
 		return nil, err
 	}
@@ -148,23 +148,33 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 }
 
 // revisedRow takes in what the farm has since learnt, or returns nil if that is nothing.
-func revisedRow(old *index.Row, a *records.Alert) *index.Row {
+func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, error) {
 	if !supersedes(a, &old.Alert) {
-		return nil
+		return nil, nil
 	}
-	row := *old
-	have := &row.Alert
+	have := old.Alert
 	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked
 	have.Ack, have.Remarks = a.Ack, a.Remarks
 	have.Standing, have.StandingReason = a.Standing, a.StandingReason
 	have.Value, have.Without = a.Value, a.Without
-	// A complete record keeps the seals that it was checked against.
-	if old.Latest().State != records.Complete && !judge.SameSeals(have.Seals, a.Seals) {
+	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
+	complete := old.Latest().State == records.Complete
+	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition
+	if !complete || sealedAgain {
 		have.Seals = a.Seals
-		row.Open = row.Open || old.Latest().Derived != nil
 	}
+	row := *old
+	row.SetAlert(have)
 	row.Actions = undone(row.Actions, a)
-	return &row
+	if row.Open || !row.Committed() || index.SameVerdict(&old.Alert, &have) {
+		return &row, nil
+	}
+	_, _, err := s.ruleOf(a)
+	if isUnknown(err) {
+		return &row, nil
+	}
+	row.Open = true
+	return &row, err
 }
 
 // undone returns the actions that the farm's record of an alert does not show yet.
@@ -173,12 +183,23 @@ func undone(actions []records.Action, a *records.Alert) []records.Action {
 }
 
 // storePieces decodes and checks each piece, and stores it with its summary.
-func (s *session) storePieces(pieces []records.Piece) error {
+func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) error {
+	for i := range pieces {
+		p := &pieces[i]
+		if i < len(marks) && marks[i].Given() {
+			p.Mark = marks[i]
+		} else if s.hello.Marks {
+			assemble.Void(p, assemble.MarkerMissing)
+		}
+	}
 	pieces = slices.DeleteFunc(pieces, func(p records.Piece) bool { return p.Span.Empty() })
 	var batches errgroup.Group
 	for _, some := range bySize(pieces, pieceBytesPerBatch) {
 		batches.Go(func() error {
 			b := archive.Batch{Pieces: make([]archive.FarmPiece, len(some))}
+			for i := range some {
+				b.Editions = append(b.Editions, some[i].Mark.Edition)
+			}
 			var turns errgroup.Group
 			var unreadable atomic.Pointer[error]
 			next := b.Pieces
@@ -196,7 +217,7 @@ func (s *session) storePieces(pieces []records.Piece) error {
 						if err != nil {
 							unreadable.Store(&err)
 						}
-						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: records.Marshal(summary)}
+						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: summary.Encode()}
 					}
 					return nil
 				})
@@ -212,10 +233,19 @@ func (s *session) storePieces(pieces []records.Piece) error {
 				return err
 			}
 			s.piecesStored.Store(true)
-			return s.reopenRefilled(some)
+			return s.reopenStored(some)
 		})
 	}
 	return batches.Wait()
+}
+
+// check reports whether headquarters has a span with just the samples that the farm now has.
+func (s *session) check(c *records.Check) (bool, error) {
+	if err := s.turns.Acquire(s.ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.turns.Release(1)
+	return assemble.Matches(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
 }
 
 // bySize divides pieces into slices of about a size.

@@ -3,58 +3,93 @@ package hq
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// reopenRefilled has alerts judged again if stored pieces have filled gaps that the farm
-// had called final. The judge has forgotten those alerts, since nothing more was due.
-func (s *session) reopenRefilled(pieces []records.Piece) error {
-	refilled := map[sample.Group]sample.Spans{}
-	var hull sample.Span
+// disputes is, by group, the spans in which pieces may change records that await nothing more.
+// The judge has forgotten those alerts.
+type disputes map[sample.Group]sample.Spans
+
+// reopenStored has the alerts judged again whose records some stored pieces may change.
+func (s *session) reopenStored(pieces []records.Piece) error {
+	found := disputes{}
 	for i := range pieces {
-		p := &pieces[i]
-		if len(p.Data) == 0 {
-			continue
-		}
-		heads, err := s.archive.Heads(s.farm, p.Group, p.Span)
-		if err != nil {
+		if err := s.findDisputes(found, pieces[i].Group, pieces[i].Span); err != nil {
 			return err
 		}
-		for _, head := range heads {
-			for _, gap := range head.Gaps {
-				span := gap.Span.Clip(p.Span)
-				if !gap.Open && !span.Empty() && !slices.ContainsFunc(p.Gaps, func(own records.Gap) bool { return span.Clip(own.Span) == span }) {
-					refilled[p.Group], hull = refilled[p.Group].Add(span), hull.Hull(span)
-				}
-			}
-		}
 	}
-	if len(refilled) == 0 {
-		return nil
-	}
-	// An alert that is still collecting may have its record on the way, made without the pieces.
-	for _, state := range []string{api.Collecting, api.Partial} {
-		alerts, err := s.Alerts(s.ctx, web.Query{State: state, Since: hull.From - plan.After, Until: hull.To + nearby})
-		if err != nil {
+	return s.reopenDisputed(found)
+}
+
+// reopenWanted does the same for all that a farm may still ship. Its last connection may have ended
+// between the storing of a piece and reopenStored, and it won't send a span again that is filled.
+func (s *session) reopenWanted(have []records.Have) error {
+	found := disputes{}
+	for _, h := range have {
+		if err := s.findDisputes(found, h.Group, h.Spans[0].Hull(h.Spans[len(h.Spans)-1])); err != nil {
 			return err
 		}
-		alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return !s.needsAny(&a.Alert, refilled) })
-		for some := range slices.Chunk(alerts, rowsPerBatch) {
-			if err := s.update(s.ctx, func(b *archive.Batch) error { return s.reopen(b, some) }); err != nil {
-				return err
-			}
+	}
+	return s.reopenDisputed(found)
+}
+
+func (s *session) findDisputes(found disputes, g sample.Group, span sample.Span) error {
+	heads, err := s.archive.Heads(s.farm, g, span)
+	if err != nil || !overlap(heads) {
+		return err
+	}
+	pieces := make([]records.Piece, len(heads))
+	for i := range heads {
+		if pieces[i], err = index.MarkedPiece(&heads[i]); err != nil {
+			return err
+		}
+		if disputed := assemble.Disputed(pieces[:i], &pieces[i]).Clip(span); len(disputed) > 0 {
+			found[g] = found[g].Union(disputed)
 		}
 	}
 	return nil
 }
 
-func (s *session) needsAny(a *records.Alert, spans map[sample.Group]sample.Spans) bool {
+func overlap(heads []archive.Head) bool {
+	var covered sample.Spans
+	for i := range heads {
+		if covered.Meets(heads[i].Span) {
+			return true
+		}
+		covered = covered.Add(heads[i].Span)
+	}
+	return false
+}
+
+func (s *session) reopenDisputed(found disputes) error {
+	if len(found) == 0 {
+		return nil
+	}
+	var hull sample.Span
+	for _, spans := range found {
+		hull = hull.Hull(spans[0]).Hull(spans[len(spans)-1])
+	}
+	// An alert that is still collecting may have its record on the way, made without the pieces.
+	alerts, err := s.Alerts(s.ctx, web.Query{Since: hull.From - plan.After, Until: hull.To + nearby})
+	if err != nil {
+		return err
+	}
+	alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return a.Snapshot == "" || !s.needsAny(&a.Alert, found) })
+	for some := range slices.Chunk(alerts, rowsPerBatch) {
+		if err := s.update(s.ctx, func(b *archive.Batch) error { return s.reopen(b, some) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) needsAny(a *records.Alert, spans disputes) bool {
 	scope, err := s.scope(a)
 	return err == nil && slices.ContainsFunc(scope.Parts, func(part plan.Part) bool {
 		for g, set := range spans {
@@ -72,7 +107,7 @@ func (s *session) reopen(b *archive.Batch, alerts []web.Alert) error {
 		if err != nil {
 			return err
 		}
-		if before.Value != nil && before.Value.Latest().State != records.Complete {
+		if before.Value != nil {
 			after := *before.Value
 			after.Open, after.Reopened = true, after.Reopened+1
 			index.PutRow(b, before, &after)

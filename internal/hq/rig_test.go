@@ -323,6 +323,7 @@ type farm struct {
 	identity trust.Identity
 	pipe     *pipe
 	sent     uint64
+	revises  bool // It sends late samples, which can add a revision to a complete record.
 
 	mu       sync.Mutex
 	saved    map[uint64]bool
@@ -349,7 +350,7 @@ func (f *farm) hear(down *records.Down) {
 		v.Alerts, f.heardAt = nil, time.Now()
 		for _, id := range ids {
 			if old := f.verdicts[id]; old.Revision == v.Revision && (old.State != v.State || old.Saved != v.Saved) ||
-				old.State == records.Complete && v.Revision > old.Revision {
+				old.State == records.Complete && v.Revision > old.Revision && !f.revises {
 				f.r.Errorf("alert %s was %+v, and now is %+v", id, old, v)
 			} else if v.Revision > old.Revision {
 				f.verdicts[id] = v

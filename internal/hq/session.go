@@ -45,6 +45,11 @@ type session struct {
 	end  context.CancelCauseFunc
 	work sync.WaitGroup
 
+	// hello is the farm's first, once introduced is closed. Alerts can overtake it.
+	hello      *records.Hello
+	introduced chan struct{}
+	introduce  sync.Once
+
 	// The session's own goroutine runs what is sent on told, and owns steward.
 	told    chan func() error
 	wake    chan struct{}
@@ -84,16 +89,28 @@ func (h *HQ) attend(conn satlink.Conn) {
 	s := &session{
 		HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
 		told: make(chan func() error), wake: make(chan struct{}, 1), turns: semaphore.NewWeighted(turnsPerFarm),
+		introduced: make(chan struct{}),
 	}
 	s.ctx, s.end = context.WithCancelCause(h.ctx)
 	s.heard.Store(int64(s.opened))
-	h.mu.Lock()
-	if old := h.sessions[s.farm]; old != nil {
-		old.end(errReplaced)
+	s.work.Go(func() { s.end(s.receive(first)) })
+	if s.awaitHello() == nil && !s.hello.Messenger {
+		s.run()
+		return
 	}
-	h.sessions[s.farm] = s
-	h.mu.Unlock()
-	s.run(first)
+	// A messenger only brings alerts, and says nothing of how its farm is.
+	<-s.ctx.Done()
+	_ = s.conn.Close()
+	s.work.Wait()
+}
+
+func (s *session) awaitHello() error {
+	select {
+	case <-s.introduced:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
 }
 
 func (h *HQ) session(farm int) *session {
@@ -114,9 +131,15 @@ func (h *HQ) dropSessions(why error) {
 	}
 }
 
-func (s *session) run(first []byte) {
+// run makes the session its farm's link, in place of any other.
+func (s *session) run() {
+	s.mu.Lock()
+	if old := s.sessions[s.farm]; old != nil {
+		old.end(errReplaced)
+	}
+	s.sessions[s.farm] = s
+	s.mu.Unlock()
 	s.log.Info("farm connected", "farm", s.farm, "edge", s.conn.Peer().Name)
-	s.work.Go(func() { s.end(s.receive(first)) })
 	s.end(s.serve())
 	_ = s.conn.Close()
 	s.work.Wait()
@@ -161,6 +184,12 @@ func (s *session) handle(data []byte) error {
 	if err := records.Unmarshal(data, &up); err != nil {
 		return err
 	}
+	if up.Hello != nil {
+		s.introduce.Do(func() {
+			s.hello = up.Hello
+			close(s.introduced)
+		})
+	}
 	// Shelves come first, so that the alerts which they name send no webhook.
 	if err := s.storeShelves(up.Shelves); err != nil {
 		return fmt.Errorf("store shelves: %w", err)
@@ -168,7 +197,40 @@ func (s *session) handle(data []byte) error {
 	if err := s.storeAlerts(up.Alerts); err != nil {
 		return fmt.Errorf("store alerts: %w", err)
 	}
-	if err := s.storePieces(up.Pieces); err != nil {
+	if err := s.handleRest(&up); err != nil {
+		return err
+	}
+	if up.Check != nil {
+		same, err := s.check(up.Check)
+		if err != nil {
+			return fmt.Errorf("check a span: %w", err)
+		}
+		if !same {
+			s.send(&records.Down{Differs: []uint64{up.N}})
+			return nil
+		}
+	}
+	if up.N != 0 {
+		s.send(&records.Down{Saved: []uint64{up.N}})
+	}
+	return nil
+}
+
+// handleRest takes what only the farm's own link can bring.
+func (s *session) handleRest(up *records.Up) error {
+	if len(up.Pieces)+len(up.Shelves) == 0 && up.Answer == nil && up.Hello == nil && up.Status == nil {
+		return nil
+	}
+	if err := s.awaitHello(); err != nil {
+		return err
+	}
+	if s.hello.Messenger && len(up.Pieces) > 0 {
+		return errors.New("a messenger sent pieces")
+	}
+	if s.hello.Messenger {
+		return nil
+	}
+	if err := s.storePieces(up.Pieces, up.Marks); err != nil {
 		return fmt.Errorf("store pieces: %w", err)
 	}
 	if err := s.confirmShelves(up.Shelves); err != nil {
@@ -188,9 +250,6 @@ func (s *session) handle(data []byte) error {
 		if err := s.tell(func() error { return s.status(up.Status, up.N != 0) }); err != nil {
 			return fmt.Errorf("store status: %w", err)
 		}
-	}
-	if up.N != 0 {
-		s.send(&records.Down{Saved: []uint64{up.N}})
 	}
 	return nil
 }
@@ -231,6 +290,10 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err != nil {
 		return err
 	}
+	// The farm ends a cut as soon as it hears that all of it is here.
+	if err := s.reopenWanted(have); err != nil {
+		return err
+	}
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have}})
 	if err := s.reconcileActive(hello.Active); err != nil {
 		return err
@@ -241,7 +304,7 @@ func (s *session) welcome(hello *records.Hello) error {
 			if row.Value == nil && s.restoredLately() {
 				unknown[ids[i]] = true
 			}
-			if row.Value == nil || row.Value.Open || !row.Value.Latest().Awaits {
+			if !row.Value.Committed() || row.Value.Open || !row.Value.Latest().Awaits {
 				return nil, nil
 			}
 			reopened := *row.Value // It had stopped waiting for this farm.

@@ -126,3 +126,20 @@ func (r *Run) Clip(s Span) Run {
 	lo := r.RowsThrough(s.From)
 	return r.Rows(lo, max(lo, r.RowsThrough(s.To)))
 }
+
+// Column copies one sensor out of the run, if the run has it.
+func (r *Run) Column(sensor int) (Run, bool) {
+	at, width := sensor-r.First, r.Width()
+	if at < 0 || at >= r.Sensors {
+		return Run{}, false
+	}
+	one := *r
+	one.First, one.Sensors, one.Values, one.Quality = sensor, 1, make([]byte, 0, r.Count*width), nil
+	for i := at; i < r.Count*r.Sensors; i += r.Sensors {
+		one.Values = append(one.Values, r.Values[i*width:(i+1)*width]...)
+		if r.Quality != nil {
+			one.Quality = append(one.Quality, r.Quality[i])
+		}
+	}
+	return one, true
+}

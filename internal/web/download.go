@@ -165,7 +165,7 @@ func (d *download) writeChunk(c chunk, decoders chan struct{}) (err error) {
 
 func appendLines(dst []byte, id assemble.StreamID, runs []byte) []byte {
 	for r := range sample.Runs(runs) {
-		if one, ok := column(r, id.Key.Sensor-1); ok {
+		if one, ok := r.Column(id.Key.Sensor - 1); ok {
 			for s := range api.Samples(id.Farm, id.Key.Turbine, &one) {
 				dst = append(s.AppendJSON(dst), '\n')
 			}
@@ -246,7 +246,7 @@ func groupRuns(pic *assemble.Picture, group []assemble.StreamID) ([]byte, error)
 			}
 		}
 		for r := range sample.Runs(runs) {
-			one, ok := column(r, id.Key.Sensor-1)
+			one, ok := r.Column(id.Key.Sensor - 1)
 			if ok && !restated {
 				out = one.Append(out)
 			}
@@ -259,21 +259,4 @@ func groupRuns(pic *assemble.Picture, group []assemble.StreamID) ([]byte, error)
 		}
 	}
 	return out, nil
-}
-
-// column copies one sensor out of a run, if the run has it.
-func column(r *sample.Run, sensor int) (sample.Run, bool) {
-	at, width := sensor-r.First, r.Width()
-	if at < 0 || at >= r.Sensors {
-		return sample.Run{}, false
-	}
-	one := *r
-	one.First, one.Sensors, one.Values, one.Quality = sensor, 1, make([]byte, 0, r.Count*width), nil
-	for i := at; i < r.Count*r.Sensors; i += r.Sensors {
-		one.Values = append(one.Values, r.Values[i*width:(i+1)*width]...)
-		if r.Quality != nil {
-			one.Quality = append(one.Quality, r.Quality[i])
-		}
-	}
-	return one, true
 }

@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -82,7 +81,10 @@ func contentsOf(scope *assemble.Scope, pic *assemble.Picture) api.Contents {
 		}
 	}
 	for _, clock := range pic.Clocks {
-		out.Clocks = append(out.Clocks, api.Clock{Farm: clock.Farm, Turbine: clock.Turbine, Offset: int64(clock.Offset), Span: spanOf(clock.Span)})
+		out.Clocks = append(out.Clocks, clockOf(clock))
+	}
+	for _, kinds := range pic.Unnumbered {
+		out.Numbered = append(out.Numbered, numberedOf(kinds))
 	}
 	return out
 }
@@ -90,10 +92,10 @@ func contentsOf(scope *assemble.Scope, pic *assemble.Picture) api.Contents {
 // openPicture returns the status of the alert in the path, and the picture that it
 // describes. The picture is nil at a farm that no longer holds the samples.
 func (s *Server) openPicture(c *call, revision int) (*api.Picture, *assemble.Picture, error) {
-	return s.describe(c, revision, false)
+	return s.tracePicture(c, revision, false)
 }
 
-// describe is openPicture. With quick, a farm checks only the causes of a large
+// describe is openPicture without the markers. With quick, a farm checks only the causes of a large
 // snapshot: it has to decode what it checks, and needs its cores for alerting.
 func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *assemble.Picture, error) {
 	a, err := s.findAlert(c, c.PathValue("alert"))
@@ -123,7 +125,7 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *ass
 	}
 	if pic != nil {
 		if s.hq != nil {
-			scope = pic.Scope
+			scope, a.Value = pic.Scope, pic.Alert.Value
 		}
 		for _, stream := range pic.Streams() {
 			if stream.Step > 0 {
@@ -132,10 +134,19 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *ass
 			}
 		}
 	}
-	out.Alert, out.Contents, out.Provenance = s.alertOf(&a), contentsOf(scope, pic), provenanceOf(scope)
+	out.Alert, out.Contents, out.Provenance = s.alertOf(&a), contentsOf(scope, pic), provenanceOf(scope, pic)
 	out.Headline, out.Trigger, out.Models = headline(&out.Alert, scope), triggerOf(scope, out.Derived), modelsOf(scope)
 	out.Review = out.Alert.Review
 	return out, pic, nil
+}
+
+// tracePicture is describe, with the way that a saved revision's markers took.
+func (s *Server) tracePicture(c *call, revision int, quick bool) (*api.Picture, *assemble.Picture, error) {
+	out, pic, err := s.describe(c, revision, quick)
+	if err != nil || s.hq == nil || out.Alert.Revision == 0 {
+		return out, pic, err
+	}
+	return out, pic, addChannels(&out.Provenance, pic)
 }
 
 // savedPicture opens a revision by its number, and sets the alert's state to that
@@ -159,24 +170,6 @@ func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (
 		return nil, notFound("the alert's record has no revision %d", number)
 	}
 	return s.hq.Picture(c.Context(), a.ID(), number)
-}
-
-func provenanceOf(scope *assemble.Scope) api.Provenance {
-	out := api.Provenance{Rule: ruleOf(scope.Rule), DataFrom: api.Time(scope.Alert.DataFrom), LeadNS: int64(scope.Alert.Lead)}
-	var skips []records.Skip
-	for i, seal := range scope.Alert.Seals {
-		out.Seals = append(out.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt})
-		skips = seal.Skips
-	}
-	out.Skips = skipsOf(skips)
-	return out
-}
-
-func skipsOf(skips []records.Skip) (out []api.Skip) {
-	for _, skip := range skips {
-		out = append(out, api.Skip{Turbine: skip.Group.Turbine, Kind: int(skip.Group.Kind), Span: spanOf(skip.Span), Lost: skip.Lost})
-	}
-	return out
 }
 
 // openSnapshot is openPicture for all the alerts of the snapshot in the path.
@@ -226,7 +219,7 @@ func (s *Server) showPicture(c *call) (any, error) {
 		return nil, err
 	}
 	defer s.surveying.leave()
-	out, _, err := s.describe(c, revision, quick != nil && *quick)
+	out, _, err := s.tracePicture(c, revision, quick != nil && *quick)
 	return out, err
 }
 

@@ -33,6 +33,8 @@ type Batch struct {
 	Pieces []FarmPiece `cbor:"6,keyasint,omitempty"`
 	// Note is not stored. It is for Config.OnApply.
 	Note []byte `cbor:"7,keyasint,omitempty"`
+	// Editions is empty, or has one for each of Pieces. A piece is stored again if only its edition is new.
+	Editions []uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // A batch is large if it takes a millisecond or so to store. With largeAtOnce of them

@@ -145,7 +145,7 @@ func (e *edit) apply(b *Batch) {
 	}
 	for i := range b.Pieces {
 		p := &b.Pieces[i]
-		if key := pieceKey(p); !e.get(key, &pieceRow{}) {
+		if key := b.pieceKey(i); !e.get(key, &pieceRow{}) {
 			e.put(key, pieceRow{Index: e.state.index(), Order: i, Place: e.store(key, p.Piece.Data), Gaps: p.Piece.Gaps, Summary: p.Summary})
 			e.state.PieceBytes += int64(len(p.Piece.Data))
 		}

@@ -91,7 +91,9 @@ func appendTime(key []byte, t sample.Time) []byte {
 	return binary.BigEndian.AppendUint64(key, uint64(t)^1<<63)
 }
 
-func pieceKey(p *FarmPiece) []byte {
+// pieceKey returns the key of one of the batch's pieces.
+func (b *Batch) pieceKey(i int) []byte {
+	p := &b.Pieces[i]
 	span, class := p.Piece.Span, byte(short)
 	if uint64(span.To-span.From) > uint64(shortPiece) {
 		class = long
@@ -100,6 +102,9 @@ func pieceKey(p *FarmPiece) []byte {
 	hash := xxhash.New()
 	_, _ = hash.Write(records.Marshal(append([]records.Gap{}, p.Piece.Gaps...)))
 	_, _ = hash.Write(p.Piece.Data)
+	if i < len(b.Editions) && b.Editions[i] != 0 {
+		_, _ = hash.Write(binary.AppendUvarint(nil, b.Editions[i]))
+	}
 	return hash.Sum(key)
 }
 

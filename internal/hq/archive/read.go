@@ -81,7 +81,7 @@ func (a *Archive) Heads(farm int, g sample.Group, span sample.Span) (heads []Hea
 	return heads, err
 }
 
-// Have lists, for each group, what is settled within the wanted spans.
+// Have lists, for each group, what is filled within the wanted spans.
 func (a *Archive) Have(farm int, wanted sample.Spans) ([]records.Have, error) {
 	if len(wanted) == 0 {
 		return nil, nil
@@ -98,7 +98,7 @@ func (a *Archive) Have(farm int, wanted sample.Spans) ([]records.Have, error) {
 		}
 		have := records.Have{Group: g}
 		for _, h := range heads {
-			for _, s := range h.Settled() {
+			for _, s := range h.Filled() {
 				have.Spans = have.Spans.Union(wanted.Clip(s))
 			}
 		}

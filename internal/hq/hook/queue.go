@@ -70,8 +70,9 @@ func (n News) Queue(b *archive.Batch, policy web.Policy) {
 // first record and its complete one are news.
 func QueueSaved(b *archive.Batch, policy web.Policy, rows []*index.Row) {
 	stale := func(row *index.Row) bool {
-		first := len(row.Revisions) == 1 && !row.Recovered
-		return row.Alert.Shelved || !first && row.Latest().State != records.Complete
+		n := len(row.Revisions)
+		first := (n == 1 || row.Revisions[n-2].Pending) && !row.Recovered
+		return !row.Committed() || row.Alert.Shelved || !first && row.Latest().State != records.Complete
 	}
 	queue(b, policy, event{Type: api.HookSnapshotSaved, At: sample.Now()}, slices.DeleteFunc(slices.Clone(rows), stale))
 }

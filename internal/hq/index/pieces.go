@@ -35,17 +35,29 @@ func (s source) Pieces(place assemble.Place, span sample.Span) ([]records.Piece,
 	defer cancel()
 	pieces := make([]records.Piece, 0, len(heads))
 	for _, head := range heads {
+		head.Piece, err = MarkedPiece(&head)
+		if err != nil {
+			return nil, err
+		}
 		switch piece, err := s.archive.Load(ctx, head); {
 		case err == nil:
 			pieces = append(pieces, piece)
 		case errors.Is(err, archive.ErrDamaged), errors.Is(err, context.DeadlineExceeded) && s.ctx.Err() == nil:
-			gap := records.Gap{Span: head.Span, Reason: assemble.Damaged, Open: true}
-			pieces = append(pieces, records.Piece{Group: head.Group, Span: head.Span, Gaps: []records.Gap{gap}})
+			assemble.Void(&head.Piece, assemble.Damaged)
+			pieces = append(pieces, head.Piece)
 		case !errors.Is(err, archive.ErrDropped):
 			return nil, err
 		}
 	}
 	return pieces, nil
+}
+
+// MarkedPiece returns a stored piece with its mark, and without its data.
+func MarkedPiece(head *archive.Head) (records.Piece, error) {
+	summary, err := assemble.DecodeSummary(head.Summary)
+	piece := head.Piece
+	piece.Mark = summary.Mark
+	return piece, err
 }
 
 func (s source) Summaries(place assemble.Place, span sample.Span) ([]*assemble.Summary, error) {
@@ -58,8 +70,7 @@ func (s source) Summaries(place assemble.Place, span sample.Span) ([]*assemble.S
 	}
 	out := make([]*assemble.Summary, len(heads))
 	for i := range heads {
-		out[i] = &assemble.Summary{}
-		if err := records.Unmarshal(heads[i].Summary, out[i]); err != nil {
+		if out[i], err = assemble.DecodeSummary(heads[i].Summary); err != nil {
 			return nil, err
 		}
 	}

@@ -25,7 +25,7 @@ type Row struct {
 	Revisions []Revision `cbor:"5,keyasint,omitempty"`
 	// Actions were taken at headquarters, and the farm's record does not show them yet.
 	Actions []records.Action `cbor:"6,keyasint,omitempty"`
-	// Reopened counts the times that a final gap was filled. It changes the row, so that a
+	// Reopened counts the times that a piece has overtaken what was final. It changes the row, so that a
 	// record which was made before then fails its condition.
 	Reopened int `cbor:"7,keyasint,omitempty"`
 	// ShelvedLate says that the alert is shelved, and had been announced before that.
@@ -42,13 +42,20 @@ type Revision struct {
 	// Sheets has a key for each part of the scope, which is empty for an empty sheet.
 	// It is nil if they all are.
 	Sheets  [][]byte `cbor:"3,keyasint,omitempty"`
-	Derived []byte   `cbor:"4,keyasint,omitempty"` // A key, if the rule has steps.
+	Derived []byte   `cbor:"4,keyasint,omitempty"` // A key, unless there is nothing derived.
 	Awaits  bool     `cbor:"5,keyasint,omitempty"` // Some of the missing samples may yet come.
+	// Basis is what the alert said when the revision was checked. It is nil while the row's alert says the same.
+	Basis *Basis `cbor:"6,keyasint,omitempty"`
+	// Pending says that the alert had no snapshot id yet, so that the revision has no samples.
+	Pending bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Committed reports whether there is a row, and its alert has a snapshot id. Until then the
-// alert is only shown: it has no record, asks nothing of other farms and sends no webhook.
+// alert asks nothing of other farms and sends no webhook, and any record of it is empty.
 func (r *Row) Committed() bool { return r != nil && r.Alert.Snapshot != "" }
+
+// Recorded reports whether the alert has had a record since it was committed or, until then, at all.
+func (r *Row) Recorded() bool { return len(r.Revisions) > 0 && r.Latest().Pending != r.Committed() }
 
 // Announced reports whether the alert's webhook has been queued. That happens once: when
 // it is first both committed and not shelved.

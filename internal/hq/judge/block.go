@@ -9,7 +9,6 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -45,6 +44,9 @@ type block struct {
 	// and not from their summaries. mendAt is when to try the damaged ones again, or zero.
 	doubted bool
 	mendAt  sample.Time
+
+	// reads counts the times that tracks were read from the archive. Only then can a filled span's samples change.
+	reads int
 
 	changed    bool
 	version    int         // Counts the refreshes that followed a change to the tracks.
@@ -176,8 +178,8 @@ func (j *Judge) piece(a arrival) {
 }
 
 func (j *Judge) summary(a arrival) *assemble.Summary {
-	summary := &assemble.Summary{}
-	if err := records.Unmarshal([]byte(a.summary), summary); err != nil {
+	summary, err := assemble.DecodeSummary([]byte(a.summary))
+	if err != nil {
 		j.stop(err)
 	}
 	return summary
@@ -262,9 +264,10 @@ func (j *Judge) explained(b *block) *assemble.Sheet {
 	if len(b.flaws) == 0 || b.flaws[0].standing < unheard {
 		return b.sheet
 	}
-	sheet := &assemble.Sheet{Holes: slices.Clone(b.sheet.Holes), Clocks: b.sheet.Clocks}
+	sheet := *b.sheet
+	sheet.Holes = slices.Clone(sheet.Holes)
 	sheet.Explain(j.Explain)
-	return sheet
+	return &sheet
 }
 
 // distinctFlaws lists a sheet's flaws, worst first.
@@ -325,7 +328,8 @@ func (j *Judge) read(b *block, crowd bool) {
 				b.doubted, b.mendAt, j.damaged[b] = true, sample.Now()+mendedEvery, struct{}{}
 			}
 		}
-		b.changed = true
+		b.changed, b.freshUntil = true, 0
+		b.reads++
 		queued := b.queued
 		b.reading, b.unread, b.queued, j.dirty[b] = false, append([]int(nil), unread[len(tracks):]...), nil, struct{}{}
 		for _, a := range queued {

@@ -16,9 +16,11 @@ const deriveTogether = 16
 
 // derived is an alert's recomputed steps.
 type derived struct {
-	version    int  // The job's derivedVersion.
-	whole      bool // Nothing is missing, so it is final.
-	index.Blob      // Without its Value once that is stored.
+	version    int          // The job's wholeVersion if it is whole, and else its derivedVersion.
+	whole      bool         // Neither it nor its causes lack anything.
+	awaits     bool         // Some of what it lacks may yet come.
+	basis      *index.Basis // What it was checked against.
+	index.Blob              // Without its Value once that is stored. It has no Key if there is nothing to store.
 	// causes is the sheet that it was made from, if a record was due then, until that is saved.
 	causes *assemble.Sheet
 }
@@ -41,11 +43,12 @@ func (j *Judge) derive(jobs []*job) {
 
 func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 	scopes, results := make([]assemble.Scope, len(jobs)), make([]*derived, len(jobs))
-	early := make([]bool, len(jobs))
+	early, wholeCauses, wholeVersions := make([]bool, len(jobs)), make([]bool, len(jobs)), make([]int, len(jobs))
 	for i, job := range jobs {
 		scopes[i] = *job.scope
 		scopes[i].Alert = &job.row.Value.Alert
-		results[i], early[i] = &derived{version: job.derivedVersion()}, job.standing > lost
+		results[i], early[i] = &derived{version: job.derivedVersion(), basis: index.BasisOf(scopes[i].Alert)}, job.standing > lost
+		wholeCauses[i], wholeVersions[i] = job.blocks[0].standing(job.scope.Parts[0].Span) == whole, job.wholeVersion()
 		if job.recordNext {
 			results[i].causes = causes.sheet
 		}
@@ -60,7 +63,15 @@ func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 				if err != nil {
 					return err
 				}
-				result.whole, result.Blob = len(d.Missing) == 0, index.NewBlob(index.Deriveds, uint64(jobs[i].id), d)
+				result.whole = wholeCauses[i] && (d == nil || len(d.Missing) == 0)
+				if result.whole {
+					result.version = wholeVersions[i]
+				}
+				if d == nil {
+					continue
+				}
+				result.awaits = slices.ContainsFunc(d.Missing, func(m assemble.Missing) bool { return m.Open })
+				result.Blob = index.NewBlob(index.Deriveds, uint64(jobs[i].id), d)
 				if early[i] {
 					ahead, result.Value = append(ahead, result.Blob), nil
 				}
@@ -97,7 +108,7 @@ func (c *causes) read(place assemble.Place) ([]byte, error) {
 	c.mu.Lock()
 	read := c.runs[place]
 	if read == nil {
-		read = once(func() ([]byte, error) { return assemble.ReadRuns(c.source, place, c.span, c.sheet.Unfilled(place)) })
+		read = once(func() ([]byte, error) { return assemble.ReadRuns(c.source, place, c.span, c.sheet.Choice(place)) })
 		c.runs[place] = read
 	}
 	c.mu.Unlock()

@@ -1,8 +1,6 @@
 package judge
 
 import (
-	"reflect"
-
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -26,9 +24,10 @@ const (
 type job struct {
 	id     records.AlertID
 	row    index.Record[index.Row]
-	scope  *assemble.Scope
-	blocks []*block // One for each of scope.Parts.
-	seals  int      // Counts changes to the alert's seals.
+	scope  *assemble.Scope // Nil until the alert is committed.
+	blocks []*block        // One for each of scope.Parts.
+	// restated counts the changes to the alert that bear on its record: to its seals, value or standing.
+	restated int
 
 	busy bool        // Its steps are being recomputed, or its record written.
 	wake sample.Time // When to consider it again, if nothing else happens.
@@ -43,46 +42,50 @@ type job struct {
 
 // row takes in the latest of an alert.
 func (j *Judge) row(row index.Record[index.Row]) {
-	if !row.Value.Committed() {
-		return
-	}
 	id := records.AlertID(index.Number(row.Key))
 	old := j.jobs[id]
-	if old != nil && len(old.row.Value.Revisions) == 0 {
+	if old != nil && !old.row.Value.Recorded() {
 		j.unrecorded--
 	}
-	if row.Value.Open && len(row.Value.Revisions) == 0 {
+	if row.Value.Open && !row.Value.Recorded() {
 		j.unrecorded++
 	}
-	switch {
-	case old != nil && row.Value.Open:
-		if !SameSeals(old.row.Value.Alert.Seals, row.Value.Alert.Seals) {
-			old.seals++
+	if old != nil && row.Value.Open && old.row.Value.Committed() == row.Value.Committed() {
+		if !index.SameVerdict(&old.row.Value.Alert, &row.Value.Alert) {
+			old.restated++
 		}
 		old.row, j.touched[old] = row, struct{}{}
-	case old != nil:
-		delete(j.jobs, id)
-		delete(j.touched, old)
-		for _, b := range old.blocks {
-			j.leave(old, b)
-		}
-	case row.Value.Open:
-		scope, err := j.Scope(&row.Value.Alert)
-		if err != nil {
-			j.stop(err)
-			return
-		}
-		fresh := &job{id: id, row: row, scope: scope, saved: -1}
-		for i := range scope.Parts {
-			fresh.blocks = append(fresh.blocks, j.join(fresh, &scope.Parts[i]))
-		}
-		j.jobs[id], j.touched[fresh] = fresh, struct{}{}
+		return
+	}
+	if old != nil {
+		j.drop(old)
+	}
+	if row.Value.Open {
+		j.open(id, row)
 	}
 }
 
-// SameSeals reports whether two lists of seals say the same.
-func SameSeals(a, b []records.Seal) bool {
-	return len(a) == len(b) && (len(a) == 0 || reflect.DeepEqual(a, b))
+func (j *Judge) drop(old *job) {
+	delete(j.jobs, old.id)
+	delete(j.touched, old)
+	for _, b := range old.blocks {
+		j.leave(old, b)
+	}
+}
+
+func (j *Judge) open(id records.AlertID, row index.Record[index.Row]) {
+	fresh := &job{id: id, row: row, saved: -1}
+	if row.Value.Committed() {
+		var err error
+		if fresh.scope, err = j.Scope(&row.Value.Alert); err != nil {
+			j.stop(err)
+			return
+		}
+		for i := range fresh.scope.Parts {
+			fresh.blocks = append(fresh.blocks, j.join(fresh, &fresh.scope.Parts[i]))
+		}
+	}
+	j.jobs[id], j.touched[fresh] = fresh, struct{}{}
 }
 
 // release ends a job's work in the background.
@@ -102,14 +105,18 @@ const (
 
 // version changes whenever anything that the job's record depends on does.
 func (job *job) version() int {
-	n := job.seals
+	n := job.restated
 	for _, b := range job.blocks {
 		n += b.version
 	}
 	return n
 }
 
-func (job *job) derivedVersion() int { return job.seals + job.blocks[0].version }
+// derivedVersion changes with all that the job's steps depend on.
+func (job *job) derivedVersion() int { return job.restated + job.blocks[0].version }
+
+// wholeVersion changes with all that could alter steps that lack nothing.
+func (job *job) wholeVersion() int { return job.restated + job.blocks[0].reads }
 
 // sealed reports whether every step has had its last marker.
 func (job *job) sealed() bool {
@@ -123,13 +130,24 @@ func (job *job) sealed() bool {
 }
 
 func (job *job) needsDeriving() bool {
-	d := job.derived
-	return len(job.scope.Rule.Plan.Steps) > 0 && (d == nil || !d.whole && d.version != job.derivedVersion())
+	switch d := job.derived; {
+	case job.scope == nil || !job.scope.NeedsDeriving(&job.row.Value.Alert):
+		return false
+	case d == nil:
+		return true
+	case d.whole:
+		return d.version != job.wholeVersion()
+	default:
+		return d.version != job.derivedVersion()
+	}
 }
 
 // decide says what to do with a job, and when its record is due or it should be looked at again.
 // waiting is how many alerts have no record.
 func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
+	if job.scope == nil {
+		return job.decidePending(now, waiting)
+	}
 	var causes standing
 	job.standing = whole
 	for i, b := range job.blocks {
@@ -139,6 +157,9 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 		if job.standing = max(job.standing, b.standing(job.scope.Parts[i].Span)); i == 0 {
 			causes = job.standing
 		}
+	}
+	if d := job.derived; d != nil && d.awaits && !job.needsDeriving() {
+		job.standing = max(job.standing, mayCome)
 	}
 	sealed := job.sealed()
 	at := job.recordAt(now, sealed, waiting)
@@ -153,17 +174,34 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 	return wait, at
 }
 
+// decidePending is decide for an alert with no snapshot id. It gets one record, by its deadline.
+func (job *job) decidePending(now sample.Time, waiting int) (action, sample.Time) {
+	job.standing = unheard
+	at := job.deadline(now, waiting)
+	if at <= now {
+		return saveRecord, at
+	}
+	return wait, at
+}
+
+// deadline is when the job's first record must be written.
+func (job *job) deadline(now sample.Time, waiting int) sample.Time {
+	due := job.row.Value.Due
+	at := due - min(sample.Time(waiting)*leadPerJob, longestLead)
+	if at > now { // More alerts may come meanwhile.
+		at = min(at, max(due-longestLead, now+longestLead/8))
+	}
+	return at
+}
+
 // recordAt is when the job's next record should be written, if nothing changes.
 func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time {
 	row := job.row.Value
 	if sealed && job.standing <= lost {
 		return now
 	}
-	at := row.Due - min(sample.Time(waiting)*leadPerJob, longestLead)
-	if at > now { // More alerts may come meanwhile.
-		at = min(at, max(row.Due-longestLead, now+longestLead/8))
-	}
-	if n := len(row.Revisions); n > 0 {
+	at := job.deadline(now, waiting)
+	if n := len(row.Revisions); row.Recorded() {
 		if job.saved == job.version() && job.standing > lost {
 			return row.Latest().Saved + giveUp
 		}
@@ -176,7 +214,7 @@ func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time 
 	if job.gapsSince == 0 {
 		job.gapsSince = now
 	}
-	if len(row.Revisions) > 0 {
+	if row.Recorded() {
 		return max(at, job.gapsSince+openGrace)
 	}
 	return min(at, job.gapsSince+openGrace)

@@ -26,38 +26,46 @@ type record struct {
 	version  int
 	row      index.Record[index.Row]
 	revision index.Revision
-	sheets   []func() index.Blob // Nil for an empty sheet.
-	derived  []byte              // Unless it is stored already.
+	scope    *assemble.Scope
+	sheets   []*sheet // Nil for an empty one.
+	basis    *index.Basis
+	derived  []byte // Unless it is stored already.
 	givenUp  bool
+}
+
+// sheet is what a block found, with its encoding for all the records that share it.
+type sheet struct {
+	*assemble.Sheet
+	encode func() index.Blob
 }
 
 // save writes the jobs' records, in several batches at once.
 func (j *Judge) save(jobs []*job, now sample.Time) {
 	// The index takes neighbouring keys faster than scattered ones.
 	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(a.id, b.id) })
-	sheets, earlier := map[*block]func() index.Blob{}, map[*assemble.Sheet]func() index.Blob{}
+	sheets, earlier := map[*block]*sheet{}, map[*assemble.Sheet]*sheet{}
 	var due []record
 	size := 0
 	for i, job := range jobs {
 		job.busy = true
-		r := record{job: job, version: job.version(), row: job.row}
-		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost}
-		r.givenUp = len(job.row.Value.Revisions) > 0 && now >= job.row.Value.Latest().Saved+giveUp
+		r := record{job: job, version: job.version(), row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
+		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost, Pending: job.scope == nil}
+		r.givenUp = job.row.Value.Recorded() && now >= job.row.Value.Latest().Saved+giveUp
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
 			r.revision.State = records.Complete
 		}
 		if job.derived != nil {
-			r.revision.Derived, r.derived = job.derived.Key, job.derived.Value
+			r.revision.Derived, r.derived, r.basis = job.derived.Key, job.derived.Value, job.derived.basis
 		}
 		for part, b := range job.blocks {
-			if b.standing(job.scope.Parts[part].Span) == whole && len(b.sheet.Clocks) == 0 {
+			if b.standing(job.scope.Parts[part].Span) == whole && !b.sheet.HasRemarks() {
 				continue
 			}
 			if sheets[b] == nil {
 				sheets[b] = encodeOnce(b, j.explained(b))
 			}
 			if r.sheets == nil {
-				r.sheets = make([]func() index.Blob, len(job.blocks))
+				r.sheets = make([]*sheet, len(job.blocks))
 			}
 			r.sheets[part] = sheets[b]
 		}
@@ -67,9 +75,10 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 				earlier[causes] = encodeOnce(job.blocks[0], causes)
 			}
 			if r.sheets == nil {
-				r.sheets = make([]func() index.Blob, len(job.blocks))
+				r.sheets = make([]*sheet, len(job.blocks))
 			}
-			r.sheets[0], r.version, r.revision.Awaits = earlier[causes], -1, true
+			r.sheets[0], r.version = earlier[causes], -1
+			r.revision.State, r.revision.Awaits = records.Partial, true
 		}
 		due, size = append(due, r), size+len(r.derived)
 		if len(due) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
@@ -84,9 +93,9 @@ func (j *Judge) save(jobs []*job, now sample.Time) {
 	}
 }
 
-func encodeOnce(b *block, sheet *assemble.Sheet) func() index.Blob {
+func encodeOnce(b *block, found *assemble.Sheet) *sheet {
 	end := uint64(b.part.Span.To)
-	return sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, sheet) })
+	return &sheet{found, sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, found) })}
 }
 
 func (j *Judge) write(due []record) {
@@ -95,7 +104,7 @@ func (j *Judge) write(due []record) {
 		var revised []*index.Row
 		blobs := map[string]index.Blob{}
 		for i := range due {
-			if row := due[i].addTo(&batch, blobs); row != nil {
+			if row := due[i].addTo(&batch, blobs, j.Archive); row != nil {
 				revised = append(revised, row)
 			}
 		}
@@ -141,24 +150,26 @@ func (j *Judge) store(batch *archive.Batch, blobs []index.Blob) error {
 }
 
 // addTo adds the record to a batch and its blobs to needed, and returns the alert's row if it has a new revision.
-func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob) *index.Row {
+func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob, stored index.Reader) *index.Row {
 	var blobs []index.Blob
-	for _, encode := range r.sheets {
-		var sheet index.Blob
-		if encode != nil {
-			sheet = encode()
-			blobs = append(blobs, sheet)
+	for _, found := range r.sheets {
+		var blob index.Blob
+		if found != nil {
+			blob = found.encode()
+			blobs = append(blobs, blob)
 		}
-		r.revision.Sheets = append(r.revision.Sheets, sheet.Key)
+		r.revision.Sheets = append(r.revision.Sheets, blob.Key)
 	}
 	row := *r.row.Value
-	row.Open = r.revision.Awaits && !r.givenUp
-	if last := row.Latest(); last.State == r.revision.State && bytes.Equal(last.Derived, r.revision.Derived) &&
-		slices.EqualFunc(last.Sheets, r.revision.Sheets, bytes.Equal) {
+	row.Open = r.revision.Awaits && !r.givenUp && !r.revision.Pending
+	if r.repeatsLatest(stored) {
 		if !row.Open {
 			index.PutRow(batch, r.row, &row)
 		}
 		return nil
+	}
+	if !r.basis.Equal(index.BasisOf(&row.Alert)) {
+		r.revision.Basis = r.basis
 	}
 	if r.derived != nil {
 		blobs = append(blobs, index.Blob{Key: r.revision.Derived, Value: r.derived})
@@ -169,4 +180,36 @@ func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob) *inde
 	row.Revisions = append(slices.Clip(row.Revisions), r.revision)
 	index.PutRow(batch, r.row, &row)
 	return &row
+}
+
+// repeatsLatest reports whether the record says nothing that the alert's latest doesn't.
+func (r *record) repeatsLatest(stored index.Reader) bool {
+	row := r.row.Value
+	last := row.Latest()
+	switch {
+	case !row.Recorded() || last.State != r.revision.State || !bytes.Equal(last.Derived, r.revision.Derived):
+		return false
+	case last.Pending:
+		return true
+	case row.Alert.Standing != "" && !r.basis.Agrees(index.BasisOf(row.AlertAt(last))):
+		return false
+	case slices.EqualFunc(last.Sheets, r.revision.Sheets, bytes.Equal):
+		return true
+	case last.Awaits:
+		return false
+	}
+	// The alert was opened again. Its sheets are shared, and may differ only in what concerns other alerts.
+	last.Derived = nil
+	before, err := last.Findings(stored, len(r.scope.Parts))
+	if err != nil {
+		return false // A revision too many does no harm.
+	}
+	now := make([]*assemble.Sheet, len(r.scope.Parts))
+	for i := range now {
+		now[i] = &assemble.Sheet{}
+		if i < len(r.sheets) && r.sheets[i] != nil {
+			now[i] = r.sheets[i].Sheet
+		}
+	}
+	return assemble.SameSamples(r.scope, before.Sheets, now)
 }

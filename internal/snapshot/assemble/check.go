@@ -15,6 +15,10 @@ const (
 	jitterSpacings = 3
 	// enoughSpacings is how many it takes to know how irregular a sensor's times can be.
 	enoughSpacings = 50
+	// longestStall is how late a sample may be, on a sensor whose times are those of its arrivals.
+	longestStall = 2 * sample.Second
+
+	restartWords = "The source restarted and began its sequence numbers again."
 )
 
 // RestateWithin is the longest that a report-on-change sensor may go without showing its
@@ -36,7 +40,7 @@ func (t *Track) check(place Place, want shape) {
 		if l.First >= want.sensors {
 			break
 		}
-		holes := newChecker(l.Stretches, want).holes(t.filled)
+		holes := laneHoles(l.Stretches, want, t.filled)
 		for i := range holes {
 			if h := &holes[i]; h.Reason != records.CopiesLost && t.lost[l.First].Meets(h.Span) {
 				h.Reason, h.Detail = records.CopiesLost, "The sensor's last value was lost with the edge machines that held it, and it had not reported since."
@@ -73,7 +77,8 @@ func newChecker(list []stretch, want shape) *checker {
 		list = atPauses(list, RestateWithin)
 	}
 	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list)}
-	if c.usual == 0 {
+	inBursts := len(list) > 0 && unnumbered(list[0].Incarnation) && c.usual < min(nudge, want.period)/10
+	if c.usual == 0 || inBursts {
 		c.usual = want.period
 		return c
 	}
@@ -136,7 +141,7 @@ func (c *checker) holes(filled sample.Spans) []Hole {
 				next = &c.list[i]
 				span.To--
 			}
-			if h, ok := c.between(last, next, span); ok {
+			if h, ok := c.between(last, next, span); ok && !c.madeUp(i, span) {
 				out = append(out, h)
 			}
 		}
@@ -170,24 +175,53 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 		h.Test.After, h.Test.Before = span.From+RestateWithin, span.To-RestateWithin
 		h.Detail = "The sensor's value is not known: it was neither reported nor restated."
 		return h, span.Len() > RestateWithin
+	case last != nil && next != nil && unnumbered(last.Incarnation) && !c.exact:
+		// No number shows a loss here, so a spacing that is nearer to two than to one must.
+		h.Test.After, h.Test.Before = last.End+c.usual/2, next.Start-c.usual/2
+		return h, pause(last, next) > c.usual+c.usual/2
 	case last != nil && next != nil:
-		spacing := next.Start - last.End
-		spacing = min(spacing, max(0, spacing-next.Offset+last.Offset)) // A corrected clock loses nothing.
 		limit := max(c.due(last), c.due(next))
 		if c.exact {
 			limit += limit / 2
 		}
-		return h, spacing > limit
+		return h, pause(last, next) > limit
 	case last == nil && next == nil:
 		return h, span.Len() >= c.due(nil)
 	}
 	return h, h.Test.After < h.Test.Before
 }
 
+// pause is the time between two stretches. A corrected clock loses nothing.
+func pause(last, next *stretch) sample.Time {
+	spacing := next.Start - last.End
+	return min(spacing, max(0, spacing-next.Offset+last.Offset))
+}
+
+// madeUp reports whether samples come in a bunch beside a short pause before stretch i. They then
+// have no numbers and no times but those of their arrival, and were only held up.
+func (c *checker) madeUp(i int, pause sample.Span) bool {
+	if c.onChange || pause.Len() > max(longestStall, jitterSpacings*c.usual) {
+		return false
+	}
+	bunched := func(spacing sample.Time) bool { return 0 < spacing && spacing < c.usual/2 }
+	for j := max(0, i-1); j <= min(i, len(c.list)-1); j++ {
+		s := &c.list[j]
+		if !unnumbered(s.Incarnation) {
+			return false
+		}
+		closeBefore := j > 0 && bunched(s.Start-c.list[j-1].End)
+		closeAfter := j+1 < len(c.list) && bunched(c.list[j+1].Start-s.End)
+		if bunched(s.Min) || closeBefore || closeAfter {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *checker) broken(last, next *stretch, h Hole) Hole {
 	if last.Incarnation != next.Incarnation {
-		h.Reason, h.Detail = SourceRestarted, "The source restarted and began its sequence numbers again."
-		if min(last.Incarnation, next.Incarnation) >= sample.FarmIncarnations {
+		h.Reason, h.Detail = SourceRestarted, restartWords
+		if min(last.Incarnation, next.Incarnation) >= sample.FarmIncarnations && !unnumbered(next.Incarnation) {
 			h.Reason, h.Detail = records.CopiesLost, "The edge machines that held the sensor's sequence numbers were lost, so the farm began them again."
 		}
 		return h

@@ -14,12 +14,12 @@ import (
 // Derive recomputes the steps of an alert's rule from its causes, and compares them
 // with the farm's seals. It leaves out, and lists, every sample that is not sealed,
 // differs from its seal, or needs a sample that the source sent and the sheet lacks.
-// It returns nil for a rule without steps.
+// It also checks the alert's value. It returns nil if a rule has no steps, and there is nothing to say of that.
 //
 // read gives a group's encoded runs over at least the causes' span. It is called from
 // several goroutines at once.
 func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Derived, error) {
-	if scope.Rule == nil || len(scope.Rule.Plan.Steps) == 0 {
+	if !scope.NeedsDeriving(scope.Alert) {
 		return nil, nil
 	}
 	d := &deriver{
@@ -38,12 +38,19 @@ func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Der
 		return nil, err
 	}
 	a := scope.Alert
-	runs := func(g sample.Group) []byte { return d.runs[g] }
-	for step, streams := range stage.Recompute(d.cond, scope.Catalog, a.Farm, a.Key, scope.Window, a.DataFrom, runs, d.skips) {
+	steps := stage.Recompute(d.cond, scope.Catalog, a.Farm, a.Key, scope.Window, a.DataFrom, d.causesOf, d.skips)
+	tested := stage.Tested(d.cond, scope.Catalog, a.Farm, a.Key, a.Time, a.DataFrom, d.causesOf, steps)
+	for step, streams := range steps {
 		d.step(step, streams)
+	}
+	d.checkValue(tested)
+	if len(d.cond.Steps) == 0 && d.out.Value == nil {
+		return nil, nil
 	}
 	return &d.out, nil
 }
+
+func (d *deriver) causesOf(g sample.Group) []byte { return d.runs[g] }
 
 type deriver struct {
 	*Scope
@@ -134,7 +141,8 @@ func (d *deriver) differing(sealed sample.Span) []Missing {
 		}
 	}
 	if awaited.Span.Empty() {
-		return []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch)}}
+		// A farm that judges late input seals again, and sends that input, in either order.
+		return []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch), Open: checksValue(d.Alert)}}
 	}
 	return []Missing{awaited}
 }
@@ -189,13 +197,13 @@ func (d *deriver) input(of *stage.Input) *input {
 		return in
 	}
 	var unread sample.Spans
+	var missing []Missing
 	for _, h := range d.holes[group] {
 		if h.Unfilled {
 			unread = unread.Add(h.Span)
 		}
-		// The rule saw the same silences and restarts, and went without the same last values.
-		seen := h.Reason == records.SourceSilent || h.Reason == SourceRestarted || h.Reason == records.CopiesLost && !h.Unfilled
-		if h.Covers(id) && !seen {
+		missing = append(missing, h.Missing)
+		if h.Covers(id) && !h.seenByRule() {
 			in.lacks = append(in.lacks, h.Missing)
 		}
 	}
@@ -205,6 +213,12 @@ func (d *deriver) input(of *stage.Input) *input {
 		}
 	}
 	in.points = within(appendPoints(nil, d.runs[group], id.Key.Sensor-1), unread.Holes(d.Parts[0].Span))
+	numbers := newCounter(id, shapeOf(d.Catalog, id.Place()), missing)
+	for i := range in.points {
+		if p := &in.points[i]; unnumbered(p.Incarnation) {
+			p.Seq = numbers.number(*p)
+		}
+	}
 	return in
 }
 
@@ -246,10 +260,15 @@ func appendRanges(ranges []Range, id StreamID, points []sample.Point) []Range {
 	if first.Incarnation == last.Incarnation && last.Seq-first.Seq == uint64(len(points)-1) {
 		return append(ranges, Range{id, first.Incarnation, first.Seq, last.Seq})
 	}
-	ranges = append(ranges, Range{id, first.Incarnation, first.Seq, first.Seq})
-	for _, p := range points[1:] {
-		if r := &ranges[len(ranges)-1]; p.Incarnation == r.Incarnation && p.Seq-r.Last <= 1 {
-			r.Last = p.Seq
+	start := len(ranges)
+	for _, p := range points {
+		// Incarnations may take turns, so a sample can continue a range that is not the last.
+		i := len(ranges) - 1
+		for i >= start && ranges[i].Incarnation != p.Incarnation {
+			i--
+		}
+		if i >= start && p.Seq-ranges[i].Last <= 1 {
+			ranges[i].Last = p.Seq
 		} else {
 			ranges = append(ranges, Range{id, p.Incarnation, p.Seq, p.Seq})
 		}

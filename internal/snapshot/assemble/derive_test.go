@@ -42,7 +42,8 @@ func checkCauses(t *testing.T, p *assemble.Picture) (derived int) {
 		for _, point := range points {
 			seqs[s.StreamID][point.Seq] = true
 			for _, m := range p.Missing {
-				if m.Covers(s.StreamID) && m.Span.Has(point.Time) {
+				bothRunsAreServed := m.Reason == assemble.SourceRestarted && s.Step == 0
+				if m.Covers(s.StreamID) && m.Span.Has(point.Time) && !bothRunsAreServed {
 					t.Fatalf("%+v is served, and listed as missing", point)
 				}
 			}

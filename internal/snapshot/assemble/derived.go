@@ -13,6 +13,8 @@ import (
 type Derived struct {
 	Streams []DerivedStream // By step.
 	Missing []Missing
+	// Value is what the samples give at the alert's time, if that is not the alert's value.
+	Value *float64 `cbor:",omitempty"`
 }
 
 // DerivedStream is one key's outputs at one step, with what each was calculated from.

@@ -13,9 +13,12 @@ const (
 	SourceRestarted records.Reason = "source_restarted"   // A new incarnation begins.
 	Unreadable      records.Reason = "unreadable"         // A piece could not be decoded.
 	Damaged         records.Reason = "damaged_at_hq"      // A stored piece has no good copy within reach.
-	MarkerMissing   records.Reason = "marker_not_arrived" // A step has not sealed the span.
+	MarkerMissing   records.Reason = "marker_not_arrived" // No marker has enclosed the span, at a source stage or a step.
 	CauseMissing    records.Reason = "cause_missing"      // Derived samples need missing ones.
 	SealMismatch    records.Reason = "seal_mismatch"      // Recomputing gave other samples than the farm's.
+	DigestMismatch  records.Reason = "digest_mismatch"    // A piece has other samples than its markers stand for.
+	ValueMismatch   records.Reason = "value_mismatch"     // The samples don't give the alert's value.
+	NoQuorum        records.Reason = "no_quorum"          // The farm could not yet commit the alert, and so has made no cut.
 )
 
 var words = map[records.Reason]string{
@@ -29,7 +32,9 @@ var words = map[records.Reason]string{
 	NotArrived:             "The farm has not sent the samples yet.",
 	Unreadable:             "The farm sent data that could not be decoded.",
 	Damaged:                "Headquarters stored the samples, but they are damaged or missing on every one of its machines that is within reach.",
-	MarkerMissing:          "The snapshot's marker has not arrived at this step of the rule.",
+	MarkerMissing:          "The snapshot's marker has not arrived, so nothing has been recorded for this span.",
+	DigestMismatch:         "The samples that came are not those that the snapshot's markers stand for. Some were lost or changed after their source stage.",
+	NoQuorum:               "The farm has had no quorum since it raised the alert: too few of its edge machines can reach one another. It records the snapshot when they can.",
 	SealMismatch:           "Recalculating this step from the saved samples does not give what the farm calculated.",
 }
 
@@ -46,7 +51,8 @@ type Missing struct {
 	StreamID     // The first of the streams.
 	Streams  int // How many adjacent sensors of the kind; one for a derived stream.
 	// Span is where the streams have no samples. Between the two samples around a
-	// restart, it may be shorter than their usual spacing.
+	// restart, it may be shorter than their usual spacing. Where a source's
+	// clock stepped back, it is the time that was sent twice, and has all the samples of both runs.
 	Span   sample.Span
 	Reason records.Reason
 	Detail string // The reason in plain words.
@@ -91,56 +97,8 @@ type Hole struct {
 	Unfilled bool `cbor:",omitempty"`
 }
 
-// Clock is a span in which a turbine's source clock was plainly wrong.
-type Clock struct {
-	Farm, Turbine int
-	Offset        sample.Time // Farm time minus source time.
-	Span          sample.Span
-}
-
-// Sheet is what is wrong in one part of a scope. Alerts whose parts differ only in
-// their spans can share one that was made for the hull of those spans.
-type Sheet struct {
-	Holes  []Hole  `cbor:",omitempty"`
-	Clocks []Clock `cbor:",omitempty"`
-}
-
-// Unfilled is the spans for which a group has no piece.
-func (s *Sheet) Unfilled(place Place) (spans sample.Spans) {
-	for i := range s.Holes {
-		if h := &s.Holes[i]; h.Unfilled && h.Place() == place {
-			spans = spans.Add(h.Span)
-		}
-	}
-	return spans
-}
-
-// addClock joins c to an entry with the same source and offset, or appends it.
-func addClock(clocks []Clock, c Clock) []Clock {
-	for i := len(clocks) - 1; i >= 0; i-- {
-		if old := &clocks[i]; old.Farm == c.Farm && old.Turbine == c.Turbine && old.Offset == c.Offset {
-			old.Span = old.Span.Hull(c.Span)
-			return clocks
-		}
-	}
-	return append(clocks, c)
-}
-
-// Explain gives the true reason why a farm has not yet sent something.
-type Explain func(farm int) (records.Reason, string)
-
-// Explain replaces the reason of every span that has not arrived.
-func (s *Sheet) Explain(explain Explain) {
-	var farm int
-	var reason records.Reason
-	var detail string
-	for i := range s.Holes {
-		if h := &s.Holes[i]; h.Reason == NotArrived {
-			if farm != h.Farm {
-				farm = h.Farm
-				reason, detail = explain(farm)
-			}
-			h.Reason, h.Detail = reason, detail
-		}
-	}
+// seenByRule reports whether the rule had no more than the picture has: it saw the same silences
+// and restarts, and went without the same last values.
+func (h *Hole) seenByRule() bool {
+	return h.Reason == records.SourceSilent || h.Reason == SourceRestarted || h.Reason == records.CopiesLost && !h.Unfilled
 }

@@ -3,7 +3,8 @@
 //
 // A picture with nothing Missing is complete. Every group is filled over its span;
 // every sensor has one incarnation, consecutive sequence numbers and no silence;
-// and every step of the rule, recomputed from those samples, matches its seal.
+// every step of the rule, recomputed from those samples, matches its seal; and they
+// give the alert's value. Each piece was checked against its markers' digest when it came.
 //
 // Assemble does all the work at once. Headquarters does it in stages instead
 // (Summarize, Track, Derive), shares them among alerts, stores the Findings, and
@@ -12,13 +13,15 @@
 package assemble
 
 import (
+	"reflect"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Source holds pieces. Both methods give those that meet a span, in the order in
 // which they were stored, and may be called from several goroutines. Pieces gives one
-// whose data it cannot read as a Damaged gap.
+// whose data it cannot read as a Damaged gap, through Void.
 type Source interface {
 	Pieces(place Place, span sample.Span) ([]records.Piece, error)
 	Summaries(place Place, span sample.Span) ([]*Summary, error)
@@ -45,7 +48,7 @@ func (f PieceFunc) Summaries(place Place, span sample.Span) ([]*Summary, error) 
 // Findings is the outcome of checking an alert at one moment.
 type Findings struct {
 	Sheets  []*Sheet // One for each of Scope.Parts.
-	Derived *Derived // Nil for a rule without steps.
+	Derived *Derived // Nil if it would be empty.
 }
 
 // Picture is one alert's snapshot at one moment. It is safe for concurrent use.
@@ -53,12 +56,15 @@ type Picture struct {
 	*Scope
 	Missing []Missing // Raw streams first. Empty when the picture is complete.
 	Clocks  []Clock
+	// Unnumbered lists the groups whose sequence numbers are the picture's own, since their samples came with none.
+	Unnumbered []Kinds
 
-	source   Source
-	groups   []Group
-	index    map[Place]int
-	unfilled map[Place]sample.Spans
-	derived  *Derived
+	source  Source
+	groups  []Group
+	index   map[Place]int
+	choices map[Place]Choice
+	lacks   map[Place][]Missing // Of raw streams.
+	derived *Derived
 }
 
 // Assemble checks all that a source has for an alert now.
@@ -79,7 +85,7 @@ func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
 	}
 	var err error
 	found.Derived, err = Derive(scope, found.Sheets[0], func(place Place) ([]byte, error) {
-		return ReadRuns(source, place, scope.Parts[0].Span, found.Sheets[0].Unfilled(place))
+		return ReadRuns(source, place, scope.Parts[0].Span, found.Sheets[0].Choice(place))
 	})
 	if err != nil {
 		return nil, err
@@ -91,34 +97,67 @@ func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
 func Open(scope *Scope, source Source, found Findings) *Picture {
 	p := &Picture{
 		Scope: scope, source: source, groups: scope.Groups(), derived: found.Derived,
-		index: map[Place]int{}, unfilled: map[Place]sample.Spans{},
+		index: map[Place]int{}, choices: map[Place]Choice{}, lacks: map[Place][]Missing{},
 	}
 	for i, g := range p.groups {
 		p.index[g.Place] = i
 	}
 	for part, sheet := range found.Sheets {
-		for _, h := range sheet.Holes {
-			place := h.Place()
-			g := &p.groups[p.index[place]]
-			if g.Part != part || !h.Test.Spoils(g.Span) {
-				continue
-			}
-			h.Span = h.Span.Clip(g.Span)
-			p.Missing = append(p.Missing, h.Missing)
-			if h.Unfilled {
-				p.unfilled[place] = p.unfilled[place].Add(h.Span)
-			}
-		}
-		for _, c := range sheet.Clocks {
-			if c.Span = c.Span.Clip(scope.Parts[part].Span); !c.Span.Empty() {
-				p.Clocks = addClock(p.Clocks, c)
-			}
-		}
+		p.takeHoles(part, sheet.Holes)
+		p.takeRemarks(part, sheet)
 	}
 	if p.derived != nil {
 		p.Missing = append(p.Missing, p.derived.Missing...)
 	}
 	return p
+}
+
+func (p *Picture) takeHoles(part int, holes []Hole) {
+	for _, h := range holes {
+		place := h.Place()
+		g := &p.groups[p.index[place]]
+		if g.Part != part || !h.Test.Spoils(g.Span) {
+			continue
+		}
+		h.Span = h.Span.Clip(g.Span)
+		p.Missing, p.lacks[place] = append(p.Missing, h.Missing), append(p.lacks[place], h.Missing)
+		if h.Unfilled {
+			p.choices[place] = Choice{Unfilled: p.choices[place].Unfilled.Add(h.Span)}
+		}
+	}
+}
+
+func (p *Picture) takeRemarks(part int, sheet *Sheet) {
+	for _, r := range sheet.Replaced {
+		g := &p.groups[p.index[r.Place]]
+		if r.Span = r.Span.Clip(g.Span); g.Part == part && !r.Span.Empty() {
+			choice := p.choices[r.Place]
+			choice.Replaced = append(choice.Replaced, r)
+			p.choices[r.Place] = choice
+		}
+	}
+	for _, c := range sheet.Clocks {
+		if c.Span = c.Span.Clip(p.Parts[part].Span); !c.Span.Empty() {
+			p.Clocks = addClock(p.Clocks, c)
+		}
+	}
+	for _, k := range sheet.Unnumbered {
+		for _, kind := range k.Kinds {
+			p.Unnumbered = addKind(p.Unnumbered, Place{k.Farm, sample.Group{Turbine: k.Turbine, Kind: kind}})
+		}
+	}
+}
+
+// SameSamples reports whether two lists of a scope's sheets give the same raw samples, and the same reasons for the rest.
+func SameSamples(scope *Scope, a, b []*Sheet) bool {
+	x, y := Open(scope, nil, Findings{Sheets: a}), Open(scope, nil, Findings{Sheets: b})
+	return reflect.DeepEqual(x.lacks, y.lacks) && reflect.DeepEqual(x.choices, y.choices)
+}
+
+// Unrecorded gives the picture of an alert that its farm has not committed. No marker has gone out for it.
+func Unrecorded(scope *Scope) (*Picture, error) {
+	nothing := PieceFunc(func(Place, sample.Span) ([]records.Piece, error) { return nil, nil })
+	return Assemble(scope, nothing, func(int) (records.Reason, string) { return NoQuorum, Words(NoQuorum) })
 }
 
 // Complete reports whether nothing is missing.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -363,8 +364,8 @@ func TestClockOffsetsAreShown(t *testing.T) {
 	s := store{}
 	s.add(l.place, l.piece(l.Window, changed(regular(100*ms, l.Window), 0, func(r *row) { r.offset = 3 * sample.Hour })))
 	p := assembled(t, l.Scope, s)
-	want := []assemble.Clock{{Farm: 1, Turbine: 1, Offset: 3 * sample.Hour, Span: rel(100*ms-1, 30*second)}}
-	if !p.Complete() || !slices.Equal(p.Clocks, want) {
+	want := []assemble.Clock{{Farm: 1, Turbine: 1, Offset: 3 * sample.Hour, Span: rel(100*ms-1, 30*second), Sensors: []assemble.Sensors{{Kind: l.place.Kind, Count: 6}}}}
+	if !p.Complete() || !reflect.DeepEqual(p.Clocks, want) {
 		t.Errorf("clocks %+v, missing %q", p.Clocks, describe(p.Missing))
 	}
 }

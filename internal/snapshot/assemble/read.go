@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // ErrNoStream reports a stream that is not in the alert's scope.
@@ -15,35 +16,44 @@ var ErrNoStream = errors.New("the snapshot has no such stream")
 // ErrDamaged reports samples that a source once had, and cannot read now.
 var ErrDamaged = errors.New("some of the stored samples are damaged, and no good copy is within reach")
 
-// ReadRuns returns all that a source has of a group in a span, as encoded runs in
-// which each sensor's times rise. Where pieces overlap, the one stored first counts.
-// It leaves out the spans that are known to be unfilled, and fails if any other is damaged.
-func ReadRuns(source Source, place Place, span sample.Span, unfilled sample.Spans) ([]byte, error) {
+// ReadRuns returns the chosen samples of a group in a span, as encoded runs in which each
+// sensor's times rise. It fails if any of them is damaged.
+func ReadRuns(source Source, place Place, span sample.Span, choice Choice) ([]byte, error) {
 	pieces, err := source.Pieces(place, span)
 	if err != nil {
 		return nil, err
 	}
+	shares, err := choice.shares(pieces, span)
+	if err != nil {
+		return nil, err
+	}
+	return joinShares(pieces, shares)
+}
+
+// Matches reports whether a source has all of a group's span, with the samples that a digest stands for.
+func Matches(source Source, place Place, span sample.Span, digest uint64) (bool, error) {
+	track, err := LoadTrack(source, place, span)
+	if err != nil || !track.filled.Covers(span) {
+		return false, err
+	}
+	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	return sample.Digest(runs, span) == digest, err
+}
+
+func joinShares(pieces []records.Piece, shares []sample.Spans) ([]byte, error) {
 	var rows []sample.Run
-	covered := unfilled
-	for i := range pieces {
-		p := &pieces[i]
-		fresh := filled(p.Span.Clip(span), p.Gaps).Minus(covered)
-		if len(fresh) == 0 {
+	for i, share := range shares {
+		if len(share) == 0 {
 			continue
 		}
-		runs, err := decode(p)
+		runs, err := decode(&pieces[i])
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		covered = covered.Union(fresh)
-		rows = appendClipped(rows, runs, fresh)
-	}
-	for i := range pieces {
-		for _, g := range pieces[i].Gaps {
-			if g.Reason == Damaged && len(covered.Holes(g.Span.Clip(span))) > 0 {
-				return nil, ErrDamaged
-			}
-		}
+		rows = appendClipped(rows, runs, share)
 	}
 	slices.SortStableFunc(rows, func(a, b sample.Run) int { return cmp.Compare(a.Start, b.Start) })
 	return encodeRuns(rows), nil
@@ -78,7 +88,12 @@ func (p *Picture) Runs(place Place) ([]byte, error) {
 	if !ok {
 		return nil, ErrNoStream
 	}
-	return ReadRuns(p.source, place, p.groups[i].Span, p.unfilled[place])
+	runs, err := ReadRuns(p.source, place, p.groups[i].Span, p.choices[place])
+	return p.number(runs, place), err
+}
+
+func (p *Picture) number(runs []byte, place Place) []byte {
+	return numberRuns(runs, place, shapeOf(p.Catalog, place), p.lacks[place])
 }
 
 // Reader reads a picture's streams. It decodes a group once for all its sensors if
@@ -123,7 +138,7 @@ func (r *Reader) Points(dst []sample.Point, id StreamID) ([]sample.Point, error)
 	}
 	first := len(dst)
 	if dst = appendPoints(dst, r.runs, id.Key.Sensor-1); r.flagged {
-		dst = dst[:first+len(restateOnce(dst[first:], p.groups[i].Span.From, p.unfilled[place]))]
+		dst = dst[:first+len(restateOnce(dst[first:], p.groups[i].Span.From, p.choices[place].Unfilled))]
 	}
 	return dst, nil
 }
@@ -154,7 +169,7 @@ func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []s
 	}
 	if len(out) > 0 && restated(out[0]) {
 		source, offset := out[0].Time-out[0].Offset, sample.Time(0)
-		if i := slices.IndexFunc(out, func(p sample.Point) bool { return !restated(p) }); i > 0 {
+		if i := slices.IndexFunc(out, func(p sample.Point) bool { return !restated(p) }); i > 0 && !sameClock(out[i].Offset, 0) {
 			offset = out[i].Offset
 		}
 		if source+offset > from && gaps.Meets(sample.Span{From: from, To: out[0].Time}) {

@@ -21,18 +21,18 @@ type stretch struct {
 
 func (s *stretch) regular() bool { return s.Min > 0 && s.Min == s.Max }
 
-// followedBy reports whether no sequence number lies between s and next.
+// followedBy reports whether no sequence number lies between s and next. Where there are none, only spacing shows a loss.
 func (s *stretch) followedBy(next *stretch) bool {
 	want := s.Seq + uint64(s.Count)
 	if next.Restated {
 		want--
 	}
-	return s.Incarnation == next.Incarnation && next.Seq == want && next.Start > s.End
+	return s.Incarnation == next.Incarnation && (next.Seq == want || unnumbered(s.Incarnation)) && next.Start > s.End
 }
 
 // joins reports whether s and next could be one stretch.
 func (s *stretch) joins(next *stretch) bool {
-	return s.followedBy(next) && s.Offset == next.Offset && !s.Restated && !next.Restated
+	return s.followedBy(next) && sameClock(s.Offset, next.Offset) && !s.Restated && !next.Restated
 }
 
 func (s *stretch) absorb(next *stretch) {
@@ -43,6 +43,7 @@ func (s *stretch) absorb(next *stretch) {
 		}
 	}
 	s.Count, s.End, s.Min, s.Max = s.Count+next.Count, next.End, low, high
+	s.Offset = min(s.Offset, next.Offset)
 }
 
 func byStart(a, b stretch) int { return cmp.Compare(a.Start, b.Start) }

@@ -17,6 +17,34 @@ type Summary struct {
 	Span  sample.Span
 	Gaps  []records.Gap
 	Lanes []lane
+	Mark  records.Mark `cbor:"-"`
+}
+
+// markedSummary is how a Summary with a mark is stored. One with none is stored bare, as release 0.1.0 did.
+type markedSummary struct {
+	Summary *Summary     `cbor:"1,keyasint"`
+	Mark    records.Mark `cbor:"2,keyasint"`
+}
+
+// Encode returns the bytes to store.
+func (s *Summary) Encode() []byte {
+	if !s.Mark.Given() {
+		return records.Marshal(s)
+	}
+	return records.Marshal(markedSummary{s, s.Mark})
+}
+
+// DecodeSummary is the reverse of Encode.
+func DecodeSummary(data []byte) (*Summary, error) {
+	const mapOfTwo = 0xa2 // In CBOR, which follows the format version.
+	s := &Summary{}
+	if len(data) < 2 || data[1] != mapOfTwo {
+		return s, records.Unmarshal(data, s)
+	}
+	marked := markedSummary{Summary: s}
+	err := records.Unmarshal(data, &marked)
+	s.Mark = marked.Mark
+	return s, err
 }
 
 // lane is the stretches that adjacent sensors share, by rising time.
@@ -26,11 +54,24 @@ type lane struct {
 	Stretches      []stretch
 }
 
-// Summarize decodes and checks a piece. One that fails is changed into a gap, so
+// Summarize decodes a piece, and checks it against its mark. One that fails is changed into a gap, so
 // that nothing of it is ever served, and the error says why.
 func Summarize(piece *records.Piece) (*Summary, error) {
 	runs, err := salvage(piece)
-	return summarize(piece, runs, filled(piece.Span, piece.Gaps)), err
+	if err == nil && piece.Mark.Given() && sample.Digest(runs, piece.Span) != piece.Mark.Digest {
+		runs, err = nil, errors.New("a piece does not match its markers' digest")
+		Void(piece, DigestMismatch)
+	}
+	return summarize(piece, runs, piece.Filled()), err
+}
+
+// Void changes a piece into a gap that may yet be filled. What the farm said of its own gaps stays.
+func Void(piece *records.Piece, reason records.Reason) {
+	gaps := slices.Clone(piece.Gaps)
+	for _, span := range piece.Filled() {
+		gaps = append(gaps, records.Gap{Span: span, Reason: reason, Open: true})
+	}
+	piece.Data, piece.Gaps, piece.Mark.Digest = nil, gaps, 0
 }
 
 // salvage decodes a piece, or changes it into a gap.
@@ -38,6 +79,7 @@ func salvage(piece *records.Piece) ([]byte, error) {
 	runs, err := decode(piece)
 	if err != nil {
 		piece.Data, piece.Gaps = nil, []records.Gap{{Span: piece.Span, Reason: Unreadable}}
+		piece.Mark.Digest = 0
 	}
 	return runs, err
 }
@@ -83,18 +125,9 @@ func rises(r *sample.Run) bool {
 	return true
 }
 
-// filled is the part of a piece's span for which it has every sample.
-func filled(span sample.Span, gaps []records.Gap) sample.Spans {
-	var set sample.Spans
-	for _, g := range gaps {
-		set = set.Add(g.Span)
-	}
-	return set.Holes(span)
-}
-
 // summarize describes the rows that lie within some spans.
 func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary {
-	s := &Summary{Span: piece.Span, Gaps: piece.Gaps}
+	s := &Summary{Span: piece.Span, Gaps: piece.Gaps, Mark: piece.Mark}
 	index := map[[2]int]int{}
 	for r := range sample.Runs(runs) {
 		i, ok := index[[2]int{r.First, r.Sensors}]
@@ -109,9 +142,8 @@ func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary 
 		}
 	}
 	for i := range s.Lanes {
-		list := s.Lanes[i].Stretches
-		slices.SortStableFunc(list, byStart)
-		s.Lanes[i].Stretches = slices.Clone(joinJittered(joinRegular(list)))
+		joined := joinEach(s.Lanes[i].Stretches, func(list []stretch) []stretch { return joinJittered(joinRegular(list)) })
+		s.Lanes[i].Stretches = slices.Clone(joined)
 	}
 	return s
 }

@@ -1,6 +1,7 @@
 package assemble
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -11,15 +12,31 @@ import (
 // Track is the summaries of one group's pieces, added up. The zero Track has none.
 // It belongs to one goroutine at a time.
 type Track struct {
-	filled sample.Spans
-	gaps   []records.Gap // They don't overlap one another or filled.
-	lanes  []lane        // By rising sensor, without overlap.
+	filled   sample.Spans
+	replaced []Replacement // Without their Place.
+	gaps     []gap         // They don't overlap one another or filled.
+	lanes    []lane        // By rising sensor, without overlap.
 	// lost is, by sensor, when the farm had lost its last value.
 	lost map[int]sample.Spans
 
 	// flaws caches what check found, for one idea of the group's sensors.
 	flaws   []Hole
 	checked shape
+}
+
+// gap is what one edition said of a span that it lacks.
+type gap struct {
+	records.Gap
+	edition uint64
+}
+
+// outranks reports whether g stands when another is said of the same span. Messages overtake
+// one another, so within an edition a final gap is the later word.
+func (g *gap) outranks(other *gap) bool {
+	if g.edition != other.edition {
+		return g.edition > other.edition
+	}
+	return other.Open && !g.Open
 }
 
 // shape is what the catalogue expects of a group.
@@ -43,24 +60,46 @@ func LoadTrack(source Source, place Place, span sample.Span) (*Track, error) {
 	if err != nil {
 		return nil, err
 	}
-	t = &Track{}
-	for i := range pieces {
-		p := &pieces[i]
-		runs, _ := salvage(p) // The track lists an unreadable piece as a gap.
-		fresh := filled(p.Span, p.Gaps).Minus(t.filled)
-		t.add(summarize(p, runs, fresh), fresh)
-	}
-	return t, nil
+	return settledTrack(pieces), nil
 }
 
-// Add takes in one more piece. It refuses one that repeats some of the track's
-// samples and adds others, which only LoadTrack can tell apart.
+// settledTrack adds up pieces that overlap.
+func settledTrack(pieces []records.Piece) *Track {
+	all := make([]decoded, len(pieces))
+	for i := range pieces {
+		runs, _ := salvage(&pieces[i]) // The track lists an unreadable piece as a gap.
+		all[i] = decoded{&pieces[i], runs}
+	}
+	t := &Track{}
+	shares := map[*decoded]sample.Spans{}
+	for _, c := range settle(all) {
+		if isDamaged(c.piece.Piece) {
+			continue
+		}
+		shares[c.piece] = shares[c.piece].Add(c.span)
+		if c.replaces {
+			t.replaced = append(t.replaced, Replacement{Span: c.span, Edition: c.piece.Mark.Edition})
+		}
+	}
+	for i := range all {
+		p := &all[i]
+		t.add(summarize(p.Piece, p.runs, shares[p]), shares[p])
+	}
+	return t
+}
+
+// Add takes in one more piece. It refuses one that repeats some of the track's samples and
+// may add or change others, which only LoadTrack can tell apart.
 func (t *Track) Add(s *Summary) bool {
-	all := filled(s.Span, s.Gaps)
-	switch fresh := all.Minus(t.filled); fresh.Len() {
-	case all.Len():
+	piece := records.Piece{Span: s.Span, Gaps: s.Gaps}
+	all := held(&piece)
+	fresh := all.Minus(t.filled)
+	switch {
+	case isDamaged(&piece) || t.Damaged():
+		return false
+	case fresh.Len() == all.Len():
 		t.add(s, fresh)
-	case 0:
+	case len(fresh) == 0 && !s.Mark.Given():
 		t.add(&Summary{Span: s.Span, Gaps: s.Gaps}, nil)
 	default:
 		return false
@@ -72,7 +111,8 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
-	for _, g := range s.Gaps {
+	for _, said := range s.Gaps {
+		g := gap{said, s.Mark.Edition}
 		if u := g.Unknown; u != nil {
 			if t.lost == nil {
 				t.lost = map[int]sample.Spans{}
@@ -82,28 +122,26 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 		}
 		spans := t.filled.Holes(g.Span.Clip(s.Span))
 		for _, old := range t.gaps {
-			if g.Open && !old.Open { // Messages overtake one another, and a final gap is the later word.
+			if old.outranks(&g) {
 				spans = spans.Minus(sample.Spans{old.Span})
 			}
 		}
 		t.gaps = cutGaps(t.gaps, spans)
 		for _, span := range spans {
 			g.Span = span
-			t.addGap(g)
+			t.gaps = addGap(t.gaps, g)
 		}
 	}
 	for _, l := range s.Lanes {
 		lo := t.split(l.First)
 		for i, hi := lo, t.split(l.First+l.Sensors); i < hi; i++ {
-			list := append(t.lanes[i].Stretches, l.Stretches...)
-			slices.SortStableFunc(list, byStart)
-			t.lanes[i].Stretches = joinRegular(list)
+			t.lanes[i].Stretches = joinEach(append(t.lanes[i].Stretches, l.Stretches...), joinRegular)
 		}
 	}
 }
 
-func cutGaps(gaps []records.Gap, spans sample.Spans) []records.Gap {
-	var out []records.Gap
+func cutGaps(gaps []gap, spans sample.Spans) []gap {
+	var out []gap
 	for _, g := range gaps {
 		for _, span := range spans.Holes(g.Span) {
 			g.Span = span
@@ -114,16 +152,16 @@ func cutGaps(gaps []records.Gap, spans sample.Spans) []records.Gap {
 }
 
 // addGap joins a gap to those that it touches and that say the same.
-func (t *Track) addGap(g records.Gap) {
-	t.gaps = slices.DeleteFunc(t.gaps, func(old records.Gap) bool {
-		same := old.Reason == g.Reason && old.Detail == g.Detail && old.Open == g.Open &&
+func addGap(gaps []gap, g gap) []gap {
+	gaps = slices.DeleteFunc(gaps, func(old gap) bool {
+		same := old.edition == g.edition && old.Reason == g.Reason && old.Detail == g.Detail && old.Open == g.Open &&
 			(old.Span.To == g.Span.From || old.Span.From == g.Span.To)
 		if same {
 			g.Span = g.Span.Hull(old.Span)
 		}
 		return same
 	})
-	t.gaps = append(t.gaps, g)
+	return append(gaps, g)
 }
 
 // split makes a lane begin at a sensor, and returns its index. The lanes always
@@ -154,7 +192,7 @@ func (t *Track) Empty() bool { return len(t.filled)+len(t.gaps) == 0 }
 
 // Damaged reports whether the track has a gap for a piece that its source could not read.
 func (t *Track) Damaged() bool {
-	return slices.ContainsFunc(t.gaps, func(g records.Gap) bool { return g.Reason == Damaged })
+	return slices.ContainsFunc(t.gaps, func(g gap) bool { return isDamage(g.Gap) })
 }
 
 // Awaits reports whether the farm has said nothing yet of some of a span.
@@ -179,13 +217,7 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 			sheet.Holes = append(sheet.Holes, t.flaws[i])
 		}
 	}
-	for i := range t.lanes {
-		for j := range t.lanes[i].Stretches {
-			if s := &t.lanes[i].Stretches[j]; s.Offset != 0 && !s.Restated && s.End > span.From && s.Start <= span.To {
-				sheet.Clocks = addClock(sheet.Clocks, Clock{place.Farm, place.Turbine, s.Offset, sample.Span{From: s.Start - 1, To: s.End}})
-			}
-		}
-	}
+	t.remark(sheet, place, span)
 	if t.filled.Covers(span) {
 		return
 	}
@@ -196,13 +228,45 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		missing := Missing{sensorID(place, 0), want.sensors, g.Span, g.Reason, g.Detail, g.Open}
 		sheet.Holes = append(sheet.Holes, Hole{missing, meets(g.Span), true})
 	}
+	var gaps []gap // A record doesn't tell their editions apart.
 	for _, g := range t.gaps {
 		if g.Span = g.Span.Clip(span); !g.Span.Empty() {
-			unfilled(g)
+			gaps = addGap(gaps, gap{Gap: g.Gap})
 		}
+	}
+	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.Span.From, b.Span.From) })
+	for _, g := range gaps {
+		unfilled(g.Gap)
 	}
 	for _, s := range t.known().Holes(span) {
 		unfilled(records.Gap{Span: s, Reason: NotArrived, Open: true})
+	}
+}
+
+// remark adds to a sheet what a record says of a span although nothing is missing.
+func (t *Track) remark(sheet *Sheet, place Place, span sample.Span) {
+	ownNumbers := false
+	for _, l := range t.lanes {
+		for i := range l.Stretches {
+			s := &l.Stretches[i]
+			own := sample.Span{From: s.Start - 1, To: s.End}
+			if own.Clip(span).Empty() {
+				continue
+			}
+			ownNumbers = ownNumbers || unnumbered(s.Incarnation)
+			if !s.Restated && !sameClock(s.Offset, 0) {
+				sensors := []Sensors{{Kind: place.Kind, First: l.First, Count: l.Sensors}}
+				sheet.Clocks = addClock(sheet.Clocks, Clock{place.Farm, place.Turbine, s.Offset, own, sensors})
+			}
+		}
+	}
+	if ownNumbers {
+		sheet.Unnumbered = addKind(sheet.Unnumbered, place)
+	}
+	for _, r := range t.replaced {
+		if r.Place, r.Span = place, r.Span.Clip(span); !r.Span.Empty() {
+			sheet.Replaced = append(sheet.Replaced, r)
+		}
 	}
 }
 

@@ -100,10 +100,10 @@ func (q *Query) Select(all iter.Seq[Alert]) []Alert {
 // ShownState is the state of the alert's snapshot as the API shows it.
 func (a *Alert) ShownState() string {
 	switch {
+	case a.State != "":
+		return string(a.State)
 	case a.Snapshot == "":
 		return api.Pending
-	case a.State == "":
-		return api.Collecting
 	}
-	return string(a.State)
+	return api.Collecting
 }

@@ -19,15 +19,29 @@ type Up struct {
 	// Shelves go when they change, and again with the alerts that they name, which could overtake them.
 	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
 	Marks   []Mark  `cbor:"12,keyasint,omitempty"` // One for each of Pieces.
+	Check   *Check  `cbor:"13,keyasint,omitempty"`
+}
+
+// Check asks whether headquarters has a span already, with exactly some samples. If so, its message counts as saved.
+type Check struct {
+	_      struct{} `cbor:",toarray"`
+	Group  sample.Group
+	Span   sample.Span
+	Digest uint64
 }
 
 // Hello opens a connection. It replaces the farm's earlier one.
 type Hello struct {
+	// Marks says that the farm records by markers, so that a piece with no Mark counts for nothing. Release 0.1.0 did not.
+	Marks bool `cbor:",omitempty"`
+
 	Config int // The version that the farm runs.
 	// Wanted holds every span that the farm may still ship.
 	Wanted sample.Spans
 	// Waiting lists the alerts that headquarters has, and that the farm has not seen complete.
 	Waiting []AlertID
+	// Messenger opens a connection that carries only alerts, and replaces no other.
+	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
 	Active map[AlertID]int `cbor:",omitempty"`
 }
@@ -92,11 +106,13 @@ type Down struct {
 	Shelves []Shelf  `cbor:"8,keyasint,omitempty"`
 	// Unknown asks again for the alerts that a restore has lost or put back to an older state.
 	Unknown []AlertID `cbor:"9,keyasint,omitempty"`
+	// Differs lists the messages whose Check has failed.
+	Differs []uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.
 type Welcome struct {
-	Have []Have // What is durable and settled within Hello.Wanted.
+	Have []Have // What is durable and has no gap, within Hello.Wanted.
 }
 
 // Have is the part of a group that headquarters holds.

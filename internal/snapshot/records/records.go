@@ -168,13 +168,15 @@ type Unknown struct {
 }
 
 // Piece is every sample of a group in Span, apart from Gaps. It is decoded alone.
-// A later piece overrides an earlier one's gaps, and never its samples.
+// A later piece overrides an earlier one's gaps, and its samples only if its edition is higher.
 type Piece struct {
 	_     struct{} `cbor:",toarray"`
 	Group sample.Group
 	Span  sample.Span
 	Gaps  []Gap
 	Data  []byte // codec.Encode of the runs; empty when there are none.
+	// Mark is not encoded with the piece: it crosses the link in Up.Marks, and is stored in the piece's summary.
+	Mark Mark `cbor:"-"`
 }
 
 // Mark is what the markers around a piece's samples said of them. A piece of release 0.1.0 has none.
@@ -188,6 +190,18 @@ type Mark struct {
 	By      string // The edge that ran the source stage.
 	// Opened and Closed are when the first of the markers was sent, and the last.
 	Opened, Closed sample.Time
+}
+
+// Given reports whether there was a marker.
+func (m Mark) Given() bool { return m.By != "" }
+
+// Filled is the part of the piece's span for which it has every sample.
+func (p *Piece) Filled() sample.Spans {
+	var gaps sample.Spans
+	for _, g := range p.Gaps {
+		gaps = gaps.Add(g.Span)
+	}
+	return gaps.Holes(p.Span)
 }
 
 // Settled is the part of the piece's span that will not be sent again.

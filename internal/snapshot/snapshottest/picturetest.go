@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -67,6 +68,16 @@ func Piece(group sample.Group, span sample.Span, runs ...sample.Run) records.Pie
 	if data != nil {
 		piece.Data = codec.Encode(data)
 	}
+	return piece
+}
+
+// Marked returns a piece with the mark that its source stage would have given it.
+func Marked(piece records.Piece, edition uint64) records.Piece {
+	var runs []byte
+	if len(piece.Data) > 0 {
+		runs = must.Get(codec.Decode(piece.Data))
+	}
+	piece.Mark = records.Mark{Digest: sample.Digest(runs, piece.Span), Edition: edition, By: "e1", Opened: piece.Span.From, Closed: piece.Span.To}
 	return piece
 }
 

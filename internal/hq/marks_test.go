@@ -1,0 +1,293 @@
+package hq_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
+)
+
+const (
+	meanRule = "read gearbox oil temp | rolling mean 10s | alert if above 50 | snapshot only power"
+	grace    = 10 * time.Second
+)
+
+// marking connects a farm that records by markers.
+func (r *rig) marking(id int) *farm {
+	f := r.farm(id)
+	f.revises = true
+	f.connect(r.any(), records.Hello{Marks: true})
+	return f
+}
+
+func (f *farm) ship(edition uint64, pieces ...records.Piece) {
+	f.r.Helper()
+	up := records.Up{Pieces: pieces}
+	for _, p := range pieces {
+		up.Marks = append(up.Marks, snapshottest.Marked(p, edition).Mark)
+	}
+	f.send(up)
+}
+
+// causes returns the one group that an alert's rule reads, with the samples at some times turned bad.
+func (r *rig) causes(scope *assemble.Scope, bad ...sample.Time) (records.Piece, sample.Run) {
+	g := scope.Groups()[0]
+	run := snapshottest.Run(r.cat, g.Place, g.Span)
+	run.Quality = make([]byte, run.Count*run.Sensors)
+	for _, t := range bad {
+		run.Quality[(run.RowsThrough(t)-1)*run.Sensors] = byte(sample.Bad)
+	}
+	return snapshottest.Piece(g.Group, g.Span, run), run
+}
+
+// judge gives an alert the value and seals that a farm finds in its causes.
+func (r *rig) judge(scope *assemble.Scope, edition uint64, causes sample.Run) {
+	a, c := scope.Alert, &scope.Rule.Plan.Condition
+	a.Standing, a.Seals = records.Confirmed, nil
+	a.Rev++
+	a.Value = causes.Value(causes.RowsThrough(a.Time)-1, 0)
+	read := func(sample.Group) []byte { return causes.Append(nil) }
+	for _, streams := range stage.Recompute(c, r.cat, a.Farm, a.Key, scope.Window, 0, read, nil) {
+		a.Seals = append(a.Seals, records.Seal{Through: scope.Window.To, Sum: stage.Sum(streams), Edition: edition, By: "e2"})
+		a.Value = streams[0].Points[slices.IndexFunc(streams[0].Points, func(p sample.Point) bool { return p.Time == a.Time })].Value
+	}
+}
+
+// judged raises a confirmed alert of the past whose value follows from its samples.
+func (f *farm) judged(rule *records.Rule, ago sample.Time) *assemble.Scope {
+	scope := f.r.alert(rule, 1, 1, (sample.Now()-ago)/sample.Second*sample.Second)
+	_, run := f.r.causes(scope)
+	f.r.judge(scope, 1, run)
+	f.raise(scope)
+	return scope
+}
+
+func (r *rig) badSamples(scope *assemble.Scope, revision int) (n int) {
+	for run := range sample.Runs(must.Get(r.picture(r.any(), scope, revision).Runs(scope.Groups()[0].Place))) {
+		for _, q := range run.Quality {
+			n += int(q)
+		}
+	}
+	return n
+}
+
+func (f *farm) stays(scope *assemble.Scope, revision int) {
+	f.r.Helper()
+	f.wait(time.Minute)
+	if v := f.verdict(scope); v.Revision != revision {
+		f.r.Fatalf("the verdict is %+v, want revision %d", v, revision)
+	}
+}
+
+func TestNothingIsCompleteWithoutItsMarkers(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(meanRule), sample.Minute)
+		pieces := r.pieces(scope, 1, always)
+		f.ship(1, pieces[0])
+		f.send(records.Up{Pieces: pieces[1:]})
+		f.wait(4 * time.Minute)
+		f.awaitVerdict(scope, records.Partial, 1, time.Minute)
+		p := r.picture(r.any(), scope, 1)
+		if reasons(p) != "marker_not_arrived" || slices.ContainsFunc(p.Missing, func(m assemble.Missing) bool { return m.Step > 0 }) {
+			r.Errorf("with no marker on a related stream, the record lacks %+v", p.Missing)
+		}
+		if have := f.connect(r.any(), records.Hello{Marks: true, Wanted: sample.Spans{scope.Window}}).Have; len(have) != 1 {
+			r.Errorf("headquarters says that it has %+v", have)
+		}
+		f.ship(1, pieces[1:]...)
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
+
+		p = r.picture(r.any(), scope, 2)
+		c := must.Get(p.Channel(p.Groups()[1]))
+		run := snapshottest.Run(r.cat, c.Place, c.Span)
+		if len(c.Passes) != 1 || c.Passes[0].By != "e1" || c.Passes[0].Span != scope.Window || c.Digest != snapshottest.Marked(pieces[1], 1).Mark.Digest ||
+			len(c.Positions) != 1 || c.Positions[0].First != run.Seq || c.Positions[0].Last != run.Seq+uint64(run.Count-1) {
+			r.Errorf("the channel is %+v", c)
+		}
+	})
+}
+
+func TestALaterEditionRevisesOnlyWhatItChanges(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f := r.rule(oilRule), r.marking(1)
+		early, late := f.judged(rule, 65*sample.Second), f.judged(rule, 60*sample.Second)
+		both := assemble.Union([]*assemble.Scope{early, late})
+		f.ship(1, r.pieces(both, 1, always)...)
+		f.awaitVerdict(early, records.Complete, 1, promptly)
+		f.awaitVerdict(late, records.Complete, 1, promptly)
+
+		f.ship(2, r.pieces(both, 1, always)...)
+		f.stays(late, 1)
+
+		changed, _ := r.causes(both, late.Window.To-sample.Second)
+		f.ship(4, changed)
+		f.awaitVerdict(late, records.Complete, 2, promptly)
+		overtaken, _ := r.causes(both, early.Window.To, late.Window.To)
+		f.ship(3, overtaken)
+		f.connect(r.any(), records.Hello{Marks: true, Wanted: sample.Spans{both.Window}})
+		f.stays(late, 2)
+		f.stays(early, 1)
+		if first, second := r.badSamples(late, 1), r.badSamples(late, 2); first != 0 || second != 1 {
+			r.Errorf("the revisions have %d and %d changed samples", first, second)
+		}
+	})
+}
+
+func TestACheckSaysWhetherASpanMustComeAgain(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		check := func(p records.Piece) records.Up {
+			return records.Up{Check: &records.Check{Group: p.Group, Span: p.Span, Digest: snapshottest.Marked(p, 1).Mark.Digest}}
+		}
+		differs := func(p records.Piece) {
+			n := f.post(check(p))
+			f.awaitDown("a refusal", func(d *records.Down) bool { return slices.Contains(d.Differs, n) })
+			if f.isSaved(n) {
+				r.Errorf("a check both passed and failed")
+			}
+		}
+		first, _ := r.causes(scope)
+		second, _ := r.causes(scope, scope.Window.To)
+		differs(first)
+		f.ship(1, first)
+		f.send(check(first))
+		differs(second)
+		f.ship(2, second)
+		f.send(check(second))
+		differs(first)
+	})
+}
+
+func TestAFinalGapOpensAgain(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		pieces := r.pieces(scope, 1, always)
+		f.ship(1, pieces[1:]...)
+		for i, open := range []bool{false, true, false} {
+			gaps := []records.Gap{{Span: scope.Window, Reason: records.SourceSilent, Open: open}}
+			f.ship(uint64(i+1), records.Piece{Group: pieces[0].Group, Span: scope.Window, Gaps: gaps})
+			f.awaitVerdict(scope, records.Partial, i+1, time.Minute)
+			if m := r.picture(r.any(), scope, i+1).Missing; m[0].Open != open {
+				r.Errorf("revision %d lacks %+v", i+1, m)
+			}
+		}
+		f.ship(4, pieces[0])
+		f.awaitVerdict(scope, records.Complete, 4, promptly)
+	})
+}
+
+func TestLateSamplesAndTheirSealsComeInEitherOrder(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f := r.rule(meanRule), r.marking(1)
+		for i, sealFirst := range []bool{false, true} {
+			scope := f.judged(rule, sample.Time(i+1)*10*sample.Minute)
+			first := *scope.Alert
+			f.ship(1, r.pieces(scope, 1, always)...)
+			f.awaitVerdict(scope, records.Complete, 1, promptly)
+
+			piece, run := r.causes(scope, scope.Alert.Time-sample.Second)
+			r.judge(scope, 2, run)
+			halves := []func(){func() { f.ship(2, piece) }, func() { f.raise(scope) }}
+			if sealFirst {
+				slices.Reverse(halves)
+			}
+			halves[0]()
+			f.wait(grace / 2)
+			halves[1]()
+			f.awaitVerdict(scope, records.Complete, 2, promptly)
+			for n, want := range []*records.Alert{&first, scope.Alert} {
+				if got := r.picture(r.any(), scope, n+1).Alert; got.Value != want.Value || got.Seals[0].Sum != want.Seals[0].Sum {
+					r.Errorf("revision %d was checked against %+v, want %+v", n+1, got, want)
+				}
+			}
+
+			r.judge(scope, 3, run)
+			f.raise(scope)
+			f.stays(scope, 2)
+		}
+	})
+}
+
+func TestTheValueMustFollowUnlessTheAlertIsWithdrawn(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		for i, text := range []string{oilRule, meanRule} {
+			scope := f.judged(r.rule(text), sample.Time(i+1)*sample.Minute)
+			right := scope.Alert.Value
+			f.ship(1, r.pieces(scope, 1, always)...)
+			f.awaitVerdict(scope, records.Complete, 1, promptly)
+
+			scope.Alert.Value, scope.Alert.Rev = 99, scope.Alert.Rev+1
+			f.raise(scope)
+			f.wait(grace / 2)
+			if v := f.verdict(scope); v.Revision != 1 {
+				r.Errorf("within the grace, the verdict is %+v", v)
+			}
+			f.awaitVerdict(scope, records.Partial, 2, 2*grace)
+			if p := r.picture(r.any(), scope, 2); reasons(p) != "value_mismatch" {
+				r.Errorf("the record lacks %+v", p.Missing)
+			}
+
+			scope.Alert.Standing, scope.Alert.Rev = records.Withdrawn, scope.Alert.Rev+1
+			f.raise(scope)
+			f.awaitVerdict(scope, records.Complete, 3, promptly)
+			p := r.picture(r.any(), scope, 3)
+			if value, ok := p.Recomputed(); !ok || value != right || p.Alert.Value != 99 {
+				r.Errorf("the record shows %v and %v, want 99 and %v", p.Alert.Value, value, right)
+			}
+		}
+
+		silent := r.alert(r.rule("read gearbox oil temp | alert if silent for 5s | snapshot only power"), 1, 2, sample.Now()-sample.Minute)
+		silent.Alert.Standing, silent.Alert.Value = records.Confirmed, 5
+		f.raise(silent)
+		f.ship(1, r.pieces(silent, 1, always)...)
+		f.awaitVerdict(silent, records.Complete, 1, promptly)
+	})
+}
+
+func TestAFarmWithNoQuorumGetsARecordByTheDeadline(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope := r.alert(r.rule(meanRule), 1, 1, sample.Now()/sample.Second*sample.Second)
+		_, run := r.causes(scope)
+		r.judge(scope, 1, run)
+		pending := *scope.Alert
+		pending.Snapshot, pending.Seals, pending.Standing, pending.DataFrom = "", nil, records.Provisional, pending.Time-sample.Second
+		messengers := []*farm{r.farm(1), r.farm(1)}
+		for _, m := range messengers {
+			m.dial(r.any())
+			m.send(records.Up{Alerts: []records.Alert{pending}}) // It has overtaken the hello.
+			m.send(records.Up{Hello: &records.Hello{Messenger: true}})
+		}
+		time.Sleep(5 * time.Minute)
+		a := must.Get(r.any().Alert(r.Context(), pending.ID()))
+		before := r.picture(r.any(), scope, 1).Missing
+		if a.ShownState() != api.Partial || a.Snapshot != "" || !slices.ContainsFunc(before, func(m assemble.Missing) bool { return m.Reason == assemble.NoQuorum }) {
+			r.Fatalf("the alert is %+v, and lacks %+v", a, before)
+		}
+		if fleet := must.Get(r.any().Fleet(r.Context())); len(fleet.Farms) > 0 {
+			r.Errorf("messengers make the farm look connected: %+v", fleet.Farms)
+		}
+
+		f := r.marking(1)
+		messengers[0].dial(r.any())
+		messengers[0].send(records.Up{Hello: &records.Hello{Messenger: true}})
+		f.raise(scope)
+		messengers[1].send(records.Up{Alerts: []records.Alert{pending}})
+		f.stays(scope, 1)
+		f.ship(1, r.pieces(scope, 1, always)...)
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
+		if after := r.picture(r.any(), scope, 1).Missing; !slices.Equal(before, after) {
+			r.Errorf("the first revision lacked %+v, and now lacks %+v", before, after)
+		}
+	})
+}

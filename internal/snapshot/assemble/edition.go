@@ -1,0 +1,191 @@
+package assemble
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Replacement is a span of a group in which late samples have changed what was stored first.
+//
+// Everywhere else the first piece to fill a span counts. Pieces are only ever added, so a sheet's
+// unfilled spans and replacements name the same samples for ever.
+type Replacement struct {
+	Place
+	Span    sample.Span
+	Edition uint64 // The first piece of this edition counts.
+}
+
+// Choice says which of a group's pieces a revision is made of.
+type Choice struct {
+	Unfilled sample.Spans
+	Replaced []Replacement
+}
+
+// shares returns, for each piece, the part of a span that is read from it.
+// It fails if one that counts is damaged, and no other of its edition can stand in.
+func (c Choice) shares(pieces []records.Piece, span sample.Span) ([]sample.Spans, error) {
+	shares := make([]sample.Spans, len(pieces))
+	covered, reserved := c.Unfilled, slices.Clone(c.Replaced)
+	var damaged sample.Spans
+	for i := range pieces {
+		p := &pieces[i]
+		own := held(p).Clip(span).Minus(covered)
+		for _, r := range reserved {
+			if r.Edition != p.Mark.Edition {
+				own = own.Minus(sample.Spans{r.Span})
+			}
+		}
+		if !isDamaged(p) {
+			shares[i], covered = own, covered.Union(own)
+			continue
+		}
+		damaged = damaged.Union(own)
+		for _, lost := range own {
+			reserved = append(reserved, Replacement{Span: lost, Edition: p.Mark.Edition})
+		}
+	}
+	if len(damaged.Minus(covered)) > 0 {
+		return nil, ErrDamaged
+	}
+	return shares, nil
+}
+
+func isDamage(g records.Gap) bool { return g.Reason == Damaged }
+
+func isDamaged(p *records.Piece) bool { return slices.ContainsFunc(p.Gaps, isDamage) }
+
+// held is the part of a piece that was stored with every sample, whether or not it can be read now.
+func held(p *records.Piece) sample.Spans {
+	stored := records.Piece{Span: p.Span, Gaps: slices.DeleteFunc(slices.Clone(p.Gaps), isDamage)}
+	return stored.Filled()
+}
+
+// claim is a span for which one piece counts.
+type claim struct {
+	span     sample.Span
+	piece    *decoded
+	edition  uint64 // The highest that has the same samples.
+	replaces bool
+}
+
+// decoded is a piece with its runs.
+type decoded struct {
+	*records.Piece
+	runs []byte
+}
+
+// settle decides which piece counts where. It takes them in the order in which they were stored.
+func settle(pieces []decoded) []claim {
+	var claims []claim
+	var claimed sample.Spans
+	for i := range pieces {
+		p := &pieces[i]
+		own := held(p.Piece)
+		var next []claim
+		for _, c := range claims {
+			next = c.contest(next, p, own.Clip(c.span))
+		}
+		for _, span := range own.Minus(claimed) {
+			next = append(next, claim{span: span, piece: p, edition: p.Mark.Edition})
+		}
+		claims, claimed = next, claimed.Union(own)
+	}
+	return claims
+}
+
+// contest appends what becomes of a claim when a later piece has some of its span too.
+func (c claim) contest(claims []claim, rival *decoded, overlap sample.Spans) []claim {
+	add := func(spans sample.Spans, c claim) {
+		for _, c.span = range spans {
+			claims = append(claims, c)
+		}
+	}
+	edition := rival.Mark.Edition
+	standsIn := isDamaged(c.piece.Piece) && edition == c.piece.Mark.Edition
+	switch {
+	case len(overlap) > 0 && edition > c.edition:
+		changed := differences(c.piece, rival, overlap)
+		add(changed, claim{piece: rival, edition: edition, replaces: true})
+		add(overlap.Minus(changed), claim{piece: c.piece, edition: edition, replaces: c.replaces})
+	case standsIn:
+		add(overlap, claim{piece: rival, edition: c.edition, replaces: c.replaces})
+	default:
+		overlap = nil
+	}
+	add(overlap.Holes(c.span), c)
+	return claims
+}
+
+// differences returns spans that hold every time at which two pieces have other samples.
+// Each window that meets one of them has such a time.
+func differences(a, b *decoded, within sample.Spans) sample.Spans {
+	if isDamaged(a.Piece) || isDamaged(b.Piece) {
+		return within
+	}
+	var changed sample.Spans
+	for _, span := range within {
+		if sample.Digest(a.runs, span) == sample.Digest(b.runs, span) {
+			continue
+		}
+		was, is := digestsByTime(a.runs, span), digestsByTime(b.runs, span)
+		for t, digest := range is {
+			was[t] -= digest
+		}
+		maps.DeleteFunc(was, func(_ sample.Time, rest uint64) bool { return rest == 0 })
+		var near sample.Span
+		for _, t := range slices.Sorted(maps.Keys(was)) {
+			if t-near.To > plan.After {
+				changed, near = changed.Add(near), sample.Span{From: t - 1}
+			}
+			near.To = t
+		}
+		changed = changed.Add(near)
+	}
+	return changed
+}
+
+func digestsByTime(runs []byte, span sample.Span) map[sample.Time]uint64 {
+	digests := map[sample.Time]uint64{}
+	var encoded []byte
+	for whole := range sample.Runs(runs) {
+		r := whole.Clip(span)
+		for i := range r.Count {
+			row := r.Rows(i, i+1)
+			encoded = row.Append(encoded[:0])
+			digests[row.Start] += sample.Digest(encoded, span)
+		}
+	}
+	return digests
+}
+
+// Disputed returns the spans in which the last of some pieces may change a record that awaits
+// nothing more. It needs only their spans, gaps and marks.
+func Disputed(earlier []records.Piece, last *records.Piece) sample.Spans {
+	var disputed sample.Spans
+	own := held(last)
+	for i := range earlier {
+		old := &earlier[i]
+		overlap := old.Span.Clip(last.Span)
+		if overlap.Empty() {
+			continue
+		}
+		later := last.Mark.Edition > old.Mark.Edition
+		if later {
+			disputed = disputed.Union(own.Clip(overlap))
+		}
+		for _, gap := range old.Gaps {
+			switch {
+			case gap.Open:
+			case later:
+				disputed = disputed.Add(gap.Span.Clip(overlap))
+			default:
+				disputed = disputed.Union(own.Clip(gap.Span))
+			}
+		}
+	}
+	return disputed
+}

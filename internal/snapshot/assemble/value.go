@@ -1,0 +1,76 @@
+package assemble
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// checksValue reports whether the farm answers for an alert's value. Release 0.1.0, whose
+// alerts have no standing, did not judge late input again.
+func checksValue(a *records.Alert) bool { return a.Standing != "" }
+
+// NeedsDeriving reports whether Derive has anything to do for an alert, which may be a later word on the scope's.
+func (s *Scope) NeedsDeriving(a *records.Alert) bool {
+	return s.Rule != nil && (len(s.Rule.Plan.Steps) > 0 || checksValue(a))
+}
+
+// checkValue compares the alert's value with what the samples give at its time.
+func (d *deriver) checkValue(tested []stage.Reading) {
+	a := d.Alert
+	if !checksValue(a) || stage.IsSilence(d.cond, a.Severity, a.Value) {
+		return
+	}
+	if len(tested) == 0 || slices.ContainsFunc(tested, func(t stage.Reading) bool { return t.Value == a.Value }) {
+		return
+	}
+	if d.lacksCauses() {
+		return // The record lists those, and cannot say what the whole would give.
+	}
+	nearest := tested[0]
+	for _, t := range tested {
+		if math.IsNaN(nearest.Value) || math.Abs(t.Value-a.Value) < math.Abs(nearest.Value-a.Value) {
+			nearest = t
+		}
+	}
+	d.out.Value = &nearest.Value
+	if a.Standing == records.Withdrawn {
+		return
+	}
+	given := fmt.Sprintf("give %v", nearest.Value)
+	if math.IsNaN(nearest.Value) {
+		given = "give no value"
+	}
+	d.out.Missing = append(d.out.Missing, Missing{
+		StreamID: StreamID{a.Farm, len(d.cond.Steps), nearest.Key}, Streams: 1,
+		Span: sample.Span{From: a.Time, To: a.Time}, Reason: ValueMismatch, Open: true,
+		Detail: fmt.Sprintf("The alert's value is %v, but at its time the saved samples %s. The farm may be judging late samples, or still sending them.", a.Value, given),
+	})
+}
+
+// lacksCauses reports whether the farm may have had samples up to the alert's time that are not here.
+func (d *deriver) lacksCauses() bool {
+	for _, holes := range d.holes {
+		for _, h := range holes {
+			if h.Span.From < d.Alert.Time && !h.seenByRule() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Recomputed returns what the picture's samples give as the alert's value, if that was checked.
+func (p *Picture) Recomputed() (float64, bool) {
+	if p.derived != nil && p.derived.Value != nil {
+		return *p.derived.Value, true
+	}
+	if p.Alert == nil || !checksValue(p.Alert) || !p.Complete() {
+		return 0, false
+	}
+	return p.Alert.Value, !stage.IsSilence(&p.Rule.Plan.Condition, p.Alert.Severity, p.Alert.Value)
+}
