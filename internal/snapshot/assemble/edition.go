@@ -175,7 +175,7 @@ func Disputed(earlier []records.Piece, last *records.Piece) sample.Spans {
 		}
 		later := last.Mark.Edition > old.Mark.Edition
 		if later {
-			disputed = disputed.Union(own.Clip(overlap))
+			disputed = disputed.Union(own.Clip(overlap).Minus(held(old).Holes(overlap)))
 		}
 		for _, gap := range old.Gaps {
 			switch {
