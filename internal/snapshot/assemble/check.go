@@ -28,11 +28,11 @@ const RestateWithin = 2 * plan.Stale
 // check finds every flaw within the track's filled spans.
 func (t *Track) check(place Place, want shape) {
 	t.checked, t.flaws = want, nil
-	t.split(want.sensors)
+	t.lanes.split(want.sensors)
 	for sensor := range t.lost {
 		if 0 <= sensor && sensor < want.sensors {
-			t.split(sensor)
-			t.split(sensor + 1)
+			t.lanes.split(sensor)
+			t.lanes.split(sensor + 1)
 		}
 	}
 	var before []Hole // The flaws of the lane before, so that like ones are listed once.

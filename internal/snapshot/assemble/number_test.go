@@ -87,6 +87,30 @@ func TestUnnumberedSamplesAreCheckedBySpacing(t *testing.T) {
 	}
 }
 
+func TestUnnumberedSamplesMayComeInAnyRunsAndOrder(t *testing.T) {
+	l := newLone(t, false)
+	rows := regular(100*ms, l.Window)
+	for i := range rows {
+		rows[i].incarnation = sample.Unnumbered
+	}
+	var runs []sample.Run
+	shuffled := store{}
+	for i := range rows {
+		if i%2 == 0 {
+			runs = append(runs, l.runs(rows[i:i+1], 0, 6)...)
+		} else {
+			runs = slices.Concat(runs, l.runs(rows[i:i+1], 0, 2), l.runs(rows[i:i+1], 2, 4))
+		}
+		shuffled.add(l.place, l.piece(sample.Span{From: rows[i].time - 100*ms, To: rows[i].time}, rows))
+	}
+	slices.SortStableFunc(shuffled[l.place], func(a, b records.Piece) int { return cmp.Compare(a.Span.To/(100*ms)%2, b.Span.To/(100*ms)%2) })
+	for name, s := range map[string]store{"runs": {l.place: {snapshottest.Piece(l.place.Group, l.Window, runs...)}}, "order": shuffled} {
+		if p := assembled(t, l.Scope, s); !p.Complete() || jumps(l.points(p, 2)) != nil {
+			t.Errorf("%s: missing %q", name, describe(p.Missing))
+		}
+	}
+}
+
 func TestSamplesThatWereHeldUpAreNoLoss(t *testing.T) {
 	l := newLone(t, false)
 	for seed := range uint64(20) {

@@ -69,6 +69,15 @@ func joinRegular(list []stretch) []stretch {
 	return out
 }
 
+// joinNumbered is joinRegular for one incarnation's stretches from several pieces. Those between them may
+// not have come yet, which only sequence numbers can show.
+func joinNumbered(life []stretch) []stretch {
+	if len(life) > 0 && unnumbered(life[0].Incarnation) {
+		return life
+	}
+	return joinRegular(life)
+}
+
 // maxStretches is how many stretches a lane of one piece has before its jitter is summed up.
 const maxStretches = 8
 

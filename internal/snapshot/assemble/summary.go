@@ -54,6 +54,31 @@ type lane struct {
 	Stretches      []stretch
 }
 
+// lanes cover every sensor up to the highest that was seen, by rising sensor and without overlap.
+type lanes []lane
+
+// split makes a lane begin at a sensor, and returns its index.
+func (list *lanes) split(sensor int) int {
+	i, found := slices.BinarySearchFunc(*list, sensor, func(l lane, sensor int) int { return l.First - sensor })
+	if found {
+		return i
+	}
+	end := 0
+	if i > 0 {
+		end = (*list)[i-1].First + (*list)[i-1].Sensors
+	}
+	switch {
+	case sensor < end:
+		before := &(*list)[i-1]
+		before.Sensors = sensor - before.First
+		*list = slices.Insert(*list, i, lane{First: sensor, Sensors: end - sensor, Stretches: slices.Clone(before.Stretches)})
+	case sensor > end:
+		*list = append(*list, lane{First: end, Sensors: sensor - end})
+		i++
+	}
+	return i
+}
+
 // Summarize decodes a piece, and checks it against its mark. One that fails is changed into a gap, so
 // that nothing of it is ever served, and the error says why.
 func Summarize(piece *records.Piece) (*Summary, error) {
@@ -126,26 +151,29 @@ func rises(r *sample.Run) bool {
 }
 
 // summarize describes the rows that lie within some spans.
+//
+// Where samples have no numbers, nothing shows that two of them aren't neighbours. So stretches are joined
+// only where all of a sensor's rows are in sight: in one lane, and within one span.
 func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary {
-	s := &Summary{Span: piece.Span, Gaps: piece.Gaps, Mark: piece.Mark}
-	index := map[[2]int]int{}
+	var lanes lanes
 	for r := range sample.Runs(runs) {
-		i, ok := index[[2]int{r.First, r.Sensors}]
-		if !ok {
-			i = len(s.Lanes)
-			index[[2]int{r.First, r.Sensors}] = i
-			s.Lanes = append(s.Lanes, lane{First: r.First, Sensors: r.Sensors})
-		}
-		for _, span := range within {
+		lanes.split(r.First)
+		lanes.split(r.First + r.Sensors)
+	}
+	for _, span := range within {
+		lists := make([][]stretch, len(lanes))
+		for r := range sample.Runs(runs) {
 			part := r.Clip(span)
-			s.Lanes[i].Stretches = appendStretches(s.Lanes[i].Stretches, &part)
+			for i, end := lanes.split(r.First), lanes.split(r.First+r.Sensors); i < end; i++ {
+				lists[i] = appendStretches(lists[i], &part)
+			}
+		}
+		for i, list := range lists {
+			joined := joinEach(list, func(life []stretch) []stretch { return joinJittered(joinRegular(life)) })
+			lanes[i].Stretches = append(lanes[i].Stretches, joined...)
 		}
 	}
-	for i := range s.Lanes {
-		joined := joinEach(s.Lanes[i].Stretches, func(list []stretch) []stretch { return joinJittered(joinRegular(list)) })
-		s.Lanes[i].Stretches = slices.Clone(joined)
-	}
-	return s
+	return &Summary{Span: piece.Span, Gaps: piece.Gaps, Lanes: lanes, Mark: piece.Mark}
 }
 
 func appendStretches(list []stretch, r *sample.Run) []stretch {

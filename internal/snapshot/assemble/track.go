@@ -15,7 +15,7 @@ type Track struct {
 	filled   sample.Spans
 	replaced []Replacement // Without their Place.
 	gaps     []gap         // They don't overlap one another or filled.
-	lanes    []lane        // By rising sensor, without overlap.
+	lanes    lanes
 	// lost is, by sensor, when the farm had lost its last value.
 	lost map[int]sample.Spans
 
@@ -133,9 +133,9 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 		}
 	}
 	for _, l := range s.Lanes {
-		lo := t.split(l.First)
-		for i, hi := lo, t.split(l.First+l.Sensors); i < hi; i++ {
-			t.lanes[i].Stretches = joinEach(append(t.lanes[i].Stretches, l.Stretches...), joinRegular)
+		lo := t.lanes.split(l.First)
+		for i, hi := lo, t.lanes.split(l.First+l.Sensors); i < hi; i++ {
+			t.lanes[i].Stretches = joinEach(append(t.lanes[i].Stretches, l.Stretches...), joinNumbered)
 		}
 	}
 }
@@ -162,29 +162,6 @@ func addGap(gaps []gap, g gap) []gap {
 		return same
 	})
 	return append(gaps, g)
-}
-
-// split makes a lane begin at a sensor, and returns its index. The lanes always
-// cover every sensor up to the highest that was seen.
-func (t *Track) split(sensor int) int {
-	i, found := slices.BinarySearchFunc(t.lanes, sensor, func(l lane, sensor int) int { return l.First - sensor })
-	if found {
-		return i
-	}
-	end := 0
-	if i > 0 {
-		end = t.lanes[i-1].First + t.lanes[i-1].Sensors
-	}
-	switch {
-	case sensor < end:
-		before := &t.lanes[i-1]
-		before.Sensors = sensor - before.First
-		t.lanes = slices.Insert(t.lanes, i, lane{First: sensor, Sensors: end - sensor, Stretches: slices.Clone(before.Stretches)})
-	case sensor > end:
-		t.lanes = append(t.lanes, lane{First: end, Sensors: sensor - end})
-		i++
-	}
-	return i
 }
 
 // Empty reports whether the track has no pieces.
