@@ -1,6 +1,5 @@
-// Package cut is the snapshot protocol's core: which snapshot an alert joins, what
-// that snapshot asks of the farm, and when a stage may seal its window. It does no
-// I/O and reads no clock.
+// Package cut says which snapshot an alert joins, and what that snapshot asks of the farm.
+// It does no I/O and reads no clock.
 package cut
 
 import (
@@ -80,6 +79,12 @@ type Want struct {
 	// It decides the part's place in the upload queue.
 	Weight int64
 	Rule   int // That first wanted it; zero for another farm's.
+	// Cause says that alerts were raised from it.
+	Cause bool `cbor:",omitempty"`
+	// Edition, if set, is the ledger index at which late samples made the part wanted again.
+	// With Replaces, even what headquarters has of it is out of date.
+	Edition  uint64 `cbor:",omitempty"`
+	Replaces bool   `cbor:",omitempty"`
 }
 
 // Heavy is the weight from which a picture takes seconds of the link.
@@ -104,9 +109,12 @@ func Weigh(cat *catalog.Catalog, parts []plan.Part) int64 {
 // if that keeps no picture waiting for long, so that a storm's thousands of windows
 // become a few.
 func AddWant(wants []Want, w Want) []Want {
-	for i := range wants {
+	// Like alerts come together, and looking further back would make a flood's cost grow with its square.
+	const nearby = 512
+	for i := len(wants) - 1; i >= max(0, len(wants)-nearby); i-- {
 		have := &wants[i]
-		if !slices.Equal(have.Turbines, w.Turbines) || !slices.Equal(have.Kinds, w.Kinds) {
+		alike := have.Cause == w.Cause && have.Edition == w.Edition && have.Replaces == w.Replaces
+		if !alike || !slices.Equal(have.Turbines, w.Turbines) || !slices.Equal(have.Kinds, w.Kinds) {
 			continue
 		}
 		slack := 50 * sample.Millisecond

@@ -102,7 +102,7 @@ func (l *lane) drop(only net.Conn) {
 		l.mu.Unlock()
 		return
 	}
-	l.mesh.generation.Add(1)
+	l.peer.generation.Add(1)
 	l.conn, l.queue = nil, nil
 	l.size.Store(0)
 	l.mu.Unlock()

@@ -1,7 +1,7 @@
 // Package mesh joins the edges of a farm: ordered messages, calls, and who can hear whom.
 //
 // Messages to one peer arrive in order. Some may be lost, but only when Generation
-// rises. A message that is in no hurry waits for the next heartbeat, so that copies
+// changes. A message that is in no hurry waits for the next heartbeat, so that copies
 // and acknowledgements share their system calls. Calls have connections of their
 // own, and a large answer never delays a message.
 package mesh
@@ -30,6 +30,7 @@ const (
 	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
 	deafAtMost  = 15
 	statusEvery = 10
+	clockLimit = 5 * sample.Second
 )
 
 // Pace says when a message leaves. Whatever is queued before it goes with it.
@@ -43,15 +44,31 @@ const (
 	Now
 )
 
-// Kind says what a message or call is. The mesh keeps those below FirstKind.
+// Kind says what a message or call is.
 type Kind byte
 
 const (
 	kindStatus Kind = iota
 	kindRequest
 	kindReply
-	// FirstKind is the lowest kind for the mesh's users.
-	FirstKind
+)
+
+// The kinds of the mesh's users, by the package that handles them.
+const (
+	KeepOffer Kind = iota + 16
+	KeepCopy
+	KeepAck
+	KeepHurry
+	KeepSecure
+	KeepRead
+	KeepExport
+	SourcePush
+	SourceMarker
+	SourceFetch
+	SourcePull
+	Notices
+	Inspect
+	Probe
 )
 
 // Status is what an edge says of itself.
@@ -59,7 +76,7 @@ type Status struct {
 	Boot  uint64
 	Clock sample.Time // In a peer's status: its clock minus ours.
 	Deaf  []string    // The peers that it doesn't hear.
-	// Filled is the farm.Member.Since under which it has got all the history it should hold.
+	// Filled is the state.Member.Since under which it has caught up.
 	Filled sample.Time
 	// Stalled says that it can't follow the ledger, and so should be given no work.
 	Stalled bool
@@ -74,7 +91,6 @@ type Mesh struct {
 	methods  [256]func(ctx context.Context, request []byte) []byte
 
 	peers       atomic.Pointer[map[string]*peer] // Itself included.
-	generation  atomic.Uint64
 	step        *time.Timer
 	stepping    atomic.Bool
 	dispatching atomic.Int32 // Peers' frames.
@@ -85,7 +101,6 @@ type Mesh struct {
 	mu      sync.Mutex
 	status  Status
 	steady  time.Time
-	alone   time.Time
 	changed chan struct{}
 }
 
@@ -96,6 +111,7 @@ type peer struct {
 	missed     atomic.Int32 // Beats since it was last heard.
 	handling   atomic.Int32 // Its frames that are being dispatched.
 	reachable  atomic.Bool
+	generation atomic.Uint64
 	status     atomic.Pointer[Status]
 
 	mu    sync.Mutex
@@ -195,6 +211,7 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 		}
 		p := &peer{name: name, addr: addrs[name], calls: map[uint64]chan []byte{}}
 		p.missed.Store(deafAfter + 1)
+		p.generation.Store(m.lastCall.Add(1)) // What was sent to it before it was known went nowhere.
 		peerCtx, stop := context.WithCancel(ctx)
 		p.stop, peers[name] = stop, p
 		for i := range p.lanes {
@@ -202,9 +219,7 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 			starts = append(starts, func() { p.lanes[i].run(peerCtx) })
 		}
 	}
-	if m.peers.Store(&peers); len(starts) > 0 {
-		m.generation.Add(1) // What was sent to a peer before it was known went nowhere.
-	}
+	m.peers.Store(&peers)
 	for _, start := range starts {
 		m.work.Go(start)
 	}
@@ -213,7 +228,7 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 // judge counts a beat against every peer, and returns this edge's status.
 func (m *Mesh) judge(paused bool, patience int32) Status {
 	var deaf []string
-	changed, inReach := paused, 0
+	changed := paused
 	for _, p := range *m.peers.Load() {
 		status := p.status.Load()
 		if p.handling.Load() > 0 {
@@ -225,9 +240,6 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 			deaf = append(deaf, p.name)
 		}
 		reachable := p.name == m.self || heard && !slices.Contains(status.Deaf, m.self)
-		if reachable {
-			inReach++
-		}
 		if p.reachable.Swap(reachable) != reachable {
 			changed = true
 			if !reachable {
@@ -240,9 +252,6 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Deaf = deaf
-	if paused || inReach == 1 && len(*m.peers.Load()) > 1 {
-		m.alone = time.Now()
-	}
 	if changed {
 		m.steady = time.Now()
 		chans.Signal(m.changed)
@@ -269,8 +278,24 @@ func (m *Mesh) SendRecord(to string, kind Kind, record any) {
 	m.Send(to, kind, Now, func(dst []byte) []byte { return append(dst, body...) })
 }
 
-// Generation rises whenever a message may have been lost, before any later one arrives.
-func (m *Mesh) Generation() uint64 { return m.generation.Load() }
+// Generation changes whenever a message to a peer may have been lost, before any later one arrives.
+func (m *Mesh) Generation(to string) uint64 {
+	if p := (*m.peers.Load())[to]; p != nil {
+		return p.generation.Load()
+	}
+	return 0
+}
+
+// Ahead returns how far the fastest clock of any peer, in reach or not, was last ahead of this edge's.
+func (m *Mesh) Ahead() sample.Time {
+	var ahead sample.Time
+	for _, p := range *m.peers.Load() {
+		if status := p.status.Load(); status != nil {
+			ahead = max(ahead, status.Clock)
+		}
+	}
+	return min(ahead, clockLimit)
+}
 
 // Reachable reports whether this edge and that one hear each other.
 func (m *Mesh) Reachable(name string) bool {
@@ -324,23 +349,15 @@ func (m *Mesh) Steady() time.Time {
 	return m.steady
 }
 
-// Alone returns when this machine last had peers and reached none, or last stood still.
-func (m *Mesh) Alone() time.Time {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.alone
-}
-
 // Changed is signalled, for one listener, when a peer comes or goes.
 func (m *Mesh) Changed() <-chan struct{} { return m.changed }
 
 // WrongClock reports whether an edge's clock is more than 5 s from those of most of the
 // others. Such an edge would age out or misdate its samples, so it is given no work.
 func WrongClock(statuses map[string]Status, name string) bool {
-	const limit = 5 * sample.Second
 	apart := 0
 	for _, other := range statuses {
-		if off := other.Clock - statuses[name].Clock; max(off, -off) > limit {
+		if off := other.Clock - statuses[name].Clock; max(off, -off) > clockLimit {
 			apart++
 		}
 	}

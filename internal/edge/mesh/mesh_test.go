@@ -23,7 +23,7 @@ func TestMessageToAnUnknownPeerCountsAsLost(t *testing.T) {
 		var known, arrived atomic.Bool
 		start := func(name string, members func() map[string]string) *Mesh {
 			m := New(name, 1, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name}), slog.New(slog.DiscardHandler))
-			m.Handle(FirstKind, func(string, []byte) { arrived.Store(true) })
+			m.Handle(KeepOffer, func(string, []byte) { arrived.Store(true) })
 			work.Go(func() { m.Run(ctx, members) })
 			return m
 		}
@@ -35,11 +35,11 @@ func TestMessageToAnUnknownPeerCountsAsLost(t *testing.T) {
 			return nil
 		})
 		time.Sleep(time.Second)
-		before := a.Generation()
-		a.SendRecord("b", FirstKind, 1)
+		before := a.Generation("b")
+		a.SendRecord("b", KeepOffer, 1)
 		known.Store(true)
 		time.Sleep(3 * Beat)
-		if !arrived.Load() && a.Generation() == before {
+		if !arrived.Load() && a.Generation("b") == before {
 			t.Error("a message was lost, and the generation didn't rise")
 		}
 	})
@@ -55,7 +55,7 @@ func TestPacesKeepTheirBounds(t *testing.T) {
 		world, arrived := memnet.New(1), make(chan struct{}, 1)
 		start := func(name string) *Mesh {
 			m := New(name, 1, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name}), slog.New(slog.DiscardHandler))
-			m.Handle(FirstKind, func(string, []byte) { arrived <- struct{}{} })
+			m.Handle(KeepOffer, func(string, []byte) { arrived <- struct{}{} })
 			work.Go(func() { m.Run(ctx, func() map[string]string { return map[string]string{"a": "a", "b": "b"} }) })
 			return m
 		}
@@ -63,7 +63,7 @@ func TestPacesKeepTheirBounds(t *testing.T) {
 		time.Sleep(time.Second)
 		takes := func(pace Pace) time.Duration {
 			sent := time.Now()
-			a.Send("b", FirstKind, pace, func(dst []byte) []byte { return dst })
+			a.Send("b", KeepOffer, pace, func(dst []byte) []byte { return dst })
 			<-arrived
 			return time.Since(sent)
 		}

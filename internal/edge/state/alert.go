@@ -1,26 +1,34 @@
 package state
 
 import (
-	"maps"
+	"bytes"
+	"math"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// keptAlerts is how many finished alerts a farm remembers. Headquarters keeps them all.
-const keptAlerts = 20_000
+// withdrawal is who is said to have cleared an alert that was withdrawn.
+const withdrawal = "it was withdrawn"
 
 // Alert is an alert and what headquarters has said of it. It is replaced, never changed.
 type Alert struct {
 	records.Alert
-	Watch    int
-	Skips    []records.Skip `cbor:",omitempty"` // Of the event that raised it.
-	AtHQ     bool           `cbor:",omitempty"` // Headquarters has some Rev of it.
-	State    records.State  `cbor:",omitempty"`
-	Revision int            `cbor:",omitempty"`
-	Saved    sample.Time    `cbor:",omitempty"`
+	Watch   int
+	Slot    Slot
+	Trial   bool   `cbor:",omitempty"` // It is only counted, and shown to nobody.
+	Missing []byte `cbor:",omitempty"` // As in its Finding.
+	// Ended is when its value recovered. Stopped is when a person, or the end of its rule, cleared it.
+	// The record's Cleared and ClearedBy follow from these.
+	Ended     sample.Time `cbor:",omitempty"`
+	Stopped   sample.Time `cbor:",omitempty"`
+	StoppedBy string      `cbor:",omitempty"`
+
+	AtHQ     bool          `cbor:",omitempty"` // Headquarters has some Rev of it.
+	State    records.State `cbor:",omitempty"`
+	Revision int           `cbor:",omitempty"`
+	Saved    sample.Time   `cbor:",omitempty"`
 }
 
 // Sent says that headquarters has acknowledged one revision of an alert.
@@ -28,6 +36,59 @@ type Sent struct {
 	_     struct{} `cbor:",toarray"`
 	Alert records.AlertID
 	Rev   int
+}
+
+// Finding returns what its task last said of the alert.
+func (a *Alert) Finding() Finding {
+	return Finding{
+		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
+		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without,
+	}
+}
+
+// Differs reports whether a finding would change the alert.
+func (a *Alert) Differs(f *Finding) bool {
+	if f.Standing == records.Withdrawn {
+		return a.Standing != records.Withdrawn
+	}
+	active := a.Cleared == 0
+	return a.Slot != f.Slot || a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked ||
+		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without)
+}
+
+// ActiveAt reports whether the alert stands, and its episode went on after a time.
+func (a *Alert) ActiveAt(t sample.Time) bool {
+	over := a.Ended != 0 && a.Ended <= t || a.Stopped != 0 && a.Stopped <= t
+	return a.Time <= t && !over && a.Standing != records.Withdrawn
+}
+
+func (a *Alert) take(f *Finding, now sample.Time) {
+	a.Standing, a.StandingReason = f.Standing, f.reason()
+	if f.Standing == records.Withdrawn {
+		if a.Cleared == 0 {
+			a.Cleared, a.ClearedBy, a.Unchecked = max(now, a.Time), withdrawal, false
+		}
+		return
+	}
+	a.Slot, a.Value, a.Missing, a.Without = f.Slot, f.Value, f.Missing, f.Without
+	a.Ended, a.Unchecked = f.Ended, f.Unchecked
+	a.showEnd()
+}
+
+func (a *Alert) stop(at sample.Time, by string) {
+	a.Stopped, a.StoppedBy = max(at, a.Time), by
+	a.showEnd()
+}
+
+// showEnd works out how the record says that the alert ended. What a person did always shows.
+func (a *Alert) showEnd() {
+	recoveredFirst := a.StoppedBy == RuleGone && a.Ended != 0 && a.Ended <= a.Stopped
+	if a.Stopped != 0 && !recoveredFirst {
+		a.Cleared, a.ClearedBy = a.Stopped, a.StoppedBy
+	} else {
+		a.Cleared, a.ClearedBy = a.Ended, ""
+	}
+	a.Unchecked = a.Unchecked && a.Cleared == 0
 }
 
 func (a *applier) update(id records.AlertID, change func(*Alert)) {
@@ -38,7 +99,9 @@ func (a *applier) update(id records.AlertID, change func(*Alert)) {
 	after := *before
 	change(&after)
 	a.Alerts[id] = &after
-	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{before, &after})
+	if !after.Trial {
+		a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{before, &after})
+	}
 }
 
 // revise is update for a change that headquarters must hear of.
@@ -46,7 +109,9 @@ func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 	a.update(id, func(alert *Alert) {
 		change(alert)
 		alert.Rev++
-		a.Unsent[id] = true
+		if !alert.Trial {
+			a.Unsent[id] = true
+		}
 	})
 }
 
@@ -61,83 +126,10 @@ func (a *applier) sent(s Sent) {
 
 func (a *applier) verdict(v records.Verdict) {
 	for _, id := range v.Alerts {
-		if have := a.Alerts[id]; have != nil && have.State != records.Complete && v.Revision >= have.Revision {
-			a.update(id, func(alert *Alert) { alert.State, alert.Revision, alert.Saved = v.State, v.Revision, v.Saved })
-		}
-	}
-}
-
-func (a *applier) act(action records.Action) {
-	alert := a.Alerts[action.Alert]
-	if alert == nil {
-		return
-	}
-	if action.Clear && alert.Cleared == 0 {
-		a.clearByHand(alert, action.By)
-	}
-	if !a.Alerts[action.Alert].Shows(action) {
-		a.revise(action.Alert, func(alert *Alert) { alert.Take(action) })
-	}
-}
-
-// clearByHand clears an alert, with the milder ones before it in its episode. A graver one
-// that came after it stays, and so does the episode: the person may never have seen that.
-func (a *applier) clearByHand(alert *Alert, by string) {
-	for _, line := range a.Lines {
-		episode := line.Episodes[alert.Key]
-		through := slices.Index(episode.Alerts, alert.ID()) + 1
-		if through == 0 {
+		have := a.Alerts[id]
+		if have == nil || v.Revision < have.Revision || v.Revision == have.Revision && have.State == v.State {
 			continue
 		}
-		a.clearAlerts(episode.Alerts[:through], a.now, by)
-		episode.Alerts = episode.Alerts[through:]
-		if len(episode.Alerts) == 0 {
-			episode.Ends = max(a.now, episode.Time)
-			a.Clears++
-			line.ByHand[0]++
-			line.ByHand[alert.Key.Turbine]++
-			a.Changes.Routing = true
-		}
-		line.Episodes[alert.Key] = episode
-	}
-}
-
-func (a *applier) shelve(shelf records.Shelf) {
-	const keepExpired = 7 * 24 * sample.Hour // Long enough for headquarters to hear how it ended.
-	if slices.ContainsFunc(a.Shelves, func(s records.Shelf) bool { return s.ID == shelf.ID && s.Changed >= shelf.Changed }) {
-		return
-	}
-	a.Shelves = append(slices.DeleteFunc(slices.Clone(a.Shelves), func(s records.Shelf) bool {
-		return s.ID == shelf.ID || a.now-s.Until > keepExpired
-	}), shelf)
-}
-
-// prune forgets the oldest finished alerts, and the episodes that cleared long ago.
-func (a *applier) prune() {
-	const every = 256 // Ledger entries.
-	if a.index%every != 0 {
-		return
-	}
-	a.forgetEnded()
-	excess := len(a.Order) - keptAlerts
-	a.Order = slices.DeleteFunc(a.Order, func(id records.AlertID) bool {
-		alert := a.Alerts[id]
-		if excess <= 0 || alert.Cleared == 0 || alert.State == "" || a.Unsent[id] || a.Cuts[alert.Snapshot] != nil {
-			return false
-		}
-		excess--
-		delete(a.Alerts, id)
-		return true
-	})
-	lowest := map[int]sample.Time{}
-	for _, w := range a.Watches {
-		if have, ok := lowest[w.Line]; !ok || w.lowestWaiver() < have {
-			lowest[w.Line] = w.lowestWaiver()
-		}
-	}
-	for id, line := range a.Lines {
-		maps.DeleteFunc(line.Episodes, func(_ plan.Key, e Episode) bool {
-			return (e.Severity == 0 || e.Ends != 0) && max(e.Time, e.Ends) < lowest[id]
-		})
+		a.update(id, func(alert *Alert) { alert.State, alert.Revision, alert.Saved = v.State, v.Revision, v.Saved })
 	}
 }

@@ -9,28 +9,111 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
+// Past is all that one snapshot has asked of this farm. It outlasts the cut, for samples that come late.
+type Past struct {
+	ID      string
+	Span    sample.Span // Of all its wants.
+	Wants   []cut.Want
+	Stepped []records.AlertID // Its alerts that have seals.
+}
+
 // Settled says that headquarters has acknowledged all that a revision of a cut
-// wants, except for Left. With nothing left, the cut ends and its outbox is freed.
+// wants, except for Left. With nothing left, the cut ends.
 type Settled struct {
 	Cut  string
 	Rev  uint64
 	Left []cut.Want `cbor:",omitempty"`
 }
 
-// want adds one picture's parts to a cut.
-func (a *applier) want(id string, rule int, parts []plan.Part) {
-	c := a.Cuts[id]
-	if c == nil {
-		c = &cut.Cut{ID: id}
-	}
-	if c.Rev != a.index {
-		c = &cut.Cut{ID: id, Rev: a.index, Wants: slices.Clone(c.Wants)}
-	}
+// want adds one picture's parts to a cut. If the picture is of a rule of this farm, the first part is its causes.
+func (a *applier) want(id string, rule int, parts []plan.Part) *Past {
+	c, past := a.change(id), a.pastOf(id)
 	weight := cut.Weigh(a.Catalog(), parts)
-	for _, part := range parts {
-		c.Wants = cut.AddWant(c.Wants, cut.Want{Part: part, Weight: weight, Rule: rule})
+	for i, part := range parts {
+		want := cut.Want{Part: part, Weight: weight, Rule: rule, Cause: i == 0 && rule != 0}
+		c.Wants = cut.AddWant(c.Wants, want)
+		past.Wants = cut.AddWant(past.Wants, want)
+		past.Span = past.Span.Hull(part.Span)
 	}
-	a.Cuts[id], a.Changes.Cuts = c, true
+	return past
+}
+
+// change returns a cut that this command may change.
+func (a *applier) change(id string) *cut.Cut {
+	c := a.Cuts[id]
+	switch {
+	case c == nil:
+		c = &cut.Cut{ID: id, Rev: a.Index}
+	case c.Rev != a.Index:
+		c = &cut.Cut{ID: id, Rev: a.Index, Wants: slices.Clone(c.Wants)}
+	}
+	a.Cuts[id] = c
+	a.Changes.Cuts = true
+	return c
+}
+
+func (a *applier) pastOf(id string) *Past {
+	for _, past := range slices.Backward(a.Past) {
+		if past.ID == id {
+			return past
+		}
+	}
+	past := &Past{ID: id}
+	a.Past = append(a.Past, past)
+	return past
+}
+
+// reopen has every snapshot that holds a late span ask for it again, and seal its steps again.
+func (a *applier) reopen(late *Late) {
+	for _, past := range a.Past {
+		if past.Span.Clip(late.Span).Empty() {
+			continue
+		}
+		causes := false
+		for _, want := range past.Wants {
+			again, ok := late.share(want)
+			if !ok {
+				continue
+			}
+			again.Edition, again.Replaces = a.Index, late.Replaces
+			c := a.change(past.ID)
+			c.Wants = cut.AddWant(c.Wants, again)
+			causes = causes || want.Cause
+		}
+		if causes {
+			a.unseal(past.Stepped, late)
+		}
+	}
+}
+
+// share returns the part of a want that is late.
+func (late *Late) share(want cut.Want) (cut.Want, bool) {
+	want.Span = want.Span.Clip(late.Span)
+	if want.Span.Empty() || !slices.Contains(want.Turbines, late.Turbine) {
+		return want, false
+	}
+	want.Turbines = []int{late.Turbine}
+	want.Kinds = slices.DeleteFunc(slices.Clone(want.Kinds), func(kind sample.KindID) bool { return !late.Kinds.Has(kind) })
+	return want, len(want.Kinds) > 0
+}
+
+func (a *applier) unseal(ids []records.AlertID, late *Late) {
+	for _, id := range ids {
+		alert := a.Alerts[id]
+		if alert == nil || alert.Slot.Turbine != 0 && alert.Slot.Turbine != late.Turbine {
+			continue
+		}
+		if _, meets := late.share(cut.Want{Part: a.CausesOf(alert)}); meets {
+			a.Unsealed[id] = a.Index
+			a.Changes.Sealing = true
+		}
+	}
+}
+
+// CausesOf returns the raw data from which an alert's steps are calculated.
+func (s *State) CausesOf(alert *Alert) plan.Part {
+	rule, cat := s.RuleOf(alert.Watch)
+	return rule.Plan.Causes(cat, s.Farm, alert.Key, plan.Window(alert.Time), alert.DataFrom)
 }
 
 func (a *applier) settle(s Settled) {
@@ -39,7 +122,7 @@ func (a *applier) settle(s Settled) {
 	}
 	a.Changes.Cuts = true
 	if len(s.Left) > 0 {
-		a.Cuts[s.Cut] = &cut.Cut{ID: s.Cut, Rev: a.index, Wants: s.Left}
+		a.Cuts[s.Cut] = &cut.Cut{ID: s.Cut, Rev: a.Index, Wants: s.Left}
 		return
 	}
 	delete(a.Cuts, s.Cut)
@@ -51,7 +134,7 @@ func (a *applier) settle(s Settled) {
 	}
 }
 
-// relay takes in other farms' cuts, in the same entry as the waivers that follow them.
+// relay takes in other farms' cuts.
 func (a *applier) relay(r *records.Relay) {
 	if r.At <= a.RelayAt || a.Config == nil {
 		return
@@ -63,20 +146,5 @@ func (a *applier) relay(r *records.Relay) {
 		}
 		relayed[c.ID] = c.Rev
 	}
-	a.Relayed, a.RelayAt, a.RemoteWaivers = relayed, r.At, r.Waivers
-}
-
-// Pinned returns all that the open cuts want.
-func (s *State) Pinned() map[sample.Group]sample.Spans {
-	pinned := map[sample.Group]sample.Spans{}
-	for _, c := range s.Cuts {
-		for _, want := range c.Wants {
-			for _, g := range s.Groups(&want.Part) {
-				if !pinned[g].Covers(want.Span) {
-					pinned[g] = pinned[g].Add(want.Span)
-				}
-			}
-		}
-	}
-	return pinned
+	a.Relayed, a.RelayAt = relayed, r.At
 }

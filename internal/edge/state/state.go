@@ -1,6 +1,17 @@
-// Package state is the state that a farm's ledger replicates: who is up, which rules
-// run, episodes, alerts, cuts and waivers. Applying equal commands to equal states
-// gives equal states. It does no I/O and reads no clock, and callers do the locking.
+// Package state is the state that a farm's ledger replicates: who is up, where work is placed,
+// which rules run, how far they have judged, what came late, alerts and cuts. Applying equal
+// commands to equal states gives equal states. It does no I/O and reads no clock, and callers
+// do the locking.
+//
+// The ledger decides nothing about samples. An edge that runs a task says what each of the
+// task's alerts should look like (a Finding), and says so again until the ledger agrees.
+// An edge whose log got samples that a task may have passed says that too (Late). For example:
+//
+//  1. A gateway is cut off. The farm's average goes on without it, and crosses its limit.
+//     The task's Finding is provisional. The ledger gives the alert a snapshot, and a cut.
+//  2. The gateway replays. Its primary reports the span as Late. The ledger lists that for
+//     the tasks, and has the cut ask for the span again.
+//  3. The task judges the span again, and doesn't find the alert. Its next Finding withdraws it.
 package state
 
 import (
@@ -15,50 +26,68 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// State is the whole of the ledger's state. report.Marshal encodes it.
+// State is the whole of the ledger's state. records.Marshal encodes it.
 type State struct {
 	Farm int
 	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
 	Incarnation string
-	View        View
+	// Index is that of the last command, and Now the latest time that any command bore.
+	Index uint64
+	Now   sample.Time
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
-	// Restarted is the time of the last view that kept no live process of the one before.
-	Restarted sample.Time `cbor:",omitempty"`
-	// RoutingAt and CutsAt are the last ledger indexes that made those Changes.
-	RoutingAt, CutsAt uint64
+	// Deaf is when the farm was down or had no quorum. That is nobody's silence.
+	Deaf sample.Spans
+
+	View  View
+	Lanes map[int][]Lane // By turbine.
+	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
+	// changed, and CutsAt at which the cuts did.
+	PlacedAt, RoutingAt, CutsAt uint64
 
 	Config    *records.Config
 	Catalogs  map[int]*catalog.Catalog // Every version that Rules refers to.
-	Rules     map[int]*records.Rule    // By watch: those that run, or that Alerts refers to.
-	Watches   map[int]*Watch
+	Rules     map[int]*records.Rule    // By watch: those that Lines or Alerts refer to.
 	Lines     map[int]*Line
+	Tasks     map[Slot]*Task
 	LastWatch int
-	Clears    int `cbor:",omitempty"` // Counts the episodes that people have cleared.
-	// Ended has the watches under which an edge may yet turn out to have shown an alert.
-	Ended map[int]Ended `cbor:",omitempty"`
+	Clocks    map[int][]records.Clock // By turbine.
 
-	Alerts       map[records.AlertID]*Alert
-	Order        []records.AlertID        // Of commitment.
-	Unsent       map[records.AlertID]bool // Headquarters lacks the latest Rev.
-	Unsealed     map[records.AlertID]bool
+	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
+	Usual   map[string]Waiver
+	Waivers map[Slot]Waiver
+	Late    []Late // By rising index, until every waiver has seen them.
+	// Reported is, by edge, the stamp up to which its log holds nothing late that Late has not listed.
+	Reported map[string]int64
+	// Unjudged is the latest input that came too late to be judged.
+	Unjudged *Late
+
+	Alerts map[records.AlertID]*Alert
+	Order  []records.AlertID        // Of commitment.
+	Unsent map[records.AlertID]bool // Headquarters lacks the latest Rev.
+	// Unsealed has the alerts whose stages await markers, with the least edition that their seals must have.
+	Unsealed map[records.AlertID]uint64
+	// Forgotten has the alerts that were dropped while some edge was away. It may return with one of them.
+	Forgotten []records.AlertID
+	Shelves   []records.Shelf
+
 	Open         cut.Open
 	LastSnapshot int
 	Cuts         map[string]*cut.Cut
-	Shelves      []records.Shelf
-
+	Past         []*Past // What recent snapshots have asked for, oldest first.
 	// Relayed is the revision of each of headquarters' cuts that has been taken in.
-	Relayed       map[string]int
-	RelayAt       sample.Time
-	RemoteWaivers map[int]sample.Time
+	Relayed map[string]int
+	RelayAt sample.Time
 }
 
 // New returns the state of a farm to which nothing has happened.
 func New(farm int) *State {
 	return &State{
-		Farm: farm, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
-		Watches: map[int]*Watch{}, Lines: map[int]*Line{}, Alerts: map[records.AlertID]*Alert{},
-		Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]bool{}, Cuts: map[string]*cut.Cut{},
+		Farm: farm, Lanes: map[int][]Lane{}, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
+		Lines: map[int]*Line{}, Tasks: map[Slot]*Task{}, Clocks: map[int][]records.Clock{},
+		Usual: map[string]Waiver{}, Waivers: map[Slot]Waiver{}, Reported: map[string]int64{},
+		Alerts: map[records.AlertID]*Alert{}, Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]uint64{},
+		Cuts: map[string]*cut.Cut{},
 	}
 }
 
@@ -67,7 +96,11 @@ type Command struct {
 	Now      sample.Time       // The proposer's clock.
 	View     *ViewChange       `cbor:",omitempty"`
 	Config   *records.Config   `cbor:",omitempty"`
+	Claims   []Claim           `cbor:",omitempty"`
+	Clock    *records.Clock    `cbor:",omitempty"`
+	Report   *Report           `cbor:",omitempty"`
 	Progress *Progress         `cbor:",omitempty"`
+	Notices  []Notice          `cbor:",omitempty"`
 	Sent     []Sent            `cbor:",omitempty"`
 	Verdicts []records.Verdict `cbor:",omitempty"`
 	Settled  []Settled         `cbor:",omitempty"`
@@ -78,30 +111,91 @@ type Command struct {
 
 // Changes tells what a command changed.
 type Changes struct {
-	Routing bool // The view, the catalogue or the watches.
+	Routing bool // The view, the catalogue, the lanes or the tasks.
 	Cuts    bool
-	Sealing bool // The set of unsealed alerts.
+	Late    bool
+	Sealing bool // The unsealed alerts.
 	Alerts  []AlertChange
 }
 
 // AlertChange is an alert before and after. Before is nil for a new one.
 type AlertChange struct{ Before, After *Alert }
 
+// applier is one command's work on the state.
+type applier struct {
+	*State
+	Changes Changes
+	now     sample.Time
+}
+
 // Apply applies the command at a ledger index.
 func (s *State) Apply(index uint64, c *Command) Changes {
-	a := applier{State: s, index: index, now: c.Now}
+	a := applier{State: s, now: c.Now}
+	s.Index = index
+	a.noteTime()
+	a.route(c)
+	if c.Clock != nil {
+		s.Clocks[c.Clock.Turbine] = records.AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
+	}
+	if c.Report != nil {
+		a.report(c.Report)
+	}
+	if c.Progress != nil {
+		a.progress(c.Progress)
+	}
+	for i := range c.Notices {
+		a.notice(&c.Notices[i])
+	}
+	a.hearFromHQ(c)
+	a.prune()
+	if a.Changes.Routing {
+		s.RoutingAt = index
+	}
+	if a.Changes.Cuts {
+		s.CutsAt = index
+	}
+	return a.Changes
+}
+
+// noteTime finds the times in which the ledger stood still. Every edge commits once a second.
+func (a *applier) noteTime() {
+	const (
+		pause = 4 * sample.Second
+		// reconnect is left to gateways after it.
+		reconnect = 2 * sample.Second
+	)
+	if a.Now != 0 && a.now-a.Now > pause {
+		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
+		a.Deaf = recent.Add(sample.Span{From: a.Now, To: a.now + reconnect})
+		a.Changes.Routing = true
+	}
+	a.Now = max(a.Now, a.now)
+}
+
+// route applies the parts of a command that can move work.
+func (a *applier) route(c *Command) {
 	if c.View != nil {
 		a.changeView(c.View)
 	}
 	if c.Config != nil {
 		a.configure(c.Config)
 	}
-	if s.Started == 0 && s.View.Epoch > 0 && s.Config != nil {
-		s.Started = max(c.Now, s.View.At)
+	if a.View.Epoch == 0 || a.Config == nil {
+		return
 	}
-	if c.Progress != nil {
-		a.progress(c.Progress)
+	for _, claim := range c.Claims {
+		a.claim(claim)
 	}
+	if a.Started == 0 {
+		a.Started = max(c.Now, a.View.At)
+	}
+	if a.Changes.Routing {
+		a.placeLanes()
+		a.placeTasks()
+	}
+}
+
+func (a *applier) hearFromHQ(c *Command) {
 	if c.Relay != nil {
 		a.relay(c.Relay)
 	}
@@ -120,21 +214,6 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	for _, shelf := range c.Shelves {
 		a.shelve(shelf)
 	}
-	if a.Changes.Routing {
-		s.RoutingAt = index
-	}
-	if a.Changes.Cuts {
-		s.CutsAt = index
-	}
-	return a.Changes
-}
-
-// applier is one command's work on the state.
-type applier struct {
-	*State
-	Changes Changes
-	index   uint64
-	now     sample.Time
 }
 
 // Catalog returns the catalogue in force, or nil.
@@ -167,20 +246,6 @@ func (s *State) Groups(part *plan.Part) []sample.Group {
 	return slices.Compact(out)
 }
 
-// AllGroups is Groups of the whole farm.
-func (s *State) AllGroups() []sample.Group {
-	all, turbines := plan.Part{Farm: s.Farm}, map[int]bool{}
-	for _, cat := range s.Catalogs {
-		for _, t := range cmp.Or(cat.Farm(s.Farm), &catalog.Farm{}).Turbines {
-			turbines[t.ID] = true
-		}
-	}
-	for _, kind := range s.Catalog().Kinds {
-		all.Kinds = append(all.Kinds, kind.ID)
-	}
-	all.Turbines = slices.Sorted(maps.Keys(turbines))
-	return s.Groups(&all)
-}
 
 // ConfigVersion returns the version of the configuration in force, or zero.
 func (s *State) ConfigVersion() int {

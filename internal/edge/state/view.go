@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -16,7 +14,7 @@ type Role string
 // The roles.
 const (
 	Down    Role = "down"
-	Joining Role = "joining" // It gets the data of its future shards, and runs nothing yet.
+	Joining Role = "joining" // It is catching up with the ledger, and runs nothing yet.
 	Live    Role = "live"
 )
 
@@ -52,20 +50,19 @@ func (a *applier) changeView(c *ViewChange) {
 	if c.Epoch != a.View.Epoch {
 		return
 	}
-	survives := func(name string) bool { return c.Edges[name] == a.View.Edges[name] }
-	if !slices.ContainsFunc(a.View.With(Live), survives) {
-		a.Restarted = a.now
-	}
 	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 	a.Changes.Routing = true
 }
 
+// Works reports whether an edge still has the standing under which it made a command.
+func (v View) Works(edge string, as Member) bool { return as.Role == Live && v.Edges[edge] == as }
+
 // Sighting is what the leader knows of a member that it can reach.
 type Sighting struct {
 	Boot   uint64
 	Deaf   []string // Edges that it has not heard for a while.
-	Filled bool     // It holds all that it should, as a joining edge.
+	Filled bool     // It has caught up, as a joining edge.
 }
 
 // Next returns the members of the view that should follow v, or nil if v is right.
@@ -87,7 +84,7 @@ func (v View) Next(now sample.Time, leader string, members []string, seen map[st
 	for _, name := range members {
 		m := Member{Role: cmp.Or(roles[name], Down), Since: now}
 		if m.Role == Joining && live < min(2, len(working)) {
-			m.Role = Live // Too few are left to be filled from.
+			m.Role = Live // Too few are left to do without it.
 		}
 		if m.Role != Down {
 			m.Boot = seen[name].Boot
@@ -133,21 +130,3 @@ func (v View) clique(leader string, seen map[string]Sighting) []string {
 	}
 }
 
-// Rank orders edges for a key by rendezvous hashing: when one leaves or joins, only
-// the keys for which it ranks first get a new first.
-func Rank(edges []string, key uint64) []string {
-	return slices.SortedFunc(slices.Values(edges), byScore(key))
-}
-
-// First returns the edge that Rank puts first.
-func First(edges []string, key uint64) string { return slices.MinFunc(edges, byScore(key)) }
-
-func byScore(key uint64) func(a, b string) int {
-	score := func(name string) uint64 {
-		x := xxhash.Sum64String(name) ^ key*0x9e3779b97f4a7c15
-		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-		x = (x ^ x>>27) * 0x94d049bb133111eb
-		return x ^ x>>31
-	}
-	return func(a, b string) int { return cmp.Compare(score(b), score(a)) }
-}

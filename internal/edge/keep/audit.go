@@ -1,0 +1,89 @@
+package keep
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// audit is how an edge makes sure that no entry in its log escapes the rules.
+//
+// An entry is in order if the lane's rightful primary gave it to its source stage. That stage reports it
+// if it came late, and any later stage finds it in the logs. So the primary passes an entry once it is on
+// two disks, and the standby passes its copy once the primary's report of that is in the ledger.
+// Any other entry is a stray: its lane moved first, or it went to the wrong edge, or this edge has
+// restarted. A stray is reported as late, whether or not it was.
+type audit struct {
+	begun bool // The entries from before this process have been looked at.
+	open        []*held // By rising stamp.
+}
+
+// Audit returns the strays that have come to light, and the stamp up to which the log has no others.
+// The stamp holds as long as no lane has moved since the table was made. Every entry up to it has been
+// through Arrived. reported is the ledger's Reported. One goroutine may call it.
+func (k *Keeper) Audit(table *route.Table, reported map[string]int64) (strays []state.Late, through log.Stamp) {
+	if !k.audit.begun {
+		k.audit.begun = true
+		last := log.Stamp(reported[k.Self])
+		k.lacking.Store(last > k.openedAt) // Then this is an empty or old disk.
+		strays = k.straysBeforeRestart(last)
+	}
+	k.arriving.Lock()
+	defer k.arriving.Unlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	through = k.log.Synced()
+	k.audit.open = slices.DeleteFunc(k.audit.open, func(h *held) bool {
+		vouched := log.Stamp(reported[h.origin.edge]) >= h.origin.stamp
+		switch {
+		case h.abandoned || !inOrder(table, h):
+			strays = AddLate(strays, state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: h.replaces, Stray: true})
+			return true
+		case vouched:
+			return true
+		case !h.safe || h.origin.edge != k.Self:
+			through = min(through, h.stamp-1)
+		}
+		return false
+	})
+	return strays, through
+}
+
+// inOrder reports whether an entry was first logged by an edge that has been its rightful primary ever since.
+func inOrder(table *route.Table, h *held) bool {
+	for _, lane := range table.Lanes[h.turbine] {
+		if lane.Kinds.Meets(h.kinds) && (lane.Rightful != h.origin.edge || lane.Since > h.origin.placedAt) {
+			return false
+		}
+	}
+	return h.primary || h.origin.edge != table.Self
+}
+
+func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
+	for stamp, e := range k.log.Since(reported) {
+		if stamp > k.openedAt {
+			break
+		}
+		strays = AddLate(strays, state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(&e), Replaces: e.Form == log.Field, Stray: true})
+	}
+	return strays
+}
+
+// AddLate adds to a list, and joins what is alike and close together.
+func AddLate(list []state.Late, late state.Late) []state.Late {
+	if late.Span.Empty() {
+		return list
+	}
+	near := sample.Span{From: late.Span.From - sample.Second, To: late.Span.To + sample.Second}
+	for i := range list {
+		have := &list[i]
+		if have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray && !have.Span.Clip(near).Empty() {
+			have.Kinds, have.Span = have.Kinds.Or(late.Kinds), have.Span.Hull(late.Span)
+			return list
+		}
+	}
+	return append(list, late)
+}

@@ -1,0 +1,97 @@
+package keep
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Gathered is what some edges' logs have for a query.
+type Gathered struct {
+	log.Found
+	Away []string // The edges that could not be asked.
+	// Begun is when each log was begun that is younger than the farm. It lacks what came before, but for what it has copied.
+	Begun []sample.Time
+	copies int
+}
+
+// Blind reports whether every copy of an entry may be on edges that are away.
+func (g *Gathered) Blind() bool { return len(g.Away) >= g.copies }
+
+// MayHaveLostThrough returns the time up to which every copy of an entry may be away, or gone with its disk.
+func (g *Gathered) MayHaveLostThrough() sample.Time {
+	needed := g.copies - len(g.Away)
+	switch {
+	case needed <= 0:
+		return sample.Forever
+	case needed > len(g.Begun):
+		return -sample.Forever
+	}
+	return slices.Sorted(slices.Values(g.Begun))[len(g.Begun)-needed]
+}
+
+type readReply struct {
+	Entries []byte
+	Lost    []log.Loss
+	Born    sample.Time
+}
+
+// Local reads this edge's log alone.
+func (k *Keeper) Local(q log.Query) *Gathered { return &Gathered{Found: k.log.Read(q), copies: 2} }
+
+// Gather reads the logs of all the edges in reach.
+func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
+	table := k.table.Load()
+	edges := table.Edges()
+	replies, errs := make([]readReply, len(edges)), make([]error, len(edges))
+	var calls sync.WaitGroup
+	for i, edge := range edges {
+		if edge != k.Self {
+			calls.Go(func() { replies[i], errs[i] = k.read.Call(ctx, edge, q) })
+		}
+	}
+	calls.Wait()
+
+	// This edge's own log comes last, so that nothing which reached it meanwhile is missed.
+	g := k.Local(q)
+	g.copies = min(2, len(edges))
+	for i, reply := range replies {
+		if errs[i] != nil {
+			g.Away = append(g.Away, edges[i])
+			continue
+		}
+		if edges[i] == k.Self {
+			reply.Born = k.log.Born()
+		}
+		if reply.Born > table.Started {
+			g.Begun = append(g.Begun, reply.Born)
+		}
+		g.Entries = append(g.Entries, parseAll(reply.Entries)...)
+		g.Lost = append(g.Lost, reply.Lost...)
+	}
+	return g
+}
+
+func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
+	found := k.log.Read(q)
+	reply := readReply{Lost: found.Lost, Born: k.log.Born()}
+	for i := range found.Entries {
+		part := found.Entries[i].Only(q.Kinds)
+		reply.Entries = part.Append(reply.Entries)
+	}
+	return reply, nil
+}
+
+func parseAll(encoded []byte) (entries []log.Entry) {
+	for len(encoded) > 0 {
+		e, rest, err := log.Parse(encoded)
+		if err != nil {
+			break
+		}
+		entries, encoded = append(entries, e), rest
+	}
+	return entries
+}

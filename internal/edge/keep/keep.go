@@ -1,0 +1,103 @@
+// Package keep puts each entry on two disks, and finds entries again on whichever edges have them.
+//
+//	taker --offer--> primary --copy--> standby
+//	      <---ack---         <---ack---
+//
+// The taker is the edge that a gateway reached. The primary logs the entry and sends a copy on. It
+// acknowledges once its own log has synced and the standby has acknowledged, which that does once its log has.
+// Each sender keeps a ticket until then, and sends again if the receiver changes or a message may be lost.
+//
+// No edge refuses an entry because it is not the right one for it. Entries form a set that only grows,
+// so any two disks will do. What that costs is that a source stage may not have seen an entry. So
+// each edge audits its own log, and tells the ledger of every entry that it can't vouch for (audit.go).
+package keep
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/route"
+)
+
+// ErrNotPlaced says that the farm has no place for a turbine's samples yet.
+var ErrNotPlaced = errors.New("the farm has not yet placed this turbine")
+
+// Options configure a Keeper.
+type Options struct {
+	Self string
+	Boot uint64
+	Mesh *mesh.Mesh
+	// Arrived is given each entry that is logged here, after it has become readable. It must be quick.
+	Arrived func(e *log.Entry)
+	Logger  *slog.Logger
+}
+
+// Keeper is one edge's part in keeping entries. It is safe for concurrent use.
+type Keeper struct {
+	Options
+	log    *log.Log
+	table  atomic.Pointer[route.Table]
+	number atomic.Uint64 // Of the last entry that it made.
+	moved  chan struct{}
+	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
+	openedAt log.Stamp
+	lacking atomic.Bool
+
+	secure *mesh.Method[secureRequest, struct{}]
+	read   *mesh.Method[log.Query, readReply]
+	export *mesh.Method[exportRequest, exportReply]
+
+	// arriving is held from an entry's append until Arrived has returned.
+	arriving sync.Mutex
+
+	mu         sync.Mutex
+	lastTicket uint64
+	tickets    map[uint64]*ticket
+	unsafe     []*held          // Logged here, and not yet known to be on two disks. By rising stamp.
+	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
+	audit      audit
+}
+
+// New registers a keeper with its mesh. The log must call Synced.
+func New(opts Options, l *log.Log) *Keeper {
+	k := &Keeper{Options: opts, log: l, moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, urgent: map[string]log.Stamp{}}
+	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
+	k.openedAt = l.Last()
+	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)
+	k.Mesh.Handle(mesh.KeepCopy, k.receiveCopy)
+	k.Mesh.Handle(mesh.KeepAck, k.receiveAck)
+	k.Mesh.Handle(mesh.KeepHurry, k.receiveHurry)
+	k.secure = mesh.NewMethod(k.Mesh, mesh.KeepSecure, k.answerSecure)
+	k.read = mesh.NewMethod(k.Mesh, mesh.KeepRead, k.answerRead)
+	k.export = mesh.NewMethod(k.Mesh, mesh.KeepExport, k.answerExport)
+	return k
+}
+
+// SetTable changes the routing.
+func (k *Keeper) SetTable(t *route.Table) {
+	k.table.Store(t)
+	chans.Signal(k.moved)
+}
+
+// Run does the keeper's timed work until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { k.runCopying(ctx) })
+	beats := chans.Every(ctx, mesh.Beat)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-beats:
+		case <-k.moved:
+		}
+		k.resend()
+	}
+}

@@ -1,0 +1,205 @@
+package keep
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/route"
+)
+
+const (
+	// firstResend is how long a ticket waits for an answer that may have been lost. The wait then doubles.
+	firstResend, lastResend = time.Second, 8 * time.Second
+	// copyPatience is how long an entry waits for a second disk. Its taker offers it again, if it still waits.
+	copyPatience = 20 * time.Second
+)
+
+var le = binary.LittleEndian
+
+// ticket is an entry that has been sent to another holder, until that has acknowledged it.
+type ticket struct {
+	entry log.Entry
+	// held is set for a copy. An offer has ctx, whose end gives it up, and kept.
+	held *held
+	ctx  context.Context
+	kept func()
+
+	to         string
+	tenure     route.Tenure
+	generation uint64
+	made, sent time.Time
+	wait       time.Duration
+}
+
+// Keep names an entry, and calls kept once two disks have it, unless ctx ends first.
+// It never waits, and takes the entry's data as its own. kept must be quick.
+func (k *Keeper) Keep(ctx context.Context, e log.Entry, kept func()) error {
+	table := k.table.Load()
+	if table == nil || len(table.Lanes[e.Turbine]) == 0 {
+		return ErrNotPlaced
+	}
+	e.ID = log.ID{Taker: k.Boot, Number: k.number.Add(1)}
+	parts := byLane(table, &e)
+	if len(parts) > 1 {
+		kept = afterAll(len(parts), kept)
+	}
+	for _, part := range parts {
+		k.issue(&ticket{entry: part, ctx: ctx, kept: kept})
+	}
+	return nil
+}
+
+// byLane splits an entry. Nearly all lie in one lane.
+func byLane(table *route.Table, e *log.Entry) []log.Entry {
+	lanes := table.Lanes[e.Turbine]
+	if len(lanes) == 1 {
+		return []log.Entry{*e}
+	}
+	var parts []log.Entry
+	for _, lane := range lanes {
+		if lane.Kinds.Meets(e.Kinds) {
+			parts = append(parts, e.Only(lane.Kinds))
+		}
+	}
+	if len(parts) == 0 { // Its kinds are newer than the table.
+		return []log.Entry{*e}
+	}
+	return parts
+}
+
+func afterAll(n int, f func()) func() {
+	var done atomic.Int64
+	return func() {
+		if done.Add(1) == int64(n) {
+			f()
+		}
+	}
+}
+
+// laneOf returns the first lane that an entry has kinds of.
+func laneOf(table *route.Table, e *log.Entry) route.Lane {
+	lanes := table.Lanes[e.Turbine]
+	for _, lane := range lanes {
+		if lane.Kinds.Meets(e.Kinds) {
+			return lane
+		}
+	}
+	if len(lanes) > 0 {
+		return lanes[0]
+	}
+	return route.Lane{}
+}
+
+func (k *Keeper) issue(t *ticket) {
+	t.made, t.wait = time.Now(), firstResend
+	k.mu.Lock()
+	k.lastTicket++
+	number := k.lastTicket
+	k.tickets[number] = t
+	to := k.address(t)
+	k.mu.Unlock()
+	k.send(number, t, to)
+}
+
+// receiver returns where a ticket should go now, or "".
+func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
+	lane := laneOf(k.table.Load(), &t.entry)
+	if t.held != nil && lane.Primary == k.Self {
+		return lane.Standby, route.Tenure{}
+	}
+	return lane.Primary, lane.Tenure
+}
+
+// address notes that a ticket is about to be sent, and returns where. The caller holds k.mu.
+func (k *Keeper) address(t *ticket) string {
+	t.to, t.tenure = k.receiver(t)
+	t.generation, t.sent = k.Mesh.Generation(t.to), time.Now()
+	return t.to
+}
+
+func (k *Keeper) send(number uint64, t *ticket, to string) {
+	switch {
+	case to == "":
+	case t.held != nil:
+		k.Mesh.Send(to, mesh.KeepCopy, paceOf(&t.entry), func(dst []byte) []byte {
+			dst = le.AppendUint64(dst, number)
+			dst = le.AppendUint64(dst, uint64(t.held.stamp))
+			dst = le.AppendUint64(dst, t.held.placedAt)
+			return t.entry.Append(dst)
+		})
+	case to == k.Self:
+		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil)
+	default:
+		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.entry.Append(le.AppendUint64(dst, number)) })
+	}
+}
+
+// paceOf hurries the entries of protocols whose gateways wait for each answer.
+func paceOf(e *log.Entry) mesh.Pace {
+	if e.Form == log.Field && e.Flags&log.Carry == 0 {
+		return mesh.Now
+	}
+	return mesh.NextBeat
+}
+
+// resend sends again, in their order, the tickets whose receivers have changed or whose answers are overdue.
+func (k *Keeper) resend() {
+	due := map[uint64]*ticket{}
+	to := map[uint64]string{}
+	k.mu.Lock()
+	for number, t := range k.tickets {
+		if t.held == nil && t.ctx.Err() != nil {
+			delete(k.tickets, number)
+			continue
+		}
+		if t.held != nil && time.Since(t.made) > copyPatience {
+			delete(k.tickets, number)
+			t.held.abandoned = true
+			continue
+		}
+		receiver, tenure := k.receiver(t)
+		overdue := time.Since(t.sent) > t.wait
+		if receiver == t.to && tenure == t.tenure && k.Mesh.Generation(t.to) == t.generation && !overdue {
+			continue
+		}
+		if overdue {
+			t.wait = min(2*t.wait, lastResend)
+		}
+		due[number], to[number] = t, k.address(t)
+	}
+	k.mu.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(due)) {
+		k.send(number, due[number], to[number])
+	}
+}
+
+func (k *Keeper) receiveAck(_ string, body []byte) {
+	var answers []answer
+	k.mu.Lock()
+	for ; len(body) >= 8; body = body[8:] {
+		answers = k.acknowledged(le.Uint64(body), answers)
+	}
+	answers = k.settle(answers)
+	k.mu.Unlock()
+	k.answer(answers)
+}
+
+// acknowledged ends a ticket. The caller holds k.mu.
+func (k *Keeper) acknowledged(number uint64, answers []answer) []answer {
+	t := k.tickets[number]
+	delete(k.tickets, number)
+	switch {
+	case t == nil:
+	case t.held != nil:
+		t.held.copied = true
+	default:
+		answers = append(answers, answer{call: t.kept})
+	}
+	return answers
+}

@@ -1,0 +1,167 @@
+// Package route says where each lane and task of a farm is, as one edge sees it.
+//
+// Each edge works that out from the ledger, so nobody sends subscriptions. While the farm has no
+// leader, an edge places the work on those that it can reach. No answer depends on edges agreeing:
+// a task that misses a push fetches the span, and an entry that went to the wrong edge is reported as late.
+package route
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Table is the routing at one moment. It never changes.
+type Table struct {
+	Self    string
+	Member  state.Member // This process's own standing.
+	View    state.View
+	Farm    int
+	Catalog *catalog.Catalog
+	Started sample.Time
+	Deaf    sample.Spans
+	// RoutingAt and PlacedAt are the ledger's.
+	RoutingAt, PlacedAt uint64
+
+	Lanes  map[int][]Lane // By turbine.
+	Owners map[state.Slot]string
+	// Readers lists, for each group whose source stage is on this edge, the edges whose tasks read it.
+	Readers map[sample.Group][]string
+}
+
+// Lane is where some kinds of a turbine are kept, and where their source stages run.
+type Lane struct {
+	Kinds            sample.Kinds // With those that nobody has claimed, if it is the first.
+	Claimed          sample.Kinds
+	Primary, Standby string
+	Usual []string // Those two while every edge works.
+	// Tenure differs whenever the lane's source stages begin anew.
+	Tenure Tenure
+	// Rightful is the primary according to the ledger, and Since the index from which it has been.
+	Rightful string
+	Since    uint64
+}
+
+// Tenure is one unbroken spell of one process as a lane's primary.
+type Tenure struct {
+	Boot, Since uint64
+}
+
+// New makes a table from the ledger's state, or returns nil if that has no catalogue or view yet.
+// usable gives the boot of each edge that work may go to. If it is nil, those are the view's live edges.
+func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Table {
+	if s.Started == 0 {
+		return nil
+	}
+	t := &Table{
+		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Started: s.Started, Deaf: s.Deaf,
+		RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
+		Lanes: map[int][]Lane{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
+	}
+	if t.Member.Boot != boot {
+		t.Member = state.Member{Role: state.Down}
+	}
+	if usable == nil {
+		usable = liveBoots(s.View)
+		if t.Member.Role != state.Live {
+			delete(usable, self) // The view has an earlier process of this edge.
+		}
+	}
+	works := func(edge string) bool {
+		_, ok := usable[edge]
+		return ok
+	}
+	t.placeLanes(s, usable, works)
+	for slot, task := range s.Tasks {
+		owner := task.Owner
+		if !works(owner) || len(usable) != len(s.View.With(state.Live)) {
+			owner, _ = state.Pick(s.OrderOf(slot, task), works)
+		}
+		t.Owners[slot] = owner
+	}
+	t.subscribe(s)
+	return t
+}
+
+func liveBoots(view state.View) map[string]uint64 {
+	boots := map[string]uint64{}
+	for _, edge := range view.With(state.Live) {
+		boots[edge] = view.Edges[edge].Boot
+	}
+	return boots
+}
+
+func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(string) bool) {
+	var ids []sample.KindID
+	for i := range t.Catalog.Kinds {
+		ids = append(ids, t.Catalog.Kinds[i].ID)
+	}
+	all := sample.KindsOf(ids...)
+	for turbine, placed := range s.Lanes {
+		lanes := make([]Lane, len(placed))
+		lanes[0].Kinds = all
+		for i, p := range placed {
+			lane := &lanes[i]
+			lane.Claimed, lane.Rightful, lane.Since = p.Kinds, p.Primary, p.Since
+			lane.Primary, lane.Standby = state.Pick(p.Order, works)
+			lane.Usual = p.Order[:min(2, len(p.Order))]
+			lane.Tenure = Tenure{Boot: boots[lane.Primary], Since: p.Since}
+			if i > 0 {
+				lane.Kinds = p.Kinds
+				lanes[0].Kinds = lanes[0].Kinds.Minus(p.Kinds)
+			}
+		}
+		t.Lanes[turbine] = lanes
+	}
+}
+
+// subscribe lists the readers of this edge's groups. A task that has ended reads on until it has judged all its time.
+func (t *Table) subscribe(s *state.State) {
+	own := func(lane Lane) bool { return lane.Primary == t.Self }
+	for slot, task := range s.Tasks {
+		if slot.Turbine != 0 && !slices.ContainsFunc(t.Lanes[slot.Turbine], own) || s.WaiverOf(slot).Through >= task.Span.To {
+			continue
+		}
+		rule, cat := s.RuleOf(task.Watch)
+		owner := t.Owners[slot]
+		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, task.Span, 0)
+		for _, g := range causes.Groups(cat) {
+			if own(t.LaneOf(g)) && !slices.Contains(t.Readers[g], owner) {
+				t.Readers[g] = append(t.Readers[g], owner)
+			}
+		}
+	}
+}
+
+// LaneOf returns a group's lane, or the zero one if the farm has no such turbine.
+func (t *Table) LaneOf(g sample.Group) Lane {
+	for _, lane := range t.Lanes[g.Turbine] {
+		if lane.Kinds.Has(g.Kind) {
+			return lane
+		}
+	}
+	return Lane{}
+}
+
+// Edges lists all the farm's edges, working or not.
+func (t *Table) Edges() []string { return slices.Sorted(maps.Keys(t.View.Edges)) }
+
+// Rate returns a group's declared samples a second.
+func (t *Table) Rate(g sample.Group) float64 { return state.Rate(t.Catalog, t.Farm, g) }
+
+// Shape returns what the catalogue says of a group, whose kind it must have.
+func (t *Table) Shape(g sample.Group) series.Shape {
+	kind := &t.Catalog.Kinds[g.Kind]
+	shape := series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: sample.Second, OnChange: kind.OnChange}
+	turbine := cmp.Or(t.Catalog.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
+	if hz := t.Catalog.Hz(turbine, g.Kind); hz > 0 {
+		shape.Period = max(1, sample.Time(float64(sample.Second)/hz))
+	}
+	return shape
+}

@@ -1,0 +1,257 @@
+package source
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// unfedLag is how far behind the clock a group without a feed may be read.
+	unfedLag = 2 * sample.Second
+	// habitFrom is how much history a feed starts with, to learn its source's pace.
+	habitFrom = 30 * sample.Second
+	// After an edge has come or gone, gateways get settling to find their way before anything goes on
+	// without them. That delays no frontier by more than longestHold.
+	settling    = 2500 * time.Millisecond
+	longestHold = 5 * sample.Second
+)
+
+// channel is one group's source stage, for one tenure. The stages' mutex guards it.
+type channel struct {
+	group   sample.Group
+	shape   series.Shape
+	tenure  route.Tenure
+	began   time.Time
+	readers []string
+
+	// feed is nil unless a task or a cut reads the group as it happens.
+	feed *series.Feed
+	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
+	served sample.Time
+	// elsewhere is the times for which other edges may have entries that this one lacks.
+	elsewhere sample.Spans
+	// blind says that a report-on-change group's last values may be on edges that are away.
+	blind     bool
+	carriedAt sample.Time
+
+	recording
+	marks []mark
+	// queued is what waits in a channel that a test has stalled.
+	queued []func()
+	// moved, if not nil, is closed when the channel next brings anything.
+	moved chan struct{}
+	data  []byte // The group's share of the entry at hand.
+}
+
+func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
+	// The stage before this one got no further than its clock, or than entries that are in some log.
+	takeover := sample.Now() + s.Mesh.Ahead()
+	c := &channel{group: g, shape: s.table.Shape(g), tenure: tenure, began: time.Now(), served: takeover}
+	c.elsewhere = sample.Spans{{From: -sample.Forever, To: takeover + 5*sample.Second}}
+	if c.shape.OnChange {
+		c.elsewhere[0].To = sample.Forever // Until its last values have been carried here.
+	}
+	c.wanted = s.wanted[g]
+	return c
+}
+
+// frontier returns how far the channel can be read.
+func (c *channel) frontier(now sample.Time) sample.Time {
+	switch {
+	case c.feed != nil:
+		return c.feed.Through()
+	case c.needsFeed(now):
+		return now - habitFrom
+	}
+	return now - unfedLag
+}
+
+func (c *channel) needsFeed(now sample.Time) bool {
+	recent := sample.Span{From: now - habitFrom, To: sample.Forever}
+	return len(c.readers) > 0 || c.wanted.Meets(recent)
+}
+
+// Arrived takes an entry that this edge has logged.
+func (s *Stages) Arrived(e *log.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.turbines[e.Turbine]
+	if t == nil {
+		return
+	}
+	s.arrived = time.Now()
+	now := sample.At(s.arrived)
+	var behind []sample.KindID
+	if e.Span.From < t.served {
+		behind = t.servedBeyond(e)
+	}
+	t.share(e)
+	for _, c := range t.fed {
+		if !e.Kinds.Has(c.group.Kind) {
+			continue
+		}
+		part := *e
+		part.Data, c.data = c.data, nil
+		if c.feed.Add(&part) {
+			behind = append(behind, c.group.Kind)
+		}
+		s.advance(c, now, false)
+	}
+	if len(behind) > 0 && e.Flags&log.Carry == 0 {
+		s.suspects = append(s.suspects, suspect{*e, sample.KindsOf(behind...)})
+		chans.Signal(s.suspected)
+	}
+}
+
+// servedBeyond lists an entry's kinds that somebody may have read past its start.
+func (t *turbine) servedBeyond(e *log.Entry) (kinds []sample.KindID) {
+	for _, c := range t.byKind {
+		if c != nil && e.Kinds.Has(c.group.Kind) && e.Span.From < c.served {
+			kinds = append(kinds, c.group.Kind)
+		}
+	}
+	return kinds
+}
+
+// share hands each channel that has a feed its sections of an entry.
+func (t *turbine) share(e *log.Entry) {
+	if len(t.fed) == 0 {
+		return
+	}
+	for kind, section := range e.Sections() {
+		switch c := t.channel(kind); {
+		case c == nil || c.feed == nil:
+		case c.data == nil:
+			c.data = slices.Clip(section)
+		default:
+			c.data = append(c.data, section...)
+		}
+	}
+}
+
+// goOn moves on the frontiers whose sources have fallen behind.
+func (s *Stages) goOn() {
+	steady := time.Since(s.Mesh.Steady()) > settling
+	led := s.Ledger.Led()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := sample.Now()
+	// Without a leader and without gateways, it is this edge that is cut off.
+	hears := led || time.Since(s.arrived) < time.Second
+	s.endFaults()
+	for _, t := range s.turbines {
+		for _, c := range t.fed {
+			settled := steady && time.Since(c.began) > settling
+			s.advance(c, now, hears && (settled || now-c.feed.Through() > c.feed.Patience()+longestHold))
+		}
+	}
+}
+
+// advance sends what a channel's feed has ready.
+func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
+	for {
+		stretch, ok := c.feed.Take(now, goOn)
+		if !ok {
+			return
+		}
+		if len(stretch.Holes) > 0 && (c.blind || !s.Ledger.Led()) {
+			outOfReach(stretch.Holes)
+		}
+		s.push(c, stretch)
+		s.recordLive(c, &stretch)
+		s.markPassed(c)
+		c.wake()
+	}
+}
+
+// outOfReach says of open holes that their samples may be on edges that this one can't reach.
+func outOfReach(holes []series.Hole) {
+	for i := range holes {
+		if holes[i].Open {
+			holes[i].Reason = records.CopiesLost
+		}
+	}
+}
+
+func (c *channel) wake() {
+	if c.moved != nil {
+		close(c.moved)
+		c.moved = nil
+	}
+}
+
+// runFeeds gives a feed to each channel that needs one, and takes it from the others.
+func (s *Stages) runFeeds(ctx context.Context) {
+	const together = 16
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.starting:
+		}
+		now := sample.Now()
+		s.mu.Lock()
+		for _, c := range s.channels(func(c *channel) bool { return c.feed != nil && !c.needsFeed(now) }) {
+			s.stopFeed(c)
+		}
+		unfed := s.channels(func(c *channel) bool { return c.feed == nil && c.needsFeed(now) })
+		s.mu.Unlock()
+		var work errgroup.Group
+		work.SetLimit(together)
+		for _, c := range unfed {
+			work.Go(func() error {
+				s.startFeed(ctx, c)
+				return nil
+			})
+		}
+		_ = work.Wait() // None fails.
+	}
+}
+
+func (s *Stages) stopFeed(c *channel) {
+	t := s.turbines[c.group.Turbine]
+	s.serve(c, c.feed.Through())
+	s.closeTape(c)
+	c.feed = nil
+	t.fed = slices.DeleteFunc(t.fed, func(other *channel) bool { return other == c })
+}
+
+// serve notes that somebody has read a channel up to some time.
+func (s *Stages) serve(c *channel, through sample.Time) {
+	t := s.turbines[c.group.Turbine]
+	c.served = max(c.served, through)
+	t.served = max(t.served, through)
+}
+
+func (s *Stages) startFeed(ctx context.Context, c *channel) {
+	began := sample.Now()
+	had := s.entries(ctx, c, sample.Span{From: began - habitFrom, To: sample.Forever}, true)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.channel(c.group) != c {
+		return
+	}
+	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.
+	since := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: began - unfedLag, To: sample.Forever}, Arrived: true}
+	entries := append(had.Entries, s.Keeper.Local(since).Entries...)
+	now := sample.Now()
+	patience := series.NewFeed(c.shape, entries, now-unfedLag).Patience()
+	c.feed = series.NewFeed(c.shape, entries, now-patience)
+	c.blind = c.shape.OnChange && had.Blind()
+	t := s.turbines[c.group.Turbine]
+	t.fed = append(t.fed, c)
+	s.advance(c, now, false)
+	c.wake()
+	chans.Signal(s.recording)
+}

@@ -1,0 +1,117 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// ErrNotYet says that a source stage can't give a span now. Ask again.
+var ErrNotYet = errors.New("the source stage has not got that far")
+
+type fetchRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Group sample.Group
+	Span  sample.Span
+	Heard bool
+	Seen  uint64
+}
+
+// Fetch returns a span of a group's channel, or as much of its start as the channel has brought, which may be none.
+// It has all that the ledger lists as late up to the index seen. With heard, it has hearing times too.
+func (s *Stages) Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error) {
+	primary := s.primary(g)
+	if primary == "" {
+		return series.Stretch{}, ErrNotYet
+	}
+	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen})
+}
+
+func (s *Stages) primary(g sample.Group) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.table == nil {
+		return ""
+	}
+	return s.table.LaneOf(g).Primary
+}
+
+func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.Stretch, error) {
+	span := request.Span
+	s.mu.Lock()
+	c := s.channel(request.Group)
+	ready := c != nil && s.seen >= request.Seen && !s.stalled(c)
+	if ready {
+		span.To = max(span.From, min(span.To, c.frontier(sample.Now())))
+		if c.feed == nil {
+			s.serve(c, span.To)
+		}
+	}
+	s.mu.Unlock()
+	switch {
+	case !ready:
+		return series.Stretch{}, ErrNotYet
+	case span.Empty():
+		return series.Stretch{Span: span}, nil
+	}
+	return s.read(ctx, c, span, request.Heard), nil
+}
+
+// entries returns those from which a span of a channel is read. It asks other edges only if they may have some.
+func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arrived bool) *keep.Gathered {
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: series.Around(c.shape, span), Arrived: arrived}
+	s.mu.Lock()
+	elsewhere := c.elsewhere.Meets(query.Span)
+	s.mu.Unlock()
+	if elsewhere {
+		return s.Keeper.Gather(ctx, query)
+	}
+	return s.Keeper.Local(query)
+}
+
+// read returns a span of a channel, with the true reason for each hole.
+func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
+	had := s.entries(ctx, c, span, heard)
+	stretch := series.Read(had.Entries, c.shape, span, heard)
+	if len(stretch.Holes) == 0 {
+		return stretch
+	}
+	s.mu.Lock()
+	elsewhere := c.elsewhere
+	s.mu.Unlock()
+	var holes []series.Hole
+	for _, hole := range stretch.Holes {
+		holes = append(holes, explain(hole, c.group.Kind, had, elsewhere)...)
+	}
+	stretch.Holes = holes
+	return stretch
+}
+
+// explain splits a hole into what the logs have dropped, what may have gone with its edges, and the source's own doing.
+func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere sample.Spans) (holes []series.Hole) {
+	left := sample.Spans{hole.Span}
+	blame := func(spans sample.Spans, reason records.Reason, open bool) {
+		for _, span := range spans {
+			holes = append(holes, series.Hole{Span: span, Reason: reason, Open: open, Some: hole.Some})
+		}
+		left = left.Minus(spans)
+	}
+	for _, loss := range had.Lost {
+		if loss.Kinds.Has(kind) {
+			blame(left.Clip(loss.Span), loss.Reason, false)
+		}
+	}
+	if lost := had.MayHaveLostThrough(); lost > hole.Span.From {
+		suspect := left.Clip(sample.Span{From: hole.Span.From, To: lost})
+		blame(suspect.Minus(elsewhere.Holes(hole.Span)), records.CopiesLost, len(had.Away) > 0)
+	}
+	blame(left, hole.Reason, hole.Open)
+	slices.SortFunc(holes, func(a, b series.Hole) int { return int(a.Span.From - b.Span.From) })
+	return holes
+}

@@ -1,0 +1,255 @@
+package source
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// reportPause lets a backlog's entries share a report.
+	reportPause = 50 * time.Millisecond
+	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
+	reportPatience = 5 * time.Second
+	// carryEvery is how often a report-on-change group's last values are logged again.
+	carryEvery = 20 * sample.Second
+)
+
+// suspect is an entry that has landed behind the frontier of some kinds. It may only be a resend.
+type suspect struct {
+	entry log.Entry
+	kinds sample.Kinds
+}
+
+// runReports tells the ledger what has come late into this edge's log: at once, and else every second.
+func (s *Stages) runReports(ctx context.Context) {
+	seconds := chans.Every(ctx, time.Second)
+	var late []state.Late
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-seconds:
+		case <-s.suspected:
+			chans.Sleep(ctx, reportPause)
+		}
+		s.mu.Lock()
+		table := s.table
+		s.mu.Unlock()
+		if table == nil || !s.Ledger.Led() {
+			late = s.sift(late)
+			continue
+		}
+		var reported map[string]int64
+		s.Ledger.Read(func(farm *state.State) { reported = maps.Clone(farm.Reported) })
+		strays, through := s.Keeper.Audit(table, reported)
+		for _, stray := range strays {
+			late = keep.AddLate(late, stray)
+		}
+		late = s.sift(late)
+		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Through: int64(through), PlacedAt: table.PlacedAt}
+		try, cancel := context.WithTimeout(ctx, reportPatience)
+		if s.Ledger.Commit(try, state.Command{Report: report}) == nil {
+			late = nil
+		}
+		cancel()
+	}
+}
+
+// sift adds to a list the suspects that really change what their channels have brought.
+func (s *Stages) sift(late []state.Late) []state.Late {
+	s.mu.Lock()
+	suspects := s.suspects
+	s.suspects = nil
+	s.mu.Unlock()
+	unsifted := map[log.ID]bool{}
+	for i := range suspects {
+		unsifted[suspects[i].entry.ID] = true
+	}
+	for i := range suspects {
+		late = s.siftOne(late, &suspects[i], unsifted)
+		delete(unsifted, suspects[i].entry.ID)
+	}
+	return late
+}
+
+func (s *Stages) siftOne(late []state.Late, one *suspect, unsifted map[log.ID]bool) []state.Late {
+	e := &one.entry
+	shapes, read := s.readSoFar(e.Turbine, one.kinds)
+	var around sample.Span
+	for _, shape := range shapes {
+		around = around.Hull(series.Around(shape, e.Span))
+	}
+	had := s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around}).Entries
+	s.mu.Lock()
+	// Two copies of one message must not each pass for a resend of the other.
+	had = slices.DeleteFunc(had, func(other log.Entry) bool {
+		return unsifted[other.ID] || slices.ContainsFunc(s.suspects, func(next suspect) bool { return next.entry.ID == other.ID })
+	})
+	s.mu.Unlock()
+
+	hadByKind, own := byKind(had, one.kinds), byKind([]log.Entry{*e}, one.kinds)
+	for i, shape := range shapes {
+		span, replaces := series.News(hadByKind[shape.Kind], &own[shape.Kind][0], shape)
+		span.To = min(span.To, read[i])
+		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
+	}
+	return late
+}
+
+// readSoFar returns the shapes of some groups, and how far each may have been read.
+func (s *Stages) readSoFar(turbine int, kinds sample.Kinds) (shapes []series.Shape, read []sample.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for kind := range kinds.All() {
+		g := sample.Group{Turbine: turbine, Kind: kind}
+		through := sample.Now() // If its lane has moved, the audit reports the entry as well.
+		if c := s.channel(g); c != nil {
+			through = max(c.served, c.frontier(through))
+		}
+		shapes, read = append(shapes, s.table.Shape(g)), append(read, through)
+	}
+	return shapes, read
+}
+
+// byKind cuts entries down to each of some kinds, in one pass over their data.
+func byKind(entries []log.Entry, kinds sample.Kinds) map[sample.KindID][]log.Entry {
+	out := map[sample.KindID][]log.Entry{}
+	for _, e := range entries {
+		shared, part := e.Kinds.And(kinds), e
+		part.Data = nil
+		for kind := range shared.All() {
+			out[kind] = append(out[kind], part)
+		}
+		for kind, section := range e.Sections() {
+			if !shared.Has(kind) {
+				continue
+			}
+			last := &out[kind][len(out[kind])-1]
+			if last.Data == nil {
+				last.Data = slices.Clip(section)
+			} else {
+				last.Data = append(last.Data, section...)
+			}
+		}
+	}
+	return out
+}
+
+// Listed tells the stages that the ledger lists more late spans.
+func (s *Stages) Listed() { chans.Signal(s.listed) }
+
+// runListed makes all that the ledger lists as late readable here, and keeps last values within reach.
+func (s *Stages) runListed(ctx context.Context) {
+	seconds := chans.Every(ctx, time.Second)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.listed:
+			s.takeListed(ctx)
+		case <-seconds:
+			s.takeListed(ctx)
+			s.carryDue(ctx)
+		}
+	}
+}
+
+func (s *Stages) takeListed(ctx context.Context) {
+	var listed []state.Late
+	var index uint64
+	seen := s.Seen()
+	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(seen)), farm.Index })
+	for _, late := range listed {
+		for kind := range late.Kinds.All() {
+			s.takeLate(ctx, sample.Group{Turbine: late.Turbine, Kind: kind}, &late)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen = index
+	for _, t := range s.turbines {
+		for _, c := range t.byKind {
+			if c != nil {
+				s.markPassed(c)
+				c.wake()
+			}
+		}
+	}
+}
+
+// Seen returns the ledger index up to which this edge's source stages have taken in what is late.
+func (s *Stages) Seen() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seen
+}
+
+func (s *Stages) takeLate(ctx context.Context, g sample.Group, late *state.Late) {
+	s.mu.Lock()
+	c := s.channel(g)
+	if c != nil && late.Stray {
+		c.elsewhere = c.elsewhere.Add(late.Span)
+	}
+	feedLacks := c != nil && late.Stray && c.feed != nil && late.Span.To > c.feed.Through()-unfedLag
+	s.mu.Unlock()
+	if c != nil && c.shape.OnChange {
+		s.carry(ctx, c, late.Span.From)
+	}
+	if !feedLacks {
+		return
+	}
+	recent := late.Span.Clip(sample.Span{From: sample.Now() - habitFrom, To: sample.Forever})
+	had := s.entries(ctx, c, recent, false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.feed == nil || s.channel(g) != c {
+		return
+	}
+	for _, e := range byKind(had.Entries, sample.KindsOf(g.Kind))[g.Kind] {
+		c.feed.Add(&e)
+	}
+	s.advance(c, sample.Now(), false)
+}
+
+func (s *Stages) carryDue(ctx context.Context) {
+	now := sample.Now()
+	s.mu.Lock()
+	due := s.channels(func(c *channel) bool { return c.shape.OnChange && now-c.carriedAt >= carryEvery })
+	s.mu.Unlock()
+	for _, c := range due {
+		s.carry(ctx, c, now)
+	}
+}
+
+// carry logs a report-on-change group's last values again, so that no later read has to look further
+// back, or on other edges. They may differ from those of any carry since some time.
+func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
+	now := sample.Now()
+	span := sample.Span{From: min(since, now) - 1, To: now}
+	had := s.entries(ctx, c, span, false)
+	if had.Blind() {
+		return // It would hide the values that it lacks.
+	}
+	if section := series.Carry(had.Entries, c.shape, now); section != nil {
+		e := log.Entry{
+			Turbine: c.group.Turbine, Form: log.Field, Flags: log.Carry | log.Changes, Arrived: now, Span: span,
+			Kinds: sample.KindsOf(c.group.Kind), Data: section,
+		}
+		if s.Keeper.Keep(ctx, e, func() {}) != nil {
+			return
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.carriedAt, c.blind = now, false
+	c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: now + 5*sample.Second})
+}

@@ -1,0 +1,129 @@
+package source
+
+import (
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Marker goes down a group's channel to the stages that read it. It carries every cut that is due.
+// Markers are safe to repeat and to lose: closing ones are sent again until the ledger has the seals.
+type Marker struct {
+	Group sample.Group
+	Marks []Mark
+}
+
+// Mark is one alert's part of a marker. It is all that a stage is told of the cut.
+type Mark struct {
+	_        struct{} `cbor:",toarray"`
+	Alert    records.AlertID
+	Slot     state.Slot
+	Watch    int
+	Key      plan.Key
+	Time     sample.Time
+	DataFrom sample.Time
+	// Edition is the ledger index whose late samples the stage must have taken in.
+	Edition uint64
+	// Closes says that the channel has brought all of the alert's window.
+	Closes bool
+}
+
+// mark is a Mark that a channel owes to an edge, and how much of that it has sent.
+type mark struct {
+	Mark
+	to             string
+	opened, closed bool
+}
+
+// SetUnsealed tells the source stages of the alerts for which they owe markers to tasks.
+func (s *Stages) SetUnsealed(farm *state.State) {
+	s.mu.Lock()
+	table := s.table
+	s.mu.Unlock()
+	if table == nil {
+		return
+	}
+	owed := map[sample.Group][]mark{}
+	for id, edition := range farm.Unsealed {
+		alert := farm.Alerts[id]
+		owner := table.Owners[alert.Slot]
+		if owner == "" { // Its task is gone, so any one edge will do.
+			owner, _ = state.Pick(table.View.With(state.Live), func(string) bool { return true })
+		}
+		m := Mark{Alert: id, Slot: alert.Slot, Watch: alert.Watch, Key: alert.Key, Time: alert.Time, DataFrom: alert.DataFrom, Edition: edition}
+		_, cat := farm.RuleOf(alert.Watch)
+		causes := farm.CausesOf(alert)
+		for _, g := range causes.Groups(cat) {
+			if table.LaneOf(g).Primary == s.Self {
+				owed[g] = append(owed[g], mark{Mark: m, to: owner})
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.channels(func(c *channel) bool { return len(c.marks) > 0 || owed[c.group] != nil }) {
+		c.owe(owed[c.group])
+		s.markPassed(c)
+	}
+}
+
+// owe replaces a channel's marks, and remembers what it has sent of those that stay.
+func (c *channel) owe(marks []mark) {
+	had := make(map[records.AlertID]mark, len(c.marks))
+	for _, m := range c.marks {
+		had[m.Alert] = m
+	}
+	for i := range marks {
+		if old := had[marks[i].Alert]; old.Mark == marks[i].Mark && old.to == marks[i].to {
+			marks[i] = old
+		}
+	}
+	c.marks = marks
+}
+
+// markPassed sends the marks that are due, right behind the channel's data.
+func (s *Stages) markPassed(c *channel) {
+	if len(c.marks) == 0 {
+		return
+	}
+	frontier := c.frontier(sample.Now())
+	var due map[string][]Mark
+	for i := range c.marks {
+		m := &c.marks[i]
+		closes := frontier >= plan.Window(m.Time).To
+		if m.closed || m.opened && !closes || s.seen < m.Edition {
+			continue
+		}
+		m.opened, m.closed = true, closes
+		sent := m.Mark
+		sent.Closes = closes
+		if due == nil {
+			due = map[string][]Mark{}
+		}
+		due[m.to] = append(due[m.to], sent)
+	}
+	for edge, marks := range due {
+		marker := Marker{Group: c.group, Marks: marks}
+		s.emitMarker(c, func() {
+			if edge == s.Self {
+				s.reader.Marker(marker)
+				return
+			}
+			s.Mesh.SendRecord(edge, mesh.SourceMarker, marker)
+		})
+	}
+}
+
+// repeatMarkers sends the closing markers again whose seals the ledger still lacks.
+func (s *Stages) repeatMarkers() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.channels(func(c *channel) bool { return len(c.marks) > 0 && !s.stalled(c) }) {
+		for i := range c.marks {
+			c.marks[i].closed = false
+		}
+		s.markPassed(c)
+	}
+}

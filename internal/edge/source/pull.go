@@ -1,0 +1,137 @@
+package source
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/recorder"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// pullPatience is how long a pull waits for a span that is about to end.
+	pullPatience = 400 * time.Millisecond
+	largeEncode  = 64 << 10
+	// noMarker is the reason for a span that no markers have enclosed.
+	noMarker records.Reason = "marker_not_arrived"
+)
+
+type pullRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Group   sample.Group
+	Span    sample.Span
+	Edition uint64
+}
+
+type pullReply struct {
+	_     struct{} `cbor:",toarray"`
+	Piece records.Piece
+	Mark  records.Mark
+}
+
+// Pull takes a span from the recorder of a group, in at least some edition, and has that edge compress it.
+func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
+	primary := s.primary(g)
+	if primary == "" {
+		return records.Piece{}, records.Mark{}, ErrNotYet
+	}
+	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
+	return reply.Piece, reply.Mark, err
+}
+
+func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
+	c, err := s.awaitSpan(ctx, request)
+	if err != nil {
+		return pullReply{}, err
+	}
+	taken, missing := s.recorder.Take(request.Group, request.Span, request.Edition)
+	if taken == nil {
+		// The recorder has dropped it, has handed it over before, or has only an earlier edition.
+		s.recordPast(ctx, c, func() sample.Spans { return missing })
+		taken, _ = s.recorder.Take(request.Group, request.Span, request.Edition)
+	}
+	if taken == nil {
+		taken, err = s.unrecorded(c, request)
+	}
+	if err != nil {
+		return pullReply{}, err
+	}
+	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps, Data: s.encode(taken.Runs)}
+	return pullReply{Piece: piece, Mark: taken.Mark}, nil
+}
+
+// unrecorded stands in for a span whose markers were sent, and never came.
+func (s *Stages) unrecorded(c *channel, request pullRequest) (*recorder.Recording, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.faulty(c, true) {
+		return nil, ErrNotYet // They are on their way, or the stage has moved.
+	}
+	gap := records.Gap{Span: request.Span, Reason: noMarker, Open: true}
+	return &recorder.Recording{Gaps: []records.Gap{gap}, Mark: records.Mark{By: s.Self, Edition: request.Edition}}, nil
+}
+
+// awaitSpan returns a group's channel once that has brought a span which a cut wants.
+func (s *Stages) awaitSpan(ctx context.Context, request pullRequest) (*channel, error) {
+	ctx, cancel := context.WithTimeout(ctx, pullPatience)
+	defer cancel()
+	for {
+		c, moved := s.awaited(request)
+		switch {
+		case c == nil:
+			return nil, ErrNotYet
+		case moved == nil:
+			return c, nil
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return nil, ErrNotYet
+		}
+	}
+}
+
+// awaited returns a group's channel and, unless that has brought the span, something to wait on.
+func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.channel(request.Group)
+	if c == nil {
+		return nil, nil
+	}
+	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
+	if brought && s.seen >= request.Edition && c.reading == 0 && !s.stalled(c) {
+		return c, nil
+	}
+	if c.moved == nil {
+		c.moved = make(chan struct{})
+	}
+	return c, c.moved
+}
+
+// encode compresses runs for the link. Large ones take turns.
+func (s *Stages) encode(runs []byte) []byte {
+	if len(runs) == 0 {
+		return nil
+	}
+	if len(runs) > largeEncode {
+		s.encoding <- struct{}{}
+		defer func() { <-s.encoding }()
+	}
+	return codec.Encode(runs)
+}
+
+// Preview returns what the farm has of a span so far, for its own pages. It is no part of any record.
+func (s *Stages) Preview(ctx context.Context, g sample.Group, span sample.Span) ([]records.Piece, error) {
+	stretch, err := s.Fetch(ctx, g, span, false, 0)
+	if err != nil || stretch.Span.Empty() {
+		return nil, err
+	}
+	piece := records.Piece{Group: g, Span: stretch.Span, Gaps: gapsOf(stretch.Holes, stretch.Span, sample.Now())}
+	if len(stretch.Runs) > 0 {
+		piece.Data = codec.EncodeQuickly(stretch.Runs)
+	}
+	return []records.Piece{piece}, nil
+}

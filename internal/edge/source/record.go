@@ -1,0 +1,192 @@
+package source
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/recorder"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// eagerFor is how old a window may be, and still be recorded as soon as it is wanted. An older one
+	// belongs to a backlog, whose markers wait until the link has room for it.
+	eagerFor = 2 * sample.Minute
+	// historySamples bounds one read of a window's past.
+	historySamples = 500_000
+	// A gap stays open for silentLimit if its source may yet send it, and for awayLimit if an edge may return with it.
+	silentLimit = 15 * sample.Minute
+	awayLimit   = 24 * sample.Hour
+)
+
+// recording is a channel's dealings with the recorder.
+type recording struct {
+	wanted sample.Spans // By the open cuts.
+	marked sample.Spans // Sent between markers, or about to be.
+	// tape is the number under which live data is being recorded, or zero. tapeAt is its last marker's position.
+	tape   uint64
+	tapeAt sample.Time
+	// reading counts the reads of the window's past that are under way.
+	reading int
+}
+
+// SetWanted tells the source stages what the open cuts want. Each opens its window at once.
+func (s *Stages) SetWanted(wanted state.Pins) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanted = wanted
+	for _, c := range s.channels(func(c *channel) bool { return len(c.wanted) > 0 || wanted[c.group] != nil }) {
+		c.wanted = wanted[c.group]
+		c.marked = c.marked.Minus(c.wanted.Holes(sample.Span{To: sample.Forever}))
+		c.wake()
+	}
+	chans.Signal(s.starting)
+	chans.Signal(s.recording)
+}
+
+// recordLive sends what is wanted of a stretch on to the recorder. The first part follows an opening
+// marker, and the part that ends a window is followed by a closing one.
+func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
+	if len(c.wanted) == 0 {
+		s.closeTape(c)
+		return
+	}
+	for _, span := range c.wanted.Clip(stretch.Span) {
+		if c.tapeAt != span.From {
+			s.closeTape(c)
+		}
+		if c.tape == 0 {
+			c.tape = s.open(c, span.From)
+		}
+		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
+		s.record(c, c.tape, stretch, span, s.seen, closes)
+		c.marked, c.tapeAt = c.marked.Add(span), span.To
+		if closes {
+			c.tape = 0
+		}
+	}
+}
+
+// open sends an opening marker on a new channel to the recorder, and returns that one's number.
+func (s *Stages) open(c *channel, position sample.Time) uint64 {
+	s.lastTape++
+	to := recorder.Channel{Group: c.group, Number: s.lastTape}
+	marker := recorder.Marker{Opens: true, Position: position, Sent: sample.Now()}
+	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
+	return to.Number
+}
+
+// record sends one span of a stretch, and behind it a marker with its digest.
+func (s *Stages) record(c *channel, tape uint64, stretch *series.Stretch, span sample.Span, edition uint64, closes bool) {
+	now := sample.Now()
+	to := recorder.Channel{Group: c.group, Number: tape}
+	runs, gaps := clip(stretch, span), gapsOf(stretch.Holes, span, now)
+	marker := recorder.Marker{Closes: closes, Position: span.To, Digest: sample.Digest(runs, span), Edition: edition, Sent: now}
+	s.emit(c, func() { s.recorder.Data(to, runs, gaps) })
+	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
+}
+
+// closeTape ends a live recording whose window is no longer wanted, or whose stage has stopped.
+func (s *Stages) closeTape(c *channel) {
+	if c.tape == 0 {
+		return
+	}
+	to := recorder.Channel{Group: c.group, Number: c.tape}
+	marker := recorder.Marker{Closes: true, Position: c.tapeAt, Sent: sample.Now()}
+	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
+	c.tape = 0
+}
+
+func clip(stretch *series.Stretch, span sample.Span) []byte {
+	if span == stretch.Span {
+		return stretch.Runs
+	}
+	var runs sample.Builder
+	for whole := range sample.Runs(stretch.Runs) {
+		part := whole.Clip(span)
+		runs.Add(&part)
+	}
+	return runs.Bytes()
+}
+
+// gapsOf lists the holes in which a piece has nothing. Where only some sensors are silent, headquarters sees that itself.
+func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []records.Gap) {
+	for _, hole := range holes {
+		gap := records.Gap{Span: hole.Span.Clip(span), Reason: hole.Reason, Open: hole.Open}
+		away := hole.Open && hole.Reason == records.CopiesLost
+		if gap.Span.Empty() || hole.Some && !away {
+			continue
+		}
+		limit := silentLimit
+		if away {
+			limit, gap.Detail = awayLimit, "The edge machines that may hold the samples are down or out of reach."
+		}
+		gap.Open = gap.Open && now-gap.Span.To < limit
+		gaps = append(gaps, gap)
+	}
+	return gaps
+}
+
+// runRecording records the part of each new window that its channel had brought before the cut.
+func (s *Stages) runRecording(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.recording:
+		}
+		s.mu.Lock()
+		behind := s.channels(func(c *channel) bool { return len(c.unmarked(sample.Now())) > 0 })
+		s.mu.Unlock()
+		for _, c := range behind {
+			if s.recorder.Full() || ctx.Err() != nil {
+				break
+			}
+			s.recordPast(ctx, c, func() sample.Spans { return c.unmarked(sample.Now()) })
+		}
+	}
+}
+
+func (c *channel) unmarked(now sample.Time) sample.Spans {
+	recent := sample.Span{From: now - eagerFor, To: c.frontier(now)}
+	if len(c.wanted) == 0 || c.feed == nil && c.needsFeed(now) {
+		return nil
+	}
+	return c.wanted.Clip(recent).Minus(c.marked)
+}
+
+// recordPast sends spans that lie behind a channel's frontier to the recorder, from the stage's history.
+// It calls choose for them with s.mu held.
+func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sample.Spans) {
+	s.mu.Lock()
+	if s.channel(c.group) != c {
+		s.mu.Unlock()
+		return
+	}
+	spans, edition := choose(), s.seen
+	step := sample.Time(historySamples / max(s.table.Rate(c.group), 1) * float64(sample.Second))
+	c.marked = c.marked.Union(spans)
+	c.reading++
+	if len(spans) > 0 && c.feed == nil {
+		s.serve(c, spans[len(spans)-1].To)
+	}
+	s.mu.Unlock()
+
+	for _, rest := range spans {
+		for !rest.Empty() {
+			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
+			stretch := s.read(ctx, c, span, false)
+			s.mu.Lock()
+			s.record(c, s.open(c, span.From), &stretch, span, edition, true)
+			s.mu.Unlock()
+			rest.From = span.To
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.reading--
+	c.wake()
+}

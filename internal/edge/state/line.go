@@ -1,0 +1,270 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// headStart is how much history a new rule reads, to have its windows full sooner.
+const headStart = 35 * sample.Second
+
+// RuleGone is who is said to have cleared an alert whose condition no longer runs.
+const RuleGone = "the rule was changed or removed"
+
+// Line is one condition of a rule, through all the versions of the rule that have it.
+type Line struct {
+	Rule    int
+	Span    sample.Span // To is sample.Forever until the condition is changed or removed.
+	Watches []Watch     // Oldest first.
+	// DataFrom is when its input begins.
+	DataFrom  sample.Time
+	WouldFire int // The alerts that it has counted, in a trial.
+}
+
+// Watch is one version of a rule, and when it came into force.
+type Watch struct {
+	ID   int // The key in State.Rules.
+	From sample.Time
+}
+
+// At returns the watch that an alert at some time falls under.
+func (l *Line) At(t sample.Time) int {
+	after := slices.IndexFunc(l.Watches, func(w Watch) bool { return w.From >= t })
+	if after < 0 {
+		return l.Latest()
+	}
+	return l.Watches[max(0, after-1)].ID
+}
+
+// Latest returns the line's newest watch.
+func (l *Line) Latest() int { return l.Watches[len(l.Watches)-1].ID }
+
+// Slot names a task: one line's share of a turbine or, with Turbine zero, of the farm.
+type Slot struct {
+	_         struct{} `cbor:",toarray"`
+	Line      int
+	Turbine   int
+	Component string // Set only when an ungrouped rule reads several.
+}
+
+// SlotOf makes a slot.
+func SlotOf(line int, p stage.Partition) Slot {
+	return Slot{Line: line, Turbine: p.Turbine, Component: p.Component}
+}
+
+// Partition returns the share of the rule that the slot stands for.
+func (s Slot) Partition() stage.Partition {
+	return stage.Partition{Turbine: s.Turbine, Component: s.Component}
+}
+
+// Task is what the ledger knows of a slot. One that has ended stays for LateLimit, in case its input comes late.
+type Task struct {
+	// Span is the times that it judges. From rises when its oldest alerts are forgotten.
+	Span   sample.Span
+	Watch  int           // The latest that has the slot.
+	Anchor sample.KindID // A kind that it tests.
+	// Owner runs it, and As is that edge's standing. Both have been so since the ledger index OwnedAt.
+	Owner   string
+	As      Member
+	OwnedAt uint64
+	Alerts  []Dated // By rising time.
+}
+
+// Dated is an alert's place in a task's list.
+type Dated struct {
+	_    struct{} `cbor:",toarray"`
+	Time sample.Time
+	ID   records.AlertID
+}
+
+// RuleOf returns a watch's rule, and the catalogue of its plan.
+func (s *State) RuleOf(watch int) (*records.Rule, *catalog.Catalog) {
+	rule := s.Rules[watch]
+	return rule, s.Catalogs[rule.Catalog]
+}
+
+// Running returns the lines that are in force, oldest first.
+func (s *State) Running() []*Line {
+	var lines []*Line
+	for _, id := range slices.Sorted(maps.Keys(s.Lines)) {
+		if s.Lines[id].Span.To == sample.Forever {
+			lines = append(lines, s.Lines[id])
+		}
+	}
+	return lines
+}
+
+func (a *applier) configure(c *records.Config) {
+	if a.Config != nil && c.Version <= a.Config.Version || c.Catalog == nil {
+		return
+	}
+	a.takeCatalog(c)
+	running := map[int]int{} // Lines, by rule.
+	for id, line := range a.Lines {
+		if line.Span.To == sample.Forever {
+			running[line.Rule] = id
+		}
+	}
+	ending := maps.Clone(running)
+	for _, rule := range c.Rules {
+		if a.startWatch(&rule, running[rule.ID]) {
+			delete(ending, rule.ID)
+		}
+	}
+	for _, id := range ending {
+		a.Lines[id].Span.To = max(a.now, a.Lines[id].Span.From)
+	}
+	a.endTasks()
+	a.forgetRules()
+	a.Changes.Routing = true
+}
+
+func (a *applier) takeCatalog(c *records.Config) {
+	if known := a.Catalogs[c.Catalog.Version]; known != nil {
+		c.Catalog = known
+	} else if a.Config != nil {
+		// A restored headquarters may lack the newest kinds. They stay, in no model, as dropped
+		// ones do, because the log and ended tasks still refer to them.
+		had := a.Config.Catalog.Kinds
+		c.Catalog.Kinds = append(slices.Clip(c.Catalog.Kinds), had[min(len(had), len(c.Catalog.Kinds)):]...)
+	}
+	a.Config = c
+	a.Catalogs[c.Catalog.Version] = c.Catalog
+}
+
+// startWatch puts a version of a rule to work, unless it is. It reports whether the rule's old line goes on.
+func (a *applier) startWatch(rule *records.Rule, oldLine int) (goesOn bool) {
+	old := a.Lines[oldLine]
+	if old != nil && a.Rules[old.Latest()].Version == rule.Version {
+		return true
+	}
+	partitions := stage.Partitions(&rule.Plan.Condition, a.Catalog(), a.Farm)
+	if len(partitions) == 0 {
+		return false
+	}
+	a.LastWatch++
+	a.Rules[a.LastWatch] = rule
+	goesOn = old != nil && sameCondition(a.Rules[old.Latest()], rule)
+	id := oldLine
+	if !goesOn {
+		id = a.LastWatch
+		a.Lines[id] = a.newLine(rule, old)
+	}
+	line := a.Lines[id]
+	line.Watches = append(line.Watches, Watch{ID: a.LastWatch, From: a.now})
+	for _, p := range partitions {
+		a.startTask(SlotOf(id, p), rule)
+	}
+	return goesOn
+}
+
+func (a *applier) newLine(rule *records.Rule, replaces *Line) *Line {
+	line := &Line{Rule: rule.ID, Span: sample.Span{From: a.now, To: sample.Forever}, DataFrom: a.now - headStart}
+	if replaces != nil {
+		// A fault that lasts across the edit counts from when it began, as far as the old condition read.
+		line.DataFrom = min(line.DataFrom, max(replaces.DataFrom, a.now-rule.Plan.WarmUp()))
+	}
+	return line
+}
+
+func (a *applier) startTask(slot Slot, rule *records.Rule) {
+	t := a.Tasks[slot]
+	if t == nil {
+		t = &Task{}
+		a.Tasks[slot] = t
+	}
+	if t.Span.To != sample.Forever {
+		t.Span = sample.Span{From: max(a.now, t.Span.To), To: sample.Forever}
+		t.Owner = "" // It starts anew.
+		a.Waivers[slot] = Waiver{Through: t.Span.From, Seen: a.Index}
+	}
+	t.Watch = a.LastWatch
+	t.Anchor = a.anchor(slot, rule)
+}
+
+func (a *applier) anchor(slot Slot, rule *records.Rule) sample.KindID {
+	cat := a.Catalog()
+	turbine := cat.Farm(a.Farm).Turbine(slot.Turbine)
+	i := slices.IndexFunc(rule.Plan.Read, func(s plan.Sensors) bool {
+		inSlot := slot.Component == "" || cat.Kinds[s.Kind].Component == slot.Component
+		return inSlot && turbine != nil && cat.Has(turbine, s.Kind)
+	})
+	return rule.Plan.Read[max(0, i)].Kind
+}
+
+// endTasks ends the tasks that their lines' latest versions lack, and their active alerts.
+func (a *applier) endTasks() {
+	var active []records.AlertID
+	for slot, t := range a.Tasks {
+		line := a.Lines[slot.Line]
+		wanted := line.Span.To == sample.Forever && t.Watch == line.Latest()
+		if wanted || t.Span.To != sample.Forever {
+			continue
+		}
+		t.Span.To = max(a.now, t.Span.From)
+		for _, dated := range t.Alerts {
+			if a.Alerts[dated.ID].Cleared == 0 {
+				active = append(active, dated.ID)
+			}
+		}
+	}
+	slices.Sort(active)
+	for _, id := range active {
+		a.revise(id, func(alert *Alert) { alert.stop(a.now, RuleGone) })
+	}
+}
+
+// sameCondition ignores which turbines are watched: that changes no key's episode.
+func sameCondition(a, b *records.Rule) bool {
+	x, y := a.Plan.Condition, b.Plan.Condition
+	if !x.AcrossTurbines() {
+		x.Turbines, y.Turbines = nil, nil
+	}
+	return a.Trial == b.Trial && bytes.Equal(records.Marshal(x), records.Marshal(y))
+}
+
+// forgetRules drops the rule and catalogue versions that nothing refers to.
+func (a *applier) forgetRules() {
+	used := map[int]bool{}
+	for _, alert := range a.Alerts {
+		used[alert.Watch] = true
+	}
+	for _, t := range a.Tasks {
+		used[t.Watch] = true
+	}
+	for _, line := range a.Lines {
+		for _, w := range line.Watches {
+			used[w.ID] = true
+		}
+	}
+	maps.DeleteFunc(a.Rules, func(id int, _ *records.Rule) bool { return !used[id] })
+	catalogs := map[int]bool{a.Catalog().Version: true}
+	for _, rule := range a.Rules {
+		catalogs[rule.Catalog] = true
+	}
+	maps.DeleteFunc(a.Catalogs, func(version int, _ *catalog.Catalog) bool { return !catalogs[version] })
+}
+
+// Rule returns a version of a rule that the farm has run, with its catalogue, or nils.
+func (s *State) Rule(id, version int) (*records.Rule, *catalog.Catalog) {
+	if s.Config == nil {
+		return nil, nil
+	}
+	rules := s.Config.Rules
+	if i, ok := slices.BinarySearchFunc(rules, id, func(r records.Rule, id int) int { return r.ID - id }); ok && rules[i].Version == version {
+		return &rules[i], s.Config.Catalog
+	}
+	for watch, rule := range s.Rules {
+		if rule.ID == id && rule.Version == version {
+			return s.RuleOf(watch)
+		}
+	}
+	return nil, nil
+}

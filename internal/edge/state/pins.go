@@ -1,0 +1,90 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// History is how long a log keeps every sample, whatever its budget.
+const History = 40 * sample.Second
+
+// Pins is some spans of some groups.
+type Pins map[sample.Group]sample.Spans
+
+// add reports how much time was not in the set before.
+func (p Pins) add(g sample.Group, span sample.Span) sample.Time {
+	if p[g].Covers(span) {
+		return 0
+	}
+	fresh := p[g].Holes(span).Len()
+	p[g] = p[g].Add(span)
+	return fresh
+}
+
+// Wanted returns all that the open cuts want.
+func (s *State) Wanted() Pins { return s.WantedWithin(1 << 62) }
+
+// WantedWithin is Wanted, up to about a number of samples. Alerts' causes come first, and then the
+// rules that want least. So a rule that fills the outbox loses its own related streams, and nobody else's.
+func (s *State) WantedWithin(samples int64) Pins {
+	var wants []*cut.Want
+	byRule := map[int]int64{}
+	for _, c := range s.CutList() {
+		for i := range c.Wants {
+			wants = append(wants, &c.Wants[i])
+			byRule[c.Wants[i].Rule] += c.Wants[i].Weight
+		}
+	}
+	related := func(w *cut.Want) int {
+		if w.Cause {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(wants, func(x, y *cut.Want) int {
+		return cmp.Or(related(x)-related(y), cmp.Compare(byRule[x.Rule], byRule[y.Rule]), cmp.Compare(x.Span.To, y.Span.To))
+	})
+	pins := Pins{}
+	for _, want := range wants {
+		if samples < 0 {
+			break
+		}
+		for _, g := range s.Groups(&want.Part) {
+			if fresh := pins.add(g, want.Span); fresh > 0 {
+				samples -= int64(Rate(s.Catalog(), s.Farm, g) * fresh.Seconds())
+			}
+		}
+	}
+	return pins
+}
+
+// PinInputs adds what tasks would have to read again, where that reaches back beyond History.
+func (s *State) PinInputs(pins Pins) {
+	for slot, t := range s.Tasks {
+		rule, cat := s.RuleOf(t.Watch)
+		through := s.WaiverOf(slot).Through
+		reach := max(rule.Plan.WarmUp(), plan.Before+rule.Plan.LookBack())
+		from := through - reach
+		if through >= t.Span.To || s.Now-from < History-2*sample.Second {
+			continue
+		}
+		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, t.Span, 0)
+		for _, g := range causes.Groups(cat) {
+			pins.add(g, sample.Span{From: from, To: sample.Forever})
+		}
+	}
+}
+
+// Rate returns a group's declared samples a second.
+func Rate(cat *catalog.Catalog, farm int, g sample.Group) float64 {
+	if int(g.Kind) >= len(cat.Kinds) {
+		return 0
+	}
+	turbine := cmp.Or(cat.Farm(farm).Turbine(g.Turbine), &catalog.Turbine{})
+	return cat.Hz(turbine, g.Kind) * float64(cat.Kinds[g.Kind].Count)
+}

@@ -1,0 +1,110 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// A farm remembers keptAlerts finished alerts, and up to mostAlerts while they are younger than
+	// keptFor. Input that comes later than the oldest of a task's is not judged. Headquarters keeps them all.
+	keptAlerts, mostAlerts = 20_000, 100_000
+	keptFor                = sample.Hour
+	// mostForgotten bounds the ids that wait for an edge that stays away. The oldest go first.
+	mostForgotten = 500_000
+	// returnedFor is how long an edge that has returned gets to commit what it showed while it was away.
+	returnedFor = sample.Minute
+	// pruneEvery is in ledger entries.
+	pruneEvery = 256
+)
+
+func (a *applier) prune() {
+	if a.Index%pruneEvery != 0 {
+		return
+	}
+	whole := a.wholeSince() < a.now-returnedFor
+	if whole {
+		a.Forgotten = nil
+	}
+	a.pruneAlerts()
+	a.Forgotten = a.Forgotten[max(0, len(a.Forgotten)-mostForgotten):]
+	a.prunePast()
+	if whole {
+		a.pruneTasks()
+	}
+}
+
+// wholeSince returns since when every edge has been live.
+func (s *State) wholeSince() sample.Time {
+	var since sample.Time
+	for _, member := range s.View.Edges {
+		if member.Role != Live {
+			return sample.Forever
+		}
+		since = max(since, member.Since)
+	}
+	return since
+}
+
+func (a *applier) pruneAlerts() {
+	count := len(a.Order)
+	if count <= keptAlerts {
+		return
+	}
+	touched := map[*Task]bool{}
+	a.Order = slices.DeleteFunc(a.Order, func(id records.AlertID) bool {
+		alert := a.Alerts[id]
+		spare := count > mostAlerts || count > keptAlerts && alert.Cleared < a.now-keptFor
+		if !spare || !a.finished(id) {
+			return false
+		}
+		count--
+		delete(a.Alerts, id)
+		a.Forgotten = append(a.Forgotten, id)
+		if t := a.Tasks[alert.Slot]; t != nil {
+			t.Span.From = min(max(t.Span.From, alert.Cleared), t.Span.To)
+			touched[t] = true
+		}
+		return true
+	})
+	for t := range touched {
+		t.Alerts = slices.DeleteFunc(t.Alerts, func(d Dated) bool { return a.Alerts[d.ID] == nil })
+	}
+}
+
+// finished reports whether nothing more is due for an alert.
+func (s *State) finished(id records.AlertID) bool {
+	alert := s.Alerts[id]
+	_, unsealed := s.Unsealed[id]
+	recorded := alert.Trial || alert.State != "" && !s.Unsent[id] && s.Cuts[alert.Snapshot] == nil
+	judged := s.Tasks[alert.Slot] == nil || s.WaiverOf(alert.Slot).Through >= min(alert.Cleared, s.Tasks[alert.Slot].Span.To)
+	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && judged && !unsealed
+}
+
+func (a *applier) prunePast() {
+	excess := len(a.Past) - keptAlerts
+	a.Past = slices.DeleteFunc(a.Past, func(past *Past) bool {
+		old := excess > 0 || past.Span.To < a.now-LateLimit
+		excess--
+		return old && a.Cuts[past.ID] == nil
+	})
+}
+
+// pruneTasks drops the tasks that ended long ago, and the lines that have none left.
+func (a *applier) pruneTasks() {
+	used := map[int]bool{}
+	for slot, t := range a.Tasks {
+		waiver := a.WaiverOf(slot)
+		if t.Span.To > a.now-LateLimit || waiver.Through < t.Span.To || len(waiver.Doubts) > 0 {
+			used[slot.Line] = true
+			continue
+		}
+		delete(a.Tasks, slot)
+		delete(a.Waivers, slot)
+		a.Changes.Routing = true
+	}
+	maps.DeleteFunc(a.Lines, func(id int, _ *Line) bool { return !used[id] })
+}
