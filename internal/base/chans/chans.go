@@ -45,3 +45,11 @@ func Every(ctx context.Context, d time.Duration) <-chan struct{} {
 	time.AfterFunc(UntilNext(d), tick)
 	return c
 }
+
+// Drain takes back a signal that is waiting on a channel, if any.
+func Drain(c <-chan struct{}) {
+	select {
+	case <-c:
+	default:
+	}
+}

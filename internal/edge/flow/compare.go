@@ -1,0 +1,118 @@
+package flow
+
+import (
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// holdFor is how long a new alert waits for its input to be on two disks, so that it can be confirmed
+// from the start. After that it is raised as provisional.
+const holdFor = 200 * sample.Millisecond
+
+// difference is where some tasks and the ledger disagree.
+type difference struct {
+	findings []state.Finding
+	// heldUntil is when the first alert that is being held back is due, or zero.
+	heldUntil sample.Time
+}
+
+// compare adds what the ledger should be told of a task's alerts, and forgets those on which the two finally agree.
+func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
+	front, judges := t.front, farm.Tasks[t.slot].Span
+	for id, f := range front.changed {
+		have := farm.Alerts[id]
+		if have == nil && (f.absent || !judges.Has(f.Time)) {
+			delete(front.changed, id)
+			continue
+		}
+		if have == nil && t.holds(f, now) {
+			if diff.heldUntil == 0 || f.Found+holdFor < diff.heldUntil {
+				diff.heldUntil = f.Found + holdFor
+			}
+			continue
+		}
+		want, final := t.wanted(f, have, now)
+		f.final = final
+		switch {
+		case have == nil || have.Differs(&want):
+			diff.findings = append(diff.findings, want)
+		case final:
+			delete(front.changed, id)
+		}
+	}
+	front.holes.forget(front.done - t.memory)
+}
+
+// holds reports whether an alert lacks only the word that its input is on two disks, and that may come any moment.
+func (t *task) holds(f *finding, now sample.Time) bool {
+	return !t.isSecured(f) && now < f.Found+holdFor && now >= f.waitUntil && !t.doubtful(f.Time)
+}
+
+func (t *task) isSecured(f *finding) bool { return f.Time <= t.secured && f.after < t.answered }
+
+// sure reports whether nothing that is known of could still change an alert.
+func (t *task) sure(f *finding, now sample.Time) bool {
+	if f.Time > t.front.done {
+		return false
+	}
+	if !f.assessed {
+		t.front.assess(f)
+	}
+	return t.isSecured(f) && now >= f.waitUntil && !t.doubtful(f.Time)
+}
+
+// wanted returns what the ledger should now have of an alert, and whether that is the task's last word.
+// What has once been confirmed or withdrawn changes only when the task is sure.
+func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want state.Finding, final bool) {
+	want, final = f.Finding, true
+	want.Slot = t.slot
+	sure := !f.inherited && t.sure(f, now)
+	decided := have != nil && have.Standing != records.Provisional
+	switch {
+	case f.inherited && have != nil:
+		want = have.Finding()
+	case decided && (!sure || f.lost): // Without samples that it once had, the farm knows no better than it did.
+		want, final = have.Finding(), sure
+	case f.absent && sure:
+		want.Standing = records.Withdrawn
+	case f.absent:
+		want, final = have.Finding(), false
+	case sure:
+		want.Standing = records.Confirmed
+	default:
+		want.Standing, final = records.Provisional, false
+	}
+	if f.absent || want.Standing == records.Withdrawn {
+		return want, final
+	}
+	want.Ended, want.Unchecked = f.Ended, f.Unchecked
+	if have == nil || have.Ended == 0 || have.Ended == f.Ended {
+		return want, final
+	}
+	// An earlier run saw the episode end at another time.
+	if have.Ended > t.front.done && f.Ended == 0 || t.doubtful(have.Ended) {
+		want.Ended, want.Unchecked = have.Ended, false
+		return want, false
+	}
+	return want, final
+}
+
+// waiver returns how far the ledger has a task's alerts, once it has the difference that compare found.
+func (t *task) waiver() state.Waiver {
+	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind)}
+	if t.front == nil {
+		return w
+	}
+	w.Through = min(t.secured, t.until)
+	w.Doubts = w.Doubts.Union(t.front.blind)
+	// A successor must look again at the alerts that are not final.
+	var unsure sample.Span
+	for _, f := range t.front.changed {
+		if f.Time <= w.Through && !f.final && !f.inherited {
+			unsure = unsure.Hull(sample.Span{From: f.Time - 1, To: f.Time})
+		}
+	}
+	w.Doubts = w.Doubts.Add(unsure)
+	return w
+}

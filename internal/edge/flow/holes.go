@@ -1,0 +1,92 @@
+package flow
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// giveUpAfter is how long after its start a hole keeps alerts provisional. They are then judged
+	// without it, and say so. If its samples come after all, they are still judged.
+	giveUpAfter = sample.Minute
+	// listedHoles is how many of one group's holes an alert names one by one.
+	listedHoles = 4
+)
+
+// holes is what a run's inputs have lacked, each group's by rising time.
+type holes map[sample.Group][]series.Hole
+
+// lack is what the holes before an alert mean for it.
+type lack struct {
+	assessed bool
+	// waitUntil is when the last of them is given up.
+	waitUntil sample.Time
+	// lost says that the farm once had some of that input.
+	lost bool
+}
+
+// lostByFarm reports whether a hole is the farm's doing, and not its source's.
+func lostByFarm(reason records.Reason) bool {
+	return reason != records.SourceSilent && reason != records.SourceDropped
+}
+
+func (h *holes) add(g sample.Group, hole series.Hole) {
+	if *h == nil {
+		*h = holes{}
+	}
+	list := (*h)[g]
+	if n := len(list); n > 0 {
+		last := &list[n-1]
+		if last.Span.To >= hole.Span.From && last.Reason == hole.Reason && last.Open == hole.Open && last.Some == hole.Some {
+			last.Span = last.Span.Hull(hole.Span)
+			return
+		}
+	}
+	(*h)[g] = append(list, hole)
+}
+
+// forget drops the holes that ended before a time.
+func (h holes) forget(before sample.Time) {
+	for g, list := range h {
+		h[g] = slices.DeleteFunc(list, func(hole series.Hole) bool { return hole.Span.To < before })
+		if len(h[g]) == 0 {
+			delete(h, g)
+		}
+	}
+}
+
+// assess works out what an alert's input lacked, once the run has passed its time.
+func (r *run) assess(f *finding) {
+	f.lack, f.Without = lack{assessed: true}, nil
+	back := sample.Span{From: f.Time - r.memory, To: f.Time}
+	// That nothing was heard stays true, whatever comes later.
+	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
+	for _, g := range slices.SortedFunc(maps.Keys(r.holes), compareGroups) {
+		var spans sample.Spans
+		for _, hole := range r.holes[g] {
+			span, lost := hole.Span.Clip(back), lostByFarm(hole.Reason)
+			if span.Empty() || onlySilence && !lost {
+				continue
+			}
+			spans = spans.Add(span)
+			f.lost = f.lost || lost
+			if hole.Open {
+				f.waitUntil = max(f.waitUntil, hole.Span.From+giveUpAfter)
+			}
+		}
+		if len(spans) > listedHoles {
+			spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
+		}
+		for _, span := range spans {
+			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
+		}
+	}
+}
+
+func compareGroups(a, b sample.Group) int { return cmp.Or(a.Turbine-b.Turbine, int(a.Kind)-int(b.Kind)) }

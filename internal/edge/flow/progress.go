@@ -1,0 +1,173 @@
+package flow
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// maxFindings bounds one ledger entry. The rest follow in the next.
+	maxFindings = 20_000
+	// commitPatience bounds one try. What is still to be said is then worked out afresh.
+	commitPatience = 3 * time.Second
+	retryAfter     = 50 * sample.Millisecond
+	// usualLag is how far a task may trail the clock, and still share its edge's waiver.
+	usualLag = 4 * sample.Second
+	// lookAgainEvery is how often spans that were out of reach are reviewed while nothing about the farm changes.
+	lookAgainEvery = sample.Minute
+)
+
+// sight is what decides which samples an edge can reach.
+type sight struct {
+	epoch uint64
+	led   bool
+	round sample.Time
+}
+
+// runProgress tells the ledger where the tasks differ from it, one entry at a time, so a storm is a few entries.
+// Every second it looks at all of them, and adds their waivers.
+func (r *Runner) runProgress() {
+	seconds := chans.Every(r.ctx, time.Second)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	var waiting []*task // Those to look at again when the timer fires.
+	for {
+		all := false
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-seconds:
+			all = true
+		case <-r.stirred.wake:
+		case <-r.sealer.sealed:
+		case <-timer.C:
+		}
+		r.stirred.add(waiting...)
+		chans.Drain(r.stirred.wake)
+		var again sample.Time
+		waiting, again = r.tell(r.stirred.take(), all)
+		if again != 0 {
+			timer.Reset(time.Duration(again - sample.Now()))
+		}
+	}
+}
+
+// tell commits what some tasks have to say. It returns those that have more, and when to look at them again.
+func (r *Runner) tell(tasks []*task, waive bool) (waiting []*task, again sample.Time) {
+	progress, waiting, heldUntil := r.survey(tasks, waive)
+	progress.Seals = r.sealer.take()
+	if len(progress.Findings)+len(progress.Seals) == 0 && progress.Usual == nil || progress.As.Role != state.Live {
+		return waiting, heldUntil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, commitPatience)
+	defer cancel()
+	err := r.farm.Commit(ctx, state.Command{Progress: progress})
+	if len(waiting) == 0 {
+		return nil, 0
+	}
+	if err == nil && len(progress.Findings) == maxFindings {
+		return waiting, sample.Now()
+	}
+	return waiting, cmp.Or(heldUntil, sample.Now()+retryAfter)
+}
+
+// survey compares tasks with the ledger, and starts and ends their reviews. It also returns those that differ.
+func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, differing []*task, heldUntil sample.Time) {
+	// The index is taken first: every task then knows of all that is late up to it.
+	seen, placed := r.seen.Load(), r.placed.Load()
+	progress = &state.Progress{Edge: r.self}
+	if placed.table == nil {
+		return progress, nil, 0
+	}
+	if waive {
+		tasks = placed.list
+	}
+	progress.As, progress.RoutingAt = placed.table.Member, placed.table.RoutingAt
+	now, led := sample.Now(), r.farm.Led()
+	view := sight{epoch: placed.table.View.Epoch, led: led, round: now / lookAgainEvery}
+	var diff difference
+	waivers := map[state.Slot]state.Waiver{}
+	pins := r.sealer.pins(waive)
+	for _, t := range tasks {
+		r.farm.Read(func(farm *state.State) {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			entry := farm.Tasks[t.slot]
+			if t.stopped || entry == nil || entry.OwnedAt != t.ownedAt || entry.Owner != r.self || !farm.View.Works(r.self, progress.As) {
+				return // It runs here only while the farm has no leader, and its alerts go out as notices.
+			}
+			before, held := len(diff.findings), diff.heldUntil
+			diff.heldUntil = 0
+			r.look(t, farm, view, now, &diff)
+			if len(diff.findings) > before || diff.heldUntil != 0 {
+				differing = append(differing, t)
+			}
+			diff.heldUntil = cmp.Or(min(held, diff.heldUntil), held, diff.heldUntil)
+			if waive {
+				waivers[t.slot] = t.waiver()
+				t.setPin(pins)
+			}
+		})
+	}
+	slices.SortFunc(diff.findings, compareFindings)
+	progress.Findings = diff.findings[:min(len(diff.findings), maxFindings)]
+	if waive && len(diff.findings) <= maxFindings && len(waivers) == len(tasks) && led {
+		progress.Usual, progress.Except = condense(waivers, placed, now, seen)
+	}
+	return progress, differing, diff.heldUntil
+}
+
+// look does all that is due for one task. The caller holds t.mu.
+func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, diff *difference) {
+	if t.reviewed != nil {
+		r.takeReview(t, farm)
+	}
+	if t.front != nil {
+		t.compare(farm, now, diff)
+		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
+	}
+	if len(t.blind) > 0 && view != t.blindSight && view.led {
+		t.dirty, t.blind, t.blindSight = t.dirty.Union(t.blind), nil, view
+	}
+	r.startReview(t, farm)
+	if t.front != nil && t.secured >= t.until && len(t.front.changed) == 0 && t.reviewing.Empty() {
+		t.front = nil
+	}
+}
+
+// compareFindings orders findings by time, so that a cut grows in order.
+func compareFindings(a, b state.Finding) int {
+	return cmp.Or(cmp.Compare(a.Time, b.Time), compareSlots(a.Slot, b.Slot), a.Key.Feeder-b.Key.Feeder, a.Key.Turbine-b.Key.Turbine,
+		int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, int(a.Severity-b.Severity))
+}
+
+// condense makes one waiver for all the tasks that keep up, and lists the others.
+func condense(waivers map[state.Slot]state.Waiver, placed *placement, now sample.Time, seen uint64) (*state.Waiver, map[state.Slot]state.Waiver) {
+	usual := &state.Waiver{Through: now, Seen: seen}
+	for _, w := range waivers {
+		if w.Through > now-usualLag {
+			usual.Through = min(usual.Through, w.Through)
+		}
+	}
+	except := map[state.Slot]state.Waiver{}
+	for slot, w := range waivers {
+		if len(w.Doubts) > 0 || w.Through < usual.Through && !placed.tasks[slot].finishedAt(w.Through) {
+			w.Seen = seen
+			except[slot] = w
+		}
+	}
+	return usual, except
+}
+
+// finishedAt reports whether a time is the end of all that the task judges.
+func (t *task) finishedAt(through sample.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return through >= t.until
+}

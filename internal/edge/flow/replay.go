@@ -1,0 +1,127 @@
+package flow
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	fetchRetry = 100 * time.Millisecond
+	// stepSamples is about how much a run takes at once, which bounds how long it keeps its task.
+	stepSamples = 250_000
+)
+
+// stride is how far a replay goes at once. It grows while there is nothing to read, so a long silence takes few steps.
+type stride struct{ usual, next sample.Time }
+
+func strideOf(rate float64) stride {
+	usual := sample.Time(min(max(stepSamples/max(rate, 1), 1), 600) * float64(sample.Second))
+	return stride{usual, usual}
+}
+
+func (s *stride) after(fetched []*series.Stretch) {
+	if slices.ContainsFunc(fetched, func(stretch *series.Stretch) bool { return stretch != nil && len(stretch.Runs) > 0 }) {
+		s.next = s.usual
+		return
+	}
+	s.next = min(2*s.next, 8*s.usual)
+}
+
+// fetch gets a span of each of some groups. A stretch is nil if its span is empty, or it could not be had.
+func (r *Runner) fetch(groups []sample.Group, spans []sample.Span, heard bool) []*series.Stretch {
+	fetched := make([]*series.Stretch, len(groups))
+	seen := r.seen.Load()
+	var calls sync.WaitGroup
+	for i, g := range groups {
+		if spans[i].Empty() {
+			continue
+		}
+		r.fetches <- struct{}{}
+		calls.Go(func() {
+			defer func() { <-r.fetches }()
+			if stretch, err := r.farm.Fetch(r.ctx, g, spans[i], heard, seen); err == nil {
+				fetched[i] = &stretch
+			}
+		})
+	}
+	calls.Wait()
+	return fetched
+}
+
+// catchUp has a task fetch what no push will bring, unless it is doing so. The caller holds t.mu.
+func (r *Runner) catchUp(t *task) {
+	if t.fetching || t.stopped || t.front == nil || !t.behind() {
+		return
+	}
+	t.fetching = true
+	r.work.Go(func() {
+		step := strideOf(t.rate)
+		for r.catchUpOnce(t, &step) {
+		}
+	})
+}
+
+func (t *task) behind() bool {
+	for i, cursor := range t.front.cursors {
+		if cursor < t.channels[i].head && cursor < t.front.done+maxLead/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// catchUpOnce takes one step, and reports whether to take another.
+func (r *Runner) catchUpOnce(t *task, step *stride) bool {
+	t.mu.Lock()
+	front := t.front
+	t.fetching = !t.stopped && front != nil && r.ctx.Err() == nil && !r.stalls.has(t) && t.behind()
+	if !t.fetching {
+		t.mu.Unlock()
+		return false
+	}
+	spans := make([]sample.Span, len(t.inputs))
+	for i := range spans {
+		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
+	}
+	heard, tenures := front.stages.TestsSilence(), t.tenures
+	t.mu.Unlock()
+
+	fetched := r.fetch(t.inputs, spans, heard)
+	step.after(fetched)
+
+	t.mu.Lock()
+	before := front.done
+	if t.front == front && t.tenures == tenures {
+		r.takeFetched(t, spans, fetched)
+	}
+	stuck := front.done == before && t.front == front && t.behind()
+	t.mu.Unlock()
+	r.sealer.poke()
+	if stuck {
+		chans.Sleep(r.ctx, fetchRetry/4)
+	}
+	return true
+}
+
+func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch) {
+	deaf := r.placed.Load().table.Deaf
+	for i, stretch := range fetched {
+		if stretch == nil {
+			continue
+		}
+		t.front.feed(i, stretch, deaf)
+		if in := &t.channels[i]; stretch.Span.To < spans[i].To {
+			in.head = max(stretch.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
+		}
+	}
+	r.advance(t)
+	for i := range t.channels {
+		t.takeEarly(i, deaf)
+	}
+	r.advance(t)
+}

@@ -1,0 +1,265 @@
+package flow
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// While late spans keep coming, the pause between a task's reviews doubles from firstPause to longestPause.
+	firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
+	// closeEnough is how near the front a review must come to take its place.
+	closeEnough = sample.Second
+)
+
+// review is a run that judges late spans again.
+type review struct {
+	*run
+	// believed is the alerts that stood when it began, as far as the front had then come: believedThrough.
+	believed        []*finding
+	believedThrough sample.Time
+	// agrees says that it stopped short of the front, whose later findings it would only repeat.
+	agrees bool
+	took   time.Duration
+}
+
+// believed lists the alerts that stand as far as this task knows, by rising time.
+func (t *task) believed(farm *state.State) (list []*finding) {
+	var changed map[records.AlertID]*finding
+	if t.front != nil {
+		changed = t.front.changed
+	}
+	for _, dated := range farm.Tasks[t.slot].Alerts {
+		alert := farm.Alerts[dated.ID]
+		if changed[dated.ID] == nil && alert.Standing != records.Withdrawn {
+			list = append(list, &finding{Finding: alert.Finding(), id: dated.ID, stopped: alert.Stopped, inherited: true})
+		}
+	}
+	for id, f := range changed {
+		own := *f
+		if alert := farm.Alerts[id]; alert != nil {
+			own.stopped = alert.Stopped
+		}
+		if !f.absent || f.Time > t.front.done {
+			list = append(list, &own)
+		}
+	}
+	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
+	return list
+}
+
+// judgedThrough returns how far the front has come in the time that the task judges.
+func (t *task) judgedThrough() sample.Time {
+	if t.front == nil {
+		return t.until
+	}
+	return min(t.front.done, t.until)
+}
+
+// startReview starts on the first late spans, if the front has passed their start. The caller holds t.mu.
+func (r *Runner) startReview(t *task, farm *state.State) {
+	span := farm.Tasks[t.slot].Span
+	t.dirty = t.dirty.Clip(sample.Span{From: span.From - t.warmUp, To: span.To})
+	if len(t.dirty) == 0 || !t.reviewing.Empty() || time.Now().Before(t.reviewAt) {
+		return
+	}
+	late := t.dirty[0]
+	for _, next := range t.dirty[1:] {
+		if next.From <= late.To+2*t.warmUp {
+			late.To = next.To
+		}
+	}
+	since := max(late.From, span.From)
+	if since >= t.judgedThrough() && t.front != nil {
+		return
+	}
+	t.dirty, t.reviewing = t.dirty.Minus(sample.Spans{late}), late
+	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough()}
+	if t.front == nil {
+		v.believedThrough = 0 // There is no front to agree with, so it runs to the task's end.
+	}
+	for _, alerts := range t.openAlerts() {
+		if last := farm.Alerts[alerts[len(alerts)-1].id]; last != nil && last.Stopped != 0 {
+			v.believedThrough = min(v.believedThrough, last.Stopped) // The front has not heard of that clear.
+		}
+	}
+	r.work.Go(func() {
+		r.reviews <- struct{}{}
+		defer func() { <-r.reviews }()
+		began := time.Now()
+		v.run = newRun(&t.spec, since, v.believed)
+		if !r.runReview(t, v, max(late.To, since)+t.warmUp) {
+			return
+		}
+		v.took = time.Since(began)
+		t.mu.Lock()
+		t.reviewed = v
+		t.mu.Unlock()
+		r.stirred.add(t)
+	})
+}
+
+func (t *task) openAlerts() [][]*finding {
+	if t.front == nil {
+		return nil
+	}
+	return slices.Collect(maps.Values(t.front.open))
+}
+
+// runReview works forward until it agrees with what was believed, which it can from some time on,
+// or has reached the front. It reports false if the task has stopped.
+func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
+	step := strideOf(t.rate)
+	spans := make([]sample.Span, len(t.inputs))
+	for reached := false; ; {
+		t.mu.Lock()
+		target, stopped := t.judgedThrough(), t.stopped
+		t.mu.Unlock()
+		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes()
+		switch {
+		case stopped || r.ctx.Err() != nil:
+			return false
+		case v.agrees || v.done >= target || reached && target-v.done < closeEnough:
+			return true
+		}
+		to := min(target, v.done+step.next)
+		if v.done < agreesFrom {
+			to = min(to, agreesFrom)
+		}
+		for i := range spans {
+			spans[i] = sample.Span{From: v.cursors[i], To: to}
+		}
+		fetched := r.fetch(t.inputs, spans, v.stages.TestsSilence())
+		step.after(fetched)
+		for i, stretch := range fetched {
+			if stretch != nil {
+				v.feed(i, stretch, r.placed.Load().table.Deaf)
+			}
+		}
+		before := v.done
+		v.advance()
+		reached = v.done >= target
+		if v.done == before {
+			chans.Sleep(r.ctx, fetchRetry)
+		}
+	}
+}
+
+// sameEpisodes reports whether the alerts that are active are those that were believed to be.
+func (v *review) sameEpisodes() bool {
+	stopped := map[records.AlertID]bool{}
+	active := map[records.AlertID]bool{}
+	for _, f := range v.believed {
+		stopped[f.id] = f.stopped != 0 && f.stopped <= v.done
+		if f.activeAt(v.done) {
+			active[f.id] = true
+		}
+	}
+	for _, alerts := range v.open {
+		for _, f := range alerts {
+			if !active[f.id] && !stopped[f.id] {
+				return false
+			}
+			delete(active, f.id)
+		}
+	}
+	return len(active) == 0
+}
+
+// takeReview puts a finished review's findings in place of the front's. The caller holds t.mu.
+func (r *Runner) takeReview(t *task, farm *state.State) {
+	v := t.reviewed
+	for _, f := range v.changed {
+		f.after = t.securings
+	}
+	spoken := sample.Span{From: v.since, To: v.done}
+	t.blind = t.blind.Minus(sample.Spans{{From: v.start, To: v.done}}).Union(v.blind)
+	v.blind = nil
+	if v.agrees {
+		t.amend(v, farm, spoken)
+	} else {
+		t.replaceFront(v, farm)
+		r.catchUp(t)
+	}
+	t.dirty = t.dirty.Add(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
+	t.reviewing, t.reviewed = sample.Span{}, nil
+
+	if time.Since(t.reviewAt) > 2*longestPause {
+		t.pause = 0
+	}
+	t.pause = min(max(2*t.pause, firstPause), longestPause)
+	t.reviewAt = time.Now().Add(t.pause + v.took)
+	r.unsecured.add(t)
+	r.sealer.poke()
+}
+
+// amend takes in a review that stopped short of the front.
+func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
+	front := t.front
+	v.expect(farm, spoken)
+	v.expectUncommitted(front.changed, spoken)
+	for _, alerts := range v.open {
+		for _, f := range alerts {
+			// How it ends is for the front to say, which has gone further.
+			if own := front.find(f); own != nil {
+				f.Ended, f.Unchecked = own.Ended, own.Unchecked
+				*own = *f
+				v.changed[f.id] = own
+			} else if alert := farm.Alerts[f.id]; alert != nil {
+				f.Ended, f.Unchecked = alert.Ended, alert.Unchecked
+			}
+		}
+	}
+	for id, f := range v.changed {
+		if f.absent {
+			v.assess(f)
+		}
+		front.changed[id] = f
+	}
+	front.blind = front.blind.Minus(sample.Spans{{From: v.start, To: v.done}})
+	t.staleThrough = max(t.staleThrough, t.reviewing.To)
+}
+
+// find returns the run's own finding of an alert, if it still has one.
+func (r *run) find(f *finding) *finding {
+	for _, own := range r.open[f.Key] {
+		if own.id == f.id {
+			return own
+		}
+	}
+	return r.changed[f.id]
+}
+
+// expectUncommitted is expect for another run's alerts, which may be on their way to the ledger.
+func (r *run) expectUncommitted(others map[records.AlertID]*finding, span sample.Span) {
+	for id, f := range others {
+		if span.Has(f.Time) && r.changed[id] == nil {
+			r.changed[id] = &finding{Finding: f.Finding, id: id, absent: true}
+		}
+	}
+}
+
+// replaceFront makes a review the front.
+func (t *task) replaceFront(v *review, farm *state.State) {
+	onward := sample.Span{From: v.since, To: sample.Forever}
+	v.expect(farm, onward)
+	if old := t.front; old != nil {
+		v.expectUncommitted(old.changed, onward)
+		for id, f := range old.changed {
+			if f.Time <= v.since && v.changed[id] == nil {
+				v.changed[id] = f
+			}
+		}
+		t.blind = t.blind.Union(old.blind.Clip(sample.Span{To: v.start}))
+		v.pin = old.pin
+	}
+	t.front, t.staleThrough = v.run, 0
+	t.secured = min(t.secured, max(v.done, v.since))
+}

@@ -1,0 +1,227 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// keepOutputs is how much of its steps' outputs a run keeps, for an alert whose opening marker is on its way.
+const keepOutputs = plan.Before + 10*sample.Second
+
+// run is one pass of a task's stages over its input. It does no I/O, and belongs to one goroutine at a time.
+type run struct {
+	*spec
+	stages *stage.Task
+	// It reads its input from start, speaks for the alerts after since, and has worked through all up to done.
+	start, since, done sample.Time
+	cursors            []sample.Time // By input: how far it has been fed.
+	holes              holes
+	blind              sample.Spans
+
+	open map[plan.Key][]*finding // The alerts of each episode, oldest first.
+	// changed has the alerts that the ledger may not have as the run finds them, or that are not yet sure.
+	changed map[records.AlertID]*finding
+	clears  []*finding // Those that people have cleared after done, by that time.
+	events  []stage.Event
+
+	// pin is the start of the earliest window that an opening marker has announced, and kept that of the outputs.
+	pin, kept sample.Time
+}
+
+// finding is what a run knows of one alert.
+type finding struct {
+	state.Finding
+	id      records.AlertID
+	stopped sample.Time // When a person cleared it.
+	// absent says that the ledger may have it, and that the run has not found it.
+	absent bool
+	// inherited says that it was raised before the run's time. The run can only say how it ends.
+	inherited bool
+	// after is the task's count of securings from before it was found by a review.
+	after int
+	// final says that it was the task's last word, when last compared with the ledger.
+	final bool
+	lack
+}
+
+// newRun starts a run from the alerts that are believed to stand, by rising time.
+func newRun(s *spec, since sample.Time, believed []*finding) *run {
+	r := &run{spec: s, since: since, pin: sample.Forever, open: map[plan.Key][]*finding{}, changed: map[records.AlertID]*finding{}}
+	for _, f := range believed {
+		if f.stopped > since {
+			r.clears = append(r.clears, f)
+		}
+		if f.activeAt(since) {
+			own := *f
+			own.Ended = 0
+			r.open[f.Key] = append(r.open[f.Key], &own)
+			r.changed[f.id] = &own
+		}
+	}
+	slices.SortStableFunc(r.clears, func(a, b *finding) int { return cmp.Compare(a.stopped, b.stopped) })
+
+	warmUp := s.warmUp
+	if len(r.open) == 0 {
+		warmUp = s.condition().CalmWarmUp()
+	}
+	r.start = max(s.dataFrom, since-warmUp)
+	r.done, r.kept = r.start, -sample.Forever
+	r.cursors = slices.Repeat([]sample.Time{r.start}, len(s.inputs))
+	r.stages = stage.New(s.condition(), s.catalog, s.farm, s.slot.Partition(), r.start)
+	r.stages.InForceAt(s.inForce)
+	r.stages.HearApart()
+	var episodes []stage.Episode
+	for key, alerts := range r.open {
+		last := alerts[len(alerts)-1]
+		episodes = append(episodes, stage.Episode{
+			Key: key, Severity: last.Severity, Unchecked: last.Unchecked, Time: last.Time, Missing: stage.Members(last.Missing),
+		})
+	}
+	r.stages.Resume(since, episodes)
+	return r
+}
+
+func (f *finding) activeAt(t sample.Time) bool {
+	over := f.Ended != 0 && f.Ended <= t || f.stopped != 0 && f.stopped <= t
+	return f.Time <= t && !over
+}
+
+// expect notes the ledger's alerts in a span that the run has not found. They are withdrawn unless it does.
+func (r *run) expect(farm *state.State, span sample.Span) {
+	for _, dated := range slices.Backward(farm.Tasks[r.slot].Alerts) {
+		if dated.Time <= span.From {
+			break
+		}
+		alert := farm.Alerts[dated.ID]
+		if dated.Time <= span.To && alert.Standing != records.Withdrawn && r.changed[dated.ID] == nil {
+			r.changed[dated.ID] = &finding{Finding: alert.Finding(), id: dated.ID, absent: true}
+		}
+	}
+}
+
+// canTake reports whether a stretch carries on from an input's cursor, and there is room for it.
+func (r *run) canTake(input int, stretch *series.Stretch) bool {
+	return stretch.Span.From <= r.cursors[input] && r.cursors[input] <= r.done+maxLead
+}
+
+// feed takes the part of a stretch that lies beyond an input's cursor. deaf is when the farm heard nobody.
+func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
+	g := r.inputs[input]
+	span := sample.Span{From: r.cursors[input], To: stretch.Span.To}
+	if span.Empty() {
+		return
+	}
+	r.cursors[input] = span.To
+	eachRun(stretch.Runs, span, g.Turbine, r.stages.Feed)
+	for _, hole := range stretch.Holes {
+		hole.Span = hole.Span.Clip(span)
+		r.noteHole(g, hole)
+	}
+	if !r.stages.TestsSilence() {
+		return
+	}
+	heard := stretch.Runs
+	if stretch.HeardApart {
+		heard = stretch.Heard
+	}
+	eachRun(heard, span, g.Turbine, r.stages.Hear)
+	for _, part := range deaf.Clip(span) {
+		r.stages.Deaf(g, part)
+	}
+}
+
+func eachRun(runs []byte, span sample.Span, turbine int, take func(int, *sample.Run)) {
+	for run := range sample.Runs(runs) {
+		if run.Start <= span.From {
+			*run = run.Clip(span)
+		}
+		if run.Count > 0 {
+			take(turbine, run)
+		}
+	}
+}
+
+func (r *run) noteHole(g sample.Group, hole series.Hole) {
+	if hole.Span.Empty() {
+		return
+	}
+	r.holes.add(g, hole)
+	if !lostByFarm(hole.Reason) {
+		return
+	}
+	r.stages.Deaf(g, hole.Span)
+	if hole.Open {
+		r.blind = r.blind.Add(hole.Span)
+	}
+}
+
+// advance works through the input as far as all of it has come. It returns the alerts that it raised,
+// and reports whether any alert changed.
+func (r *run) advance() (raised []*finding, changed bool) {
+	to := slices.Min(r.cursors)
+	for r.done < to {
+		next := to
+		if len(r.clears) > 0 {
+			next = min(to, r.clears[0].stopped)
+		}
+		keep := min(r.pin, r.done-keepOutputs)
+		r.stages.Keep(keep)
+		r.kept = max(r.kept, keep)
+		r.events = r.stages.Advance(next, r.events[:0])
+		r.done = next
+		for i := range r.events {
+			raised = r.note(&r.events[i], raised)
+		}
+		changed = changed || len(r.events) > 0
+		r.applyClears()
+	}
+	return raised, changed
+}
+
+func (r *run) note(e *stage.Event, raised []*finding) []*finding {
+	for _, f := range r.open[e.Key] {
+		unchecked := e.Type == stage.Unchecked
+		if e.Type == stage.Cleared {
+			f.Ended = e.Time
+		} else if f.Unchecked == unchecked {
+			continue
+		}
+		f.Unchecked = unchecked
+		r.changed[f.id] = f
+	}
+	if e.Type == stage.Cleared {
+		delete(r.open, e.Key)
+	}
+	if e.Type != stage.Raised {
+		return raised
+	}
+	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), Finding: state.Finding{
+		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing),
+		// Finer times would be a third of a storm's bytes on the link.
+		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
+	}}
+	r.assess(f)
+	r.open[e.Key] = append(r.open[e.Key], f)
+	r.changed[f.id] = f
+	return append(raised, f)
+}
+
+// applyClears ends the episodes whose last alerts people have cleared by now.
+func (r *run) applyClears() {
+	for len(r.clears) > 0 && r.clears[0].stopped <= r.done {
+		cleared := r.clears[0]
+		r.clears = r.clears[1:]
+		alerts := r.open[cleared.Key]
+		if len(alerts) > 0 && alerts[len(alerts)-1].id == cleared.id {
+			r.stages.End(cleared.Key, r.done)
+			delete(r.open, cleared.Key)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+// Package flow runs the tasks that are placed on one edge, and keeps the ledger's alerts equal to what they find.
+//
+// A task's front run follows its channels as they come, holes and all. When the ledger lists late samples
+// in a span that it has passed, a second run, the review, starts before that span and works forward.
+// It stops where it agrees with the front again, or else takes the front's place.
+//
+//	time ------------------------------------------------------------>
+//	front   ======= hole ===A=============>      A is raised, and is provisional
+//	late            [....]                       the gateway's backlog comes
+//	review    ~~~~~~[====]==B=========>          it finds B and not A: B is raised, and A withdrawn
+//
+// An alert is confirmed once its input is on two disks (secure.go), no late span lies in its look-back,
+// and each hole there has been explained by its source or given up (holes.go).
+//
+// A task keeps nothing that it can't rebuild. Wherever it starts, it takes its episodes from the ledger,
+// replays its input from before its waiver, and finds the same alerts with the same ids.
+package flow
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Farm is what tasks need of their edge.
+type Farm interface {
+	// Read calls f with the ledger's state, which f must not keep or change.
+	Read(f func(*state.State))
+	Commit(ctx context.Context, c state.Command) error
+	// Led reports whether this edge is in touch with a leader, and has caught up with it.
+	Led() bool
+	// Fetch is source.Stages.Fetch, and Secure is keep.Keeper.Secure.
+	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
+	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) error
+	// Show announces alerts that the ledger is slow to commit.
+	Show(notices []state.Notice)
+}
+
+// Runner is safe for concurrent use.
+type Runner struct {
+	ctx    context.Context
+	self   string
+	farm   Farm
+	logger *slog.Logger
+	work   sync.WaitGroup
+
+	placed atomic.Pointer[placement]
+	// seen is the ledger index up to which every task knows what is late.
+	seen atomic.Uint64
+	// Rules that read much have a queue of their own, so that they delay only one another.
+	light, heavy *queue
+	// Each of these bounds some work that is under way.
+	fetches, reviews chan struct{}
+
+	stirred, unsecured *taskSet
+	sealer             *sealer
+	raised             raised
+	stalls             stalls
+}
+
+// placement is the tasks on this edge under one routing. It never changes.
+type placement struct {
+	table *route.Table
+	tasks map[state.Slot]*task
+	list  []*task // By slot.
+}
+
+// NewRunner returns a runner with no tasks, which works until ctx ends.
+func NewRunner(ctx context.Context, self string, farm Farm, logger *slog.Logger) *Runner {
+	r := &Runner{
+		ctx: ctx, self: self, farm: farm, logger: logger, light: newQueue(), heavy: newQueue(),
+		fetches: make(chan struct{}, 16), reviews: make(chan struct{}, 2), stirred: newTaskSet(), unsecured: newTaskSet(),
+	}
+	r.raised.wake = make(chan struct{}, 1)
+	r.sealer = newSealer(r)
+	r.placed.Store(&placement{})
+	return r
+}
+
+// Run works until the runner's context ends. Nothing may be placed after that.
+func (r *Runner) Run() {
+	r.work.Go(func() { r.runQueue(r.light) })
+	r.work.Go(func() { r.runQueue(r.heavy) })
+	r.work.Go(r.runSecuring)
+	r.work.Go(r.runNotices)
+	r.work.Go(r.sealer.run)
+	r.runProgress()
+}
+
+// Wait returns once all that the runner started has stopped.
+func (r *Runner) Wait() { r.work.Wait() }
+
+// Place starts and stops tasks to match a routing, which was made from the ledger's state. One goroutine
+// may call it and Follow.
+func (r *Runner) Place(farm *state.State, table *route.Table) {
+	r.Follow(farm)
+	old := r.placed.Load()
+	next := &placement{table: table, tasks: map[state.Slot]*task{}}
+	var started []*task
+	for _, slot := range slices.SortedFunc(maps.Keys(table.Owners), compareSlots) {
+		if table.Owners[slot] != r.self {
+			continue
+		}
+		t := old.tasks[slot]
+		if t == nil || !t.suits(farm) {
+			t = newTask(farm, slot)
+			started = append(started, t)
+		}
+		if t.follow(farm, table) {
+			r.stirred.add(t)
+		}
+		next.tasks[slot], next.list = t, append(next.list, t)
+	}
+	for slot, t := range old.tasks {
+		if next.tasks[slot] != t {
+			t.stop()
+		}
+	}
+	r.placed.Store(next)
+	r.subscribe(next)
+	for _, t := range started {
+		t.mu.Lock()
+		r.catchUp(t)
+		t.mu.Unlock()
+	}
+}
+
+func compareSlots(a, b state.Slot) int {
+	return cmp.Or(a.Line-b.Line, a.Turbine-b.Turbine, cmp.Compare(a.Component, b.Component))
+}
+
+// Follow tells the tasks of what the ledger has listed as late since the last call.
+func (r *Runner) Follow(farm *state.State) {
+	listed := farm.LateAfter(r.seen.Load())
+	var doubting []*task
+	for _, t := range r.placed.Load().list {
+		if len(listed) > 0 && t.doubt(listed) {
+			doubting = append(doubting, t)
+		}
+	}
+	r.seen.Store(farm.Index)
+	r.stirred.add(doubting...)
+	r.sealer.poke()
+}
+
+// taskSet is the tasks that one of the runner's loops should look at.
+type taskSet struct {
+	wake chan struct{}
+
+	mu   sync.Mutex
+	has  map[*task]bool
+	list []*task
+}
+
+func newTaskSet() *taskSet { return &taskSet{wake: make(chan struct{}, 1), has: map[*task]bool{}} }
+
+func (s *taskSet) add(tasks ...*task) {
+	if len(tasks) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range tasks {
+		if !s.has[t] {
+			s.has[t], s.list = true, append(s.list, t)
+		}
+	}
+	chans.Signal(s.wake)
+}
+
+func (s *taskSet) take() []*task {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	list := s.list
+	s.list = nil
+	clear(s.has)
+	return list
+}

@@ -1,0 +1,342 @@
+package flow
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/source"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// partWait is how long the steps whose markers have come wait for the rest, so that all go as one message.
+	partWait = 2 * sample.Second
+	// repeatAfter is how long seals get to reach the ledger, before a repeated marker sends them again.
+	repeatAfter = 900 * sample.Millisecond
+	// forgetAfter is how long after its window, or its last marker, an alert is forgotten here.
+	forgetAfter = sample.Minute
+)
+
+// sealer follows markers through the stages of this edge's tasks. When a closing marker has come on every channel
+// that a step descends from, it records that step's window as a checksum. It learns of cuts from markers alone.
+type sealer struct {
+	runner       *Runner
+	wake, sealed chan struct{}
+	waiting      atomic.Bool // Some step has its markers, and awaits its task.
+	recomputing  chan struct{}
+
+	mu      sync.Mutex
+	markers []source.Marker
+	alerts  map[records.AlertID]*sealing
+	closing map[records.AlertID]*sealing // Those that have had a closing marker since they were last sealed.
+	out     []state.Seals
+}
+
+// sealing is one alert whose markers are arriving.
+type sealing struct {
+	source.Mark
+	rule    *records.Rule
+	catalog *catalog.Catalog
+	causes  plan.Part
+	inputs  [][]sample.Group // By step: the channels that it descends from.
+	// opened and closed say when each channel's markers came.
+	opened, closed    map[sample.Group]sample.Time
+	firstClosed, last sample.Time
+
+	busy     bool
+	seals    []records.Seal
+	sealedAt sample.Time
+}
+
+func newSealer(r *Runner) *sealer {
+	return &sealer{
+		runner: r, wake: make(chan struct{}, 1), sealed: make(chan struct{}, 1), recomputing: make(chan struct{}, 2),
+		alerts: map[records.AlertID]*sealing{}, closing: map[records.AlertID]*sealing{},
+	}
+}
+
+// see takes markers, once the data before them has gone to its tasks.
+func (s *sealer) see(markers []source.Marker) {
+	if len(markers) == 0 {
+		s.poke()
+		return
+	}
+	s.mu.Lock()
+	s.markers = append(s.markers, markers...)
+	s.mu.Unlock()
+	chans.Signal(s.wake)
+}
+
+// poke says that some task has come further.
+func (s *sealer) poke() {
+	if s.waiting.Load() {
+		chans.Signal(s.wake)
+	}
+}
+
+// take returns the seals that the ledger should be told of.
+func (s *sealer) take() []state.Seals {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	out := s.out
+	s.out = nil
+	return out
+}
+
+// pins returns, by task, the start of the earliest window that is open, if wanted. It also forgets old alerts.
+func (s *sealer) pins(wanted bool) map[state.Slot]sample.Time {
+	if !wanted {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, pins := sample.Now(), map[state.Slot]sample.Time{}
+	for id, a := range s.alerts {
+		window := plan.Window(a.Time)
+		if now > max(window.To, a.last)+forgetAfter {
+			delete(s.alerts, id)
+			delete(s.closing, id)
+			continue
+		}
+		if have, ok := pins[a.Slot]; len(a.seals) < len(a.inputs) && (!ok || window.From < have) {
+			pins[a.Slot] = window.From
+		}
+	}
+	return pins
+}
+
+func (t *task) setPin(pins map[state.Slot]sample.Time) {
+	if t.front == nil {
+		return
+	}
+	t.front.pin = sample.Forever
+	if from, ok := pins[t.slot]; ok {
+		t.front.pin = from
+	}
+}
+
+func (s *sealer) run() {
+	for {
+		select {
+		case <-s.runner.ctx.Done():
+			return
+		case <-s.wake:
+		}
+		s.mu.Lock()
+		markers := s.markers
+		s.markers = nil
+		s.mu.Unlock()
+		s.runner.farm.Read(func(farm *state.State) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, marker := range markers {
+				for _, mark := range marker.Marks {
+					s.note(farm, marker.Group, mark)
+				}
+			}
+		})
+		s.waiting.Store(true)
+		if !s.sealDue() {
+			s.waiting.Store(false)
+		}
+	}
+}
+
+// note takes one mark. Of the ledger it reads only the rule.
+func (s *sealer) note(farm *state.State, g sample.Group, mark source.Mark) {
+	a := s.alerts[mark.Alert]
+	if farm.Rules[mark.Watch] == nil || a != nil && a.Edition > mark.Edition {
+		return
+	}
+	if a == nil || a.Edition < mark.Edition {
+		a = newSealing(farm, mark)
+		s.alerts[mark.Alert] = a
+		delete(s.closing, mark.Alert)
+	}
+	now := sample.Now() / sample.Millisecond * sample.Millisecond
+	a.last = now
+	if a.opened[g] == 0 {
+		a.opened[g] = now
+	}
+	if !mark.Closes {
+		return
+	}
+	if a.closed[g] == 0 {
+		a.closed[g] = now
+	}
+	if a.firstClosed == 0 {
+		a.firstClosed = now
+	}
+	s.closing[mark.Alert] = a
+}
+
+func newSealing(farm *state.State, mark source.Mark) *sealing {
+	a := &sealing{Mark: mark, opened: map[sample.Group]sample.Time{}, closed: map[sample.Group]sample.Time{}}
+	a.rule, a.catalog = farm.RuleOf(mark.Watch)
+	condition := &a.rule.Plan.Condition
+	a.causes = condition.Causes(a.catalog, farm.Farm, mark.Key, plan.Window(mark.Time), mark.DataFrom)
+	for step := range condition.Steps {
+		part := a.causes
+		part.Kinds = condition.InputKinds(mark.Key, step+1)
+		a.inputs = append(a.inputs, part.Groups(a.catalog))
+	}
+	return a
+}
+
+// reached returns seals, as yet without their sums, for the steps that have a closing marker from all their channels.
+func (a *sealing) reached(self string) (seals []records.Seal) {
+	for _, groups := range a.inputs {
+		seal := records.Seal{Through: plan.Window(a.Time).To, Edition: a.Edition, By: self}
+		for _, g := range groups {
+			if a.closed[g] == 0 {
+				return seals
+			}
+			seal.Opened, seal.Closed = max(seal.Opened, a.opened[g]), max(seal.Closed, a.closed[g])
+		}
+		seals = append(seals, seal)
+	}
+	return seals
+}
+
+// sealDue seals what has its markers. It reports whether any alert awaits its task.
+func (s *sealer) sealDue() (waits bool) {
+	s.mu.Lock()
+	due := slices.Collect(maps.Values(s.closing))
+	s.mu.Unlock()
+	for _, a := range due {
+		seals := s.claim(a)
+		if seals == nil {
+			continue
+		}
+		switch s.runner.sumOutputs(a, seals) {
+		case summed:
+			s.finish(a, seals)
+		case notYet:
+			waits = true
+			s.finish(a, nil)
+		case notKept:
+			s.runner.work.Go(func() { s.recompute(a, seals) })
+		}
+	}
+	return waits
+}
+
+// claim returns the seals that an alert is due, if any. The caller must then call finish.
+func (s *sealer) claim(a *sealing) []records.Seal {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a.busy || s.closing[a.Alert] != a {
+		return nil
+	}
+	now, seals := sample.Now(), a.reached(s.runner.self)
+	enough := len(seals) == len(a.inputs) || now-a.firstClosed > partWait
+	if enough && len(seals) > len(a.seals) {
+		a.busy = true
+		return seals
+	}
+	delete(s.closing, a.Alert)
+	if len(a.seals) > 0 && now-a.sealedAt > repeatAfter {
+		s.send(a)
+	}
+	return nil
+}
+
+func (s *sealer) finish(a *sealing, seals []records.Seal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.busy = false
+	if seals != nil {
+		a.seals = seals
+		s.send(a)
+	}
+}
+
+func (s *sealer) send(a *sealing) {
+	a.sealedAt = sample.Now()
+	s.out = append(s.out, state.Seals{Alert: a.Alert, Seals: a.seals})
+	chans.Signal(s.sealed)
+}
+
+// summing is how far a task could give the sums of a window.
+type summing int
+
+const (
+	summed summing = iota
+	notYet
+	notKept
+)
+
+// sumOutputs fills in the seals' sums from the outputs that the task's stages have kept.
+func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
+	if r.seen.Load() < a.Edition {
+		return notYet
+	}
+	t := r.placed.Load().tasks[a.Slot]
+	if t == nil {
+		return notKept
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	window := plan.Window(a.Time)
+	causes := a.causes.Span.Clip(sample.Span{From: a.DataFrom, To: sample.Forever})
+	if t.stopped || t.front == nil || t.until < window.To || t.rule.Catalog != a.rule.Catalog {
+		return notKept
+	}
+	if t.front.done < window.To {
+		return notYet
+	}
+	current := !t.outdated(causes) && t.staleThrough <= causes.From && !t.blind.Meets(causes) && !t.front.blind.Meets(causes)
+	if !current || t.front.start > causes.From || t.front.kept > window.From {
+		return notKept
+	}
+	for step := range seals {
+		seals[step].Sum = stage.Sum(t.front.stages.Outputs(a.Key, step, stage.Span(t.condition(), step, window)))
+	}
+	return summed
+}
+
+// recompute runs an alert's steps again over its causes, for a stage that has not kept their outputs.
+func (s *sealer) recompute(a *sealing, seals []records.Seal) {
+	s.recomputing <- struct{}{}
+	defer func() { <-s.recomputing }()
+	runs, ok := s.runner.fetchWhole(a.inputs[len(seals)-1], a.causes.Span, a.catalog, a.causes.Farm)
+	if !ok {
+		s.finish(a, nil) // The next marker tries again.
+		return
+	}
+	read := func(g sample.Group) []byte { return runs[g] }
+	streams := stage.Recompute(&a.rule.Plan.Condition, a.catalog, a.causes.Farm, a.Key, plan.Window(a.Time), a.DataFrom, read, nil)
+	for step := range seals {
+		seals[step].Sum = stage.Sum(streams[step])
+	}
+	s.finish(a, seals)
+}
+
+// fetchWhole gets all of a span of some groups, or reports false.
+func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalog.Catalog, farm int) (map[sample.Group][]byte, bool) {
+	var fastest float64
+	for _, g := range groups {
+		fastest = max(fastest, state.Rate(cat, farm, g))
+	}
+	runs := map[sample.Group][]byte{}
+	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
+		part := sample.Span{From: span.From, To: min(span.To, span.From+step)}
+		for i, stretch := range r.fetch(groups, slices.Repeat([]sample.Span{part}, len(groups)), false) {
+			if stretch == nil || stretch.Span.To < part.To {
+				chans.Sleep(r.ctx, 10*time.Millisecond)
+				return nil, false
+			}
+			runs[groups[i]] = append(runs[groups[i]], stretch.Runs...)
+		}
+	}
+	return runs, true
+}

@@ -1,0 +1,165 @@
+package flow
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// securePatience bounds one try. The next second brings another.
+const securePatience = 10 * time.Second
+
+// securing is how much of a task's input is known to be on two disks.
+type securing struct {
+	sources []sourceOf // One for each of the task's inputs.
+	tenures int        // Rises when any of them changes.
+	// secured is the time up to which the front's input is. securings counts the times that the task
+	// has asked, and answered is the highest of those that has been answered.
+	secured             sample.Time
+	securings, answered int
+}
+
+// sourceOf is where an input's source stage runs.
+type sourceOf struct {
+	edge   string
+	tenure route.Tenure
+}
+
+// setSources reports whether any source stage that the task has read from has been replaced.
+func (t *task) setSources(table *route.Table) (replaced bool) {
+	first := t.sources == nil
+	if first {
+		t.sources = make([]sourceOf, len(t.inputs))
+	}
+	for i, g := range t.inputs {
+		lane := table.LaneOf(g)
+		now := sourceOf{lane.Primary, lane.Tenure}
+		replaced = replaced || !first && t.sources[i] != now
+		t.sources[i] = now
+	}
+	if replaced {
+		t.tenures++
+	}
+	return replaced
+}
+
+// runSecuring asks the source stages' edges to vouch for what tasks have read: at once for a task
+// that has raised an alert, and every second for all.
+func (r *Runner) runSecuring() {
+	// On the half second, the answers are in by the time that waivers are made.
+	untilHalf := func() time.Duration { return (chans.UntilNext(time.Second)+time.Second/2-1)%time.Second + 1 }
+	timer := time.NewTimer(untilHalf())
+	defer timer.Stop()
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.unsecured.wake:
+			r.secure(r.unsecured.take(), true)
+		case <-timer.C:
+			r.secure(r.placed.Load().list, false)
+			timer.Reset(untilHalf())
+		}
+	}
+}
+
+// question is one task's wait for the answers of its sources' edges.
+type question struct {
+	task            *task
+	through         sample.Time
+	tenures, number int
+	left            atomic.Int32
+}
+
+// process is one run of an edge.
+type process struct {
+	edge string
+	boot uint64
+}
+
+// asking is all that one edge is asked.
+type asking struct {
+	process
+	turbines  []int
+	anyOfThem bool
+	questions []*question
+}
+
+func (r *Runner) secure(tasks []*task, hurry bool) {
+	var askings []*asking
+	for _, t := range tasks {
+		q, processes := t.ask()
+		for _, p := range processes {
+			i := slices.IndexFunc(askings, func(a *asking) bool { return a.process == p })
+			if i < 0 {
+				i, askings = len(askings), append(askings, &asking{process: p})
+			}
+			askings[i].add(q, hurry)
+		}
+	}
+	for _, a := range askings {
+		r.work.Go(func() { r.awaitAnswer(a, hurry) })
+	}
+}
+
+// ask begins a question, and lists who must answer it.
+func (t *task) ask() (q *question, processes []process) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.stopped || t.front == nil {
+		return nil, nil
+	}
+	t.securings++
+	q = &question{task: t, through: t.front.done, tenures: t.tenures, number: t.securings}
+	for _, s := range t.sources {
+		if p := (process{s.edge, s.tenure.Boot}); !slices.Contains(processes, p) {
+			processes = append(processes, p)
+		}
+	}
+	q.left.Store(int32(len(processes)))
+	return q, processes
+}
+
+func (a *asking) add(q *question, hurry bool) {
+	a.questions = append(a.questions, q)
+	turbine := q.task.slot.Turbine
+	a.anyOfThem = a.anyOfThem || turbine == 0 || !hurry
+	if !a.anyOfThem && !slices.Contains(a.turbines, turbine) {
+		a.turbines = append(a.turbines, turbine)
+	}
+}
+
+func (r *Runner) awaitAnswer(a *asking, hurry bool) {
+	ctx, cancel := context.WithTimeout(r.ctx, securePatience)
+	defer cancel()
+	if a.anyOfThem {
+		a.turbines = nil
+	}
+	if r.farm.Secure(ctx, a.edge, a.boot, a.turbines, hurry) != nil {
+		return
+	}
+	var waiting []*task
+	for _, q := range a.questions {
+		if q.left.Add(-1) == 0 && q.task.answer(q) {
+			waiting = append(waiting, q.task)
+		}
+	}
+	r.stirred.add(waiting...)
+}
+
+// answer notes that a question's input is secure, and reports whether any alert may wait for that.
+func (t *task) answer(q *question) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.tenures != q.tenures || t.front == nil {
+		return false
+	}
+	t.secured = max(t.secured, min(q.through, t.front.done))
+	t.answered = max(t.answered, q.number)
+	return len(t.front.changed) > 0
+}

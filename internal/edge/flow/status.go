@@ -1,0 +1,90 @@
+package flow
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// ErrNoTask says that this edge doesn't run that rule for that turbine.
+var ErrNoTask = errors.New("the rule is not running for that turbine")
+
+// eachRunning calls f with each task whose rule is in force, while holding its mutex.
+func (r *Runner) eachRunning(f func(*task)) {
+	for _, t := range r.placed.Load().list {
+		t.mu.Lock()
+		if t.front != nil && t.until == sample.Forever {
+			f(t)
+		}
+		t.mu.Unlock()
+	}
+}
+
+// Coverage returns what this edge's share of each rule watches. The turbines that it
+// does watch are listed in Blind too, under an empty reason.
+func (r *Runner) Coverage() []records.RuleStatus {
+	now := sample.Now()
+	versions, reasons := map[int]int{}, map[int]map[int]string{}
+	r.eachRunning(func(t *task) {
+		if reasons[t.rule.ID] == nil {
+			versions[t.rule.ID], reasons[t.rule.ID] = t.version, map[int]string{}
+		}
+		t.coverage(now, reasons[t.rule.ID])
+	})
+	var out []records.RuleStatus
+	for _, id := range slices.Sorted(maps.Keys(reasons)) {
+		status := records.RuleStatus{Rule: id, Version: versions[id], Blind: map[string][]int{}}
+		for turbine, reason := range reasons[id] {
+			status.Blind[reason] = append(status.Blind[reason], turbine)
+		}
+		out = append(out, status)
+	}
+	return out
+}
+
+// coverage notes, for each of the task's turbines, why it isn't watched. A turbine that
+// any task watches has an empty reason.
+func (t *task) coverage(now sample.Time, reasons map[int]string) {
+	const behindAfter = 35 * sample.Second
+	note := func(reason string, turbines []int) {
+		if now-t.front.done > behindAfter {
+			reason = "the rule is more than 30 s behind its data"
+		}
+		for _, turbine := range turbines {
+			if _, known := reasons[turbine]; !known || reason == "" {
+				reasons[turbine] = reason
+			}
+		}
+	}
+	watched, blind := t.front.stages.Coverage()
+	note("", watched)
+	for reason, turbines := range blind {
+		note(reason, turbines)
+	}
+}
+
+// Lag returns how far the slowest task trails the clock.
+func (r *Runner) Lag() (lag sample.Time) {
+	now := sample.Now()
+	r.eachRunning(func(t *task) { lag = max(lag, now-t.front.done) })
+	return lag
+}
+
+// Probe returns the current value at each step of a rule on a turbine.
+func (r *Runner) Probe(rule, turbine int) ([]records.Probe, error) {
+	var probes []records.Probe
+	found := false
+	r.eachRunning(func(t *task) {
+		if t.rule.ID == rule && (t.slot.Turbine == 0 || t.slot.Turbine == turbine) {
+			probes, found = append(probes, t.front.stages.Probe(turbine)...), true
+		}
+	})
+	if !found {
+		return nil, fmt.Errorf("rule %d, turbine %d: %w", rule, turbine, ErrNoTask)
+	}
+	return probes, nil
+}

@@ -1,0 +1,257 @@
+package flow
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// maxLead bounds a run's queues: an input is taken only this far beyond the slowest.
+	maxLead = 40 * sample.Second
+	// maxEarly is how many pushes an input keeps while it fetches what came before them.
+	maxEarly = 50
+	// A task whose waiver is older than farBehind starts at the present, and leaves the past to a review.
+	farBehind = sample.Minute
+)
+
+// spec is what a task judges. It never changes.
+type spec struct {
+	slot     state.Slot
+	farm     int
+	rule     *records.Rule // Any version with its condition.
+	catalog  *catalog.Catalog
+	dataFrom sample.Time
+	inForce  sample.Time
+	ownedAt  uint64
+
+	inputs []sample.Group
+	kinds  sample.Kinds
+	rate   float64 // Samples a second.
+	// warmUp is the condition's. memory is how far back input can bear on whether an alert is raised.
+	warmUp, memory sample.Time
+}
+
+// task is one slot at work.
+type task struct {
+	spec
+
+	mu      sync.Mutex
+	version int         // Of the rule.
+	until   sample.Time // The end of the time that it judges.
+	stopped bool
+	// front is nil once the task has judged all its time.
+	front    *run
+	channels []input // One for each of inputs.
+	fed      bool    // The front has input that it has not worked through.
+	fetching bool
+
+	// dirty is the spans that await a review, and reviewing those of the one under way.
+	dirty     sample.Spans
+	reviewing sample.Span
+	reviewed  *review // It has finished, and its findings have not been taken in.
+	// The next review waits until reviewAt. pause grows while reviews follow one another.
+	reviewAt time.Time
+	pause    time.Duration
+	// blind is the spans that were judged while their samples may have been out of reach.
+	blind      sample.Spans
+	blindSight sight
+	// staleThrough is the end of the last late span that the front's outputs lack.
+	staleThrough sample.Time
+
+	securing
+}
+
+// input is what a task knows of one channel.
+type input struct {
+	head   sample.Time // How far it has come.
+	pushed sample.Time
+	early  []series.Stretch // The latest pushes, if they start beyond the front's cursor.
+}
+
+func newTask(farm *state.State, slot state.Slot) *task {
+	entry, line := farm.Tasks[slot], farm.Lines[slot.Line]
+	rule, cat := farm.RuleOf(entry.Watch)
+	condition := &rule.Plan.Condition
+	t := &task{until: entry.Span.To, spec: spec{
+		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
+		warmUp: condition.WarmUp(), memory: condition.WarmUp(),
+	}}
+	if condition.Clear.Manual || condition.Clear.Check != "" { // An episode can then outlast its cause for ever.
+		t.memory = max(t.memory, sample.Hour)
+	}
+	t.findInputs()
+
+	waiver := farm.WaiverOf(slot)
+	since := max(waiver.Through, entry.Span.From)
+	t.dirty = waiver.Doubts
+	t.doubt(farm.LateAfter(waiver.Seen))
+	if recent := min(sample.Now(), t.until) - farBehind; since < recent {
+		t.dirty = t.dirty.Add(sample.Span{From: since, To: recent + farBehind/2})
+		since = recent + farBehind/2
+	}
+	t.secured = since
+	if since < t.until {
+		t.front = newRun(&t.spec, since, t.believed(farm))
+		t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
+		t.lookAhead()
+	}
+	return t
+}
+
+func (t *task) findInputs() {
+	t.inputs = stage.New(&t.rule.Plan.Condition, t.catalog, t.farm, t.slot.Partition(), t.dataFrom).Inputs()
+	t.channels = make([]input, len(t.inputs))
+	var kinds []sample.KindID
+	for _, g := range t.inputs {
+		kinds = append(kinds, g.Kind)
+		t.rate += state.Rate(t.catalog, t.farm, g)
+	}
+	t.kinds = sample.KindsOf(kinds...)
+}
+
+// lookAhead has the task fetch as far as its channels have come, without waiting for a push to say.
+func (t *task) lookAhead() {
+	for i := range t.channels {
+		t.channels[i].head = max(t.channels[i].head, sample.Now())
+	}
+}
+
+// suits reports whether the task can go on as the ledger now has it. While it was another edge's,
+// that one may have changed its alerts.
+func (t *task) suits(farm *state.State) bool {
+	entry := farm.Tasks[t.slot]
+	return entry.OwnedAt == t.ownedAt && farm.Rules[entry.Watch].Catalog == t.rule.Catalog
+}
+
+// follow takes in a new routing. It reports whether the task has more to review.
+func (t *task) follow(farm *state.State, table *route.Table) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	entry := farm.Tasks[t.slot]
+	t.until, t.version = entry.Span.To, farm.Rules[entry.Watch].Version
+	if !t.setSources(table) || t.front == nil {
+		return false
+	}
+	// What the old source stage gave, and did not get onto two disks, may be gone.
+	t.dirty = t.dirty.Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
+	for i := range t.channels {
+		t.channels[i].early = nil
+	}
+	return true
+}
+
+func (t *task) stop() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stopped = true
+}
+
+// liveInputs returns the groups whose pushes the task needs.
+func (t *task) liveInputs() []sample.Group {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.front == nil {
+		return nil
+	}
+	return t.inputs
+}
+
+// doubt notes the late spans that are of this task's input, and reports whether there are any.
+func (t *task) doubt(listed []state.Late) (some bool) {
+	for i := range listed {
+		late := &listed[i]
+		reads := t.kinds.Meets(late.Kinds) && (t.slot.Turbine == 0 || t.slot.Turbine == late.Turbine)
+		if !reads && (late.Slot == nil || *late.Slot != t.slot) {
+			continue
+		}
+		t.mu.Lock()
+		t.dirty = t.dirty.Add(late.Span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
+		t.mu.Unlock()
+		some = true
+	}
+	return some
+}
+
+// take gives the front a push. It reports whether the task now needs advancing, and did not before.
+func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	in := &t.channels[i]
+	in.pushed, in.head = stretch.Span.To, max(in.head, stretch.Span.To)
+	if t.stopped || t.front == nil || stalled {
+		return false
+	}
+	if len(in.early) == 0 && t.front.canTake(i, stretch) {
+		t.front.feed(i, stretch, deaf)
+	} else {
+		in.keep(stretch)
+		t.takeEarly(i, deaf)
+	}
+	fedBefore := t.fed
+	t.fed = true
+	return !fedBefore
+}
+
+// keep holds on to the latest few pushes. Without them, a task whose fetches take longer
+// than the time between two pushes would never be in time for one again.
+func (in *input) keep(stretch *series.Stretch) {
+	if n := len(in.early); n > 0 && in.early[n-1].Span.To != stretch.Span.From {
+		in.early = nil
+	} else if n == maxEarly {
+		in.early = slices.Delete(in.early, 0, 1)
+	}
+	in.early = append(in.early, *stretch)
+}
+
+func (t *task) takeEarly(i int, deaf sample.Spans) {
+	in := &t.channels[i]
+	for len(in.early) > 0 && t.front.canTake(i, &in.early[0]) {
+		t.front.feed(i, &in.early[0], deaf)
+		in.early = in.early[1:]
+	}
+}
+
+// advance runs a task's front as far as all its inputs have come. The caller holds t.mu.
+func (r *Runner) advance(t *task) {
+	t.fed = false
+	if t.stopped || t.front == nil {
+		return
+	}
+	raised, changed := t.front.advance()
+	if len(raised) > 0 {
+		r.raised.add(t, raised)
+		r.unsecured.add(t)
+	}
+	reachedDoubt := len(t.dirty) > 0 && t.reviewing.Empty() && t.front.done > t.dirty[0].From && !time.Now().Before(t.reviewAt)
+	if changed || reachedDoubt {
+		r.stirred.add(t)
+	}
+}
+
+// doubtful reports whether an event at some time may rest on input that has changed, or was out of reach.
+func (t *task) doubtful(at sample.Time) bool {
+	back := sample.Span{From: at - t.memory, To: at}
+	return t.outdated(back) || t.blind.Meets(back) || t.front.blind.Meets(back)
+}
+
+// outdated reports whether some input in a span has changed since the front read it.
+func (t *task) outdated(span sample.Span) bool {
+	return t.dirty.Meets(span) || !t.reviewing.Clip(span).Empty()
+}
+
+func (s *spec) condition() *plan.Condition { return &s.rule.Plan.Condition }
+
+func (s *spec) idOf(key plan.Key, severity plan.Severity, at sample.Time) records.AlertID {
+	alert := records.Alert{Farm: s.farm, Rule: s.rule.ID, Key: key, Severity: severity, Time: at}
+	return alert.ID()
+}
