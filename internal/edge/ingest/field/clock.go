@@ -1,111 +1,204 @@
 package field
 
 import (
+	"context"
+	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
-	// A clock that is behind and a backlog look alike, except that a backlog shrinks. So
-	// samples must keep the same age, within steadyWithin, for steadyFor.
-	steadyFor    = 3 * sample.Second
-	steadyWithin = 250 * sample.Millisecond
-	// plainlyBehind is more than a working gateway delays its samples.
-	plainlyBehind = 10 * sample.Second
-	// slew is how much a fast clock's offset falls in a second: less than any sensor's step.
-	slew = sample.Millisecond
+	// tolerance is how far after its arrival a sample may be dated.
+	tolerance = batchproto.ClockTolerance
+	// A clock has been put right once its samples have been on time for steadyFor, with the same delay within steadyWithin.
+	steadyFor    = 2 * sample.Second
+	steadyWithin = 500 * sample.Millisecond
+	// A message waits for the ledger for no more than ledgerPatience, and after a failure none does for retryAfter.
+	ledgerPatience = 500 * time.Millisecond
+	retryAfter     = 5 * sample.Second
 )
 
-// sourceClock corrects a source whose protocol has no round trip, from its samples' times alone.
-type sourceClock struct {
-	offset sample.Time
-	slewed sample.Time
-	// While samples are old: since when, and by how much at first and at least.
-	since, firstAge, leastAge sample.Time
-	// strayed says that they have since been older still, and returned that they have then come back to that age.
-	strayed, returned bool
+// clockWatch looks for the only evidence that a field source gives of its clock: a sample that is dated
+// after its arrival. A clock that is behind looks just like a delay, so it takes an admin's word.
+type clockWatch struct {
+	unsaved []records.Clock // In force on this edge, though the ledger hasn't taken them.
+	failed  sample.Time
+	sensors map[records.SensorID]sensorClock // Those that have an offset.
 }
 
-// followClock changes the offset if a message shows that the source's clock is plainly wrong.
-func (q *sequencer) followClock(m *message) {
-	c := &q.clock
-	limit := batchproto.MaxAhead
-	if q.high == 0 {
-		limit = batchproto.ClockTolerance
+// sensorClock is what the latest samples have shown of a clock that was ahead.
+type sensorClock struct {
+	ahead  sample.Time // When it was last seen to be.
+	onTime sample.Time // Since when it has seemed right, or zero.
+	lead   sample.Time // How far ahead of their arrival its samples were then.
+}
+
+// correctTimes gives a part's samples their offsets.
+func (t *turbine) correctTimes(ctx context.Context, cat *catalog.Catalog, p *Part, arrived sample.Time) {
+	clocks := t.currentClocks()
+	if len(clocks) == 0 && p.times.To <= arrived+tolerance {
+		return
 	}
-	var newest sample.Time
-	ahead := sample.Span{From: sample.Forever} // Source times.
-	for i := range m.readings {
-		r := &m.readings[i]
-		s := q.sensor(r.Kind, int(r.Sensor))
-		if s == nil || r.Mode != Live {
+	if t.examine(cat, p, clocks, arrived) {
+		t.saveClocks(ctx, arrived)
+	}
+	clocks = t.currentClocks()
+	for sensor, readings := range p.sensors() {
+		for i := range readings {
+			r := &readings[i]
+			if r.Mode != series.Timed {
+				continue
+			}
+			r.Offset = offsetAt(clocks, sensor, r.Time)
+			if r.Farm() > arrived+tolerance {
+				r.Offset = arrived - r.Time // The turbine has more wrong clocks than the ledger keeps.
+			}
+		}
+	}
+}
+
+func offsetAt(clocks []records.Clock, sensor records.SensorID, source sample.Time) sample.Time {
+	if c := records.LastClock(clocks, sensor, source); c != nil {
+		return c.Offset
+	}
+	return 0
+}
+
+func (t *turbine) currentClocks() []records.Clock {
+	clocks := t.sink.Clocks(t.id)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.clocks.unsaved {
+		clocks = records.AddClock(clocks, c)
+	}
+	return clocks
+}
+
+// examine notes the clocks that a part gives evidence for, and reports whether it is time to save any.
+func (t *turbine) examine(cat *catalog.Catalog, p *Part, clocks []records.Clock, arrived sample.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	watch := &t.clocks
+	var times []sample.Time
+	for sensor, readings := range p.sensors() {
+		times = times[:0]
+		for _, r := range readings {
+			if r.Mode == series.Timed {
+				times = append(times, r.Time)
+			}
+		}
+		if len(times) == 0 {
 			continue
 		}
-		if s.ahead = r.Time+c.offset > m.arrived+limit; s.ahead {
-			ahead.From, ahead.To = min(ahead.From, r.Time), max(ahead.To, r.Time)
-		} else if s.step > 0 {
-			newest = max(newest, r.Time)
-			s.heard = q.watermark.active
+		kind, _ := sensor.Split()
+		c, found := measure(clocks, sensor, times, arrived)
+		if found {
+			watch.sensors[sensor] = sensorClock{ahead: arrived}
+		} else if watch.putRight(clocks, sensor, times[len(times)-1], arrived, cat.Kinds[kind].OnChange) {
+			c, found = records.Clock{From: startOfRun(times, len(times)-1)}, true
+		}
+		if found {
+			c.Turbine, c.Sensors, c.At = t.id, []records.SensorID{sensor}, arrived
+			watch.unsaved = records.AddClock(watch.unsaved, c)
 		}
 	}
-	switch age := m.arrived - newest - c.offset; {
-	case ahead.To != 0 && q.mostAreAhead():
-		q.adopt(m.arrived-ahead.To, ahead.From)
-	case newest == 0:
-	case age < -batchproto.ClockTolerance:
-		if c.since = 0; m.arrived-c.slewed >= sample.Second {
-			c.offset, c.slewed = c.offset-slew, m.arrived
+	return len(watch.unsaved) > 0 && arrived-watch.failed >= retryAfter
+}
+
+// measure returns a new clock if some of a sensor's source times would lie after their arrival.
+func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Time, arrived sample.Time) (records.Clock, bool) {
+	var ahead sample.Span
+	for i, t := range times {
+		if t+offsetAt(clocks, sensor, t) <= arrived+tolerance {
+			continue
 		}
-	case age <= batchproto.ClockTolerance || age <= plainlyBehind && newest+c.offset > q.sealed:
-		c.since = 0
-	case q.onlyResends(m): // Their age is the gateway's wait for an answer.
-	case c.since <= q.watermark.stalled || age < c.firstAge-steadyWithin || m.arrived-c.since > 10*steadyFor:
-		c.since, c.firstAge, c.leastAge, c.strayed, c.returned = m.arrived, age, age, false, false
-	case age > c.firstAge+steadyWithin:
-		c.strayed = true
-	case c.strayed && !c.returned: // A backlog that grew passes this age again as it shrinks.
-		c.since, c.returned = m.arrived, true
-	default:
-		if c.leastAge = min(c.leastAge, age); m.arrived-c.since >= steadyFor {
-			q.adopt(c.offset+c.leastAge, newest)
+		if ahead.Empty() {
+			ahead = instant(startOfRun(times, i))
 		}
+		ahead = ahead.Hull(instant(t))
+	}
+	if ahead.Empty() {
+		return records.Clock{}, false
+	}
+	c := records.Clock{From: ahead.From + 1, Offset: (arrived - ahead.To) / sample.Millisecond * sample.Millisecond}
+	if ahead.To <= arrived+tolerance && ahead.To >= arrived-tolerance {
+		c.Offset = 0 // An admin had corrected a slow clock, which has since been put right.
+	}
+	// Sensors that share a clock keep their order if they share an offset.
+	if i := slices.IndexFunc(clocks, func(other records.Clock) bool { return other.Agrees(c.Offset) }); i >= 0 && c.Offset != 0 {
+		c.Offset = clocks[i].Offset
+	}
+	return c, true
+}
+
+// startOfRun goes back from one of a sensor's times to the last step of its clock, as far as a message shows.
+func startOfRun(times []sample.Time, i int) sample.Time {
+	for i > 0 && times[i] >= times[i-1] && times[i]-times[i-1] <= tolerance {
+		i--
+	}
+	return times[i]
+}
+
+// putRight reports whether a sensor's newest time shows that its clock is no longer ahead. One timely
+// sample is not enough for a periodic sensor: it may be a resend that was delayed by just the clock's error.
+func (w *clockWatch) putRight(clocks []records.Clock, sensor records.SensorID, newest, arrived sample.Time, onChange bool) bool {
+	c := records.LastClock(clocks, sensor, sample.Forever)
+	if c == nil || c.ForAll() || c.Offset >= 0 {
+		delete(w.sensors, sensor)
+		return false
+	}
+	wrongBy, lead, seen := -c.Offset, newest-arrived, w.sensors[sensor]
+	if lead < -tolerance || lead > min(tolerance, wrongBy/4) {
+		seen.onTime = 0
+		if lead > wrongBy*3/4 {
+			seen.ahead = arrived
+		}
+		w.sensors[sensor] = seen
+		return false
+	}
+	if seen.onTime == 0 || max(lead-seen.lead, seen.lead-lead) > steadyWithin {
+		seen.onTime, seen.lead = arrived, lead
+	}
+	w.sensors[sensor] = seen
+	tooSoonForDelay := arrived-seen.ahead < wrongBy/4
+	return onChange || tooSoonForDelay || arrived-seen.onTime >= steadyFor
+}
+
+// saveClocks offers the unsaved clocks to the ledger. Samples are kept whatever it answers.
+func (t *turbine) saveClocks(ctx context.Context, now sample.Time) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	t.mu.Lock()
+	unsaved := t.clocks.unsaved
+	t.mu.Unlock()
+	for _, c := range unsaved {
+		if err := t.sink.SetClock(ctx, c); err != nil {
+			t.mu.Lock()
+			t.clocks.failed = now
+			t.mu.Unlock()
+			return
+		}
+		t.mu.Lock()
+		t.clocks.unsaved = slices.DeleteFunc(slices.Clone(t.clocks.unsaved), func(other records.Clock) bool {
+			return other.At == c.At && other.From == c.From && slices.Equal(other.Sensors, c.Sensors)
+		})
+		t.mu.Unlock()
 	}
 }
 
-// onlyResends reports whether the farm has had all of a message's periodic samples before.
-func (q *sequencer) onlyResends(m *message) bool {
-	for i := range m.readings {
-		r := &m.readings[i]
-		if s := q.sensor(r.Kind, int(r.Sensor)); s != nil && s.step > 0 && !q.hasHad(s, r) {
-			return false
+// AdminClock returns the clock that gives an admin's offset to all that a turbine sends from now on.
+func AdminClock(clocks []records.Clock, turbine int, offset sample.Time, by string, now sample.Time) records.Clock {
+	// It must reach back to the source's present time, which any of these offsets may tell.
+	behind := max(offset, 0)
+	for _, c := range clocks {
+		if c.ForAll() {
+			behind = max(offset, c.Offset, 0)
 		}
 	}
-	return true
-}
-
-// mostAreAhead keeps one sensor's bad times from moving the whole turbine's.
-func (q *sequencer) mostAreAhead() bool {
-	votes := 0
-	for s := range q.sensors {
-		if s.ahead {
-			votes++
-		} else if q.live(s) {
-			votes--
-		}
-	}
-	return votes > 0
-}
-
-// adopt takes an offset, or the nearest to it under which a source time is still new.
-func (q *sequencer) adopt(offset, source sample.Time) {
-	if offset = sample.Time(time.Duration(offset).Round(time.Millisecond)); max(offset, -offset) <= batchproto.ClockTolerance {
-		offset = 0
-	}
-	q.clock = sourceClock{offset: max(offset, q.high+1-source)}
-	q.memory = memory{}
-	for s := range q.sensors {
-		s.ahead, s.vouched = false, 0
-	}
+	return records.Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by}
 }

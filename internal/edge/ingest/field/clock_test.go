@@ -1,55 +1,131 @@
 package field_test
 
 import (
-	"slices"
-	"sync"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// The gateway gets no answers, and sends all that it has in flight again every 2 s. In each
-// round, the last message that gets through has the age of the last in the round before.
-func TestRoundsOfResendsAreNotAWrongClock(t *testing.T) {
-	for name, home := range map[string]string{"to the same home": "edge-1", "to the next": "edge-2"} {
-		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
-				s.steady(2 * time.Second)
-				first := s.sealed() + 100*ms
-				s.steady(8 * time.Second)
-				s.SetHome(home)
-				time.Sleep(time.Second)
-				for round := range sample.Time(4) {
-					for next := first; next <= first+round*2*second; next += 500 * ms {
-						s.keep(at(oil, next, 60), at(pressure, next, 3))
+func TestAClockThatIsAheadGetsAnOffsetAndLosesIt(t *testing.T) {
+	for _, ahead := range []sample.Time{2500 * ms, 8 * second, sample.Hour} {
+		for _, quorum := range []bool{true, false} {
+			t.Run(fmt.Sprint(time.Duration(ahead), quorum), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.farm.NoQuorum.Store(!quorum)
+					for _, wrongBy := range []sample.Time{0, ahead, 0, ahead, 0} {
+						s.every(12*time.Second, func(now sample.Time, value float64) {
+							s.keep(at(oil, now+wrongBy, value), at(pressure, now, value))
+						})
 					}
-					time.Sleep(time.Duration(first + (11+2*round)*second - sample.Now()))
-				}
-				s.steady(time.Second)
-				time.Sleep(4 * time.Second)
-				if points := s.Points(1, oil, 0); len(points) != 110 || slices.ContainsFunc(points, func(p sample.Point) bool { return p.Offset != 0 }) {
-					s.Errorf("%d samples, and the last is %+v", len(points), points[len(points)-1])
-				}
+					s.expectTrueTimes(oil, 600)
+					s.expectTrueTimes(pressure, 600)
+					s.farm.NoQuorum.Store(false)
+					s.steady(6*time.Second, 0)
+					if clocks := s.farm.Clocks(1); len(clocks) != 4 {
+						s.Errorf("the ledger has %+v", clocks)
+					}
+				})
 			})
+		}
+	}
+}
+
+func TestAResendToAnotherEdgeGetsTheSameTime(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 5 * time.Second, 8 * time.Second, time.Minute} {
+		withSite(t, func(s *site) {
+			s.steady(time.Second, 8*second)
+			resend := at(oil, sample.Now()+8*second, 1)
+			var backlog []reading
+			s.every(delay, func(now sample.Time, value float64) { backlog = append(backlog, at(oil, now+8*second, value)) })
+			s.edge = 1
+			s.keep(resend)
+			for _, r := range backlog {
+				s.keep(r)
+			}
+			s.steady(time.Second, 8*second)
+			s.expectTrueTimes(oil, 20+len(backlog))
 		})
 	}
 }
 
-// A gateway's backlog keeps its age while the farm lets it get no further ahead.
-func TestABacklogThatTheFarmHoldsUpIsNotAWrongClock(t *testing.T) {
+func TestAFlushFromAFastClockIsMovedWhole(t *testing.T) {
 	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		time.Sleep(12 * time.Second)
-		s.HoldAcks(true)
-		var inFlight sync.WaitGroup
-		every(5*time.Second, func(now sample.Time, _ int) {
-			inFlight.Go(func() { _, _ = s.try(s.Context(), at(oil, now-12*second, 60), at(pressure, now-12*second, 3)) })
+		for _, wrongBy := range []sample.Time{8 * second, 8 * second, 8 * second} {
+			var flush []reading
+			s.every(10*time.Second, func(now sample.Time, value float64) { flush = append(flush, at(oil, now+wrongBy, value)) })
+			s.keep(flush...)
+		}
+		s.expectTrueTimes(oil, 300)
+	})
+}
+
+func TestAnotherEdgeSeesThatAClockWasPutRight(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(10*time.Second, 8*second)
+		s.edge = 1
+		s.steady(10*time.Second, 0)
+		points := s.samples(oil)
+		if last := points[len(points)-1]; len(points) != 200 || last.Offset != 0 || last.Time != sample.Now() {
+			s.Errorf("%d samples, and the last is %+v", len(points), last)
+		}
+	})
+}
+
+func TestAPLCHasItsOwnClock(t *testing.T) {
+	withSite(t, func(s *site) {
+		for _, wrongBy := range []sample.Time{0, 8 * second, 8 * second, 0} {
+			s.steady(20*time.Second, 0)
+			s.keep(at(inlet, sample.Now()+wrongBy, (sample.Now() - s.start).Seconds()))
+		}
+		s.expectTrueTimes(inlet, 4)
+		s.expectTrueTimes(oil, 800)
+	})
+}
+
+func TestASteadyDelayIsNoSlowClock(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.every(time.Minute, func(now sample.Time, value float64) {
+			s.keep(at(oil, now-20*second, (now - 20*second - s.start).Seconds()))
 		})
-		s.HoldAcks(false)
-		inFlight.Wait()
-		if points := s.expect(oil, 70, 0); slices.ContainsFunc(points, func(p sample.Point) bool { return p.Offset != 0 }) {
-			s.Error("it has an offset")
+		s.expectTrueTimes(oil, 600)
+	})
+}
+
+func TestAnAdminCorrectsASlowClock(t *testing.T) {
+	withSite(t, func(s *site) {
+		set := func(offset sample.Time) {
+			if err := s.farm.SetClock(s.Context(), field.AdminClock(s.farm.Clocks(1), 1, offset, "admin", sample.Now())); err != nil {
+				s.Fatal(err)
+			}
+		}
+		set(sample.Hour)
+		s.steady(10*time.Second, -sample.Hour)
+		s.steady(10*time.Second, 0) // It has been put right, and nobody has said so.
+		s.expectTrueTimes(oil, 200)
+
+		set(sample.Hour)
+		set(0)
+		s.steady(100*time.Millisecond, -sample.Hour)
+		if first := s.samples(oil)[0]; first.Time != sample.Now()-sample.Hour || first.Offset != 0 {
+			s.Errorf("after the offset was taken away, got %+v", first)
+		}
+	})
+}
+
+func TestWildTimesDoNotFillTheLedger(t *testing.T) {
+	withSite(t, func(s *site) {
+		var wild sample.Time
+		s.every(20*time.Second, func(now sample.Time, value float64) {
+			wild += sample.Minute
+			s.keep(at(oil, now+wild, value))
+		})
+		s.expectTrueTimes(oil, 200)
+		if n := len(s.farm.Clocks(1)); n != records.MaxClocks {
+			s.Errorf("%d clocks", n)
 		}
 	})
 }

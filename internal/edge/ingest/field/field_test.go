@@ -1,25 +1,22 @@
 package field_test
 
 import (
-	"context"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
 	ms, second = sample.Millisecond, sample.Second
-	// Three kinds of one sensor. The first two report at 10 Hz, and the last on change.
-	oil, pressure, inlet sample.KindID = 1, 2, 3
+	// Kinds of one sensor. The first two report at 10 Hz, and the others on change, the last in a lane of its own.
+	oil, pressure, inlet, stop sample.KindID = 1, 2, 3, 47
 )
 
 type reading struct {
@@ -31,374 +28,212 @@ func at(kind sample.KindID, t sample.Time, value float64) reading {
 	return reading{kind, field.Reading{Time: t, Value: value}}
 }
 
-// site has three edges. Gateways talk to the third, and the first is home.
+// site has three edges, and a gateway that sends to one of them.
 type site struct {
 	*testing.T
-	*ingesttest.Site
-	cat   *catalog.Catalog
+	farm  *ingesttest.Log
 	edges [3]*field.Inputs
+	edge  int
+	start sample.Time
 }
 
 func withSite(t *testing.T, story func(*site)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &site{T: t, cat: catalog.Reference(1, 3)}
-		s.cat.Kinds[inlet].OnChange = true
-		s.Site = ingesttest.NewFarm(t, s.cat).Serve(3)
-		for i, name := range s.Addrs {
-			s.edges[i] = s.Field(name)
+		cat := catalog.Reference(1, 3)
+		cat.Kinds[inlet].OnChange, cat.Kinds[stop].OnChange = true, true
+		s := &site{T: t, farm: ingesttest.NewLog(t, cat), start: sample.Now()}
+		for i := range s.edges {
+			s.edges[i] = s.farm.Field()
 		}
 		story(s)
 	})
 }
 
-func (s *site) try(ctx context.Context, readings ...reading) ([]field.Problem, error) {
-	w, err := s.edges[2].NewWrite("test", ingesttest.Gateway)
+func (s *site) try(readings ...reading) error {
+	w, err := s.edges[s.edge].NewWrite("test", ingesttest.Gateway)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, r := range readings {
-		w.Add(i, w.Turbine(i, []byte("T1")), []byte(s.cat.Kinds[r.kind].Name), r.Reading)
+		w.Add(i, w.Turbine(i, []byte("T1")), []byte(s.farm.Catalog().Kinds[r.kind].Name), r.Reading)
 	}
-	problems, _, err := w.Commit(ctx)
-	return problems, err
-}
-
-// send returns the reasons for any refusals.
-func (s *site) send(readings ...reading) (reasons []string) {
-	s.Helper()
-	problems, err := s.try(s.Context(), readings...)
-	if err != nil {
-		s.Fatal(err)
+	problems, _, err := w.Commit(s.Context())
+	if problems != nil {
+		return fmt.Errorf("refused: %v", problems)
 	}
-	for _, p := range problems {
-		reasons = append(reasons, p.Reason)
-	}
-	return reasons
+	return err
 }
 
 func (s *site) keep(readings ...reading) {
 	s.Helper()
-	if reasons := s.send(readings...); reasons != nil {
-		s.Fatalf("%v refused: %v", readings, reasons)
+	if err := s.try(readings...); err != nil {
+		s.Fatal(err)
 	}
 }
 
-// every calls tick ten times a second, with the time and a count.
-func every(d time.Duration, tick func(now sample.Time, n int)) {
-	next := sample.Now() / (100 * ms) * 100 * ms
-	for n := range int(d / (100 * time.Millisecond)) {
-		next += 100 * ms
-		time.Sleep(time.Duration(next - sample.Now()))
-		tick(next, n)
+// every calls tick ten times a second, with the time, and the seconds since the start as a value.
+func (s *site) every(d time.Duration, tick func(now sample.Time, value float64)) {
+	for range d / (100 * time.Millisecond) {
+		time.Sleep(100 * time.Millisecond)
+		tick(sample.Now(), (sample.Now() - s.start).Seconds())
 	}
 }
 
-func (s *site) steady(d time.Duration) {
-	every(d, func(now sample.Time, _ int) { s.keep(at(oil, now, 60), at(pressure, now, 3)) })
+// steady sends the oil temperature from a clock with some error.
+func (s *site) steady(d time.Duration, ahead sample.Time) {
+	s.every(d, func(now sample.Time, value float64) { s.keep(at(oil, now+ahead, value)) })
 }
 
-func (s *site) sealed() sample.Time {
-	batches := s.Batches(1)
-	return batches[len(batches)-1].Span.To
+// samples leaves out what is restated.
+func (s *site) samples(kind sample.KindID) []sample.Point {
+	return slices.DeleteFunc(s.farm.Points(1, kind, 0), func(p sample.Point) bool { return p.Quality&sample.Restated != 0 })
 }
 
-// expect waits for the last samples to be sealed, and checks how many there are, and
-// how many numbers were skipped.
-func (s *site) expect(kind sample.KindID, count, skipped int) []sample.Point {
+// expectTrueTimes checks that there are so many samples, each served at the time at which it was taken.
+func (s *site) expectTrueTimes(kind sample.KindID, count int) {
 	s.Helper()
-	time.Sleep(4 * time.Second)
-	points := slices.DeleteFunc(s.Points(1, kind, 0), func(p sample.Point) bool { return p.Quality&sample.Restated != 0 })
-	gaps := 0
-	for i := 1; i < len(points); i++ {
-		if points[i].Incarnation != points[0].Incarnation || points[i].Seq <= points[i-1].Seq {
-			s.Fatalf("%+v follows %+v", points[i], points[i-1])
-		}
-		gaps += int(points[i].Seq - points[i-1].Seq - 1)
+	points := s.samples(kind)
+	if len(points) != count {
+		s.Errorf("%d samples, want %d", len(points), count)
 	}
-	if len(points) != count || gaps != skipped {
-		s.Fatalf("%d samples with %d numbers skipped, want %d and %d", len(points), gaps, count, skipped)
-	}
-	return points
-}
-
-func TestASpanIsSealedOnceEverySensorHasReported(t *testing.T) {
-	withSite(t, func(s *site) {
-		every(3*time.Second, func(now sample.Time, n int) {
-			s.keep(at(oil, now, 60))
-			early := s.sealed()
-			s.keep(at(pressure, now, 3))
-			if n > 10 && (early >= now || s.sealed() != now) {
-				s.Fatalf("at %d, sealed through %d and then %d", now, early, s.sealed())
-			}
-		})
-		s.expect(pressure, 30, 0)
-	})
-}
-
-func TestALaggardHoldsTheOthersForASecondAtMost(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		stopped := s.sealed()
-		every(3*time.Second, func(now sample.Time, n int) {
-			s.keep(at(oil, now, 60))
-			if behind := now - s.sealed(); behind > 1100*ms || n > 25 && behind > 0 {
-				s.Fatalf("%d ms behind after %d ticks", behind/ms, n)
-			}
-		})
-		if got := s.send(at(pressure, stopped+100*ms, 3), at(oil, sample.Now(), 61)); !slices.Equal(got, []string{field.Late}) {
-			s.Errorf("a sample from 3 s ago: %v", got)
+	for _, p := range points {
+		if got := (p.Time - s.start).Seconds(); got != p.Value {
+			s.Fatalf("the sample of %v s is at %v s, with an offset of %v s", p.Value, got, p.Offset.Seconds())
 		}
-		s.steady(time.Second)
-		s.expect(pressure, 30, 30)
-		if n := s.Counters.Read()[ingest.Counter{Protocol: "test", Reason: field.Late}]; n != 1 {
-			s.Errorf("%d late samples counted", n)
-		}
-	})
-}
-
-func TestJitterIsNotLossButLossIsDeclared(t *testing.T) {
-	withSite(t, func(s *site) {
-		random := rand.New(rand.NewPCG(1, 2))
-		var sent []sample.Time
-		every(time.Minute, func(now sample.Time, n int) {
-			if n%100 != 50 {
-				sent = append(sent, now-60*ms+sample.Time(random.Int64N(int64(60*ms))))
-				s.keep(at(oil, sent[len(sent)-1], float64(n)))
-			}
-		})
-		for i, p := range s.expect(oil, 594, 6) {
-			if p.Time != sent[i] || p.Seq != uint64(p.Value)+1 {
-				s.Fatalf("sample %d is %+v", i, p)
-			}
-		}
-	})
-}
-
-func TestResendsAreDroppedAndConflictsRefused(t *testing.T) {
-	withSite(t, func(s *site) {
-		every(3*time.Second, func(now sample.Time, n int) {
-			for range 2 {
-				s.keep(at(oil, now, 60), at(oil, now-sample.Time(min(n, 15))*100*ms, 60))
-			}
-			if got := s.send(at(oil, now, 99)); !slices.Equal(got, []string{field.Late}) {
-				s.Fatalf("another value for the same time: %v", got)
-			}
-		})
-		s.expect(oil, 30, 0)
-	})
-}
-
-func TestANewHomeCarriesOnWithAcknowledgedSamplesAndTheSameNumbers(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.keep(at(inlet, sample.Now(), 4))
-		every(4*time.Second, func(now sample.Time, n int) {
-			s.keep(at(oil, now, float64(n)))
-			if n == 20 {
-				if s.sealed() >= now {
-					s.Fatal("the test needs a sample that is not sealed")
-				}
-				s.Hosts["edge-1"].Pause(true)
-				time.AfterFunc(50*time.Millisecond, func() { s.SetHome("edge-2") })
-				s.keep(at(oil, now-100*ms, 19), at(pressure, now, 3))
-				return
-			}
-			s.keep(at(pressure, now, 3))
-		})
-		s.expect(oil, 40, 0)
-		s.expect(inlet, 1, 0)
-		if rows := s.Points(1, inlet, 0); len(rows) != 5 || rows[4].Value != 4 {
-			s.Errorf("the last value was restated as %+v", rows)
-		}
-	})
-}
-
-func TestTheLastSamplesSurviveASourceAndItsHomeDyingTogether(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		s.keep(at(oil, s.sealed()+100*ms, 99))
-		s.edges[0].Close()
-		s.edges[2].Close() // The only other machine that has heard from the source.
-		s.SetHome("edge-2")
-		time.Sleep(3 * time.Second)
-		s.expect(oil, 21, 0)
-	})
-}
-
-func TestNoAcknowledgementWithoutASecondCopy(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		s.HoldAcks(true)
-		r := at(oil, s.sealed()+100*ms, 61)
-		if _, err := s.try(s.Context(), r); err == nil {
-			s.Fatal("acknowledged")
-		}
-		s.SetHome("edge-2")
-		if _, err := s.try(s.Context(), r); err == nil {
-			s.Fatal("a new home acknowledged the resend")
-		}
-		s.HoldAcks(false)
-		s.keep(r)
-		s.expect(oil, 21, 0)
-	})
-}
-
-func TestReportOnChange(t *testing.T) {
-	withSite(t, func(s *site) {
-		first := sample.Now() - sample.Hour
-		s.steady(2 * time.Second)
-		s.keep(at(inlet, first, 4))
-		s.steady(3 * time.Second)
-		s.keep(reading{inlet, field.Reading{Mode: field.Doubt, Time: sample.Now()}})
-		doubted := len(s.Points(1, inlet, 0))
-		s.steady(3 * time.Second)
-		if rows := s.Points(1, inlet, 0); len(rows) != doubted || doubted != 3 || rows[2].Time-rows[2].Offset != first || rows[2].Seq != rows[0].Seq {
-			s.Errorf("%d rows before the doubt, and now %+v", doubted, rows)
-		}
-		s.keep(at(inlet, sample.Now(), 5))
-		s.expect(inlet, 2, 1)
-	})
-}
-
-// An answer is lost with its edge. The gateway waits for it, and has the other sensor's sample behind it.
-func TestWaitingForALostAnswerMakesNoSensorLate(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		next := s.sealed() + 100*ms
-		s.keep(at(oil, next, 60))
-		time.Sleep(2 * time.Second)
-		s.keep(at(oil, next, 60))
-		s.keep(at(pressure, next, 3))
-		s.expect(pressure, 21, 0)
-
-		s.steady(2 * time.Second)
-		next = s.sealed() + 100*ms
-		every(2*time.Second, func(sample.Time, int) { s.keep(at(oil, next, 60)) })
-		if s.sealed() < next {
-			s.Error("a gateway that only resends keeps its last sample from the rules")
-		}
-	})
-}
-
-func TestABacklogIsNotAWrongClock(t *testing.T) {
-	for name, mode := range map[string]field.Mode{"oldest first": field.Live, "after a birth": field.Replayed} {
-		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
-				s.steady(2 * time.Second)
-				from := s.sealed()
-				time.Sleep(2 * time.Minute)
-				end, count := from+2*sample.Minute, 20
-				if mode == field.Replayed {
-					s.keep(at(oil, end, 60))
-				}
-				for ; from < end; from += 2 * second {
-					for _, kind := range []sample.KindID{oil, pressure} {
-						var backlog []reading
-						for t := from + 100*ms; t <= from+2*second; t += 100 * ms {
-							backlog = append(backlog, reading{kind, field.Reading{Time: t, Value: 60, Mode: mode}})
-						}
-						s.keep(backlog...)
-						time.Sleep(50 * time.Millisecond)
-					}
-					count += 20
-				}
-				if points := s.expect(oil, count, 0); slices.ContainsFunc(points, func(p sample.Point) bool { return p.Offset != 0 }) {
-					s.Error("it has an offset")
-				}
-			})
-		})
 	}
 }
 
-// The gateway repeats one request while the farm is down. Its backlog then passes, once, the age that the request had.
-func TestABacklogThatGrewFirstIsNotAWrongClock(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		next := s.sealed() + 100*ms
-		time.Sleep(11 * time.Second)
-		s.keep(at(oil, next, 60))
-		time.Sleep(4 * time.Second)
-		count := 20
-		for end := sample.Now(); next <= end; next, count = next+100*ms, count+1 {
-			s.keep(at(oil, next, 60))
+// held returns a report-on-change sensor's value at each of some seconds since the start, with ? for unknown.
+func (s *site) held(kind sample.KindID, seconds ...sample.Time) string {
+	var values []any
+	for _, n := range seconds {
+		var value any = "?"
+		t := s.start + n*second
+		for r := range sample.Runs(s.farm.Read(1, kind, sample.Span{From: t - 1, To: t}).Runs) {
+			value = r.Value(0, 0)
 		}
-		if points := s.expect(oil, count, 0); slices.ContainsFunc(points, func(p sample.Point) bool { return p.Offset != 0 }) {
-			s.Error("it has an offset")
-		}
-	})
+		values = append(values, value)
+	}
+	return fmt.Sprint(values)
 }
 
-func TestASlowClockIsCorrectedThoughSomeMessagesAreDelayed(t *testing.T) {
-	withSite(t, func(s *site) {
-		every(5*time.Second, func(now sample.Time, _ int) {
-			s.send(at(pressure, now-sample.Hour-second, 3))
-			s.send(at(oil, now-sample.Hour, 60))
-		})
-		if behind := sample.Now() - s.sealed(); behind > 2*second {
-			s.Errorf("farm time is %d ms behind", behind/ms)
-		}
-	})
-}
-
-func TestSilenceIsDeclared(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		last := s.sealed()
-		if time.Sleep(10 * time.Second); s.sealed() != last {
-			s.Error("silence moved the watermark")
-		}
-		s.steady(2 * time.Second)
-		s.expect(oil, 40, 100)
-		if !slices.ContainsFunc(s.Batches(1), func(b ingest.Batch) bool { return b.Before == records.SourceSilent && b.Span.From > last }) {
-			s.Error("no batch says that the source was silent")
-		}
-	})
-}
-
-func TestWrongClocks(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, after sample.Time
-		refused       int
-	}{
-		"hours ahead":   {3 * sample.Hour, 3 * sample.Hour, 0},
-		"hours behind":  {-3 * sample.Hour, -3 * sample.Hour, 0},
-		"steps forward": {0, sample.Hour, 0},
-		"steps back":    {0, -30 * second, 30},
-		"is put right":  {sample.Hour, 0, 30},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
-				refused, sent := 0, map[float64]sample.Time{}
-				every(12*time.Second, func(now sample.Time, n int) {
-					if sent[float64(n)] = now + c.before; n >= 50 {
-						sent[float64(n)] = now + c.after
-					}
-					refused += len(s.send(at(oil, sent[float64(n)], float64(n))))
-				})
-				if behind := sample.Now() - s.sealed(); refused != c.refused || behind < 0 || behind > 100*ms {
-					s.Fatalf("%d refused, and farm time is %d ms behind", refused, behind/ms)
-				}
-				time.Sleep(4 * time.Second)
-				points := s.Points(1, oil, 0)
-				for i, p := range points {
-					if p.Time-p.Offset != sent[p.Value] || p.Seq != uint64(p.Value)+1 {
-						s.Fatalf("sample %d is %+v", i, p)
-					}
-				}
-				if len(points) != 120-refused {
-					s.Errorf("%d samples", len(points))
-				}
-			})
-		})
+func (s *site) expectHeld(kind sample.KindID, want string, seconds ...sample.Time) {
+	s.Helper()
+	if got := s.held(kind, seconds...); got != want {
+		s.Errorf("at %v s the values are %s, want %s", seconds, got, want)
 	}
 }
 
-func TestOneSensorsBadTimeMovesNoClock(t *testing.T) {
+func TestAnyEdgeTakesAnyTime(t *testing.T) {
 	withSite(t, func(s *site) {
-		s.steady(2 * time.Second)
-		if got := s.send(at(oil, sample.Now()+sample.Hour, 60)); !slices.Equal(got, []string{field.Future}) {
-			s.Errorf("got %v", got)
+		var backlog []reading
+		s.every(20*time.Minute, func(now sample.Time, value float64) { backlog = append(backlog, at(oil, now, value)) })
+		s.every(time.Second, func(now sample.Time, value float64) {
+			s.edge = (s.edge + 1) % 3
+			s.keep(at(oil, now, value))
+			s.keep(backlog[:min(len(backlog), 2000)]...) // Half of them for the second time.
+			backlog = backlog[min(len(backlog), 1000):]
+		})
+		s.keep(backlog...)
+		s.expectTrueTimes(oil, 12010)
+		if holes := s.farm.Read(1, oil, sample.Span{From: s.start + second, To: sample.Now()}).Holes; holes != nil {
+			s.Errorf("holes: %v", holes)
 		}
-		s.steady(time.Second)
-		s.expect(oil, 30, 0)
+	})
+}
+
+func TestNothingIsAcknowledgedWithoutTwoDisks(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.farm.NoDisk.Store(true)
+		old := at(inlet, s.start-sample.Hour, 1)
+		for range 4 {
+			if s.try(old) == nil {
+				s.Fatal("it was acknowledged")
+			}
+		}
+		s.farm.NoDisk.Store(false)
+		s.keep(old)
+		s.expectHeld(inlet, "[1]", 1)
+	})
+}
+
+func TestSamplesWithoutTimesAreNeverResends(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(oil, field.NoTime, 5), at(oil, field.NoTime, 5))
+		s.keep(at(oil, field.NoTime, 5))
+		points := s.samples(oil)
+		if len(points) != 3 || points[2].Time != s.start+2 || points[2].Offset != 0 {
+			s.Errorf("got %+v", points)
+		}
+	})
+}
+
+func TestAValueHoldsWhileItsGatewayIsAlive(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, s.start-sample.Hour, 7), at(stop, s.start-sample.Hour, 1))
+		s.steady(10*time.Second, 0)
+		var backlog []reading
+		s.every(10*time.Second, func(now sample.Time, value float64) { backlog = append(backlog, at(oil, now, value)) })
+		s.steady(10*time.Second, 0)
+		s.expectHeld(inlet, "[7 ? 7 ?]", 5, 15, 25, 35)
+		s.expectHeld(stop, "[1 ? 1 ?]", 5, 15, 25, 35)
+		s.keep(append(backlog, at(stop, s.start+14*second, 0))...)
+		s.expectHeld(stop, "[1 0 0 ?]", 13, 15, 25, 35)
+	})
+}
+
+func TestOneMessageDoesNotVouchForAnOutageWithinIt(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, s.start, 7), at(oil, s.start, 0))
+		time.Sleep(20 * time.Second)
+		s.keep(at(oil, s.start+2*second, 2), at(oil, s.start+20*second, 20))
+		s.expectHeld(inlet, "[7 ? 7]", 1, 10, 20)
+	})
+}
+
+func TestWithNoPeriodicSamplesAValueJustHolds(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, s.start, 7))
+		s.expectHeld(inlet, "[7 7]", 1, 100_000)
+	})
+}
+
+func TestDoubtsEndWithABirthOrAReplay(t *testing.T) {
+	withSite(t, func(s *site) {
+		birth := reading{inlet, field.Reading{Time: s.start - sample.Hour, Value: 7, Mode: field.Birth}}
+		doubt := func(since sample.Time) reading { return reading{inlet, field.Reading{Time: since, Mode: field.Doubt}} }
+		s.keep(birth)
+		time.Sleep(10 * time.Second)
+		s.keep(doubt(sample.Forever))
+		time.Sleep(10 * time.Second)
+		s.keep(doubt(sample.Forever), birth)
+		time.Sleep(10 * time.Second)
+		s.keep(doubt(s.start + 15*second)) // An earlier connection is found to be dead.
+		s.expectHeld(inlet, "[7 ? ? 7 7]", 9, 11, 19, 21, 40)
+
+		var history []reading
+		for t := s.start + 10*second; t < s.start+20*second; t += 100 * ms {
+			history = append(history, reading{oil, field.Reading{Time: t, Mode: field.Replayed}})
+		}
+		s.keep(history...)
+		s.expectHeld(inlet, "[7 7]", 11, 19)
+	})
+}
+
+func TestAPolledValueIsNotLoggedAtEveryPoll(t *testing.T) {
+	withSite(t, func(s *site) {
+		good := at(inlet, s.start-sample.Hour, 7)
+		bad := good
+		bad.Quality = sample.Bad
+		for _, r := range []reading{good, bad, good} {
+			s.every(20*time.Second, func(sample.Time, float64) { s.keep(r) })
+		}
+		if n := len(s.farm.Entries(1)); n > 12 {
+			s.Errorf("%d entries for 600 polls", n)
+		}
+		points := s.samples(inlet)
+		if len(points) != 3 || points[1].Quality != sample.Bad || points[2].Quality != 0 {
+			s.Errorf("got %+v", points)
+		}
 	})
 }

@@ -1,34 +1,39 @@
 package field
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
-	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
+
+// Sink is the farm, as an edge's field protocols see it.
+type Sink interface {
+	// Catalog is nil until headquarters has sent one.
+	Catalog() *catalog.Catalog
+	// Keep returns once two disks have each entry. After an error they may or may not be kept.
+	Keep(ctx context.Context, gateway string, entries []log.Entry) error
+	// Lane gives the kinds of a turbine that are placed with one kind.
+	Lane(turbine int, kind sample.KindID) sample.Kinds
+	// Clocks gives the offsets that the ledger has for a turbine.
+	Clocks(turbine int) []records.Clock
+	// SetClock commits an offset, and fails at once if there is no quorum.
+	SetClock(ctx context.Context, clock records.Clock) error
+}
 
 // Options describes one edge machine.
 type Options struct {
-	Name string
 	Farm int
-	Sink ingest.Sink
-	Net  mtls.Network
-	// Ledger stores the last values of report-on-change sensors.
-	Ledger Ledger
-	// Components are the parts of each turbine that field protocols send. Nil is all.
-	Components []string
-	// Lateness is how long one sensor may lag the rest of its turbine. The default is 1 s.
-	Lateness time.Duration
+	Sink Sink
 	// Token returns the gateway that a token belongs to.
 	Token func(token string) (trust.Identity, bool)
 	// Credentials, if set, know which gateways' certificates are revoked.
@@ -37,55 +42,34 @@ type Options struct {
 	Log         *slog.Logger
 }
 
-// Inputs is what an edge's field protocols share. Every edge of a farm runs one, since
-// any may be a turbine's home.
+// Inputs is what an edge's field protocols share.
 type Inputs struct {
 	Options
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	index   atomic.Pointer[index]
-	warned  atomic.Int64
-	parts   sync.Pool
+	index  atomic.Pointer[index]
+	warned atomic.Int64
+	parts  sync.Pool
 
-	mu    sync.Mutex
-	homes map[int]*home
-	idle  map[string][]net.Conn
+	mu       sync.Mutex
+	turbines map[int]*turbine
 }
 
-// Start starts to take messages that other edges forward.
-func Start(options Options) *Inputs {
-	options.Lateness = cmp.Or(options.Lateness, time.Second)
-	if len(options.Components) == 0 {
-		options.Components = nil
-	}
-	in := &Inputs{Options: options, homes: map[int]*home{}, idle: map[string][]net.Conn{}}
+// New returns an edge's inputs.
+func New(options Options) *Inputs {
+	in := &Inputs{Options: options, turbines: map[int]*turbine{}}
 	in.parts.New = func() any { return new(Part) }
-	in.ctx, in.stop = context.WithCancel(context.Background())
-	l := in.Net.Listen(service)
-	in.running.Go(func() { mtls.Serve(in.ctx, l, in.serveForwarded) })
-	in.running.Go(in.rescue)
 	return in
 }
 
-// Close ends every goroutine. Samples that were acknowledged but not sealed stay in the
-// farm's notes, for the next home.
-func (in *Inputs) Close() {
+func (in *Inputs) turbine(id int) *turbine {
 	in.mu.Lock()
-	in.stop()
-	idle := in.idle
-	in.idle = map[string][]net.Conn{}
-	in.mu.Unlock()
-	for _, conns := range idle {
-		for _, conn := range conns {
-			conn.Close()
-		}
+	defer in.mu.Unlock()
+	t := in.turbines[id]
+	if t == nil {
+		t = &turbine{id: id, sink: in.Sink, repeats: map[records.SensorID]repeat{}}
+		t.clocks.sensors = map[records.SensorID]sensorClock{}
+		in.turbines[id] = t
 	}
-	in.running.Wait()
-}
-
-func (in *Inputs) source(turbine int) ingest.Source {
-	return ingest.Source{Turbine: turbine, Components: in.Components}
+	return t
 }
 
 // TLS returns the settings of a field protocol's port. A client may show a gateway's

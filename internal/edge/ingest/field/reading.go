@@ -1,21 +1,23 @@
 // Package field takes samples from protocols that don't number them, such as MQTT and
-// InfluxDB's line protocol, and makes them keep the batch protocol's promises.
+// InfluxDB's line protocol, and turns them into log entries.
 //
-// Any edge takes a gateway's message and forwards it to the turbine's home machine.
-// There one sequencer drops resends, numbers each sensor's samples, declares upstream
-// loss and seals spans. A write returns only when two machines hold its samples, sealed
-// or not, and the numbering, so that another home can carry on. One that changes a
-// report-on-change sensor also waits for the farm's ledger, so that the value outlasts a blackout.
+// Any edge takes any message, whatever its times. It decides nothing about order, resends or
+// loss: package series works those out on reading. A write returns when two disks have it.
 package field
 
-import "github.com/windsnap/windsnap/internal/sample"
+import (
+	"math"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// NoTime is the time of a Reading that came without one. It gets that of its arrival.
+const NoTime sample.Time = math.MinInt64
 
 // Reading is one sample as a gateway sent it.
 type Reading struct {
-	Time    sample.Time // Source time.
+	Time    sample.Time // Source time, or NoTime.
 	Value   float64
-	Kind    sample.KindID
-	Sensor  uint16
 	Quality sample.Quality
 	Mode    Mode
 }
@@ -28,30 +30,11 @@ const (
 	Live Mode = iota
 	// Replayed is flagged by its source as from a backlog.
 	Replayed
+	// Birth is the value that holds now, however old its time. It ends a Doubt.
+	Birth
 	// Doubt is not a sample. It says that changes of a report-on-change sensor may have been
 	// lost, unless the sensor has reported since Time, by the edges' clocks.
 	Doubt
-)
-
-// message is one turbine's readings.
-type message struct {
-	turbine  int
-	arrived  sample.Time // When the first edge had it.
-	readings []Reading
-	encoded  []byte // A buffer for its frame.
-	// forgot comes back from the home. It is the sequencer's field of that name.
-	forgot sample.Time
-}
-
-// verdict is what became of a reading.
-type verdict = byte
-
-const (
-	kept verdict = iota
-	resent
-	tooLate
-	tooEarly
-	notInCatalogue
 )
 
 // Reasons for a refusal, as the counters name them.
@@ -62,7 +45,5 @@ const (
 	UnknownTurbine  = "unknown_source"
 	Forbidden       = "forbidden"
 	Unauthenticated = "unauthenticated"
-	Late            = "late"
-	Future          = "future"
 	NotReady        = "not_ready"
 )

@@ -3,14 +3,13 @@ package field
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -30,11 +29,8 @@ const (
 // Write gathers one gateway's samples, and then commits them. What is wrong with one
 // sample never costs the others. Each call names a place, such as a line, for its errors.
 type Write struct {
-	// Arrived is the time for samples that come without one.
+	// Arrived is when the samples came, by this edge's clock.
 	Arrived sample.Time
-	// Forgot, after Commit, is when the farm last lost the values of report-on-change sensors
-	// on one of the turbines, or zero. Those reported before then must be reported again.
-	Forgot sample.Time
 
 	in       *Inputs
 	protocol string
@@ -44,16 +40,6 @@ type Write struct {
 	count    int
 	refused  map[string]*tally
 	problems map[int]Problem
-}
-
-// Part is one turbine's share of a Write.
-type Part struct {
-	message
-	name    string
-	entry   *catalog.Turbine
-	last    *spelling
-	places  []int32
-	failure error
 }
 
 // Problem is the first thing that was refused at one place.
@@ -122,7 +108,7 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
 		if i < 0 {
 			p := w.in.parts.Get().(*Part)
-			*p = Part{message: message{turbine: id, arrived: w.Arrived, readings: p.readings[:0], encoded: p.encoded}, entry: entry, places: p.places[:0]}
+			p.reset(entry, len(w.index.cat.Kinds))
 			i, w.parts = len(w.parts), append(w.parts, p)
 		}
 		w.parts[i].name = string(name)
@@ -137,54 +123,36 @@ func (w *Write) Knows(p *Part, name []byte) bool {
 	return ok
 }
 
-// Add adds a reading of the sensor with a name or tag. It fills in Kind and Sensor.
+// Add adds a reading of the sensor with a name or tag.
 func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
-	s, ok := w.index.find(p, name)
+	s, known := w.index.find(p, name)
+	onChange := known && w.index.cat.Kinds[s.Kind].OnChange
 	switch {
-	case r.Mode == Doubt && (!ok || !w.index.cat.Kinds[s.Kind].OnChange):
-	case !ok:
+	case r.Mode == Doubt:
+		if onChange {
+			p.addNotice(s, series.Doubt, min(r.Time, w.Arrived))
+		}
+	case !known:
 		w.Refuse(place, UnknownSensor, func() string { return w.index.whyUnknown(p.entry, string(name)) })
-	case r.Mode != Doubt && (r.Time < year1990 || r.Time > year2200):
+	case r.Time != NoTime && (r.Time < year1990 || r.Time > year2200):
 		w.Refuse(place, Malformed, func() string {
 			return fmt.Sprintf("the time reads as %s: check its unit, and the source's clock", r.Time.UTC().Format(time.DateOnly))
 		})
 	case w.count >= MaxReadings:
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
-		r.Kind, r.Sensor = s.Kind, uint16(s.Index)
-		p.readings, p.places, w.count = append(p.readings, r), append(p.places, int32(place)), w.count+1
+		w.count++
+		p.addSample(s, r, w.Arrived)
+		if onChange && r.Mode == Birth {
+			p.addNotice(s, series.Affirm, w.Arrived)
+		}
 	}
 }
 
-// Commit returns when two machines hold every sample that was not refused. It gives
+// Commit returns when two disks have every sample that was not refused. It gives
 // the refusals by rising place, and their number. After an error, send it all again.
 func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, err error) {
-	verdicts := make([][]verdict, len(w.parts))
-	var writes sync.WaitGroup
-	for i, p := range w.parts {
-		switch write := func() { verdicts[i], p.failure = w.in.write(ctx, &p.message) }; {
-		case len(p.readings) == 0:
-		case i == len(w.parts)-1:
-			write()
-		default:
-			writes.Go(write)
-		}
-	}
-	writes.Wait()
-	for i, p := range w.parts {
-		if p.failure != nil {
-			err = errors.Join(err, fmt.Errorf("turbine %d: %w", p.turbine, p.failure))
-		}
-		for j, v := range verdicts[i] {
-			if v != kept && v != resent {
-				w.explain(p, j, v)
-			}
-		}
-		w.Forgot = max(w.Forgot, p.forgot)
-		w.in.parts.Put(p)
-	}
-	w.parts = nil
-	if err != nil {
+	if err := w.keep(ctx); err != nil {
 		w.in.Refused(w.protocol, w.who.Name, NotReady, 1, err.Error())
 		return nil, 0, err
 	}
@@ -199,16 +167,24 @@ func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, er
 	return problems, refused, nil
 }
 
-func (w *Write) explain(p *Part, i int, v verdict) {
-	reason, words := UnknownSensor, "is not among the components that this farm takes by MQTT or line protocol"
-	switch v {
-	case tooLate:
-		reason, words = Late, "came too late: the turbine's samples for that time are sealed, or the sensor has another at that time"
-	case tooEarly:
-		reason, words = Future, "is in the future, and the turbine's other sensors are not"
+func (w *Write) keep(ctx context.Context) error {
+	var entries []log.Entry
+	var afterwards []func()
+	for _, p := range w.parts {
+		more, kept := w.in.turbine(p.entry.ID).prepare(ctx, w.index.cat, p, w.Arrived)
+		entries = append(entries, more...)
+		afterwards = append(afterwards, kept)
+		w.in.parts.Put(p)
 	}
-	w.Refuse(int(p.places[i]), reason, func() string {
-		r := &p.readings[i]
-		return fmt.Sprintf("%s at %s %s", w.index.cat.Kinds[r.Kind].SensorName(int(r.Sensor)), r.Time.UTC().Format(time.RFC3339Nano), words)
-	})
+	w.parts = nil
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := w.in.Sink.Keep(ctx, w.who.Name, entries); err != nil {
+		return err
+	}
+	for _, kept := range afterwards {
+		kept()
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ func (p *point) decode(w *field.Write, body []byte, unit lineprotocol.Precision)
 	d := lineprotocol.NewDecoderWithBytes(bytes.TrimPrefix(body, []byte("\ufeff")))
 	p.stamp = p.stamp[:0] // The last body's may have had another unit.
 	for place := 1; d.Next(); place++ {
-		if err := p.read(d, unit, w.Arrived); err != nil {
+		if err := p.read(d, unit); err != nil {
 			w.Malformed(place, err)
 			continue
 		}
@@ -66,7 +66,7 @@ func (p *point) decode(w *field.Write, body []byte, unit lineprotocol.Precision)
 	}
 }
 
-func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision, now sample.Time) error {
+func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision) error {
 	measurement, err := d.Measurement()
 	if err != nil {
 		return err
@@ -108,13 +108,13 @@ func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision, now s
 	if err != nil {
 		return err
 	}
-	return p.readTime(stamp, sample.Time(unit.Duration()), now)
+	return p.readTime(stamp, sample.Time(unit.Duration()))
 }
 
-func (p *point) readTime(stamp []byte, unit, now sample.Time) error {
+func (p *point) readTime(stamp []byte, unit sample.Time) error {
 	switch {
 	case len(stamp) == 0:
-		p.time = now
+		p.time = field.NoTime
 	case !bytes.Equal(stamp, p.stamp):
 		n, err := strconv.ParseInt(string(stamp), 10, 64)
 		if most := math.MaxInt64 / int64(unit); err != nil || n > most || n < -most {

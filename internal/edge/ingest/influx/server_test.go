@@ -21,7 +21,7 @@ import (
 )
 
 func start(t testing.TB) *ingesttest.Port {
-	return ingesttest.NewFarm(t, catalog.Reference(1, 3)).ServeField(Serve)
+	return ingesttest.NewLog(t, catalog.Reference(1, 3)).ServeField(Serve)
 }
 
 func poster(t testing.TB, port *ingesttest.Port, config *tls.Config) func(path string, body []byte) (int, string) {
@@ -112,7 +112,7 @@ func TestAnswers(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte("m,turbine=1,quality=bad power=1,value=2i,a\\ b=\"c\",Quality=\"(0x40000000)\" 1799150400000000000\nm x=t"))
-	inputs := ingesttest.NewFarm(f, catalog.Reference(1, 3)).Serve(1).Field("edge-1")
+	inputs := ingesttest.NewLog(f, catalog.Reference(1, 3)).Field()
 	f.Fuzz(func(t *testing.T, body []byte) {
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
 		if new(point).decode(w, body, lineprotocol.Nanosecond); w.Len() > bytes.Count(body, []byte("=")) {
@@ -121,7 +121,7 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// BenchmarkWrite covers TLS, HTTP, decoding, forwarding to the home and sequencing.
+// BenchmarkWrite covers TLS, HTTP, decoding and packing.
 func BenchmarkWrite(b *testing.B) {
 	run := func(shape string, rows int) {
 		b.Run(fmt.Sprintf("%s/%dms", shape, 10*rows), func(b *testing.B) {

@@ -35,9 +35,9 @@ type Batch struct {
 var BatchLengths = []int{10, 100}
 
 // Batch lays out one batch.
-func (f *Farm) Batch(rows int) (b Batch) {
+func (l *Log) Batch(rows int) (b Batch) {
 	b.Rows = make([][]string, rows)
-	for _, k := range f.catalog.Load().Kinds {
+	for _, k := range l.Catalog().Kinds {
 		for row := 0; row < len(b.Rows); row += int(100 / k.Hz) {
 			for i := range k.Count {
 				b.Rows[row], b.Samples = append(b.Rows[row], k.SensorName(i)), b.Samples+1

@@ -31,7 +31,6 @@ type Farm struct {
 	Away atomic.Bool
 	// EdgeDown says that some other edge is out of the farm.
 	EdgeDown atomic.Bool
-	Ledger   Ledger
 
 	mu       sync.Mutex
 	batches  map[int][]ingest.Batch // By turbine, as they came.

@@ -69,7 +69,7 @@ func (m *jsonMessage) payload(payload []byte) (err error) {
 	case kind == jsonparser.Object:
 		return m.element(&in)
 	default:
-		m.add(m.tag, text, kind, field.Reading{Time: m.write.Arrived})
+		m.add(m.tag, text, kind, field.Reading{Time: field.NoTime})
 	}
 	return nil
 }
@@ -92,7 +92,7 @@ func (m *jsonMessage) element(in *scanner) error {
 
 // record holds its values until its end, since their time may come after them.
 func (m *jsonMessage) record(in *scanner) error {
-	r := field.Reading{Time: m.write.Arrived}
+	r := field.Reading{Time: field.NoTime}
 	var single scalar
 	many := false
 	err := in.each('}', func() error {

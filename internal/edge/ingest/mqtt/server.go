@@ -198,7 +198,7 @@ func (s *session) handle(ctx context.Context, group []packet) error {
 			return err
 		}
 	}
-	s.sparkplug.askForBirths(s, w.Forgot)
+	s.sparkplug.askForBirths(s)
 	return nil
 }
 

@@ -31,7 +31,7 @@ const oilTemp, cableTwist, power, reactivePower, stopCommand, windSpeed sample.K
 func start(t testing.TB) *ingesttest.Port {
 	cat := catalog.Reference(1, 3)
 	cat.Kinds[stopCommand].OnChange = true
-	return ingesttest.NewFarm(t, cat).ServeField(Serve)
+	return ingesttest.NewLog(t, cat).ServeField(Serve)
 }
 
 func must(t testing.TB, err error) {
@@ -109,7 +109,7 @@ func TestJSON(t *testing.T) {
 	}
 	p, t0 := port.Await(1, power, 0, 4), sample.At(now)
 	if len(p) != 4 || p[3].Value != 4 || p[0].Value != 0.1 || p[0].Time != t0 || p[1].Time != t0+20_500_000 || p[1].Quality != sample.Uncertain ||
-		!math.IsNaN(p[2].Value) || p[2].Quality != sample.Bad || p[2].Seq != p[0].Seq+2 {
+		!math.IsNaN(p[2].Value) || p[2].Quality != sample.Bad {
 		t.Errorf("power is %+v", p)
 	}
 	if p := port.Await(1, oilTemp, 0, 1); p[0].Value != 61.5 {
@@ -139,7 +139,7 @@ func TestVersion3HearsOfErrorsOnATopic(t *testing.T) {
 	if text := <-errs; !strings.Contains(text, `"reason":"unknown_sensor"`) {
 		t.Errorf("heard %s", text)
 	}
-	if p := port.Await(2, power, 0, 200); p[199].Value != 199 || p[199].Seq != p[0].Seq+199 {
+	if p := port.Await(2, power, 0, 200); len(p) != 200 || p[199].Value != 199 {
 		t.Errorf("the last is %+v", p[199])
 	}
 }
@@ -242,39 +242,19 @@ func TestSparkplugSequenceAndDeaths(t *testing.T) {
 			t.Error("no rebirth was asked for")
 		}
 	}
-	var got []string
+	var got []float64
 	for _, p := range port.Await(2, stopCommand, 0, 4) {
-		got = append(got, fmt.Sprint(p.Seq, "=", p.Value))
-	}
-	if want := "[1=1 2=2 4=3 6=6]"; fmt.Sprint(got) != want {
-		t.Errorf("got %v, want %s", got, want)
-	}
-}
-
-func TestSparkplugIsAskedForValuesThatTheFarmLost(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c := connect5(t, port, "spBv1.0/farm/NCMD/+")
-	send := func(typ string, seq int64, name string) {
-		time.Sleep(2 * time.Millisecond) // Each has a time of its own.
-		if reason := c.send("spBv1.0/farm/"+typ+"/T1", appendMetric(appendNumber(nil, payloadSeq, seq), name, 7, time.Now().UnixMilli(), 1)); reason != "" {
-			t.Fatal(reason)
+		if p.Quality&sample.Restated == 0 {
+			got = append(got, p.Value)
 		}
 	}
-	send("NBIRTH", 0, "stop command")
-	send("NDATA", 1, "")
-	if send("NDATA", 2, ""); len(c.got) > 0 {
-		t.Fatal("a rebirth was asked for with nothing lost")
+	if want := []float64{1, 2, 3, 6}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
-	port.Lose(0)
-	// The home learns of the loss when it next has something to send.
-	for seq := int64(3); len(c.got) == 0; seq++ {
-		if send("NDATA", seq, ""); seq == 250 {
-			t.Fatal("no rebirth was asked for")
-		}
-	}
-	if got := <-c.got; !bytes.Contains(got.Payload, []byte("Node Control/Rebirth")) {
-		t.Errorf("the node was sent %q", got.Payload)
+	now := sample.Now()
+	later := port.Read(2, stopCommand, sample.Span{From: now + sample.Minute, To: now + 2*sample.Minute})
+	if len(later.Runs) > 0 || len(later.Holes) != 1 {
+		t.Errorf("after the node's death, the farm still has a value: %+v", later)
 	}
 }
 
@@ -282,7 +262,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add("spBv1.0/farm/NBIRTH/T1", tahuBirth)
 	f.Add("spBv1.0/farm/NDATA/T1", tahuData)
 	f.Add("windsnap/1/power", []byte(`[{"time":1799150400000.5,"replayed":true,"quality":"bad","values":{"p\u006fwer":null}},{"value":true}]`))
-	inputs := ingesttest.NewFarm(f, catalog.Reference(1, 3)).Serve(1).Field("edge-1")
+	inputs := ingesttest.NewLog(f, catalog.Reference(1, 3)).Field()
 	f.Fuzz(func(t *testing.T, topic string, payload []byte) {
 		var s session
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
@@ -310,7 +290,7 @@ func FuzzPackets(f *testing.F) {
 	})
 }
 
-// BenchmarkPublish covers TLS, MQTT, decoding, forwarding to the home and sequencing.
+// BenchmarkPublish covers TLS, MQTT, decoding and packing.
 func BenchmarkPublish(b *testing.B) {
 	run := func(name string, prepare func(client5, ingesttest.Batch) (topic string, payload func(number int64) []byte)) {
 		for _, rows := range ingesttest.BatchLengths {

@@ -30,10 +30,10 @@ type sparkplug struct {
 }
 
 type edgeNode struct {
-	devices     map[string]*device // "" is the node itself. Nil before its birth.
-	seq         uint8
-	needed      bool // A new birth is.
-	born, asked sample.Time
+	devices map[string]*device // "" is the node itself. Nil before its birth.
+	seq     uint8
+	needed  bool // A new birth is.
+	asked   sample.Time
 }
 
 type device struct {
@@ -92,7 +92,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload [
 		if node.devices, node.needed = nil, false; typ == "NDEATH" {
 			return nil
 		}
-		node.devices, node.born = map[string]*device{}, w.Arrived
+		node.devices = map[string]*device{}
 	case typ[1:] != "BIRTH" && typ[1:] != "DATA" && typ != "DDEATH":
 		return fmt.Errorf("an edge machine takes births, deaths and data, not %.20q", typ)
 	case node.devices == nil:
@@ -145,7 +145,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload [
 			part = w.Turbine(place, d.turbine)
 		}
 		if m.millis = cmp.Or(m.millis, millis); part != nil {
-			add(w, place, part, &m)
+			add(w, place, part, &m, birth)
 		}
 	})
 }
@@ -207,7 +207,7 @@ func isHousekeeping(name []byte) bool {
 	return false
 }
 
-func add(w *field.Write, place int, part *field.Part, m *metric) {
+func add(w *field.Write, place int, part *field.Part, m *metric, birth bool) {
 	value, err := m.value()
 	if err != nil {
 		if w.Knows(part, m.name) {
@@ -215,7 +215,7 @@ func add(w *field.Write, place int, part *field.Part, m *metric) {
 		}
 		return
 	}
-	r := field.Reading{Time: w.Arrived, Value: value, Quality: m.quality}
+	r := field.Reading{Time: field.NoTime, Value: value, Quality: m.quality}
 	if m.millis != 0 {
 		r.Time = sample.Time(min(m.millis, 9e12)) * sample.Millisecond
 	}
@@ -224,6 +224,8 @@ func add(w *field.Write, place int, part *field.Part, m *metric) {
 	}
 	if m.historical {
 		r.Mode = field.Replayed
+	} else if birth {
+		r.Mode = field.Birth
 	}
 	w.Add(place, part, m.name, r)
 }
@@ -267,10 +269,10 @@ func (sp *sparkplug) hangUp(ctx context.Context, s *session) {
 	_, _, _ = w.Commit(ctx) // A failure is counted, and there is nobody left to tell.
 }
 
-// askForBirths asks the nodes that need one, and those born before the farm forgot their values.
-func (sp *sparkplug) askForBirths(s *session, forgot sample.Time) {
+// askForBirths asks the nodes that need one.
+func (sp *sparkplug) askForBirths(s *session) {
 	for key, node := range sp.nodes {
-		if node.needed = node.needed || node.devices != nil && node.born < forgot; node.needed && sp.heard-node.asked >= askEvery {
+		if node.needed && sp.heard-node.asked >= askEvery {
 			node.asked = sp.heard
 			s.publish(namespace+key[0]+"/NCMD/"+key[1], rebirthCommand(sp.heard))
 		}

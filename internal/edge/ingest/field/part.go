@@ -1,0 +1,143 @@
+package field
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// longestEntry bounds an entry's span, so that reading a window doesn't mean reading a whole backlog.
+const longestEntry = 30 * sample.Second
+
+// Part is one turbine's share of a Write.
+type Part struct {
+	name  string
+	entry *catalog.Turbine
+	last  *spelling
+
+	readings [][]series.Reading // By kind, each sensor's in the order in which they were sent.
+	times    sample.Span        // Holds the source time of each sample that came with one.
+	// replayed has a source time from each second of the samples that are flagged as a backlog.
+	replayed []sample.Time
+}
+
+// reset empties the part, and keeps its buffers.
+func (p *Part) reset(entry *catalog.Turbine, kinds int) {
+	readings := slices.Grow(p.readings[:0], kinds)[:kinds]
+	for kind := range readings {
+		readings[kind] = readings[kind][:0]
+	}
+	*p = Part{entry: entry, readings: readings, replayed: p.replayed[:0]}
+}
+
+func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
+
+func (p *Part) addSample(s catalog.Sensor, r Reading, arrived sample.Time) {
+	kept := series.Reading{Time: r.Time, Value: r.Value, Sensor: uint16(s.Index), Quality: r.Quality}
+	if r.Time == NoTime {
+		kept.Time, kept.Mode = arrived, series.Untimed
+	} else {
+		p.times = p.times.Hull(instant(r.Time))
+	}
+	p.readings[s.Kind] = append(p.readings[s.Kind], kept)
+	if r.Mode == Replayed {
+		n := len(p.replayed)
+		if n == 0 || p.replayed[n-1]/sample.Second != kept.Time/sample.Second {
+			p.replayed = append(p.replayed, kept.Time)
+		}
+	}
+}
+
+// addNotice adds a notice that speaks of all that had arrived by a time.
+func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t sample.Time) {
+	p.readings[s.Kind] = append(p.readings[s.Kind], series.Reading{Time: t + 1, Sensor: uint16(s.Index), Mode: mode})
+}
+
+// sensors ranges over each sensor's readings.
+func (p *Part) sensors() iter.Seq2[records.SensorID, []series.Reading] {
+	return func(yield func(records.SensorID, []series.Reading) bool) {
+		for kind, rest := range p.readings {
+			slices.SortStableFunc(rest, func(a, b series.Reading) int { return cmp.Compare(a.Sensor, b.Sensor) })
+			for len(rest) > 0 {
+				n := sort.Search(len(rest), func(i int) bool { return rest[i].Sensor > rest[0].Sensor })
+				if !yield(records.SensorOf(sample.KindID(kind), rest[0].Sensor), rest[:n]) {
+					return
+				}
+				rest = rest[n:]
+			}
+		}
+	}
+}
+
+// entries packs the readings of some kinds. Times that are far apart go in separate entries, since an
+// entry is read for all of its span, and a periodic one says that the gateway was alive throughout.
+func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Time) []log.Entry {
+	spans := p.clusters(kinds)
+	spanOf := func(r series.Reading) int {
+		return sort.Search(len(spans)-1, func(i int) bool { return r.Farm() <= spans[i].To })
+	}
+	entries := make([]log.Entry, len(spans))
+	members := make([][]sample.KindID, len(spans))
+	var body []byte
+	for _, kind := range kinds {
+		rest := p.readings[kind]
+		if len(spans) > 1 {
+			slices.SortStableFunc(rest, func(a, b series.Reading) int { return spanOf(a) - spanOf(b) })
+		}
+		for len(rest) > 0 {
+			i := spanOf(rest[0])
+			n := sort.Search(len(rest), func(j int) bool { return spanOf(rest[j]) > i })
+			body = series.AppendReadings(body[:0], rest[:n])
+			entries[i].Data = log.AppendSection(entries[i].Data, kind, body)
+			members[i] = append(members[i], kind)
+			rest = rest[n:]
+		}
+	}
+	for i := range entries {
+		entries[i] = log.Entry{
+			Turbine: p.entry.ID, Form: log.Field, Flags: flags, Arrived: arrived,
+			Span: spans[i], Kinds: sample.KindsOf(members[i]...), Data: entries[i].Data,
+		}
+	}
+	return entries
+}
+
+// clusters returns rising spans that hold the farm times of some kinds' readings, each with no long pause.
+func (p *Part) clusters(kinds []sample.KindID) []sample.Span {
+	var all sample.Span
+	for _, kind := range kinds {
+		for i := range p.readings[kind] {
+			all = all.Hull(instant(p.readings[kind][i].Farm()))
+		}
+	}
+	if all.Empty() {
+		return nil
+	}
+	if all.Len() <= series.AliveGap {
+		return []sample.Span{all}
+	}
+	var times []sample.Time
+	for _, kind := range kinds {
+		for i := range p.readings[kind] {
+			times = append(times, p.readings[kind][i].Farm())
+		}
+	}
+	slices.Sort(times)
+	spans := []sample.Span{instant(times[0])}
+	for _, t := range slices.Compact(times) {
+		last := &spans[len(spans)-1]
+		if t-last.To <= series.AliveGap && t-last.From <= longestEntry {
+			last.To = t
+		} else {
+			spans = append(spans, instant(t))
+		}
+	}
+	return spans
+}

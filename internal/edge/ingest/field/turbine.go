@@ -1,0 +1,146 @@
+package field
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// slowestSign is the lowest rate, in hertz, at which a kind's samples show that their gateway is alive.
+	slowestSign = 0.5
+	// keepRepeatEvery is how often a sample is logged again while a gateway does nothing but repeat it.
+	keepRepeatEvery = 10 * sample.Second
+)
+
+// turbine is what this edge remembers of a turbine's earlier messages. It may all be lost at any time.
+type turbine struct {
+	id   int
+	sink Sink
+
+	mu       sync.Mutex
+	followed sample.Time // When a Follow notice was last kept.
+	told     sample.Time // The end of the last entry that spoke for all report-on-change kinds.
+	repeats  map[records.SensorID]repeat
+	clocks   clockWatch
+}
+
+// repeat is an old sample that was the last to be kept of its sensor.
+type repeat struct {
+	series.Reading
+	times int         // In a row.
+	kept  sample.Time // The last of them.
+}
+
+func (r *repeat) is(other series.Reading) bool {
+	return r.Time == other.Time && r.Quality == other.Quality && math.Float64bits(r.Value) == math.Float64bits(other.Value)
+}
+
+// prepare turns a part into entries. Call kept once they are.
+func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, arrived sample.Time) (entries []log.Entry, kept func()) {
+	t.correctTimes(ctx, cat, p, arrived)
+	var onChange, periodic, signs []sample.KindID
+	for _, kind := range cat.Models[p.entry.Model].Kinds {
+		switch {
+		case cat.Kinds[kind].OnChange:
+			onChange = append(onChange, kind)
+		case len(p.readings[kind]) > 0:
+			periodic = append(periodic, kind)
+			if cat.Hz(p.entry, kind) >= slowestSign {
+				signs = append(signs, kind)
+			}
+		}
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	repeats := t.dropRepeats(p, arrived)
+	followDue := len(signs) > 0 && arrived-t.followed >= series.FollowEvery
+	for _, kind := range onChange {
+		if followDue {
+			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Mode: series.Follow})
+		}
+		for _, at := range p.replayed {
+			p.readings[kind] = append(p.readings[kind], series.Reading{Time: min(at, arrived), Mode: series.Replay})
+		}
+	}
+	// Changes go first, since the periodic samples that came with them move their frontier on.
+	entries = p.entries(onChange, log.Changes, arrived)
+	for _, e := range p.entries(periodic, 0, arrived) {
+		e.Kinds = e.Kinds.Or(t.followers(&e, signs, sample.KindsOf(onChange...)))
+		entries = append(entries, e)
+	}
+	return entries, func() { t.noteKept(repeats, followDue, arrived) }
+}
+
+func (t *turbine) noteKept(repeats map[records.SensorID]repeat, followed bool, arrived sample.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if followed {
+		t.followed = arrived
+	}
+	for sensor, r := range repeats {
+		t.repeats[sensor] = r
+	}
+}
+
+// followers returns the report-on-change kinds for which a periodic entry is a sign of life. Those in
+// other lanes are told only about once a second, since that takes the entry to more machines.
+func (t *turbine) followers(e *log.Entry, signs []sample.KindID, onChange sample.Kinds) sample.Kinds {
+	if onChange == "" || !slices.ContainsFunc(signs, e.Kinds.Has) {
+		return ""
+	}
+	toldLately := e.Span.From >= t.told-sample.Second && e.Span.To/sample.Second == t.told/sample.Second
+	if !toldLately {
+		t.told = e.Span.To
+		return onChange
+	}
+	var lanes sample.Kinds
+	for _, kind := range signs {
+		if e.Kinds.Has(kind) && !lanes.Has(kind) {
+			lanes = lanes.Or(t.sink.Lane(t.id, kind))
+		}
+	}
+	return onChange.And(lanes)
+}
+
+// dropRepeats thins out what a gateway sends when it polls a value with the time of its last change.
+// It drops a sample only if this edge has just kept the same one twice. It returns what to remember of the rest.
+func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID]repeat {
+	old := arrived - series.Timely
+	if len(t.repeats) == 0 && (p.times.Empty() || p.times.From >= old) {
+		return nil
+	}
+	remember := map[records.SensorID]repeat{}
+	dropped := map[records.SensorID]bool{}
+	for sensor, readings := range p.sensors() {
+		last, first := t.repeats[sensor], readings[0]
+		same := repeat{Reading: first, times: 1, kept: arrived}
+		differs := func(r series.Reading) bool { return r.Mode != series.Timed || !same.is(r) }
+		switch {
+		case first.Time >= old || slices.ContainsFunc(readings, differs):
+			delete(t.repeats, sensor)
+		case !last.is(first):
+			delete(t.repeats, sensor)
+			remember[sensor] = same
+		case last.times >= 2 && arrived-last.kept < keepRepeatEvery:
+			dropped[sensor] = true
+		default:
+			same.times = last.times + 1
+			remember[sensor] = same
+		}
+	}
+	for kind := range p.readings {
+		p.readings[kind] = slices.DeleteFunc(p.readings[kind], func(r series.Reading) bool {
+			return dropped[records.SensorOf(sample.KindID(kind), r.Sensor)]
+		})
+	}
+	return remember
+}

@@ -1,0 +1,140 @@
+package ingesttest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Log is what all edges of farm 1 hold together: their entries, and the ledger's clocks.
+type Log struct {
+	t       testing.TB
+	catalog atomic.Pointer[catalog.Catalog]
+	// Discard, set before use, keeps no entries. It is for benchmarks.
+	Discard bool
+	// NoQuorum makes SetClock fail, and NoDisk makes Keep fail.
+	NoQuorum, NoDisk atomic.Bool
+
+	mu      sync.Mutex
+	number  uint64
+	entries map[int][]log.Entry // By turbine, as they came.
+	clocks  map[int][]records.Clock
+}
+
+// NewLog returns an empty log.
+func NewLog(t testing.TB, cat *catalog.Catalog) *Log {
+	l := &Log{t: t, entries: map[int][]log.Entry{}, clocks: map[int][]records.Clock{}}
+	l.SetCatalog(cat)
+	return l
+}
+
+// SetCatalog changes the catalogue.
+func (l *Log) SetCatalog(cat *catalog.Catalog) { l.catalog.Store(cat) }
+
+// Catalog implements field.Sink.
+func (l *Log) Catalog() *catalog.Catalog { return l.catalog.Load() }
+
+// Keep implements field.Sink.
+func (l *Log) Keep(_ context.Context, _ string, entries []log.Entry) error {
+	if l.NoDisk.Load() {
+		return errors.New("there is no second disk")
+	}
+	if l.Discard {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		l.number++
+		e.ID = log.ID{Taker: 1, Number: l.number}
+		l.entries[e.Turbine] = append(l.entries[e.Turbine], e)
+	}
+	return nil
+}
+
+// Lane implements field.Sink. Each component is a lane.
+func (l *Log) Lane(_ int, kind sample.KindID) sample.Kinds {
+	kinds := l.Catalog().Kinds
+	var lane []sample.KindID
+	for i := range kinds {
+		if kinds[i].Component == kinds[kind].Component {
+			lane = append(lane, kinds[i].ID)
+		}
+	}
+	return sample.KindsOf(lane...)
+}
+
+// Clocks implements field.Sink.
+func (l *Log) Clocks(turbine int) []records.Clock {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clocks[turbine]
+}
+
+// SetClock implements field.Sink.
+func (l *Log) SetClock(_ context.Context, clock records.Clock) error {
+	if l.NoQuorum.Load() {
+		return errors.New("there is no quorum")
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.clocks[clock.Turbine] = records.AddClock(l.clocks[clock.Turbine], clock)
+	return nil
+}
+
+// Entries returns a turbine's entries as they came, repeats included.
+func (l *Log) Entries(turbine int) []log.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.entries[turbine])
+}
+
+// Read returns what the farm would serve of a group in a span.
+func (l *Log) Read(turbine int, kind sample.KindID, span sample.Span) series.Stretch {
+	cat := l.Catalog()
+	hz := cat.Hz(cat.Farm(1).Turbine(turbine), kind)
+	shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: cat.Kinds[kind].OnChange, Period: sample.Time(float64(sample.Second) / hz)}
+	return series.Read(l.Entries(turbine), shape, span, false)
+}
+
+// Points returns one sensor's samples in rising time, as far as the entries' spans go.
+func (l *Log) Points(turbine int, kind sample.KindID, sensor int) []sample.Point {
+	var spans sample.Spans
+	for _, e := range l.Entries(turbine) {
+		spans = spans.Add(sample.Span{From: e.Span.From, To: e.Span.To + sample.Minute})
+	}
+	var points []sample.Point
+	for _, span := range spans {
+		span.To += sample.Millisecond - sample.Minute // Samples with one time are moved a little apart.
+		for r := range sample.Runs(l.Read(turbine, kind, span).Runs) {
+			points = r.AppendPoints(points, sensor)
+		}
+	}
+	return points
+}
+
+// Await returns Points once there are at least n. It fails the test after 30 s.
+func (l *Log) Await(turbine int, kind sample.KindID, sensor, n int) []sample.Point {
+	l.t.Helper()
+	deadline := time.Now().Add(30 * time.Second)
+	for {
+		points := l.Points(turbine, kind, sensor)
+		if len(points) >= n {
+			return points
+		}
+		if time.Now().After(deadline) {
+			l.t.Fatalf("kind %d has %+v, not %d samples", kind, points, n)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
