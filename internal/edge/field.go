@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
@@ -18,19 +17,13 @@ import (
 	"github.com/windsnap/windsnap/internal/web/access"
 )
 
-// startField starts the sequencer, which any edge may be asked to run, and the servers
-// for line protocol and MQTT that the settings name.
+// startField starts the servers for line protocol and MQTT that the settings name.
 func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
-	inputs := field.Start(field.Options{
-		Name: e.name, Farm: set.Farm, Sink: sink{e}, Ledger: book{e}, Net: e.opts.Net, Token: e.gatewayTokens(), Credentials: e.opts.Creds,
-		Components: set.FieldComponents, Lateness: time.Duration(set.LateMs) * time.Millisecond, Counters: &e.counters, Log: e.opts.Log,
+	inputs := field.New(field.Options{
+		Farm: set.Farm, Sink: sink{e}, Token: e.gatewayTokens(), Credentials: e.opts.Creds, Counters: &e.counters, Log: e.opts.Log,
 	})
 	e.inputs = inputs
-	e.work.Go(func() {
-		<-ctx.Done()
-		inputs.Close()
-	})
 	for _, server := range []struct {
 		setting, addr string
 		serve         func(context.Context, net.Listener, *tls.Config, *field.Inputs)

@@ -36,11 +36,9 @@ type Edge struct {
 	// and MQTT. Each is off unless set.
 	Influx string `toml:"influx,omitempty"`
 	MQTT   string `toml:"mqtt,omitempty"`
-	// FieldComponents are the components that those two protocols send, where the batch
-	// protocol sends the rest of the same turbines. It must be the same on every edge.
+	// FieldComponents and LateMs do nothing. Settings that were written for 0.1.0 may have them.
 	FieldComponents []string `toml:"field_components,omitempty"`
-	// LateMs is how long they wait for a sensor that lags its turbine. Zero takes 1000.
-	LateMs int `toml:"late_ms,omitempty"`
+	LateMs          int      `toml:"late_ms,omitempty"`
 	// LinkMbps caps the farm's use of its link. Zero takes what the link gives.
 	LinkMbps float64 `toml:"link_mbps,omitempty"`
 	// HoldMB and OutboxMB are disk budgets. Nil takes the default.

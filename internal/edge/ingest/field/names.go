@@ -3,7 +3,6 @@ package field
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -102,14 +101,6 @@ func (x *index) whyUnknown(t *catalog.Turbine, name string) string {
 		}
 	}
 	return fmt.Sprintf("turbine %d has no sensor with the name or tag %.80q", t.ID, name)
-}
-
-// TurbineNumber reads a name such as "17", "T17" or "WTG-017". It refuses other
-// prefixes, since "A1" and "B1" would be different turbines.
-func TurbineNumber(name string) (int, bool) {
-	stem := strings.TrimRight(name, "0123456789")
-	n, err := strconv.Atoi(name[len(stem):])
-	return n, err == nil && slices.Contains([]string{"", "t", "wt", "wtg", "turbine"}, strings.ToLower(strings.TrimRight(stem, " _-")))
 }
 
 // ParseQuality reads "good", "uncertain" or "bad", or text that ends in an OPC UA status

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -84,13 +85,21 @@ func (w *Write) Refuse(place int, reason string, describe func() string) {
 // Malformed refuses input that could not be read.
 func (w *Write) Malformed(place int, err error) { w.Refuse(place, Malformed, err.Error) }
 
+// TurbineNumber reads the site's name for a turbine, or a number such as T17, which the catalogue need not have.
+func (w *Write) TurbineNumber(name string) (int, bool) {
+	if t := w.index.names.Turbine(w.in.Farm, name); t != nil {
+		return t.ID, true
+	}
+	return catalog.TurbineNumber(name)
+}
+
 // Turbine returns the part for a turbine's name, or refuses it and returns nil. No name
 // means the gateway's only turbine.
 func (w *Write) Turbine(place int, name []byte) *Part {
 	if i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.name == string(name) }); i >= 0 {
 		return w.parts[i]
 	}
-	id, ok := TurbineNumber(string(name))
+	id, ok := w.TurbineNumber(string(name))
 	if len(name) == 0 && len(w.who.Turbines) == 1 {
 		id, ok = w.who.Turbines[0], true
 	}
@@ -98,7 +107,7 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 	switch {
 	case !ok:
 		w.Refuse(place, UnknownTurbine, func() string {
-			return fmt.Sprintf("name the turbine by its number, such as 17 or T17, not %.40q", name)
+			return fmt.Sprintf("name the turbine by its number, such as 17 or T17, or by its name in the catalogue, not %.40q", name)
 		})
 	case !w.who.MayPublish(w.in.Farm, id):
 		w.Refuse(place, Forbidden, func() string { return fmt.Sprintf("%s may not send for turbine %d of farm %d", w.who, id, w.in.Farm) })

@@ -116,7 +116,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload [
 			sp.metrics--
 			return errTooMany
 		}
-		node.devices[name] = newDevice(name, key[1])
+		node.devices[name] = newDevice(w, name, key[1])
 	}
 	d := node.devices[name]
 	if d == nil {
@@ -153,10 +153,10 @@ func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload [
 var errTooMany = fmt.Errorf("one connection may declare %d metrics and devices, with names of up to %d bytes", maxMetrics, maxName)
 
 // newDevice takes its turbine from the device's name, or else from its node's.
-func newDevice(names ...string) *device {
+func newDevice(w *field.Write, names ...string) *device {
 	d := &device{byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
 	for _, name := range names {
-		if _, ok := field.TurbineNumber(name); ok && d.turbine == nil {
+		if _, ok := w.TurbineNumber(name); ok && d.turbine == nil {
 			d.turbine = []byte(name)
 		}
 	}
