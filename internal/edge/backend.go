@@ -28,16 +28,16 @@ const (
 type backend struct{ *Edge }
 
 func (b backend) Ready() error {
-	routing := b.node.Routing()
+	table := b.table.Load()
 	switch {
-	case b.ledger.Stalled():
+	case b.stalled():
 		return errors.New("this machine can't write to its disk")
 	case !b.led.Load():
 		return errors.New("this machine is out of touch with most of its farm")
-	case routing == nil:
+	case table == nil:
 		return errors.New("the farm has not yet had its catalogue from headquarters")
-	case routing.Member.Role != state.Live:
-		return errors.New("this machine is still fetching its share of the farm's history")
+	case table.Member.Role != state.Live:
+		return errors.New("this machine is still catching up with its farm")
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func (b backend) Alert(ctx context.Context, id records.AlertID) (web.Alert, erro
 	}
 	b.replica.mu.RLock()
 	defer b.replica.mu.RUnlock()
-	if alert := b.replica.State.Alerts[id]; alert != nil {
+	if alert := b.replica.State.Alerts[id]; alert != nil && !alert.Trial {
 		return shown(alert), nil
 	}
 	if pending, ok := b.replica.pending[id]; ok {
@@ -95,7 +95,9 @@ func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 	b.replica.mu.RLock()
 	committed := make([]*state.Alert, 0, len(b.replica.State.Alerts))
 	for _, alert := range b.replica.State.Alerts {
-		committed = append(committed, alert)
+		if !alert.Trial {
+			committed = append(committed, alert)
+		}
 	}
 	var pending []web.Alert
 	for _, alert := range b.replica.pending {
@@ -123,19 +125,19 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 			return nil, web.ErrAtHQ
 		}
 	}
-	if err := b.Ready(); b.node.Routing() == nil {
+	if err := b.Ready(); b.table.Load() == nil {
 		return nil, err
 	}
 	own, committed := b.opts.Settings.Farm, scope.Alert == nil || scope.Alert.Snapshot != ""
 	pinned := sync.OnceValue(func() (wanted map[sample.Group]sample.Spans) {
-		b.Read(func(s *state.State) { wanted = s.Pinned() })
+		b.Read(func(s *state.State) { wanted = s.Wanted() })
 		return wanted
 	})
 	pieces := assemble.PieceFunc(func(place assemble.Place, span sample.Span) ([]records.Piece, error) {
 		if place.Farm != own {
 			return nil, nil
 		}
-		recorded, err := b.node.Recorded(ctx, place.Group, span)
+		recorded, err := b.sources.Preview(ctx, place.Group, span)
 		for _, piece := range recorded {
 			for _, gap := range piece.Gaps {
 				// A cut stops wanting a span only when headquarters has it.
@@ -143,9 +145,6 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 					return nil, web.ErrAtHQ
 				}
 			}
-		}
-		for i := range recorded {
-			b.explainUnknown(&recorded[i])
 		}
 		return recorded, err
 	})
@@ -160,12 +159,12 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 func (b backend) commit(ctx context.Context, e entry) error {
 	ctx, cancel := context.WithTimeout(ctx, commitPatience)
 	defer cancel()
-	e.Now = sample.Now()
-	return b.ledger.Commit(ctx, records.Marshal(e))
+	return b.ledger.Commit(ctx, e.encode())
 }
 
 func (b backend) Act(ctx context.Context, _ int, actions []records.Action) error {
-	return b.commit(ctx, entry{Command: state.Command{Actions: actions}})
+	// An action on an alert that is still pending would find nothing to act on.
+	return b.commit(ctx, entry{Command: state.Command{Notices: b.replica.noticesOf(actions), Actions: actions}})
 }
 
 func (b backend) Shelves() (shelves []records.Shelf) {

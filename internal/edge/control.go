@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,36 +11,45 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
-	"github.com/windsnap/windsnap/internal/edge/pubsub"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
-	// leaderless is how many beats without a leader make an edge place work by what it
-	// can reach, so that alerting waits neither for an election nor for a quorum. It goes
+	// leaderless is how many beats without a leader make an edge place work on those that it can
+	// reach, so that alerting waits neither for an election nor for a quorum. It goes
 	// on so for handBack beats under a new leader, whose view will place it the same way.
 	leaderless, handBack = 3, 10
-	manyPatience         = 700 * time.Millisecond
-	longestElection      = 4 * time.Second
+	// stranded is how many it takes before an edge does so when it is alone or has just started, and
+	// before it tells headquarters itself.
+	stranded        = 40
+	manyPatience    = 700 * time.Millisecond
+	longestElection = 4 * time.Second
 )
 
-// control is what the edge's own loops share. Each flag says that the ledger has
-// changed something since the loop that reads it last looked.
+// control is what the edge's own loops share. routing and sealing say that the ledger has
+// changed something since the loop that reads them last looked.
 type control struct {
-	led, inTouch           atomic.Bool
-	routing, cuts, sealing atomic.Bool
-	wake, sweep, flush     chan struct{}
-	horizonLag             atomic.Int64
-	manySilent             time.Time // Since when the leader has missed several edges.
-	lastLed                time.Time
+	table            atomic.Pointer[route.Table]
+	led, inTouch     atomic.Bool
+	unled            atomic.Int64 // Beats in a row.
+	routing, sealing atomic.Bool
+	wake, cutsMoved  chan struct{}
+	manySilent       time.Time // Since when the leader has missed several edges.
+	lastLed          time.Time
+	claims           claims
 }
 
 func newControl() control {
-	return control{wake: make(chan struct{}, 1), sweep: make(chan struct{}, 1), flush: make(chan struct{}, 1)}
+	return control{wake: make(chan struct{}, 1), cutsMoved: make(chan struct{}, 1)}
 }
+
+// Led reports whether this edge is in touch with a leader, and has caught up with it.
+func (e *Edge) Led() bool { return e.led.Load() }
+
+func (e *Edge) stalled() bool { return e.ledger.Stalled() || e.log.Stalled() }
 
 // changed hands the ledger's changes to the loops that act on them.
 func (e *Edge) changed(c state.Changes) {
@@ -49,72 +59,61 @@ func (e *Edge) changed(c state.Changes) {
 	if c.Sealing {
 		e.sealing.Store(true)
 	}
-	if c.Cuts {
-		e.cuts.Store(true)
-		chans.Signal(e.sweep)
-	}
-	if c.Routing || c.Sealing || c.Cuts {
+	if c.Routing || c.Sealing || c.Late {
 		chans.Signal(e.wake)
+	}
+	if c.Late {
+		e.sources.Listed()
+	}
+	if c.Cuts {
+		chans.Signal(e.cutsMoved)
 	}
 	if c.Cuts || len(c.Alerts) > 0 {
 		e.uplink.Changed()
 	}
-	raised := 0
-	for _, change := range c.Alerts {
-		if change.Before == nil {
-			raised++
-		}
-	}
-	e.node.NoteAlerts(raised)
 }
 
 // runControl keeps the routing, the tasks and the markers in step with the ledger.
 func (e *Edge) runControl(ctx context.Context) {
 	beats := chans.Every(ctx, mesh.Beat)
-	var unled, led int // Beats in a row.
-	var waived int64
-	var outOfReach []string
+	var led int // Beats in a row.
+	var usable map[string]uint64
 	var proposed time.Time
 	for {
-		follow := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.wake:
 		case <-e.mesh.Changed():
 		case <-beats:
-			unled, led = unled+1, led+1
-			// Every edge waives on the same beat, so that the ledger syncs them together.
-			if second := time.Now().Unix(); second != waived {
-				waived, follow = second, true
-				e.runner.Waive()
-			}
+			e.unled.Add(1)
+			led++
 		}
 		leader := e.checkStanding()
 		if leader != "" {
-			unled = 0
+			e.unled.Store(0)
 		} else {
 			led = 0
 		}
 		if leader == e.name && time.Since(proposed) > mesh.Beat/2 && e.proposeView() {
 			proposed = time.Now()
 		}
-		var unreachable []string
-		if unled > leaderless || len(outOfReach) > 0 && led < handBack {
-			unreachable = e.unreachable()
+		var next map[string]uint64
+		if e.unled.Load() > leaderless || usable != nil && led < handBack {
+			next = e.withinReach(usable != nil && leader != "")
 		}
-		if !slices.Equal(unreachable, outOfReach) {
-			outOfReach = unreachable
+		if !maps.Equal(next, usable) {
+			usable = next
 			e.routing.Store(true)
 		}
-		e.follow(outOfReach, follow)
+		e.follow(usable)
 	}
 }
 
 // checkStanding works out whether this edge is in touch with its farm. It returns the
 // leader, if this edge and it hear each other.
 func (e *Edge) checkStanding() (leader string) {
-	leader, stalled, statuses := e.ledger.Leader(), e.ledger.Stalled(), e.mesh.Statuses()
+	leader, stalled, statuses := e.ledger.Leader(), e.stalled(), e.mesh.Statuses()
 	if _, reachable := statuses[leader]; !reachable {
 		leader = ""
 	}
@@ -138,52 +137,61 @@ func (e *Edge) checkStanding() (leader string) {
 	return leader
 }
 
-// unreachable lists the edges that work must move from while there is no quorum. An
-// edge that is alone moves nothing: it could only take on work that it has no data for.
-func (e *Edge) unreachable() (names []string) {
-	reachable := e.mesh.Statuses()
-	if len(reachable) < 2 {
+// withinReach gives the boot of each edge that work may go to while there is no leader, or nil for the
+// view's live edges. At first that only leaves out the edges that have gone. One that is alone, or has
+// restarted, waits longer: it is likelier that it is cut off, or that the others are starting too.
+func (e *Edge) withinReach(handingBack bool) map[string]uint64 {
+	reachable, long := e.mesh.Statuses(), e.unled.Load() > stranded
+	usable, live := map[string]uint64{}, map[string]uint64{}
+	e.Read(func(s *state.State) {
+		for name, member := range s.View.Edges {
+			if member.Role == state.Live {
+				live[name] = member.Boot
+			}
+			status, ok := reachable[name]
+			if ok && !status.Stalled && (long || member.Role == state.Live && member.Boot == status.Boot) {
+				usable[name] = status.Boot
+			}
+		}
+	})
+	_, works := usable[e.name]
+	if maps.Equal(usable, live) || !works || len(usable) < 2 && (!long || handingBack) {
 		return nil
 	}
-	e.Read(func(s *state.State) {
-		for _, name := range s.View.With(state.Live, state.Joining) {
-			if status, ok := reachable[name]; !ok || status.Boot != s.View.Edges[name].Boot {
-				names = append(names, name)
-			}
-		}
-	})
-	return names
+	return usable
 }
 
-func (e *Edge) follow(outOfReach []string, tasks bool) {
+// follow brings the source stages and the tasks up to date with the ledger.
+func (e *Edge) follow(usable map[string]uint64) {
 	e.Read(func(s *state.State) {
+		if member := s.View.Edges[e.name]; member.Boot == e.boot && e.ledger.Ready() {
+			e.mesh.SetFilled(member.Since)
+		}
 		markers := e.sealing.Swap(false)
 		if e.routing.Swap(false) {
-			routing := pubsub.NewRouting(s, e.name, e.boot, func(edge string) bool { return !slices.Contains(outOfReach, edge) })
-			if routing != nil {
-				if old := e.node.Routing(); old == nil || old.View.Epoch != s.View.Epoch {
-					e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", routing.Member.Role,
-						"joining", s.View.With(state.Joining), "down", s.View.With(state.Down))
-				}
-				e.node.SetRouting(routing)
-				e.runner.Place(s, routing)
-				markers = true
-			}
+			e.route(s, usable)
+			markers = true
 		}
-		if e.cuts.Swap(false) {
-			e.node.SetCuts(s.CutList())
-		}
-		routing := e.node.Routing()
-		if routing == nil || routing.Catalog.Version != s.Catalog().Version {
-			return
-		}
-		if markers || tasks {
-			e.runner.Follow(s, routing.Layout)
-		}
+		e.runner.Follow(s)
 		if markers {
-			e.node.SetUnsealed(s)
+			e.sources.SetUnsealed(s)
 		}
 	})
+}
+
+func (e *Edge) route(s *state.State, usable map[string]uint64) {
+	table := route.New(s, e.name, e.boot, usable)
+	if table == nil {
+		return
+	}
+	if old := e.table.Swap(table); old == nil || old.View.Epoch != s.View.Epoch {
+		e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", table.Member.Role,
+			"joining", s.View.With(state.Joining), "down", s.View.With(state.Down))
+	}
+	// The source stages come first, so that they take every entry that the keeper thinks they do.
+	e.sources.SetTable(table, s.Index)
+	e.keeper.SetTable(table)
+	e.runner.Place(s, table)
 }
 
 // proposeView is the leader's check of who works. It reports whether it proposed a change.
@@ -220,6 +228,6 @@ func (e *Edge) proposeView() bool {
 		return false
 	}
 	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}
-	e.ledger.Propose(records.Marshal(entry{Command: state.Command{Now: now, View: change}}))
+	e.ledger.Propose(entryOf(state.Command{View: change}))
 	return true
 }

@@ -1,4 +1,4 @@
-// Package edge wires one edge machine together: its ledger, store, mesh, tasks,
+// Package edge wires one edge machine together: its ledger, log, mesh, source stages, tasks,
 // uplink, ingest and API. The logic is in those packages.
 package edge
 
@@ -16,13 +16,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/settings"
-	"github.com/windsnap/windsnap/internal/edge/history"
+	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
-	"github.com/windsnap/windsnap/internal/edge/pubsub"
-	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/edge/task"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
@@ -35,13 +35,6 @@ import (
 const (
 	defaultHoldMB   = 8_000
 	defaultOutboxMB = 12_000
-)
-
-// The kinds of message and call that edges add to pubsub's.
-const (
-	kindPending = pubsub.NextKind + iota
-	kindInspect
-	kindProbe
 )
 
 // Options are an edge's settings and its view of the world.
@@ -70,10 +63,12 @@ type Edge struct {
 
 	replica  *replica
 	ledger   *ledger.Group
-	store    *history.Store
+	log      *log.Log
 	mesh     *mesh.Mesh
-	node     *pubsub.Node
-	runner   *task.Runner
+	keeper   *keep.Keeper
+	sources  *source.Stages
+	runner   *flow.Runner
+	notices  *notices
 	uplink   *uplink.Uplink
 	web      *web.Server
 	inputs   *field.Inputs
@@ -104,30 +99,16 @@ func Start(opts Options) (*Edge, error) {
 	}
 	fs := e.opts.FS
 	var err error
-	e.store, err = history.Open(history.Options{
-		FS: fs, Dir: fs.PathJoin(set.Data, "samples"), Log: opts.Log,
-		HoldBudget: budget(set.HoldMB, defaultHoldMB), OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
+	e.log, err = log.Open(log.Options{
+		FS: fs, Dir: fs.PathJoin(set.Data, "log"), Log: opts.Log, Synced: func(through log.Stamp) { e.keeper.Synced(through) },
+		Budget: budget(set.HoldMB, defaultHoldMB), PinBudget: budget(set.OutboxMB, defaultOutboxMB),
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open the stored samples: %w", err)
-	}
-	proposer, err := task.NewProposer(task.ProposerOptions{
-		Self: e.name, FS: fs, Dir: set.Data, Log: opts.Log, Show: e.showPending,
-		Commit: func(ctx context.Context, p *state.Progress) error { return e.Commit(ctx, state.Command{Progress: p}) },
-	})
-	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open the log of samples: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
-	e.mesh = mesh.New(e.name, e.boot, opts.Net, opts.Log)
-	e.node = pubsub.New(pubsub.Options{Self: e.name, Mesh: e.mesh, Store: e.store, Led: e.led.Load, Started: e.started, Log: opts.Log})
-	e.runner = task.NewRunner(ctx, e.node, proposer)
-	e.node.Subscribe(e.runner)
-	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, Dial: opts.Dial, Farm: uplinkFarm{e}, Log: opts.Log})
-	e.mesh.Handle(kindPending, e.receivePending)
-	e.inspect = mesh.NewMethod(e.mesh, kindInspect, e.answerInspect)
-	e.probe = mesh.NewMethod(e.mesh, kindProbe, e.answerProbe)
+	e.wire(ctx)
 
 	e.replica = newReplica(set.Farm, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
@@ -136,14 +117,15 @@ func Start(opts Options) (*Edge, error) {
 	})
 	if err != nil {
 		stop()
-		return nil, fmt.Errorf("open the ledger: %w", err)
+		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
-	if err := e.loadShown(); err != nil {
+	if err := e.notices.load(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
-	for _, run := range []func(context.Context){e.node.Run, proposer.Run, e.uplink.Run, e.runControl, e.runSweeps, e.runFlushes, e.runSaves, e.runAdoptions, e.runTellings} {
+	e.work.Go(e.runner.Run)
+	for _, run := range []func(context.Context){e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.runControl, e.runCuts} {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {
@@ -161,6 +143,20 @@ func Start(opts Options) (*Edge, error) {
 	return e, nil
 }
 
+// wire makes the parts that samples and alerts pass through, in that order.
+func (e *Edge) wire(ctx context.Context) {
+	logger := e.opts.Log
+	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
+	e.keeper = keep.New(keep.Options{Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) }}, e.log)
+	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e})
+	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
+	e.sources.SetReader(e.runner)
+	e.notices = newNotices(e)
+	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: e.opts.Settings.HQ, Dial: e.opts.Dial, Farm: uplinkFarm{e}, Log: logger})
+	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
+	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)
+}
+
 // Web returns the edge's API server.
 func (e *Edge) Web() *web.Server { return e.web }
 
@@ -172,8 +168,7 @@ func (e *Edge) Close() error {
 	e.stop()
 	e.work.Wait()
 	e.runner.Wait()
-	e.store.Close()
-	return e.ledger.Close()
+	return errors.Join(e.log.Close(), e.ledger.Close())
 }
 
 // addresses returns where the farm's edges listen.

@@ -19,9 +19,9 @@ func (b backend) Inject(_ context.Context, f api.Fault) error {
 	case api.FaultStallRule:
 		b.runner.Stall(f.Rule, f.Turbine, d)
 	case api.FaultStallChannels:
-		b.node.StallChannels(f.Turbine, f.Component, d)
+		b.sources.StallChannels(f.Turbine, f.Component, d)
 	case api.FaultSuppressMarkers:
-		b.node.SuppressMarkers(f.Turbine, f.Component, d)
+		b.sources.SuppressMarkers(f.Turbine, f.Component, d)
 	case api.FaultSlowDisk:
 		b.disk.slow.Store(&slowness{time.Now().Add(d), time.Duration(f.DelaySeconds * float64(time.Second))})
 	default:

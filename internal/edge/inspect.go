@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/enrol"
@@ -24,19 +26,20 @@ type inspection struct {
 }
 
 var problemWords = map[records.Reason]string{
-	records.HoldFull:   "The hold is at its budget, so data that a slow rule may ask for is being dropped.",
+	records.HoldFull:   "The log is at its budget, so it keeps less than an hour of samples for late input and slow rules.",
 	records.OutboxFull: "The outbox is at its budget, so snapshots' data is being dropped.",
-	records.DiskFailed: "The disk is full, failing or too slow, so snapshots' data is only in memory.",
+	records.DiskFailed: "The disk is full, failing or damaged.",
 }
 
 func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
-	usage, set := e.store.Usage(sample.Now()), e.opts.Settings
+	usage, set := e.log.Usage(), e.opts.Settings
 	out := inspection{Rules: e.runner.Coverage(), Health: records.EdgeHealth{
-		Leader: e.ledger.Leader() == e.name, HorizonLag: sample.Time(e.horizonLag.Load()), MemoryBytes: usage.Memory,
-		HoldBytes: usage.Hold, HoldBudget: budget(set.HoldMB, defaultHoldMB),
-		OutboxBytes: usage.Outbox, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
+		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
+		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB),
+		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
+		Problems: e.sources.Problems(),
 	}}
-	out.Health.SensorsSeen, out.Health.SensorsDue = e.node.Sensors()
+	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
 	}
@@ -49,8 +52,20 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	}
 	if out.Health.Leader {
 		out.Link = new(e.uplink.Link())
+		out.Health.Problems = append(out.Health.Problems, e.unjudged()...)
 	}
 	return out, nil
+}
+
+// unjudged declares input that has lately come too late to be judged.
+func (e *Edge) unjudged() (problems []string) {
+	e.Read(func(s *state.State) {
+		if late := s.Unjudged; late != nil && s.Now-s.UnjudgedAt < state.LateLimit {
+			problems = append(problems, fmt.Sprintf("Samples of turbine %d from %s came over a day late. They were kept, but rules may not have judged them.",
+				late.Turbine, late.Span.From.UTC().Format(time.RFC3339)))
+		}
+	})
+	return problems
 }
 
 // survey asks every edge in reach about itself, and puts the answers together.
@@ -100,12 +115,10 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 		}
 	}
 	var out []records.RuleStatus
-	for _, w := range s.WatchList() {
-		rule, cat := s.RuleOf(w.ID)
-		if w.Span.To != sample.Forever {
-			continue
-		}
-		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: w.Span.From, WouldFire: s.Lines[w.Line].WouldFire}
+	for _, line := range s.Running() {
+		rule, cat := s.RuleOf(line.Latest())
+		since := line.Watches[len(line.Watches)-1].From
+		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: since, WouldFire: line.WouldFire}
 		reasons := map[int]string{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			for reason, turbines := range share.Blind {
@@ -137,50 +150,36 @@ func (e *Edge) answerProbe(_ context.Context, ask records.Ask) ([]records.Probe,
 	return e.runner.Probe(ask.Rule, ask.Turbine)
 }
 
-// probeRule asks the edge that runs a rule for a turbine.
+// probeRule asks the edges that run a rule for a turbine.
 func (e *Edge) probeRule(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
-	routing, config := e.node.Routing(), e.replica.config.Load()
-	if routing != nil {
-		for i := range config.Rules {
-			if r := &config.Rules[i]; r.ID == rule && slices.Contains(r.Plan.Watched(config.Catalog, e.opts.Settings.Farm), turbine) {
-				return e.probe.Call(ctx, routing.Owner(rule, state.Slot(&r.Plan.Condition, turbine)), records.Ask{Rule: rule, Turbine: turbine})
-			}
+	var owners []string
+	if table := e.table.Load(); table != nil {
+		e.Read(func(s *state.State) { owners = ownersOf(s, table, rule, turbine) })
+	}
+	var probes []records.Probe
+	for _, owner := range owners {
+		some, err := e.probe.Call(ctx, owner, records.Ask{Rule: rule, Turbine: turbine})
+		if err != nil {
+			return nil, err
 		}
+		probes = append(probes, some...)
+	}
+	if len(owners) > 0 {
+		return probes, nil
 	}
 	return nil, fmt.Errorf("%w: rule %d does not watch turbine %d of this farm", web.ErrNotFound, rule, turbine)
 }
 
-// uplinkFarm is the edge as an uplink.Farm.
-type uplinkFarm struct{ *Edge }
-
-func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
-
-func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {
-	f.replica.mu.RLock()
-	defer f.replica.mu.RUnlock()
-	for id, p := range f.replica.pending {
-		visit(id, &p.Alert.Alert)
+func ownersOf(s *state.State, table *route.Table, rule, turbine int) (owners []string) {
+	for slot, t := range s.Tasks {
+		version, cat := s.RuleOf(t.Watch)
+		if version.ID != rule || t.Span.To != sample.Forever || slot.Turbine != 0 && slot.Turbine != turbine {
+			continue
+		}
+		if slices.Contains(version.Plan.Watched(cat, s.Farm), turbine) {
+			owners = append(owners, table.Owners[slot])
+		}
 	}
-}
-
-func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span) (records.Piece, error) {
-	piece, err := f.node.Pull(ctx, g, span)
-	f.explainUnknown(&piece)
-	return piece, err
-}
-
-func (f uplinkFarm) Rate(g sample.Group) float64 {
-	if routing := f.node.Routing(); routing != nil {
-		return routing.Rate(g.Turbine, g.Kind)
-	}
-	return 0
-}
-
-func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.RuleStatus) {
-	found := f.survey(ctx)
-	return found.Health, found.Rules
-}
-
-func (f uplinkFarm) Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
-	return f.probeRule(ctx, rule, turbine)
+	slices.Sort(owners)
+	return slices.Compact(owners)
 }

@@ -14,14 +14,14 @@ import (
 
 func (f uplinkFarm) Readings(ctx context.Context, kinds []sample.KindID) []records.Reading {
 	const readers = 8
-	routing, now := f.node.Routing(), sample.Now()
-	if routing == nil || routing.Catalog.Farm(f.opts.Settings.Farm) == nil {
+	table, now := f.table.Load(), sample.Now()
+	if table == nil || table.Catalog.Farm(f.opts.Settings.Farm) == nil {
 		return nil
 	}
 	var all []records.Reading
-	for _, turbine := range routing.Catalog.Farm(f.opts.Settings.Farm).Turbines {
+	for _, turbine := range table.Catalog.Farm(f.opts.Settings.Farm).Turbines {
 		for _, kind := range kinds {
-			if routing.Catalog.Has(&turbine, kind) {
+			if table.Catalog.Has(&turbine, kind) {
 				all = append(all, records.Reading{Group: sample.Group{Turbine: turbine.ID, Kind: kind}})
 			}
 		}
@@ -31,9 +31,9 @@ func (f uplinkFarm) Readings(ctx context.Context, kinds []sample.KindID) []recor
 	for i := range all {
 		work.Go(func() error {
 			g := all[i].Group
-			got, err := f.node.Gather(ctx, routing.Layout.Shard(g), []sample.KindID{g.Kind}, sample.Span{From: now - plan.Stale, To: now})
+			got, err := f.sources.Fetch(ctx, g, sample.Span{From: now - 2*plan.Stale, To: now}, false, 0)
 			if err == nil {
-				all[i].Values = lastValues(got.Found[0].Runs(), routing.Catalog.Kinds[g.Kind].Count)
+				all[i].Values = lastValues(got.Runs, table.Catalog.Kinds[g.Kind].Count)
 			}
 			return err
 		})

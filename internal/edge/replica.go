@@ -7,25 +7,27 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
+// format is that of the ledger's entries and snapshots.
+const format = 2
+
 // entry is one command of the farm's ledger.
 type entry struct {
+	Format int
 	state.Command
 	Records []web.Record `cbor:",omitempty"`
-	Page    *field.Page  `cbor:",omitempty"`
 }
 
 // stored is a snapshot of the farm's ledger.
 type stored struct {
+	Format  int
 	State   *state.State
 	Records web.RecordSet
-	Book    field.Book `cbor:",omitempty"`
 }
 
 // replica is this edge's copy of the ledger's state, with the alerts that it shows
@@ -45,7 +47,7 @@ type replica struct {
 func newReplica(farmID int, changed func(state.Changes)) *replica {
 	return &replica{
 		feed: web.NewFeed(), changed: changed, pendingChanged: make(chan struct{}, 1),
-		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
+		stored: stored{Format: format, State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
 	}
 }
 
@@ -67,9 +69,6 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.mu.Lock()
 	changes := r.State.Apply(index, &e.Command)
 	r.Records.Apply(e.Records)
-	if e.Page != nil {
-		r.Book.Apply(e.Page, e.Now)
-	}
 	r.config.Store(r.State.Config)
 	for _, change := range changes.Alerts {
 		r.announce(change)
@@ -118,12 +117,14 @@ func (r *replica) Restore(data []byte) error {
 		r.current.Store(false) // It starts again from nothing, or from further back.
 	}
 	for _, id := range next.State.Order {
-		r.announce(state.AlertChange{Before: r.State.Alerts[id], After: next.State.Alerts[id]})
+		if after := next.State.Alerts[id]; !after.Trial {
+			r.announce(state.AlertChange{Before: r.State.Alerts[id], After: after})
+		}
 	}
 	r.stored = next
 	r.config.Store(r.State.Config)
 	r.mu.Unlock()
-	r.changed(state.Changes{Routing: true, Cuts: true, Sealing: true})
+	r.changed(state.Changes{Routing: true, Cuts: true, Late: true, Sealing: true})
 	return nil
 }
 
@@ -136,6 +137,11 @@ func (e *Edge) Read(f func(*state.State)) {
 
 // Commit returns once the ledger has applied a command here.
 func (e *Edge) Commit(ctx context.Context, c state.Command) error {
-	c.Now = sample.Now()
-	return e.ledger.Commit(ctx, records.Marshal(entry{Command: c}))
+	return e.ledger.Commit(ctx, entryOf(c))
+}
+
+// encode dates an entry, and returns its bytes.
+func (e entry) encode() []byte {
+	e.Format, e.Now = format, sample.Now()
+	return records.Marshal(e)
 }

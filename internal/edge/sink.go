@@ -2,44 +2,146 @@ package edge
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// sink is the edge as an ingest.Sink.
+const (
+	// gatewayKeeps is how far back a batch gateway can send again, and a little more.
+	gatewayKeeps = 130 * sample.Second
+	// reachedPatience is how long a gateway that opens its source waits for an edge that hangs.
+	reachedPatience = 100 * time.Millisecond
+)
+
+// sink is the edge as the gateways' servers see it.
 type sink struct{ *Edge }
 
 func (s sink) Catalog() *catalog.Catalog {
-	if routing := s.node.Routing(); routing != nil {
-		return routing.Catalog
+	if table := s.table.Load(); table != nil {
+		return table.Catalog
 	}
 	return nil
 }
 
 func (s sink) Healthy() bool {
-	routing := s.node.Routing()
-	return routing != nil && routing.Member.Role != state.Down && s.inTouch.Load()
+	table := s.table.Load()
+	return table != nil && table.Member.Role != state.Down && s.inTouch.Load()
 }
 
-// Home is where the turbine's tasks run.
-func (s sink) Home(turbine int) (name, addr string) {
-	name = s.name
-	if routing := s.node.Routing(); routing != nil {
-		name = routing.Owner(0, turbine)
+func (s sink) Reached(ctx context.Context, g sample.Group) (through sample.Time) {
+	ctx, cancel := context.WithTimeout(ctx, reachedPatience)
+	defer cancel()
+	now := sample.Now()
+	found := s.keeper.Gather(ctx, log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: sample.Span{From: now - gatewayKeeps, To: sample.Forever}})
+	for i := range found.Entries {
+		if found.Entries[i].Form == log.Batch {
+			through = max(through, found.Entries[i].Span.To)
+		}
 	}
-	if name != s.name {
-		addr = s.addresses()[name]
+	if found.Blind() {
+		// What was acknowledged may be on the edges that are away. The gateway goes by its own last acknowledgement.
+		return max(through, now)
 	}
-	return name, addr
+	return through
 }
 
-func (s sink) Noted() map[int]sample.Span { return s.node.Noted() }
-
-func (s sink) Expect(source ingest.Source, flushed sample.Time) { s.node.Expect(source, flushed) }
-
-func (s sink) Open(ctx context.Context, source ingest.Source, acked func(int)) (ingest.Session, ingest.Position, error) {
-	return s.intake.count(s.node.Open(ctx, source, acked))
+func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {
+	table := s.table.Load()
+	if table == nil {
+		return ingest.ErrNotReady
+	}
+	if !e.Kinds.Within(table.Claimed[e.Turbine]) {
+		s.claim(table, gateway, &e)
+	}
+	s.intake.count(&e)
+	return s.keeper.Keep(ctx, e, kept)
 }
+
+// Keep returns once two disks have each entry.
+func (s sink) Keep(ctx context.Context, gateway string, entries []log.Entry) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	kept := make(chan struct{}, len(entries))
+	for _, e := range entries {
+		if err := s.Add(ctx, gateway, e, func() { kept <- struct{}{} }); err != nil {
+			return err
+		}
+	}
+	for range entries {
+		select {
+		case <-kept:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Lane gives the kinds of a turbine that are placed with one kind.
+func (s sink) Lane(turbine int, kind sample.KindID) sample.Kinds {
+	return s.table.Load().LaneOf(sample.Group{Turbine: turbine, Kind: kind}).Kinds
+}
+
+// Clocks gives the offsets that the ledger has for a turbine.
+func (s sink) Clocks(turbine int) (clocks []records.Clock) {
+	s.Read(func(farm *state.State) { clocks = farm.Clocks[turbine] })
+	return clocks
+}
+
+// SetClock commits an offset.
+func (s sink) SetClock(ctx context.Context, clock records.Clock) error {
+	if !s.Led() {
+		return ingest.ErrNotReady
+	}
+	return s.Commit(ctx, state.Command{Clock: &clock})
+}
+
+// claims remembers what this edge has lately proposed, so that it doesn't for every entry.
+type claims struct {
+	mu    sync.Mutex
+	since time.Time
+	made  []state.Claim
+}
+
+// claim proposes that the components of which a gateway sends samples be placed together.
+// A proposal may be lost. The gateway's next entries then make another.
+func (e *Edge) claim(table *route.Table, gateway string, entry *log.Entry) {
+	claimed := table.Claimed[entry.Turbine]
+	var components []string
+	for kind := range entry.Sections() {
+		if !claimed.Has(kind) && int(kind) < len(table.Catalog.Kinds) {
+			components = append(components, table.Catalog.Kinds[kind].Component)
+		}
+	}
+	if len(components) == 0 {
+		return
+	}
+	var kinds []sample.KindID
+	for i := range table.Catalog.Kinds {
+		if kind := &table.Catalog.Kinds[i]; slices.Contains(components, kind.Component) {
+			kinds = append(kinds, kind.ID)
+		}
+	}
+	claim := state.Claim{Turbine: entry.Turbine, Gateway: gateway, Kinds: sample.KindsOf(kinds...)}
+
+	e.claims.mu.Lock()
+	defer e.claims.mu.Unlock()
+	if time.Since(e.claims.since) > 2*time.Second {
+		e.claims.since, e.claims.made = time.Now(), nil
+	}
+	if !slices.Contains(e.claims.made, claim) {
+		e.claims.made = append(e.claims.made, claim)
+		e.ledger.Propose(entryOf(state.Command{Claims: []state.Claim{claim}}))
+	}
+}
+
+func entryOf(c state.Command) []byte { return entry{Command: c}.encode() }

@@ -33,6 +33,19 @@ func (s Kinds) Meets(o Kinds) bool {
 	return false
 }
 
+// Within reports whether every kind of the set is in o.
+func (s Kinds) Within(o Kinds) bool {
+	if len(s) > len(o) {
+		return false
+	}
+	for i := range len(s) {
+		if s[i]&^o[i] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // And returns the kinds that are in both sets.
 func (s Kinds) And(o Kinds) Kinds { return s.combine(o, func(a, b byte) byte { return a & b }) }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (

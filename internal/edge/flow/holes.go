@@ -89,4 +89,6 @@ func (r *run) assess(f *finding) {
 	}
 }
 
-func compareGroups(a, b sample.Group) int { return cmp.Or(a.Turbine-b.Turbine, int(a.Kind)-int(b.Kind)) }
+func compareGroups(a, b sample.Group) int {
+	return cmp.Or(a.Turbine-b.Turbine, int(a.Kind)-int(b.Kind))
+}

@@ -19,7 +19,6 @@ package flow
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -48,11 +47,10 @@ type Farm interface {
 
 // Runner is safe for concurrent use.
 type Runner struct {
-	ctx    context.Context
-	self   string
-	farm   Farm
-	logger *slog.Logger
-	work   sync.WaitGroup
+	ctx  context.Context
+	self string
+	farm Farm
+	work sync.WaitGroup
 
 	placed atomic.Pointer[placement]
 	// seen is the ledger index up to which every task knows what is late.
@@ -76,9 +74,9 @@ type placement struct {
 }
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
-func NewRunner(ctx context.Context, self string, farm Farm, logger *slog.Logger) *Runner {
+func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
-		ctx: ctx, self: self, farm: farm, logger: logger, light: newQueue(), heavy: newQueue(),
+		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
 		fetches: make(chan struct{}, 16), reviews: make(chan struct{}, 2), stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.raised.wake = make(chan struct{}, 1)

@@ -3,6 +3,7 @@ package ingest
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 )
 
 // Counter names one count, such as {"influx", "unknown_sensor"}.
@@ -11,6 +12,9 @@ type Counter struct{ Protocol, Reason string }
 // Counters counts what an edge refused from gateways. The zero value is ready, and a
 // nil one counts nothing.
 type Counters struct {
+	// Sources is how many batch gateways are connected.
+	Sources atomic.Int64
+
 	mu     sync.Mutex
 	counts map[Counter]uint64
 }

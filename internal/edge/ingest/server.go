@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -9,10 +8,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -56,7 +58,8 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 			options.Counters.Add("batch", "too_many_connections", 1)
 			return
 		}
-		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1), recalled: make(chan Batch, 1)}
+		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1)}
+		g.window.room = make(chan struct{}, 1)
 		if err := g.authenticate(ctx, config); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 				options.Counters.Add("batch", "handshake", 1)
@@ -64,6 +67,8 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 			}
 			return
 		}
+		options.Counters.Sources.Add(1)
+		defer options.Counters.Sources.Add(-1)
 		g.refuse(g.serve(ctx))
 	})
 }
@@ -78,15 +83,14 @@ type gateway struct {
 	source     Source
 	catalog    *catalog.Catalog
 	checker    checker
-	batch      Batch
+	kinds      sample.Kinds // Of the source.
+	name       string       // Under which its kinds are placed together.
+	window     window
 	batches    int
-	flushed    sample.Time // As its hello said.
 	complained sample.Time
-	recalled   chan Batch
 
 	started   time.Time
 	heartbeat *time.Timer
-	acked     atomic.Int64
 	heard     atomic.Int64 // The uptime at the last message.
 	told      atomic.Int64 // The uptime at the last status.
 	ping      atomic.Pointer[ping]
@@ -125,33 +129,26 @@ func (g *gateway) serve(ctx context.Context) error {
 	g.heartbeat = time.AfterFunc(statusLatest, g.beat)
 	<-g.writing
 
-	var session Session
+	ctx, cancel := context.WithCancel(ctx) // What is not kept by the connection's end, the gateway sends again.
+	defer cancel()
+	opened := false
 	for {
 		typ, body, err := reader.Next()
-		if typ == batchproto.TypePing || errors.Is(err, io.EOF) {
-			g.noteRest()
-		}
 		if err != nil {
 			return err
 		}
 		now := g.uptime()
 		g.heard.Store(int64(now))
 		switch {
-		case typ == batchproto.TypeBatch && session != nil:
-			err = g.take(session, body)
-		case typ == batchproto.TypeRecalled && session != nil:
-			err = g.takeRecalled(body)
+		case typ == batchproto.TypeBatch && opened:
+			err = g.take(ctx, body)
 		case typ == batchproto.TypePing:
 			p := &ping{came: now}
 			err = batchproto.ParseTimes(body, &p.number)
 			g.ping.Store(p)
-		case typ == batchproto.TypeOpen && session == nil:
-			var position Position
-			if session, position, err = g.sink.Open(ctx, g.source, func(n int) { g.acked.Store(int64(n)) }); err != nil {
-				return sinkError(err)
-			}
-			defer session.Close()
-			err = g.write(batchproto.AppendTimes(nil, batchproto.TypePosition, position.Through))
+		case typ == batchproto.TypeOpen && !opened:
+			opened = true
+			err = g.write(batchproto.AppendTimes(nil, batchproto.TypePosition, g.reached(ctx)))
 		default:
 			err = malformed("a message of type %q was not expected here", typ)
 		}
@@ -164,12 +161,12 @@ func (g *gateway) serve(ctx context.Context) error {
 	}
 }
 
-// noteRest tells the farm where a resend has ended. A gateway that pings or hangs up with
-// all its batches acknowledged has no more, however old the last one is.
-func (g *gateway) noteRest() {
-	if end := cmp.Or(g.batch.Span.To, g.flushed); end != 0 && g.batches == int(g.acked.Load()) && sample.Now()-end > batchproto.ClockTolerance {
-		g.sink.Expect(g.source, end)
+// reached returns the end of what the farm has of the source. Every batch speaks for all its kinds, so one will do.
+func (g *gateway) reached(ctx context.Context) sample.Time {
+	for kind := range g.kinds.All() {
+		return g.sink.Reached(ctx, sample.Group{Turbine: g.source.Turbine, Kind: kind})
 	}
+	return 0
 }
 
 func (g *gateway) greet(reader *batchproto.Reader) error {
@@ -186,17 +183,14 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	if g.source.Turbine = hello.Turbine; hello.Recalls {
-		g.source.Recall = g.recall
-	}
+	g.source.Turbine = hello.Turbine
+	g.name = "batch " + strings.Join(hello.Components, ",")
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
 	}
 	if err := g.welcome(g.sink.Catalog()); err != nil {
 		return err
 	}
-	g.flushed = hello.Flushed
-	g.sink.Expect(g.source, g.flushed)
 	return g.conn.SetReadDeadline(time.Time{})
 }
 
@@ -207,12 +201,17 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 	}
 	g.catalog = cat
 	g.checker.setKinds(kinds)
+	var ids []sample.KindID
+	for i := range kinds {
+		ids = append(ids, kinds[i].ID)
+	}
+	g.kinds = sample.KindsOf(ids...)
 	return g.write(batchproto.AppendJSON(nil, batchproto.TypeWelcome, batchproto.Welcome{
 		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.sink.Healthy(), Catalogue: cat.Version, Kinds: kinds,
 	}))
 }
 
-func (g *gateway) take(session Session, body []byte) error {
+func (g *gateway) take(ctx context.Context, body []byte) error {
 	if err := g.Credentials.Revoked(g.peer); err != nil {
 		return batchproto.Errorf(batchproto.CodeForbidden, "%v", err)
 	}
@@ -232,8 +231,11 @@ func (g *gateway) take(session Session, body []byte) error {
 		refusal.Batch = g.batches
 		return refusal
 	}
-	g.batch = Batch{Span: b.Span, Before: b.Before, Runs: b.Runs}
-	if err := session.Append(&g.batch); err != nil {
+	if err := g.window.admit(ctx, b.Span); err != nil {
+		return sinkError(err)
+	}
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: now, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
+	if err := g.sink.Add(ctx, g.name, e, g.window.add(len(body))); err != nil {
 		return sinkError(err)
 	}
 	if stray != nil {
@@ -251,9 +253,6 @@ func sinkError(err error) error {
 	if _, ok := errors.AsType[*batchproto.Error](err); ok {
 		return err
 	}
-	if errors.Is(err, ErrReplaced) {
-		return batchproto.Errorf(batchproto.CodeReplaced, "%v", err)
-	}
 	return batchproto.Errorf(batchproto.CodeNotReady, "%v", err)
 }
 
@@ -266,7 +265,8 @@ func (g *gateway) beat() {
 		return
 	}
 	now := g.uptime()
-	s := batchproto.Status{Acked: int(g.acked.Load()), Clock: sample.Now(), Healthy: g.sink.Healthy()}
+	acked, _, _ := g.window.state()
+	s := batchproto.Status{Acked: acked, Clock: sample.Now(), Healthy: g.sink.Healthy()}
 	if p := g.ping.Load(); p != nil {
 		s.Ping, s.Held = p.number, now-p.came
 	}

@@ -17,8 +17,8 @@ import (
 // Any other entry is a stray: its lane moved first, or it went to the wrong edge, or this edge has
 // restarted. A stray is reported as late, whether or not it was.
 type audit struct {
-	begun bool // The entries from before this process have been looked at.
-	open        []*held // By rising stamp.
+	begun bool    // The entries from before this process have been looked at.
+	open  []*held // By rising stamp.
 }
 
 // Audit returns the strays that have come to light, and the stamp up to which the log has no others.

@@ -14,7 +14,7 @@ type Gathered struct {
 	log.Found
 	Away []string // The edges that could not be asked.
 	// Begun is when each log was begun that is younger than the farm. It lacks what came before, but for what it has copied.
-	Begun []sample.Time
+	Begun  []sample.Time
 	copies int
 }
 

@@ -74,7 +74,10 @@ func (k *Keeper) receiveCopy(from string, body []byte) {
 // hold logs an entry. Unless it is a copy, one is sent on. If the log can't take it, its sender tries again.
 func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	table := k.table.Load()
-	if table == nil {
+	k.mu.Lock()
+	repeat := k.holding[from]
+	k.mu.Unlock()
+	if table == nil || repeat {
 		return
 	}
 	h := &held{
@@ -97,6 +100,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	}
 	k.mu.Lock()
 	k.unsafe = append(k.unsafe, h)
+	k.holding[from] = true
 	k.audit.open = append(k.audit.open, h)
 	k.mu.Unlock()
 	k.Arrived(e)
@@ -137,6 +141,7 @@ func (k *Keeper) settle(answers []answer) []answer {
 			return false
 		}
 		h.safe = h.copied
+		delete(k.holding, h.from)
 		for _, waiter := range h.waiters {
 			answers = append(answers, answer{call: waiter})
 		}
@@ -194,7 +199,9 @@ func (k *Keeper) answerSecure(ctx context.Context, request secureRequest) (struc
 	if request.Boot != k.Boot {
 		return struct{}{}, errRestarted
 	}
-	awaited := func(h *held) bool { return h.primary && (request.Turbines == nil || slices.Contains(request.Turbines, h.turbine)) }
+	awaited := func(h *held) bool {
+		return h.primary && (request.Turbines == nil || slices.Contains(request.Turbines, h.turbine))
+	}
 	k.mu.Lock()
 	var entries []*held
 	for _, h := range k.unsafe {

@@ -15,7 +15,6 @@ package keep
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -35,7 +34,6 @@ type Options struct {
 	Mesh *mesh.Mesh
 	// Arrived is given each entry that is logged here, after it has become readable. It must be quick.
 	Arrived func(e *log.Entry)
-	Logger  *slog.Logger
 }
 
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
@@ -47,7 +45,7 @@ type Keeper struct {
 	moved  chan struct{}
 	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
 	openedAt log.Stamp
-	lacking atomic.Bool
+	lacking  atomic.Bool
 
 	secure *mesh.Method[secureRequest, struct{}]
 	read   *mesh.Method[log.Query, readReply]
@@ -59,14 +57,15 @@ type Keeper struct {
 	mu         sync.Mutex
 	lastTicket uint64
 	tickets    map[uint64]*ticket
-	unsafe     []*held          // Logged here, and not yet known to be on two disks. By rising stamp.
+	unsafe     []*held              // Logged here, and not yet known to be on two disks. By rising stamp.
+	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	audit      audit
 }
 
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
-	k := &Keeper{Options: opts, log: l, moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, urgent: map[string]log.Stamp{}}
+	k := &Keeper{Options: opts, log: l, moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{}}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
 	k.openedAt = l.Last()
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)

@@ -89,11 +89,10 @@ func (e *Entry) Sections() iter.Seq2[sample.KindID, []byte] {
 // Only returns the entry cut down to some kinds.
 func (e *Entry) Only(kinds sample.Kinds) Entry {
 	part := *e
-	part.Kinds = e.Kinds.And(kinds)
-	if part.Kinds == e.Kinds {
+	if e.Kinds.Within(kinds) {
 		return part
 	}
-	part.Data = nil
+	part.Kinds, part.Data = e.Kinds.And(kinds), nil
 	for kind, section := range e.Sections() {
 		if kinds.Has(kind) {
 			part.Data = append(part.Data, section...)

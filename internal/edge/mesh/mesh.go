@@ -30,7 +30,7 @@ const (
 	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
 	deafAtMost  = 15
 	statusEvery = 10
-	clockLimit = 5 * sample.Second
+	clockLimit  = 5 * sample.Second
 )
 
 // Pace says when a message leaves. Whatever is queued before it goes with it.

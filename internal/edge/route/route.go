@@ -29,8 +29,9 @@ type Table struct {
 	// RoutingAt and PlacedAt are the ledger's.
 	RoutingAt, PlacedAt uint64
 
-	Lanes  map[int][]Lane // By turbine.
-	Owners map[state.Slot]string
+	Lanes   map[int][]Lane       // By turbine.
+	Claimed map[int]sample.Kinds // By turbine: the kinds whose gateway is known.
+	Owners  map[state.Slot]string
 	// Readers lists, for each group whose source stage is on this edge, the edges whose tasks read it.
 	Readers map[sample.Group][]string
 }
@@ -38,9 +39,8 @@ type Table struct {
 // Lane is where some kinds of a turbine are kept, and where their source stages run.
 type Lane struct {
 	Kinds            sample.Kinds // With those that nobody has claimed, if it is the first.
-	Claimed          sample.Kinds
 	Primary, Standby string
-	Usual []string // Those two while every edge works.
+	Usual            []string // Those two while every edge works.
 	// Tenure differs whenever the lane's source stages begin anew.
 	Tenure Tenure
 	// Rightful is the primary according to the ledger, and Since the index from which it has been.
@@ -62,7 +62,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	t := &Table{
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Started: s.Started, Deaf: s.Deaf,
 		RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
-		Lanes: map[int][]Lane{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
+		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
 	}
 	if t.Member.Boot != boot {
 		t.Member = state.Member{Role: state.Down}
@@ -108,7 +108,8 @@ func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(s
 		lanes[0].Kinds = all
 		for i, p := range placed {
 			lane := &lanes[i]
-			lane.Claimed, lane.Rightful, lane.Since = p.Kinds, p.Primary, p.Since
+			lane.Rightful, lane.Since = p.Primary, p.Since
+			t.Claimed[turbine] = t.Claimed[turbine].Or(p.Kinds)
 			lane.Primary, lane.Standby = state.Pick(p.Order, works)
 			lane.Usual = p.Order[:min(2, len(p.Order))]
 			lane.Tenure = Tenure{Boot: boots[lane.Primary], Since: p.Since}

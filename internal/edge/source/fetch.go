@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -79,6 +80,9 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
 	had := s.entries(ctx, c, span, heard)
 	stretch := series.Read(had.Entries, c.shape, span, heard)
+	if c.shape.OnChange && len(had.Lost) > 0 {
+		forgetStale(&stretch, had, c.group.Kind)
+	}
 	if len(stretch.Holes) == 0 {
 		return stretch
 	}
@@ -92,6 +96,42 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	stretch.Holes = holes
 	return stretch
 }
+
+// forgetStale makes a hole of each span in which a log has dropped changes that no other log has.
+// An older value would otherwise be restated there.
+func forgetStale(stretch *series.Stretch, had *keep.Gathered, kind sample.KindID) {
+	var stale sample.Spans
+	for _, loss := range had.Lost {
+		if loss.Kinds.Has(kind) {
+			stale = stale.Add(loss.Span.Clip(stretch.Span))
+		}
+	}
+	for i := range had.Entries {
+		if e := &had.Entries[i]; e.Kinds.Has(kind) && e.Flags == 0 {
+			stale = stale.Minus(sample.Spans{{From: e.Span.From - series.AliveGap, To: e.Span.To}})
+		}
+	}
+	var runs sample.Builder
+	for _, span := range stale.Holes(stretch.Span) {
+		for whole := range sample.Runs(stretch.Runs) {
+			part := whole.Clip(span)
+			runs.Add(&part)
+		}
+	}
+	var holes []series.Hole
+	for _, hole := range stretch.Holes {
+		for _, hole.Span = range stale.Holes(hole.Span) {
+			holes = append(holes, hole)
+		}
+	}
+	for _, span := range stale {
+		holes = append(holes, series.Hole{Span: span})
+	}
+	slices.SortFunc(holes, byStart)
+	stretch.Runs, stretch.Holes = runs.Bytes(), holes
+}
+
+func byStart(a, b series.Hole) int { return cmp.Compare(a.Span.From, b.Span.From) }
 
 // explain splits a hole into what the logs have dropped, what may have gone with its edges, and the source's own doing.
 func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere sample.Spans) (holes []series.Hole) {
@@ -112,6 +152,6 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere
 		blame(suspect.Minus(elsewhere.Holes(hole.Span)), records.CopiesLost, len(had.Away) > 0)
 	}
 	blame(left, hole.Reason, hole.Open)
-	slices.SortFunc(holes, func(a, b series.Hole) int { return int(a.Span.From - b.Span.From) })
+	slices.SortFunc(holes, byStart)
 	return holes
 }

@@ -14,7 +14,6 @@ package source
 
 import (
 	"context"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -51,7 +50,6 @@ type Options struct {
 	Mesh   *mesh.Mesh
 	Keeper *keep.Keeper
 	Ledger Ledger
-	Logger *slog.Logger
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.
@@ -80,8 +78,8 @@ type Stages struct {
 
 // turbine is the channels of one turbine that start on this edge.
 type turbine struct {
-	byKind []*channel // Nil where another edge has the kind.
-	fed    []*channel // Those that have a feed.
+	byKind []*channel  // Nil where another edge has the kind.
+	fed    []*channel  // Those that have a feed.
 	served sample.Time // No channel without a feed has been read beyond this.
 }
 

@@ -50,7 +50,7 @@ func (a *applier) report(r *Report) {
 		a.list(late)
 		a.reopen(&late)
 		if late.Span.From < a.now-LateLimit {
-			a.Unjudged = &late
+			a.Unjudged, a.UnjudgedAt = &late, a.now
 		}
 	}
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {

@@ -80,6 +80,27 @@ func (s *State) PinInputs(pins Pins) {
 	}
 }
 
+// PinNotices adds what some alerts will ask for once they are committed.
+func (s *State) PinNotices(pins Pins, notices []Notice) {
+	for i := range notices {
+		alert := &notices[i].Alert
+		rule, cat := s.Rule(alert.Rule, alert.Version)
+		if rule == nil {
+			continue
+		}
+		window := plan.Window(alert.Time)
+		window.From -= plan.Lead
+		for _, part := range rule.Plan.Scope(cat, s.Farm, alert.Key, window, alert.DataFrom) {
+			if part.Farm != s.Farm {
+				continue
+			}
+			for _, g := range part.Groups(cat) {
+				pins.add(g, part.Span)
+			}
+		}
+	}
+}
+
 // Rate returns a group's declared samples a second.
 func Rate(cat *catalog.Catalog, farm int, g sample.Group) float64 {
 	if int(g.Kind) >= len(cat.Kinds) {

@@ -60,7 +60,8 @@ type State struct {
 	// Reported is, by edge, the stamp up to which its log holds nothing late that Late has not listed.
 	Reported map[string]int64
 	// Unjudged is the latest input that came too late to be judged.
-	Unjudged *Late
+	Unjudged   *Late
+	UnjudgedAt sample.Time
 
 	Alerts map[records.AlertID]*Alert
 	Order  []records.AlertID        // Of commitment.
@@ -245,7 +246,6 @@ func (s *State) Groups(part *plan.Part) []sample.Group {
 	}
 	return slices.Compact(out)
 }
-
 
 // ConfigVersion returns the version of the configuration in force, or zero.
 func (s *State) ConfigVersion() int {

@@ -129,4 +129,3 @@ func (v View) clique(leader string, seen map[string]Sighting) []string {
 		names = slices.Delete(names, worst, worst+1)
 	}
 }
-

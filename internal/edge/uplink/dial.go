@@ -53,6 +53,9 @@ func (u *Uplink) Run(ctx context.Context) {
 			}
 			failing = true
 		}
+		if u.Farm.Stranded() && u.hasNews() && u.carryNews(ctx) != nil {
+			wait = messengerPause
+		}
 		if !chans.Sleep(ctx, wait) {
 			return
 		}

@@ -51,7 +51,7 @@ func (s *session) take(down *records.Down) {
 		delete(s.unsaved, n)
 		s.lastSaved, learnt.Sent = time.Now(), append(learnt.Sent, meaning.alerts...)
 		if meaning.piece != nil {
-			s.scheduler.saved(meaning.piece)
+			s.scheduler.saved(meaning.piece, meaning.edition)
 		}
 	}
 	if down.Config != nil && (learnt.Config == nil || down.Config.Version > learnt.Config.Version) {

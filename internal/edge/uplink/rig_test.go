@@ -147,6 +147,8 @@ func (r *rig) greeted() []string {
 
 func (r *rig) Leader() string { return "edge" }
 
+func (r *rig) Stranded() bool { return false }
+
 func (r *rig) Read(f func(*state.State)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

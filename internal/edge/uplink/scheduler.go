@@ -16,6 +16,9 @@ const (
 	// four times what the sample takes on a 4 Mbps link. Short pictures go first, and
 	// a long one is overtaken only for a while.
 	rankPerSample = 9_000
+	// causesFirst puts what made a rule fire ahead of all related streams, unless it is heavy itself.
+	// On a link that is too slow for everything, each record then still gets its trigger.
+	causesFirst = 48 * sample.Hour
 	// pieceSamples bounds a piece, and with it the time that one encoding takes.
 	pieceSamples = 300_000
 	maxPulls     = 512
@@ -46,6 +49,9 @@ type scheduler struct {
 	jobs   []*job // By rank.
 	groups map[sample.Group]*shipped
 	pulls  map[*pull]bool
+	// again is, by group, the open cuts' wants that late samples have made. Those up to edition have been taken in.
+	again   map[sample.Group][]*job
+	edition uint64
 }
 
 // shipment is one revision of a cut.
@@ -69,6 +75,7 @@ type job struct {
 type shipped struct {
 	taken   sample.Spans // Saved, or on its way. It is never asked for again.
 	saved   sample.Spans
+	filled  sample.Spans  // The part of taken that has been sent with no gap.
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
 	retries []retry       // Parts of taken that will be asked for again.
@@ -96,12 +103,14 @@ type pull struct {
 	span  sample.Span
 	class satlink.Class
 	bytes int
+	// edition is the least that the piece must have.
+	edition uint64
 }
 
 func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
 	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}}
 	for _, h := range have {
-		s.groups[h.Group] = &shipped{taken: h.Spans, saved: h.Spans}
+		s.groups[h.Group] = &shipped{taken: h.Spans, saved: h.Spans, filled: h.Spans}
 	}
 	return s
 }
@@ -123,6 +132,7 @@ func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.
 		}
 		s.cuts[c.ID], s.jobs = sh, append(s.jobs, sh.jobs...)
 	}
+	s.reopen()
 	// Of one picture's parts, the causes come first in the cut and stay first.
 	slices.SortStableFunc(s.jobs, func(a, b *job) int { return cmp.Compare(a.rank, b.rank) })
 }
@@ -134,13 +144,18 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 		rule  int
 		group sample.Group
 	}
-	jobs, counted, crowd := make([]*job, len(c.Wants)), map[ruleGroup]bool{}, map[int]float64{}
+	jobs, counted := make([]*job, len(c.Wants)), map[ruleGroup]bool{}
+	crowd, causes := map[int]float64{}, map[int]float64{} // Samples, by rule.
 	for i, want := range c.Wants {
 		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
 		for _, g := range jobs[i].groups {
 			if key := (ruleGroup{want.Rule, g}); !counted[key] {
 				counted[key] = true
-				crowd[want.Rule] += s.rate(g) * want.Span.Len().Seconds()
+				samples := s.rate(g) * want.Span.Len().Seconds()
+				crowd[want.Rule] += samples
+				if want.Cause {
+					causes[want.Rule] += samples
+				}
 			}
 		}
 	}
@@ -149,6 +164,9 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			j.Weight = max(j.Weight, int64(crowd[j.Rule]))
 		}
 		j.rank = int64(j.Span.To) + j.Weight*rankPerSample
+		if j.Cause && causes[j.Rule] < cut.Heavy {
+			j.rank = int64(j.Span.To - causesFirst)
+		}
 		if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 {
 			j.wakeAt = now + stormPause
 		}
@@ -225,6 +243,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 					return false
 				}
 				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class}
+				p.edition = s.editionOf(g, p.span)
 				p.bytes = pieceOverhead + int(rate*p.span.Len().Seconds())
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
@@ -246,9 +265,13 @@ func (s *scheduler) failed(p *pull, now sample.Time) {
 }
 
 // pulled notes a piece, and reports whether it says anything that has not been sent.
-func (s *scheduler) pulled(p *pull, piece *records.Piece, now sample.Time) bool {
+func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sample.Time) bool {
 	delete(s.pulls, p)
 	sh, settled := s.group(p.group), piece.Settled()
+	sh.filled = sh.filled.Union(filledOf(piece))
+	if outdated := s.outdated(piece, edition); len(outdated) > 0 {
+		s.retry(p, outdated, now)
+	}
 	news := len(settled) > 0
 	for _, gap := range piece.Gaps {
 		if gap.Open && !slices.ContainsFunc(sh.told, func(told records.Gap) bool {
@@ -269,12 +292,13 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, now sample.Time) bool 
 }
 
 // saved notes headquarters' acknowledgement of a piece.
-func (s *scheduler) saved(piece *records.Piece) {
+func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	sh := s.group(piece.Group)
-	sh.saved = sh.saved.Union(piece.Settled())
+	outdated := s.outdated(piece, edition)
+	sh.saved = sh.saved.Union(piece.Settled().Minus(outdated))
 	for _, gap := range piece.Gaps {
 		if gap.Open {
-			sh.open = sh.open.Add(gap.Span)
+			sh.open = sh.open.Union(outdated.Holes(gap.Span))
 		}
 	}
 }
@@ -284,6 +308,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 	for g, sh := range s.groups {
 		unwanted := wanted.Holes(sample.Span{To: sample.Forever})
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
+		sh.filled = sh.filled.Minus(unwanted)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return !wanted.Meets(gap.Span) })
 		if len(sh.taken)+len(sh.open)+len(sh.told) == 0 {

@@ -53,8 +53,9 @@ type session struct {
 
 // unsaved is what a message's acknowledgement will mean.
 type unsaved struct {
-	alerts []state.Sent
-	piece  *records.Piece
+	alerts  []state.Sent
+	piece   *records.Piece
+	edition uint64
 }
 
 // cuts returns the open cuts, and a function that lists a part's groups.
@@ -65,13 +66,17 @@ func (u *Uplink) cuts() (cuts []*cut.Cut, groups func(*plan.Part) []sample.Group
 	return cuts, groups
 }
 
-func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
-	defer conn.Close()
-	work, ctx := errgroup.WithContext(ctx)
-	s := &session{
+func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
+	return &session{
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
 		unsaved: map[uint64]unsaved{}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
 	}
+}
+
+func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
+	defer conn.Close()
+	work, ctx := errgroup.WithContext(ctx)
+	s := u.newSession(conn, work)
 	if err := s.hello(); err != nil {
 		return err
 	}
@@ -234,7 +239,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 }
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {
-	piece, err := s.Farm.Pull(ctx, p.group, p.span)
+	piece, mark, err := s.Farm.Pull(ctx, p.group, p.span, p.edition)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -245,11 +250,11 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	if len(s.scheduler.pulls) == maxPulls/2 || len(s.scheduler.pulls) == 1 {
 		chans.Signal(s.pump)
 	}
-	if !s.scheduler.pulled(p, &piece, sample.Now()) {
+	if !s.scheduler.pulled(p, &piece, mark.Edition, sample.Now()) {
 		return nil
 	}
-	n := s.number(unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}})
-	return s.conn.Send(records.Marshal(records.Up{N: n, Pieces: []records.Piece{piece}}), p.class, p.job.rank)
+	n := s.number(unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}, edition: mark.Edition})
+	return s.conn.Send(records.Marshal(records.Up{N: n, Pieces: []records.Piece{piece}, Marks: []records.Mark{mark}}), p.class, p.job.rank)
 }
 
 func (s *session) saved(g sample.Group) sample.Spans {

@@ -8,7 +8,7 @@ import (
 )
 
 // sealPatience is how long a shipped cut keeps its causes for a stage that has not sealed.
-const sealPatience = state.HorizonLimit
+const sealPatience = 15 * sample.Minute
 
 // settle returns the cuts that can end, or shrink to the gaps that may yet be filled.
 // unsealed has the cuts with an alert whose task may have to replay their data.
@@ -52,7 +52,7 @@ func (s *scheduler) left(sh *shipment, now sample.Time) (left []cut.Want, groups
 				return nil, 0, false
 			}
 			if len(left) == first || left[len(left)-1].Turbines[0] != g.Turbine {
-				left = append(left, cut.Want{Part: plan.Part{Farm: j.Farm, Turbines: []int{g.Turbine}}, Weight: j.Weight})
+				left = append(left, cut.Want{Part: plan.Part{Farm: j.Farm, Turbines: []int{g.Turbine}}, Weight: j.Weight, Rule: j.Rule, Cause: j.Cause})
 			}
 			want := &left[len(left)-1]
 			want.Kinds, want.Span = append(want.Kinds, g.Kind), want.Span.Hull(holes[0].Hull(holes[len(holes)-1]))

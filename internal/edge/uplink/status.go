@@ -43,7 +43,6 @@ func (s *session) sendStatus(ctx context.Context) error {
 		status.At = sample.Now()
 		unsealed := map[string]bool{}
 		s.Farm.Read(func(state *state.State) {
-			status.Waivers = state.Waivers(status.At)
 			for id := range state.Unsealed {
 				unsealed[state.Alerts[id].Snapshot] = true
 			}

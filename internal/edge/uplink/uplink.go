@@ -23,12 +23,15 @@ import (
 type Farm interface {
 	// Leader returns the ledger's leader, or "".
 	Leader() string
+	// Stranded reports whether the farm has had no leader for a while, and this edge speaks for those in its reach.
+	Stranded() bool
 	// Read calls f with the ledger's state, which f must not keep.
 	Read(f func(*state.State))
 	// Pending calls f with each alert that the farm shows, and the ledger has not committed.
 	Pending(f func(records.AlertID, *records.Alert))
 	Commit(ctx context.Context, c state.Command) error
-	Pull(ctx context.Context, g sample.Group, span sample.Span) (records.Piece, error)
+	// Pull takes a span from its recorder, in at least some edition.
+	Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error)
 	// Rate returns a group's declared samples a second.
 	Rate(g sample.Group) float64
 	// Inspect returns the state of the farm's machines and rules.

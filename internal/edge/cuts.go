@@ -1,0 +1,51 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+)
+
+const (
+	// cutsPause lets a storm's cut take shape before the source stages are told again.
+	cutsPause = 25 * time.Millisecond
+	pinEvery  = 2 * time.Second
+	// A pinned sample takes about bytesPerSample on each of two disks.
+	bytesPerSample = 3
+)
+
+// runCuts tells the source stages of the ledger's cuts at once, and the log what it must keep for them.
+func (e *Edge) runCuts(ctx context.Context) {
+	pins := chans.Every(ctx, pinEvery)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.cutsMoved:
+			began := time.Now()
+			var wanted state.Pins
+			e.Read(func(s *state.State) { wanted = s.Wanted() })
+			e.sources.SetWanted(wanted)
+			chans.Sleep(ctx, cutsPause+4*time.Since(began))
+		case <-pins:
+			e.pin()
+		}
+	}
+}
+
+func (e *Edge) pin() {
+	if !e.ledger.Ready() {
+		return // Until the ledger has caught up, it may lack the cuts for what is on disk.
+	}
+	notices := e.replica.pendingNotices() // Taken first: one that is committed meanwhile then has its cut.
+	var pins state.Pins
+	e.Read(func(s *state.State) {
+		disks := int64(len(s.View.Edges))
+		pins = s.WantedWithin(budget(e.opts.Settings.OutboxMB, defaultOutboxMB) * disks / min(2, max(1, disks)) / bytesPerSample)
+		s.PinInputs(pins)
+		s.PinNotices(pins, notices)
+	})
+	e.log.Pin(pins)
+}

@@ -1,0 +1,62 @@
+package edge
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// flowFarm is the edge as a flow.Farm.
+type flowFarm struct{ *Edge }
+
+func (f flowFarm) Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error) {
+	return f.sources.Fetch(ctx, g, span, heard, seen)
+}
+
+func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) error {
+	return f.keeper.Secure(ctx, edge, boot, turbines, hurry)
+}
+
+func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
+
+// uplinkFarm is the edge as an uplink.Farm.
+type uplinkFarm struct{ *Edge }
+
+func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
+
+func (f uplinkFarm) Stranded() bool {
+	return f.unled.Load() > stranded && slices.Min(slices.Collect(maps.Keys(f.mesh.Statuses()))) == f.name
+}
+
+func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {
+	f.replica.mu.RLock()
+	defer f.replica.mu.RUnlock()
+	for id, p := range f.replica.pending {
+		visit(id, &p.Alert.Alert)
+	}
+}
+
+func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
+	return f.sources.Pull(ctx, g, span, edition)
+}
+
+func (f uplinkFarm) Rate(g sample.Group) float64 {
+	if table := f.table.Load(); table != nil {
+		return table.Rate(g)
+	}
+	return 0
+}
+
+func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.RuleStatus) {
+	found := f.survey(ctx)
+	return found.Health, found.Rules
+}
+
+func (f uplinkFarm) Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
+	return f.probeRule(ctx, rule, turbine)
+}

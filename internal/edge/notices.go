@@ -1,0 +1,223 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+const (
+	noticesFile = "notices"
+	// diskPatience is how long a notice waits to be on this machine's disk before it is shown.
+	diskPatience = 250 * time.Millisecond
+	// adoptAfter is how long a task gets to commit its own alert, while the farm has a leader.
+	adoptAfter = 2 * time.Second
+	adoptMost  = 20_000
+)
+
+// pending is an alert that is shown here, and that the ledger has not committed.
+type pending struct {
+	web.Alert
+	notice state.Notice
+	since  time.Time
+}
+
+// notices looks after the alerts that are shown before the ledger has them, as when the farm has no quorum.
+// Such an alert must never vanish, so every edge in reach keeps it on disk, and any of them commits it.
+// The ledger takes it as provisional, and has its task judge that time again.
+type notices struct {
+	*Edge
+
+	mu sync.Mutex
+	// unsaved is the notices that are yet to be shown, and saved is closed once they are on disk.
+	unsaved []state.Notice
+	saved   chan struct{}
+}
+
+func newNotices(e *Edge) *notices {
+	n := &notices{Edge: e, saved: make(chan struct{})}
+	e.mesh.Handle(mesh.Notices, n.receive)
+	return n
+}
+
+func (n *notices) path() string { return n.opts.FS.PathJoin(n.opts.Settings.Data, noticesFile) }
+
+// load shows again what was pending before a restart, and still is.
+func (n *notices) load() error {
+	var stored []state.Notice
+	data, err := durable.Read(n.opts.FS, n.path())
+	if err == nil {
+		err = records.Unmarshal(data, &stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load %s: %w", noticesFile, err)
+	}
+	n.show(stored)
+	return nil
+}
+
+// raise announces what this edge's tasks have found: here, and on every edge in reach.
+func (n *notices) raise(list []state.Notice) {
+	n.mu.Lock()
+	n.unsaved = append(n.unsaved, list...)
+	saved := n.saved
+	n.mu.Unlock()
+	chans.Signal(n.replica.pendingChanged)
+	select {
+	case <-saved:
+	case <-time.After(diskPatience):
+	}
+	n.show(list)
+	n.mu.Lock()
+	n.unsaved = n.unsaved[len(list):]
+	n.mu.Unlock()
+	for name := range n.mesh.Statuses() {
+		if name != n.name {
+			n.mesh.SendRecord(name, mesh.Notices, list)
+		}
+	}
+}
+
+func (n *notices) receive(_ string, body []byte) {
+	var list []state.Notice
+	if records.Unmarshal(body, &list) == nil {
+		n.show(list)
+	}
+}
+
+func (n *notices) show(list []state.Notice) {
+	n.replica.showPending(list)
+	n.uplink.Changed()
+}
+
+func (n *notices) run(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { n.runSaves(ctx) })
+	work.Go(func() { n.runAdoptions(ctx) })
+	var told map[string]mesh.Status
+	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
+		told = n.tellNewcomers(told)
+	}
+}
+
+// runSaves keeps the notices on disk. A write that fails is tried until it works.
+func (n *notices) runSaves(ctx context.Context) {
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.replica.pendingChanged:
+		}
+		n.mu.Lock()
+		list, saved := slices.Clone(n.unsaved), n.saved
+		n.saved = make(chan struct{})
+		n.mu.Unlock()
+		file, err := durable.Replace(n.opts.FS, n.path(), records.Marshal(append(list, n.replica.pendingNotices()...)))
+		if err == nil {
+			err = file.Close()
+		}
+		close(saved)
+		if err != nil && !failing {
+			n.opts.Log.Error("pending alerts could not be written to disk", "error", err)
+		}
+		failing = err != nil
+		if failing {
+			chans.Sleep(ctx, diskPatience)
+			chans.Signal(n.replica.pendingChanged)
+		}
+	}
+}
+
+// runAdoptions commits the alerts that stay pending although the farm has a leader.
+func (n *notices) runAdoptions(ctx context.Context) {
+	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
+		if !n.Led() {
+			continue
+		}
+		orphans := n.replica.orphans()
+		if len(orphans) > 0 {
+			_ = n.Commit(ctx, state.Command{Notices: orphans[:min(len(orphans), adoptMost)]}) // What is left is tried again.
+		}
+	}
+}
+
+// tellNewcomers gives the notices to each edge that has started or come into reach since the last call, whose result it takes.
+func (n *notices) tellNewcomers(told map[string]mesh.Status) map[string]mesh.Status {
+	statuses := n.mesh.Statuses()
+	for name, status := range statuses {
+		if name == n.name || told[name].Boot == status.Boot {
+			continue
+		}
+		if list := n.replica.pendingNotices(); len(list) > 0 {
+			n.mesh.SendRecord(name, mesh.Notices, list)
+		}
+	}
+	return statuses
+}
+
+// showPending announces the alerts that the ledger has never had.
+func (r *replica) showPending(list []state.Notice) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, notice := range list {
+		id := notice.Alert.ID()
+		if r.pending[id] != nil || r.State.Knows(id) {
+			continue
+		}
+		r.pending[id] = &pending{Alert: web.Alert{Alert: notice.Alert}, notice: notice, since: time.Now()}
+		r.feed.Publish(nil, r.pending[id].Alert)
+		chans.Signal(r.pendingChanged)
+	}
+}
+
+// pendingNotices returns all that is shown here and not committed.
+func (r *replica) pendingNotices() (list []state.Notice) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, p := range r.pending {
+		list = append(list, p.notice)
+	}
+	return list
+}
+
+// noticesOf returns the notices that some actions are for.
+func (r *replica) noticesOf(actions []records.Action) (list []state.Notice) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, action := range actions {
+		if p := r.pending[action.Alert]; p != nil {
+			list = append(list, p.notice)
+		}
+	}
+	return list
+}
+
+// orphans returns, by time, the notices that no task has committed. It drops those that the ledger had, and has forgotten.
+func (r *replica) orphans() (list []state.Notice) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, p := range r.pending {
+		switch {
+		case r.State.Knows(id):
+			delete(r.pending, id)
+			chans.Signal(r.pendingChanged)
+		case time.Since(p.since) >= adoptAfter:
+			list = append(list, p.notice)
+		}
+	}
+	slices.SortFunc(list, func(a, b state.Notice) int { return cmp.Compare(a.Alert.Time, b.Alert.Time) })
+	return list
+}

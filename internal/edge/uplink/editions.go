@@ -1,0 +1,80 @@
+package uplink
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// reopen makes the spans wanted again in which late samples have come since it last looked.
+func (s *scheduler) reopen() {
+	s.again = map[sample.Group][]*job{}
+	latest := s.edition
+	for _, j := range s.jobs {
+		if j.Edition == 0 {
+			continue
+		}
+		for _, g := range j.groups {
+			s.again[g] = append(s.again[g], j)
+			if j.Edition > s.edition {
+				s.reopenGroup(g, j)
+			}
+		}
+		latest = max(latest, j.Edition)
+	}
+	s.edition = latest
+}
+
+func (s *scheduler) reopenGroup(g sample.Group, j *job) {
+	sh := s.group(g)
+	spans := sample.Spans{j.Span}
+	if !j.Replaces {
+		spans = spans.Minus(sh.filled)
+	}
+	for p := range s.pulls {
+		if p.group == g {
+			spans = spans.Minus(sample.Spans{p.span}) // Its edition will show whether it has the late samples.
+		}
+	}
+	sh.taken, sh.saved = sh.taken.Minus(spans), sh.saved.Minus(spans)
+	sh.filled, sh.open = sh.filled.Minus(spans), sh.open.Minus(spans)
+	sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return spans.Meets(gap.Span) })
+	for i := range sh.retries {
+		sh.retries[i].spans = sh.retries[i].spans.Minus(spans)
+	}
+}
+
+// editionOf returns the least edition in which a span has all the late samples that the ledger lists.
+func (s *scheduler) editionOf(g sample.Group, span sample.Span) (edition uint64) {
+	for _, j := range s.again[g] {
+		if !j.Span.Clip(span).Empty() {
+			edition = max(edition, j.Edition)
+		}
+	}
+	return edition
+}
+
+// outdated returns the part of a piece that may lack late samples, because its edition is too early for them.
+func (s *scheduler) outdated(piece *records.Piece, edition uint64) (spans sample.Spans) {
+	for _, j := range s.again[piece.Group] {
+		late := j.Span.Clip(piece.Span)
+		switch {
+		case j.Edition <= edition:
+		case j.Replaces:
+			spans = spans.Add(late)
+		default:
+			spans = spans.Union(filledOf(piece).Holes(late))
+		}
+	}
+	return spans
+}
+
+// filledOf returns the part of a piece that has no gap.
+func filledOf(piece *records.Piece) sample.Spans {
+	var gaps sample.Spans
+	for _, gap := range piece.Gaps {
+		gaps = gaps.Add(gap.Span)
+	}
+	return gaps.Holes(piece.Span)
+}

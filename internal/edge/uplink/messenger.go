@@ -1,0 +1,53 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// messengerPause follows a messenger's connection that failed.
+const messengerPause = 2 * time.Second
+
+var errLed = errors.New("the farm has a leader again")
+
+// hasNews reports whether this edge shows an alert that headquarters may lack.
+func (u *Uplink) hasNews() (news bool) {
+	u.Farm.Read(func(farm *state.State) { news = len(farm.Unsent) > 0 })
+	u.Farm.Pending(func(records.AlertID, *records.Alert) { news = true })
+	return news
+}
+
+// carryNews tells headquarters of alerts while the farm has no leader. The connection carries nothing else,
+// and replaces no other, since this edge may only be cut off from a farm that is well.
+func (u *Uplink) carryNews(ctx context.Context) error {
+	conn, err := u.dial(ctx, u.HQ, "")
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	u.Log.Info("the farm has no leader, so this edge takes its alerts to headquarters", "machine", conn.Peer().Name)
+	if err := conn.Send(records.Pack(records.Up{Hello: &records.Hello{Messenger: true}}), satlink.Urgent, 0); err != nil {
+		return err
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	s := u.newSession(conn, work)
+	work.Go(func() error { return s.receive(ctx) })
+	work.Go(func() error { return s.sendAlerts(ctx) })
+	work.Go(func() error {
+		for u.Farm.Stranded() && chans.Sleep(ctx, leaderEvery) {
+		}
+		return errLed
+	})
+	if err := work.Wait(); !errors.Is(err, errLed) {
+		return err
+	}
+	return nil
+}
