@@ -36,7 +36,7 @@ func (e *Edge) runCuts(ctx context.Context) {
 }
 
 func (e *Edge) pin() {
-	if !e.ledger.Ready() {
+	if !e.ledger.Ready() || e.table.Load() == nil {
 		return // Until the ledger has caught up, it may lack the cuts for what is on disk.
 	}
 	notices := e.replica.pendingNotices() // Taken first: one that is committed meanwhile then has its cut.
