@@ -98,11 +98,15 @@ func Start(opts Options) (*Edge, error) {
 		e.opts.FS = e.disk
 	}
 	fs := e.opts.FS
-	var err error
-	e.log, err = log.Open(log.Options{
+	logOptions := log.Options{
 		FS: fs, Dir: fs.PathJoin(set.Data, "log"), Log: opts.Log, Synced: func(through log.Stamp) { e.keeper.Synced(through) },
 		Budget: budget(set.HoldMB, defaultHoldMB), PinBudget: budget(set.OutboxMB, defaultOutboxMB),
-	})
+	}
+	if err := e.upgradeFiles(logOptions); err != nil {
+		return nil, fmt.Errorf("upgrade the data folder: %w", err)
+	}
+	var err error
+	e.log, err = log.Open(logOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open the log of samples: %w", err)
 	}
@@ -110,7 +114,7 @@ func Start(opts Options) (*Edge, error) {
 	e.stop = stop
 	e.wire(ctx)
 
-	e.replica = newReplica(set.Farm, e.changed)
+	e.replica = newReplica(set.Farm, e.log, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
 		Name: e.name, Peers: set.Peers, Join: set.Join, Dir: fs.PathJoin(set.Data, "ledger"),
 		FS: fs, Net: opts.Net, Machine: e.replica, Log: opts.Log,
@@ -119,6 +123,7 @@ func Start(opts Options) (*Edge, error) {
 		stop()
 		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
+	e.replica.showOld()
 	if err := e.notices.load(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}

@@ -1,31 +1,44 @@
 package edge
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// format is that of the ledger's entries and snapshots.
+// format is the first byte of the ledger's entries and snapshots. Release 0.1.0 had
+// none, and stops at one that has it, where it would otherwise go wrong.
 const format = 2
+
+func marshal(record any) []byte { return append([]byte{format}, records.Marshal(record)...) }
+
+// unmarshal reports false for what release 0.1.0 wrote.
+func unmarshal(data []byte, record any) (bool, error) {
+	body, current := bytes.CutPrefix(data, []byte{format})
+	if !current {
+		return false, nil
+	}
+	return true, records.Unmarshal(body, record)
+}
 
 // entry is one command of the farm's ledger.
 type entry struct {
-	Format int
 	state.Command
 	Records []web.Record `cbor:",omitempty"`
 }
 
 // stored is a snapshot of the farm's ledger.
 type stored struct {
-	Format  int
 	State   *state.State
 	Records web.RecordSet
 }
@@ -38,16 +51,22 @@ type replica struct {
 	current        atomic.Bool
 	changed        func(state.Changes)
 	pendingChanged chan struct{}
+	log            *log.Log
+
+	// turn lets one caller at a time change stored and old. They hold mu as well while they write.
+	turn sync.Mutex
 
 	mu sync.RWMutex
 	stored
 	pending map[records.AlertID]*pending
+	// old is set while the ledger has had only entries of release 0.1.0. stored then just shows it.
+	old *upgrade.Ledger
 }
 
-func newReplica(farmID int, changed func(state.Changes)) *replica {
+func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *replica {
 	return &replica{
-		feed: web.NewFeed(), changed: changed, pendingChanged: make(chan struct{}, 1),
-		stored: stored{Format: format, State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
+		feed: web.NewFeed(), log: samples, changed: changed, pendingChanged: make(chan struct{}, 1),
+		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
 	}
 }
 
@@ -61,11 +80,21 @@ func (r *replica) setCurrent(current bool) {
 
 // Apply implements ledger.Machine.
 func (r *replica) Apply(index uint64, data []byte) {
+	r.turn.Lock()
+	defer r.turn.Unlock()
 	var e entry
-	if err := records.Unmarshal(data, &e); err != nil {
+	isNew, err := unmarshal(data, &e)
+	if !isNew {
+		err = r.applyOld(index, data)
+	}
+	if err != nil {
 		// Going on without it would give snapshot ids again, and repeat alerts.
 		panic(fmt.Errorf("this release can't read entry %d of the farm's ledger, so run the one that wrote it: %w", index, err))
 	}
+	if !isNew {
+		return
+	}
+	r.leaveOld()
 	r.mu.Lock()
 	changes := r.State.Apply(index, &e.Command)
 	r.Records.Apply(e.Records)
@@ -103,15 +132,34 @@ func (r *replica) announce(change state.AlertChange) {
 func (r *replica) Snapshot() []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return records.Marshal(r.stored)
+	if r.old != nil {
+		return records.Marshal(r.old)
+	}
+	return marshal(r.stored)
 }
 
 // Restore implements ledger.Machine.
 func (r *replica) Restore(data []byte) error {
+	r.turn.Lock()
+	defer r.turn.Unlock()
 	var next stored
-	if err := records.Unmarshal(data, &next); err != nil {
+	var old *upgrade.Ledger
+	isNew, err := unmarshal(data, &next)
+	if !isNew {
+		old, err = upgrade.RestoreLedger(data)
+	}
+	if err != nil {
 		return err
 	}
+	if old != nil {
+		next = converted(old)
+	}
+	r.replace(next, old)
+	return nil
+}
+
+// replace puts another state in place of the whole.
+func (r *replica) replace(next stored, old *upgrade.Ledger) {
 	r.mu.Lock()
 	if len(r.State.Order) == 0 || next.State.LastSnapshot < r.State.LastSnapshot {
 		r.current.Store(false) // It starts again from nothing, or from further back.
@@ -121,11 +169,10 @@ func (r *replica) Restore(data []byte) error {
 			r.announce(state.AlertChange{Before: r.State.Alerts[id], After: after})
 		}
 	}
-	r.stored = next
+	r.stored, r.old = next, old
 	r.config.Store(r.State.Config)
 	r.mu.Unlock()
 	r.changed(state.Changes{Routing: true, Cuts: true, Late: true, Sealing: true})
-	return nil
 }
 
 // Read calls f with the ledger's state, which f must not keep or change.
@@ -142,6 +189,6 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
-	e.Format, e.Now = format, sample.Now()
-	return records.Marshal(e)
+	e.Now = sample.Now()
+	return marshal(e)
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/cli/install"
-	"github.com/windsnap/windsnap/internal/edge/task"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/net/enrol"
@@ -312,15 +312,15 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 		t.Errorf("an idle edge would lose: %s", loss)
 	}
 	other := filepath.Join(edge.Data, "notes.txt")
-	if err := errors.Join(os.WriteFile(filepath.Join(edge.Data, "samples", "outbox-000000001"), make([]byte, 2e6), 0o600), os.WriteFile(other, nil, 0o600)); err != nil {
+	if err := errors.Join(os.WriteFile(filepath.Join(edge.Data, "log", "1.tail"), make([]byte, 2e6), 0o600), os.WriteFile(other, nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	wipe := must.Get(install.PlanWipe(edge.Dir, ""))
-	if !strings.Contains(wipe.Loss, "2.0 MB of snapshots") {
+	if !strings.Contains(wipe.Loss, "2.0 MB of samples") {
 		t.Errorf("the warning is %q", wipe.Loss)
 	}
 	// Another edge's alert, left behind, would be committed to whichever farm this one joins next.
-	if err := os.WriteFile(filepath.Join(edge.Data, "shown-alerts"), records.Marshal([]task.Shown{{}}), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(edge.Data, "notices"), records.Marshal([]state.Notice{{}}), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if wipe = must.Get(install.PlanWipe(edge.Dir, "")); !strings.Contains(wipe.Loss, "alerts that its farm has not recorded") {

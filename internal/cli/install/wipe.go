@@ -60,9 +60,10 @@ func PlanWipe(dir, data string) (*Wipe, error) {
 }
 
 var (
-	// alertFiles hold the alerts that the farm's ledger lacks: an edge's own, and other edges'.
-	alertFiles = []string{"pending-alerts", "shown-alerts"}
-	dataNames  = append([]string{"credentials", "setup-token.hash", "ledger", "samples", "archive"}, alertFiles...)
+	// alertFiles hold the alerts that the farm's ledger lacks. All but the first, and "samples", are of release 0.1.0.
+	alertFiles  = []string{"notices", "pending-alerts", "shown-alerts"}
+	dataNames   = append([]string{"credentials", "setup-token.hash", "ledger", "log", "samples", "archive"}, alertFiles...)
+	sampleFiles = []string{"log/*.tail", "log/*.block", "samples/outbox-*"}
 )
 
 func loss(data string) (string, error) {
@@ -75,23 +76,22 @@ func loss(data string) (string, error) {
 			return "This machine holds alerts that its farm has not recorded. To keep them, start it and most of the farm's other edges.", nil
 		}
 	}
-	entries, err := os.ReadDir(filepath.Join(data, "samples"))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	var unsent int64
-	for _, entry := range entries {
-		if info, err := entry.Info(); err != nil {
-			return "", err
-		} else if strings.HasPrefix(entry.Name(), "outbox-") {
-			unsent += info.Size()
+	var size int64
+	for _, pattern := range sampleFiles {
+		paths, _ := fs.Glob(os.DirFS(data), pattern) // The pattern is valid.
+		for _, path := range paths {
+			info, err := os.Stat(filepath.Join(data, path))
+			if err != nil {
+				return "", err
+			}
+			size += info.Size()
 		}
 	}
-	if unsent == 0 {
+	if size == 0 {
 		return "", nil
 	}
-	return fmt.Sprintf("This machine holds %.1f MB of snapshots that may not have reached headquarters, and at most one other has a copy of each part. "+
-		"To keep them, start it again, and wait until \"windsnap fleet\" shows its outbox empty.", max(0.1, float64(unsent)/1e6)), nil
+	return fmt.Sprintf("This machine holds %.1f MB of samples, and at most one other has a copy of each. Some may be of snapshots that have not reached headquarters. "+
+		"To keep those, start it again, and wait until \"windsnap fleet\" shows that its farm has nothing to send.", max(0.1, float64(size)/1e6)), nil
 }
 
 // Do deletes the machine's data, credentials and settings.
