@@ -285,7 +285,7 @@ func (p *Publisher) flush(through sample.Time) {
 // PublisherStatus is how far a Publisher has come. Its times are farm time.
 type PublisherStatus struct {
 	Edge                  string    // The edge machine in use, or "".
-	Flushed, Acknowledged time.Time // Two machines hold everything up to Acknowledged.
+	Flushed, Acknowledged time.Time // Two disks have everything up to Acknowledged.
 	Offset                time.Duration
 	BufferedBytes         int
 	DroppedBatches        int // Never acknowledged, and given up for lack of room or as refused.

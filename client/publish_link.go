@@ -23,15 +23,12 @@ const (
 	// An edge that answers late is short of processor time, and probably so are the others.
 	// Moving only costs more late answers, so for a while the gateway allows twice that delay.
 	slowFor, maxSilentTicks = 10 * sample.Second, 60
-	// It greets the other edges sooner than that, so that the farm doesn't take it for silent.
-	greetTicks = 15
 	// Acknowledgements stop for a second or two whenever any holder of the turbine
 	// fails, and moving would not help. The wait doubles after each move in vain.
 	stalledTicks, maxStalledTicks = 30, 300
 	searchTicks                   = 10  // Between searches that found nothing.
 	homesickTicks                 = 600 // Between tries to return to the first choice.
 	pingTicks                     = 50
-	idleTicks                     = 5 // With nothing to send. A ping then shows the farm that a resend is over.
 
 	maxRetry    = time.Second
 	surveyEvery = sample.Minute
@@ -186,7 +183,7 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 	}()
 	helpers.Go(func() { s.keepTime(ctx) })
 
-	var ticks, silent, unhealthy, stalled, idle, nextSearch int
+	var ticks, silent, unhealthy, stalled, nextSearch int
 	var heard, acked int64
 	trouble := func() error {
 		switch {
@@ -238,15 +235,14 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		}
 		silent, unhealthy = count(silent, nowHeard == heard), count(unhealthy, s.unhealthy.Load())
 		stalled = count(stalled, nowAcked == acked && !s.unhealthy.Load() && !l.queue.drained())
-		idle = count(idle, nowAcked == acked && l.queue.drained())
 		heard, acked = nowHeard, nowAcked
-		if ticks%pingTicks == 0 || idle == idleTicks {
+		if ticks%pingTicks == 0 {
 			s.askTime()
 		}
-		if why := trouble(); (why != nil || silent >= greetTicks) && !searching && ticks >= nextSearch {
+		if why := trouble(); why != nil && !searching && ticks >= nextSearch {
 			searching, homing = true, false
 			helpers.Go(func() {
-				e, _ := l.search(ctx, l.others(s.addr), why != nil && !errors.Is(why, errEdgeSilent))
+				e, _ := l.search(ctx, l.others(s.addr), !errors.Is(why, errEdgeSilent))
 				found <- e
 			})
 		} else if !searching && ticks%homesickTicks == 0 && s.addr != l.order[0] {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"sort"
 	"sync"
 
@@ -11,10 +10,8 @@ import (
 )
 
 const (
-	// keepFor is how much is kept though acknowledged, since a whole farm may lose power.
+	// keepFor is how much is kept though acknowledged, in case both disks that have it are lost.
 	keepFor = 2 * sample.Minute
-	// recallAtOnce is the most that an answer to a recall has, unless one batch has more.
-	recallAtOnce = 256 << 10
 	// batchOverhead is what a batch costs in memory besides its runs.
 	batchOverhead = 64
 )
@@ -29,7 +26,7 @@ type batchQueue struct {
 	bytes   int
 	end     sample.Time // Of the last batch pushed.
 	acked   sample.Time // The most that was ever acknowledged.
-	safe    sample.Time // What the farm is known to hold now; lower than acked after a blackout.
+	safe    sample.Time // What the farm is known to hold now; lower than acked if it has lost some.
 	lost    bool        // The last batch pushed was dropped.
 	dropped int
 }
@@ -103,36 +100,8 @@ func (q *batchQueue) after(t sample.Time) (batchproto.Batch, bool) {
 	return batchproto.Batch{}, false
 }
 
-// before returns the last batch that ends by t.
-func (q *batchQueue) before(t sample.Time) (batchproto.Batch, bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if i := q.indexAfter(t); i > 0 {
-		return q.batches[i-1], true
-	}
-	return batchproto.Batch{}, false
-}
-
-// recall joins the batches that are asked for into one, up to the first gap between them.
-func (q *batchQueue) recall(request batchproto.Recall) (batchproto.Batch, bool) {
-	first, ok := q.after(request.Span.From)
-	joined := batchproto.Batch{Span: sample.Span{From: first.Span.From, To: first.Span.From}, Before: first.Before}
-	for b, more := first, ok; more && b.Span.From == joined.Span.To; b, more = q.after(b.Span.To) {
-		runs := joined.Runs
-		for r, encoded := range sample.Runs(b.Runs) {
-			if slices.Contains(request.Kinds, r.Kind) {
-				runs = append(runs, encoded...)
-			}
-		}
-		if !joined.Span.Empty() && (b.Span.From >= request.Span.To || len(runs) > recallAtOnce) {
-			break
-		}
-		joined.Span.To, joined.Runs = b.Span.To, runs
-	}
-	return joined, ok
-}
-
-// resume returns where to carry on, given how far the farm says that it has come.
+// resume returns where to carry on, given how far the farm says that it has come. That never skips
+// a batch which was not acknowledged: the farm may have the same span from before a reboot.
 func (q *batchQueue) resume(through sample.Time) sample.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -150,12 +119,6 @@ func (q *batchQueue) drained() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.indexAfter(q.safe) == len(q.batches)
-}
-
-func (q *batchQueue) flushed() sample.Time {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.end
 }
 
 func (q *batchQueue) status() PublisherStatus {

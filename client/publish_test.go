@@ -8,14 +8,13 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -30,10 +29,9 @@ const (
 type probe struct {
 	*testing.T
 	*Publisher
-	site  *ingesttest.Site
-	oil   SensorSet
-	sent  int
-	dials atomic.Int32
+	site *ingesttest.Site
+	oil  SensorSet
+	sent int
 }
 
 func must(t *testing.T, err error) {
@@ -49,10 +47,7 @@ func withProbe(t *testing.T, options PublishOptions, story func(*probe)) {
 		cat.Kinds[2].OnChange = true
 		p := &probe{T: t, site: ingesttest.NewFarm(t, cat).Serve(3)}
 		options.Edges, options.Turbine, options.Log = p.site.Addrs, 1, slog.New(slog.DiscardHandler)
-		options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			p.dials.Add(1)
-			return p.site.Dial(ctx, addr)
-		}
+		options.Dial = p.site.Dial
 		var err error
 		p.Publisher, err = Publish(t.Context(), options)
 		must(t, err)
@@ -92,7 +87,7 @@ func (p *probe) expectAll(from int) {
 }
 
 func (p *probe) declaredDrop() bool {
-	return slices.ContainsFunc(p.site.Batches(1), func(b ingest.Batch) bool { return b.Before == records.SourceDropped })
+	return slices.ContainsFunc(p.site.Entries(1), func(b log.Entry) bool { return b.Before == records.SourceDropped })
 }
 
 func TestPublisherLeavesAFailedEdgeWithinASecond(t *testing.T) {
@@ -149,53 +144,31 @@ func TestPublisherMovesSlowlyWhenNothingIsAcknowledged(t *testing.T) {
 	})
 }
 
-func TestPublisherGreetsOtherEdgesWhileItWaitsForASlowOne(t *testing.T) {
-	withProbe(t, PublishOptions{}, func(p *probe) {
-		p.send(time.Second)
-		first := p.Status().Edge
-		pauseAll := func(paused bool) {
-			for _, host := range p.site.Hosts {
-				host.Pause(paused)
-			}
-		}
-		pauseAll(true)
-		p.send(2500 * time.Millisecond)
-		pauseAll(false)
-		p.send(2 * time.Second)
-
-		p.site.Hosts[first].Pause(true)
-		dials := p.dials.Load()
-		if p.send(2 * time.Second); p.dials.Load() == dials || p.Status().Edge != first {
-			p.Errorf("it has dialled %d times, and is on %q after %q", p.dials.Load()-dials, p.Status().Edge, first)
-		}
-	})
-}
-
-func TestPublisherShowsANewEdgeBothEndsOfASilence(t *testing.T) {
-	withProbe(t, PublishOptions{}, func(p *probe) {
-		p.send(time.Second)
-		time.Sleep(time.Second)
-		p.site.Hosts[p.Status().Edge].Close()
-		time.Sleep(5 * time.Second)
-		before := p.site.Batches(1)
-		must(t, p.Resume(p.clock.read()))
-		p.send(time.Second)
-		since := p.site.Batches(1)[len(before):]
-		if last := before[len(before)-1].Span; since[0].Span != last || since[1].Before != records.SourceSilent {
-			p.Errorf("after %v it sent %v, and then %v after %q", last, since[0].Span, since[1].Span, since[1].Before)
-		}
-	})
-}
-
-func TestPublisherResendsTwoMinutesAfterABlackout(t *testing.T) {
+func TestPublisherResendsTwoMinutesToAFarmThatLostThem(t *testing.T) {
 	withProbe(t, PublishOptions{}, func(p *probe) {
 		p.send(3 * time.Minute)
-		p.site.Blackout()
+		p.site.LoseDisks()
+		p.site.Hosts[p.Status().Edge].Close()
 		p.send(time.Second)
 		p.expectAll(599)
 		if p.declaredDrop() {
 			p.Error("it says that it dropped data, but all was acknowledged")
 		}
+	})
+}
+
+func TestPublisherSendsWhatLiesBeforeTheFarmsPosition(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		// Before it rebooted, the gateway's clock was fast.
+		options := p.link.PublishOptions
+		options.Clock = func() time.Time { return time.Now().Add(1900 * time.Millisecond) }
+		earlier, err := Publish(p.Context(), options)
+		must(p.T, err)
+		must(p.T, errors.Join(earlier.Flush(options.Clock()), earlier.Close(p.Context())))
+
+		p.site.Hosts[p.Status().Edge].Close() // So that it asks for the position.
+		p.send(3 * time.Second)
+		p.expectAll(0)
 	})
 }
 
@@ -209,7 +182,8 @@ func TestPublisherDropsOnlyPastItsBudgetAndSaysSo(t *testing.T) {
 			}
 			pause(true)
 			p.send(3 * time.Minute)
-			p.site.Blackout()
+			p.site.LoseDisks()
+			p.site.Hosts[p.link.order[0]].Close()
 			pause(false)
 			p.send(5 * time.Second)
 			if p.declaredDrop() != drops || (p.Status().DroppedBatches > 0) != drops {

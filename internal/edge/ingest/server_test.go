@@ -94,7 +94,7 @@ func serveTLS(t testing.TB, farm *ingesttest.Farm) func(ctx context.Context, id 
 	quiet, done := slog.New(slog.DiscardHandler), make(chan struct{})
 	go func() {
 		defer close(done)
-		ingest.Serve(t.Context(), l, &ingesttest.Edge{Farm: farm}, ingest.Options{Farm: 1, Credentials: edge, Log: quiet})
+		ingest.Serve(t.Context(), l, &ingesttest.Edge{Farm: farm}, ingest.Options{Farm: 1, Credentials: edge, Counters: new(ingest.Counters), Log: quiet})
 	}()
 	t.Cleanup(func() { <-done })
 	return func(ctx context.Context, id trust.Identity, turbine int) (*client.Publisher, error) {

@@ -95,7 +95,7 @@ func (f *forecast) learn(t sample.Time, newSensor bool) {
 // AppendReadings appends the body of a Field section, for log.AppendSection. It takes at least one
 // reading of one kind, in the order in which they were sent, and sorts them by sensor in place.
 func AppendReadings(dst []byte, readings []Reading) []byte {
-	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Sensor, b.Sensor) })
+	SortBySensor(readings)
 	base, power := readings[0].Time, len(tens)-1
 	for i := range readings {
 		for (readings[i].Time-base)%tens[power] != 0 {
@@ -132,6 +132,26 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		last = r
 	}
 	return dst
+}
+
+// SortBySensor sorts one kind's readings, and keeps the order of each sensor's.
+// It counts them into place, since comparing took an eighth of an edge's time for a message.
+func SortBySensor(readings []Reading) {
+	bySensor := func(a, b Reading) int { return cmp.Compare(a.Sensor, b.Sensor) }
+	if slices.IsSortedFunc(readings, bySensor) {
+		return
+	}
+	next := make([]int, int(slices.MaxFunc(readings, bySensor).Sensor)+2)
+	for i := range readings {
+		next[int(readings[i].Sensor)+1]++
+	}
+	for sensor := 1; sensor < len(next); sensor++ {
+		next[sensor] += next[sensor-1]
+	}
+	for _, r := range slices.Clone(readings) {
+		readings[next[r.Sensor]] = r
+		next[r.Sensor]++
+	}
 }
 
 // appendValue appends a value in a short form that keeps every bit, and returns the tag's bits for that form.

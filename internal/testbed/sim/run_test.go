@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	edgelog "github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -81,7 +81,7 @@ func TestTheFarmGetsWhatTheModelSays(t *testing.T) {
 						}
 					}
 				}
-				if slices.ContainsFunc(site.Batches(1)[1:], func(b ingest.Batch) bool { return b.Before == records.SourceSilent }) != c.silence {
+				if slices.ContainsFunc(site.Entries(1)[1:], func(b edgelog.Entry) bool { return b.Before == records.SourceSilent }) != c.silence {
 					t.Errorf("silence declared: %v", !c.silence)
 				}
 				has := func(typ string) bool {

@@ -1,7 +1,6 @@
 package field
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -64,7 +63,7 @@ func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t sample.Time) {
 func (p *Part) sensors() iter.Seq2[records.SensorID, []series.Reading] {
 	return func(yield func(records.SensorID, []series.Reading) bool) {
 		for kind, rest := range p.readings {
-			slices.SortStableFunc(rest, func(a, b series.Reading) int { return cmp.Compare(a.Sensor, b.Sensor) })
+			series.SortBySensor(rest)
 			for len(rest) > 0 {
 				n := sort.Search(len(rest), func(i int) bool { return rest[i].Sensor > rest[0].Sensor })
 				if !yield(records.SensorOf(sample.KindID(kind), rest[0].Sensor), rest[:n]) {
