@@ -49,9 +49,9 @@ func (d *driver) run(length sample.Time, gaps ...records.Gap) {
 					piece.Gaps = append(piece.Gaps, gap)
 				}
 			}
-			if d.pulled(p, &piece, d.now) {
+			if d.pulled(p, &piece, 0, d.now) {
 				d.sent = append(d.sent, piece)
-				d.saved(&piece)
+				d.saved(&piece, 0)
 			}
 		}
 	}
