@@ -176,6 +176,12 @@ func (b backend) Shelve(ctx context.Context, shelf records.Shelf) error {
 	return b.commit(ctx, entry{Command: state.Command{Shelves: []records.Shelf{shelf}}})
 }
 
+func (b backend) Clocks(turbine int) []records.Clock { return sink(b).Clocks(turbine) }
+
+func (b backend) SetClock(ctx context.Context, clock records.Clock) error {
+	return b.commit(ctx, entry{Command: state.Command{Clock: &clock}})
+}
+
 func (b backend) Retire(ctx context.Context, name string) error {
 	if err := b.ledger.Remove(ctx, name); err != nil {
 		return fmt.Errorf("%w: %w", web.ErrRefused, err)

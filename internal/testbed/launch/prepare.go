@@ -123,7 +123,6 @@ func (l *Layout) settings(n *Node) any {
 	edge := settings.Edge{Node: node, Farm: n.Farm, Ingest: n.Ingest.Bind, HoldMB: l.Fleet.HoldMB, Faults: l.Fleet.Faults}
 	if n.Influx != (Port{}) {
 		edge.Influx, edge.MQTT = n.Influx.Bind, n.MQTT.Bind
-		edge.FieldComponents = l.Fleet.Wiring.FieldComponents(l.Fleet.Catalog())
 	}
 	for i, hq := range l.Find(HQ, 0) {
 		to := hq.Peer

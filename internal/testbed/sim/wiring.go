@@ -63,16 +63,6 @@ func (w Wiring) Gateway(component string) int {
 // Protocol returns what a component is sent on.
 func (w Wiring) Protocol(component string) Protocol { return wirings[w][w.Gateway(component)].protocol }
 
-// FieldComponents lists the components that are not sent on the batch protocol.
-func (w Wiring) FieldComponents(cat *catalog.Catalog) (components []string) {
-	for _, kind := range cat.Kinds {
-		if w.Protocol(kind.Component) != Batch && !slices.Contains(components, kind.Component) {
-			components = append(components, kind.Component)
-		}
-	}
-	return components
-}
-
 // Declare marks the kinds that report on change in a catalogue, and returns it.
 func (w Wiring) Declare(cat *catalog.Catalog) *catalog.Catalog {
 	for i, kind := range cat.Kinds {
