@@ -190,15 +190,3 @@ func (t *turbine) saveClocks(ctx context.Context, now sample.Time) {
 		t.mu.Unlock()
 	}
 }
-
-// AdminClock returns the clock that gives an admin's offset to all that a turbine sends from now on.
-func AdminClock(clocks []records.Clock, turbine int, offset sample.Time, by string, now sample.Time) records.Clock {
-	// It must reach back to the source's present time, which any of these offsets may tell.
-	behind := max(offset, 0)
-	for _, c := range clocks {
-		if c.ForAll() {
-			behind = max(offset, c.Offset, 0)
-		}
-	}
-	return records.Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by}
-}

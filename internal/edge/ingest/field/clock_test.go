@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -98,7 +97,7 @@ func TestASteadyDelayIsNoSlowClock(t *testing.T) {
 func TestAnAdminCorrectsASlowClock(t *testing.T) {
 	withSite(t, func(s *site) {
 		set := func(offset sample.Time) {
-			if err := s.farm.SetClock(s.Context(), field.AdminClock(s.farm.Clocks(1), 1, offset, "admin", sample.Now())); err != nil {
+			if err := s.farm.SetClock(s.Context(), records.AdminClock(s.farm.Clocks(1), 1, offset, "admin", sample.Now())); err != nil {
 				s.Fatal(err)
 			}
 		}
