@@ -23,10 +23,13 @@ Such a sensor now has gaps until its rate is declared. Letting the taker write t
 | Is it a resend? | Yes, as far as a message's samples for one time repeat the latest at that time | Comparing single samples turns "on, off" sent twice into two pulses. Comparing with any earlier sample drops the last of good, bad, good |
 | Is a sample missing? | Yes, after a gap of over 1.75 steps. From 1.5, only if the samples before agree | A single limit can't work: jitter of 30% gives gaps of 1.6 steps, and a loss may give 1.4 |
 | Where is the hole? | From half a step after the last sample, but no more than 2 s before the next was due | From the last sample on, every window between two 10-minute samples would be partial |
-| Does a value still hold? | While the turbine's periodic samples have no pause of over 3 s | See below |
+| Does a value still hold? | While its gateway's periodic samples have no pause of over 3 s | See below |
 
-**Telling a dead gateway from a turbine with no periodic samples** is not local: both show nothing nearby. So the taker logs a notice once a minute while periodic samples flow.
+**Telling a dead gateway from one with no periodic samples** is not local: both show nothing nearby. So the taker logs a notice once a minute while periodic samples flow.
 A change depends on signs of life only if such a notice comes after it, or under two minutes before. A notice that held for ever would leave holes for good at a site that moves its periodic samples to the batch protocol.
+
+**Life is each gateway's own.** We first took any periodic sample of the turbine as a sign. Then a switch on its own gateway became unknown when another died, and one on a dead gateway was restated while another lived.
+A gateway is now its credentials' name and its protocol. A client id or an address would tell more apart, but each may change at a reconnection, and its values would then be unknown until they next changed.
 
 **Changes and periodic samples go in separate entries,** and so do times over 3 s apart. With one entry a message, a first value stamped an hour ago made an entry an hour long, which said that the gateway had been alive all that hour.
 

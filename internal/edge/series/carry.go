@@ -12,18 +12,25 @@ import (
 func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	g := gather(had, shape)
 	var body []byte
-	if follows := g.life.follows.fromLast(at); len(follows) > 0 {
-		body = appendCarried(body, logged{Reading: Reading{Time: follows[0], Mode: Follow}})
+	notice := func(l *life, mode Mode, t sample.Time) {
+		body = appendCarried(body, logged{Reading: Reading{Time: t, Gateway: l.gateway, Mode: mode}})
 	}
-	if replays := g.life.replays.fromLast(at); len(replays) > 0 {
-		body = appendCarried(body, logged{Reading: Reading{Time: replays[0], Mode: Replay}})
+	for _, l := range g.lives {
+		if follows := l.follows.fromLast(at); len(follows) > 0 {
+			notice(l, Follow, follows[0])
+		}
+		if replays := l.replays.fromLast(at); len(replays) > 0 {
+			notice(l, Replay, replays[0])
+		}
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		if n := countThrough(s.notices, at); n > 0 {
-			body = appendCarried(body, s.notices[n-1])
-			if t, ok := g.life.replayNear(s.notices[n-1].Farm()); ok {
-				body = appendCarried(body, logged{Reading: Reading{Time: t, Mode: Replay}})
+			last := s.notices[n-1]
+			body = appendCarried(body, last)
+			l := g.lives.of(last.Gateway)
+			if t, ok := l.replayNear(last.Farm()); ok {
+				notice(l, Replay, t)
 			}
 		}
 		if n := countThrough(s.kept, at); n > 0 {

@@ -146,7 +146,7 @@ func TestTenMinuteData(t *testing.T) {
 func TestAFirstValueStampedAnHourAgo(t *testing.T) {
 	s := story{shape: switches}
 	s.send(0, Reading{Time: t0, Mode: Follow})
-	s.live(2*second, between(0, 2*second))
+	s.live(2*second, between(0, 2*second), 1)
 	first := *s.send(2*second, says(-sample.Hour, 7))
 	expect(t, describe(s.read(between(0, 3*second))), "1s=7r 2s=7r open(2s,3s]")
 	news, replaces := News(s.entries[:2], &first, s.shape)
@@ -234,7 +234,7 @@ func TestAFeedLearnsHabits(t *testing.T) {
 func TestAChangeNeverWaits(t *testing.T) {
 	s := story{shape: switches}
 	s.send(0, says(0, 0), Reading{Time: t0, Mode: Follow})
-	s.live(second, between(0, second))
+	s.live(second, between(0, second), 1)
 	feed := NewFeed(s.shape, s.entries, t0)
 	stretch, _ := feed.Take(t0+1900*ms, true)
 	expect(t, describe(stretch), "1s=0r")

@@ -47,7 +47,6 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	if !e.Kinds.Has(g.shape.Kind) {
 		return false
 	}
-	past := sample.Span{To: f.through}
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
 		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
@@ -59,9 +58,9 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		return e.Span.From < f.through || endsHole
 	}
 
-	alive := g.life.sent.alive().Clip(past)
+	alive := g.lives.aliveThrough(f.through)
 	earliest := g.addField(e)
-	revives := g.sensors != nil && !slices.Equal(alive, g.life.sent.alive().Clip(past))
+	revives := g.sensors != nil && !slices.Equal(alive, g.lives.aliveThrough(f.through))
 	closesGap := f.settle(e)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
@@ -162,22 +161,32 @@ func (f *Feed) periodicWhole(now sample.Time) sample.Time {
 // changesWhole returns how far no more changes are to be expected. A change itself never waits.
 func (f *Feed) changesWhole(now sample.Time) sample.Time {
 	g := &f.group
-	var changed sample.Time
-	followed := false
-	for i := range g.sensors {
-		s := &g.sensors[i]
-		if n := s.servedThrough(now); n > 0 {
-			changed = max(changed, s.kept[n-1].at())
-			followed = followed || g.life.followedFrom(&s.kept[n-1]) <= now
-		}
-	}
-	whole := now - trail
+	unfollowed := now - trail
 	sendsOften := now-f.samples.last < f.Patience()
 	if sendsOften {
-		whole -= f.samples.lag
+		unfollowed -= f.samples.lag
 	}
-	if followed {
-		whole = min(whole, f.spanned)
+	var changed sample.Time
+	var reached []sample.Time // By each sensor's gateway.
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		n := s.servedThrough(now)
+		if n == 0 {
+			continue
+		}
+		change := &s.kept[n-1]
+		changed = max(changed, change.at())
+		l := g.lives.of(change.Gateway)
+		if l.followedFrom(change) <= now {
+			reached = append(reached, min(l.spanned, unfollowed))
+		} else {
+			reached = append(reached, unfollowed)
+		}
 	}
-	return max(whole, changed)
+	if len(reached) == 0 {
+		return f.through
+	}
+	lately := slices.Max(reached) - f.Patience() - giveUpAfter
+	reached = slices.DeleteFunc(reached, func(t sample.Time) bool { return t < lately })
+	return max(slices.Min(reached), changed)
 }

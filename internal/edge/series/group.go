@@ -56,7 +56,7 @@ type group struct {
 	shape   Shape
 	batches batches
 	sensors []sensor // Nil until there is a field reading.
-	life    life
+	lives   lives
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
 
@@ -91,7 +91,7 @@ func (g *group) add(e *log.Entry) {
 func (g *group) addField(e *log.Entry) sample.Time {
 	earliest := sample.Forever
 	if g.shape.OnChange && e.Flags == 0 {
-		g.life.addSign(e, e.Span)
+		g.lives.of(0).addPeriodic(e)
 	}
 	var place int32
 	for kind, section := range e.Sections() {
@@ -103,6 +103,10 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			continue
 		}
 		for r := range Readings(log.SectionBody(section)) {
+			if r.Mode == Alive {
+				g.lives.of(r.Gateway).addPeriodic(e)
+				continue
+			}
 			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: e.ID, place: place})
 			place++
 			earliest = min(earliest, r.Farm())
@@ -116,7 +120,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 				g.hearLate(int(r.Sensor), e.Arrived)
 			}
 			if g.shape.OnChange {
-				g.life.addSign(e, sample.Span{From: r.Farm() - 1, To: r.Farm() + nudgeRoom})
+				g.lives.of(r.Gateway).addSign(e, sample.Span{From: r.Farm() - 1, To: r.Farm() + nudgeRoom})
 			}
 		}
 	}
@@ -126,9 +130,9 @@ func (g *group) addField(e *log.Entry) sample.Time {
 func (g *group) addReading(l logged) {
 	switch {
 	case l.Mode == Follow:
-		g.life.follows.add(l.Farm())
+		g.lives.of(l.Gateway).follows.add(l.Farm())
 	case l.Mode == Replay:
-		g.life.replays.add(l.Farm())
+		g.lives.of(l.Gateway).replays.add(l.Farm())
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
 	case l.IsSample():
 		s := g.sensor(l.Sensor)
@@ -217,7 +221,6 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 	if g.columns == nil {
 		g.columns = make([][]sample.Point, g.shape.Sensors)
 	}
-	alive := g.life.sent.alive()
 	var gaps sample.Spans
 	for i := range g.columns {
 		points := g.columns[i][:0]
@@ -226,7 +229,7 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 			gaps = append(gaps, span)
 		case g.shape.OnChange:
 			var unknown sample.Spans
-			points, unknown = g.sensors[i].appendChanges(points, span, &g.life, alive)
+			points, unknown = g.sensors[i].appendChanges(points, span, &g.lives, false)
 			points = g.dropRestatedByBatches(points)
 			gaps = append(gaps, unknown...)
 		default:
@@ -295,5 +298,7 @@ func (g *group) forget(t sample.Time) {
 			oldestDoubt = min(oldestDoubt, s.notices[0].Farm())
 		}
 	}
-	g.life.forget(t, oldestDoubt-AliveGap)
+	for _, l := range g.lives {
+		l.forget(t, oldestDoubt-AliveGap)
+	}
 }

@@ -27,9 +27,9 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 			return holesDiffer(g.batches.holes(window), with.holes(window)), false
 		}
 	}
-	oldStates := g.states(window.To)
+	oldStates, oldFollowed := g.states(window.To), g.followedGateways(window.To)
 	span, replaces = g.difference(e, window)
-	if !slices.Equal(oldStates, g.states(window.To)) {
+	if !slices.Equal(oldStates, g.states(window.To)) || oldFollowed != g.followedGateways(window.To) {
 		lasting := sample.Span{From: e.Span.From, To: sample.Forever}
 		// Other sensors may have values later on, which had doesn't show.
 		onlyValue := shape.Sensors == 1 && oldStates[0].time == 0
@@ -98,10 +98,22 @@ func holesDiffer(a, b []Hole) sample.Span {
 	return span
 }
 
+// followedGateways counts those whose later changes will depend on their signs of life.
+func (g *group) followedGateways(t sample.Time) int {
+	count := 0
+	for _, l := range g.lives {
+		if l.follows.first(t-FollowEvery*3/2) <= t {
+			count++
+		}
+	}
+	return count
+}
+
 // state is all that a report-on-change sensor's past means for its future.
 type state struct {
 	time, offset, arrived sample.Time
 	value                 uint64
+	gateway               uint32
 	quality               sample.Quality
 	doubted, followed     bool
 }
@@ -120,9 +132,9 @@ func (g *group) states(t sample.Time) []state {
 		change := &s.kept[n-1]
 		states[i] = state{
 			time: change.at(), offset: change.Offset, arrived: change.arrived,
-			value: math.Float64bits(change.Value), quality: change.Quality,
-			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1}, &g.life)) > 0,
-			followed: g.life.followedFrom(change) <= t,
+			value: math.Float64bits(change.Value), quality: change.Quality, gateway: change.Gateway,
+			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1}, &g.lives)) > 0,
+			followed: g.lives.of(change.Gateway).followedFrom(change) <= t,
 		}
 	}
 	return states

@@ -67,7 +67,7 @@ func TestEverySampleIsServedAtItsTime(t *testing.T) {
 			}
 			for r := range Readings(log.SectionBody(only.Data)) {
 				if r.IsSample() {
-					r.Mode = Timed
+					r.Mode, r.Gateway = Timed, 0
 					sent[r] = true
 					if !served[r] {
 						t.Fatalf("%+v is lost", r)
@@ -220,8 +220,8 @@ func TestSectionsKeepEveryBit(t *testing.T) {
 		readings := make([]Reading, 1+d.IntN(20))
 		for i := range readings {
 			readings[i] = Reading{
-				Time:   t0 + pick(d, 0, d.upTo(sample.Hour), -t0/2, sample.Time(d.Int32())),
-				Offset: pick(d, 0, 0, -8*second), Sensor: pick(d, 0, 1, 2, uint16(d.Uint32())), Quality: pick(d, 0, 0, sample.Bad), Mode: pick(d, Timed, Timed, Replay),
+				Time:    t0 + pick(d, 0, d.upTo(sample.Hour), -t0/2, sample.Time(d.Int32())),
+				Gateway: pick(d, 0, 0, d.Uint32()), Offset: pick(d, 0, 0, -8*second), Sensor: pick(d, 0, 1, 2, uint16(d.Uint32())), Quality: pick(d, 0, 0, sample.Bad), Mode: pick(d, Timed, Timed, Replay),
 				Value: pick(d, 0, math.Copysign(0, -1), math.NaN(), math.Inf(1), 1e300, -61.23, 60.012345, float64(d.Float32()), math.Float64frombits(d.Uint64())),
 			}
 		}

@@ -12,9 +12,11 @@ import (
 
 // Reading is one thing that a field gateway said of a sensor.
 type Reading struct {
-	Time    sample.Time // Source time.
-	Offset  sample.Time // Farm time minus source time.
-	Value   float64
+	Time   sample.Time // Source time.
+	Offset sample.Time // Farm time minus source time.
+	Value  float64
+	// Gateway tells apart those that send for one turbine. Periodic samples need none. A change with none counts as from any.
+	Gateway uint32
 	Sensor  uint16
 	Quality sample.Quality
 	Mode    Mode
@@ -40,18 +42,20 @@ const (
 	Doubt
 	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time.
 	Affirm
-	// Follow says that the turbine sends periodic samples, which show when its gateway is alive.
+	// Follow says that the gateway also sends periodic samples, which show when it is alive.
 	// It is for the whole kind, and is repeated every FollowEvery.
 	Follow
 	// Replay says that the source has sent what it stored at about this farm time, while it was cut off.
 	// It is for the whole kind, and voids a Doubt within AliveGap of it.
 	Replay
+	// Alive says whose periodic samples its entry has. It is for the whole kind, and for the entry's whole span.
+	Alive
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then
 // the readings, sensor by sensor. Each is a tag, and whatever differs from the reading before:
 //
-//	tagDetails: sensor uvarint, offset varint, quality u8, mode u8
+//	tagDetails: sensor uvarint, offset varint, gateway uvarint, quality u8, mode u8
 //	tagTime:    varint: how far the time is from its forecast
 //	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
 //
@@ -111,11 +115,12 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		var tag byte
 		tagAt := len(dst)
 		dst = append(dst, 0)
-		alike := r.Offset == last.Offset && r.Quality == last.Quality && r.Mode == last.Mode
+		alike := r.Offset == last.Offset && r.Gateway == last.Gateway && r.Quality == last.Quality && r.Mode == last.Mode
 		if !alike || r.Sensor-last.Sensor > 1 {
 			tag = tagDetails
 			dst = binary.AppendUvarint(dst, uint64(r.Sensor))
 			dst = binary.AppendVarint(dst, int64(r.Offset))
+			dst = binary.AppendUvarint(dst, uint64(r.Gateway))
 			dst = append(dst, byte(r.Quality), byte(r.Mode))
 		} else if r.Sensor != last.Sensor {
 			tag = tagNextSensor
@@ -188,6 +193,7 @@ func Readings(body []byte) iter.Seq[Reading] {
 			if tag&tagDetails != 0 {
 				r.Sensor = uint16(in.uvarint())
 				r.Offset = sample.Time(in.varint())
+				r.Gateway = uint32(in.uvarint())
 				r.Quality = sample.Quality(in.byte())
 				r.Mode = Mode(in.byte())
 			}

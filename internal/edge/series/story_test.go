@@ -56,9 +56,10 @@ func (s *story) send(arrived sample.Time, readings ...Reading) *log.Entry {
 	return s.add(arrived, e)
 }
 
-// live adds periodic samples of another kind.
-func (s *story) live(arrived sample.Time, span sample.Span) *log.Entry {
-	return s.add(arrived, log.Entry{Form: log.Field, Span: span})
+// live adds a gateway's periodic samples of another kind.
+func (s *story) live(arrived sample.Time, span sample.Span, gateway uint32) *log.Entry {
+	alive := AppendReadings(nil, []Reading{{Time: span.To, Gateway: gateway, Mode: Alive}})
+	return s.add(arrived, log.Entry{Form: log.Field, Span: span, Data: log.AppendSection(nil, kind, alive)})
 }
 
 // batch adds a batch with a row every 100 ms, whose values tell the row and the incarnation.
@@ -258,23 +259,24 @@ func (d *drawer) drawPeriodic() {
 
 func (d *drawer) drawChanges() {
 	d.shape.OnChange = true
-	if !d.oneIn(4) {
+	for gateway := range uint32(d.IntN(4)) {
 		followed := d.upTo(20 * second)
-		d.send(followed, Reading{Time: t0 + followed, Mode: Follow})
+		d.send(followed, Reading{Time: t0 + followed, Gateway: gateway, Mode: Follow})
 		step := pick(d, 300*ms, second, 5*second)
 		for t := followed; t < storyLength; t += step {
 			if d.oneIn(15) {
 				t += d.upTo(8 * second)
 			}
-			d.live(t+step+d.delay(), between(t+100*ms, t+step))
+			d.live(t+step+d.delay(), between(t+100*ms, t+step), gateway)
 		}
 	}
 	for t := sample.Time(0); t < storyLength; t += pick(d, 0, second, d.upTo(6*second)) {
 		r := says(t-pick(d, 0, 0, 0, t%second, sample.Hour), float64(d.IntN(2)))
 		r.Sensor, r.Quality = uint16(d.IntN(d.shape.Sensors)), pick(d, 0, 0, sample.Bad)
+		r.Gateway = pick(d, uint32(r.Sensor), uint32(r.Sensor), 1)
 		again := r
 		again.Value = 1 - r.Value
-		notice := Reading{Time: t0 + t, Sensor: r.Sensor, Mode: pick(d, Doubt, Doubt, Affirm, Replay)}
+		notice := Reading{Time: t0 + t, Sensor: r.Sensor, Gateway: r.Gateway, Mode: pick(d, Doubt, Doubt, Affirm, Replay)}
 		d.send(t+d.delay(), pick(d, []Reading{r}, []Reading{r}, []Reading{r, again}, []Reading{r, again, r}, []Reading{notice})...)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -34,6 +35,7 @@ type site struct {
 	farm  *ingesttest.Log
 	edges [3]*field.Inputs
 	edge  int
+	who   trust.Identity
 	start sample.Time
 }
 
@@ -41,7 +43,7 @@ func withSite(t *testing.T, story func(*site)) {
 	synctest.Test(t, func(t *testing.T) {
 		cat := catalog.Reference(1, 3)
 		cat.Kinds[inlet].OnChange, cat.Kinds[stop].OnChange = true, true
-		s := &site{T: t, farm: ingesttest.NewLog(t, cat), start: sample.Now()}
+		s := &site{T: t, farm: ingesttest.NewLog(t, cat), who: ingesttest.Gateway, start: sample.Now()}
 		for i := range s.edges {
 			s.edges[i] = s.farm.Field()
 		}
@@ -50,7 +52,7 @@ func withSite(t *testing.T, story func(*site)) {
 }
 
 func (s *site) try(readings ...reading) error {
-	w, err := s.edges[s.edge].NewWrite("test", ingesttest.Gateway)
+	w, err := s.edges[s.edge].NewWrite("test", s.who)
 	if err != nil {
 		return err
 	}
@@ -179,6 +181,20 @@ func TestAValueHoldsWhileItsGatewayIsAlive(t *testing.T) {
 		s.expectHeld(stop, "[1 ? 1 ?]", 5, 15, 25, 35)
 		s.keep(append(backlog, at(stop, s.start+14*second, 0))...)
 		s.expectHeld(stop, "[1 0 0 ?]", 13, 15, 25, 35)
+	})
+}
+
+func TestAValueDependsOnlyOnItsOwnGateway(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.who.Name = "switches"
+		s.keep(at(stop, s.start, 1))
+		s.who.Name = "scada"
+		s.keep(at(inlet, s.start, 7))
+		s.steady(10*time.Second, 0)
+		s.who.Name = "converter"
+		s.every(10*time.Second, func(now sample.Time, value float64) { s.keep(at(pressure, now, value)) })
+		s.expectHeld(inlet, "[7 ? ?]", 5, 15, 25)
+		s.expectHeld(stop, "[1 1 1]", 5, 15, 25)
 	})
 }
 

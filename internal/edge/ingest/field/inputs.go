@@ -65,7 +65,7 @@ func (in *Inputs) turbine(id int) *turbine {
 	defer in.mu.Unlock()
 	t := in.turbines[id]
 	if t == nil {
-		t = &turbine{id: id, sink: in.Sink, repeats: map[records.SensorID]repeat{}}
+		t = &turbine{id: id, sink: in.Sink, gateways: map[uint32]*gateway{}, repeats: map[records.SensorID]repeat{}}
 		t.clocks.sensors = map[records.SensorID]sensorClock{}
 		in.turbines[id] = t
 	}

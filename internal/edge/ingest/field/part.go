@@ -17,9 +17,10 @@ const longestEntry = 30 * sample.Second
 
 // Part is one turbine's share of a Write.
 type Part struct {
-	name  string
-	entry *catalog.Turbine
-	last  *spelling
+	name    string
+	entry   *catalog.Turbine
+	last    *spelling
+	gateway uint32
 
 	readings [][]series.Reading // By kind, each sensor's in the order in which they were sent.
 	times    sample.Span        // Holds the source time of each sample that came with one.
@@ -28,18 +29,21 @@ type Part struct {
 }
 
 // reset empties the part, and keeps its buffers.
-func (p *Part) reset(entry *catalog.Turbine, kinds int) {
+func (p *Part) reset(entry *catalog.Turbine, kinds int, gateway uint32) {
 	readings := slices.Grow(p.readings[:0], kinds)[:kinds]
 	for kind := range readings {
 		readings[kind] = readings[kind][:0]
 	}
-	*p = Part{entry: entry, readings: readings, replayed: p.replayed[:0]}
+	*p = Part{entry: entry, gateway: gateway, readings: readings, replayed: p.replayed[:0]}
 }
 
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
 
-func (p *Part) addSample(s catalog.Sensor, r Reading, arrived sample.Time) {
+func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, arrived sample.Time) {
 	kept := series.Reading{Time: r.Time, Value: r.Value, Sensor: uint16(s.Index), Quality: r.Quality}
+	if onChange {
+		kept.Gateway = p.gateway
+	}
 	if r.Time == NoTime {
 		kept.Time, kept.Mode = arrived, series.Untimed
 	} else {
@@ -56,7 +60,7 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, arrived sample.Time) {
 
 // addNotice adds a notice that speaks of all that had arrived by a time.
 func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t sample.Time) {
-	p.readings[s.Kind] = append(p.readings[s.Kind], series.Reading{Time: t + 1, Sensor: uint16(s.Index), Mode: mode})
+	p.readings[s.Kind] = append(p.readings[s.Kind], series.Reading{Time: t + 1, Gateway: p.gateway, Sensor: uint16(s.Index), Mode: mode})
 }
 
 // sensors ranges over each sensor's readings.

@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -26,10 +27,15 @@ type turbine struct {
 	sink Sink
 
 	mu       sync.Mutex
-	followed sample.Time // When a Follow notice was last kept.
-	told     sample.Time // The end of the last entry that spoke for all report-on-change kinds.
+	gateways map[uint32]*gateway
 	repeats  map[records.SensorID]repeat
 	clocks   clockWatch
+}
+
+// gateway is one of those that send a turbine's periodic samples.
+type gateway struct {
+	followed sample.Time // When a Follow notice was last kept.
+	told     sample.Time // The end of the last entry that spoke for all report-on-change kinds.
 }
 
 // repeat is an old sample that was the last to be kept of its sensor.
@@ -62,44 +68,50 @@ func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, ar
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	repeats := t.dropRepeats(p, arrived)
-	followDue := len(signs) > 0 && arrived-t.followed >= series.FollowEvery
+	g := t.gateways[p.gateway]
+	if g == nil {
+		g = new(gateway)
+		t.gateways[p.gateway] = g
+	}
+	followDue := len(signs) > 0 && arrived-g.followed >= series.FollowEvery
 	for _, kind := range onChange {
 		if followDue {
-			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Mode: series.Follow})
+			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Gateway: p.gateway, Mode: series.Follow})
 		}
 		for _, at := range p.replayed {
-			p.readings[kind] = append(p.readings[kind], series.Reading{Time: min(at, arrived), Mode: series.Replay})
+			p.readings[kind] = append(p.readings[kind], series.Reading{Time: min(at, arrived), Gateway: p.gateway, Mode: series.Replay})
 		}
 	}
 	// Changes go first, since the periodic samples that came with them move their frontier on.
 	entries = p.entries(onChange, log.Changes, arrived)
 	for _, e := range p.entries(periodic, 0, arrived) {
-		e.Kinds = e.Kinds.Or(t.followers(&e, signs, sample.KindsOf(onChange...)))
+		followers := t.followers(g, &e, signs, sample.KindsOf(onChange...))
+		alive := series.AppendReadings(nil, []series.Reading{{Time: e.Span.To, Gateway: p.gateway, Mode: series.Alive}})
+		for kind := range followers.All() {
+			e.Data = log.AppendSection(e.Data, kind, alive)
+		}
+		e.Kinds = e.Kinds.Or(followers)
 		entries = append(entries, e)
 	}
-	return entries, func() { t.noteKept(repeats, followDue, arrived) }
-}
-
-func (t *turbine) noteKept(repeats map[records.SensorID]repeat, followed bool, arrived sample.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if followed {
-		t.followed = arrived
-	}
-	for sensor, r := range repeats {
-		t.repeats[sensor] = r
+	return entries, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if followDue {
+			g.followed = arrived
+		}
+		maps.Copy(t.repeats, repeats)
 	}
 }
 
 // followers returns the report-on-change kinds for which a periodic entry is a sign of life. Those in
 // other lanes are told only about once a second, since that takes the entry to more machines.
-func (t *turbine) followers(e *log.Entry, signs []sample.KindID, onChange sample.Kinds) sample.Kinds {
+func (t *turbine) followers(g *gateway, e *log.Entry, signs []sample.KindID, onChange sample.Kinds) sample.Kinds {
 	if onChange == "" || !slices.ContainsFunc(signs, e.Kinds.Has) {
 		return ""
 	}
-	toldLately := e.Span.From >= t.told-sample.Second && e.Span.To/sample.Second == t.told/sample.Second
+	toldLately := e.Span.From >= g.told-sample.Second && e.Span.To/sample.Second == g.told/sample.Second
 	if !toldLately {
-		t.told = e.Span.To
+		g.told = e.Span.To
 		return onChange
 	}
 	var lanes sample.Kinds

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -66,6 +67,9 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	}, nil
 }
 
+// gateway names the sender by its credentials and protocol, which outlast a connection and are the same on every edge.
+func (w *Write) gateway() uint32 { return crc32.ChecksumIEEE([]byte(w.protocol+" "+w.who.Name)) | 1 }
+
 // Len is the number of samples added.
 func (w *Write) Len() int { return w.count }
 
@@ -117,7 +121,7 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
 		if i < 0 {
 			p := w.in.parts.Get().(*Part)
-			p.reset(entry, len(w.index.cat.Kinds))
+			p.reset(entry, len(w.index.cat.Kinds), w.gateway())
 			i, w.parts = len(w.parts), append(w.parts, p)
 		}
 		w.parts[i].name = string(name)
@@ -151,7 +155,7 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
 		w.count++
-		p.addSample(s, r, w.Arrived)
+		p.addSample(s, r, onChange, w.Arrived)
 		if onChange && r.Mode == Birth {
 			p.addNotice(s, series.Affirm, w.Arrived)
 		}
