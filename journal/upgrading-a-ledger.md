@@ -14,7 +14,7 @@ Edges also stop at different points of the log, with different snapshots, and so
 | Rewrite each edge's log at its start | An edge can't know which of its entries will stand, so edges could differ |
 | Translate old commands into new ones | Whether an event raised an alert depended on episodes and waivers, which are gone |
 | Begin an empty ledger, and get alerts back from HQ | Loses what was unsent |
-| **Replay with 0.1.0's logic, and convert at the first new entry** | Chosen. It keeps 950 lines of old code |
+| **Replay with 0.1.0's logic, and convert at the first new entry** | Chosen. It keeps 930 lines of old code |
 
 ## What makes it safe
 

@@ -19,13 +19,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/edge"
-	"github.com/windsnap/windsnap/internal/edge/ingest/field"
-	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 // atWork has the folders that release 0.1.0 left when a farm of two turbines on line protocol lost power.
@@ -63,17 +59,8 @@ func TestUpgradeOfAFarmAtWork(t *testing.T) {
 }
 
 func upgradeAtWork(t *testing.T, cutAfter time.Duration) {
-	ctx, cancel := context.WithCancel(t.Context())
-	s := small()
-	r := &run{world: &world{
-		T: t, script: s, ctx: ctx, rng: rand.New(rand.NewPCG(1, 1)), log: &logbook{origin: time.Now()},
-		traffic: traffic{saved: map[place][]savedSpans{}},
-	}}
-	r.booted = func(m *machine, host *memnet.Host, e *edge.Edge) {
-		l := host.Listen(influxService, anyone)
-		r.work.Go(func() { influx.Serve(ctx, l, field.TLS(m.creds), e.Inputs()) })
-	}
-	defer r.finish(cancel)
+	r, finish := newRun(t, small())
+	defer finish()
 	r.build()
 	folders, err := zip.OpenReader(atWork)
 	r.check(err)
