@@ -189,7 +189,7 @@ func (e *Edge) route(s *state.State, usable map[string]uint64) {
 			"joining", s.View.With(state.Joining), "down", s.View.With(state.Down))
 	}
 	// The source stages come first, so that they take every entry that the keeper thinks they do.
-	e.sources.SetTable(table, s.Index)
+	e.sources.SetTable(table)
 	e.keeper.SetTable(table)
 	e.runner.Place(s, table)
 }

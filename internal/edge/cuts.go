@@ -26,8 +26,9 @@ func (e *Edge) runCuts(ctx context.Context) {
 		case <-e.cutsMoved:
 			began := time.Now()
 			var wanted state.Pins
-			e.Read(func(s *state.State) { wanted = s.Wanted() })
-			e.sources.SetWanted(wanted)
+			var lateAt uint64
+			e.Read(func(s *state.State) { wanted, lateAt = s.Wanted(), s.LateAt })
+			e.sources.SetWanted(wanted, lateAt)
 			chans.Sleep(ctx, cutsPause+4*time.Since(began))
 		case <-pins:
 			e.pin()

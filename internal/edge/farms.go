@@ -22,6 +22,8 @@ func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines
 	return f.keeper.Secure(ctx, edge, boot, turbines, hurry)
 }
 
+func (f flowFarm) Seen() uint64 { return f.sources.Seen() }
+
 func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 
 // uplinkFarm is the edge as an uplink.Farm.

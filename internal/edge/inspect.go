@@ -61,7 +61,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 func (e *Edge) unjudged() (problems []string) {
 	e.Read(func(s *state.State) {
 		if late := s.Unjudged; late != nil && s.Now-s.UnjudgedAt < state.LateLimit {
-			problems = append(problems, fmt.Sprintf("Samples of turbine %d from %s came over a day late. They were kept, but rules may not have judged them.",
+			problems = append(problems, fmt.Sprintf("Samples of turbine %d from %s came too late for some rule to judge: by over a day, or from before alerts that the farm has forgotten.",
 				late.Turbine, late.Span.From.UTC().Format(time.RFC3339)))
 		}
 	})

@@ -15,6 +15,8 @@ type difference struct {
 	findings []state.Finding
 	// heldUntil is when the first alert that is being held back is due, or zero.
 	heldUntil sample.Time
+	// tentative says that an earlier difference may yet be applied, so that to agree now is not final.
+	tentative bool
 }
 
 // compare adds what the ledger should be told of a task's alerts, and forgets those on which the two finally agree.
@@ -23,7 +25,7 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
 		if have == nil && (f.absent || !judges.Has(f.Time)) {
-			delete(front.changed, id)
+			diff.forget(front, id)
 			continue
 		}
 		if have == nil && t.holds(f, now) {
@@ -38,10 +40,16 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 		case have == nil || have.Differs(&want):
 			diff.findings = append(diff.findings, want)
 		case final:
-			delete(front.changed, id)
+			diff.forget(front, id)
 		}
 	}
 	front.holes.forget(front.done - t.memory)
+}
+
+func (d *difference) forget(front *run, id records.AlertID) {
+	if !d.tentative {
+		delete(front.changed, id)
+	}
 }
 
 // holds reports whether an alert lacks only the word that its input is on two disks, and that may come any moment.
@@ -94,9 +102,11 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 		return want, final
 	}
 	// An earlier run saw the episode end at another time.
-	if have.Ended > t.front.done && f.Ended == 0 || t.doubtful(have.Ended) {
+	unreached := have.Ended > t.front.done && f.Ended == 0
+	lost := t.front.holes.lostIn(sample.Span{From: have.Ended - t.warmUp, To: have.Ended})
+	if unreached || lost || t.doubtful(have.Ended) {
 		want.Ended, want.Unchecked = have.Ended, false
-		return want, false
+		return want, final && lost && !unreached
 	}
 	return want, final
 }

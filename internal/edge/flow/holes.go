@@ -15,6 +15,8 @@ const (
 	// giveUpAfter is how long after its start a hole keeps alerts provisional. They are then judged
 	// without it, and say so. If its samples come after all, they are still judged.
 	giveUpAfter = sample.Minute
+	// awayFor is the same for samples that may be on edges which are away.
+	awayFor = 3 * sample.Minute
 	// listedHoles is how many of one group's holes an alert names one by one.
 	listedHoles = 4
 )
@@ -76,15 +78,57 @@ func (r *run) assess(f *finding) {
 			}
 			spans = spans.Add(span)
 			f.lost = f.lost || lost
-			if hole.Open {
-				f.waitUntil = max(f.waitUntil, hole.Span.From+giveUpAfter)
-			}
+			f.waitUntil = max(f.waitUntil, r.givesUp(hole))
 		}
 		if len(spans) > listedHoles {
 			spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
 		}
 		for _, span := range spans {
 			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
+		}
+	}
+}
+
+// givesUp returns until when a hole's samples are waited for.
+func (r *run) givesUp(hole series.Hole) sample.Time {
+	switch {
+	case !hole.Open:
+		return 0
+	case lostByFarm(hole.Reason):
+		return hole.Span.From + awayFor
+	case hole.Some && hole.Span.From <= r.start: // Some of the group's sensors have not been sending at all.
+		return 0
+	}
+	return hole.Span.From + giveUpAfter
+}
+
+// lostIn reports whether the farm has lost some input in a span.
+func (h holes) lostIn(span sample.Span) bool {
+	for _, list := range h {
+		for _, hole := range list {
+			if lostByFarm(hole.Reason) && !hole.Span.Clip(span).Empty() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// replace takes another run's holes for those in a span.
+func (h *holes) replace(span sample.Span, others holes) {
+	old := *h
+	*h = nil
+	for _, part := range []struct {
+		from holes
+		span sample.Span
+	}{{old, sample.Span{To: span.From}}, {others, span}, {old, sample.Span{From: span.To, To: sample.Forever}}} {
+		for g, list := range part.from {
+			for _, hole := range list {
+				hole.Span = hole.Span.Clip(part.span)
+				if !hole.Span.Empty() {
+					h.add(g, hole)
+				}
+			}
 		}
 	}
 }

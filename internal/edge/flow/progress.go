@@ -19,15 +19,14 @@ const (
 	retryAfter     = 50 * sample.Millisecond
 	// usualLag is how far a task may trail the clock, and still share its edge's waiver.
 	usualLag = 4 * sample.Second
-	// lookAgainEvery is how often spans that were out of reach are reviewed while nothing about the farm changes.
-	lookAgainEvery = sample.Minute
+	// Spans that were out of reach are reviewed when the view changes, and else after pauses that double between these.
+	firstLook, rarestLook = 2 * sample.Second, 30 * sample.Minute
 )
 
 // sight is what decides which samples an edge can reach.
 type sight struct {
 	epoch uint64
 	led   bool
-	round sample.Time
 }
 
 // runProgress tells the ledger where the tasks differ from it, one entry at a time, so a storm is a few entries.
@@ -68,6 +67,7 @@ func (r *Runner) tell(tasks []*task, waive bool) (waiting []*task, again sample.
 	ctx, cancel := context.WithTimeout(r.ctx, commitPatience)
 	defer cancel()
 	err := r.farm.Commit(ctx, state.Command{Progress: progress})
+	r.unanswered = err != nil
 	if len(waiting) == 0 {
 		return nil, 0
 	}
@@ -80,7 +80,7 @@ func (r *Runner) tell(tasks []*task, waive bool) (waiting []*task, again sample.
 // survey compares tasks with the ledger, and starts and ends their reviews. It also returns those that differ.
 func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, differing []*task, heldUntil sample.Time) {
 	// The index is taken first: every task then knows of all that is late up to it.
-	seen, placed := r.seen.Load(), r.placed.Load()
+	seen, placed := min(r.seen.Load(), r.farm.Seen()), r.placed.Load()
 	progress = &state.Progress{Edge: r.self}
 	if placed.table == nil {
 		return progress, nil, 0
@@ -90,8 +90,8 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	}
 	progress.As, progress.RoutingAt = placed.table.Member, placed.table.RoutingAt
 	now, led := sample.Now(), r.farm.Led()
-	view := sight{epoch: placed.table.View.Epoch, led: led, round: now / lookAgainEvery}
-	var diff difference
+	view := sight{epoch: placed.table.View.Epoch, led: led}
+	diff := difference{tentative: r.unanswered}
 	waivers := map[state.Slot]state.Waiver{}
 	pins := r.sealer.pins(waive)
 	for _, t := range tasks {
@@ -132,13 +132,25 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		t.compare(farm, now, diff)
 		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
 	}
-	if len(t.blind) > 0 && view != t.blindSight && view.led {
-		t.dirty, t.blind, t.blindSight = t.dirty.Union(t.blind), nil, view
+	if view.led {
+		t.lookAgain(view.epoch, now)
 	}
 	r.startReview(t, farm)
 	if t.front != nil && t.secured >= t.until && len(t.front.changed) == 0 && t.reviewing.Empty() {
 		t.front = nil
 	}
+}
+
+// lookAgain has the spans reviewed whose samples may have come into reach.
+func (t *task) lookAgain(epoch uint64, now sample.Time) {
+	if len(t.blind) == 0 || epoch == t.lookedIn && now < t.lookedAt+t.lookPause {
+		return
+	}
+	if epoch != t.lookedIn {
+		t.lookPause = 0
+	}
+	t.lookedIn, t.lookedAt, t.lookPause = epoch, now, min(max(2*t.lookPause, firstLook), rarestLook)
+	t.dirty, t.blind = t.dirty.Union(t.blind), nil
 }
 
 // compareFindings orders findings by time, so that a cut grows in order.

@@ -88,10 +88,10 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	for i := range spans {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
-	heard, tenures := front.stages.TestsSilence(), t.tenures
+	tenures := t.tenures
 	t.mu.Unlock()
 
-	fetched := r.fetch(t.inputs, spans, heard)
+	fetched := r.fetch(t.inputs, spans, t.testsSilence)
 	step.after(fetched)
 
 	t.mu.Lock()

@@ -55,6 +55,16 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	return list
 }
 
+// clears lists the task's alerts that people have cleared, withdrawn ones too.
+func (t *task) clears(farm *state.State) (list []*finding) {
+	for _, dated := range farm.Tasks[t.slot].Alerts {
+		if alert := farm.Alerts[dated.ID]; alert.Stopped != 0 && alert.StoppedBy != state.RuleGone {
+			list = append(list, &finding{Finding: alert.Finding(), id: dated.ID, stopped: alert.Stopped})
+		}
+	}
+	return list
+}
+
 // judgedThrough returns how far the front has come in the time that the task judges.
 func (t *task) judgedThrough() sample.Time {
 	if t.front == nil {
@@ -90,11 +100,10 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 			v.believedThrough = min(v.believedThrough, last.Stopped) // The front has not heard of that clear.
 		}
 	}
+	clears := t.clears(farm)
 	r.work.Go(func() {
-		r.reviews <- struct{}{}
-		defer func() { <-r.reviews }()
 		began := time.Now()
-		v.run = newRun(&t.spec, since, v.believed)
+		v.run = newRun(&t.spec, since, v.believed, clears)
 		if !r.runReview(t, v, max(late.To, since)+t.warmUp) {
 			return
 		}
@@ -136,20 +145,27 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 		for i := range spans {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
-		fetched := r.fetch(t.inputs, spans, v.stages.TestsSilence())
-		step.after(fetched)
-		for i, stretch := range fetched {
-			if stretch != nil {
-				v.feed(i, stretch, r.placed.Load().table.Deaf)
-			}
-		}
 		before := v.done
-		v.advance()
+		r.reviewStep(v, spans, &step)
 		reached = v.done >= target
 		if v.done == before {
 			chans.Sleep(r.ctx, fetchRetry)
 		}
 	}
+}
+
+// reviewStep works through some spans. Reviews take turns at that, so that they leave a core for live alerts.
+func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
+	r.reviews <- struct{}{}
+	defer func() { <-r.reviews }()
+	fetched := r.fetch(v.inputs, spans, v.testsSilence)
+	step.after(fetched)
+	for i, stretch := range fetched {
+		if stretch != nil {
+			v.feed(i, stretch, r.placed.Load().table.Deaf)
+		}
+	}
+	v.advance()
 }
 
 // sameEpisodes reports whether the alerts that are active are those that were believed to be.
@@ -180,7 +196,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 		f.after = t.securings
 	}
 	spoken := sample.Span{From: v.since, To: v.done}
-	t.blind = t.blind.Minus(sample.Spans{{From: v.start, To: v.done}}).Union(v.blind)
+	t.blind = t.blind.Minus(sample.Spans{spoken}).Union(v.blind)
 	v.blind = nil
 	if v.agrees {
 		t.amend(v, farm, spoken)
@@ -223,7 +239,8 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 		}
 		front.changed[id] = f
 	}
-	front.blind = front.blind.Minus(sample.Spans{{From: v.start, To: v.done}})
+	front.blind = front.blind.Minus(sample.Spans{spoken})
+	front.holes.replace(spoken, v.holes)
 	t.staleThrough = max(t.staleThrough, t.reviewing.To)
 }
 
@@ -257,7 +274,7 @@ func (t *task) replaceFront(v *review, farm *state.State) {
 				v.changed[id] = f
 			}
 		}
-		t.blind = t.blind.Union(old.blind.Clip(sample.Span{To: v.start}))
+		t.blind = t.blind.Union(old.blind.Clip(sample.Span{To: v.since}))
 		v.pin = old.pin
 	}
 	t.front, t.staleThrough = v.run, 0

@@ -51,13 +51,10 @@ type finding struct {
 	lack
 }
 
-// newRun starts a run from the alerts that are believed to stand, by rising time.
-func newRun(s *spec, since sample.Time, believed []*finding) *run {
+// newRun starts a run from the alerts that are believed to stand, by rising time, and those that people have cleared.
+func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r := &run{spec: s, since: since, pin: sample.Forever, open: map[plan.Key][]*finding{}, changed: map[records.AlertID]*finding{}}
 	for _, f := range believed {
-		if f.stopped > since {
-			r.clears = append(r.clears, f)
-		}
 		if f.activeAt(since) {
 			own := *f
 			own.Ended = 0
@@ -65,6 +62,7 @@ func newRun(s *spec, since sample.Time, believed []*finding) *run {
 			r.changed[f.id] = &own
 		}
 	}
+	r.clears = slices.DeleteFunc(clears, func(f *finding) bool { return f.stopped <= since })
 	slices.SortStableFunc(r.clears, func(a, b *finding) int { return cmp.Compare(a.stopped, b.stopped) })
 
 	warmUp := s.warmUp
@@ -124,7 +122,7 @@ func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
 		hole.Span = hole.Span.Clip(span)
 		r.noteHole(g, hole)
 	}
-	if !r.stages.TestsSilence() {
+	if !r.testsSilence {
 		return
 	}
 	heard := stretch.Runs
@@ -158,7 +156,8 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	}
 	r.stages.Deaf(g, hole.Span)
 	if hole.Open {
-		r.blind = r.blind.Add(hole.Span)
+		// One in the warm-up bears only on what follows it.
+		r.blind = r.blind.Add(sample.Span{From: max(hole.Span.From, r.since), To: max(hole.Span.To, r.since+1)})
 	}
 }
 
@@ -219,9 +218,21 @@ func (r *run) applyClears() {
 		cleared := r.clears[0]
 		r.clears = r.clears[1:]
 		alerts := r.open[cleared.Key]
-		if len(alerts) > 0 && alerts[len(alerts)-1].id == cleared.id {
-			r.stages.End(cleared.Key, r.done)
-			delete(r.open, cleared.Key)
+		if len(alerts) == 0 {
+			continue
 		}
+		last := alerts[len(alerts)-1]
+		// Late input may have moved the alert that the person saw. Its episode is over all the same.
+		moved := last.Severity <= cleared.Severity && !slices.ContainsFunc(alerts, func(f *finding) bool { return f.id == cleared.id })
+		if last.id != cleared.id && !moved {
+			continue
+		}
+		for _, f := range alerts {
+			if moved {
+				f.Ended, r.changed[f.id] = r.done, f
+			}
+		}
+		r.stages.End(cleared.Key, r.done)
+		delete(r.open, cleared.Key)
 	}
 }

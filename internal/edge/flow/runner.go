@@ -38,6 +38,8 @@ type Farm interface {
 	Commit(ctx context.Context, c state.Command) error
 	// Led reports whether this edge is in touch with a leader, and has caught up with it.
 	Led() bool
+	// Seen is the ledger index up to which this edge's source stages have taken in what is late.
+	Seen() uint64
 	// Fetch is source.Stages.Fetch, and Secure is keep.Keeper.Secure.
 	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
 	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) error
@@ -64,6 +66,8 @@ type Runner struct {
 	sealer             *sealer
 	raised             raised
 	stalls             stalls
+	// unanswered says that the last commit failed, and so may yet be applied. runProgress owns it.
+	unanswered bool
 }
 
 // placement is the tasks on this edge under one routing. It never changes.
@@ -134,7 +138,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 }
 
 func compareSlots(a, b state.Slot) int {
-	return cmp.Or(a.Line-b.Line, a.Turbine-b.Turbine, cmp.Compare(a.Component, b.Component))
+	return cmp.Or(a.Line-b.Line, a.Turbine-b.Turbine, cmp.Compare(a.Component, b.Component), a.Spell-b.Spell)
 }
 
 // Follow tells the tasks of what the ledger has listed as late since the last call.
@@ -146,7 +150,7 @@ func (r *Runner) Follow(farm *state.State) {
 			doubting = append(doubting, t)
 		}
 	}
-	r.seen.Store(farm.Index)
+	r.seen.Store(farm.LateAt)
 	r.stirred.add(doubting...)
 	r.sealer.poke()
 }

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -294,7 +294,7 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 	if t.front.done < window.To {
 		return notYet
 	}
-	current := !t.outdated(causes) && t.staleThrough <= causes.From && !t.blind.Meets(causes) && !t.front.blind.Meets(causes)
+	current := !t.outdated(causes) && t.staleThrough <= causes.From && !t.wasBlind(causes)
 	if !current || t.front.start > causes.From || t.front.kept > window.From {
 		return notKept
 	}
@@ -308,7 +308,7 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 func (s *sealer) recompute(a *sealing, seals []records.Seal) {
 	s.recomputing <- struct{}{}
 	defer func() { <-s.recomputing }()
-	runs, ok := s.runner.fetchWhole(a.inputs[len(seals)-1], a.causes.Span, a.catalog, a.causes.Farm)
+	runs, lost, ok := s.runner.fetchWhole(a.inputs[len(seals)-1], a.causes.Span, a.catalog, a.causes.Farm)
 	if !ok {
 		s.finish(a, nil) // The next marker tries again.
 		return
@@ -316,27 +316,28 @@ func (s *sealer) recompute(a *sealing, seals []records.Seal) {
 	read := func(g sample.Group) []byte { return runs[g] }
 	streams := stage.Recompute(&a.rule.Plan.Condition, a.catalog, a.causes.Farm, a.Key, plan.Window(a.Time), a.DataFrom, read, nil)
 	for step := range seals {
-		seals[step].Sum = stage.Sum(streams[step])
+		// Headquarters may have samples that the farm has since lost, and would then get another sum.
+		seals[step].Sum, seals[step].Rebuilt = stage.Sum(streams[step]), lost
 	}
 	s.finish(a, seals)
 }
 
-// fetchWhole gets all of a span of some groups, or reports false.
-func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalog.Catalog, farm int) (map[sample.Group][]byte, bool) {
+// fetchWhole gets all of a span of some groups, or reports false. lost says that the farm no longer has some.
+func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalog.Catalog, farm int) (runs map[sample.Group][]byte, lost, ok bool) {
 	var fastest float64
 	for _, g := range groups {
 		fastest = max(fastest, state.Rate(cat, farm, g))
 	}
-	runs := map[sample.Group][]byte{}
+	runs = map[sample.Group][]byte{}
 	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
 		part := sample.Span{From: span.From, To: min(span.To, span.From+step)}
 		for i, stretch := range r.fetch(groups, slices.Repeat([]sample.Span{part}, len(groups)), false) {
 			if stretch == nil || stretch.Span.To < part.To {
-				chans.Sleep(r.ctx, 10*time.Millisecond)
-				return nil, false
+				return nil, false, false
 			}
+			lost = lost || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return lostByFarm(h.Reason) })
 			runs[groups[i]] = append(runs[groups[i]], stretch.Runs...)
 		}
 	}
-	return runs, true
+	return runs, lost, true
 }

@@ -34,9 +34,10 @@ type spec struct {
 	inForce  sample.Time
 	ownedAt  uint64
 
-	inputs []sample.Group
-	kinds  sample.Kinds
-	rate   float64 // Samples a second.
+	inputs       []sample.Group
+	kinds        sample.Kinds
+	rate         float64 // Samples a second.
+	testsSilence bool
 	// warmUp is the condition's. memory is how far back input can bear on whether an alert is raised.
 	warmUp, memory sample.Time
 }
@@ -63,8 +64,10 @@ type task struct {
 	reviewAt time.Time
 	pause    time.Duration
 	// blind is the spans that were judged while their samples may have been out of reach.
-	blind      sample.Spans
-	blindSight sight
+	blind sample.Spans
+	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
+	lookedIn            uint64
+	lookedAt, lookPause sample.Time
 	// staleThrough is the end of the last late span that the front's outputs lack.
 	staleThrough sample.Time
 
@@ -101,7 +104,7 @@ func newTask(farm *state.State, slot state.Slot) *task {
 	}
 	t.secured = since
 	if since < t.until {
-		t.front = newRun(&t.spec, since, t.believed(farm))
+		t.front = newRun(&t.spec, since, t.believed(farm), t.clears(farm))
 		t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
 		t.lookAhead()
 	}
@@ -109,7 +112,8 @@ func newTask(farm *state.State, slot state.Slot) *task {
 }
 
 func (t *task) findInputs() {
-	t.inputs = stage.New(&t.rule.Plan.Condition, t.catalog, t.farm, t.slot.Partition(), t.dataFrom).Inputs()
+	stages := stage.New(t.condition(), t.catalog, t.farm, t.slot.Partition(), t.dataFrom)
+	t.inputs, t.testsSilence = stages.Inputs(), stages.TestsSilence()
 	t.channels = make([]input, len(t.inputs))
 	var kinds []sample.KindID
 	for _, g := range t.inputs {
@@ -171,7 +175,8 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 	for i := range listed {
 		late := &listed[i]
 		reads := t.kinds.Meets(late.Kinds) && (t.slot.Turbine == 0 || t.slot.Turbine == late.Turbine)
-		if !reads && (late.Slot == nil || *late.Slot != t.slot) {
+		named := late.Slot != nil && *late.Slot == t.slot || late.Deaf && t.testsSilence
+		if !reads && !named {
 			continue
 		}
 		t.mu.Lock()
@@ -238,10 +243,14 @@ func (r *Runner) advance(t *task) {
 	}
 }
 
-// doubtful reports whether an event at some time may rest on input that has changed, or was out of reach.
+// doubtful reports whether an event at some time may rest on input that has changed.
 func (t *task) doubtful(at sample.Time) bool {
-	back := sample.Span{From: at - t.memory, To: at}
-	return t.outdated(back) || t.blind.Meets(back) || t.front.blind.Meets(back)
+	return t.outdated(sample.Span{From: at - t.memory, To: at})
+}
+
+// wasBlind reports whether some input in a span may have been out of reach.
+func (t *task) wasBlind(span sample.Span) bool {
+	return t.blind.Meets(span) || t.front.blind.Meets(span)
 }
 
 // outdated reports whether some input in a span has changed since the front read it.

@@ -21,35 +21,39 @@ type audit struct {
 	open  []*held // By rising stamp.
 }
 
-// Audit returns the strays that have come to light, and the stamp up to which the log has no others.
-// The stamp holds as long as no lane has moved since the table was made. Every entry up to it has been
-// through Arrived. reported is the ledger's Reported. One goroutine may call it.
-func (k *Keeper) Audit(table *route.Table, reported map[string]int64) (strays []state.Late, through log.Stamp) {
+// Audit returns the strays that have come to light, and how far the log has no others. That holds as long as
+// no lane has moved since the table was made. Every entry that far has been through Arrived.
+// reported is what the ledger has of each edge. One goroutine may call it.
+func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (strays []state.Late, audited state.Audited) {
 	if !k.audit.begun {
 		k.audit.begun = true
-		last := log.Stamp(reported[k.Self])
-		k.lacking.Store(last > k.openedAt) // Then this is an empty or old disk.
+		last := log.Stamp(reported[k.Self].All)
+		replaced := k.log.Born() > max(table.Started, sample.Now()-copyingTakes)
+		k.lacking.Store(last > k.openedAt || replaced) // Then this is an old or an empty disk.
 		strays = k.straysBeforeRestart(last)
 	}
 	k.arriving.Lock()
 	defer k.arriving.Unlock()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	through = k.log.Synced()
+	audited.Own = int64(k.log.Synced())
+	audited.All = audited.Own
 	k.audit.open = slices.DeleteFunc(k.audit.open, func(h *held) bool {
-		vouched := log.Stamp(reported[h.origin.edge]) >= h.origin.stamp
+		own, before := h.origin.edge == k.Self, int64(h.stamp)-1
 		switch {
 		case h.abandoned || !inOrder(table, h):
 			strays = AddLate(strays, state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: h.replaces, Stray: true})
 			return true
-		case vouched:
+		case reported[h.origin.edge].Own >= int64(h.origin.stamp):
 			return true
-		case !h.safe || h.origin.edge != k.Self:
-			through = min(through, h.stamp-1)
+		case own && !h.safe:
+			audited.Own, audited.All = min(audited.Own, before), min(audited.All, before)
+		case !own:
+			audited.All = min(audited.All, before)
 		}
 		return false
 	})
-	return strays, through
+	return strays, audited
 }
 
 // inOrder reports whether an entry was first logged by an edge that has been its rightful primary ever since.

@@ -19,6 +19,8 @@ const (
 	// Copying takes copyBytes at a go, and then rests, which keeps it under 4 MB a second.
 	copyBytes = 1 << 20
 	copyRest  = 250 * time.Millisecond
+	// copyingTakes is the longest that filling a new disk can take. An edge that restarts within it begins again.
+	copyingTakes = 2 * sample.Hour
 )
 
 type exportRequest struct {

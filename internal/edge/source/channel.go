@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -21,9 +22,9 @@ const (
 	// habitFrom is how much history a feed starts with, to learn its source's pace.
 	habitFrom = 30 * sample.Second
 	// After an edge has come or gone, gateways get settling to find their way before anything goes on
-	// without them. That delays no frontier by more than longestHold.
+	// without them. If that keeps happening, the frontiers go on after longestHold.
 	settling    = 2500 * time.Millisecond
-	longestHold = 5 * sample.Second
+	longestHold = 8 * time.Second
 )
 
 // channel is one group's source stage, for one tenure. The stages' mutex guards it.
@@ -41,8 +42,11 @@ type channel struct {
 	// elsewhere is the times for which other edges may have entries that this one lacks.
 	elsewhere sample.Spans
 	// blind says that a report-on-change group's last values may be on edges that are away.
-	blind     bool
-	carriedAt sample.Time
+	blind bool
+	// Its last values were last carried at carriedAt, as they were at carriedThrough.
+	carriedAt, carriedThrough sample.Time
+	// heldFrom is from when this edge has had a copy of every entry, as the standby. The edges that are away can't add to that.
+	heldFrom sample.Time
 
 	recording
 	marks []mark
@@ -61,7 +65,10 @@ func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	if c.shape.OnChange {
 		c.elsewhere[0].To = sample.Forever // Until its last values have been carried here.
 	}
-	c.wanted = s.wanted[g]
+	c.wanted, c.heldFrom = s.wanted[g], sample.Forever
+	if stood := s.standingBy[g.Turbine]; stood.kinds.Has(g.Kind) {
+		c.heldFrom = stood.since
+	}
 	return c
 }
 
@@ -139,20 +146,38 @@ func (t *turbine) share(e *log.Entry) {
 	}
 }
 
+// patience decides whether frontiers may go on by the clock. Just after a disturbance, a source's silence is likely the farm's own.
+type patience struct {
+	led                          bool
+	looked, disturbed, heldSince time.Time
+}
+
+func (p *patience) allows(now, steadySince time.Time, led bool) bool {
+	paused := now.Sub(p.looked) > 5*mesh.Beat
+	if paused || led != p.led {
+		p.disturbed = now
+	}
+	steady := now.Sub(p.disturbed) > settling && now.Sub(steadySince) > settling
+	if steady || paused {
+		p.heldSince = now
+	}
+	p.led, p.looked = led, now
+	return steady || now.Sub(p.heldSince) > longestHold
+}
+
 // goOn moves on the frontiers whose sources have fallen behind.
 func (s *Stages) goOn() {
-	steady := time.Since(s.Mesh.Steady()) > settling
-	led := s.Ledger.Led()
+	steadySince, led := s.Mesh.Steady(), s.Ledger.Led()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := sample.Now()
+	now := time.Now()
 	// Without a leader and without gateways, it is this edge that is cut off.
-	hears := led || time.Since(s.arrived) < time.Second
+	hears := led || now.Sub(s.arrived) < time.Second
+	allowed := s.allows(now, steadySince, led) && hears
 	s.endFaults()
 	for _, t := range s.turbines {
 		for _, c := range t.fed {
-			settled := steady && time.Since(c.began) > settling
-			s.advance(c, now, hears && (settled || now-c.feed.Through() > c.feed.Patience()+longestHold))
+			s.advance(c, sample.At(now), allowed && now.Sub(c.began) > settling)
 		}
 	}
 }

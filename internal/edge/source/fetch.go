@@ -70,18 +70,26 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 	s.mu.Lock()
 	elsewhere := c.elsewhere.Meets(query.Span)
 	s.mu.Unlock()
-	if elsewhere {
-		return s.Keeper.Gather(ctx, query)
+	if !elsewhere {
+		return s.Keeper.Local(query)
 	}
-	return s.Keeper.Local(query)
+	had := s.Keeper.Gather(ctx, query)
+	needsFrom := span.From
+	if c.shape.OnChange {
+		needsFrom -= carryEvery + 5*sample.Second
+	}
+	if needsFrom >= c.heldFrom {
+		had.Away, had.Begun = nil, nil
+	}
+	return had
 }
 
 // read returns a span of a channel, with the true reason for each hole.
 func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
 	had := s.entries(ctx, c, span, heard)
 	stretch := series.Read(had.Entries, c.shape, span, heard)
-	if c.shape.OnChange && len(had.Lost) > 0 {
-		forgetStale(&stretch, had, c.group.Kind)
+	if c.shape.OnChange {
+		forget(&stretch, staleSpans(had, c.group.Kind, span))
 	}
 	if len(stretch.Holes) == 0 {
 		return stretch
@@ -97,19 +105,33 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	return stretch
 }
 
-// forgetStale makes a hole of each span in which a log has dropped changes that no other log has.
-// An older value would otherwise be restated there.
-func forgetStale(stretch *series.Stretch, had *keep.Gathered, kind sample.KindID) {
-	var stale sample.Spans
+// staleSpans returns where a report-on-change group may have changed in entries that could not be read.
+// An older value would be restated there.
+func staleSpans(had *keep.Gathered, kind sample.KindID, span sample.Span) (stale sample.Spans) {
+	if had.Blind() {
+		stale = stale.Add(span)
+	}
 	for _, loss := range had.Lost {
 		if loss.Kinds.Has(kind) {
-			stale = stale.Add(loss.Span.Clip(stretch.Span))
+			stale = stale.Add(loss.Span.Clip(span))
 		}
 	}
-	for i := range had.Entries {
-		if e := &had.Entries[i]; e.Kinds.Has(kind) && e.Flags == 0 {
+	for i := 0; i < len(had.Entries) && len(stale) > 0; i++ {
+		switch e := &had.Entries[i]; {
+		case !e.Kinds.Has(kind):
+		case e.Form == log.Batch:
+			stale = stale.Minus(sample.Spans{e.Span})
+		case e.Flags == 0 && !had.Blind(): // The other copy's log has kept that time.
 			stale = stale.Minus(sample.Spans{{From: e.Span.From - series.AliveGap, To: e.Span.To}})
 		}
+	}
+	return stale
+}
+
+// forget makes holes of some spans of a stretch.
+func forget(stretch *series.Stretch, stale sample.Spans) {
+	if len(stale) == 0 {
+		return
 	}
 	var runs sample.Builder
 	for _, span := range stale.Holes(stretch.Span) {
@@ -125,7 +147,7 @@ func forgetStale(stretch *series.Stretch, had *keep.Gathered, kind sample.KindID
 		}
 	}
 	for _, span := range stale {
-		holes = append(holes, series.Hole{Span: span})
+		holes = append(holes, series.Hole{Span: span, Reason: records.CopiesLost, Open: true})
 	}
 	slices.SortFunc(holes, byStart)
 	stretch.Runs, stretch.Holes = runs.Bytes(), holes

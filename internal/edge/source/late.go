@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -19,8 +20,6 @@ const (
 	reportPause = 50 * time.Millisecond
 	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
 	reportPatience = 5 * time.Second
-	// carryEvery is how often a report-on-change group's last values are logged again.
-	carryEvery = 20 * sample.Second
 )
 
 // suspect is an entry that has landed behind the frontier of some kinds. It may only be a resend.
@@ -48,14 +47,14 @@ func (s *Stages) runReports(ctx context.Context) {
 			late = s.sift(late)
 			continue
 		}
-		var reported map[string]int64
-		s.Ledger.Read(func(farm *state.State) { reported = maps.Clone(farm.Reported) })
-		strays, through := s.Keeper.Audit(table, reported)
+		var reported map[string]state.Audited
+		s.Ledger.Read(func(farm *state.State) { reported = maps.Clone(farm.Audited) })
+		strays, audited := s.Keeper.Audit(table, reported)
 		for _, stray := range strays {
 			late = keep.AddLate(late, stray)
 		}
 		late = s.sift(late)
-		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Through: int64(through), PlacedAt: table.PlacedAt}
+		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Audited: audited, PlacedAt: table.PlacedAt}
 		try, cancel := context.WithTimeout(ctx, reportPatience)
 		if s.Ledger.Commit(try, state.Command{Report: report}) == nil {
 			late = nil
@@ -70,39 +69,42 @@ func (s *Stages) sift(late []state.Late) []state.Late {
 	suspects := s.suspects
 	s.suspects = nil
 	s.mu.Unlock()
-	unsifted := map[log.ID]bool{}
 	for i := range suspects {
-		unsifted[suspects[i].entry.ID] = true
-	}
-	for i := range suspects {
-		late = s.siftOne(late, &suspects[i], unsifted)
-		delete(unsifted, suspects[i].entry.ID)
+		late = s.siftOne(late, &suspects[i])
 	}
 	return late
 }
 
-func (s *Stages) siftOne(late []state.Late, one *suspect, unsifted map[log.ID]bool) []state.Late {
+func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
 	shapes, read := s.readSoFar(e.Turbine, one.kinds)
 	var around sample.Span
 	for _, shape := range shapes {
 		around = around.Hull(series.Around(shape, e.Span))
 	}
-	had := s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around}).Entries
-	s.mu.Lock()
-	// Two copies of one message must not each pass for a resend of the other.
-	had = slices.DeleteFunc(had, func(other log.Entry) bool {
-		return unsifted[other.ID] || slices.ContainsFunc(s.suspects, func(next suspect) bool { return next.entry.ID == other.ID })
-	})
-	s.mu.Unlock()
-
-	hadByKind, own := byKind(had, one.kinds), byKind([]log.Entry{*e}, one.kinds)
+	others := s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around}).Entries
+	others = slices.DeleteFunc(others, func(other log.Entry) bool { return other.ID == e.ID })
+	othersByKind, own := byKind(others, one.kinds), byKind([]log.Entry{*e}, one.kinds)
 	for i, shape := range shapes {
-		span, replaces := series.News(hadByKind[shape.Kind], &own[shape.Kind][0], shape)
+		span, replaces := news(othersByKind[shape.Kind], &own[shape.Kind][0], shape)
 		span.To = min(span.To, read[i])
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
 	}
 	return late
+}
+
+// news is series.News against the entries that arrived earlier, so that two copies of
+// one message can't each pass for a resend of the other.
+func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Span, replaces bool) {
+	earlier := slices.DeleteFunc(slices.Clone(others), func(other log.Entry) bool {
+		return cmp.Or(cmp.Compare(other.Arrived, e.Arrived), cmp.Compare(other.ID.Taker, e.ID.Taker), cmp.Compare(other.ID.Number, e.ID.Number)) > 0
+	})
+	span, replaces = series.News(earlier, e, shape)
+	if span.Empty() || replaces || len(earlier) == len(others) {
+		return span, replaces
+	}
+	_, replaces = series.News(others, e, shape) // A later one may have been recorded first.
+	return span, replaces
 }
 
 // readSoFar returns the shapes of some groups, and how far each may have been read.
@@ -147,18 +149,14 @@ func byKind(entries []log.Entry, kinds sample.Kinds) map[sample.KindID][]log.Ent
 // Listed tells the stages that the ledger lists more late spans.
 func (s *Stages) Listed() { chans.Signal(s.listed) }
 
-// runListed makes all that the ledger lists as late readable here, and keeps last values within reach.
+// runListed makes all that the ledger lists as late readable here.
 func (s *Stages) runListed(ctx context.Context) {
-	seconds := chans.Every(ctx, time.Second)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.listed:
 			s.takeListed(ctx)
-		case <-seconds:
-			s.takeListed(ctx)
-			s.carryDue(ctx)
 		}
 	}
 }
@@ -167,7 +165,7 @@ func (s *Stages) takeListed(ctx context.Context) {
 	var listed []state.Late
 	var index uint64
 	seen := s.Seen()
-	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(seen)), farm.Index })
+	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(seen)), farm.LateAt })
 	for _, late := range listed {
 		for kind := range late.Kinds.All() {
 			s.takeLate(ctx, sample.Group{Turbine: late.Turbine, Kind: kind}, &late)
@@ -176,6 +174,7 @@ func (s *Stages) takeListed(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen = index
+	s.takeWanted()
 	for _, t := range s.turbines {
 		for _, c := range t.byKind {
 			if c != nil {
@@ -218,38 +217,4 @@ func (s *Stages) takeLate(ctx context.Context, g sample.Group, late *state.Late)
 		c.feed.Add(&e)
 	}
 	s.advance(c, sample.Now(), false)
-}
-
-func (s *Stages) carryDue(ctx context.Context) {
-	now := sample.Now()
-	s.mu.Lock()
-	due := s.channels(func(c *channel) bool { return c.shape.OnChange && now-c.carriedAt >= carryEvery })
-	s.mu.Unlock()
-	for _, c := range due {
-		s.carry(ctx, c, now)
-	}
-}
-
-// carry logs a report-on-change group's last values again, so that no later read has to look further
-// back, or on other edges. They may differ from those of any carry since some time.
-func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
-	now := sample.Now()
-	span := sample.Span{From: min(since, now) - 1, To: now}
-	had := s.entries(ctx, c, span, false)
-	if had.Blind() {
-		return // It would hide the values that it lacks.
-	}
-	if section := series.Carry(had.Entries, c.shape, now); section != nil {
-		e := log.Entry{
-			Turbine: c.group.Turbine, Form: log.Field, Flags: log.Carry | log.Changes, Arrived: now, Span: span,
-			Kinds: sample.KindsOf(c.group.Kind), Data: section,
-		}
-		if s.Keeper.Keep(ctx, e, func() {}) != nil {
-			return
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c.carriedAt, c.blind = now, false
-	c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: now + 5*sample.Second})
 }

@@ -33,11 +33,21 @@ type recording struct {
 	reading int
 }
 
-// SetWanted tells the source stages what the open cuts want. Each opens its window at once.
-func (s *Stages) SetWanted(wanted state.Pins) {
+// SetWanted tells the source stages what the open cuts want. Each opens its window at once,
+// or as soon as it has taken in what the ledger had listed as late by then, at an index.
+func (s *Stages) SetWanted(wanted state.Pins, lateAt uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.wanted = wanted
+	s.nextWanted, s.wantedAt = wanted, lateAt
+	s.takeWanted()
+}
+
+func (s *Stages) takeWanted() {
+	wanted := s.nextWanted
+	if wanted == nil || s.seen < s.wantedAt {
+		return
+	}
+	s.wanted, s.nextWanted = wanted, nil
 	for _, c := range s.channels(func(c *channel) bool { return len(c.wanted) > 0 || wanted[c.group] != nil }) {
 		c.wanted = wanted[c.group]
 		c.marked = c.marked.Minus(c.wanted.Holes(sample.Span{To: sample.Forever}))
@@ -180,7 +190,9 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
 			stretch := s.read(ctx, c, span, false)
 			s.mu.Lock()
-			s.record(c, s.open(c, span.From), &stretch, span, edition, true)
+			if ctx.Err() == nil { // Otherwise every other edge has seemed to be away.
+				s.record(c, s.open(c, span.From), &stretch, span, edition, true)
+			}
 			s.mu.Unlock()
 			rest.From = span.To
 		}

@@ -71,7 +71,12 @@ type Stages struct {
 	seen     uint64
 	arrived  time.Time // When an entry last did.
 	suspects []suspect
-	wanted   state.Pins
+	// wanted is what the open cuts want. nextWanted takes its place once seen has reached wantedAt.
+	wanted, nextWanted state.Pins
+	wantedAt           uint64
+	standingBy         map[int]standingBy // By turbine.
+	stoodAs            state.Member
+	patience
 	lastTape uint64
 	faults   []fault
 }
@@ -100,13 +105,11 @@ func New(opts Options) *Stages {
 // SetReader sets the receiver of this edge's pushes and markers.
 func (s *Stages) SetReader(r Reader) { s.reader = r }
 
-// SetTable starts and stops stages to match a routing, which was made at a ledger index.
-func (s *Stages) SetTable(table *route.Table, index uint64) {
+// SetTable starts and stops stages to match a routing.
+func (s *Stages) SetTable(table *route.Table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.table == nil {
-		s.seen = index
-	}
+	defer s.noteStandingBy()
 	s.table = table
 	old := s.turbines
 	s.turbines = map[int]*turbine{}
@@ -149,6 +152,29 @@ func (s *Stages) placeLane(id int, lane route.Lane, old *turbine) {
 	}
 }
 
+// standingBy is the kinds of a turbine of which this edge has had every copy since some time.
+type standingBy struct {
+	kinds sample.Kinds
+	since sample.Time
+}
+
+func (s *Stages) noteStandingBy() {
+	next := map[int]standingBy{}
+	for id, lanes := range s.table.Lanes {
+		var kinds sample.Kinds
+		for _, lane := range lanes {
+			if lane.Standby == s.Self && lane.Primary == lane.Rightful {
+				kinds = kinds.Or(lane.Kinds)
+			}
+		}
+		next[id] = standingBy{kinds, sample.Now()}
+		if before, ok := s.standingBy[id]; ok && kinds.Within(before.kinds) && s.table.Member == s.stoodAs {
+			next[id] = standingBy{kinds, before.since}
+		}
+	}
+	s.standingBy, s.stoodAs = next, s.table.Member
+}
+
 func (t *turbine) channel(kind sample.KindID) *channel {
 	if t == nil || int(kind) >= len(t.byKind) {
 		return nil
@@ -175,7 +201,7 @@ func (s *Stages) channels(test func(*channel) bool) (list []*channel) {
 func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	for _, run := range []func(context.Context){s.runFeeds, s.runRecording, s.runReports, s.runListed} {
+	for _, run := range []func(context.Context){s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries} {
 		work.Go(func() { run(ctx) })
 	}
 	beats := chans.Every(ctx, mesh.Beat)

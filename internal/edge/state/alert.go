@@ -56,12 +56,6 @@ func (a *Alert) Differs(f *Finding) bool {
 		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without)
 }
 
-// ActiveAt reports whether the alert stands, and its episode went on after a time.
-func (a *Alert) ActiveAt(t sample.Time) bool {
-	over := a.Ended != 0 && a.Ended <= t || a.Stopped != 0 && a.Stopped <= t
-	return a.Time <= t && !over && a.Standing != records.Withdrawn
-}
-
 func (a *Alert) take(f *Finding, now sample.Time) {
 	a.Standing, a.StandingReason = f.Standing, f.reason()
 	if f.Standing == records.Withdrawn {
@@ -78,6 +72,13 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 func (a *Alert) stop(at sample.Time, by string) {
 	a.Stopped, a.StoppedBy = max(at, a.Time), by
 	a.showEnd()
+}
+
+// endWith clears an alert that would otherwise outlast its task.
+func (a *Alert) endWith(t *Task) {
+	if t.Span.To != sample.Forever && (a.Cleared == 0 || a.Cleared > t.Span.To && a.ClearedBy == "") {
+		a.stop(t.Span.To, RuleGone)
+	}
 }
 
 // showEnd works out how the record says that the alert ended. What a person did always shows.

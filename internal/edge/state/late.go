@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -21,6 +22,8 @@ type Late struct {
 	Stray bool `cbor:",omitempty"`
 	// Slot, if set, is the only task that must judge the span again. No samples have changed.
 	Slot *Slot `cbor:",omitempty"`
+	// Deaf says the same of every task that tests for silence.
+	Deaf bool `cbor:",omitempty"`
 }
 
 // Report is what has come late into one edge's log.
@@ -28,9 +31,17 @@ type Report struct {
 	Edge string
 	As   Member
 	Late []Late `cbor:",omitempty"`
-	// Through is the log's stamp up to which nothing else is late, if no lane has moved since PlacedAt.
-	Through  int64
+	// Audited holds if no lane has moved since PlacedAt.
+	Audited  Audited
 	PlacedAt uint64
+}
+
+// Audited is two stamps of an edge's log, up to which it has reported all that is late.
+type Audited struct {
+	_ struct{} `cbor:",toarray"`
+	// Own is for the entries that it was the first to log, and All for copies too. Its standbys go by the
+	// first. With the second, two edges that hold each other's copies would each wait for the other.
+	Own, All int64
 }
 
 // LateAfter returns what has been listed since a ledger index.
@@ -47,20 +58,41 @@ func (a *applier) report(r *Report) {
 		return
 	}
 	for _, late := range r.Late {
-		a.list(late)
-		a.reopen(&late)
-		if late.Span.From < a.now-LateLimit {
-			a.Unjudged, a.UnjudgedAt = &late, a.now
+		if a.missesSomeRule(&late) {
+			a.Unjudged, a.UnjudgedAt = new(late), a.now
+		}
+		late.Span.From = max(late.Span.From, a.now-LateLimit)
+		if !late.Span.Empty() {
+			a.list(late)
+			a.reopen(&late)
 		}
 	}
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
-		a.Reported[r.Edge] = r.Through
+		a.Audited[r.Edge] = r.Audited
 	}
+}
+
+// missesSomeRule reports whether a rule ran in part of a late span that can no longer be judged.
+func (a *applier) missesSomeRule(late *Late) bool {
+	limit := a.now - LateLimit
+	if late.Span.From >= max(limit, a.ForgotThrough) {
+		return false
+	}
+	for slot, t := range a.Tasks {
+		rule, _ := a.RuleOf(t.Watch)
+		reads := late.Kinds.Meets(sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...))
+		lost := sample.Span{From: t.Began, To: min(t.Span.To, max(t.Span.From, limit))}
+		if reads && (slot.Turbine == 0 || slot.Turbine == late.Turbine) && !lost.Clip(late.Span).Empty() {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *applier) list(late Late) {
 	late.Index = a.Index
 	a.Late = append(a.Late, late)
+	a.LateAt = a.Index
 	a.Changes.Late = true
 }
 

@@ -25,7 +25,8 @@ type Line struct {
 	Watches []Watch     // Oldest first.
 	// DataFrom is when its input begins.
 	DataFrom  sample.Time
-	WouldFire int // The alerts that it has counted, in a trial.
+	WouldFire int                     // The alerts that it has counted, in a trial.
+	Spells    map[stage.Partition]int `cbor:",omitempty"` // The latest Slot.Spell, where that is not zero.
 }
 
 // Watch is one version of a rule, and when it came into force.
@@ -52,6 +53,7 @@ type Slot struct {
 	Line      int
 	Turbine   int
 	Component string // Set only when an ungrouped rule reads several.
+	Spell     int    // How often the rule has left out the turbine, and taken it in again.
 }
 
 // SlotOf makes a slot.
@@ -68,6 +70,7 @@ func (s Slot) Partition() stage.Partition {
 type Task struct {
 	// Span is the times that it judges. From rises when its oldest alerts are forgotten.
 	Span   sample.Span
+	Began  sample.Time   // What Span.From was at first.
 	Watch  int           // The latest that has the slot.
 	Anchor sample.KindID // A kind that it tests.
 	// Owner runs it, and As is that edge's standing. Both have been so since the ledger index OwnedAt.
@@ -160,7 +163,7 @@ func (a *applier) startWatch(rule *records.Rule, oldLine int) (goesOn bool) {
 	line := a.Lines[id]
 	line.Watches = append(line.Watches, Watch{ID: a.LastWatch, From: a.now})
 	for _, p := range partitions {
-		a.startTask(SlotOf(id, p), rule)
+		a.startTask(line, SlotOf(id, p), rule)
 	}
 	return goesOn
 }
@@ -174,16 +177,19 @@ func (a *applier) newLine(rule *records.Rule, replaces *Line) *Line {
 	return line
 }
 
-func (a *applier) startTask(slot Slot, rule *records.Rule) {
+func (a *applier) startTask(line *Line, slot Slot, rule *records.Rule) {
+	slot.Spell = line.Spells[slot.Partition()]
 	t := a.Tasks[slot]
-	if t == nil {
-		t = &Task{}
-		a.Tasks[slot] = t
+	if t != nil && t.Span.To != sample.Forever {
+		slot.Spell++
+		line.Spells = maps.Collect(maps.All(line.Spells))
+		line.Spells[slot.Partition()] = slot.Spell
+		t = nil
 	}
-	if t.Span.To != sample.Forever {
-		t.Span = sample.Span{From: max(a.now, t.Span.To), To: sample.Forever}
-		t.Owner = "" // It starts anew.
-		a.Waivers[slot] = Waiver{Through: t.Span.From, Seen: a.Index}
+	if t == nil {
+		t = &Task{Span: sample.Span{From: a.now, To: sample.Forever}, Began: a.now}
+		a.Tasks[slot] = t
+		a.Waivers[slot] = Waiver{Through: a.now, Seen: a.Index}
 	}
 	t.Watch = a.LastWatch
 	t.Anchor = a.anchor(slot, rule)

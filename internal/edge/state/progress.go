@@ -130,7 +130,10 @@ func (a *applier) find(t *Task, f *Finding) {
 	case have == nil && t.Span.Has(f.Time) && f.Standing != records.Withdrawn:
 		a.raise(&Alert{Alert: raised, Watch: watch}, f)
 	case have != nil && have.Differs(f):
-		a.revise(id, func(alert *Alert) { alert.take(f, a.now) })
+		a.revise(id, func(alert *Alert) {
+			alert.take(f, a.now)
+			alert.endWith(t)
+		})
 		a.count(line, have, -1)
 		a.count(line, a.Alerts[id], +1)
 	}
@@ -151,9 +154,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	if t := a.Tasks[f.Slot]; t != nil {
 		at, _ := slices.BinarySearchFunc(t.Alerts, f.Time+1, func(d Dated, t sample.Time) int { return cmp.Compare(d.Time, t) })
 		t.Alerts = slices.Insert(t.Alerts, at, Dated{Time: f.Time, ID: id})
-		if t.Span.To != sample.Forever && alert.Cleared == 0 {
-			alert.stop(t.Span.To, RuleGone)
-		}
+		alert.endWith(t)
 	}
 	a.Alerts[id] = alert
 	a.Order = append(a.Order, id)
@@ -196,7 +197,7 @@ func (a *applier) notice(n *Notice) {
 	// Its edge was cut off, and went on with a rule that had been changed.
 	rule, _ := a.Rule(n.Alert.Rule, n.Alert.Version)
 	if rule == nil {
-		a.Forgotten = append(a.Forgotten, n.Alert.ID())
+		a.Forgotten[n.Alert.ID()] = a.Index
 		return
 	}
 	a.LastWatch++
@@ -209,7 +210,7 @@ func (a *applier) notice(n *Notice) {
 
 // Knows reports whether the ledger has ever committed an alert that an edge could still show as pending.
 func (s *State) Knows(id records.AlertID) bool {
-	return s.Alerts[id] != nil || slices.Contains(s.Forgotten, id)
+	return s.Alerts[id] != nil || s.Forgotten[id] != 0
 }
 
 // slotOf finds the task that judges an alert's rule, key and time.
@@ -220,8 +221,11 @@ func (s *State) slotOf(alert *records.Alert) (Slot, bool) {
 		}
 		rule, cat := s.RuleOf(line.At(alert.Time))
 		slot := SlotOf(id, stage.PartitionOf(&rule.Plan.Condition, cat, alert.Key))
-		t := s.Tasks[slot]
-		return slot, t != nil && t.Span.Has(alert.Time) && !rule.Trial
+		for slot.Spell = range line.Spells[slot.Partition()] + 1 {
+			if t := s.Tasks[slot]; t != nil && t.Span.Has(alert.Time) {
+				return slot, !rule.Trial
+			}
+		}
 	}
 	return Slot{}, false
 }
@@ -232,7 +236,9 @@ func (a *applier) seal(s Seals) {
 		return
 	}
 	alert := a.Alerts[s.Alert]
-	same := slices.EqualFunc(alert.Seals, s.Seals, func(x, y records.Seal) bool { return x.Through == y.Through && x.Sum == y.Sum })
+	same := slices.EqualFunc(alert.Seals, s.Seals, func(x, y records.Seal) bool {
+		return x.Through == y.Through && x.Sum == y.Sum && x.Rebuilt == y.Rebuilt
+	})
 	if !same {
 		a.revise(s.Alert, func(alert *Alert) { alert.Seals = s.Seals })
 	}

@@ -27,10 +27,13 @@ func (a *applier) prune() {
 	}
 	whole := a.wholeSince() < a.now-returnedFor
 	if whole {
-		a.Forgotten = nil
+		clear(a.Forgotten)
 	}
 	a.pruneAlerts()
-	a.Forgotten = a.Forgotten[max(0, len(a.Forgotten)-mostForgotten):]
+	if len(a.Forgotten) > mostForgotten {
+		oldestKept := slices.Sorted(maps.Values(a.Forgotten))[len(a.Forgotten)/10]
+		maps.DeleteFunc(a.Forgotten, func(_ records.AlertID, index uint64) bool { return index < oldestKept })
+	}
 	a.prunePast()
 	if whole {
 		a.pruneTasks()
@@ -63,7 +66,8 @@ func (a *applier) pruneAlerts() {
 		}
 		count--
 		delete(a.Alerts, id)
-		a.Forgotten = append(a.Forgotten, id)
+		a.Forgotten[id] = a.Index
+		a.ForgotThrough = max(a.ForgotThrough, alert.Cleared)
 		if t := a.Tasks[alert.Slot]; t != nil {
 			t.Span.From = min(max(t.Span.From, alert.Cleared), t.Span.To)
 			touched[t] = true
@@ -80,8 +84,18 @@ func (s *State) finished(id records.AlertID) bool {
 	alert := s.Alerts[id]
 	_, unsealed := s.Unsealed[id]
 	recorded := alert.Trial || alert.State != "" && !s.Unsent[id] && s.Cuts[alert.Snapshot] == nil
-	judged := s.Tasks[alert.Slot] == nil || s.WaiverOf(alert.Slot).Through >= min(alert.Cleared, s.Tasks[alert.Slot].Span.To)
-	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && judged && !unsealed
+	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && !unsealed && s.judgedThrough(alert.Slot, alert.Cleared)
+}
+
+// judgedThrough reports whether a task has nothing left to do up to some time.
+func (s *State) judgedThrough(slot Slot, at sample.Time) bool {
+	t := s.Tasks[slot]
+	if t == nil {
+		return true
+	}
+	waiver := s.WaiverOf(slot)
+	unseen := slices.ContainsFunc(s.LateAfter(waiver.Seen), func(late Late) bool { return late.Span.From < at })
+	return waiver.Through >= min(at, t.Span.To) && !waiver.Doubts.Meets(sample.Span{To: at}) && !unseen
 }
 
 func (a *applier) prunePast() {

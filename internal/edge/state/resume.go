@@ -12,7 +12,7 @@ import (
 func (s *State) Resume() {
 	a := applier{State: s, now: s.Now}
 	for slot, t := range s.Tasks {
-		t.Anchor = a.anchor(slot, s.Rules[t.Watch])
+		t.Anchor, t.Began = a.anchor(slot, s.Rules[t.Watch]), t.Span.From
 		s.Waivers[slot] = Waiver{Through: t.Span.From}
 		slices.SortStableFunc(t.Alerts, func(x, y Dated) int { return cmp.Compare(x.Time, y.Time) })
 		for _, dated := range t.Alerts {

@@ -57,8 +57,9 @@ type State struct {
 	Usual   map[string]Waiver
 	Waivers map[Slot]Waiver
 	Late    []Late // By rising index, until every waiver has seen them.
-	// Reported is, by edge, the stamp up to which its log holds nothing late that Late has not listed.
-	Reported map[string]int64
+	LateAt  uint64 // The index of the last that was listed.
+	// Audited is, by edge, how far its log holds nothing late that Late has not listed.
+	Audited map[string]Audited
 	// Unjudged is the latest input that came too late to be judged.
 	Unjudged   *Late
 	UnjudgedAt sample.Time
@@ -69,8 +70,10 @@ type State struct {
 	// Unsealed has the alerts whose stages await markers, with the least edition that their seals must have.
 	Unsealed map[records.AlertID]uint64
 	// Forgotten has the alerts that were dropped while some edge was away. It may return with one of them.
-	Forgotten []records.AlertID
-	Shelves   []records.Shelf
+	// Each has the index at which it was. ForgotThrough is the latest end of any alert that was ever dropped.
+	Forgotten     map[records.AlertID]uint64
+	ForgotThrough sample.Time
+	Shelves       []records.Shelf
 
 	Open         cut.Open
 	LastSnapshot int
@@ -86,7 +89,7 @@ func New(farm int) *State {
 	return &State{
 		Farm: farm, Lanes: map[int][]Lane{}, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
 		Lines: map[int]*Line{}, Tasks: map[Slot]*Task{}, Clocks: map[int][]records.Clock{},
-		Usual: map[string]Waiver{}, Waivers: map[Slot]Waiver{}, Reported: map[string]int64{},
+		Usual: map[string]Waiver{}, Waivers: map[Slot]Waiver{}, Audited: map[string]Audited{}, Forgotten: map[records.AlertID]uint64{},
 		Alerts: map[records.AlertID]*Alert{}, Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]uint64{},
 		Cuts: map[string]*cut.Cut{},
 	}
@@ -133,7 +136,9 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
-	a.noteTime()
+	if s.trustsClockOf(c) {
+		a.noteTime()
+	}
 	a.route(c)
 	if c.Clock != nil {
 		s.Clocks[c.Clock.Turbine] = records.AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
@@ -158,6 +163,11 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	return a.Changes
 }
 
+// trustsClockOf reports whether a command is from the leader or a live edge. Any other's clock may be wrong.
+func (s *State) trustsClockOf(c *Command) bool {
+	return c.View != nil || c.Report != nil && s.View.Works(c.Report.Edge, c.Report.As) || c.Progress != nil && s.View.Works(c.Progress.Edge, c.Progress.As)
+}
+
 // noteTime finds the times in which the ledger stood still. Every edge commits once a second.
 func (a *applier) noteTime() {
 	const (
@@ -167,7 +177,9 @@ func (a *applier) noteTime() {
 	)
 	if a.Now != 0 && a.now-a.Now > pause {
 		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
-		a.Deaf = recent.Add(sample.Span{From: a.Now, To: a.now + reconnect})
+		deaf := sample.Span{From: a.Now, To: a.now + reconnect}
+		a.Deaf = recent.Add(deaf)
+		a.list(Late{Span: deaf, Deaf: true})
 		a.Changes.Routing = true
 	}
 	a.Now = max(a.Now, a.now)

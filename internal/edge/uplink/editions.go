@@ -38,11 +38,26 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 		}
 	}
 	sh.taken, sh.saved = sh.taken.Minus(spans), sh.saved.Minus(spans)
-	sh.filled, sh.open = sh.filled.Minus(spans), sh.open.Minus(spans)
+	sh.open = sh.open.Minus(spans)
+	sh.doubt(spans)
 	sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return spans.Meets(gap.Span) })
 	for i := range sh.retries {
 		sh.retries[i].spans = sh.retries[i].spans.Minus(spans)
 	}
+}
+
+// doubt notes that what was sent of some spans may be out of date.
+func (sh *shipped) doubt(spans sample.Spans) {
+	rest := sh.filled.Minus(spans)
+	sh.filled, sh.doubted = rest, sh.doubted.Union(sh.filled.Minus(rest))
+}
+
+// wanting lists the parts of a span that have not been taken. Each is doubted either wholly or not at all.
+func (sh *shipped) wanting(span sample.Span) (parts []sample.Span) {
+	for _, hole := range sh.taken.Holes(span) {
+		parts = slices.Concat(parts, sh.doubted.Holes(hole), sh.doubted.Clip(hole))
+	}
+	return parts
 }
 
 // editionOf returns the least edition in which a span has all the late samples that the ledger lists.

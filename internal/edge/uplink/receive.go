@@ -32,7 +32,27 @@ func (s *session) receive(ctx context.Context) error {
 			s.work.Go(func() error { return s.resend(down.Unknown) })
 		}
 		s.take(&down)
+		if err := s.sendDiffering(down.Differs); err != nil {
+			return err
+		}
 	}
+}
+
+// sendDiffering sends the pieces whose checks have failed.
+func (s *session) sendDiffering(numbers []uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range numbers {
+		send := s.unsaved[n].instead
+		if send == nil {
+			continue
+		}
+		delete(s.unsaved, n)
+		if err := send(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *session) take(down *records.Down) {

@@ -73,9 +73,11 @@ type job struct {
 
 // shipped is what has been done for one group, whatever the cut.
 type shipped struct {
-	taken   sample.Spans // Saved, or on its way. It is never asked for again.
-	saved   sample.Spans
-	filled  sample.Spans  // The part of taken that has been sent with no gap.
+	taken  sample.Spans // Saved, or on its way. It is never asked for again.
+	saved  sample.Spans
+	filled sample.Spans // The part of taken that has been sent with no gap.
+	// doubted was filled until samples came late. Headquarters is asked before any of it is sent again.
+	doubted sample.Spans
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
 	retries []retry       // Parts of taken that will be asked for again.
@@ -105,6 +107,7 @@ type pull struct {
 	bytes int
 	// edition is the least that the piece must have.
 	edition uint64
+	doubted bool
 }
 
 func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
@@ -237,13 +240,13 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 			continue
 		}
 		rate := s.rate(g)
-		for _, hole := range sh.taken.Holes(due) {
+		for _, hole := range sh.wanting(due) {
 			for pieces := sample.Time(rate*hole.Len().Seconds()/pieceSamples) + 1; pieces > 0; pieces-- {
 				if free <= 0 || len(s.pulls) >= maxPulls && (j.Weight >= cut.Heavy || class == satlink.Bulk) {
 					return false
 				}
 				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class}
-				p.edition = s.editionOf(g, p.span)
+				p.edition, p.doubted = s.editionOf(g, p.span), sh.doubted.Covers(p.span)
 				p.bytes = pieceOverhead + int(rate*p.span.Len().Seconds())
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
@@ -268,8 +271,9 @@ func (s *scheduler) failed(p *pull, now sample.Time) {
 func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sample.Time) bool {
 	delete(s.pulls, p)
 	sh, settled := s.group(p.group), piece.Settled()
-	sh.filled = sh.filled.Union(filledOf(piece))
+	sh.filled, sh.doubted = sh.filled.Union(filledOf(piece)), sh.doubted.Minus(filledOf(piece))
 	if outdated := s.outdated(piece, edition); len(outdated) > 0 {
+		sh.doubt(outdated)
 		s.retry(p, outdated, now)
 	}
 	news := len(settled) > 0
@@ -308,7 +312,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 	for g, sh := range s.groups {
 		unwanted := wanted.Holes(sample.Span{To: sample.Forever})
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
-		sh.filled = sh.filled.Minus(unwanted)
+		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return !wanted.Meets(gap.Span) })
 		if len(sh.taken)+len(sh.open)+len(sh.told) == 0 {

@@ -56,6 +56,8 @@ type unsaved struct {
 	alerts  []state.Sent
 	piece   *records.Piece
 	edition uint64
+	// instead sends the piece, if the message only asked whether headquarters has it, and it has not.
+	instead func() error
 }
 
 // cuts returns the open cuts, and a function that lists a part's groups.
@@ -253,8 +255,18 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	if !s.scheduler.pulled(p, &piece, mark.Edition, sample.Now()) {
 		return nil
 	}
-	n := s.number(unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}, edition: mark.Edition})
-	return s.conn.Send(records.Marshal(records.Up{N: n, Pieces: []records.Piece{piece}, Marks: []records.Mark{mark}}), p.class, p.job.rank)
+	meaning := unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}, edition: mark.Edition}
+	send := func() error {
+		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{piece}, Marks: []records.Mark{mark}}
+		return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
+	}
+	if !p.doubted || len(piece.Gaps) > 0 {
+		return send()
+	}
+	asking := meaning
+	asking.instead = send
+	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
+	return s.conn.Send(records.Marshal(records.Up{N: s.number(asking), Check: &check}), p.class, p.job.rank)
 }
 
 func (s *session) saved(g sample.Group) sample.Spans {
