@@ -49,6 +49,7 @@ Neighbours are joined when the older is at most twice the newer, so a day's outa
 **Damage is told from a torn write** by the stamp that was synced, which each later entry carries. Damage to the very last commit before a stop still looks torn.
 
 **A full disk** can't take the note of what is about to be dropped. So 64 MB are set aside, and given up for that.
+When another program filled an 800 MB tmpfs under the 100 Hz load, the log refused entries for half a second, freed 200 MB, and lost nothing that was pinned.
 
 ## What failed
 
