@@ -124,6 +124,11 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 		if alert, err := b.Alert(ctx, scope.Alert.ID()); err == nil && alert.State != "" && alert.State != records.Collecting {
 			return nil, web.ErrAtHQ
 		}
+		shipped := false
+		b.Read(func(s *state.State) { shipped = scope.Alert.Snapshot != "" && s.Cuts[scope.Alert.Snapshot] == nil })
+		if shipped {
+			return nil, web.ErrAtHQ
+		}
 	}
 	if err := b.Ready(); b.table.Load() == nil {
 		return nil, err

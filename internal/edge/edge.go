@@ -33,7 +33,7 @@ import (
 
 // The disk budgets where the settings give none, for a 32 GB disk.
 const (
-	defaultHoldMB   = 8_000
+	defaultHoldMB   = 16_000
 	defaultOutboxMB = 12_000
 )
 

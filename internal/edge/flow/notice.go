@@ -92,9 +92,10 @@ func (r *Runner) uncommitted(due []fresh) (notices []state.Notice) {
 	return notices
 }
 
-// hasDropped reports whether a review has found that an alert of the front was not to be.
+// hasDropped reports whether a review has found that an alert of the front was not to be, or the task has
+// stopped. It may then have worked on stale input, and its successor finds all that is true.
 func (t *task) hasDropped(id records.AlertID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.front == nil || t.front.changed[id] == nil || t.front.changed[id].absent
+	return t.stopped || t.front == nil || t.front.changed[id] == nil || t.front.changed[id].absent
 }

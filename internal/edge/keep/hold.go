@@ -90,6 +90,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	k.arriving.Lock()
 	stamp, err := k.log.Append(*e)
 	if err != nil {
+		k.Arrived(e) // Alerting goes on without a disk.
 		k.arriving.Unlock()
 		return
 	}

@@ -123,7 +123,7 @@ func (l *Log) Close() error {
 }
 
 // Append adds an entry, which can be read at once. It keeps e.Data, and never waits for the disk.
-// It fails with ErrBehind, or with the disk's error for as long as that lasts.
+// While the disk fails, entries wait in memory. It returns ErrBehind once too many do.
 func (l *Log) Append(e Entry) (Stamp, error) {
 	now := time.Now()
 	l.mu.Lock()
@@ -131,8 +131,6 @@ func (l *Log) Append(e Entry) (Stamp, error) {
 	switch {
 	case l.closed:
 		return 0, errClosed
-	case l.writeErr != nil:
-		return 0, l.writeErr
 	case l.unsynced >= maxUnsynced || l.unpacked >= maxUnpacked:
 		return 0, ErrBehind
 	}

@@ -195,9 +195,10 @@ func TestFailingAndFullDisk(t *testing.T) {
 			fault(r.disk, true)
 			entries = append(entries, r.stream(1)...)
 			time.Sleep(time.Minute)
-			_, err := r.Append(entries[0])
-			if !errors.Is(err, want) || !r.Stalled() || r.Synced() == r.Last() || r.Usage().Problems == nil {
-				t.Fatalf("got %v, want %v and a stalled log", err, want)
+			entries = append(entries, r.stream(1)...) // Rules can read these, though none is acknowledged.
+			r.wantWhole(entries)
+			if !r.Stalled() || r.Synced() == r.Last() || r.Usage().Problems == nil {
+				t.Fatalf("after %v, the log should be stalled", want)
 			}
 			fault(r.disk, false)
 			time.Sleep(time.Second)

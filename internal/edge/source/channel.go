@@ -148,21 +148,21 @@ func (t *turbine) share(e *log.Entry) {
 
 // patience decides whether frontiers may go on by the clock. Just after a disturbance, a source's silence is likely the farm's own.
 type patience struct {
-	led                          bool
+	led, hears                   bool
 	looked, disturbed, heldSince time.Time
 }
 
-func (p *patience) allows(now, steadySince time.Time, led bool) bool {
+func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
 	paused := now.Sub(p.looked) > 5*mesh.Beat
-	if paused || led != p.led {
+	if paused || led != p.led || hears != p.hears {
 		p.disturbed = now
 	}
 	steady := now.Sub(p.disturbed) > settling && now.Sub(steadySince) > settling
-	if steady || paused {
+	if steady || paused || !hears {
 		p.heldSince = now
 	}
-	p.led, p.looked = led, now
-	return steady || now.Sub(p.heldSince) > longestHold
+	p.led, p.hears, p.looked = led, hears, now
+	return hears && (steady || now.Sub(p.heldSince) > longestHold)
 }
 
 // goOn moves on the frontiers whose sources have fallen behind.
@@ -173,7 +173,7 @@ func (s *Stages) goOn() {
 	now := time.Now()
 	// Without a leader and without gateways, it is this edge that is cut off.
 	hears := led || now.Sub(s.arrived) < time.Second
-	allowed := s.allows(now, steadySince, led) && hears
+	allowed := s.allows(now, steadySince, led, hears)
 	s.endFaults()
 	for _, t := range s.turbines {
 		for _, c := range t.fed {
