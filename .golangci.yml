@@ -6,7 +6,7 @@ linters:
   enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, unconvert, usetesting]
   settings:
     misspell:
-      ignore-rules: [neighbours, catalogue, cancelled, labelled, licence]
+      ignore-rules: [neighbours, catalogue, cancelled, labelled, licence, mosquitto]
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -66,26 +66,6 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 	return s.keeper.Keep(ctx, e, kept)
 }
 
-// Keep returns once two disks have each entry.
-func (s sink) Keep(ctx context.Context, gateway string, entries []log.Entry) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	kept := make(chan struct{}, len(entries))
-	for _, e := range entries {
-		if err := s.Add(ctx, gateway, e, func() { kept <- struct{}{} }); err != nil {
-			return err
-		}
-	}
-	for range entries {
-		select {
-		case <-kept:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
 // Lane gives the kinds of a turbine that are placed with one kind.
 func (s sink) Lane(turbine int, kind sample.KindID) sample.Kinds {
 	return s.table.Load().LaneOf(sample.Group{Turbine: turbine, Kind: kind}).Kinds

@@ -20,8 +20,10 @@ import (
 type Sink interface {
 	// Catalog is nil until headquarters has sent one.
 	Catalog() *catalog.Catalog
-	// Keep returns once two disks have each entry. After an error they may or may not be kept.
-	Keep(ctx context.Context, gateway string, entries []log.Entry) error
+	// Healthy is false while this machine is out of touch with most of its farm.
+	Healthy() bool
+	// Add takes an entry, and never waits. It calls kept once two disks have it, unless ctx ends first.
+	Add(ctx context.Context, gateway string, e log.Entry, kept func()) error
 	// Lane gives the kinds of a turbine that are placed with one kind.
 	Lane(turbine int, kind sample.KindID) sample.Kinds
 	// Clocks gives the offsets that the ledger has for a turbine.

@@ -3,13 +3,11 @@ package field
 import (
 	"bytes"
 	"fmt"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // maxSpellings bounds the names that are remembered for one model of turbine.
@@ -103,23 +101,9 @@ func (x *index) whyUnknown(t *catalog.Turbine, name string) string {
 	return fmt.Sprintf("turbine %d has no sensor with the name or tag %.80q", t.ID, name)
 }
 
-// ParseQuality reads "good", "uncertain" or "bad", or text that ends in an OPC UA status
-// code, such as "OK (0x0)". The code's top two bits are its severity.
-func ParseQuality(text []byte) (q sample.Quality, ok bool) {
-	s := string(text)
-	if i := strings.LastIndex(s, "(0x"); i >= 0 {
-		code, err := strconv.ParseUint(strings.TrimRight(s[i+3:], ") "), 16, 32)
-		return [...]sample.Quality{0, sample.Uncertain, sample.Bad, sample.Bad}[code>>30], err == nil
-	}
-	switch strings.ToLower(s) {
-	case "good", "ok":
-		return 0, true
-	case "uncertain":
-		return sample.Uncertain, true
-	case "bad":
-		return sample.Bad, true
-	}
-	return 0, false
+// IsKey reports whether a message's key is a word, in any case.
+func IsKey(key []byte, word string) bool {
+	return len(key) == len(word) && strings.EqualFold(string(key), word)
 }
 
 // Exact converts a whole number, unless that would change it.

@@ -2,7 +2,6 @@ package field
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -41,7 +40,8 @@ type gateway struct {
 // repeat is an old sample that was the last to be kept of its sensor.
 type repeat struct {
 	series.Reading
-	times int         // In a row.
+	since sample.Time // When the first of them in a row arrived.
+	times int         // How many of those have been kept.
 	kept  sample.Time // The last of them.
 }
 
@@ -99,7 +99,12 @@ func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, ar
 		if followDue {
 			g.followed = arrived
 		}
-		maps.Copy(t.repeats, repeats)
+		for sensor, r := range repeats {
+			// A later message may have brought another sample while this one waited for its disks.
+			if t.repeats[sensor].since == r.since {
+				t.repeats[sensor] = r
+			}
+		}
 	}
 }
 
@@ -134,18 +139,18 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID
 	dropped := map[records.SensorID]bool{}
 	for sensor, readings := range p.sensors() {
 		last, first := t.repeats[sensor], readings[0]
-		same := repeat{Reading: first, times: 1, kept: arrived}
+		same := repeat{Reading: first, since: arrived, times: 1, kept: arrived}
 		differs := func(r series.Reading) bool { return r.Mode != series.Timed || !same.is(r) }
 		switch {
 		case first.Time >= old || slices.ContainsFunc(readings, differs):
 			delete(t.repeats, sensor)
 		case !last.is(first):
-			delete(t.repeats, sensor)
+			t.repeats[sensor] = repeat{Reading: first, since: arrived}
 			remember[sensor] = same
 		case last.times >= 2 && arrived-last.kept < keepRepeatEvery:
 			dropped[sensor] = true
 		default:
-			same.times = last.times + 1
+			same.since, same.times = last.since, last.times+1
 			remember[sensor] = same
 		}
 	}

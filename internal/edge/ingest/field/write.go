@@ -1,16 +1,14 @@
 package field
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -21,6 +19,8 @@ const (
 	MaxMessage = 4 << 20
 	// MaxReadings bounds the samples of one Write.
 	MaxReadings = 1 << 19
+	// HalfFull is the number of samples past which further messages or lines belong in a new Write.
+	HalfFull = MaxReadings / 2
 	// maxProblems is how many of a Write's places are described.
 	maxProblems = 1024
 
@@ -162,42 +162,30 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	}
 }
 
-// Commit returns when two disks have every sample that was not refused. It gives
-// the refusals by rising place, and their number. After an error, send it all again.
-func (w *Write) Commit(ctx context.Context) (problems []Problem, refused int, err error) {
-	if err := w.keep(ctx); err != nil {
-		w.in.Refused(w.protocol, w.who.Name, NotReady, 1, err.Error())
-		return nil, 0, err
+// AddText takes a reading whose value is not a number. That is how some sources send a failed
+// reading. Otherwise it is refused, unless it is of no sensor, such as a serial number.
+func (w *Write) AddText(place int, p *Part, name []byte, r Reading) {
+	switch {
+	case !w.Knows(p, name):
+	case r.Quality == sample.Bad:
+		r.Value = math.NaN()
+		w.Add(place, p, name, r)
+	default:
+		w.Malformed(place, fmt.Errorf("%.80q needs a number, true or false, not text", name))
 	}
-	for reason, t := range w.refused {
-		refused += t.n
-		w.in.Refused(w.protocol, w.who.Name, reason, t.n, t.example)
-	}
-	for _, p := range w.problems {
-		problems = append(problems, p)
-	}
-	slices.SortFunc(problems, func(a, b Problem) int { return cmp.Compare(a.Place, b.Place) })
-	return problems, refused, nil
 }
 
-func (w *Write) keep(ctx context.Context) error {
-	var entries []log.Entry
-	var afterwards []func()
-	for _, p := range w.parts {
-		more, kept := w.in.turbine(p.entry.ID).prepare(ctx, w.index.cat, p, w.Arrived)
-		entries = append(entries, more...)
-		afterwards = append(afterwards, kept)
-		w.in.parts.Put(p)
+// AddFailure takes a quality that came with no value, for the sensor that a measurement or else an
+// OPC UA node names. Telegraf writes that for a node that has had no good value since Telegraf
+// started, with Go's zero time, which overflows.
+func (w *Write) AddFailure(place int, p *Part, measurement, node []byte, r Reading) {
+	name := measurement
+	if len(node) > 0 && !w.Knows(p, name) {
+		name = node
 	}
-	w.parts = nil
-	if len(entries) == 0 {
-		return nil
+	if r.Time < 0 {
+		r.Time = NoTime
 	}
-	if err := w.in.Sink.Keep(ctx, w.who.Name, entries); err != nil {
-		return err
-	}
-	for _, kept := range afterwards {
-		kept()
-	}
-	return nil
+	r.Value = math.NaN()
+	w.Add(place, p, name, r)
 }

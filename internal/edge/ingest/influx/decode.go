@@ -12,14 +12,47 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-var precisions = map[string]lineprotocol.Precision{
-	"": lineprotocol.Nanosecond, "n": lineprotocol.Nanosecond, "ns": lineprotocol.Nanosecond,
-	"u": lineprotocol.Microsecond, "us": lineprotocol.Microsecond, "ms": lineprotocol.Millisecond, "s": lineprotocol.Second,
+// precisions has the units of both versions. In version 1, "m" is a minute.
+var precisions = map[string]sample.Time{
+	"": 1, "n": 1, "ns": 1, "u": 1000, "us": 1000, "µ": 1000, "µs": 1000,
+	"ms": sample.Millisecond, "s": sample.Second, "m": sample.Minute, "h": sample.Hour,
+}
+
+// lines is a body that is being decoded.
+type lines struct {
+	decoder *lineprotocol.Decoder
+	unit    sample.Time
+	place   int // Counts points from 1.
+	point   *point
+}
+
+// newLines takes p as room for each point.
+func newLines(body []byte, unit sample.Time, p *point) *lines {
+	p.stamp = p.stamp[:0] // The last body's may have had another unit.
+	body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	return &lines{decoder: lineprotocol.NewDecoderWithBytes(body), unit: unit, point: p}
+}
+
+// decode adds the next piece to a write, and reports whether there may be more.
+func (l *lines) decode(w *field.Write) (more bool) {
+	for w.Len() < field.HalfFull {
+		if !l.decoder.Next() {
+			return false
+		}
+		l.place++
+		if err := l.point.read(l.decoder, l.unit); err != nil {
+			w.Malformed(l.place, err)
+		} else {
+			l.point.addTo(w, l.place)
+		}
+	}
+	return true
 }
 
 // point is one line. It is held until its end, where its time is.
 type point struct {
 	measurement, turbine []byte
+	node                 []byte // The tag "id", in which Telegraf names an OPC UA node.
 	names                []byte
 	values               []value
 	quality              sample.Quality
@@ -34,81 +67,93 @@ type value struct {
 	err     error
 }
 
-// decode adds a body's samples to a write, with p as room for each point. Its places
-// count points from 1.
-func (p *point) decode(w *field.Write, body []byte, unit lineprotocol.Precision) {
-	d := lineprotocol.NewDecoderWithBytes(bytes.TrimPrefix(body, []byte("\ufeff")))
-	p.stamp = p.stamp[:0] // The last body's may have had another unit.
-	for place := 1; d.Next(); place++ {
-		if err := p.read(d, unit); err != nil {
-			w.Malformed(place, err)
-			continue
+func (p *point) addTo(w *field.Write, place int) {
+	part := w.Turbine(place, p.turbine)
+	if part == nil {
+		return
+	}
+	if len(p.values) == 0 && p.quality != 0 {
+		w.AddFailure(place, part, p.measurement, p.node, field.Reading{Time: p.time, Quality: p.quality})
+	}
+	start := 0
+	for _, v := range p.values {
+		name := p.names[start:v.nameEnd]
+		start = v.nameEnd
+		if string(name) == "value" {
+			name = p.measurement
 		}
-		part := w.Turbine(place, p.turbine)
-		if part == nil {
-			continue
-		}
-		start := 0
-		for _, v := range p.values {
-			name := p.names[start:v.nameEnd]
-			if start = v.nameEnd; string(name) == "value" {
-				name = p.measurement
-			}
-			switch {
-			case v.err != nil:
-				w.Malformed(place, fmt.Errorf("%.80q: %w", name, v.err))
-			case !v.text:
-				w.Add(place, part, name, field.Reading{Time: p.time, Value: v.number, Quality: p.quality})
-			case w.Knows(part, name):
-				w.Malformed(place, fmt.Errorf("%.80q needs a number, not text", name))
-			}
+		switch {
+		case v.err != nil:
+			w.Malformed(place, fmt.Errorf("%.80q: %w", name, v.err))
+		case v.text:
+			w.AddText(place, part, name, field.Reading{Time: p.time, Quality: p.quality})
+		default:
+			w.Add(place, part, name, field.Reading{Time: p.time, Value: v.number, Quality: p.quality})
 		}
 	}
 }
 
-func (p *point) read(d *lineprotocol.Decoder, unit lineprotocol.Precision) error {
+func (p *point) read(d *lineprotocol.Decoder, unit sample.Time) error {
 	measurement, err := d.Measurement()
 	if err != nil {
 		return err
 	}
-	p.measurement, p.turbine, p.names, p.values, p.quality = append(p.measurement[:0], measurement...), p.turbine[:0], p.names[:0], p.values[:0], 0
-	for {
-		key, text, err := d.NextTag()
-		if err != nil {
-			return err
-		}
-		if key == nil {
-			break
-		}
-		if bytes.EqualFold(key, []byte("turbine")) {
-			p.turbine = append(p.turbine[:0], text...)
-		} else if err := p.readQuality(key, text); err != nil {
-			return err
-		}
+	p.measurement = append(p.measurement[:0], measurement...)
+	p.quality = 0
+	if err := p.readTags(d); err != nil {
+		return err
 	}
-	for {
-		key, kind, text, err := d.NextFieldBytes()
-		if err != nil {
-			return err
-		}
-		if key == nil {
-			break
-		}
-		if err := p.readQuality(key, text); err != nil {
-			return err
-		}
-		p.names = append(p.names, key...)
-		v := value{nameEnd: len(p.names), text: kind == lineprotocol.String}
-		if !v.text {
-			v.number, v.err = number(kind, text)
-		}
-		p.values = append(p.values, v)
+	if err := p.readFields(d); err != nil {
+		return err
 	}
 	stamp, err := d.TimeBytes()
 	if err != nil {
 		return err
 	}
-	return p.readTime(stamp, sample.Time(unit.Duration()))
+	return p.readTime(stamp, unit)
+}
+
+func (p *point) readTags(d *lineprotocol.Decoder) error {
+	p.turbine, p.node = p.turbine[:0], p.node[:0]
+	for {
+		key, text, err := d.NextTag()
+		switch {
+		case key == nil:
+			return err
+		case field.IsKey(key, "turbine"):
+			p.turbine = append(p.turbine[:0], text...)
+		case field.IsKey(key, "id"):
+			p.node = append(p.node[:0], text...)
+		case field.IsKey(key, "quality"):
+			p.quality, err = field.ParseQuality(text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (p *point) readFields(d *lineprotocol.Decoder) error {
+	p.names, p.values = p.names[:0], p.values[:0]
+	for {
+		key, kind, text, err := d.NextFieldBytes()
+		switch {
+		case key == nil:
+			return err
+		case field.IsKey(key, "quality"):
+			p.quality, err = field.ParseQuality(text)
+		default:
+			p.names = append(p.names, key...)
+			v := value{nameEnd: len(p.names), text: kind == lineprotocol.String}
+			if !v.text {
+				v.number, v.err = number(kind, text)
+			}
+			p.values = append(p.values, v)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (p *point) readTime(stamp []byte, unit sample.Time) error {
@@ -123,18 +168,6 @@ func (p *point) readTime(stamp []byte, unit sample.Time) error {
 		p.time = sample.Time(n) * unit
 	}
 	p.stamp = append(p.stamp[:0], stamp...)
-	return nil
-}
-
-// readQuality does nothing for a key that is not "quality".
-func (p *point) readQuality(key, text []byte) error {
-	if len(key) != len("quality") || !bytes.EqualFold(key, []byte("quality")) {
-		return nil
-	}
-	var ok bool
-	if p.quality, ok = field.ParseQuality(text); !ok {
-		return fmt.Errorf("the quality must be good, uncertain, bad or an OPC UA status, not %.80q", text)
-	}
 	return nil
 }
 

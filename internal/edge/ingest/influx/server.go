@@ -1,17 +1,15 @@
 // Package influx takes InfluxDB's line protocol over HTTPS, on the write endpoints of
-// its versions 1 and 2. Status 204 means that two machines hold every sample, and 400
-// that they hold all but those named.
+// its versions 1 and 2. Status 204 means that two disks have every sample, and 400
+// that they have all but those named.
 package influx
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -19,31 +17,28 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/net/netutil"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 const (
 	protocol       = "influx"
-	maxRequests    = 64
 	maxConnections = 1024
+	// patience bounds the wait for a request's body, and for memory to hold it.
+	patience = 10 * time.Second
 	// problemsShown bounds the refusals that one answer describes.
 	problemsShown = 5
+
+	version1Path, version2Path = "/write", "/api/v2/write"
 )
 
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
-	h := &handler{inputs: inputs, requests: make(chan struct{}, maxRequests)}
-	h.rooms.New = func() any { return new(room) }
-	mux := http.NewServeMux()
-	mux.Handle("POST /write", h)
-	mux.Handle("POST /api/v2/write", h)
-	mux.HandleFunc("GET /ping", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	server := &http.Server{
-		Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: newHandler(inputs), ReadTimeout: patience, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(inputs.Log.Handler(), slog.LevelInfo),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
@@ -53,74 +48,111 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 }
 
 type handler struct {
-	inputs   *field.Inputs
-	requests chan struct{}
-	rooms    sync.Pool
+	inputs *field.Inputs
+	routes http.ServeMux
+	sizes  []sizeClass
+	rooms  sync.Pool
 }
 
-// room is the buffers of one request.
-type room struct {
-	body  bytes.Buffer
-	point point
+func newHandler(inputs *field.Inputs) *handler {
+	h := &handler{inputs: inputs, sizes: newSizeClasses()}
+	h.rooms.New = func() any { return new(room) }
+	h.routes.HandleFunc("POST "+version1Path, h.write)
+	h.routes.HandleFunc("POST "+version2Path, h.write)
+	h.routes.HandleFunc("GET /ping", ping)
+	h.routes.HandleFunc("GET /health", h.health)
+	h.routes.HandleFunc("GET /ready", h.ready)
+	h.routes.HandleFunc("/query", h.query)
+	h.routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		answerError(w, http.StatusNotFound, "an edge machine only takes writes: POST "+version1Path+" or "+version2Path)
+	})
+	return h
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Influxdb-Version", version)
+	w.Header().Set("X-Influxdb-Build", "OSS")
+	h.routes.ServeHTTP(w, r)
+}
+
+// refusal says why none of a request was taken.
+type refusal struct {
+	status       int
+	reason, text string
+}
+
+func (h *handler) refuse(w http.ResponseWriter, who trust.Identity, why *refusal) {
+	h.inputs.Refused(protocol, who.Name, why.reason, 1, why.text)
+	answerError(w, why.status, why.text)
+}
+
+// identify returns a request's gateway, or else refuses it.
+func (h *handler) identify(w http.ResponseWriter, r *http.Request) (who trust.Identity, ok bool) {
 	who, err := h.inputs.Identify(r.TLS, tokenOf(r))
-	refuse := func(status int, reason string, err error) {
-		h.inputs.Refused(protocol, who.Name, reason, 1, err.Error())
-		answer(w, status, err.Error())
+	if err == nil {
+		return who, true
 	}
-	if err != nil {
-		refuse(http.StatusUnauthorized, field.Unauthenticated, err)
-		return
+	status := http.StatusUnauthorized
+	// Telegraf's version 1 output throws a batch away on any 4xx, and the token may be good on the next edge.
+	if r.URL.Path == version1Path && strings.HasPrefix(strings.ToLower(r.UserAgent()), "telegraf") {
+		status = http.StatusServiceUnavailable
 	}
-	select {
-	case h.requests <- struct{}{}:
-		defer func() { <-h.requests }()
-	default:
-		refuse(http.StatusServiceUnavailable, field.NotReady, errors.New("this edge machine has too many writes under way"))
+	h.refuse(w, who, &refusal{status, field.Unauthenticated, err.Error()})
+	return who, false
+}
+
+func (h *handler) write(w http.ResponseWriter, r *http.Request) {
+	who, ok := h.identify(w, r)
+	if !ok {
 		return
 	}
 	unit, ok := precisions[r.URL.Query().Get("precision")]
 	if !ok {
-		refuse(http.StatusBadRequest, field.Malformed, errors.New("precision must be ns, us, ms or s"))
+		h.refuse(w, who, &refusal{http.StatusBadRequest, field.Malformed, "precision must be ns, us, ms, s, m or h"})
 		return
 	}
 	room := h.rooms.Get().(*room)
-	defer h.rooms.Put(room)
-	body := &room.body
-	err = readBody(r, body)
-	_, stalled := errors.AsType[net.Error](err)
+	defer h.release(room)
+	if why := room.fill(r, h.sizesFor(r)); why != nil {
+		h.refuse(w, who, why)
+		return
+	}
+	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point))
 	switch {
-	case stalled:
-		refuse(http.StatusServiceUnavailable, field.NotReady, errors.New("the body did not arrive in time"))
-		return
 	case err != nil:
-		refuse(http.StatusBadRequest, field.Malformed, fmt.Errorf("the body could not be read: %w", err))
-		return
-	case body.Len() > field.MaxMessage:
-		refuse(http.StatusRequestEntityTooLarge, field.TooLarge, errors.New("the body is over 4 MiB: send fewer lines at a time"))
-		return
-	}
-	write, err := h.inputs.NewWrite(protocol, who)
-	if err != nil {
-		refuse(http.StatusServiceUnavailable, field.NotReady, err)
-		return
-	}
-	room.point.decode(write, body.Bytes(), unit)
-	switch problems, refused, err := write.Commit(r.Context()); {
-	case err != nil:
-		answer(w, http.StatusServiceUnavailable, err.Error())
+		answerError(w, http.StatusServiceUnavailable, err.Error())
 	case refused > 0:
 		// Clients know these first two words, and don't send the request again.
 		text := fmt.Sprintf("partial write: %d refused, and the rest kept", refused)
 		for _, p := range problems[:min(len(problems), problemsShown)] {
 			text += fmt.Sprintf("; point %d: %s", p.Place, p.Message)
 		}
-		answer(w, http.StatusBadRequest, text)
+		answerError(w, http.StatusBadRequest, text)
 	default:
 		w.WriteHeader(http.StatusNoContent)
 	}
+}
+
+// commit returns when two disks have all of a body that was not refused.
+func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines) (problems []field.Problem, refused int, err error) {
+	var waits []func() error
+	for more := true; more; {
+		var write *field.Write
+		write, err = h.inputs.NewWrite(protocol, who)
+		if err != nil {
+			h.inputs.Refused(protocol, who.Name, field.NotReady, 1, err.Error())
+			break
+		}
+		more = body.decode(write)
+		found, n := write.Problems()
+		problems = append(problems, found...)
+		refused += n
+		waits = append(waits, write.Start(ctx))
+	}
+	for _, wait := range waits {
+		err = cmp.Or(err, wait())
+	}
+	return problems, refused, err
 }
 
 // tokenOf finds a token wherever InfluxDB's clients put a token or a password.
@@ -135,31 +167,21 @@ func tokenOf(r *http.Request) string {
 	return cmp.Or(strings.TrimSpace(token), r.URL.Query().Get("p"))
 }
 
-// readBody reads at most one byte past the limit, after decompression.
-func readBody(r *http.Request, body *bytes.Buffer) (err error) {
-	var from io.Reader = r.Body
-	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
-	case "", "identity":
-	case "gzip":
-		if from, err = gzip.NewReader(r.Body); err != nil {
-			return err
-		}
-	default:
-		return fmt.Errorf("its encoding must be gzip or none, not %.20q", encoding)
-	}
-	body.Reset()
-	_, err = body.ReadFrom(io.LimitReader(from, field.MaxMessage+1))
-	return err
-}
-
 var errorCodes = map[int]string{
-	http.StatusBadRequest: "invalid", http.StatusUnauthorized: "unauthorized",
+	http.StatusBadRequest: "invalid", http.StatusUnauthorized: "unauthorized", http.StatusNotFound: "not found",
 	http.StatusRequestEntityTooLarge: "request too large", http.StatusServiceUnavailable: "unavailable",
 }
 
-// answer writes an error that clients of both versions can read.
-func answer(w http.ResponseWriter, status int, text string) {
-	w.Header().Set("Content-Type", "application/json; charset=utf-8")
+// object is part of an answer in JSON.
+type object = map[string]any
+
+// answerError writes an error that clients of both versions can read.
+func answerError(w http.ResponseWriter, status int, text string) {
+	answer(w, status, object{"code": errorCodes[status], "message": text, "error": text})
+}
+
+func answer(w http.ResponseWriter, status int, body object) {
+	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(map[string]string{"code": errorCodes[status], "message": text, "error": text})
+	_ = json.NewEncoder(w).Encode(body)
 }

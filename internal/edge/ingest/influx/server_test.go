@@ -11,7 +11,6 @@ import (
 	"time"
 
 	influxdb "github.com/influxdata/influxdb-client-go/v2"
-	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
@@ -87,7 +86,9 @@ func TestAnswers(t *testing.T) {
 		{v1, "m,turbine=1 rotor_speed=1 1799150400", 400, "check its unit"},
 		{v1, "m,turbine=1,quality=so-so rotor_speed=1", 400, "good, uncertain, bad"},
 		{v1 + "&precision=days", "", 400, "precision"},
-		{v1, strings.Repeat("#\n", field.MaxMessage/2), 413, "4 MiB"},
+		{"/api/v2/write?p=" + ingesttest.Token, strings.Repeat("#\n", field.MaxMessage/2), 413, "4 MiB"},
+		{v1, strings.Repeat("#\n", maxVersion1/2), 413, "64 MiB"},
+		{"/api/v3/write_lp", "", 404, "POST /write or /api/v2/write"},
 		{"/api/v2/write", "", 401, "token or certificate"},
 		{"/write?p=wrong", "", 401, "not a gateway's token"},
 	} {
@@ -115,7 +116,8 @@ func FuzzDecode(f *testing.F) {
 	inputs := ingesttest.NewLog(f, catalog.Reference(1, 3)).Field()
 	f.Fuzz(func(t *testing.T, body []byte) {
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
-		if new(point).decode(w, body, lineprotocol.Nanosecond); w.Len() > bytes.Count(body, []byte("=")) {
+		newLines(body, 1, new(point)).decode(w)
+		if w.Len() > bytes.Count(body, []byte("=")) {
 			t.Errorf("%d samples", w.Len())
 		}
 	})

@@ -7,39 +7,17 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Farm is a Log that also takes the batch protocol.
 type Farm struct {
 	*Log
-	// These are under the log's lock.
-	holding bool
-	held    []func() // Acknowledgements.
-	opens   int
+	opens int // Under the log's lock.
 }
 
 // NewFarm returns an empty farm.
 func NewFarm(t testing.TB, cat *catalog.Catalog) *Farm { return &Farm{Log: NewLog(t, cat)} }
-
-// HoldAcks stops or resumes acknowledgements.
-func (f *Farm) HoldAcks(hold bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.holding = hold
-	f.acknowledge()
-}
-
-func (f *Farm) acknowledge() {
-	if f.holding {
-		return
-	}
-	for _, kept := range f.held {
-		kept()
-	}
-	f.held = nil
-}
 
 // LoseDisks forgets all entries.
 func (f *Farm) LoseDisks() {
@@ -75,16 +53,4 @@ func (e *Edge) Reached(_ context.Context, g sample.Group) (through sample.Time) 
 		}
 	}
 	return through
-}
-
-// Add implements ingest.Sink.
-func (e *Edge) Add(ctx context.Context, gateway string, entry log.Entry, kept func()) error {
-	if err := e.Keep(ctx, gateway, []log.Entry{entry}); err != nil {
-		return err
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.held = append(e.held, kept)
-	e.acknowledge()
-	return nil
 }

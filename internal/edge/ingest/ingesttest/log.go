@@ -22,13 +22,15 @@ type Log struct {
 	catalog atomic.Pointer[catalog.Catalog]
 	// Discard, set before use, keeps no entries. It is for benchmarks.
 	Discard bool
-	// NoQuorum makes SetClock fail, and NoDisk makes Keep fail.
+	// NoQuorum makes SetClock fail, and NoDisk makes Add fail.
 	NoQuorum, NoDisk atomic.Bool
 
 	mu      sync.Mutex
 	number  uint64
 	entries map[int][]log.Entry // By turbine, as they came.
 	clocks  map[int][]records.Clock
+	holding bool
+	held    []func() // Acknowledgements.
 }
 
 // NewLog returns an empty log.
@@ -44,22 +46,42 @@ func (l *Log) SetCatalog(cat *catalog.Catalog) { l.catalog.Store(cat) }
 // Catalog implements field.Sink.
 func (l *Log) Catalog() *catalog.Catalog { return l.catalog.Load() }
 
-// Keep implements field.Sink.
-func (l *Log) Keep(_ context.Context, _ string, entries []log.Entry) error {
+// Healthy implements field.Sink.
+func (l *Log) Healthy() bool { return !l.NoQuorum.Load() }
+
+// Add implements field.Sink and ingest.Sink.
+func (l *Log) Add(_ context.Context, _ string, e log.Entry, kept func()) error {
 	if l.NoDisk.Load() {
 		return errors.New("there is no second disk")
 	}
-	if l.Discard {
-		return nil
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, e := range entries {
+	if !l.Discard {
 		l.number++
 		e.ID = log.ID{Taker: 1, Number: l.number}
 		l.entries[e.Turbine] = append(l.entries[e.Turbine], e)
 	}
+	l.held = append(l.held, kept)
+	l.acknowledge()
 	return nil
+}
+
+// HoldAcks stops or resumes acknowledgements, as a slow disk would.
+func (l *Log) HoldAcks(hold bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holding = hold
+	l.acknowledge()
+}
+
+func (l *Log) acknowledge() {
+	if l.holding {
+		return
+	}
+	for _, kept := range l.held {
+		kept()
+	}
+	l.held = nil
 }
 
 // Lane implements field.Sink. Each component is a lane.

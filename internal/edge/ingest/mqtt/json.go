@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/buger/jsonparser"
 
@@ -16,32 +15,30 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// jsonMessage reads one payload: a record, an array of records, or a bare value.
-type jsonMessage struct {
-	write  *field.Write
-	place  int
-	part   *field.Part
-	tag    []byte       // From the topic.
-	values []namedValue // Of one record.
-}
+// jsonRoot is the first level of the topics that carry JSON.
+const jsonRoot = "windsnap"
 
-type namedValue struct {
-	name []byte
-	scalar
+// jsonMessage reads one payload: records, an array of records, or a bare value.
+type jsonMessage struct {
+	write        *field.Write
+	place        int
+	turbine, tag []byte // From the topic.
+	untimed      sample.Time
+	values       []namedValue // Room for those of one record.
 }
 
 var jsonMessages = sync.Pool{New: func() any { return new(jsonMessage) }}
 
-// decodeJSON takes a payload whose topic, after "windsnap/", is TURBINE or TURBINE/TAG.
-func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
+// decodeJSON takes a payload whose topic, after its first level, is nothing, TURBINE or TURBINE/TAG.
+func decodeJSON(w *field.Write, place int, topic string, payload []byte, untimed sample.Time) {
 	turbine, tag, _ := strings.Cut(topic, "/")
 	m := jsonMessages.Get().(*jsonMessage)
 	defer jsonMessages.Put(m)
-	*m = jsonMessage{w, place, w.Turbine(place, []byte(turbine)), []byte(tag), m.values}
-	if m.part == nil {
-		return
-	}
+	*m = jsonMessage{w, place, []byte(turbine), []byte(tag), untimed, m.values}
 	payload = bytes.TrimSpace(bytes.TrimPrefix(payload, []byte("\ufeff")))
+	if len(payload) == 0 {
+		return // That is how a retained message is cleared.
+	}
 	if err := m.payload(payload); err != nil {
 		w.Malformed(place, fmt.Errorf("the payload is not JSON: %w", err))
 	}
@@ -50,148 +47,182 @@ func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 var (
 	errTrailing = errors.New("there is more after its end")
 	errNoObject = errors.New("an array must hold only objects")
+	errNoTag    = errors.New("a single value needs its tag in the topic: windsnap/TURBINE/TAG")
 )
 
-func (m *jsonMessage) payload(payload []byte) (err error) {
-	in := scanner(payload)
-	if in.peek() == '[' {
-		err = in.each(']', func() error { return m.element(&in) })
-		if err == nil && len(in) > 0 {
-			return errTrailing
+func (m *jsonMessage) payload(in scanner) (err error) {
+	switch in.peek() {
+	case '[':
+		err = in.each(']', func() error { return m.element(&in, true) })
+	case '{':
+		for err == nil && in.peek() == '{' {
+			err = m.element(&in, true)
 		}
+	default:
+		return m.bareValue(in)
+	}
+	if err == nil && len(in) > 0 {
+		return errTrailing
+	}
+	return err
+}
+
+func (m *jsonMessage) bareValue(payload []byte) error {
+	text, kind, end, err := jsonparser.Get(payload)
+	if err != nil {
 		return err
 	}
-	switch text, kind, end, err := jsonparser.Get(payload); {
-	case err != nil:
-		return err
-	case end < len(payload):
+	if end < len(payload) {
 		return errTrailing
-	case kind == jsonparser.Object:
-		return m.element(&in)
-	default:
-		m.add(m.tag, text, kind, field.Reading{Time: field.NoTime})
+	}
+	r := record{Reading: field.Reading{Time: field.NoTime}, values: []namedValue{{name: []byte(singleValue), scalar: scalar{text, kind}}}}
+	if err := m.addRecord(&r); err != nil {
+		m.write.Malformed(m.place, err)
 	}
 	return nil
 }
 
 // element takes one record. It steps over a wrong one, and fails only if that has no end.
-func (m *jsonMessage) element(in *scanner) error {
+// Only an outer record may be a batch of others.
+func (m *jsonMessage) element(in *scanner, outer bool) error {
 	start, problem := *in, errNoObject
+	r := record{Reading: field.Reading{Time: field.NoTime}, values: m.values[:0]}
 	if in.peek() == '{' {
-		problem = m.record(in)
+		problem = r.read(in, m.write.Arrived)
+		m.values = r.values
 	}
-	if problem != nil {
-		*in = start
-		if _, err := in.value(); err != nil {
-			return err
-		}
-		m.write.Malformed(m.place, problem)
+	if problem == nil {
+		problem = m.addRecord(&r)
 	}
-	return nil
-}
-
-// record holds its values until its end, since their time may come after them.
-func (m *jsonMessage) record(in *scanner) error {
-	r := field.Reading{Time: field.NoTime}
-	var single scalar
-	many := false
-	err := in.each('}', func() error {
-		key, err := in.key()
-		if err != nil {
-			return err
-		}
-		if string(key) == "values" && in.peek() == '{' {
-			many = true
-			return m.readValues(in)
-		}
-		v, err := in.value()
-		switch {
-		case err != nil:
-		case string(key) == "time":
-			r.Time, err = parseTime(v.text, v.kind)
-		case string(key) == "quality":
-			var ok bool
-			if r.Quality, ok = field.ParseQuality(v.text); !ok {
-				err = fmt.Errorf("the quality must be good, uncertain or bad, not %.40q", v.text)
-			}
-		case string(key) == "replayed" && v.kind == jsonparser.Boolean:
-			if v.text[0] == 't' {
-				r.Mode = field.Replayed
-			}
-		case string(key) == "value":
-			single = v
-		default:
-			// To skip a key such as "timestamp" would give its samples the wrong time.
-			err = fmt.Errorf(`%.40q is not expected: a record has "time", "quality", "replayed", and "value" or an object of "values"`, key)
-		}
-		return err
-	})
-	switch {
-	case err != nil:
-		return err
-	case many == (single.kind != jsonparser.NotExist):
-		return errors.New(`a record needs either "value" or "values"`)
-	case !many:
-		m.add(m.tag, single.text, single.kind, r)
+	if problem == nil && r.batch != nil {
+		problem = m.addBatch(r.batch, outer)
+	}
+	if problem == nil {
 		return nil
 	}
-	for i := range m.values {
-		v := &m.values[i]
-		m.add(v.name, v.text, v.kind, r)
+	*in = start
+	if _, err := in.value(); err != nil {
+		return err
+	}
+	m.write.Malformed(m.place, problem)
+	return nil
+}
+
+func (m *jsonMessage) addBatch(batch scanner, allowed bool) error {
+	if !allowed {
+		return errors.New(`"metrics" can't hold other "metrics"`)
+	}
+	return batch.each(']', func() error { return m.element(&batch, false) })
+}
+
+func (m *jsonMessage) addRecord(r *record) error {
+	if len(r.values) == 0 && r.items == nil && r.batch == nil && !r.listed {
+		return errors.New("a record needs at least one value")
+	}
+	if r.turbine == nil {
+		r.turbine = m.turbine
+	}
+	if r.Time == field.NoTime {
+		if err := m.checkUntimed(r); err != nil {
+			return err
+		}
+		r.Time = m.untimed
+	}
+	if r.items != nil {
+		if err := m.addItems(r); err != nil {
+			return err
+		}
+	}
+	m.addValues(r)
+	return nil
+}
+
+func (m *jsonMessage) addValues(r *record) {
+	failure := len(r.values) == 0 && r.Quality != 0 && r.name != nil
+	if len(r.values) == 0 && !failure {
+		return
+	}
+	part := m.write.Turbine(m.place, r.turbine)
+	if part == nil {
+		return
+	}
+	if failure {
+		m.write.AddFailure(m.place, part, r.name, r.node, r.Reading)
+	}
+	for i := range r.values {
+		v := &r.values[i]
+		switch {
+		case string(v.name) != singleValue:
+			m.add(part, v.name, v.scalar, r.Reading)
+		case len(m.tag) > 0:
+			m.add(part, m.tag, v.scalar, r.Reading)
+		case len(r.name) > 0:
+			m.add(part, r.name, v.scalar, r.Reading)
+		default:
+			m.write.Malformed(m.place, errNoTag)
+		}
+	}
+}
+
+// checkUntimed looks for a time under a key that is not read. To pass over it would give the samples the wrong time.
+func (m *jsonMessage) checkUntimed(r *record) error {
+	for i := range r.values {
+		v := &r.values[i]
+		if !v.loose || string(v.name) == singleValue || !looksLikeTime(v.scalar, m.write.Arrived) {
+			continue
+		}
+		if part := m.write.Turbine(m.place, r.turbine); part != nil && !m.write.Knows(part, v.name) {
+			return fmt.Errorf(`%.40q is no sensor, and looks like the record's time: call it "time"`, v.name)
+		}
 	}
 	return nil
 }
 
-func (m *jsonMessage) readValues(in *scanner) error {
-	m.values = m.values[:0]
-	return in.each('}', func() (err error) {
-		if len(m.values) == field.MaxReadings {
-			return fmt.Errorf("a record may hold %d values at most", field.MaxReadings)
-		}
-		m.values = append(m.values, namedValue{})
-		v := &m.values[len(m.values)-1]
-		if v.name, err = in.key(); err == nil {
-			v.scalar, err = in.value()
-		}
-		return err
-	})
-}
-
-func (m *jsonMessage) add(name, text []byte, kind jsonparser.ValueType, r field.Reading) {
+func (m *jsonMessage) add(part *field.Part, name []byte, v scalar, r field.Reading) {
 	var err error
-	switch kind {
+	switch v.kind {
 	case jsonparser.Number:
-		var plain bool
-		if r.Value, plain = field.Decimal(text); !plain {
-			r.Value, err = strconv.ParseFloat(string(text), 64)
-		}
+		r.Value, err = parseNumber(v.text)
 	case jsonparser.Boolean:
-		if text[0] == 't' {
+		if v.text[0] == 't' {
 			r.Value = 1
 		}
 	case jsonparser.Null:
 		r.Value, r.Quality = math.NaN(), sample.Bad
+	case jsonparser.String:
+		m.write.AddText(m.place, part, name, r)
+		return
 	default:
-		err = strconv.ErrSyntax
+		err = notANumber(v.text)
 	}
-	switch {
-	case len(name) == 0:
-		m.write.Malformed(m.place, errors.New("a single value needs its tag in the topic: windsnap/TURBINE/TAG"))
-	case err != nil:
-		m.write.Malformed(m.place, fmt.Errorf("%.80q needs a number, true, false or null, not %.40q", name, text))
-	default:
-		m.write.Add(m.place, m.part, name, r)
+	if err != nil {
+		m.write.Malformed(m.place, fmt.Errorf("%.80q: %w", name, err))
+		return
 	}
+	m.write.Add(m.place, part, name, r)
 }
 
-// parseTime reads RFC 3339, or milliseconds since 1970 with a fraction or without.
-func parseTime(text []byte, kind jsonparser.ValueType) (sample.Time, error) {
-	if kind == jsonparser.String {
-		if t, err := time.Parse(time.RFC3339Nano, string(text)); err == nil && t.Equal(sample.At(t).UTC()) {
-			return sample.At(t), nil
-		}
-	} else if d, err := time.ParseDuration(string(text) + "ms"); err == nil {
-		return sample.Time(d), nil
+func notANumber(text []byte) error {
+	return fmt.Errorf("it needs a number, true, false or null, not %.40q", text)
+}
+
+// parseNumber refuses a 64-bit integer that it would have to round, as the other formats do.
+func parseNumber(text []byte) (float64, error) {
+	if v, plain := field.Decimal(text); plain {
+		return v, nil
 	}
-	return 0, fmt.Errorf("the time must be milliseconds since 1970, or such as 2027-01-05T12:00:00.25Z with its zone, not %.40q", text)
+	v, err := strconv.ParseFloat(string(text), 64)
+	if err != nil {
+		return 0, notANumber(text)
+	}
+	if bytes.ContainsAny(text, ".eE") {
+		return v, nil
+	}
+	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return field.Exact(n)
+	}
+	if n, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+		return field.Exact(n)
+	}
+	return v, nil
 }

@@ -24,29 +24,46 @@ const (
 
 // Reason codes of MQTT 5.
 const (
-	unspecifiedError     = 0x80
-	badCredentials       = 0x86
-	notAuthorized        = 0x87
-	serverUnavailable    = 0x88
-	payloadFormatInvalid = 0x99
+	noSubscriptionExisted = 0x11
+	unspecifiedError      = 0x80
+	malformedPacket       = 0x81
+	badCredentials        = 0x86
+	notAuthorized         = 0x87
+	serverUnavailable     = 0x88
+	badAuthMethod         = 0x8C
+	keepAliveTimeout      = 0x8D
+	sessionTakenOver      = 0x8E
+	topicFilterInvalid    = 0x8F
+	packetIDNotFound      = 0x92
+	quotaExceeded         = 0x97
+	payloadFormatInvalid  = 0x99
+	sharedNotSupported    = 0x9E
 )
 
-var errMalformed = errors.New("malformed MQTT packet")
+var (
+	errMalformed = errors.New("malformed MQTT packet")
+	errTooBig    = errors.New("the payload is over 4 MiB: send fewer samples at a time")
+)
 
 // packet is a control packet of either version, in either direction. The two Paho
 // libraries, one for each version, turn it into bytes and back.
 type packet struct {
 	typ     byte
+	size    int // As it was read.
 	id      uint16
 	qos     byte
 	topic   string
 	payload []byte
+	retain  bool
 	tooBig  bool // The payload was skipped.
 	filters []string
+	codes   []byte // For each filter, the QoS that is asked for, or the answer.
 
 	clientID, password string
 	keepAlive          uint16
 	maxSize            uint32 // The largest packet that the client takes, or zero.
+	terse              bool   // The client wants no reasons in words.
+	will               *packet
 
 	borrowed *[]byte // Where the payload is, if that is from bodies.
 
@@ -78,32 +95,70 @@ func (c *codec) read() (p packet, err error) {
 	case size > maxPublish:
 		keep, p.tooBig = maxControl, true
 	}
-	body := p.room(int(keep))
+	p.size = int(keep)
+	body := p.room(p.size)
 	if _, err := io.ReadFull(c.reader, body); err != nil {
 		return p, err
 	}
 	if _, err := c.reader.Discard(int(size - keep)); err != nil {
 		return p, err
 	}
-	if p.typ == v5.CONNECT {
-		if c.version = 4; bytes.HasPrefix(body, []byte("\x00\x04MQTT\x05")) {
-			c.version = 5
+	if err := c.parse(&p, first, body); err != nil {
+		return p, errors.Join(errMalformed, err)
+	}
+	if !p.valid() {
+		return p, errMalformed
+	}
+	return p, nil
+}
+
+func (c *codec) parse(p *packet, first byte, body []byte) error {
+	switch p.typ {
+	case v5.CONNECT:
+		c.version = readVersion(body)
+	case v5.DISCONNECT:
+		// Only its reason matters. Paho can't read the usual one, which leaves that out.
+		if len(body) > 0 {
+			p.code = body[0]
 		}
+		return nil
 	}
 	// Paho would copy a payload several times, so it gets only what comes before that.
 	head := body[:c.payloadAt(first, body)]
-	whole := bytes.NewReader(append(binary.AppendUvarint([]byte{first}, uint64(len(head))), head...))
-	if c.version == 5 {
-		err = p.from5(whole)
-	} else {
-		err = p.from3(whole)
-	}
-	if err != nil || p.qos > 2 {
-		return p, errors.Join(errMalformed, err)
-	}
 	p.payload = body[len(head):]
 	p.tooBig = p.tooBig || len(p.payload) > field.MaxMessage
-	return p, nil
+	whole := bytes.NewReader(append(binary.AppendUvarint([]byte{first}, uint64(len(head))), head...))
+	if c.version == 5 {
+		return p.from5(whole)
+	}
+	return p.from3(whole)
+}
+
+// readVersion returns 5, or else 4, which reads 3.1 too and refuses the rest. It clears the
+// top bit of a CONNECT's version, with which Mosquitto says that it is a bridge.
+func readVersion(connect []byte) byte {
+	for _, name := range []string{"\x00\x04MQTT", "\x00\x06MQIsdp"} {
+		if len(connect) > len(name) && bytes.HasPrefix(connect, []byte(name)) {
+			connect[len(name)] &^= 0x80
+		}
+	}
+	if bytes.HasPrefix(connect, []byte("\x00\x04MQTT\x05")) {
+		return 5
+	}
+	return 4
+}
+
+// valid checks what Paho leaves to its caller.
+func (p *packet) valid() bool {
+	switch p.typ {
+	case v5.PUBLISH:
+		return p.qos <= 2 && (p.qos == 0 || p.id != 0)
+	case v5.SUBSCRIBE:
+		return len(p.filters) > 0 && slices.Max(p.codes) <= 2
+	case v5.UNSUBSCRIBE:
+		return len(p.filters) > 0
+	}
+	return true
 }
 
 // bodies holds the buffers of large packets that have been decoded. A new one for each
@@ -160,11 +215,19 @@ func (p *packet) from5(r io.Reader) error {
 		if c.Properties.MaximumPacketSize != nil {
 			p.maxSize = *c.Properties.MaximumPacketSize
 		}
+		p.terse = c.Properties.RequestProblemInfo != nil && *c.Properties.RequestProblemInfo == 0
+		if c.WillFlag {
+			p.will = &packet{topic: c.WillTopic, payload: c.WillMessage}
+		}
+		if c.Properties.AuthMethod != "" {
+			p.code, p.reason = badAuthMethod, "send the token as the password, with no authentication method"
+		}
 	case *v5.Publish:
 		p.topic, p.qos = c.Topic, c.QoS
 	case *v5.Subscribe:
 		for _, s := range c.Subscriptions {
 			p.filters = append(p.filters, s.Topic)
+			p.codes = append(p.codes, s.QoS)
 		}
 	case *v5.Unsubscribe:
 		p.filters = c.Topics
@@ -181,10 +244,13 @@ func (p *packet) from3(r io.Reader) error {
 	switch c := read.(type) {
 	case *v3.ConnectPacket:
 		p.clientID, p.password, p.keepAlive, p.code = c.ClientIdentifier, string(c.Password), c.Keepalive, c.Validate()
+		if c.WillFlag {
+			p.will = &packet{topic: c.WillTopic, payload: c.WillMessage}
+		}
 	case *v3.PublishPacket:
 		p.topic, p.qos = c.TopicName, c.Qos
 	case *v3.SubscribePacket:
-		p.filters = c.Topics
+		p.filters, p.codes = c.Topics, c.Qoss
 	case *v3.UnsubscribePacket:
 		p.filters = c.Topics
 	}
@@ -212,13 +278,13 @@ func (p *packet) to5() *v5.ControlPacket {
 	case *v5.Pubrec:
 		c.PacketID, c.ReasonCode, c.Properties = p.id, p.code, properties
 	case *v5.Pubcomp:
-		c.PacketID = p.id
+		c.PacketID, c.ReasonCode = p.id, p.code
 	case *v5.Suback:
-		c.PacketID, c.Reasons = p.id, make([]byte, len(p.filters))
+		c.PacketID, c.Reasons = p.id, p.codes
 	case *v5.Unsuback:
-		c.PacketID, c.Reasons = p.id, make([]byte, len(p.filters))
+		c.PacketID, c.Reasons = p.id, p.codes
 	case *v5.Publish:
-		c.Topic, c.Payload = p.topic, p.payload
+		c.Topic, c.Payload, c.Retain = p.topic, p.payload, p.retain
 	case *v5.Disconnect:
 		c.ReasonCode, c.Properties = p.code, properties
 	case *v5.Pingresp:
@@ -245,11 +311,14 @@ func (p *packet) to3() v3.ControlPacket {
 	case *v3.PubcompPacket:
 		c.MessageID = p.id
 	case *v3.SubackPacket:
-		c.MessageID, c.ReturnCodes = p.id, make([]byte, len(p.filters))
+		c.MessageID = p.id
+		for _, code := range p.codes {
+			c.ReturnCodes = append(c.ReturnCodes, min(code, unspecifiedError)) // It has one code for all failures.
+		}
 	case *v3.UnsubackPacket:
 		c.MessageID = p.id
 	case *v3.PublishPacket:
-		c.TopicName, c.Payload = p.topic, p.payload
+		c.TopicName, c.Payload, c.Retain = p.topic, p.payload, p.retain
 	}
 	return out
 }

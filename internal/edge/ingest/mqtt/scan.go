@@ -22,6 +22,8 @@ type scalar struct {
 	kind jsonparser.ValueType
 }
 
+func (v scalar) unescaped() ([]byte, error) { return jsonparser.Unescape(v.text, nil) }
+
 // peek returns the next byte that is not white space, or zero at the end.
 func (s *scanner) peek() byte {
 	for ; len(*s) > 0; *s = (*s)[1:] {
@@ -52,6 +54,17 @@ func (s *scanner) each(closer byte, read func() error) error {
 		}
 	}
 	return nil
+}
+
+// members calls read for each member of the object that comes next, with the scanner at its value.
+func (s *scanner) members(read func(key []byte) error) error {
+	return s.each('}', func() error {
+		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		return read(key)
+	})
 }
 
 // key reads a member's key and its colon.

@@ -86,15 +86,15 @@ func TestJSON(t *testing.T) {
 		{"windsnap/T1", "\ufeff[{\"values\":{\"p\\u006fwer\":2},\"time\":" + stamp(20) + `.5,"quality":"uncertain"}, 7]`, "only objects"},
 		{"windsnap/1/WTUR_W", `{"value":null,"time":"` + now.Add(40*time.Millisecond).Format(time.RFC3339Nano) + `"}`, ""},
 		{"windsnap/1/Gear_Oil_Temp", "61.5\n", ""},
-		{"windsnap/1", `{"timestamp":1,"values":{"power":3}}`, `"timestamp" is not expected`},
-		{"windsnap/1", `{"time":1799150400,"values":{"power":3}}`, "check its unit"},
+		{"windsnap/1", `{"recorded":` + stamp(0) + `,"values":{"power":3}}`, `"recorded" is no sensor, and looks like the record's time`},
+		{"windsnap/1", `{"time":86400000,"values":{"power":3}}`, "check its unit"},
 		{"windsnap/1", `{"values":{"power":"3"}}`, "needs a number"},
 		{"windsnap/1", `{"values":{"power":3}`, "not JSON"},
 		{"windsnap/1", "[ ]", ""},
 		{"windsnap/1", `[{"values":{"power":3 "wind speed":4}}]`, "comma"},
 		{"windsnap/1", `[{"values":{"power":3}`, "not JSON"},
 		{"windsnap/1", `{"values":{"power":3x}}`, "needs a number"},
-		{"windsnap/1", `[{"when":{"a":"}"}},{"values":{"power":4},"time":` + stamp(60) + `}]`, `"when" is not expected`},
+		{"windsnap/1", `[{"when":{"a":"}"}},{"values":{"power":4},"time":` + stamp(60) + `}]`, `"when": it needs a number`},
 		{"windsnap/2", `[{"values":{"power":3}} ]`, ""},
 		{"windsnap/2", `[{"values":{"power":3}}][`, "more after"},
 		{"windsnap/1/power", "3,5", "not JSON"},
@@ -146,7 +146,7 @@ func TestVersion3HearsOfErrorsOnATopic(t *testing.T) {
 
 func TestMosquittoPub(t *testing.T) {
 	t.Parallel()
-	const program = "mosquitto_pub" //nolint:misspell // That is its name.
+	const program = "mosquitto_pub"
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skip("needs", program)
 	}
@@ -234,7 +234,11 @@ func TestSparkplugSequenceAndDeaths(t *testing.T) {
 		{"NDEATH/gateway", 0, "bdSeq", ""},
 		{"DDATA/gateway/T2", 6, "", "no NBIRTH"},
 	} {
-		reason := c.send("spBv1.0/farm/"+m.topic, appendMetric(appendNumber(nil, payloadSeq, m.seq), m.name, 7, millis+int64(i), float32(i)))
+		value := float32(i)
+		if m.name == "bdSeq" {
+			value = 0 // The death is that of the birth's session.
+		}
+		reason := c.send("spBv1.0/farm/"+m.topic, appendMetric(appendNumber(nil, payloadSeq, m.seq), m.name, 7, millis+int64(i), value))
 		if !strings.Contains(reason, m.says) || (reason == "") != (m.says == "") {
 			t.Errorf("%+v: %q", m, reason)
 		}
@@ -266,9 +270,10 @@ func FuzzPayloads(f *testing.F) {
 	f.Fuzz(func(t *testing.T, topic string, payload []byte) {
 		var s session
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
-		s.decode(w, 0, &packet{topic: "spBv1.0/farm/NBIRTH/T1", payload: tahuBirth})
-		s.decode(w, 1, &packet{topic: topic, payload: payload})
-		if s.decode(w, 2, &packet{topic: "spBv1.0/farm/NDEATH/T1"}); s.sparkplug.metrics < 0 || w.Len() > 6+len(payload) {
+		s.decode(w, 0, &packet{topic: "spBv1.0/farm/NBIRTH/T1", payload: tahuBirth}, field.NoTime)
+		s.decode(w, 1, &packet{topic: topic, payload: payload}, field.NoTime)
+		s.decode(w, 2, &packet{topic: "spBv1.0/farm/NDEATH/T1"}, field.NoTime)
+		if s.sparkplug.metrics < 0 || w.Len() > 6+len(payload) && !bytes.Contains(payload, []byte(compressedUUID)) {
 			t.Errorf("%d metrics and %d samples", s.sparkplug.metrics, w.Len())
 		}
 	})

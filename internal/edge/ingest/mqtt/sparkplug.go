@@ -3,19 +3,17 @@ package mqtt
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
-	namespace = "spBv1.0/"
+	// sparkplugRoot is the first level of Sparkplug B's topics.
+	sparkplugRoot = "spBv1.0"
 	// Limits on what one connection's births make an edge remember.
 	maxNodes, maxMetrics, maxName = 256, 1 << 17, 512
 	askEvery                      = 5 * sample.Second
@@ -26,11 +24,12 @@ const (
 type sparkplug struct {
 	nodes   map[[2]string]*edgeNode // By group and name.
 	metrics int
-	heard   sample.Time
 }
 
 type edgeNode struct {
-	devices map[string]*device // "" is the node itself. Nil before its birth.
+	devices map[string]*device // "" is the node itself.
+	born    bool
+	bdSeq   uint64 // Of its birth.
 	seq     uint8
 	needed  bool // A new birth is.
 	asked   sample.Time
@@ -38,6 +37,7 @@ type edgeNode struct {
 
 type device struct {
 	turbine []byte
+	born    bool
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
 	last    *declared // The last that was found by its alias.
@@ -49,90 +49,131 @@ type declared struct {
 	next            *declared // What came after it last time, which is cheaper to try than the map.
 }
 
-// decode takes a message whose topic, after the namespace, is GROUP/TYPE/NODE[/DEVICE].
-func (sp *sparkplug) decode(w *field.Write, place int, topic string, payload []byte) {
-	sp.heard = w.Arrived
-	if err := sp.apply(w, place, strings.Split(topic, "/"), payload); err != nil {
+// topic is what follows the first level: GROUP/TYPE/NODE, and /DEVICE if TYPE starts with D.
+type topic struct{ group, typ, node, device string }
+
+func parseTopic(text string) (topic, error) {
+	levels := strings.Split(text, "/")
+	switch {
+	case len(levels) == 2 && levels[0] == "STATE":
+		return topic{typ: "STATE"}, nil
+	case len(levels) == 3 && strings.HasPrefix(levels[1], "N"):
+		return topic{levels[0], levels[1], levels[2], ""}, nil
+	case len(levels) == 4 && strings.HasPrefix(levels[1], "D") && levels[3] != "":
+		return topic{levels[0], levels[1], levels[2], levels[3]}, nil
+	}
+	return topic{}, errors.New("a Sparkplug topic is spBv1.0/GROUP/TYPE/NODE, with /DEVICE after it if TYPE starts with D")
+}
+
+func (sp *sparkplug) decode(w *field.Write, place int, topicText string, payload []byte) {
+	t, err := parseTopic(topicText)
+	if err == nil {
+		err = sp.apply(w, place, t, payload)
+	}
+	if err != nil {
 		w.Malformed(place, err)
 	}
 }
 
-func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload []byte) error {
-	if len(levels) < 3 || len(levels) > 4 || len(levels[1]) < 2 || levels[1][0] != "ND"[len(levels)-3] {
-		return errors.New("a Sparkplug topic is spBv1.0/GROUP/TYPE/NODE, with /DEVICE after it if TYPE starts with D")
+func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) error {
+	switch t.typ {
+	case "STATE", "NCMD", "DCMD":
+		return nil // A bridge passes on what the site's own host sends.
+	case "NBIRTH", "DBIRTH", "NDATA", "DDATA", "NDEATH", "DDEATH":
+	default:
+		return fmt.Errorf("an edge machine takes births, deaths and data, not %.20q", t.typ)
 	}
-	typ, key, name := levels[1], [2]string{levels[0], levels[2]}, strings.Join(levels[3:], "")
-	var millis, seq uint64
-	if err := eachField(payload, func(id protowire.Number, number uint64, _ []byte) {
-		switch id {
-		case payloadTimestamp:
-			millis = number
-		case payloadSeq:
-			seq = number
-		}
-	}); err != nil {
+	m, err := parseMessage(payload)
+	if err != nil {
 		return err
 	}
+	if t.typ == "NDEATH" {
+		sp.bury(w, place, t, m.bdSeq())
+		return nil
+	}
+	node, err := sp.node(t)
+	if err != nil {
+		return err
+	}
+	if t.typ == "NBIRTH" {
+		sp.forgetAll(w, place, node)
+		node.born, node.needed, node.bdSeq, node.seq = true, false, m.bdSeq(), uint8(m.seq)
+	} else {
+		node.follow(w, place, uint8(m.seq))
+	}
+	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
+		sp.forget(w, place, node, t.device)
+	}
+	if t.typ == "DDEATH" {
+		return nil
+	}
+	return sp.readMetrics(w, place, t, node, &m)
+}
+
+func (sp *sparkplug) node(t topic) (*edgeNode, error) {
+	key := [2]string{t.group, t.node}
+	switch {
+	case sp.nodes[key] != nil:
+		return sp.nodes[key], nil
+	case len(sp.nodes) == maxNodes || len(t.group)+len(t.node) > maxName:
+		return nil, fmt.Errorf("one connection may have %d edge nodes at most, with names of up to %d bytes", maxNodes, maxName)
+	case sp.nodes == nil:
+		sp.nodes = map[[2]string]*edgeNode{}
+	}
+	sp.nodes[key] = &edgeNode{devices: map[string]*device{}, bdSeq: noBdSeq}
+	return sp.nodes[key], nil
+}
+
+// bury ends a node, unless the death is an earlier session's, which a broker may notice after the next birth.
+func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64) {
+	key := [2]string{t.group, t.node}
 	node := sp.nodes[key]
 	if node == nil {
-		if len(sp.nodes) == maxNodes {
-			return fmt.Errorf("one connection may have %d edge nodes at most", maxNodes)
-		}
-		if node = new(edgeNode); sp.nodes == nil {
-			sp.nodes = map[[2]string]*edgeNode{}
-		}
-		sp.nodes[key] = node
+		return
 	}
+	stale := bdSeq != noBdSeq && node.bdSeq != noBdSeq && bdSeq != node.bdSeq
+	if !stale {
+		sp.forgetAll(w, place, node)
+		delete(sp.nodes, key)
+	}
+}
 
-	switch {
-	case typ == "NBIRTH" || typ == "NDEATH":
-		for name := range node.devices {
-			sp.forget(w, place, node, name)
-		}
-		if node.devices, node.needed = nil, false; typ == "NDEATH" {
-			return nil
-		}
-		node.devices = map[string]*device{}
-	case typ[1:] != "BIRTH" && typ[1:] != "DATA" && typ != "DDEATH":
-		return fmt.Errorf("an edge machine takes births, deaths and data, not %.20q", typ)
-	case node.devices == nil:
-		node.needed = true
-		return errors.New("the edge node has sent no NBIRTH on this connection")
-	case uint8(seq) != node.seq+1:
+// follow checks a message's number.
+func (n *edgeNode) follow(w *field.Write, place int, seq uint8) {
+	lost := seq != n.seq+1
+	n.seq = seq
+	n.needed = n.needed || lost || !n.born
+	if lost {
 		// A lost message may have held any change, and only a new birth says what holds now.
-		node.needed = true
-		for _, d := range node.devices {
+		for _, d := range n.devices {
 			d.doubt(w, place, sample.Forever)
 		}
 	}
-	node.seq = uint8(seq)
+}
 
-	birth := typ[1:] == "BIRTH"
-	if birth || typ == "DDEATH" {
-		if sp.forget(w, place, node, name); !birth {
-			return nil
-		}
-		if sp.metrics++; sp.metrics > maxMetrics || len(name) > maxName {
-			sp.metrics--
+func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeNode, payload *message) error {
+	birth := strings.HasSuffix(t.typ, "BIRTH")
+	d := node.devices[t.device]
+	if d == nil {
+		if sp.metrics >= maxMetrics || len(t.device) > maxName {
 			return errTooMany
 		}
-		node.devices[name] = newDevice(w, name, key[1])
-	}
-	d := node.devices[name]
-	if d == nil {
-		node.needed = true
-		return fmt.Errorf("device %.40q has sent no DBIRTH", name)
+		d = newDevice(w, t.device, t.node)
+		d.born = birth
+		node.devices[t.device] = d
+		sp.metrics++
 	}
 	var part *field.Part
-	return eachField(payload, func(id protowire.Number, _ uint64, data []byte) {
-		if id != payloadMetric {
-			return
-		}
-		m, err := parseMetric(data)
-		if err == nil && birth {
+	payload.eachMetric(func(m metric, err error) {
+		switch {
+		case err != nil:
+		case birth:
 			err = sp.declare(d, &m)
-		} else if err == nil && !d.identify(&m) {
-			node.needed, err = true, fmt.Errorf("no birth has declared the metric %.80q, alias %d", m.name, m.alias)
+		case d.identify(&m):
+		case m.selfContained():
+			node.needed, err = true, sp.declare(d, &m)
+		default:
+			node.needed, err = true, undeclared(t, node, d, &m)
 		}
 		if err != nil {
 			w.Malformed(place, err)
@@ -144,10 +185,22 @@ func (sp *sparkplug) apply(w *field.Write, place int, levels []string, payload [
 		if part == nil {
 			part = w.Turbine(place, d.turbine)
 		}
-		if m.millis = cmp.Or(m.millis, millis); part != nil {
+		if part != nil {
+			m.millis = cmp.Or(m.millis, payload.millis)
 			add(w, place, part, &m, birth)
 		}
 	})
+	return nil
+}
+
+func undeclared(t topic, node *edgeNode, d *device, m *metric) error {
+	switch {
+	case d.born:
+		return fmt.Errorf("no birth has declared the metric %.80q, alias %d", m.name, m.alias)
+	case node.born:
+		return fmt.Errorf("device %.40q has sent no DBIRTH", t.device)
+	}
+	return errors.New("the edge node has sent no NBIRTH on this connection")
 }
 
 var errTooMany = fmt.Errorf("one connection may declare %d metrics and devices, with names of up to %d bytes", maxMetrics, maxName)
@@ -167,11 +220,13 @@ func (sp *sparkplug) declare(d *device, m *metric) error {
 	if sp.metrics >= maxMetrics || len(m.name) > maxName {
 		return errTooMany
 	}
-	if d.byName[string(m.name)] != nil {
+	if d.identify(m) {
 		return nil // A birth may carry history for a metric, after declaring it.
 	}
 	entry := &declared{name: bytes.Clone(m.name), alias: m.alias, datatype: m.datatype}
-	if d.byName[string(m.name)], sp.metrics = entry, sp.metrics+1; m.hasAlias {
+	d.byName[string(m.name)] = entry
+	sp.metrics++
+	if m.hasAlias {
 		d.byAlias[m.alias] = entry
 	}
 	return nil
@@ -193,7 +248,7 @@ func (d *device) identify(m *metric) bool {
 		entry, d.last = d.last.next, d.last.next
 	}
 	if entry != nil {
-		m.name, m.datatype = entry.name, entry.datatype
+		m.name, m.datatype = entry.name, cmp.Or(entry.datatype, m.datatype)
 	}
 	return entry != nil
 }
@@ -208,14 +263,7 @@ func isHousekeeping(name []byte) bool {
 }
 
 func add(w *field.Write, place int, part *field.Part, m *metric, birth bool) {
-	value, err := m.value()
-	if err != nil {
-		if w.Knows(part, m.name) {
-			w.Malformed(place, fmt.Errorf("%.80q: %w", m.name, err))
-		}
-		return
-	}
-	r := field.Reading{Time: field.NoTime, Value: value, Quality: m.quality}
+	r := field.Reading{Time: field.NoTime, Quality: m.quality}
 	if m.millis != 0 {
 		r.Time = sample.Time(min(m.millis, 9e12)) * sample.Millisecond
 	}
@@ -227,7 +275,17 @@ func add(w *field.Write, place int, part *field.Part, m *metric, birth bool) {
 	} else if birth {
 		r.Mode = field.Birth
 	}
-	w.Add(place, part, m.name, r)
+	if m.valueField == 0 && !m.null {
+		w.AddText(place, part, m.name, r)
+		return
+	}
+	var err error
+	r.Value, err = m.value()
+	if err == nil {
+		w.Add(place, part, m.name, r)
+	} else if w.Knows(part, m.name) {
+		w.Malformed(place, fmt.Errorf("%.80q: %w", m.name, err))
+	}
 }
 
 // doubt says that the device's report-on-change sensors no longer vouch for their last values.
@@ -238,9 +296,10 @@ func (d *device) doubt(w *field.Write, place int, since sample.Time) {
 			continue
 		}
 		if part == nil {
-			if part = w.Turbine(place, d.turbine); part == nil {
-				return
-			}
+			part = w.Turbine(place, d.turbine)
+		}
+		if part == nil {
+			return
 		}
 		w.Add(place, part, m.name, field.Reading{Mode: field.Doubt, Time: since})
 	}
@@ -254,36 +313,48 @@ func (sp *sparkplug) forget(w *field.Write, place int, node *edgeNode, name stri
 	}
 }
 
-// hangUp does what the nodes' wills would: the end of a connection is their death. A
-// node that has been born again on another connection is not affected.
-func (sp *sparkplug) hangUp(ctx context.Context, s *session) {
-	w, err := s.inputs.NewWrite(protocol, s.who)
-	if err != nil || ctx.Err() != nil {
-		return
+func (sp *sparkplug) forgetAll(w *field.Write, place int, node *edgeNode) {
+	for name := range node.devices {
+		sp.forget(w, place, node, name)
 	}
+}
+
+// hangUp does what the nodes' wills would: they died when their connection was last heard. A
+// node that has been born again on another connection is not affected.
+func (sp *sparkplug) hangUp(w *field.Write, heard sample.Time) {
 	for _, node := range sp.nodes {
 		for _, d := range node.devices {
-			d.doubt(w, 0, sp.heard)
+			d.doubt(w, 0, heard)
 		}
 	}
-	_, _, _ = w.Commit(ctx) // A failure is counted, and there is nobody left to tell.
 }
 
 // askForBirths asks the nodes that need one.
 func (sp *sparkplug) askForBirths(s *session) {
 	for key, node := range sp.nodes {
-		if node.needed && sp.heard-node.asked >= askEvery {
-			node.asked = sp.heard
-			s.publish(namespace+key[0]+"/NCMD/"+key[1], rebirthCommand(sp.heard))
+		if !node.needed || s.heard-node.asked < askEvery {
+			continue
+		}
+		command := packet{topic: sparkplugRoot + "/" + key[0] + "/NCMD/" + key[1], payload: rebirthCommand(s.heard)}
+		if s.publish(command) {
+			node.asked = s.heard
 		}
 	}
 }
 
 // announceHost tells an edge node that waits for a primary host, by any name, that it is online.
-func announceHost(s *session, filters []string) {
-	for _, topic := range filters {
-		if strings.HasPrefix(topic, namespace+"STATE/") && !strings.ContainsAny(topic, "+#") {
-			s.publish(topic, fmt.Appendf(nil, `{"online":true,"timestamp":%d}`, sample.Now()/sample.Millisecond))
-		}
+// Sparkplug 3.0 and 2.2 differ in the topic and the payload.
+func announceHost(s *session, filter string) {
+	state := packet{topic: filter, retain: true}
+	switch {
+	case hasWildcard(filter):
+		return
+	case strings.HasPrefix(filter, sparkplugRoot+"/STATE/"):
+		state.payload = fmt.Appendf(nil, `{"online":true,"timestamp":%d}`, s.heard/sample.Millisecond)
+	case strings.HasPrefix(filter, "STATE/"):
+		state.payload = []byte("ONLINE")
+	default:
+		return
 	}
+	s.publish(state)
 }

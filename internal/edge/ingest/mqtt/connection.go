@@ -1,0 +1,208 @@
+package mqtt
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	v5 "github.com/eclipse/paho.golang/packets"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// One commit takes the packets that came since the last began, up to these limits.
+	maxGroup, maxGroupBytes = 1024, 1 << 20
+	// gatherFor is the least time between commits that are not full, so that a stream of small
+	// messages doesn't make a log entry of each.
+	gatherFor = 10 * time.Millisecond
+	// Limits on the commits that wait for their disks. Past them, the client waits too.
+	maxCommits, maxCommitBytes = 1024, 8 << 20
+	// answerBytes is counted for each packet, besides its own size.
+	answerBytes = 256
+	// lastWords is how long a connection that is taken over is still read, for what its client sent before it left.
+	lastWords = 100 * time.Millisecond
+)
+
+var errTakenOver = errors.New("another connection has come with this client id: give each client its own")
+
+// connection moves a session's packets through three goroutines: one reads, one decodes and starts
+// commits, and one answers each in turn once it is on two disks. None waits for the next, so neither
+// a client's throughput nor the judging of its samples is tied to the disks' syncs.
+type connection struct {
+	*session
+	groups  chan group
+	commits chan commit
+	room    *semaphore.Weighted // Of maxCommitBytes.
+	handed  chan struct{}       // Closed once the last commit has begun.
+
+	mu    sync.Mutex
+	endBy time.Time // Set by a takeover.
+}
+
+// group is packets that share a commit.
+type group struct {
+	packets []packet
+	size    int
+}
+
+func (g *group) full() bool { return len(g.packets) >= maxGroup || g.size >= maxGroupBytes }
+
+// commit is samples on their way to two disks, and what to tell the client then.
+type commit struct {
+	wait    func() error
+	answers []byte
+	size    int64
+}
+
+func newConnection(s *session) *connection {
+	return &connection{
+		session: s, groups: make(chan group, 1), commits: make(chan commit, maxCommits),
+		room: semaphore.NewWeighted(maxCommitBytes), handed: make(chan struct{}),
+	}
+}
+
+// serve starts with the CONNACK. It returns why the connection ended, or nil if the client said goodbye.
+func (c *connection) serve(ctx context.Context, connected *clients, accepted packet) error {
+	id := clientID{c.who.Name, c.hello.clientID}
+	connected.enter(id, c)
+	defer connected.leave(id, c)
+	c.commits <- commit{wait: func() error { return nil }, answers: c.appendPacket(nil, accepted)}
+
+	var readErr error
+	var others sync.WaitGroup
+	others.Go(func() {
+		defer close(c.groups)
+		readErr = c.read()
+	})
+	others.Go(c.answer)
+
+	err := c.decodeGroups(ctx)
+	if err == nil {
+		err = readErr
+	}
+	if ctx.Err() == nil {
+		c.commits <- commit{wait: c.hangUp(ctx, err)}
+	}
+	if err != nil {
+		c.commits <- commit{wait: func() error { return err }}
+	}
+	close(c.commits)
+	close(c.handed)
+	for range c.groups {
+		// The reader goes on until answer has closed the socket.
+	}
+	others.Wait()
+	return err
+}
+
+// read keeps at most one group waiting, and adds to it while nobody has taken it.
+func (c *connection) read() error {
+	for {
+		c.setReadDeadline()
+		p, err := c.codec.read()
+		if errors.Is(err, os.ErrDeadlineExceeded) && c.takenOver() {
+			return errors.Join(errTakenOver, os.ErrDeadlineExceeded)
+		}
+		if err != nil {
+			return err
+		}
+		var g group
+		select {
+		case g = <-c.groups:
+		default:
+		}
+		if g.full() {
+			c.groups <- g
+			g = group{}
+		}
+		c.groups <- group{append(g.packets, p), g.size + p.size + answerBytes}
+		if p.typ == v5.DISCONNECT {
+			return nil
+		}
+	}
+}
+
+func (c *connection) setReadDeadline() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	deadline := c.endBy
+	if deadline.IsZero() && c.hello.keepAlive > 0 {
+		deadline = time.Now().Add(time.Duration(c.hello.keepAlive) * 1500 * time.Millisecond)
+	}
+	_ = c.conn.SetReadDeadline(deadline) // If it fails, so does the read.
+}
+
+func (c *connection) takenOver() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.endBy.IsZero()
+}
+
+// takeOver ends the connection, and returns once its last commit has begun.
+func (c *connection) takeOver() {
+	c.mu.Lock()
+	c.endBy = time.Now().Add(lastWords)
+	c.mu.Unlock()
+	c.setReadDeadline()
+	<-c.handed
+}
+
+func (c *connection) decodeGroups(ctx context.Context) error {
+	for g := range c.groups {
+		began := time.Now()
+		if err := c.decodeGroup(ctx, g); err != nil {
+			return err
+		}
+		if !g.full() {
+			time.Sleep(gatherFor - time.Since(began))
+		}
+	}
+	return nil
+}
+
+func (c *connection) decodeGroup(ctx context.Context, g group) error {
+	for rest := g.packets; len(rest) > 0; {
+		size := int64(g.size)
+		if err := c.room.Acquire(ctx, size); err != nil {
+			return err
+		}
+		w, err := c.begin()
+		if err != nil {
+			return err
+		}
+		rest, err = c.handle(w, rest)
+		c.commits <- commit{w.Start(ctx), c.out, size}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answer closes the socket at the first commit that fails, so that the client sends again all
+// that it has no answer to.
+func (c *connection) answer() {
+	var failed, deaf error
+	for next := range c.commits {
+		err := next.wait()
+		c.room.Release(next.size)
+		switch {
+		case failed != nil:
+		case err != nil:
+			failed = err
+			if deaf == nil {
+				_ = c.write(c.farewell(err))
+			}
+			c.conn.NetConn().Close()
+		case deaf == nil:
+			// A client that has hung up takes no answers, but what it sent is still to be read.
+			deaf = c.write(next.answers)
+		}
+		if errors.Is(cmp.Or(failed, deaf), os.ErrDeadlineExceeded) {
+			c.conn.NetConn().Close()
+		}
+	}
+}

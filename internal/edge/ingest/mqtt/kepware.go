@@ -1,0 +1,87 @@
+package mqtt
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/buger/jsonparser"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+)
+
+// item is one of the values in the standard message of Kepware's IoT Gateway:
+//
+//	{"id": "Channel.Device.Tag", "v": 61.5, "q": true, "t": 1799150400000}
+type item struct {
+	field.Reading
+	id    []byte
+	value scalar
+}
+
+var errNoItem = errors.New(`each of an array of "values" needs an "id" and a "v"`)
+
+// addItems takes a record's array of items. One that is wrong costs no other.
+func (m *jsonMessage) addItems(r *record) error {
+	return r.items.each(']', func() error {
+		whole, err := r.items.value()
+		if err != nil {
+			return err
+		}
+		it := item{Reading: r.Reading}
+		if err := m.readItem(&it, whole); err != nil {
+			m.write.Malformed(m.place, err)
+			return nil
+		}
+		if part, tag := m.findItem(it.id, r.turbine); part != nil {
+			m.add(part, tag, it.value, it.Reading)
+		}
+		return nil
+	})
+}
+
+func (m *jsonMessage) readItem(it *item, whole scalar) error {
+	if whole.kind != jsonparser.Object {
+		return errNoItem
+	}
+	in := scanner(whole.text)
+	err := in.members(func(key []byte) error {
+		v, err := in.value()
+		if err != nil {
+			return err
+		}
+		switch string(key) {
+		case "id":
+			it.id, err = v.unescaped()
+		case "v":
+			it.value = v
+		case "q":
+			it.Quality, err = field.ParseQuality(v.text)
+		case "t":
+			it.Time, err = parseTime(v, m.write.Arrived)
+		}
+		return err
+	})
+	if err == nil && (len(it.id) == 0 || it.value.kind == jsonparser.NotExist) {
+		return errNoItem
+	}
+	return err
+}
+
+// findItem takes the turbine from an id's device or else its channel, if either names one. The
+// sensor's tag is the whole id if the catalogue has that, or else what follows the device.
+func (m *jsonMessage) findItem(id, turbine []byte) (part *field.Part, tag []byte) {
+	levels := bytes.SplitN(id, []byte("."), 3)
+	if len(levels) < 3 {
+		return m.write.Turbine(m.place, turbine), id
+	}
+	for _, name := range levels[:2] {
+		if _, ok := m.write.TurbineNumber(string(name)); ok {
+			turbine = name
+		}
+	}
+	part = m.write.Turbine(m.place, turbine)
+	if part != nil && m.write.Knows(part, id) {
+		return part, id
+	}
+	return part, levels[2]
+}

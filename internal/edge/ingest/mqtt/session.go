@@ -1,0 +1,264 @@
+package mqtt
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	v5 "github.com/eclipse/paho.golang/packets"
+	v3 "github.com/eclipse/paho.mqtt.golang/packets"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// errorsTopic tells a client what was refused. MQTT 3.1.1 has no other way.
+const errorsTopic = "windsnap/errors"
+
+var errNotAuthorized = errors.New("the gateway may no longer send")
+
+// session is what MQTT has a server remember of a client. It ends with its connection: the client
+// may go on at another edge, and packet ids remembered here would then stand for other messages.
+type session struct {
+	inputs *field.Inputs
+	conn   *tls.Conn
+	codec  codec
+	hello  packet
+	who    trust.Identity
+
+	out     []byte      // The answers to the packets in hand.
+	heard   sample.Time // When the last packet came.
+	filters []string
+	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
+	unreleased map[uint16]bool
+	will       *packet
+	sparkplug  sparkplug
+}
+
+// connect reads the CONNECT packet. It refuses the client, or else returns the CONNACK that accepts it.
+func (s *session) connect() (accepted packet, err error) {
+	if err := s.conn.SetDeadline(time.Now().Add(patience)); err != nil {
+		return packet{}, err
+	}
+	s.hello, err = s.codec.read()
+	if err != nil {
+		return packet{}, err
+	}
+	if s.hello.code == v3.ErrProtocolViolation {
+		return packet{}, errMalformed
+	}
+	reply := s.admit()
+	if reply.code != 0 {
+		_ = s.write(s.appendPacket(nil, reply)) // The connection ends either way.
+		return packet{}, fmt.Errorf("refused with code %#x", reply.code)
+	}
+	s.heard, s.will, s.unreleased = sample.Now(), s.hello.will, map[uint16]bool{}
+	return reply, nil
+}
+
+// admit returns the CONNACK.
+func (s *session) admit() packet {
+	if s.hello.code != 0 {
+		return packet{typ: v5.CONNACK, code: s.hello.code, reason: s.hello.reason}
+	}
+	if err := s.identify(); err != nil {
+		return packet{typ: v5.CONNACK, code: badCredentials, reason: err.Error()}
+	}
+	if s.inputs.Sink.Catalog() == nil {
+		return packet{typ: v5.CONNACK, code: serverUnavailable, reason: "this edge machine has no catalogue yet"}
+	}
+	if s.hello.clientID == "" {
+		s.hello.clientID = rand.Text()
+		return packet{typ: v5.CONNACK, clientID: s.hello.clientID}
+	}
+	return packet{typ: v5.CONNACK}
+}
+
+// identify is asked again for each commit, so that a revoked token ends the connection.
+func (s *session) identify() error {
+	state := s.conn.ConnectionState()
+	who, err := s.inputs.Identify(&state, s.hello.password)
+	if err != nil {
+		s.inputs.Refused(protocol, s.who.Name, field.Unauthenticated, 1, err.Error())
+		return err
+	}
+	s.who = who
+	return nil
+}
+
+func (s *session) write(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	_ = s.conn.SetWriteDeadline(time.Now().Add(patience)) // If it fails, so does the write.
+	_, err := s.conn.Write(data)
+	return err
+}
+
+// appendPacket leaves out what the client has said that it doesn't take.
+func (s *session) appendPacket(dst []byte, p packet) []byte {
+	const headers = 64
+	limit := int(s.hello.maxSize)
+	tooBig := limit > 0 && len(p.reason)+len(p.topic)+len(p.payload)+headers > limit
+	if tooBig && p.typ == v5.PUBLISH {
+		return dst
+	}
+	mayExplain := !s.hello.terse || p.typ == v5.CONNACK || p.typ == v5.DISCONNECT
+	if tooBig || !mayExplain {
+		p.reason = ""
+	}
+	out := bytes.NewBuffer(dst)
+	_ = s.codec.write(out, p) // A buffer takes anything.
+	return out.Bytes()
+}
+
+func (s *session) send(p packet) { s.out = s.appendPacket(s.out, p) }
+
+// begin starts a write, if the gateway may still send.
+func (s *session) begin() (*field.Write, error) {
+	if err := s.identify(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotAuthorized, err)
+	}
+	return s.inputs.NewWrite(protocol, s.who)
+}
+
+// handle adds packets to a write while it has room, and returns the rest. It leaves in s.out
+// the answers that are due once the write is on two disks. An error ends the session.
+func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err error) {
+	s.heard, s.out = w.Arrived, nil
+	place := 0
+	for err == nil && place < len(packets) && w.Len() < field.HalfFull {
+		err = s.take(w, place, &packets[place])
+		place++
+	}
+	s.sparkplug.askForBirths(s)
+	return packets[place:], err
+}
+
+func (s *session) take(w *field.Write, place int, p *packet) error {
+	switch p.typ {
+	case v5.PUBLISH:
+		s.takePublish(w, place, p)
+	case v5.PUBREL:
+		reply := packet{typ: v5.PUBCOMP, id: p.id}
+		if !s.unreleased[p.id] {
+			reply.code = packetIDNotFound
+		}
+		delete(s.unreleased, p.id)
+		s.send(reply)
+	case v5.PINGREQ:
+		s.send(packet{typ: v5.PINGRESP})
+	case v5.SUBSCRIBE:
+		s.subscribe(p)
+	case v5.UNSUBSCRIBE:
+		s.unsubscribe(p)
+	case v5.DISCONNECT:
+		if p.code == 0 {
+			s.will = nil
+		}
+	default:
+		return errMalformed
+	}
+	return nil
+}
+
+func (s *session) takePublish(w *field.Write, place int, p *packet) {
+	defer p.release()
+	repeated := p.qos == 2 && s.unreleased[p.id]
+	if !repeated {
+		s.decode(w, place, p, field.NoTime)
+	}
+	reply := packet{typ: v5.PUBACK, id: p.id}
+	if problem, ok := w.ProblemAt(place); ok {
+		reply.code, reply.reason = s.report(p.topic, problem), problem.Message
+	}
+	if p.qos == 2 {
+		reply.typ = v5.PUBREC
+		// In MQTT 5 a refusal ends the exchange, and frees its id.
+		if reply.code == 0 || s.codec.version != 5 {
+			s.unreleased[p.id] = true
+		}
+	}
+	if p.qos > 0 {
+		s.send(reply)
+	}
+}
+
+// decode adds a message's samples. Those in JSON that have no time get untimed.
+func (s *session) decode(w *field.Write, place int, p *packet, untimed sample.Time) {
+	root, rest, _ := strings.Cut(p.topic, "/")
+	switch {
+	case p.tooBig:
+		w.Refuse(place, field.TooLarge, errTooBig.Error)
+	case root == jsonRoot:
+		decodeJSON(w, place, rest, p.payload, untimed)
+	case root == sparkplugRoot:
+		s.sparkplug.decode(w, place, rest, p.payload)
+	case isBridgeState(p.topic):
+	default:
+		w.Malformed(place, fmt.Errorf("the topic must start with %s/ or %s/, and %.80q doesn't", jsonRoot, sparkplugRoot, p.topic))
+	}
+}
+
+// isBridgeState reports whether a topic is where a broker tells that its bridge is up.
+func isBridgeState(topic string) bool { return strings.HasPrefix(topic, "$SYS/broker/connection/") }
+
+// report publishes a refusal, and returns its reason code.
+func (s *session) report(topic string, problem field.Problem) byte {
+	text, _ := json.Marshal(map[string]string{"topic": topic, "reason": problem.Reason, "message": problem.Message})
+	s.publish(packet{topic: errorsTopic, payload: text})
+	switch problem.Reason {
+	case field.Forbidden:
+		return notAuthorized
+	case field.Malformed:
+		return payloadFormatInvalid
+	}
+	return unspecifiedError
+}
+
+// hangUp commits what the end of the connection means, given its cause. The client may already
+// have gone on at another edge, so nothing here may outrank what it has sent there.
+func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
+	w, err := s.inputs.NewWrite(protocol, s.who)
+	if err != nil {
+		return func() error { return err }
+	}
+	s.sparkplug.hangUp(w, s.heard)
+	// A will on any other topic has no samples, and nobody to hear it. A Sparkplug one has just been done.
+	willCounts := s.will != nil && strings.HasPrefix(s.will.topic+"/", jsonRoot+"/") && !errors.Is(cause, errNotAuthorized)
+	if willCounts {
+		at := field.NoTime
+		if errors.Is(cause, os.ErrDeadlineExceeded) {
+			at = s.heard + 1 // The end was noticed late.
+		}
+		s.decode(w, 0, s.will, at)
+	}
+	return w.Start(ctx)
+}
+
+// farewell tells an MQTT 5 client why the edge ends the connection. MQTT 3.1.1 has no way.
+func (s *session) farewell(cause error) []byte {
+	if s.codec.version != 5 {
+		return nil
+	}
+	p := packet{typ: v5.DISCONNECT, code: unspecifiedError, reason: cause.Error()}
+	switch {
+	case errors.Is(cause, errTakenOver):
+		p.code, p.reason = sessionTakenOver, errTakenOver.Error()
+	case errors.Is(cause, os.ErrDeadlineExceeded):
+		p.code, p.reason = keepAliveTimeout, "nothing came within the keep-alive time"
+	case errors.Is(cause, errMalformed):
+		p.code, p.reason = malformedPacket, errMalformed.Error()
+	case errors.Is(cause, errNotAuthorized):
+		p.code = notAuthorized
+	}
+	return s.appendPacket(nil, p)
+}
