@@ -1,0 +1,75 @@
+package edgetest
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
+)
+
+// Machine is one process of an edge, as far as its keeper, on a disk and a network in memory.
+type Machine struct {
+	Disk   *vfs.MemFS
+	Log    *log.Log
+	Mesh   *mesh.Mesh
+	Keeper *keep.Keeper
+	// Arrived, if set before Start, is given each entry that the machine logs.
+	Arrived func(*log.Entry)
+
+	host *memnet.Host
+	stop func()
+}
+
+// NewMachine opens a machine's log. Its boot is that of Live.
+func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS) *Machine {
+	m := &Machine{Disk: disk, Arrived: func(*log.Entry) {}, host: world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})}
+	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
+	var err error
+	m.Log, err = log.Open(log.Options{
+		FS: disk, Dir: "log", Budget: 1 << 30, PinBudget: 1 << 30, Log: quiet, Synced: func(through log.Stamp) { m.Keeper.Synced(through) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Mesh = mesh.New(name, boot, m.host, quiet)
+	m.Keeper = keep.New(keep.Options{Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) }}, m.Log)
+	return m
+}
+
+// Start runs the machine and some more of its parts, among a farm's edges, until Stop or the test's end.
+func (m *Machine) Start(t *testing.T, edges []string, parts ...func(context.Context)) {
+	addresses := map[string]string{}
+	for _, edge := range edges {
+		addresses[edge] = edge
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var work sync.WaitGroup
+	work.Go(func() { m.Mesh.Run(ctx, func() map[string]string { return addresses }) })
+	for _, run := range append(parts, m.Log.Run, m.Keeper.Run) {
+		work.Go(func() { run(ctx) })
+	}
+	m.stop = sync.OnceFunc(func() {
+		cancel()
+		work.Wait()
+		m.host.Close()
+		if err := m.Log.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(m.stop)
+}
+
+// Stop ends the process, and returns what a power cut would have left of its disk.
+func (m *Machine) Stop() *vfs.MemFS {
+	left := m.Disk.CrashClone(vfs.CrashCloneCfg{})
+	m.stop()
+	return left
+}

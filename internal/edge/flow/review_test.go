@@ -1,0 +1,152 @@
+package flow
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func (f *farm) front(turbine int) *run {
+	t := f.runner.placed.Load().tasks[state.Slot{Line: 1, Turbine: turbine}]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.front
+}
+
+func TestAReviewOfThePastRaisesWhatWasMissedAndLeavesTheFront(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.cutOff(1, 5, 20)
+		f.heatUp(1, 10, 15)
+		f.heatUp(1, 100, 300)
+		f.runUntil(200)
+		front := f.front(1)
+		f.replay(1, 5, 20)
+		f.runUntil(203)
+		alerts := f.want(life{confirmed}, life{confirmed})
+		f.wantTime("the missed one was raised", alerts[0].Time, f.at(10)+period)
+		f.wantTime("it cleared", alerts[0].Cleared, f.at(15)+period+clearsAfter)
+		if f.front(1) != front || alerts[1].Rev != 0 {
+			f.t.Errorf("the review went on to the present, and the later alert is %+v", alerts[1])
+		}
+	})
+}
+
+func TestAReviewThatMovesAnActiveAlertTakesTheFrontsPlace(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.cutOff(1, 5, 20)
+		f.heatUp(1, 10, 100)
+		f.runUntil(50)
+		front := f.front(1)
+		f.replay(1, 5, 20)
+		f.runUntil(120)
+		alerts := f.want(life{confirmed}, life{provisional, withdrawn})
+		f.wantTime("the right one was raised", alerts[0].Time, f.at(10)+period)
+		f.wantTime("it cleared", alerts[0].Cleared, f.at(100)+period+clearsAfter)
+		if f.front(1) == front {
+			f.t.Error("the front goes on with the episode that was withdrawn")
+		}
+	})
+}
+
+func TestAFarmWideAlertThatAMissingTurbineCausedIsWithdrawn(t *testing.T) {
+	story(t, average, func(f *farm) {
+		f.heatUp(1, 0, 300) // With the other turbine, the average is 60.
+		f.cutOff(2, 20, 50)
+		f.runUntil(50)
+		f.want(life{provisional})
+		f.replay(2, 20, 50)
+		f.runUntil(200)
+		if alert := f.want(life{provisional, withdrawn})[0]; alert.Cleared == 0 || len(f.waiver(0).Doubts) > 0 {
+			f.t.Errorf("it is %+v, and the waiver %+v", alert, f.waiver(0))
+		}
+	})
+}
+
+func TestLateInputThatChangesNothingRevisesNothing(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.heatUp(1, 40, 100)
+		f.runUntil(50)
+		before := f.alerts()
+		f.list(1, 0, 50)
+		f.runUntil(55)
+		for i, alert := range f.want(life{confirmed}, life{confirmed}) {
+			if alert != before[i] {
+				f.t.Errorf("%+v has become %+v", before[i], alert)
+			}
+		}
+	})
+}
+
+func TestLateInputThatJoinsTwoEpisodesLeavesOneAlert(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.heatUp(1, 30, 100)
+		f.runUntil(80)
+		f.heatUp(1, 20, 22) // It came among other samples, so nothing showed its absence.
+		f.list(1, 20, 22)
+		f.runUntil(120)
+		f.wantTime("the first cleared", f.want(life{confirmed}, life{confirmed, withdrawn})[0].Cleared, f.at(100)+period+clearsAfter)
+	})
+}
+
+func TestAnAlertStandsWhenTheFarmHasLostItsSamplesSince(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		f.lack(1, series.Hole{Span: f.span(0, 20), Reason: records.HoldFull})
+		f.list(1, 5, 6)
+		f.runUntil(200)
+		f.want(life{confirmed})
+	})
+}
+
+func TestALateSpanIsJudgedThoughItsTaskRestartsDuringTheReview(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.cutOff(1, 5, 20)
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		f.inject(faults{noFetches: true})
+		f.replay(1, 5, 20)
+		f.runUntil(110)
+		f.want()
+		f.restart()
+		f.inject(faults{})
+		f.runUntil(115)
+		f.want(life{confirmed})
+	})
+}
+
+func TestASpanThatWasOutOfReachIsJudgedOnceItCanBeRead(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.lack(1, series.Hole{Span: f.span(5, 20), Reason: records.CopiesLost, Open: true})
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		f.lack(1) // Its edges are back. Nothing is listed, as it reached their logs in time.
+		f.runUntil(200)
+		f.want(life{confirmed})
+	})
+}
+
+func TestACommitThatTimedOutAndIsAppliedLaterLeavesNoAlertProvisional(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.cutOff(1, 5, 20)
+		f.heatUp(1, 10, 100)
+		f.runUntil(15)
+		f.inject(faults{noQuorum: true})
+		f.runUntil(30)
+		f.replay(1, 5, 20)
+		f.mu.Lock()
+		inDoubt := f.proposed
+		f.mu.Unlock()
+		f.runUntil(45)
+		for _, c := range inDoubt {
+			f.Apply(state.Command{Progress: c.Progress})
+		}
+		f.inject(faults{})
+		f.runUntil(200)
+		f.want(life{confirmed}, life{provisional, withdrawn})
+	})
+}

@@ -1,0 +1,291 @@
+package flow
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/source"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	second = sample.Second
+	// period is the time between samples. A span of heat has its first one period after its start.
+	period = edgetest.Period
+
+	hot     = "read nacelle temp | alert if above 70"
+	average = "read nacelle temp | group by farm | take average | alert if above 70"
+)
+
+// farm is a Farm with one edge and two turbines, and plays their source stages. Its times are in
+// seconds since the rule was saved. A nacelle is at 20 degrees, and at 100 while it is heated.
+type farm struct {
+	*edgetest.Ledger
+	t  *testing.T
+	t0 sample.Time
+
+	runner *Runner
+	stop   func()
+
+	mu       sync.Mutex
+	through  sample.Time          // How far the channels have come.
+	heat     map[int]sample.Spans // By turbine.
+	holes    map[int][]series.Hole
+	faults   faults
+	proposed []state.Command // What was offered to the ledger while it had no quorum.
+	shown    []state.Notice
+	history  map[records.AlertID][]records.Standing
+	betrayed []*state.Alert // Those that were withdrawn after being confirmed with nothing missing.
+}
+
+type faults struct{ noPushes, noFetches, oneDisk, noQuorum bool }
+
+// story runs a rule on a farm, under a clock of its own.
+func story(t *testing.T, rule string, play func(f *farm)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &farm{
+			Ledger: edgetest.NewLedger(2, "a"), t: t, t0: sample.Now(), through: sample.Now(),
+			heat: map[int]sample.Spans{}, holes: map[int][]series.Hole{}, history: map[records.AlertID][]records.Standing{},
+		}
+		f.Changed = f.noteStandings
+		f.SetRule(rule)
+		f.start()
+		defer func() { f.stop() }()
+		play(f)
+	})
+}
+
+func (f *farm) start() {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	runner := NewRunner(ctx, "a", f)
+	var work sync.WaitGroup
+	work.Go(runner.Run)
+	work.Go(func() {
+		var routedAt uint64
+		for beat := true; beat; beat = chans.Sleep(ctx, time.Duration(period)) {
+			routedAt = f.follow(runner, routedAt)
+			f.push(runner)
+		}
+	})
+	f.runner = runner
+	f.stop = func() {
+		cancel()
+		work.Wait()
+		runner.Wait()
+	}
+}
+
+// follow brings the runner up to date with the ledger, and returns the index of its routing.
+func (f *farm) follow(runner *Runner, routedAt uint64) uint64 {
+	table := f.Table("a")
+	f.Read(func(s *state.State) {
+		if table.RoutingAt != routedAt {
+			runner.Place(s, table)
+		}
+		runner.Follow(s)
+	})
+	return table.RoutingAt
+}
+
+func (f *farm) push(runner *Runner) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	span := sample.Span{From: f.through, To: sample.Now()}
+	f.through = span.To
+	for turbine := 1; turbine <= 2 && !f.faults.noPushes; turbine++ {
+		runner.Push("a", source.Push{Group: nacelle(turbine), Stretch: f.stretch(turbine, span)})
+	}
+}
+
+func nacelle(turbine int) sample.Group {
+	return sample.Group{Turbine: turbine, Kind: edgetest.NacelleTemp}
+}
+
+// stretch returns what the farm has of a span. The caller holds f.mu.
+func (f *farm) stretch(turbine int, span sample.Span) series.Stretch {
+	stretch := series.Stretch{Span: span}
+	var missing sample.Spans
+	for _, hole := range f.holes[turbine] {
+		hole.Span = hole.Span.Clip(span)
+		if !hole.Span.Empty() {
+			stretch.Holes, missing = append(stretch.Holes, hole), missing.Add(hole.Span)
+		}
+	}
+	temp := func(at sample.Time) float32 {
+		if f.heat[turbine].Meets(sample.Span{From: at - 1, To: at}) {
+			return 100
+		}
+		return 20
+	}
+	for _, part := range missing.Holes(span) {
+		stretch.Runs = append(stretch.Runs, edgetest.Temps(part, temp)...)
+	}
+	return stretch
+}
+
+func (f *farm) Fetch(_ context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.faults.noFetches {
+		return series.Stretch{}, source.ErrNotYet
+	}
+	span.To = max(span.From, min(span.To, f.through))
+	return f.stretch(g.Turbine, span), nil
+}
+
+func (f *farm) Secure(context.Context, string, uint64, []int, bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.faults.oneDisk {
+		return errors.New("it has found no second disk")
+	}
+	return nil
+}
+
+// Seen says that the source stages are never behind the ledger.
+func (f *farm) Seen() uint64 { return math.MaxUint64 }
+
+func (f *farm) Show(notices []state.Notice) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shown = append(f.shown, notices...)
+}
+
+func (f *farm) Commit(ctx context.Context, c state.Command) error {
+	f.mu.Lock()
+	noQuorum := f.faults.noQuorum
+	if noQuorum {
+		f.proposed = append(f.proposed, c)
+	}
+	f.mu.Unlock()
+	if noQuorum {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return f.Ledger.Commit(ctx, c)
+}
+
+func (f *farm) noteStandings(changes state.Changes) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, change := range changes.Alerts {
+		id := change.After.ID()
+		f.history[id] = slices.Compact(append(f.history[id], change.After.Standing))
+		sure := change.Before != nil && change.Before.Standing == confirmed && len(change.Before.Without) == 0
+		if sure && change.After.Standing == withdrawn {
+			f.betrayed = append(f.betrayed, change.After)
+		}
+	}
+}
+
+func (f *farm) at(s sample.Time) sample.Time { return f.t0 + s*second }
+
+func (f *farm) span(from, to sample.Time) sample.Span {
+	return sample.Span{From: f.at(from), To: f.at(to)}
+}
+
+func (f *farm) runUntil(s sample.Time) {
+	time.Sleep(time.Duration(f.at(s) - sample.Now()))
+	synctest.Wait()
+}
+
+func (f *farm) inject(faults faults) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.faults = faults
+}
+
+func (f *farm) heatUp(turbine int, from, to sample.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heat[turbine] = f.heat[turbine].Add(f.span(from, to))
+}
+
+// cutOff has a turbine's gateway keep a span to itself.
+func (f *farm) cutOff(turbine int, from, to sample.Time) {
+	f.lack(turbine, series.Hole{Span: f.span(from, to), Reason: records.SourceSilent, Open: true})
+}
+
+func (f *farm) lack(turbine int, holes ...series.Hole) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.holes[turbine] = holes
+}
+
+// replay has a turbine's gateway send all that it kept.
+func (f *farm) replay(turbine int, from, to sample.Time) {
+	f.lack(turbine)
+	f.list(turbine, from, to)
+}
+
+// list has the ledger list a span as late.
+func (f *farm) list(turbine int, from, to sample.Time) {
+	late := state.Late{Turbine: turbine, Kinds: sample.KindsOf(edgetest.NacelleTemp), Span: f.span(from, to)}
+	f.Apply(state.Command{Report: &state.Report{Late: []state.Late{late}}})
+}
+
+// restart starts a runner that knows only what the ledger does.
+func (f *farm) restart() {
+	f.stop()
+	f.start()
+}
+
+// alerts returns the ledger's, by rising time.
+func (f *farm) alerts() (alerts []*state.Alert) {
+	f.Read(func(s *state.State) {
+		for _, id := range s.Order {
+			alerts = append(alerts, s.Alerts[id])
+		}
+	})
+	slices.SortFunc(alerts, func(a, b *state.Alert) int { return int(a.Time - b.Time) })
+	return alerts
+}
+
+// life is every standing that an alert has had, in turn.
+type life []records.Standing
+
+const (
+	provisional = records.Provisional
+	confirmed   = records.Confirmed
+	withdrawn   = records.Withdrawn
+)
+
+// want checks the life of each alert that the ledger has, by rising time, and returns them.
+func (f *farm) want(lives ...life) []*state.Alert {
+	f.t.Helper()
+	alerts := f.alerts()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var got []life
+	var times []float64
+	for _, alert := range alerts {
+		got, times = append(got, f.history[alert.ID()]), append(times, (alert.Time-f.t0).Seconds())
+	}
+	if !slices.EqualFunc(got, lives, slices.Equal) {
+		f.t.Fatalf("the alerts at %v s have been %v, want %v", times, got, lives)
+	}
+	return alerts
+}
+
+func (f *farm) wantTime(what string, got, want sample.Time) {
+	f.t.Helper()
+	if got != want {
+		f.t.Errorf("%s at %v s, want %v s", what, (got - f.t0).Seconds(), (want - f.t0).Seconds())
+	}
+}
+
+func (f *farm) waiver(turbine int) (w state.Waiver) {
+	f.Read(func(s *state.State) { w = s.WaiverOf(state.Slot{Line: 1, Turbine: turbine}) })
+	return w
+}

@@ -1,0 +1,121 @@
+package source_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func TestAChannelFollowsWholeDataAtOnce(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 20)
+		got := f.pushed(5)
+		f.wantSamples(got.Runs, f.span(5, 20))
+		if late, _ := f.late(); len(got.Holes) > 0 || late.Meets(f.span(5, 20)) {
+			f.t.Errorf("it has the holes %v, and %v is late", got.Holes, late)
+		}
+	})
+}
+
+func TestAChannelGoesOnWithoutItsGatewayAndTheBacklogIsListed(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 10)
+		f.runUntil(20)
+		got := f.pushed(10)
+		if got.Span.To < f.at(17) || !slices.Equal(holesOf(got), sample.Spans{got.Span}) || !got.Holes[0].Open {
+			f.t.Fatalf("the task has been given %+v", got)
+		}
+		f.send(10, 20)
+		f.runUntil(21)
+		if late, _ := f.late(); !late.Covers(got.Span) {
+			f.t.Errorf("the task went without %v, and %v is late", got.Span, late)
+		}
+		f.wantSamples(f.fetch(f.span(5, 20)).Runs, f.span(5, 20))
+	})
+}
+
+func TestAResendIsNotLate(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 10)
+		f.send(6, 7)
+		f.stream(10, 12)
+		f.wantSamples(f.fetch(f.span(5, 12)).Runs, f.span(5, 12))
+		if late, _ := f.late(); late.Meets(f.span(5, 12)) {
+			f.t.Errorf("%v is late", late)
+		}
+	})
+}
+
+func TestTwoCopiesOfALateBatchDoNotHideEachOther(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 6)
+		f.stream(7, 15)
+		f.send(6, 7)
+		f.keep("b", edgetest.Batch(1, f.span(6, 7)))
+		f.stream(15, 16)
+		if late, _ := f.late(); !late.Covers(f.span(6, 7)) {
+			f.t.Errorf("only %v is late", late)
+		}
+	})
+}
+
+func TestAFetchGivesNoMoreThanTheChannelHasBrought(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 10)
+		if got := f.fetch(f.span(5, 60)); got.Span != f.span(5, 10) || len(got.Holes) > 0 {
+			f.t.Errorf("it gave %v, with the holes %v", got.Span, got.Holes)
+		}
+	})
+}
+
+func TestANewPrimaryHasThePastAndGoesOnWithNoHole(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 10)
+		f.machines["a"].Stop()
+		f.stream(10, 11)
+		f.Evict("a")
+		f.route("b", "c")
+		f.stream(11, 20)
+		f.wantSamples(f.fetch(f.span(0, 20)).Runs, f.span(0, 20))
+		if got := f.pushed(5); got.Span.To != f.at(20) || len(got.Holes) > 0 {
+			f.t.Errorf("the task has been given %v, with the holes %v", got.Span, got.Holes)
+		}
+	})
+}
+
+func TestAStrayIsFoundOnTheEdgesThatHaveIt(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 30)
+		// For a second, b and c believe that a has gone, and keep a batch between them.
+		other := edgetest.NewLedger(1, edges...)
+		other.Evict("a")
+		for _, edge := range []string{"b", "c"} {
+			f.machines[edge].Keeper.SetTable(other.Table(edge))
+		}
+		f.stream(30, 31)
+		f.route("b", "c")
+		f.stream(31, 40)
+		if late, _ := f.late(); !late.Covers(f.span(30, 31)) {
+			f.t.Errorf("only %v is late", late)
+		}
+		f.wantSamples(f.fetch(f.span(29, 40)).Runs, f.span(29, 40))
+	})
+}
+
+func TestAHoleIsNotBlamedOnTheSourceWhileBothCopiesAreAway(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 10)
+		for _, edge := range []string{"a", "b"} {
+			f.machines[edge].Stop()
+			f.Evict(edge)
+		}
+		f.route("c")
+		f.runUntil(20)
+		if holes := f.fetch(f.span(2, 8)).Holes; len(holes) != 1 || holes[0].Reason != records.CopiesLost || !holes[0].Open {
+			f.t.Errorf("the holes are %+v", holes)
+		}
+	})
+}

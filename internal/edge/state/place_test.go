@@ -1,0 +1,83 @@
+package state_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func (l *ledger) turbinesByPrimary() map[string]int {
+	count := map[string]int{}
+	for _, lanes := range l.Lanes {
+		count[lanes[0].Primary]++
+	}
+	return count
+}
+
+func TestALostEdgesTurbinesAreSharedAndNoOthersMove(t *testing.T) {
+	l := newLedger(t, hot, "a", "b", "c")
+	before := maps.Clone(l.Lanes)
+	l.setMember(second, "a", down)
+	if got := l.turbinesByPrimary(); !maps.Equal(got, map[string]int{"b": 3, "c": 3}) {
+		t.Errorf("the turbines are dealt as %v", got)
+	}
+	for turbine, lanes := range l.Lanes {
+		if moved := lanes[0].Since == l.Index; moved != (before[turbine][0].Primary == "a") {
+			t.Errorf("turbine %d was %+v, and is %+v", turbine, before[turbine], lanes)
+		}
+	}
+	l.setMember(2*second, "a", edgetest.Live("a"))
+	if got := l.turbinesByPrimary(); !maps.Equal(got, map[string]int{"a": 2, "b": 2, "c": 2}) {
+		t.Errorf("once it is back, they are dealt as %v", got)
+	}
+}
+
+func TestARestartedEdgeBeginsItsLanesAndTasksAnew(t *testing.T) {
+	l := newLedger(t, hot, "a")
+	l.waive(10*second, "a")
+	l.setMember(11*second, "a", state.Member{Role: state.Live, Boot: 2})
+	if l.Lanes[1][0].Since != l.Index || l.Tasks[slot(1)].OwnedAt != l.Index || l.WaiverOf(slot(1)).Through != t0+10*second {
+		t.Errorf("the lane is %+v, and the task %+v with %+v", l.Lanes[1][0], l.Tasks[slot(1)], l.WaiverOf(slot(1)))
+	}
+}
+
+func TestASecondGatewayGetsALaneOfItsOwnAndItsTasksFollow(t *testing.T) {
+	l := newLedger(t, hot, "a", "b", "c")
+	l.apply(second, state.Command{Claims: []state.Claim{
+		{Turbine: 1, Gateway: "scada", Kinds: sample.KindsOf(0, 1)},
+		{Turbine: 1, Gateway: "probe", Kinds: sample.KindsOf(1, edgetest.NacelleTemp)},
+	}})
+	lanes := l.Lanes[1]
+	if len(lanes) != 2 || lanes[1].Kinds != sample.KindsOf(edgetest.NacelleTemp) || lanes[0].Primary == lanes[1].Primary {
+		t.Fatalf("the lanes are %+v", lanes)
+	}
+	if owner := l.Tasks[slot(1)].Owner; owner != lanes[1].Primary {
+		t.Errorf("its samples go to %s, and its task runs on %s", lanes[1].Primary, owner)
+	}
+}
+
+func TestNextView(t *testing.T) {
+	live, up := state.Member{Role: state.Live, Boot: 1}, state.Sighting{Boot: 1}
+	view := state.View{Edges: map[string]state.Member{"a": live, "b": live, "c": live}}
+	type seen = map[string]state.Sighting
+	type roles = map[string]state.Role
+	for name, c := range map[string]struct {
+		seen seen
+		want roles // Nil for no change.
+	}{
+		"all is well":   {seen: seen{"a": up, "b": up, "c": up}},
+		"no majority":   {seen: seen{"a": up}},
+		"one is gone":   {seen{"a": up, "b": up}, roles{"a": state.Live, "b": state.Live, "c": state.Down}},
+		"one restarted": {seen{"a": up, "b": up, "c": {Boot: 2}}, roles{"a": state.Live, "b": state.Live, "c": state.Joining}},
+		"one goes deaf": {seen{"a": up, "b": up, "c": {Boot: 1, Deaf: []string{"b"}}}, roles{"a": state.Live, "b": state.Live, "c": state.Down}},
+		"a broken path": {seen{"a": up, "b": {Boot: 1, Deaf: []string{"a"}}, "c": up}, roles{"a": state.Live, "b": state.Down, "c": state.Live}},
+	} {
+		got := view.Next(t0, "a", []string{"a", "b", "c"}, c.seen)
+		if !maps.EqualFunc(got, c.want, func(m state.Member, role state.Role) bool { return m.Role == role }) {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

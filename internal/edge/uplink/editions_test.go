@@ -1,0 +1,100 @@
+package uplink
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const lateEdition = 7
+
+var lateSpan = sample.Span{From: t0, To: t0 + 10*second}
+
+// reopened is a cut that wants lateSpan again.
+func reopened(replaces bool) *cut.Cut {
+	c := cutOf("a", 1, 0, 1)
+	c.Rev = lateEdition
+	c.Wants[0].Span, c.Wants[0].Edition, c.Wants[0].Replaces = lateSpan, lateEdition, replaces
+	return c
+}
+
+func (d *driver) reopenAs(c *cut.Cut) {
+	d.setCuts(d.now, []*cut.Cut{c}, func(p *plan.Part) []sample.Group { return []sample.Group{{Turbine: p.Turbines[0]}} })
+}
+
+// ask returns the pulls that are due a second later.
+func (d *driver) ask() []*pull {
+	d.now += second
+	pulls, _ := d.next(d.now, 1<<20, func(satlink.Class, int64) int { return 0 })
+	return pulls
+}
+
+// wantAsked checks that exactly one span is pulled again, in the late edition.
+func (d *driver) wantAsked(t *testing.T, span sample.Span) *pull {
+	t.Helper()
+	if settled := d.settle(d.now, nil); len(settled) > 0 {
+		t.Fatalf("the cut ends without the late samples: %+v", settled)
+	}
+	pulls := d.ask()
+	if len(pulls) != 1 || pulls[0].span != span || pulls[0].edition != lateEdition {
+		t.Fatalf("it makes %d pulls, want one of %v: %v", len(pulls), span, pulls)
+	}
+	return pulls[0]
+}
+
+func TestLateSamplesAreSentOnlyWhereAPieceHadAGap(t *testing.T) {
+	gap := records.Gap{Span: sample.Span{From: t0 + 2*second, To: t0 + 4*second}, Reason: records.SourceSilent}
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	d.run(second, gap)
+	d.reopenAs(reopened(false))
+	p := d.wantAsked(t, gap.Span)
+
+	piece := records.Piece{Group: p.group, Span: p.span}
+	d.pulled(p, &piece, lateEdition, d.now)
+	d.saved(&piece, lateEdition)
+	d.reopenAs(reopened(false))
+	if pulls, settled := d.ask(), d.settle(d.now, nil); len(pulls) > 0 || len(settled) != 1 || len(settled[0].Left) > 0 {
+		t.Errorf("once that is saved, it pulls %v and settles %+v", pulls, settled)
+	}
+}
+
+func TestLateSamplesThatLieAmongOthersHaveTheirWholeSpanSentAgain(t *testing.T) {
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	d.run(second)
+	d.reopenAs(reopened(true))
+	d.wantAsked(t, lateSpan)
+}
+
+func TestAPieceThatWasOnItsWayDoesNotStandForALaterEdition(t *testing.T) {
+	for _, reopenedAt := range []string{"the holder", "the link"} {
+		t.Run(reopenedAt, func(t *testing.T) {
+			d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+			p := d.ask()[0]
+			piece := records.Piece{Group: p.group, Span: p.span}
+			if reopenedAt == "the holder" {
+				d.reopenAs(reopened(true))
+			}
+			d.pulled(p, &piece, lateEdition-1, d.now)
+			d.reopenAs(reopened(true))
+			d.saved(&piece, lateEdition-1)
+			d.wantAsked(t, lateSpan)
+		})
+	}
+}
+
+func TestAPieceThatAlreadyHasTheLateSamplesIsNotSentTwice(t *testing.T) {
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	p := d.ask()[0]
+	d.reopenAs(reopened(true))
+	piece := records.Piece{Group: p.group, Span: p.span}
+	d.pulled(p, &piece, lateEdition, d.now)
+	d.saved(&piece, lateEdition)
+	if pulls := d.ask(); len(pulls) > 0 || !slices.Equal(d.group(p.group).saved, sample.Spans{p.span}) {
+		t.Errorf("it pulls %v, and has saved %v", pulls, d.group(p.group).saved)
+	}
+}
