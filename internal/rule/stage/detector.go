@@ -191,13 +191,26 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	}
 	if e.Severity != 0 && !d.cond.Clear.Manual && t >= d.endsFrom[key] && (d.silence == nil || silent&recovered != 0) &&
 		(!d.judging || some&moving != 0 && every&recovered != 0) {
-		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) {
+		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) || d.hasJustLost(key, e.Missing, t) {
 			return true
 		}
 		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
 		e.Severity = 0
 	}
 	return waits
+}
+
+// hasJustLost reports whether one of the detector's own members has no value at t. Between ticks, the roll call has yet to see that.
+func (d *detector) hasJustLost(key int, excused Members, t sample.Time) bool {
+	if !d.judging || d.roll == nil || d.roll.step < len(d.cond.Steps) {
+		return false
+	}
+	for place, column := range d.roll.keys[key].columns {
+		if !excused.has(place) && d.current(column, t) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // raise raises a key's alert for one of the tests.

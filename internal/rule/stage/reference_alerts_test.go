@@ -201,9 +201,12 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 			continue
 		}
 		var now []*finding
-		for _, k := range members {
+		var lacksOne bool // Of the members that were there at the last raise.
+		for place, k := range members {
 			if f := findingAt(findings[k], m.t); f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
 				now = append(now, f)
+			} else if place/8 >= len(excused) || excused[place/8]&(1<<(place%8)) == 0 {
+				lacksOne = limits && r.c.Merge() == len(r.c.Steps)
 			}
 		}
 		quiet := findingAt(silences, m.t-1+sample.Time(m.tick))
@@ -221,7 +224,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		recovered := slices.ContainsFunc(now, func(f *finding) bool { return f.moving }) && !slices.ContainsFunc(now, func(f *finding) bool { return !f.recovered })
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
 		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
-		held := ends && severity != 0 && calls.lacks(excused, m.t-r.c.Clear.For)
+		held := ends && severity != 0 && (lacksOne || calls.lacks(excused, m.t-r.c.Clear.For))
 		waits := unchecked && calls.lacks(excused, m.t) && r.opened(key, m.t) <= m.t-plan.Tick
 		closed = closed || held || waits
 		switch {
