@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -86,6 +87,7 @@ type gateway struct {
 	model         *sim.Turbine
 	events        []sim.Event // In absolute time, and in its order.
 	kinds         [][]*sensor
+	creds         *trust.Credentials
 	dawdle        func()
 
 	boot   uint32
@@ -103,6 +105,9 @@ func (r *run) newGateway(farm, turbine, number int) *gateway {
 		habit: r.habits()[number-1], run: r, farm: farm, turbine: turbine, addr: gatewayAddr(farm, turbine, number),
 		edges: r.edgesOf(farm), model: r.model.Turbine(farm, turbine), dawdle: r.dawdle(farm, turbine),
 	}
+	var err error
+	g.creds, err = r.authority.Issue(g.identity())
+	r.check(err)
 	for _, m := range r.allMishaps() {
 		isMine := m.gateway == number || m.gateway == 0 && !g.steady
 		if m.Farm == farm && (m.Turbine == 0 || m.Turbine == turbine) && isMine {
@@ -223,7 +228,7 @@ func (g *gateway) stop() {
 }
 
 func (g *gateway) identity() trust.Identity {
-	return trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: "gateways"}
+	return trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: strings.ReplaceAll(g.addr, " ", "-")}
 }
 
 // edgesOf lists a farm's machines. An operator lists a new one on the gateways first.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -22,7 +21,7 @@ func TestSuppressedMarkerSpoilsOnlyItsDescendants(t *testing.T) {
 			for _, a := range r.list(r.groups[0]) {
 				var want []int
 				if a.Rule == 2 && a.Turbine == 1 {
-					want = []int{2}
+					want = []int{0, 2}
 				}
 				var steps []int
 				for _, m := range r.picture(a).Missing {
@@ -36,6 +35,55 @@ func TestSuppressedMarkerSpoilsOnlyItsDescendants(t *testing.T) {
 			}
 		})
 	}, allComplete)
+}
+
+// withoutMarkers drops some markers until the deadline has passed, and checks each record then. All must be complete afterwards.
+func withoutMarkers(t *testing.T, s *script, component string, check func(*run, api.Picture)) {
+	s.add(fault{kind: suppressMarkers, at: second, length: 310 * second, farm: 1, component: component})
+	play(t, s, func(r *run) {
+		r.at(308*second, func() {
+			alerts := r.list(r.groups[0])
+			if len(alerts) == 0 {
+				r.Error("there is no alert")
+			}
+			for _, a := range alerts {
+				p := r.picture(a)
+				hasOtherReason := slices.ContainsFunc(p.Missing, func(m api.Missing) bool { return m.Reason != "marker_not_arrived" })
+				if a.State != api.Partial || hasOtherReason {
+					r.Errorf("%s is %s, and lacks %+v", r.describe(a), a.State, p.Missing)
+				}
+				check(r, p)
+			}
+		})
+	}, allComplete)
+}
+
+func TestNothingIsRecordedWithoutMarkers(t *testing.T) {
+	for _, c := range []rule{rawLimit, storm} {
+		t.Run(c.name, func(t *testing.T) {
+			s := small(c)
+			s.turbines = 2
+			s.trip(c, 1, 0, 5*second)
+			withoutMarkers(t, s, "", func(r *run, p api.Picture) {
+				rec, err := r.fetchAll(p.Alert)
+				r.check(err)
+				if len(rec.samples) > 0 {
+					r.Errorf("%s has samples of %v", r.describe(p.Alert), rec.streams())
+				}
+			})
+		})
+	}
+}
+
+func TestRelatedStreamNeedsItsMarkers(t *testing.T) {
+	s := small(rule{"related", "read nacelle temp | alert if above 70 | snapshot only power, wind speed", rawLimit.anomaly})
+	s.turbines = 1
+	s.trip(s.rules[0], 1, 1, 5*second)
+	withoutMarkers(t, s, "grid", func(r *run, p api.Picture) {
+		if len(p.Missing) != 1 || p.Missing[0].Name != "power" || spanOf(p.Missing[0].Span) != window(p.Alert) {
+			r.Errorf("%s should lack its window of power alone, and lacks %+v", r.describe(p.Alert), p.Missing)
+		}
+	})
 }
 
 func (r *run) fleet() api.Farm {
@@ -84,38 +132,24 @@ func TestSlowMarker(t *testing.T) {
 
 func TestNoOutbox(t *testing.T) {
 	s := small(rawLimit)
-	s.outboxMB = new(int64(0))
+	s.holdMB, s.outboxMB = new(int64(0)), new(int64(0))
 	s.trip(rawLimit, 1, 1, 5*second)
-	s.add(fault{kind: linkDown, at: second, length: minute, farm: 1})
-	play(t, s, func(r *run) { r.at(29*second, r.wantProblem) }, partialFor("outbox_full"))
+	s.add(fault{kind: linkDown, at: second, length: 3 * minute, farm: 1}, fault{kind: blackout, at: 150 * second, length: second, farm: 1})
+	play(t, s, func(r *run) { r.at(149*second, r.wantProblem) }, partialFor("outbox_full", "hold_full"))
 }
 
-func TestHoldStaysAllButEmpty(t *testing.T) {
-	t.Run("healthy", func(t *testing.T) {
-		play(t, everyRule(10*second), func(r *run) {
-			for at := second; at < 80*second; at += 2 * second {
-				r.at(at, func() {
-					if bytes := r.holdBytes(); bytes > 0 {
-						r.Errorf("the hold has %d bytes", bytes)
-					}
-				})
+// A dead turbine must not keep the log from letting go.
+func TestLogKeepsToItsBudget(t *testing.T) {
+	s := everyRule(10 * second)
+	s.holdMB = new(int64(2))
+	s.events = append(s.events, sim.Event{Type: sim.Death, Farm: 1, Turbine: 1, At: minute})
+	play(t, s, func(r *run) {
+		r.at(6*minute, func() {
+			for _, e := range r.fleet().Edges {
+				if e.HoldBytes > e.HoldBudget || e.OutboxBytes > 0 {
+					r.Errorf("%s keeps %d bytes of a budget of %d, and %d for records", e.Name, e.HoldBytes, e.HoldBudget, e.OutboxBytes)
+				}
 			}
-		}, allComplete)
-	})
-	t.Run("a dead turbine", func(t *testing.T) {
-		s := small(rawLimit, rolling, acrossTurbines, storm)
-		s.events = []sim.Event{{Type: sim.Death, Farm: 1, Turbine: 1, At: second}}
-		play(t, s, func(r *run) {
-			// What is left is the dead turbine's own last minute, twice: 14 sensors at 10 Hz.
-			const limit = 2 * 60 * 14 * 10 * 8
-			for _, at := range []sample.Time{100 * second, 180 * second, 240 * second} {
-				r.at(at, func() {
-					bytes := r.holdBytes()
-					if r.Logf("%d bytes after %v s", bytes, at.Seconds()); at > 170*second && bytes > limit {
-						r.Fail()
-					}
-				})
-			}
-		}, nil)
-	})
+		})
+	}, allComplete)
 }

@@ -128,9 +128,21 @@ type place struct {
 	sample.Group
 }
 
+// content tells one edition of a piece from another.
+type content struct {
+	span   sample.Span
+	digest uint64
+}
+
+type sentPiece struct {
+	records.Piece
+	content
+}
+
 type savedSpans struct {
 	spans sample.Spans
 	at    sample.Time
+	content
 }
 
 type tappedConn struct {
@@ -138,11 +150,14 @@ type tappedConn struct {
 	*traffic
 	farm    int
 	began   sample.Time
-	unsaved map[uint64][]records.Piece
+	unsaved map[uint64][]sentPiece
+	checks  map[uint64]*records.Check
+	// differs is where headquarters has said that it has other samples than the farm, which has had late ones.
+	differs map[sample.Group]sample.Spans
 }
 
 func (t *traffic) tap(farm int, conn satlink.Conn) satlink.Conn {
-	return &tappedConn{conn, t, farm, sample.Now(), map[uint64][]records.Piece{}}
+	return &tappedConn{conn, t, farm, sample.Now(), map[uint64][]sentPiece{}, map[uint64]*records.Check{}, map[sample.Group]sample.Spans{}}
 }
 
 func withSamples(p records.Piece) sample.Spans {
@@ -159,13 +174,21 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 		return err
 	}
 	c.mu.Lock()
-	for _, p := range up.Pieces {
-		c.unsaved[up.N] = append(c.unsaved[up.N], p)
+	if up.Check != nil {
+		c.checks[up.N] = up.Check
+	}
+	for i, p := range up.Pieces {
+		sent := sentPiece{p, content{p.Span, up.Marks[i].Digest}}
+		c.unsaved[up.N] = append(c.unsaved[up.N], sent)
 		for _, saved := range c.saved[place{c.farm, p.Group}] {
 			// An old leader and a new one may both be connected for a moment.
 			known := saved.at < c.began || saved.at > c.began+5*second && sample.Now()-saved.at > 5*second
 			for _, span := range withSamples(p) {
-				if again := saved.spans.Clip(span); known && len(again) > 0 {
+				again := saved.spans.Clip(span)
+				if saved.content != sent.content {
+					again = again.Minus(c.differs[p.Group])
+				}
+				if known && len(again) > 0 {
 					c.resent = append(c.resent, fmt.Sprintf("promise 9, resent: farm %d sent %.3f s of %v again, %.3f s after its acknowledgement",
 						c.farm, again.Len().Seconds(), p.Group, (sample.Now()-saved.at).Seconds()))
 				}
@@ -184,10 +207,15 @@ func (c *tappedConn) Receive(ctx context.Context) ([]byte, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, n := range down.Differs {
+		if check := c.checks[n]; check != nil {
+			c.differs[check.Group] = c.differs[check.Group].Add(check.Span)
+		}
+	}
 	for _, n := range down.Saved {
 		for _, p := range c.unsaved[n] {
 			at := place{c.farm, p.Group}
-			c.saved[at] = append(c.saved[at], savedSpans{withSamples(p), sample.Now()})
+			c.saved[at] = append(c.saved[at], savedSpans{withSamples(p.Piece), sample.Now(), p.content})
 		}
 		delete(c.unsaved, n)
 	}

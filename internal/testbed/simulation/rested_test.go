@@ -11,7 +11,7 @@ import (
 // which shows when the resend ended. The rule's 10 s of silence count from their arrival at the latest.
 func TestSilenceIsSeenWhenAReplayEnds(t *testing.T) {
 	s := small(silent, rawLimit)
-	s.gatewayBits = 1.5e5
+	s.gatewayBits = 5e4
 	s.add(fault{kind: blackout, at: second, length: 20 * second, farm: 1})
 	s.trip(rawLimit, 1, 1, 23*second)
 	s.events = append(s.events, sim.Event{Type: sim.Silence, Farm: 1, Turbine: 1, At: 24 * second, For: minute})

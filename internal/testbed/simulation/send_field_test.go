@@ -49,7 +49,7 @@ func (g *gateway) startField() *fieldSender {
 	ctx, cancel := context.WithCancel(g.run.ctx)
 	f := &fieldSender{
 		gateway: g, own: g.host, cancel: cancel, done: make(chan struct{}),
-		config: g.run.groups[g.farm].gatewayCreds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: g.farm}),
+		config: g.creds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: g.farm}),
 		rng:    rand.New(rand.NewPCG(g.run.seed, uint64(g.booted)+uint64(g.turbine))),
 	}
 	wires := map[protocol]wire{line: newLineWire(f), mqttJSON: &jsonWire{broker{fieldSender: f}}, sparkplug: &sparkplugWire{broker: broker{fieldSender: f}}}

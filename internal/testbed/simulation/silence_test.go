@@ -35,7 +35,7 @@ func TestSlowReplayIsNoSilence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := small(silent, rawLimit)
-			s.gatewayBits = 1.5e5 // About four times what a turbine sends, so that two minutes take 40 s.
+			s.gatewayBits = 6e4 // Under twice what a turbine sends, so that a minute takes half a minute.
 			s.trip(rawLimit, 1, 1, 50*second)
 			s.events = append(s.events, interruption...)
 			s.add(fault{kind: blackout, at: second, length: minute, farm: 1})

@@ -69,14 +69,13 @@ type world struct {
 
 // group is headquarters or a farm.
 type group struct {
-	farm         int
-	founders     map[string]string
-	machines     []*machine
-	gatewayCreds *trust.Credentials
-	api          *client.API
-	leader       atomic.Pointer[machine] // The edge that last dialled headquarters.
-	link         []*fault                // Those in force.
-	starved      []*fault                // Likewise.
+	farm     int
+	founders map[string]string
+	machines []*machine
+	api      *client.API
+	leader   atomic.Pointer[machine] // The edge that last dialled headquarters.
+	link     []*fault                // Those in force.
+	starved  []*fault                // Likewise.
 }
 
 type machine struct {
@@ -127,10 +126,6 @@ func (w *world) build() {
 			size = w.hq
 		}
 		w.groups = append(w.groups, g)
-		if farm > 0 {
-			g.gatewayCreds, err = w.authority.Issue(trust.Identity{Role: trust.Gateway, Farm: farm, Name: "gateways"})
-			w.check(err)
-		}
 		for range size {
 			m := w.addMachine(g)
 			g.founders[m.name] = m.addr()
