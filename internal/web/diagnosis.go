@@ -35,7 +35,7 @@ func (s *Server) diagnose(f *api.Farm) {
 	case len(f.Edges) == 0:
 		problem("The farm has not yet reported on its machines.")
 	case 2*live <= len(f.Edges):
-		problem("The farm has lost its quorum, with %d of %s in touch. Do not count on its alerts.", live, api.Count(len(f.Edges), "edge machine"))
+		problem("The farm has lost its quorum, with %d of %s in touch. Its alerts are provisional, and it may not hear every gateway.", live, api.Count(len(f.Edges), "edge machine"))
 	case f.SensorsSeen == 0:
 		f.Alerting = api.AlertingNo
 		problem("The farm hears no sensor, so only a rule about silence can fire.")

@@ -9,7 +9,7 @@ import (
 
 // Timely is how long after its time a sample may arrive, and still count as heard at that time.
 // Otherwise it is heard at its arrival.
-const Timely = 2 * sample.Second
+const Timely = 250 * sample.Millisecond
 
 // timelyFor returns the times that are timely for an arrival.
 func timelyFor(arrived sample.Time) sample.Span {

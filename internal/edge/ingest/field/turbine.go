@@ -131,7 +131,7 @@ func (t *turbine) followers(g *gateway, e *log.Entry, signs []sample.KindID, onC
 // dropRepeats thins out what a gateway sends when it polls a value with the time of its last change.
 // It drops a sample only if this edge has just kept the same one twice. It returns what to remember of the rest.
 func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID]repeat {
-	old := arrived - series.Timely
+	old := arrived - 2*sample.Second
 	if len(t.repeats) == 0 && (p.times.Empty() || p.times.From >= old) {
 		return nil
 	}
