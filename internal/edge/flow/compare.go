@@ -126,6 +126,6 @@ func (t *task) waiver() state.Waiver {
 			unsure = unsure.Hull(sample.Span{From: f.Time - 1, To: f.Time})
 		}
 	}
-	w.Doubts = w.Doubts.Add(unsure)
+	w.Doubts, w.Holes = w.Doubts.Add(unsure), t.knownHoles()
 	return w
 }

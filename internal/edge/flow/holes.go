@@ -19,6 +19,7 @@ const (
 	awayFor = 3 * sample.Minute
 	// listedHoles is how many of one group's holes an alert names one by one.
 	listedHoles = 4
+	mostHoles   = 1000
 )
 
 // holes is what a run's inputs have lacked, each group's by rising time.
@@ -57,6 +58,10 @@ func (h *holes) add(g sample.Group, hole series.Hole) {
 func (h holes) forget(before sample.Time) {
 	for g, list := range h {
 		h[g] = slices.DeleteFunc(list, func(hole series.Hole) bool { return hole.Span.To < before })
+		if n := len(h[g]); n > mostHoles { // The oldest become one.
+			h[g][n/2].Span.From, h[g][n/2].Open = h[g][0].Span.From, false
+			h[g] = slices.Delete(h[g], 0, n/2)
+		}
 		if len(h[g]) == 0 {
 			delete(h, g)
 		}
@@ -85,6 +90,27 @@ func (r *run) assess(f *finding) {
 		}
 		for _, span := range spans {
 			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
+		}
+	}
+}
+
+// knownHoles lists, one span a group, the holes that could still bear on an alert, but that a new run would not read.
+func (t *task) knownHoles() (known []records.Skip) {
+	if t.front == nil || t.memory == t.warmUp {
+		return nil
+	}
+	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
+		list := t.front.holes[g]
+		known = append(known, records.Skip{Group: g, Span: list[0].Span.Hull(list[len(list)-1].Span)})
+	}
+	return known
+}
+
+// recall takes the holes that an earlier run met before this one's start.
+func (r *run) recall(known []records.Skip) {
+	for _, skip := range known {
+		if span := skip.Span.Clip(sample.Span{To: r.start}); !span.Empty() {
+			r.holes.add(skip.Group, series.Hole{Span: span, Reason: records.SourceSilent})
 		}
 	}
 }

@@ -169,7 +169,7 @@ func condense(waivers map[state.Slot]state.Waiver, placed *placement, now sample
 	}
 	except := map[state.Slot]state.Waiver{}
 	for slot, w := range waivers {
-		if len(w.Doubts) > 0 || w.Through < usual.Through && !placed.tasks[slot].finishedAt(w.Through) {
+		if len(w.Doubts)+len(w.Holes) > 0 || w.Through < usual.Through && !placed.tasks[slot].finishedAt(w.Through) {
 			w.Seen = seen
 			except[slot] = w
 		}

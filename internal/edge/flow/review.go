@@ -27,7 +27,7 @@ type review struct {
 	believedThrough sample.Time
 	// agrees says that it stopped short of the front, whose later findings it would only repeat.
 	agrees bool
-	took   time.Duration
+	took   time.Duration // Without its waits for a source stage.
 }
 
 // believed lists the alerts that stand as far as this task knows, by rising time.
@@ -100,14 +100,13 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 			v.believedThrough = min(v.believedThrough, last.Stopped) // The front has not heard of that clear.
 		}
 	}
-	clears := t.clears(farm)
+	clears, known := t.clears(farm), t.knownHoles()
 	r.work.Go(func() {
-		began := time.Now()
 		v.run = newRun(&t.spec, since, v.believed, clears)
+		v.recall(known)
 		if !r.runReview(t, v, max(late.To, since)+t.warmUp) {
 			return
 		}
-		v.took = time.Since(began)
 		t.mu.Lock()
 		t.reviewed = v
 		t.mu.Unlock()
@@ -158,6 +157,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
 	r.reviews <- struct{}{}
 	defer func() { <-r.reviews }()
+	began, before := time.Now(), v.done
 	fetched := r.fetch(v.inputs, spans, v.testsSilence)
 	step.after(fetched)
 	for i, stretch := range fetched {
@@ -166,6 +166,9 @@ func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
 		}
 	}
 	v.advance()
+	if v.done > before {
+		v.took += time.Since(began)
+	}
 }
 
 // sameEpisodes reports whether the alerts that are active are those that were believed to be.

@@ -65,11 +65,7 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.clears = slices.DeleteFunc(clears, func(f *finding) bool { return f.stopped <= since })
 	slices.SortStableFunc(r.clears, func(a, b *finding) int { return cmp.Compare(a.stopped, b.stopped) })
 
-	warmUp := s.warmUp
-	if len(r.open) == 0 {
-		warmUp = s.condition().CalmWarmUp()
-	}
-	r.start = max(s.dataFrom, since-warmUp)
+	r.start = max(s.dataFrom, since-s.warmUp)
 	r.done, r.kept = r.start, -sample.Forever
 	r.cursors = slices.Repeat([]sample.Time{r.start}, len(s.inputs))
 	r.stages = stage.New(s.condition(), s.catalog, s.farm, s.slot.Partition(), r.start)

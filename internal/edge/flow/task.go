@@ -90,7 +90,7 @@ func newTask(farm *state.State, slot state.Slot) *task {
 		warmUp: condition.WarmUp(), memory: condition.WarmUp(),
 	}}
 	if condition.Clear.Manual || condition.Clear.Check != "" { // An episode can then outlast its cause for ever.
-		t.memory = max(t.memory, sample.Hour)
+		t.memory = state.LateLimit
 	}
 	t.findInputs()
 
@@ -105,6 +105,7 @@ func newTask(farm *state.State, slot state.Slot) *task {
 	t.secured = since
 	if since < t.until {
 		t.front = newRun(&t.spec, since, t.believed(farm), t.clears(farm))
+		t.front.recall(waiver.Holes)
 		t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
 		t.lookAhead()
 	}

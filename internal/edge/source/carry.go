@@ -34,6 +34,8 @@ func (s *Stages) runCarries(ctx context.Context) {
 // carry logs a report-on-change group's last values again, so that no later read has to look further
 // back, or on other edges. They may differ from those of any carry since some time.
 func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
+	c.carrying <- struct{}{}
+	defer func() { <-c.carrying }()
 	now := sample.Now()
 	s.mu.Lock()
 	if s.channel(c.group) != c {

@@ -45,6 +45,7 @@ type channel struct {
 	blind bool
 	// Its last values were last carried at carriedAt, as they were at carriedThrough.
 	carriedAt, carriedThrough sample.Time
+	carrying                  chan struct{} // Full during a carry.
 	// heldFrom is from when this edge has had a copy of every entry, as the standby. The edges that are away can't add to that.
 	heldFrom sample.Time
 
@@ -60,7 +61,7 @@ type channel struct {
 func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
 	takeover := sample.Now() + s.Mesh.Ahead()
-	c := &channel{group: g, shape: s.table.Shape(g), tenure: tenure, began: time.Now(), served: takeover}
+	c := &channel{group: g, shape: s.table.Shape(g), tenure: tenure, began: time.Now(), served: takeover, carrying: make(chan struct{}, 1)}
 	c.elsewhere = sample.Spans{{From: -sample.Forever, To: takeover + 5*sample.Second}}
 	if c.shape.OnChange {
 		c.elsewhere[0].To = sample.Forever // Until its last values have been carried here.

@@ -31,6 +31,8 @@ type Waiver struct {
 	Through sample.Time
 	Seen    uint64
 	Doubts  sample.Spans
+	// Holes is what a task whose episodes can outlast their causes has gone without. Later alerts must name it.
+	Holes []records.Skip
 }
 
 // WaiverOf returns a task's waiver.
