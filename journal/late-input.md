@@ -1,0 +1,70 @@
+# Alerts that end up right
+
+## The problem
+
+Release 0.1.0 let a timeout give the final answer. A rule across turbines went on without a gateway that was unheard for 2 s, and never judged that span again.
+With half of a farm's gateways away for 5 s, four of four farm-wide alerts were missed and one was invented, with a complete record.
+Each patch (witnesses, vouching, stand-ins, spare notes) narrowed one case and added a state. About 45 breaches were known, most with one fault or none.
+
+"Within a second", "never wrong" and "never withdrawn" can't all hold when input is late. So the third goes: an alert has a standing.
+
+## What was chosen
+
+Three rules, and nothing else:
+
+1. **A channel never waits long.** Its source stage goes on by the clock and leaves a hole. Tasks are plain followers, with no idea of silence or patience.
+2. **Whatever lands behind a frontier goes through the ledger**, as a late span. That one list drives tasks, cuts and seals.
+3. **A task says what its alerts should look like, until the ledger agrees.** It doesn't send events. So a failover, a review and a notice from a split farm are all the same thing: a difference.
+
+## Options
+
+| | Idea | Why not, or why |
+|---|---|---|
+| A | A settled run that waits at every hole, and a provisional run forked from it after 2 s | The first design. It needs two live runs for as long as a turbine is dead, a way to clone a run, and a committed decision to give a hole up. Input behind the settled run still needs a restart, so it has everything in B as well |
+| B | One live run, and a review only when late samples really come | **Chosen.** A hole that is never filled costs nothing more. The price is a replay of one warm-up for each late span |
+| C | Tasks within one turbine wait for their source, as in 0.1.0, and only the others go on | Saves B's replay after a gateway's hiccup. But then "late" differs for each task, so each must notice it for itself, also while it is failing over. Dropped on paper after three such cases |
+
+For how a new owner learns of late samples:
+
+| | Idea | Why not, or why |
+|---|---|---|
+| D | Each waiver has a position in every edge's log, and a new owner asks all edges for what came since | Positions must flow from source stages to tasks across machines, and an edge that is away leaves every waiver open |
+| E | A gateway's acknowledgement waits until the late span is committed | Simple, but nothing late could be acknowledged without a quorum |
+| F | Each edge audits its own log, and reports what no rightful primary vouched for | **Chosen.** No edge asks another anything. It reports too much after a failover, which costs reviews and nothing else |
+
+A review that always ran on to the present would be simplest. But an edge that returns after an hour reports its last two seconds, and a fifth of the farm's tasks would replay that hour.
+So a review stops once it is a warm-up past the late span and has the same episodes open as the ledger had.
+
+## Where this departs from the first design
+
+- **If late input moves an alert's time, the old alert is withdrawn and a new one raised.** An id is a hash of rule, key, severity and time, and so is a window.
+  Keeping one id for two times would have meant records whose windows move between revisions.
+- **Giving a hole up is not a ledger entry.** It needs none, because samples that come afterwards are listed as late anyway. It is only the moment, 60 s after the hole began, at which "provisional" becomes "confirmed, without this".
+- **The horizon is gone.** It said what to hold for lagging rules for up to 15 minutes. A log that keeps everything for hours holds more, and other farms' cuts need no waivers either.
+- **Stages log no state.** The log keeps the inputs of long look-backs beyond its budget instead, laid out by kind. An hour of one kind reads in 25 ms.
+- **One task serves all versions of a rule that have the same condition.** 0.1.0 handed episodes from one version's task to the next, which late input would have had to repeat.
+
+## Confirming without a second message
+
+An alert may be confirmed only from input that is on two disks. Syncing before the stages run would add up to 100 ms to every alert, and a slow disk would stop alerting.
+Raising every alert as provisional and then confirming it would double a storm's bytes on the link.
+So a new alert is held while its source's two disks sync at once, for 200 ms at most. On `single`, the median alert still reaches the farm's feed in under 10 ms.
+
+## What was wrong at first
+
+An independent reading found nineteen faults within minutes, and the first two needed no failure at all.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Audits fell behind by 0.9 s each second | A standby passes a copy once its primary's report covers it. Each edge's report stopped at its first unpassed copy, and two edges hold each other's copies | Two stamps: one for an edge's own entries, one for all |
+| Nine fetches in ten were refused | A fetch asked for the ledger's last index, which source stages reached only once a second | Ask for the last late span's index |
+| A report-on-change value could be lost for good | A change that landed between a carry's read and its append was superseded by it, and was not late | A carry counts as a read: the frontier moves first |
+| A woken edge invented silences | It went on by the clock before it had read its sockets | Frontiers wait 2.5 s after any pause of the edge's own |
+| An alert was confirmed and then withdrawn | A restarted run read only 3 s back, and didn't know of an open hole 5 s before | Always read a whole warm-up, and keep older holes in the waiver where an episode can outlast its cause |
+| Alerts near two dead edges stayed provisional for ever | Holes that may be on absent edges were never given up | They are after 3 minutes, and are reviewed whenever the view changes |
+
+Wrong guesses:
+
+- That a durable log makes a gateway's resend useless. With both holders away, it is the only copy in reach, and five old stories said so at once. Recall came back, but now the taker alone drives it.
+- That a sample which arrives within 2 s may count as heard at its own time. An 11.4 s outage then hid a `silent for 10s` alert, since the backlog's last 2 s were "timely". It is 250 ms now.
+- That sending a doubtful span again is harmless. Every failover then resent up to 5 s of field samples that HQ already had. The farm now asks HQ first, with the span's digest.
