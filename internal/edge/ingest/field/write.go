@@ -1,6 +1,7 @@
 package field
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -181,7 +182,7 @@ func (w *Write) AddText(place int, p *Part, name []byte, r Reading) {
 func (w *Write) AddFailure(place int, p *Part, measurement, node []byte, r Reading) {
 	name := measurement
 	if len(node) > 0 && !w.Knows(p, name) {
-		name = node
+		name = node[bytes.LastIndexByte(node, '=')+1:] // A node's id is such as "ns=2;s=WTUR.W".
 	}
 	if r.Time < 0 {
 		r.Time = NoTime

@@ -124,7 +124,7 @@ func TestFailedReadingsWithNoNumber(t *testing.T) {
 	t.Parallel()
 	port := start(t)
 	for i, line := range []string{
-		`opcua,id=WTUR_W,turbine=1 Quality="StatusBadSensorFailure (0x808C0000)" -6795364578871345152`,
+		`opcua,id=ns\=2;s\=WTUR_W,turbine=1 Quality="StatusBadSensorFailure (0x808C0000)" -6795364578871345152`,
 		`power,turbine=1 quality=24i`,
 		`m,turbine=1 power="",quality=false`,
 	} {

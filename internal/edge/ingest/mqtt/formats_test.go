@@ -40,7 +40,7 @@ func TestShapesOfJSON(t *testing.T) {
 		{"empty", "windsnap/2", `{}`, "[]", "at least one value"},
 		{"Telegraf", "windsnap", `{"fields":{"power":1480,"Quality":"OK (0x0)"},"name":"opcua","tags":{"turbine":"2"},"timestamp":$S}`, good, ""},
 		{"Telegraf's batch", "windsnap", `{"metrics":[7,{"fields":{"value":1480},"name":"power","tags":{"turbine":"2"},"timestamp":$MS}]}`, good, "only objects"},
-		{"Telegraf with no value", "windsnap/2", `{"fields":{"Quality":"0x808C0000"},"name":"opcua","tags":{"id":"WTUR_W"},"timestamp":$MS}`, bad, ""},
+		{"Telegraf with no value", "windsnap/2", `{"fields":{"Quality":"0x808C0000"},"name":"opcua","tags":{"id":"ns=2;s=WTUR_W"},"timestamp":$MS}`, bad, ""},
 		{"another's turbine", "windsnap/2", `{"fields":{"power":1480},"tags":{"turbine":"3"}}`, "[]", "may not send"},
 		{"batches in batches", "windsnap/2", `{"metrics":[{"metrics":[{"power":1480}]}]}`, "[]", "can't hold"},
 		{"Kepware", "windsnap/2", `{"timestamp":$EARLIER,"values":[{"id":"Channel1.Device1.WTUR_W","v":1480,"q":true,"t":$MS}]}`, good, ""},
