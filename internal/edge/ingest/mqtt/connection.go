@@ -15,9 +15,9 @@ import (
 const (
 	// One commit takes the packets that came since the last began, up to these limits.
 	maxGroup, maxGroupBytes = 1024, 1 << 20
-	// gatherFor is the least time between commits that are not full, so that a stream of small
-	// messages doesn't make a log entry of each.
-	gatherFor = 10 * time.Millisecond
+	// After a small commit the next waits a moment, so that a stream of small messages doesn't
+	// make a log entry of each.
+	smallGroupBytes, gatherFor = 16 << 10, 10 * time.Millisecond
 	// Limits on the commits that wait for their disks. Past them, the client waits too.
 	maxCommits, maxCommitBytes = 1024, 8 << 20
 	// answerBytes is counted for each packet, besides its own size.
@@ -156,7 +156,7 @@ func (c *connection) decodeGroups(ctx context.Context) error {
 		if err := c.decodeGroup(ctx, g); err != nil {
 			return err
 		}
-		if !g.full() {
+		if g.size < smallGroupBytes {
 			time.Sleep(gatherFor - time.Since(began))
 		}
 	}
