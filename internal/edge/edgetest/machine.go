@@ -4,9 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -23,6 +26,8 @@ type Machine struct {
 	Keeper *keep.Keeper
 	// Arrived, if set before Start, is given each entry that the machine logs.
 	Arrived func(*log.Entry)
+	// SyncTakes is how many nanoseconds each sync of its disk takes.
+	SyncTakes atomic.Int64
 
 	host *memnet.Host
 	stop func()
@@ -34,7 +39,8 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
 	var err error
 	m.Log, err = log.Open(log.Options{
-		FS: disk, Dir: "log", Budget: 1 << 30, PinBudget: 1 << 30, Log: quiet, Synced: func(through log.Stamp) { m.Keeper.Synced(through) },
+		FS: errorfs.Wrap(disk, errorfs.InjectorFunc(m.delaySync)), Dir: "log", Budget: 1 << 30, PinBudget: 1 << 30, Log: quiet,
+		Synced: func(through log.Stamp) { m.Keeper.Synced(through) },
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -42,6 +48,13 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 	m.Mesh = mesh.New(name, boot, m.host, quiet)
 	m.Keeper = keep.New(keep.Options{Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) }}, m.Log)
 	return m
+}
+
+func (m *Machine) delaySync(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+		time.Sleep(time.Duration(m.SyncTakes.Load()))
+	}
+	return nil
 }
 
 // Start runs the machine and some more of its parts, among a farm's edges, until Stop or the test's end.

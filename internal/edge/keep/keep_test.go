@@ -111,16 +111,17 @@ func (f *farm) wantStray(s *sent, strays []state.Late) {
 }
 
 func TestAPowerCutStraightAfterTheAcknowledgementLeavesTwoCopies(t *testing.T) {
-	story(t, func(f *farm) {
-		s := f.send("c", 1)
-		for s.acks.Load() == 0 {
-			time.Sleep(100 * time.Microsecond)
-		}
-		for _, edge := range edges {
-			f.start(edge, f.powerOff(edge))
-		}
-		f.want(s, 1, "a", "b")
-	})
+	for _, slow := range []string{"a", "b"} {
+		story(t, func(f *farm) {
+			f.machines[slow].SyncTakes.Store(int64(700 * time.Millisecond))
+			s := f.send("c", 1)
+			for s.acks.Load() == 0 {
+				time.Sleep(100 * time.Microsecond)
+			}
+			f.start(slow, f.powerOff(slow))
+			f.want(s, 1, "a", "b")
+		})
+	}
 }
 
 func TestNothingIsAcknowledgedFromOneDisk(t *testing.T) {

@@ -89,15 +89,15 @@ func TestANewPrimaryHasThePastAndGoesOnWithNoHole(t *testing.T) {
 func TestAStrayIsFoundOnTheEdgesThatHaveIt(t *testing.T) {
 	story(t, func(f *farm) {
 		f.stream(0, 30)
-		// For a second, b and c believe that a has gone, and keep a batch between them.
+		// For two seconds, b and c believe that a has gone, and keep a batch between them.
 		other := edgetest.NewLedger(1, edges...)
 		other.Evict("a")
 		for _, edge := range []string{"b", "c"} {
 			f.machines[edge].Keeper.SetTable(other.Table(edge))
 		}
-		f.stream(30, 31)
+		f.stream(30, 32)
 		f.route("b", "c")
-		f.stream(31, 40)
+		f.stream(32, 40)
 		if late, _ := f.late(); !late.Covers(f.span(30, 31)) {
 			f.t.Errorf("only %v is late", late)
 		}
