@@ -125,7 +125,7 @@ func (l *edgeLink) greet(ctx context.Context, e *edgeConn) error {
 	}
 	e.reader.From = e.conn
 	sent := l.clock.uptime()
-	hello := batchproto.Hello{Version: batchproto.Version, Turbine: l.Turbine, Components: l.Components}
+	hello := batchproto.Hello{Version: batchproto.Version, Turbine: l.Turbine, Components: l.Components, Recalls: true}
 	if err := e.send(batchproto.AppendJSON(nil, batchproto.TypeHello, hello)); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// keepFor is how much is kept though acknowledged, in case both disks that have it are lost.
 	keepFor = 2 * sample.Minute
+	// recallAtOnce is the most that an answer to a recall has, unless one batch has more.
+	recallAtOnce = 256 << 10
 	// batchOverhead is what a batch costs in memory besides its runs.
 	batchOverhead = 64
 )
@@ -98,6 +101,25 @@ func (q *batchQueue) after(t sample.Time) (batchproto.Batch, bool) {
 		return q.batches[i], true
 	}
 	return batchproto.Batch{}, false
+}
+
+// recall joins the batches that are asked for into one, up to the first gap between them.
+func (q *batchQueue) recall(request batchproto.Recall) (batchproto.Batch, bool) {
+	first, ok := q.after(request.Span.From)
+	joined := batchproto.Batch{Span: sample.Span{From: first.Span.From, To: first.Span.From}, Before: first.Before}
+	for b, more := first, ok; more && b.Span.From == joined.Span.To; b, more = q.after(b.Span.To) {
+		runs := joined.Runs
+		for r, encoded := range sample.Runs(b.Runs) {
+			if slices.Contains(request.Kinds, r.Kind) {
+				runs = append(runs, encoded...)
+			}
+		}
+		if !joined.Span.Empty() && (b.Span.From >= request.Span.To || len(runs) > recallAtOnce) {
+			break
+		}
+		joined.Span.To, joined.Runs = b.Span.To, runs
+	}
+	return joined, ok
 }
 
 // resume returns where to carry on, given how far the farm says that it has come. That never skips

@@ -21,6 +21,7 @@ type edgeSession struct {
 	*edgeConn
 
 	position chan sample.Time
+	recall   chan batchproto.Recall
 	ping     chan struct{}
 	readings chan clockReading
 
@@ -34,6 +35,7 @@ type edgeSession struct {
 // run returns why the session ended, and the edge to move to if it has found one.
 func (s *edgeSession) run(ctx context.Context) (*edgeConn, error) {
 	s.position, s.ping, s.readings = make(chan sample.Time, 1), make(chan struct{}, 1), make(chan clockReading, 1)
+	s.recall = make(chan batchproto.Recall, 1)
 	s.unhealthy.Store(!s.welcome.Healthy)
 	ctx, cancel := context.WithCancel(ctx)
 	failed := make(chan error, 2)
@@ -103,6 +105,12 @@ func (s *edgeSession) write(ctx context.Context) error {
 				return ctx.Err()
 			case <-s.link.queue.pushed:
 				continue
+			case recall := <-s.recall:
+				if b, ok := s.link.queue.recall(recall); ok {
+					out = b.AppendAs(out, batchproto.TypeRecalled)
+				} else {
+					out = batchproto.AppendTimes(out, batchproto.TypeRecalled)
+				}
 			case <-s.ping:
 				out = batchproto.AppendTimes(out, batchproto.TypePing, s.link.clock.uptime())
 			}
@@ -141,6 +149,11 @@ func (s *edgeSession) read() error {
 			var through sample.Time
 			err = batchproto.ParseTimes(body, &through)
 			offer(s.position, through)
+		case batchproto.TypeRecall:
+			var recall batchproto.Recall
+			if recall, err = batchproto.ParseRecall(body); err == nil {
+				offer(s.recall, recall)
+			}
 		case batchproto.TypeWelcome:
 			var welcome batchproto.Welcome
 			if err = json.Unmarshal(body, &welcome); err == nil {

@@ -157,6 +157,31 @@ func TestPublisherResendsTwoMinutesToAFarmThatLostThem(t *testing.T) {
 	})
 }
 
+func TestPublisherRefillsWhatTheFarmLostAroundASilence(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		start := sample.Now()
+		p.send(10 * time.Second)
+		time.Sleep(5 * time.Second)
+		must(p.T, p.Resume(p.clock.read()))
+		p.send(10 * time.Second)
+		p.site.Lose(sample.Span{From: start + 2*sample.Second, To: start + 20*sample.Second})
+		p.send(time.Second)
+		p.expectAll(0)
+
+		var unsent sample.Spans
+		for _, e := range p.site.Entries(1) {
+			if e.Flags&log.Unsent != 0 {
+				unsent = unsent.Add(e.Span)
+			} else if e.Arrived-e.Span.From > 2*sample.Second {
+				p.Errorf("%v would count as late", e.Span)
+			}
+		}
+		if want := (sample.Spans{{From: start + 10*sample.Second, To: start + 15*sample.Second}}); !slices.Equal(unsent, want) {
+			p.Errorf("it vouched for %v, want %v", unsent, want)
+		}
+	})
+}
+
 func TestPublisherSendsWhatLiesBeforeTheFarmsPosition(t *testing.T) {
 	withProbe(t, PublishOptions{}, func(p *probe) {
 		// Before it rebooted, the gateway's clock was fast.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -20,6 +21,8 @@ const (
 	gatewayKeeps = 130 * sample.Second
 	// reachedPatience is how long a gateway that opens its source waits for an edge that hangs.
 	reachedPatience = 100 * time.Millisecond
+	// lackingPatience is how long an edge may hang before a gateway is asked for what it may hold.
+	lackingPatience = time.Second
 )
 
 // sink is the edge as the gateways' servers see it.
@@ -52,6 +55,35 @@ func (s sink) Reached(ctx context.Context, g sample.Group) (through sample.Time)
 		return max(through, now)
 	}
 	return through
+}
+
+func (s sink) Lacking(ctx context.Context, g sample.Group) sample.Spans {
+	gather := func(q log.Query) *keep.Gathered {
+		ctx, cancel := context.WithTimeout(ctx, lackingPatience)
+		defer cancel()
+		return s.keeper.Gather(ctx, q)
+	}
+	now := sample.Now()
+	recent := sample.Span{From: now - gatewayKeeps, To: now}
+	// A query for nothing shows cheaply which logs are away or young.
+	if gather(log.Query{}).MayHaveLostThrough() <= recent.From {
+		return nil
+	}
+	found := gather(log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: recent})
+	var covered sample.Spans
+	for i := range found.Entries {
+		if e := &found.Entries[i]; e.Form == log.Batch {
+			covered = covered.Add(e.Span)
+		}
+	}
+	return covered.Holes(recent.Clip(sample.Span{To: found.MayHaveLostThrough()}))
+}
+
+func (s sink) Epoch() uint64 {
+	if table := s.table.Load(); table != nil {
+		return table.View.Epoch
+	}
+	return 0
 }
 
 func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +87,7 @@ type gateway struct {
 	kinds      sample.Kinds // Of the source.
 	name       string       // Under which its kinds are placed together.
 	window     window
+	refill     *refill // Nil unless it answers recalls.
 	batches    int
 	complained sample.Time
 
@@ -129,6 +131,8 @@ func (g *gateway) serve(ctx context.Context) error {
 	g.heartbeat = time.AfterFunc(statusLatest, g.beat)
 	<-g.writing
 
+	var refilling sync.WaitGroup
+	defer refilling.Wait()
 	ctx, cancel := context.WithCancel(ctx) // What is not kept by the connection's end, the gateway sends again.
 	defer cancel()
 	opened := false
@@ -142,13 +146,19 @@ func (g *gateway) serve(ctx context.Context) error {
 		switch {
 		case typ == batchproto.TypeBatch && opened:
 			err = g.take(ctx, body)
+		case typ == batchproto.TypeRecalled && opened && g.refill != nil:
+			err = g.takeRecalled(body)
 		case typ == batchproto.TypePing:
 			p := &ping{came: now}
 			err = batchproto.ParseTimes(body, &p.number)
 			g.ping.Store(p)
 		case typ == batchproto.TypeOpen && !opened:
 			opened = true
-			err = g.write(batchproto.AppendTimes(nil, batchproto.TypePosition, g.reached(ctx)))
+			group := g.anyGroup()
+			err = g.write(batchproto.AppendTimes(nil, batchproto.TypePosition, g.sink.Reached(ctx, group)))
+			if g.refill != nil {
+				refilling.Go(func() { g.refill.run(ctx, group) })
+			}
 		default:
 			err = malformed("a message of type %q was not expected here", typ)
 		}
@@ -161,12 +171,12 @@ func (g *gateway) serve(ctx context.Context) error {
 	}
 }
 
-// reached returns the end of what the farm has of the source. Every batch speaks for all its kinds, so one will do.
-func (g *gateway) reached(ctx context.Context) sample.Time {
+// anyGroup returns one of the source's groups. Every batch speaks for all of them, so one shows what the farm has.
+func (g *gateway) anyGroup() sample.Group {
 	for kind := range g.kinds.All() {
-		return g.sink.Reached(ctx, sample.Group{Turbine: g.source.Turbine, Kind: kind})
+		return sample.Group{Turbine: g.source.Turbine, Kind: kind}
 	}
-	return 0
+	return sample.Group{}
 }
 
 func (g *gateway) greet(reader *batchproto.Reader) error {
@@ -190,6 +200,9 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 	}
 	if err := g.welcome(g.sink.Catalog()); err != nil {
 		return err
+	}
+	if hello.Recalls {
+		g.refill = newRefill(g)
 	}
 	return g.conn.SetReadDeadline(time.Time{})
 }
@@ -235,7 +248,7 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		return sinkError(err)
 	}
 	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: now, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
-	if err := g.sink.Add(ctx, g.name, e, g.window.add(len(body))); err != nil {
+	if err := g.sink.Add(ctx, g.name, e, g.window.add(b.Span, len(body))); err != nil {
 		return sinkError(err)
 	}
 	if stray != nil {
@@ -263,6 +276,9 @@ func (g *gateway) beat() {
 		defer func() { <-g.writing }()
 	default:
 		return
+	}
+	if g.refill != nil {
+		g.refill.notice()
 	}
 	now := g.uptime()
 	acked, _, _ := g.window.state()

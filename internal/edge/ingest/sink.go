@@ -30,6 +30,10 @@ type Sink interface {
 	Healthy() bool
 	// Reached returns the end of the batches that the farm has of a group, or zero.
 	Reached(ctx context.Context, g sample.Group) sample.Time
+	// Lacking returns the spans that a gateway may still have, and of which every copy of a group's batches may be gone.
+	Lacking(ctx context.Context, g sample.Group) sample.Spans
+	// Epoch changes whenever edges come or go.
+	Epoch() uint64
 	// Add takes an entry, with its data, and never waits. It calls kept once two disks have it, unless
 	// ctx ends first. kept must be quick. Entries with the same gateway are placed together.
 	Add(ctx context.Context, gateway string, e log.Entry, kept func()) error

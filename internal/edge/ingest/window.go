@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -26,24 +27,29 @@ type window struct {
 
 	mu      sync.Mutex
 	acked   int
+	safe    sample.Span // From the first batch's start to the end of the last that is acknowledged.
 	waiting []*unacked
 	bytes   int
 	moved   time.Time // When acked last rose, or a batch began to wait.
 }
 
 type unacked struct {
+	end   sample.Time
 	bytes int
 	kept  bool
 }
 
 // add lists the next batch, and returns what to call once it is kept.
-func (w *window) add(bytes int) (kept func()) {
+func (w *window) add(span sample.Span, bytes int) (kept func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.waiting) == 0 {
 		w.moved = time.Now()
 	}
-	batch := &unacked{bytes: bytes}
+	if w.safe.From == 0 {
+		w.safe.From = span.From
+	}
+	batch := &unacked{end: span.To, bytes: bytes}
 	w.waiting, w.bytes = append(w.waiting, batch), w.bytes+bytes
 	return func() {
 		w.mu.Lock()
@@ -51,6 +57,7 @@ func (w *window) add(bytes int) (kept func()) {
 		batch.kept = true
 		for len(w.waiting) > 0 && w.waiting[0].kept {
 			w.acked++
+			w.safe.To = w.waiting[0].end
 			w.bytes -= w.waiting[0].bytes
 			w.waiting, w.moved = w.waiting[1:], time.Now()
 		}
@@ -62,6 +69,20 @@ func (w *window) state() (acked, bytes int, moved time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.acked, w.bytes, w.moved
+}
+
+// start returns where the first batch began, or sample.Forever if there has been none.
+func (w *window) start() sample.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return cmp.Or(w.safe.From, sample.Forever)
+}
+
+// ackedThrough returns the end of the last batch that is acknowledged, or zero.
+func (w *window) ackedThrough() sample.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.safe.To
 }
 
 // admit slows a replay to the pace of the disks. A live batch never waits.

@@ -30,6 +30,8 @@ const (
 	// Carry says that it repeats the last reading of every sensor of its kinds, as of its span's end.
 	// A reader need look no further back.
 	Carry
+	// Unsent has no data. It says that a batch gateway has sent nothing for the span, so a hole there is no loss of copies.
+	Unsent
 )
 
 // ID names an entry on every edge that holds it.

@@ -217,6 +217,7 @@ func TestAFeedLearnsHabits(t *testing.T) {
 		"a flush every 10 s":          {[]*gateway{{flush: 10 * second}}, 0, 9900 * ms, 30 * second},
 		"a second gateway, every 5 s": {[]*gateway{{}, {flush: 5 * second}}, 0, 4900 * ms, 15 * second},
 		"a steady delay":              {[]*gateway{{delay: 20 * second}}, 20*second - 50*ms, 20 * second, 30 * second},
+		"a delay, and then silence":   {[]*gateway{{delay: 20 * second, offline: sample.Span{From: 50 * second, To: sample.Forever}}}, 2 * second, 20 * second, sample.Minute},
 		"one backlog":                 {[]*gateway{{offline: sample.Span{From: 10 * second, To: 40 * second}}}, 0, 0, 40 * second},
 		"a sensor that stops":         {[]*gateway{{}, {offline: sample.Span{From: 10 * second, To: sample.Forever}}}, 0, 0, sample.Minute},
 	} {

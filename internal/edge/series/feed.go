@@ -27,6 +27,7 @@ type Feed struct {
 	spanned sample.Time // The latest end of a batch, or of a sign of life.
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
 	spans, samples habit
+	pauses         habit // Between arrivals.
 }
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
@@ -46,6 +47,9 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	g := &f.group
 	if !e.Kinds.Has(g.shape.Kind) {
 		return false
+	}
+	if e.Flags&(log.Carry|log.Unsent) == 0 {
+		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
 	}
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
@@ -112,6 +116,7 @@ func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPa
 
 // Take returns the next stretch, as Read would give it, and false if there is none. It goes as far as
 // the data is whole. With goOn it also goes up to Patience before now, and leaves open holes.
+// Once nothing has arrived for longer than is usual, it no longer allows for the source's lag.
 func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	g := &f.group
 	g.settle()
@@ -124,7 +129,12 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 		to = max(to, f.periodicWhole(now))
 	}
 	if goOn {
-		to = max(to, now-f.Patience())
+		patience := f.Patience()
+		stopped := now-f.pauses.last > leastPatience+f.pauses.lag
+		if stopped {
+			patience = leastPatience
+		}
+		to = max(to, now-patience)
 	}
 	if to <= f.through {
 		return Stretch{}, false

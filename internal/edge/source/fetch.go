@@ -171,6 +171,11 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere
 	}
 	if lost := had.MayHaveLostThrough(); lost > hole.Span.From {
 		suspect := left.Clip(sample.Span{From: hole.Span.From, To: lost})
+		for i := range had.Entries {
+			if e := &had.Entries[i]; e.Flags&log.Unsent != 0 && e.Kinds.Has(kind) {
+				suspect = suspect.Minus(sample.Spans{e.Span})
+			}
+		}
 		blame(suspect.Minus(elsewhere.Holes(hole.Span)), records.CopiesLost, len(had.Away) > 0)
 	}
 	blame(left, hole.Reason, hole.Open)

@@ -34,9 +34,11 @@ const (
 	TypeOpen     = 'O'
 	TypeBatch    = 'B'
 	TypePing     = 'P'
+	TypeRecalled = 'R'
 	TypeWelcome  = 'w'
 	TypePosition = 'p'
 	TypeStatus   = 's'
+	TypeRecall   = 'r'
 	TypeError    = 'e'
 )
 
@@ -47,6 +49,7 @@ type Hello struct {
 	Version    int      `json:"version"`
 	Turbine    int      `json:"turbine"`
 	Components []string `json:"components,omitempty"`
+	Recalls    bool     `json:"recalls,omitempty"` // It answers a Recall.
 }
 
 // Welcome answers Hello, and is sent again when the catalogue changes.
@@ -93,7 +96,8 @@ func AppendJSON(dst []byte, typ byte, message any) []byte {
 	return mtls.AppendFrame(dst, []byte{typ}, body)
 }
 
-// AppendTimes appends a message that is only 64-bit numbers: Open, Ping or Position.
+// AppendTimes appends a message that is only 64-bit numbers: Open, Ping, Position,
+// or a Recalled with no batch.
 func AppendTimes(dst []byte, typ byte, times ...sample.Time) []byte {
 	body := append(make([]byte, 0, 64), typ)
 	for _, t := range times {
@@ -151,8 +155,11 @@ type Batch struct {
 }
 
 // Append appends the message.
-func (b Batch) Append(dst []byte) []byte {
-	header := append(make([]byte, 0, 1+batchHeader), TypeBatch)
+func (b Batch) Append(dst []byte) []byte { return b.AppendAs(dst, TypeBatch) }
+
+// AppendAs appends a Batch or a Recalled.
+func (b Batch) AppendAs(dst []byte, typ byte) []byte {
+	header := append(make([]byte, 0, 1+batchHeader), typ)
 	header = le.AppendUint64(le.AppendUint64(header, uint64(b.Span.From)), uint64(b.Span.To))
 	return mtls.AppendFrame(dst, append(header, byte(slices.Index(reasons[:], b.Before))), b.Runs)
 }
@@ -164,6 +171,32 @@ func ParseBatch(body []byte) (b Batch, err error) {
 	}
 	b.Before, b.Runs = reasons[body[16]], body[batchHeader:]
 	return b, ParseTimes(body, &b.Span.From, &b.Span.To)
+}
+
+// Recall asks a gateway for some kinds of a span again.
+type Recall struct {
+	Span  sample.Span
+	Kinds []sample.KindID
+}
+
+// Append appends the message.
+func (r Recall) Append(dst []byte) []byte {
+	numbers := []sample.Time{r.Span.From, r.Span.To, sample.Time(len(r.Kinds))}
+	for _, kind := range r.Kinds {
+		numbers = append(numbers, sample.Time(kind))
+	}
+	return AppendTimes(dst, TypeRecall, numbers...)
+}
+
+// ParseRecall reads the body of a Recall.
+func ParseRecall(body []byte) (r Recall, err error) {
+	var count, kind sample.Time
+	err = ParseTimes(body, &r.Span.From, &r.Span.To, &count)
+	for at := 24; err == nil && count > 0; at, count = at+8, count-1 {
+		err = ParseTimes(body[at:], &kind)
+		r.Kinds = append(r.Kinds, sample.KindID(kind))
+	}
+	return r, err
 }
 
 // Reader reads messages into one buffer.

@@ -3,17 +3,22 @@ package ingesttest
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Farm is a Log that also takes the batch protocol.
 type Farm struct {
 	*Log
-	opens int // Under the log's lock.
+	// These are under the log's lock.
+	opens int
+	lost  sample.Spans
+	epoch uint64
 }
 
 // NewFarm returns an empty farm.
@@ -24,6 +29,17 @@ func (f *Farm) LoseDisks() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	clear(f.entries)
+}
+
+// Lose forgets the batches that end in a span, as when the two edges that held them die.
+func (f *Farm) Lose(span sample.Span) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for turbine, entries := range f.entries {
+		f.entries[turbine] = slices.DeleteFunc(entries, func(e log.Entry) bool { return span.Has(e.Span.To) })
+	}
+	f.lost = f.lost.Add(span)
+	f.epoch++
 }
 
 // Opens counts the times that a gateway has asked for its position.
@@ -41,6 +57,20 @@ type Edge struct {
 
 // Healthy implements ingest.Sink.
 func (e *Edge) Healthy() bool { return !e.Unhealthy.Load() }
+
+// Lacking implements ingest.Sink.
+func (e *Edge) Lacking(context.Context, sample.Group) sample.Spans {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.lost
+}
+
+// Epoch implements ingest.Sink.
+func (e *Edge) Epoch() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.epoch
+}
 
 // Reached implements ingest.Sink.
 func (e *Edge) Reached(_ context.Context, g sample.Group) (through sample.Time) {

@@ -1,0 +1,203 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// A source that has stopped is asked again a few times, while its lane moves to other edges.
+	askAgainAfter = 2 * time.Second
+	askAgainTimes = 5
+	// recalledPiece is the longest entry that is made of an answer. Each counts as having arrived at its end.
+	recalledPiece = sample.Second
+)
+
+// refill asks a connection's gateway again for batches whose copies may all be gone.
+// With one answer under way at most, live batches never wait long behind old ones.
+type refill struct {
+	gateway *gateway
+	kinds   sample.Kinds
+	epoch   atomic.Uint64 // Of the last view that it was woken for.
+	woken   chan struct{}
+	answers chan *batchproto.Batch // Nil for one that could not be read.
+}
+
+func newRefill(g *gateway) *refill {
+	r := &refill{gateway: g, kinds: g.kinds, woken: make(chan struct{}, 1), answers: make(chan *batchproto.Batch, 1)}
+	r.epoch.Store(g.sink.Epoch())
+	return r
+}
+
+// notice wakes the refill if edges have come or gone.
+func (r *refill) notice() {
+	epoch := r.gateway.sink.Epoch()
+	if r.epoch.Swap(epoch) != epoch {
+		chans.Signal(r.woken)
+	}
+}
+
+func (r *refill) run(ctx context.Context, group sample.Group) {
+	g := r.gateway
+	for {
+		acked := g.window.ackedThrough()
+		for _, hole := range g.sink.Lacking(ctx, group) {
+			if r.fill(ctx, hole, acked) != nil {
+				return // The connection has ended, or will at its next batch.
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.woken:
+		}
+	}
+}
+
+// fill recalls a hole. It takes the end of what had been acknowledged on this connection when the hole was found, or zero.
+func (r *refill) fill(ctx context.Context, hole sample.Span, acked sample.Time) error {
+	// It asks for the batch before the hole too. Only two answers in a row show that there was nothing between them.
+	reached, inRow, emptyAnswers := hole.From-1, false, 0
+	for reached < hole.To {
+		asked := sample.Now()
+		answer, err := r.ask(ctx, sample.Span{From: reached, To: hole.To})
+		if err != nil || answer == nil {
+			return err
+		}
+		if answer.Span.To <= reached {
+			if !inRow || emptyAnswers == askAgainTimes {
+				return nil
+			}
+			emptyAnswers++
+			if err := r.vouch(ctx, sample.Span{From: reached, To: asked}); err != nil {
+				return err
+			}
+			chans.Sleep(ctx, askAgainAfter)
+			continue
+		}
+		if inRow && answer.Before == records.SourceSilent {
+			if err := r.vouch(ctx, sample.Span{From: reached, To: answer.Span.From}); err != nil {
+				return err
+			}
+		}
+		// What this connection has yet to get through is no loss, and was not heard before.
+		live := acked
+		if live == 0 {
+			live = r.gateway.window.start()
+		}
+		if err := r.keep(ctx, answer, hole.Clip(sample.Span{To: live})); err != nil || answer.Span.To > live {
+			return err
+		}
+		reached, inRow = answer.Span.To, true
+	}
+	return nil
+}
+
+func (r *refill) ask(ctx context.Context, span sample.Span) (*batchproto.Batch, error) {
+	g := r.gateway
+	select {
+	case <-ctx.Done(): // A connection that has ended is never free to write again.
+		return nil, ctx.Err()
+	case g.writing <- struct{}{}:
+	}
+	err := g.send(batchproto.Recall{Span: span, Kinds: slices.Collect(r.kinds.All())}.Append(nil))
+	<-g.writing
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case answer := <-r.answers:
+		return answer, nil
+	}
+}
+
+// vouch logs that the gateway has sent nothing for a span.
+func (r *refill) vouch(ctx context.Context, span sample.Span) error {
+	if span.Empty() {
+		return nil
+	}
+	g := r.gateway
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Field, Flags: log.Unsent, Arrived: span.From, Span: span, Kinds: r.kinds}
+	return g.sink.Add(ctx, g.name, e, func() {})
+}
+
+// keep logs the part of an answer that lies in a span, and waits a moment for the disks.
+func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted sample.Span) error {
+	g := r.gateway
+	kept := make(chan struct{}, 1)
+	for rest := answer.Span.Clip(wanted); !rest.Empty(); rest.From += recalledPiece {
+		span := rest.Clip(sample.Span{To: rest.From + recalledPiece})
+		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: span.To, Span: span, Kinds: r.kinds}
+		if span.From == answer.Span.From {
+			e.Before = answer.Before
+		}
+		for run := range sample.Runs(answer.Runs) {
+			if part := run.Clip(span); part.Count > 0 && r.kinds.Has(run.Kind) {
+				e.Data = part.Append(e.Data)
+			}
+		}
+		last := span.To == rest.To
+		onKept := func() {
+			if last {
+				chans.Signal(kept)
+			}
+		}
+		if err := g.sink.Add(ctx, g.name, e, onKept); err != nil {
+			return err
+		}
+		if last {
+			select {
+			case <-kept:
+			case <-time.After(replayPatience):
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// takeRecalled passes on the answer to a recall. A batch that breaks a rule is only counted,
+// since to refuse it would interrupt the live ones each time that it was asked for.
+func (g *gateway) takeRecalled(body []byte) error {
+	if err := g.Credentials.Revoked(g.peer); err != nil {
+		return batchproto.Errorf(batchproto.CodeForbidden, "%v", err)
+	}
+	answer, refusal := g.checkRecalled(body)
+	if refusal != nil {
+		g.Counters.Add("batch", refusal.Code, 1)
+	}
+	select {
+	case g.refill.answers <- answer:
+		return nil
+	default:
+		return malformed("a recalled batch was not asked for")
+	}
+}
+
+func (g *gateway) checkRecalled(body []byte) (*batchproto.Batch, *batchproto.Error) {
+	if len(body) == 0 {
+		return new(batchproto.Batch), nil
+	}
+	answer, err := batchproto.ParseBatch(slices.Clone(body))
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	alone := checker{kinds: make([]progress, len(g.checker.kinds))}
+	for kind, p := range g.checker.kinds {
+		alone.kinds[kind].each = make([]sample.Time, len(p.each))
+	}
+	if _, refusal := alone.check(&answer, sample.Now()); refusal != nil {
+		return nil, refusal
+	}
+	return &answer, nil
+}
