@@ -91,9 +91,14 @@ func (a *audit) doubts(farm, rule int) (all []doubt) {
 func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 	var clears []oracle.Clear
 	for _, x := range got {
-		if x.ClearedBy == operator && stands(x) {
-			clears = append(clears, oracle.Clear{Key: x.Key, Raised: sample.Time(x.Time), At: sample.Time(x.Cleared)})
+		if x.ClearedBy != operator {
+			continue
 		}
+		clear := oracle.Clear{Key: x.Key, Raised: sample.Time(x.Time), At: sample.Time(x.Cleared)}
+		if !stands(x) { // The person's word holds for whichever episode was really open.
+			clear.Raised = clear.At
+		}
+		clears = append(clears, clear)
 	}
 	first, change := a.offline(farm, a.rules[rule-1].text, g), a.changeOf(farm, rule)
 	if change == nil {

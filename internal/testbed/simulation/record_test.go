@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -325,7 +326,15 @@ func (a *audit) checkOutputs(rec *record, stream api.Stream) {
 			continue
 		}
 		if !o.Agree(stream.Step, want[i].Value, float64(s.Value)) || want[i].Time != at {
-			a.failIn(rec, "promise 5, value", "has %v = %v at %s, and the samples kept give %v", stream, float64(s.Value), a.when(at), want[i].Value)
+			a.failIn(rec, "promise 5, value", "has %v = %v at %s, and the samples kept give %v%s", stream, float64(s.Value), a.when(at), want[i].Value, a.skips(rec))
 		}
 	}
+}
+
+// skips words the input that a record says its rule went without.
+func (r *run) skips(rec *record) (text string) {
+	for _, skip := range rec.Provenance.Skips {
+		text += fmt.Sprintf("; it skipped kind %d of turbine %d from %s", skip.Kind, skip.Turbine, r.relative(spanOf(skip.Span)))
+	}
+	return text
 }

@@ -63,6 +63,7 @@ type member struct {
 	last      Point
 	low, high float64     // The least and the most that last could be.
 	steady    sample.Time // Since when there has been no break.
+	stirred   sample.Time // When it was last not back.
 	equal     sample.Time // Since when the value has not changed.
 	tests     []excursions
 }
@@ -220,7 +221,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 			nextTick += tick
 		}
 		restarts = slices.DeleteFunc(restarts, func(at sample.Time) bool { return at == t })
-		waits := episode > 0 && roll.waits(t, back)
+		waits := episode > 0 && roll.waits(t, t-r.Clear.For)
 
 		for _, c := range r.Clears {
 			// A clear that comes after the next episode has begun does nothing to that one.
@@ -275,6 +276,8 @@ func (r *Run) judge(members []*member, t, quiet sample.Time, onTick bool) (highe
 				}
 				if isBack {
 					back++
+				} else {
+					m.stirred = t
 				}
 			}
 		}

@@ -23,10 +23,12 @@ func callRoll(members []*member, t sample.Time) rollCall {
 	return rollCall{members: slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.isMissing(t) })}
 }
 
-// waits reports whether the episode is "no longer checked": the others came back while a member was missing, and it still is.
-func (c *rollCall) waits(t sample.Time, back bool) bool {
-	lacksOne := slices.ContainsFunc(c.members, func(m *member) bool { return m.isMissing(t) })
-	c.unchecked = lacksOne && (c.unchecked || back)
+// waits reports whether the episode is "no longer checked": it would have ended but for a member that is
+// still missing. For that, the others must have been back since a time.
+func (c *rollCall) waits(t, since sample.Time) bool {
+	there := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m.isMissing(t) })
+	areBack := len(there) > 0 && !slices.ContainsFunc(there, func(m *member) bool { return m.stirred >= since || m.steady > since })
+	c.unchecked = len(there) < len(c.members) && (c.unchecked || areBack)
 	return c.unchecked
 }
 
