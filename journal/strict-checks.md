@@ -68,10 +68,18 @@ Two faults were new, and need no failure at all:
   Only the story's own count of alerts showed that. It now waits 25 s, and most stories state their count.
 - The oracle raised again after a clear or an edit only at the next sample. The docs say by the next tick, which matters when the value has just come back, and for a switch. 3 of 80 seeds showed it.
 - A clock event has no length, so the test for "has a wrong clock" was always false.
+- The first sweep of the new engine showed two more. A clear by hand of an alert that is later withdrawn holds for the episode that was really open, and we had ignored it.
+  And the oracle let a group wait for a missing member as soon as the others were back, where the episode must be one that would have ended.
 - The watcher of an edit asked a retired edge, which never shows the new rule.
 
 While most seeds fail, a fault of the checks can hide behind the engine's. So we swept the kinds that the old engine handles, and read each failure. The rest could only be read through.
 `TestChecksCatchForgeries` guards the other direction, with 21 forgeries on two protocols.
+
+## Stories that changed with the engine
+
+Gateways no longer send again what two edges lose, so two edges that die together for good now make a partial record, where 0.1.0's was complete. Promise 4 allows that.
+The stories of refills became stories of edges that return, and of a lost disk that is copied again. "The hold stays all but empty" became "the log keeps to its budget".
+The slow replays have slower gateways, since only what was not acknowledged is sent again.
 
 ## Cost
 
