@@ -63,6 +63,9 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 		}
 	}
 	r.clears = slices.DeleteFunc(clears, func(f *finding) bool { return f.stopped <= since })
+	for _, cleared := range r.clears {
+		cleared.absent = cleared.Time > since || cleared.Standing == records.Withdrawn // Until the run raises it.
+	}
 	slices.SortStableFunc(r.clears, func(a, b *finding) int { return cmp.Compare(a.stopped, b.stopped) })
 
 	r.start = max(s.dataFrom, since-s.warmUp)
@@ -202,6 +205,9 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
 	}}
+	for _, cleared := range r.clears {
+		cleared.absent = cleared.absent && cleared.id != f.id
+	}
 	r.assess(f)
 	r.open[e.Key] = append(r.open[e.Key], f)
 	r.changed[f.id] = f
@@ -219,7 +225,7 @@ func (r *run) applyClears() {
 		}
 		last := alerts[len(alerts)-1]
 		// Late input may have moved the alert that the person saw. Its episode is over all the same.
-		moved := last.Severity <= cleared.Severity && !slices.ContainsFunc(alerts, func(f *finding) bool { return f.id == cleared.id })
+		moved := cleared.absent && last.Severity <= cleared.Severity
 		if last.id != cleared.id && !moved {
 			continue
 		}

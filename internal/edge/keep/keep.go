@@ -61,6 +61,7 @@ type Keeper struct {
 	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	audit      audit
+	spares     spares
 }
 
 // New registers a keeper with its mesh. The log must call Synced.
@@ -97,6 +98,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-beats:
 		case <-k.moved:
 		}
+		k.offerSpares(ctx)
 		k.resend()
 	}
 }

@@ -200,6 +200,9 @@ func (k *Keeper) acknowledged(number uint64, answers []answer) []answer {
 		t.held.copied = true
 	default:
 		answers = append(answers, answer{call: t.kept})
+		if t.entry.Form == log.Field {
+			k.spares.add(&t.entry, laneOf(k.table.Load(), &t.entry))
+		}
 	}
 	return answers
 }
