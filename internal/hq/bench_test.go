@@ -113,6 +113,11 @@ func storm(r *rig, f *farm, other *bystander, rule *records.Rule, start sample.T
 			for sensor := range r.cat.Kinds[read.Kind].Count {
 				a := r.alert(rule, 1, turbine, start+sample.Time(len(scopes)*7919%6030)*50_000).Alert
 				a.Key.Kind, a.Key.Sensor = read.Kind, sensor+1
+				if len(rule.Plan.Steps) == 0 { // Such a rule needs no recomputing, apart from the check of its value.
+					place := assemble.StreamID{Farm: 1, Key: a.Key}.Place()
+					run := snapshottest.Run(r.cat, place, sample.Span{From: a.Time - sample.Second, To: a.Time})
+					a.Standing, a.Value = records.Confirmed, run.Value(run.Count-1, sensor)
+				}
 				scopes = append(scopes, assemble.NewScope(a, rule, r.cat))
 			}
 		}
@@ -153,6 +158,9 @@ func storm(r *rig, f *farm, other *bystander, rule *records.Rule, start sample.T
 		f.send(up)
 	}
 	upload = time.Since(began)
+	if len(rule.Plan.Steps) == 0 {
+		time.Sleep(3 * time.Second) // Values are checked from samples that really come 29 s before the last.
+	}
 	other.during(func() { verdict = f.finish(scopes, messages[len(messages)-1]) })
 	return raising, upload, verdict
 }

@@ -90,6 +90,11 @@ func (b *block) standing(span sample.Span) standing {
 	return whole
 }
 
+// fills reports whether every group has all its samples of a span.
+func (b *block) fills(span sample.Span) bool {
+	return !slices.ContainsFunc(b.tracks, func(t *assemble.Track) bool { return t == nil || !t.Fills(span) })
+}
+
 func (b *block) ready() bool { return !b.reading && len(b.unread) == 0 }
 
 // reread marks some of the tracks as unread.

@@ -34,7 +34,11 @@ func (j *Judge) derive(jobs []*job) {
 		byCauses[job.blocks[0]] = append(byCauses[job.blocks[0]], job)
 	}
 	for b, like := range byCauses {
-		causes := &causes{source: j.source, span: b.part.Span, sheet: j.explained(b), runs: map[assemble.Place]func() ([]byte, error){}}
+		var span sample.Span
+		for _, job := range like {
+			span = span.Hull(job.scope.DerivedFrom())
+		}
+		causes := &causes{source: j.source, span: span, sheet: j.explained(b), runs: map[assemble.Place]func() ([]byte, error){}}
 		for some := range slices.Chunk(like, deriveTogether) {
 			j.deriveSome(some, causes, byFarm[b.part.Farm] > crowdAbove)
 		}
@@ -43,12 +47,12 @@ func (j *Judge) derive(jobs []*job) {
 
 func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 	scopes, results := make([]assemble.Scope, len(jobs)), make([]*derived, len(jobs))
-	early, wholeCauses, wholeVersions := make([]bool, len(jobs)), make([]bool, len(jobs)), make([]int, len(jobs))
+	early, wholeVersions := make([]bool, len(jobs)), make([]int, len(jobs))
 	for i, job := range jobs {
 		scopes[i] = *job.scope
 		scopes[i].Alert = &job.row.Value.Alert
 		results[i], early[i] = &derived{version: job.derivedVersion(), basis: index.BasisOf(scopes[i].Alert)}, job.standing > lost
-		wholeCauses[i], wholeVersions[i] = job.blocks[0].standing(job.scope.Parts[0].Span) == whole, job.wholeVersion()
+		wholeVersions[i] = job.wholeVersion()
 		if job.recordNext {
 			results[i].causes = causes.sheet
 		}
@@ -63,7 +67,7 @@ func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 				if err != nil {
 					return err
 				}
-				result.whole = wholeCauses[i] && (d == nil || len(d.Missing) == 0)
+				result.whole = causes.sheet.Fills(scopes[i].DerivedFrom()) && (d == nil || len(d.Missing) == 0)
 				if result.whole {
 					result.version = wholeVersions[i]
 				}

@@ -168,10 +168,16 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 	switch {
 	case at <= now && (overtaken || !job.needsDeriving()):
 		return saveRecord, at
-	case job.needsDeriving() && (at <= now || sealed && causes <= lost):
+	case job.needsDeriving() && (at <= now || sealed && causes <= lost || job.canCheckEarly()):
 		return deriveSteps, at
 	}
 	return wait, at
+}
+
+// canCheckEarly reports whether the job needs only its value checked, and has the samples for that.
+// They come long before the window ends, so a storm's records need not wait for their decoding.
+func (job *job) canCheckEarly() bool {
+	return len(job.scope.Rule.Plan.Steps) == 0 && job.blocks[0].fills(job.scope.DerivedFrom())
 }
 
 // decidePending is decide for an alert with no snapshot id. It gets one record, by its deadline.

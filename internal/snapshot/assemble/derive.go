@@ -16,7 +16,7 @@ import (
 // differs from its seal, or needs a sample that the source sent and the sheet lacks.
 // It also checks the alert's value. It returns nil if a rule has no steps, and there is nothing to say of that.
 //
-// read gives a group's encoded runs over at least the causes' span. It is called from
+// read gives a group's encoded runs over at least scope.DerivedFrom. It is called from
 // several goroutines at once.
 func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Derived, error) {
 	if !scope.NeedsDeriving(scope.Alert) {

@@ -33,7 +33,7 @@ func ReadRuns(source Source, place Place, span sample.Span, choice Choice) ([]by
 // Matches reports whether a source has all of a group's span, with the samples that a digest stands for.
 func Matches(source Source, place Place, span sample.Span, digest uint64) (bool, error) {
 	track, err := LoadTrack(source, place, span)
-	if err != nil || !track.filled.Covers(span) {
+	if err != nil || !track.Fills(span) {
 		return false, err
 	}
 	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})

@@ -38,6 +38,11 @@ func addKind(list []Kinds, place Place) []Kinds {
 // HasRemarks reports whether the sheet says anything of a window that lacks nothing.
 func (s *Sheet) HasRemarks() bool { return len(s.Clocks)+len(s.Replaced)+len(s.Unnumbered) > 0 }
 
+// Fills reports whether the sheet was made with every sample of a span.
+func (s *Sheet) Fills(span sample.Span) bool {
+	return !slices.ContainsFunc(s.Holes, func(h Hole) bool { return h.Unfilled && h.Test.Spoils(span) })
+}
+
 // Choice says which of a group's pieces the sheet was made from.
 func (s *Sheet) Choice(place Place) (c Choice) {
 	for i := range s.Holes {

@@ -172,6 +172,9 @@ func (t *Track) Damaged() bool {
 	return slices.ContainsFunc(t.gaps, func(g gap) bool { return isDamage(g.Gap) })
 }
 
+// Fills reports whether the track has every sample of a span.
+func (t *Track) Fills(span sample.Span) bool { return t.filled.Covers(span) }
+
 // Awaits reports whether the farm has said nothing yet of some of a span.
 func (t *Track) Awaits(span sample.Span) bool { return !t.known().Covers(span) }
 

@@ -19,6 +19,14 @@ func (s *Scope) NeedsDeriving(a *records.Alert) bool {
 	return s.Rule != nil && (len(s.Rule.Plan.Steps) > 0 || checksValue(a))
 }
 
+// DerivedFrom is the span of the causes that Derive needs. With no steps it only checks the alert's value.
+func (s *Scope) DerivedFrom() sample.Span {
+	if len(s.Rule.Plan.Steps) == 0 {
+		return sample.Span{From: s.Window.From, To: s.Alert.Time}
+	}
+	return s.Parts[0].Span
+}
+
 // checkValue compares the alert's value with what the samples give at its time.
 func (d *deriver) checkValue(tested []stage.Reading) {
 	a := d.Alert
