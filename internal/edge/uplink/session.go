@@ -96,7 +96,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
 }
 
 func (s *session) hello() error {
-	hello := records.Hello{Active: map[records.AlertID]int{}}
+	hello := records.Hello{Marks: true, Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
 		hello.Config, hello.Wanted = state.ConfigVersion(), wanted(state.CutList(), sample.Now())
 		for _, id := range state.Order {
