@@ -165,13 +165,10 @@ func TestTheFleetShowsDeadLinksAndMachines(t *testing.T) {
 	})
 }
 
-func TestCutsAndWaiversCrossFarms(t *testing.T) {
+func TestCutsCrossFarms(t *testing.T) {
 	inBubble(t, 3, 3, func(r *rig) {
 		rule := r.rule("read wind speed | critical if above 50 | snapshot only power from all farms")
 		farms := []*farm{r.farm(1), r.farm(2), r.farm(3)}
-		waive := func(f *farm, t sample.Time) {
-			f.send(records.Up{Status: &records.Status{At: sample.Now(), Waivers: map[int]sample.Time{rule.ID: t}}})
-		}
 		relay := func(f *farm) *records.Relay {
 			time.Sleep(promptly)
 			f.forget()
@@ -180,12 +177,7 @@ func TestCutsAndWaiversCrossFarms(t *testing.T) {
 		farms[0].connect(r.machines[0], records.Hello{})
 		farms[1].connect(r.machines[1], records.Hello{})
 		start := sample.Now()
-		waive(farms[0], start)
-		if got := relay(farms[1]); got.Waivers[rule.ID] != 0 {
-			r.Errorf("farm 3 has never waived, and the relay is %+v", got)
-		}
 		farms[2].connect(r.machines[2], records.Hello{})
-		waive(farms[2], start+sample.Second)
 		r.check(farms[2].pipe.Close())
 
 		first, second := r.alert(rule, 1, 1, start+1), r.alert(rule, 1, 2, start+sample.Second/2)
@@ -193,19 +185,16 @@ func TestCutsAndWaiversCrossFarms(t *testing.T) {
 		farms[0].raise(first)
 		rev := relay(farms[1]).Cuts[0].Rev
 		farms[0].raise(second)
-		waive(farms[0], sample.Now())
 		got := relay(farms[1])
-		if len(got.Cuts) != 1 || got.Waivers[rule.ID] != start+sample.Second || got.Cuts[0].Rev <= rev ||
+		if len(got.Cuts) != 1 || got.Cuts[0].Rev <= rev ||
 			len(got.Cuts[0].Parts) != 1 || got.Cuts[0].Parts[0].Farm != 2 || got.Cuts[0].Parts[0].Span != first.Window.Hull(second.Window) {
 			r.Fatalf("the relay is %+v", got)
 		}
+		farms[1].forget()
 		for i, f := range farms[:2] {
 			f.send(records.Up{Pieces: slices.Concat(r.pieces(first, i+1, always), r.pieces(second, i+1, always))})
 		}
-		time.Sleep(3 * time.Second)
-		if got := relay(farms[1]); len(got.Cuts) != 0 {
-			r.Errorf("farm 2 has sent everything, and the relay is %+v", got)
-		}
+		farms[1].awaitDown("a relay with no cuts", func(d *records.Down) bool { return d.Relay != nil && len(d.Relay.Cuts) == 0 })
 
 		farms[0].awaitVerdict(first, records.Partial, 1, 297*time.Second)
 		missing := r.picture(r.any(), first, 1).Missing

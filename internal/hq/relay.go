@@ -21,14 +21,9 @@ type relayState struct {
 	at      sample.Time
 	cuts    []byte // The ids and revisions that were sent.
 	checked sample.Time
-
-	// origins has, for each rule that saves this farm's streams, the other farms that run it.
-	origins map[int][]int
-	config  int // The version that origins was made for.
 }
 
-// addCuts adds to the batch that stores new alerts what they ask of other farms. A
-// waiver covers only acknowledged alerts, so it can never be stored before their cuts.
+// addCuts adds to the batch that stores new alerts what they ask of other farms.
 func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 	type entry struct {
 		index.Record[records.Cut]
@@ -76,13 +71,9 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 	return nil
 }
 
-// supplyRelay sends the farm its cuts with the waivers of v. The cuts are read after v
-// was, so they include every one that those waivers have passed.
+// supplyRelay sends the farm its cuts.
 func (s *session) supplyRelay(v *view, now sample.Time) error {
 	state := &s.steward.relay
-	if state.config != v.config.Version {
-		state.config, state.origins = v.config.Version, origins(v.config, s.farm)
-	}
 	rows, err := index.All[records.Cut](s.archive, index.Cuts.Range(uint64(s.farm)))
 	if err != nil {
 		return err
@@ -93,45 +84,17 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 			return err
 		}
 	}
-	relay := &records.Relay{At: max(now, state.at+1), Waivers: map[int]sample.Time{}}
+	relay := &records.Relay{At: max(now, state.at+1)}
 	var listed []byte
 	for _, record := range rows {
 		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
 	}
-	if state.at != 0 && bytes.Equal(listed, state.cuts) && (len(state.origins)+len(rows) == 0 || now-state.at < relayEvery) {
+	if state.at != 0 && bytes.Equal(listed, state.cuts) && (len(rows) == 0 || now-state.at < relayEvery) {
 		return nil
-	}
-	for rule, farms := range state.origins {
-		lowest := now
-		for _, farm := range farms {
-			if record := v.farms[farm]; record != nil {
-				lowest = min(lowest, record.Waivers[rule])
-			} else {
-				lowest = 0
-			}
-		}
-		relay.Waivers[rule] = lowest
 	}
 	state.at, state.cuts = relay.At, listed
 	s.send(&records.Down{Relay: relay})
 	return nil
-}
-
-func origins(config *records.Config, farm int) map[int][]int {
-	out := map[int][]int{}
-	for i := range config.Rules {
-		rule := &config.Rules[i]
-		if !slices.ContainsFunc(rule.Plan.Related, func(r plan.Related) bool { return r.From == plan.Farms && slices.Contains(r.Farms, farm) }) {
-			continue
-		}
-		out[rule.ID] = nil
-		for _, other := range config.Catalog.Farms {
-			if other.ID != farm && len(rule.Plan.Watched(config.Catalog, other.ID)) > 0 {
-				out[rule.ID] = append(out[rule.ID], other.ID)
-			}
-		}
-	}
-	return out
 }
 
 // dropSettled deletes the cuts of which the farm has sent everything, and returns the others.

@@ -37,7 +37,6 @@ type farmRecord struct {
 	Up          bool
 	LastContact sample.Time
 	Config      int
-	Waivers     map[int]sample.Time `cbor:",omitempty"`
 	Health      records.Health
 	Shelves     map[string]web.ShelfCopy `cbor:",omitempty"`
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
@@ -184,8 +183,8 @@ func (s *session) status(status *records.Status, durable bool) error {
 	t := &s.steward
 	var b archive.Batch
 	if status.At >= t.statusAt {
-		durable = durable || status.Config != t.record.Config || len(status.Waivers) > 0
-		t.statusAt, t.record.Config, t.record.Waivers = status.At, status.Config, status.Waivers
+		durable = durable || status.Config != t.record.Config
+		t.statusAt, t.record.Config = status.At, status.Config
 	}
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true

@@ -50,9 +50,6 @@ type Hello struct {
 type Status struct {
 	At     sample.Time
 	Config int
-	// Waivers has an entry for each rule that saves other farms' streams: this farm
-	// will raise no alert of it, up to that time, that headquarters hasn't acknowledged.
-	Waivers map[int]sample.Time `cbor:",omitempty"`
 	// Health and Rules are sent every ten seconds, and Rules only where it changed.
 	Health *Health      `cbor:",omitempty"`
 	Rules  []RuleStatus `cbor:",omitempty"`
@@ -123,14 +120,11 @@ type Have struct {
 }
 
 // Relay is all that other farms' rules need of this one. It is sent when Cuts
-// changes, and every two seconds while any rule names this farm.
+// changes, and every two seconds while there are any.
 type Relay struct {
 	At sample.Time // The latest wins.
 	// Cuts lists every cut for which this farm has not yet settled all its parts.
 	Cuts []Cut
-	// Waivers is, by rule, the lowest waiver of the other farms that run it. Every
-	// alert up to that time is in Cuts or settled.
-	Waivers map[int]sample.Time
 }
 
 // Ask asks for the current value at each step of a rule on one turbine or, if Kinds
