@@ -48,12 +48,18 @@ func (r *rig) causes(scope *assemble.Scope, bad ...sample.Time) (records.Piece, 
 }
 
 // judge gives an alert the value and seals that a farm finds in its causes.
-func (r *rig) judge(scope *assemble.Scope, edition uint64, causes sample.Run) {
+func (r *rig) judge(scope *assemble.Scope, edition uint64, causes ...sample.Run) {
 	a, c := scope.Alert, &scope.Rule.Plan.Condition
 	a.Standing, a.Seals = records.Confirmed, nil
 	a.Rev++
-	a.Value = causes.Value(causes.RowsThrough(a.Time)-1, 0)
-	read := func(sample.Group) []byte { return causes.Append(nil) }
+	var encoded []byte
+	for _, run := range causes {
+		encoded = run.Append(encoded)
+		if rows := run.RowsThrough(a.Time); rows > 0 {
+			a.Value = run.Value(rows-1, 0)
+		}
+	}
+	read := func(sample.Group) []byte { return encoded }
 	for _, streams := range stage.Recompute(c, r.cat, a.Farm, a.Key, scope.Window, 0, read, nil) {
 		a.Seals = append(a.Seals, records.Seal{Through: scope.Window.To, Sum: stage.Sum(streams), Edition: edition, By: "e2"})
 		a.Value = streams[0].Points[slices.IndexFunc(streams[0].Points, func(p sample.Point) bool { return p.Time == a.Time })].Value
