@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -8,11 +9,9 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -26,8 +25,9 @@ const (
 	forgetAfter = sample.Minute
 )
 
-// sealer follows markers through the stages of this edge's tasks. When a closing marker has come on every channel
-// that a step descends from, it records that step's window as a checksum. It learns of cuts from markers alone.
+// sealer follows markers through the stages of this edge's tasks. When the opening marker has come on every channel
+// that a step descends from, it records that step's window up to the alert, as a checksum. With the closing
+// ones, it records the whole. It learns of cuts from markers alone.
 type sealer struct {
 	runner       *Runner
 	wake, sealed chan struct{}
@@ -37,7 +37,7 @@ type sealer struct {
 	mu      sync.Mutex
 	markers []source.Marker
 	alerts  map[records.AlertID]*sealing
-	closing map[records.AlertID]*sealing // Those that have had a closing marker since they were last sealed.
+	stirred map[records.AlertID]*sealing // Those that have had a marker since they were last sealed.
 	out     []state.Seals
 }
 
@@ -60,7 +60,7 @@ type sealing struct {
 func newSealer(r *Runner) *sealer {
 	return &sealer{
 		runner: r, wake: make(chan struct{}, 1), sealed: make(chan struct{}, 1), recomputing: make(chan struct{}, 2),
-		alerts: map[records.AlertID]*sealing{}, closing: map[records.AlertID]*sealing{},
+		alerts: map[records.AlertID]*sealing{}, stirred: map[records.AlertID]*sealing{},
 	}
 }
 
@@ -104,10 +104,10 @@ func (s *sealer) pins(wanted bool) map[state.Slot]sample.Time {
 		window := plan.Window(a.Time)
 		if now > max(window.To, a.last)+forgetAfter {
 			delete(s.alerts, id)
-			delete(s.closing, id)
+			delete(s.stirred, id)
 			continue
 		}
-		if have, ok := pins[a.Slot]; len(a.seals) < len(a.inputs) && (!ok || window.From < have) {
+		if have, ok := pins[a.Slot]; a.closedSteps(a.seals) < len(a.inputs) && (!ok || window.From < have) {
 			pins[a.Slot] = window.From
 		}
 	}
@@ -160,23 +160,17 @@ func (s *sealer) note(farm *state.State, g sample.Group, mark source.Mark) {
 	if a == nil || a.Edition < mark.Edition {
 		a = newSealing(farm, mark)
 		s.alerts[mark.Alert] = a
-		delete(s.closing, mark.Alert)
+		delete(s.stirred, mark.Alert)
 	}
 	now := sample.Now() / sample.Millisecond * sample.Millisecond
 	a.last = now
 	if a.opened[g] == 0 {
 		a.opened[g] = now
 	}
-	if !mark.Closes {
-		return
+	if mark.Closes && a.closed[g] == 0 {
+		a.closed[g], a.firstClosed = now, cmp.Or(a.firstClosed, now)
 	}
-	if a.closed[g] == 0 {
-		a.closed[g] = now
-	}
-	if a.firstClosed == 0 {
-		a.firstClosed = now
-	}
-	s.closing[mark.Alert] = a
+	s.stirred[mark.Alert] = a
 }
 
 func newSealing(farm *state.State, mark source.Mark) *sealing {
@@ -192,25 +186,41 @@ func newSealing(farm *state.State, mark source.Mark) *sealing {
 	return a
 }
 
-// reached returns seals, as yet without their sums, for the steps that have a closing marker from all their channels.
+// reached returns seals, as yet without their sums, for the steps that have a marker from all their channels.
 func (a *sealing) reached(self string) (seals []records.Seal) {
 	for _, groups := range a.inputs {
 		seal := records.Seal{Through: plan.Window(a.Time).To, Edition: a.Edition, By: self}
 		for _, g := range groups {
-			if a.closed[g] == 0 {
+			if a.opened[g] == 0 {
 				return seals
 			}
+			if a.closed[g] == 0 {
+				seal.Through = a.Time
+			}
 			seal.Opened, seal.Closed = max(seal.Opened, a.opened[g]), max(seal.Closed, a.closed[g])
+		}
+		if seal.Through == a.Time {
+			seal.Closed = 0
 		}
 		seals = append(seals, seal)
 	}
 	return seals
 }
 
+// closedSteps counts the seals that are of the whole window.
+func (a *sealing) closedSteps(seals []records.Seal) (n int) {
+	for _, seal := range seals {
+		if seal.Through > a.Time {
+			n++
+		}
+	}
+	return n
+}
+
 // sealDue seals what has its markers. It reports whether any alert awaits its task.
 func (s *sealer) sealDue() (waits bool) {
 	s.mu.Lock()
-	due := slices.Collect(maps.Values(s.closing))
+	due := slices.Collect(maps.Values(s.stirred))
 	s.mu.Unlock()
 	for _, a := range due {
 		seals := s.claim(a)
@@ -234,17 +244,18 @@ func (s *sealer) sealDue() (waits bool) {
 func (s *sealer) claim(a *sealing) []records.Seal {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if a.busy || s.closing[a.Alert] != a {
+	if a.busy || s.stirred[a.Alert] != a {
 		return nil
 	}
 	now, seals := sample.Now(), a.reached(s.runner.self)
-	enough := len(seals) == len(a.inputs) || now-a.firstClosed > partWait
-	if enough && len(seals) > len(a.seals) {
+	closed, waited := a.closedSteps(seals), a.firstClosed != 0 && now-a.firstClosed > partWait
+	alike := len(seals) == len(a.inputs) && (closed == 0 || closed == len(seals))
+	if (alike || waited) && (len(seals) > len(a.seals) || closed > a.closedSteps(a.seals)) {
 		a.busy = true
 		return seals
 	}
-	delete(s.closing, a.Alert)
-	if len(a.seals) > 0 && now-a.sealedAt > repeatAfter {
+	delete(s.stirred, a.Alert)
+	if a.closedSteps(a.seals) > 0 && now-a.sealedAt > repeatAfter {
 		s.send(a)
 	}
 	return nil
@@ -264,80 +275,4 @@ func (s *sealer) send(a *sealing) {
 	a.sealedAt = sample.Now()
 	s.out = append(s.out, state.Seals{Alert: a.Alert, Seals: a.seals})
 	chans.Signal(s.sealed)
-}
-
-// summing is how far a task could give the sums of a window.
-type summing int
-
-const (
-	summed summing = iota
-	notYet
-	notKept
-)
-
-// sumOutputs fills in the seals' sums from the outputs that the task's stages have kept.
-func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
-	if r.seen.Load() < a.Edition {
-		return notYet
-	}
-	t := r.placed.Load().tasks[a.Slot]
-	if t == nil {
-		return notKept
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	window := plan.Window(a.Time)
-	causes := a.causes.Span.Clip(sample.Span{From: a.DataFrom, To: sample.Forever})
-	if t.stopped || t.front == nil || t.until < window.To || t.rule.Catalog != a.rule.Catalog {
-		return notKept
-	}
-	if t.front.done < window.To {
-		return notYet
-	}
-	current := !t.outdated(causes) && t.staleThrough <= causes.From && !t.wasBlind(causes)
-	if !current || t.front.start > causes.From || t.front.kept > window.From {
-		return notKept
-	}
-	for step := range seals {
-		seals[step].Sum = stage.Sum(t.front.stages.Outputs(a.Key, step, stage.Span(t.condition(), step, window)))
-	}
-	return summed
-}
-
-// recompute runs an alert's steps again over its causes, for a stage that has not kept their outputs.
-func (s *sealer) recompute(a *sealing, seals []records.Seal) {
-	s.recomputing <- struct{}{}
-	defer func() { <-s.recomputing }()
-	runs, lost, ok := s.runner.fetchWhole(a.inputs[len(seals)-1], a.causes.Span, a.catalog, a.causes.Farm)
-	if !ok {
-		s.finish(a, nil) // The next marker tries again.
-		return
-	}
-	read := func(g sample.Group) []byte { return runs[g] }
-	streams := stage.Recompute(&a.rule.Plan.Condition, a.catalog, a.causes.Farm, a.Key, plan.Window(a.Time), a.DataFrom, read, nil)
-	for step := range seals {
-		// Headquarters may have samples that the farm has since lost, and would then get another sum.
-		seals[step].Sum, seals[step].Rebuilt = stage.Sum(streams[step]), lost
-	}
-	s.finish(a, seals)
-}
-
-// fetchWhole gets all of a span of some groups, or reports false. lost says that the farm no longer has some.
-func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalog.Catalog, farm int) (runs map[sample.Group][]byte, lost, ok bool) {
-	var fastest float64
-	for _, g := range groups {
-		fastest = max(fastest, state.Rate(cat, farm, g))
-	}
-	runs = map[sample.Group][]byte{}
-	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
-		part := sample.Span{From: span.From, To: min(span.To, span.From+step)}
-		for i, stretch := range r.fetch(groups, slices.Repeat([]sample.Span{part}, len(groups)), false) {
-			if stretch == nil || stretch.Span.To < part.To {
-				return nil, false, false
-			}
-			lost = lost || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return lostByFarm(h.Reason) })
-			runs[groups[i]] = append(runs[groups[i]], stretch.Runs...)
-		}
-	}
-	return runs, lost, true
 }

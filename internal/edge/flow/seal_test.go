@@ -46,25 +46,35 @@ func (f *farm) wantUnsealed(why string) {
 	}
 }
 
+func (f *farm) wantHalfSealed(why string) {
+	f.t.Helper()
+	if alert := f.alerts()[0]; len(alert.Seals) != 1 || alert.Seals[0].Through != alert.Time {
+		f.t.Fatalf("%s, it has the seals %+v, want one through %v", why, alert.Seals, alert.Time)
+	}
+}
+
 // heatFarm has the farm's average cross its limit at 50 s.
 func (f *farm) heatFarm() {
 	f.heatUp(1, 50, 60)
 	f.heatUp(2, 50, 60)
 }
 
-func TestAStepIsSealedOnlyByAClosingMarkerFromEachOfItsChannels(t *testing.T) {
+func TestAStepIsSealedOnlyAsFarAsTheMarkersOfAllItsChannels(t *testing.T) {
 	story(t, average, func(f *farm) {
 		f.heatFarm()
 		f.runUntil(85)
 		f.wantUnsealed("with no markers")
-		f.mark(false, 1, 2)
+		f.mark(false, 1)
+		f.runUntil(88)
+		f.wantUnsealed("with one channel's opening marker")
+		f.mark(false, 2)
 		f.runUntil(90)
-		f.wantUnsealed("with only opening markers")
+		f.wantHalfSealed("with only opening markers")
 		f.mark(true, 1)
 		f.runUntil(95)
 		f.mark(true, 1)
 		f.runUntil(100)
-		f.wantUnsealed("with one channel's closing marker")
+		f.wantHalfSealed("with one channel's closing marker")
 		f.mark(true, 2)
 		f.runUntil(101)
 		f.wantTime("its last marker came", f.wantSealed().Closed, f.at(100))

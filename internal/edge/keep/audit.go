@@ -28,7 +28,7 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 	if !k.audit.begun {
 		k.audit.begun = true
 		last := log.Stamp(reported[k.Self].All)
-		replaced := k.log.Born() > max(table.Started, sample.Now()-copyingTakes)
+		replaced := k.log.Born() > max(table.Since[k.Self], sample.Now()-copyingTakes)
 		k.lacking.Store(last > k.openedAt || replaced) // Then this is an old or an empty disk.
 		strays = k.straysBeforeRestart(last)
 	}

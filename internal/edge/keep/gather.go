@@ -13,7 +13,7 @@ import (
 type Gathered struct {
 	log.Found
 	Away []string // The edges that could not be asked.
-	// Begun is when each log was begun that is younger than the farm. It lacks what came before, but for what it has copied.
+	// Begun is when each log was begun that has replaced an earlier one. It lacks what came before, but for what it has copied.
 	Begun  []sample.Time
 	copies int
 }
@@ -66,7 +66,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		if edges[i] == k.Self {
 			reply.Born = k.log.Born()
 		}
-		if reply.Born > table.Started {
+		if reply.Born > table.Since[edges[i]] {
 			g.Begun = append(g.Begun, reply.Born)
 		}
 		g.Entries = append(g.Entries, parseAll(reply.Entries)...)

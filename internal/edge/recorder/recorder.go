@@ -39,7 +39,8 @@ type Marker struct {
 	Opens, Closes bool
 	// Position says that the channel has brought all its data up to this time.
 	Position sample.Time
-	// Digest is that of the data since the marker before.
+	// Digest is that of the data since the marker before, which was at Follows.
+	Follows sample.Time
 	Digest  uint64
 	Edition uint64
 	Sent    sample.Time
@@ -96,8 +97,10 @@ func (r *Recorder) Marker(c Channel, m Marker) {
 	}
 	filled.span.To = m.Position
 	filled.mark.Digest, filled.mark.Edition, filled.mark.Closed = m.Digest, m.Edition, m.Sent
-	r.sections[c.Group] = append(r.sections[c.Group], filled)
-	r.bytes += len(filled.runs)
+	if m.Follows == filled.span.From { // Otherwise a marker between them was lost, and with it some of the digest.
+		r.sections[c.Group] = append(r.sections[c.Group], filled)
+		r.bytes += len(filled.runs)
+	}
 	if !m.Closes {
 		next.mark.Opened = filled.mark.Opened
 		r.open[c] = next

@@ -46,7 +46,7 @@ func (c channel) playTo(r *Recorder) {
 		}
 		r.Data(to, runs, nil)
 		if n >= c.open && n < c.shut {
-			r.Marker(to, Marker{Closes: n+1 == c.shut, Position: span.To, Digest: sample.Digest(temps(span), span), Edition: c.edition})
+			r.Marker(to, Marker{Closes: n+1 == c.shut, Position: span.To, Follows: span.From, Digest: sample.Digest(temps(span), span), Edition: c.edition})
 		}
 	}
 }
@@ -145,7 +145,7 @@ func TestAGapAcrossMarkersIsOneGap(t *testing.T) {
 	r.Marker(to, Marker{Opens: true})
 	for n := range sample.Time(3) {
 		r.Data(to, nil, gap(seconds(n, n+1)))
-		r.Marker(to, Marker{Position: (n + 1) * second})
+		r.Marker(to, Marker{Position: (n + 1) * second, Follows: n * second})
 	}
 	if got, _ := r.Take(group, seconds(1, 3), 0); !slices.Equal(got.Gaps, gap(seconds(1, 3))) {
 		t.Errorf("the gaps are %+v", got.Gaps)

@@ -24,8 +24,9 @@ type Table struct {
 	View    state.View
 	Farm    int
 	Catalog *catalog.Catalog
-	Started sample.Time
-	Deaf    sample.Spans
+	// Since is, by edge, from when it may have held samples.
+	Since map[string]sample.Time
+	Deaf  sample.Spans
 	// RoutingAt and PlacedAt are the ledger's.
 	RoutingAt, PlacedAt uint64
 
@@ -60,9 +61,12 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		return nil
 	}
 	t := &Table{
-		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Started: s.Started, Deaf: s.Deaf,
+		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
+	}
+	for edge := range s.View.Edges {
+		t.Since[edge] = max(s.Started, s.Joined[edge])
 	}
 	if t.Member.Boot != boot {
 		t.Member = state.Member{Role: state.Down}

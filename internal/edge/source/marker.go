@@ -93,7 +93,9 @@ func (s *Stages) markPassed(c *channel) {
 	for i := range c.marks {
 		m := &c.marks[i]
 		closes := frontier >= plan.Window(m.Time).To
-		if m.closed || m.opened && !closes || s.seen < m.Edition {
+		// The opening marker goes on once the stage has recorded its own window so far.
+		opens := !m.opened && c.reading == 0 && c.marked.Covers(sample.Span{From: m.Time - 1, To: m.Time})
+		if m.closed || !opens && !closes || s.seen < m.Edition {
 			continue
 		}
 		m.opened, m.closed = true, closes

@@ -94,7 +94,7 @@ func (s *Stages) record(c *channel, tape uint64, stretch *series.Stretch, span s
 	now := sample.Now()
 	to := recorder.Channel{Group: c.group, Number: tape}
 	runs, gaps := clip(stretch, span), gapsOf(stretch.Holes, span, now)
-	marker := recorder.Marker{Closes: closes, Position: span.To, Digest: sample.Digest(runs, span), Edition: edition, Sent: now}
+	marker := recorder.Marker{Closes: closes, Position: span.To, Follows: span.From, Digest: sample.Digest(runs, span), Edition: edition, Sent: now}
 	s.emit(c, func() { s.recorder.Data(to, runs, gaps) })
 	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
 }
@@ -200,5 +200,6 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.reading--
+	s.markPassed(c)
 	c.wake()
 }

@@ -241,11 +241,25 @@ func (a *applier) seal(s Seals) {
 	same := slices.EqualFunc(alert.Seals, s.Seals, func(x, y records.Seal) bool {
 		return x.Through == y.Through && x.Sum == y.Sum && x.Rebuilt == y.Rebuilt
 	})
-	if !same {
+	whole := sealsAll(s.Seals, alert, len(a.Rules[alert.Watch].Plan.Steps))
+	// A stage that has moved starts again at the opening marker, and that must not undo a closing one.
+	if !same && (whole || reach(s.Seals) >= reach(alert.Seals)) {
 		a.revise(s.Alert, func(alert *Alert) { alert.Seals = s.Seals })
 	}
-	if len(s.Seals) == len(a.Rules[alert.Watch].Plan.Steps) {
+	if whole {
 		delete(a.Unsealed, s.Alert)
 		a.Changes.Sealing = true
 	}
+}
+
+func sealsAll(seals []records.Seal, alert *Alert, steps int) bool {
+	return len(seals) == steps && seals[steps-1].Through >= plan.Window(alert.Time).To
+}
+
+// reach adds up how far some seals go.
+func reach(seals []records.Seal) (sum float64) {
+	for _, seal := range seals {
+		sum += seal.Through.Seconds()
+	}
+	return sum
 }

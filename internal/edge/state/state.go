@@ -39,8 +39,9 @@ type State struct {
 	// Deaf is when the farm was down or had no quorum. That is nobody's silence.
 	Deaf sample.Spans
 
-	View  View
-	Lanes map[int][]Lane // By turbine.
+	View   View
+	Joined map[string]sample.Time // When each edge was first in a view.
+	Lanes  map[int][]Lane         // By turbine.
 	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
 	// changed, and CutsAt at which the cuts did.
 	PlacedAt, RoutingAt, CutsAt uint64
@@ -87,7 +88,7 @@ type State struct {
 // New returns the state of a farm to which nothing has happened.
 func New(farm int) *State {
 	return &State{
-		Farm: farm, Lanes: map[int][]Lane{}, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
+		Farm: farm, Joined: map[string]sample.Time{}, Lanes: map[int][]Lane{}, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
 		Lines: map[int]*Line{}, Tasks: map[Slot]*Task{}, Clocks: map[int][]records.Clock{},
 		Usual: map[string]Waiver{}, Waivers: map[Slot]Waiver{}, Audited: map[string]Audited{}, Forgotten: map[records.AlertID]uint64{},
 		Alerts: map[records.AlertID]*Alert{}, Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]uint64{},

@@ -50,6 +50,11 @@ func (a *applier) changeView(c *ViewChange) {
 	if c.Epoch != a.View.Epoch {
 		return
 	}
+	for edge := range c.Edges {
+		if a.Joined[edge] == 0 {
+			a.Joined[edge] = a.now
+		}
+	}
 	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 	a.Changes.Routing = true
