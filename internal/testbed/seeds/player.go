@@ -65,7 +65,7 @@ func runGo(ctx context.Context, args ...string) (string, error) {
 
 // seedArgs makes the simulation play one seed and print its logs.
 func seedArgs(seed uint64) []string {
-	return []string{"-follow", "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", seed), "-draw=" + *kinds, "-strict"}
+	return []string{"-follow", "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", seed), "-draw=" + *kinds}
 }
 
 // play runs the tests that args select. Each number for order gives another order of goroutines.

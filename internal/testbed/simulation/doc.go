@@ -13,7 +13,7 @@
 //	gateway, sensors, send_*, sent           the gateways, and the log of what they sent and were told
 //	audit, offline, alerts, silences,        the checks, which know that log, the script
 //	record, reasons, timing, observe         and the API's answers, and nothing else
-//	verdict                                  testdata/expected_failures.txt
+//	verdict                                  how failures are reported
 //
 // The other files are stories.
 //

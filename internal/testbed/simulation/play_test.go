@@ -208,8 +208,7 @@ func (r *run) settle() []string {
 	}
 	r.sleepUntil(quiet)
 	for wait := 2 * time.Second; r.now() < quiet+deadline+plan.After; wait += wait / 4 {
-		wrong := r.audit(false)
-		if len(wrong) == 0 || r.now() > quiet+plan.After && r.failsAsExpected(wrong) {
+		if len(r.audit(false)) == 0 {
 			break
 		}
 		time.Sleep(wait)
