@@ -49,6 +49,9 @@ type Options struct {
 	Creds  *trust.Credentials
 	Web    net.Listener // If set, it is served in place of Settings.Web.
 	Log    *slog.Logger
+	// The size of the machine, against which headquarters admits rules. Zero means the usual one.
+	Cores       int
+	MemoryLimit int64
 }
 
 // Edge is a running edge machine.

@@ -37,6 +37,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
 		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB),
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
+		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit,
 		Problems: e.sources.Problems(),
 	}}
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/settings"
@@ -37,9 +39,14 @@ func Run(ctx context.Context, set settings.Edge) error {
 		return err
 	}
 	defer gateways.Close()
+	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return fmt.Errorf("find how much memory this machine has: %w", err)
+	}
 	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
 		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: slog.Default(),
+		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory),
 		Dial: func(ctx context.Context, addr string) (satlink.Conn, error) {
 			return guard.Link(satlink.Dial(ctx, addr, creds, satlink.Options{MaxBits: set.LinkMbps * 1e6}))
 		},

@@ -14,10 +14,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -52,9 +51,8 @@ type Job struct {
 	Status  api.Manifest // It describes Picture.
 	Picture *assemble.Picture
 	Streams []assemble.StreamID // Some or all of Picture's, in its order.
-	// Cores holds a token for each table being made. Jobs share it, to leave the
-	// machine's other cores free.
-	Cores chan struct{}
+	// Cores gives a turn for each table. Jobs share them, to leave the machine's other cores free.
+	Cores fair.Share
 }
 
 // Name is a name for the zip. It gives the state, unless that is complete.
@@ -118,44 +116,17 @@ func (b *bundle) json(name string, v any) error {
 	return err
 }
 
-// mostAhead bounds the tables that one export has in memory.
-const mostAhead = 16
-
-// inOrder does n pieces of work a few at a time, each with a token of cores, and uses
-// their results in order. No token is held while a result waits.
-func inOrder[T any](ctx context.Context, cores chan struct{}, n int, work func(i int) (T, error), use func(T) error) error {
-	type result struct {
-		value T
-		err   error
+// inOrder does n pieces of work a few at a time, and uses their results in order.
+func inOrder[T any](ctx context.Context, cores fair.Share, n int, work func(i int) (T, error), use func(T) error) error {
+	numbers := func(yield func(int) bool) {
+		for i := 0; i < n && yield(i); i++ {
+		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	var ahead []chan result
-	for next := 0; next < n || len(ahead) > 0; ahead = slices.Delete(ahead, 0, 1) {
-		for ; next < n && len(ahead) < min(mostAhead, 2*cap(cores)); next++ {
-			i, done := next, make(chan result, 1)
-			ahead = append(ahead, done)
-			running.Go(func() {
-				var r result
-				select {
-				case cores <- struct{}{}:
-					if r.err = ctx.Err(); r.err == nil {
-						r.value, r.err = work(i)
-					}
-					<-cores
-				case <-ctx.Done():
-					r.err = ctx.Err()
-				}
-				done <- r
-			})
+	for result, err := range fair.InOrder(ctx, cores, numbers, work) {
+		if err != nil {
+			return err
 		}
-		r := <-ahead[0]
-		if r.err != nil {
-			return r.err
-		}
-		if err := use(r.value); err != nil {
+		if err := use(result); err != nil {
 			return err
 		}
 	}

@@ -11,11 +11,11 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -197,27 +197,16 @@ func TestAnExportIsRepeatableAndLeavesNothingRunning(t *testing.T) {
 			j := scene(t)
 			j.Format = CSV
 			must.Do(j.Write(t.Context(), &zips[i]))
-			if err := j.Write(t.Context(), brokenWriter{}); !errors.Is(err, io.ErrClosedPipe) || len(j.Cores) > 0 {
-				t.Errorf("got %v, with %d cores taken", err, len(j.Cores))
+			if err := j.Write(t.Context(), brokenWriter{}); !errors.Is(err, io.ErrClosedPipe) {
+				t.Errorf("got %v", err)
 			}
+			// This would never return if a core were still taken.
+			must.Get(j.Cores.Queue.Enter(t.Context(), fair.Claim{Units: j.Cores.Queue.Size()}))
 		})
 	}
 	if !bytes.Equal(zips[0].Bytes(), zips[1].Bytes()) {
 		t.Error("two exports of one revision differ")
 	}
-}
-
-func TestASlowReaderHoldsFewTablesAndNoCore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var made atomic.Int32
-		cores := make(chan struct{}, 16)
-		must.Do(inOrder(t.Context(), cores, 100, func(i int) (int, error) { made.Add(1); return i, nil }, func(i int) error {
-			if synctest.Wait(); int(made.Load()) > i+mostAhead || len(cores) > 0 {
-				t.Fatalf("at table %d, %d are made and %d cores taken", i, made.Load(), len(cores))
-			}
-			return nil
-		}))
-	})
 }
 
 func TestReplay(t *testing.T) {
@@ -259,7 +248,7 @@ func BenchmarkExport(b *testing.B) {
 	}
 	for _, j.Format = range []string{Parquet, CSV, COMTRADE} {
 		b.Run(j.Format, func(b *testing.B) {
-			j.Cores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+			j.Cores = fair.Alone(max(1, runtime.GOMAXPROCS(0)/2))
 			var size int64
 			for b.Loop() {
 				must.Do(j.Write(b.Context(), counter{&size}))

@@ -14,6 +14,7 @@ import (
 	"testing/fstest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -130,7 +131,7 @@ func jobOf(scope *assemble.Scope, source assemble.PieceFunc) *Job {
 		status.Alert.State = api.Partial
 		status.Missing = append(status.Missing, api.Missing{Stream: publicID(m.StreamID), Count: m.Streams, Span: publicSpan(m.Span), Reason: string(m.Reason), Detail: m.Detail})
 	}
-	j := &Job{Status: api.Manifest{Format: 1, Picture: status}, Picture: pic, Cores: make(chan struct{}, 2)}
+	j := &Job{Status: api.Manifest{Format: 1, Picture: status}, Picture: pic, Cores: fair.Alone(2)}
 	for _, s := range pic.Streams() {
 		j.Streams = append(j.Streams, s.StreamID)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -25,7 +26,7 @@ import (
 // It fails only if ctx ends.
 func (e *Export) Verify(ctx context.Context) (*Report, error) {
 	r := &Report{Subject: e.headline(), State: e.State, Status: e.Status(), Manifest: e.Sum, Files: len(e.Files), Notes: e.remarks(), Problems: []string{}}
-	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
+	cores := fair.Alone(runtime.GOMAXPROCS(0))
 	if e.State != e.state() {
 		r.problem("the manifest says %s, but what it lists is %s", e.State, e.state())
 	}

@@ -43,10 +43,11 @@ func (s *Server) addAccount(c *call, account *access.Account) error {
 }
 
 func (s *Server) hashPassword(c *call, text string) (*access.Password, error) {
-	if err := s.hashing.enter(c.Context()); err != nil {
+	leave, err := s.hashing.enter(c)
+	if err != nil {
 		return nil, err
 	}
-	defer s.hashing.leave()
+	defer leave()
 	password, err := access.NewPassword(text)
 	if err != nil {
 		return nil, badRequest("%s", err)

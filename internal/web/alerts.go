@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -127,6 +126,15 @@ func (s *Server) members(c *call, snapshot string) ([]Alert, error) {
 	return alerts, err
 }
 
+// membersInTurn is members for a request that holds no turn on a processor.
+func (s *Server) membersInTurn(c *call, snapshot string) (alerts []Alert, err error) {
+	err = s.compute(c, func() error {
+		alerts, err = s.members(c, snapshot)
+		return err
+	})
+	return alerts, err
+}
+
 func (s *Server) showAlert(c *call) (any, error) {
 	a, err := s.findAlert(c, c.PathValue("alert"))
 	if err != nil {
@@ -162,34 +170,6 @@ func (p *params) search() Query {
 	q.State = p.choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
 	q.Active, q.Acked, q.Shelved = p.flag("active"), p.flag("acked"), p.flag("shelved")
 	return q
-}
-
-func (s *Server) listAlerts(c *call) (any, error) {
-	p := c.params()
-	q := p.search()
-	limit := cmp.Or(p.number("limit", maxPage), 100)
-	if page := p.text("page"); page != "" {
-		if _, err := fmt.Sscanf(page, "%d.%x", &q.Before.Time, &q.Before.ID); err != nil {
-			p.refuse("page", `the "next" of an earlier answer`)
-		}
-		q.Until = min(cmp.Or(q.Until, q.Before.Time), q.Before.Time)
-	}
-	if err := p.done(); err != nil {
-		return nil, err
-	}
-	q.Limit = limit + 1
-	alerts, err := s.search(c.Context(), q)
-	if err != nil {
-		return nil, err
-	}
-	page := api.AlertPage{Problem: s.problem()}
-	if len(alerts) > limit {
-		alerts = alerts[:limit]
-		last := &alerts[limit-1]
-		page.Next = fmt.Sprintf("%d.%x", last.Time, uint64(last.ID()))
-	}
-	page.Alerts = s.alertsOf(alerts)
-	return page, nil
 }
 
 func (s *Server) acknowledge(c *call) (any, error) { return s.act(c, false) }
@@ -247,7 +227,7 @@ func (s *Server) targets(c *call, req *api.Action) ([]Alert, error) {
 		return nil, badRequest("give either alerts or a snapshot")
 	}
 	if req.Snapshot != "" {
-		return s.members(c, req.Snapshot)
+		return s.membersInTurn(c, req.Snapshot)
 	}
 	return s.findAlerts(c, req.Alerts)
 }

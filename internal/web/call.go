@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -48,9 +49,23 @@ func (s *Server) json(h handler) http.Handler {
 			c.w.WriteHeader(http.StatusNoContent)
 			return nil
 		}
-		c.w.Header().Set("Content-Type", "application/json")
-		return json.NewEncoder(c).Encode(answer)
+		text, err := encode(answer)
+		if err != nil {
+			return err
+		}
+		return s.send(c, "application/json", text)
 	})
+}
+
+// encoded is an answer that is JSON already.
+type encoded []byte
+
+func encode(answer any) (encoded, error) {
+	if text, ok := answer.(encoded); ok {
+		return text, nil
+	}
+	text, err := json.Marshal(answer)
+	return append(text, '\n'), err
 }
 
 func (s *Server) stream(h func(c *call) error) http.Handler {
@@ -160,6 +175,8 @@ func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	answer, ok := errors.AsType[*api.Error](err)
 	switch {
 	case ok:
+	case errors.Is(err, fair.ErrFull):
+		answer = tooMany("requests")
 	case errors.Is(err, ErrNotFound):
 		answer = notFound("%s", err)
 	case errors.Is(err, ErrConflict), errors.Is(err, ErrRefused):

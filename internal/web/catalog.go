@@ -2,15 +2,12 @@ package web
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const maxCatalogBody = 32 << 20
@@ -35,6 +32,11 @@ func (s *Server) showCatalog(c *call) (any, error) {
 }
 
 func (s *Server) putCatalog(c *call) (any, error) {
+	leave, err := s.importing.enter(c)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	var next catalog.Catalog
 	if err := c.readUpTo(maxCatalogBody, &next); err != nil {
 		return nil, err
@@ -48,6 +50,11 @@ func (s *Server) putCatalog(c *call) (any, error) {
 }
 
 func (s *Server) importCatalog(c *call) (any, error) {
+	leave, err := s.importing.enter(c)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	var req api.CatalogImport
 	if err := c.readUpTo(maxCatalogBody, &req); err != nil {
 		return nil, err
@@ -70,64 +77,19 @@ func (s *Server) importCatalog(c *call) (any, error) {
 func (s *Server) catalogSheet(write func(*catalog.Catalog) []byte) http.Handler {
 	return s.stream(func(c *call) error {
 		config, err := s.config()
-		if err == nil {
-			c.w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-			_, err = c.Write(write(config.Catalog))
-		}
-		return err
-	})
-}
-
-// changeCatalog commits the catalogue that build makes, with a new version of every
-// rule. It refuses one that would leave a rule with nothing to read.
-func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Catalog) (*catalog.Catalog, error)) (api.CatalogChange, error) {
-	var out api.CatalogChange
-	changed := false
-	err := s.edit(c, func(config *records.Config, e *Edit) error {
-		built, err := build(config.Catalog)
-		if faults, ok := errors.AsType[catalog.Faults](err); ok {
-			err := badRequest("the catalogue can't be used as it is")
-			err.Problems = faults
+		if err != nil {
 			return err
-		} else if err != nil {
-			return badRequest("%s", err)
 		}
-		next := *built
-		next.Version = config.Catalog.Version
-		if changed = !bytes.Equal(mustJSON(&next), mustJSON(config.Catalog)); !changed {
-			out = sizeOf(&next)
+		var sheet []byte
+		err = s.compute(c, func() error {
+			sheet = write(config.Catalog)
 			return nil
-		}
-		next.Version++
-		out = sizeOf(&next)
-		out.Notes = next.Notes(config.Catalog)
-		var broken []string
-		for _, rule := range config.Rules {
-			rule.Version++
-			check, err := compile(&rule, &next, true)
-			if err != nil {
-				broken = append(broken, fmt.Sprintf("rule %d %q: %s", rule.ID, rule.Name, err))
-				continue
-			}
-			if check.Outcome == api.Ask {
-				out.Notes = append(out.Notes, fmt.Sprintf("rule %d %q: %s", rule.ID, rule.Name, check.Message))
-			}
-			e.add(c, RuleRechecked, rule)
-		}
-		if broken != nil {
-			err := conflict("the new catalogue would break %s: change or remove those first", api.Count(len(broken), "rule"))
-			err.Problems = broken
+		})
+		if err != nil {
 			return err
 		}
-		if out.Changed, out.Rules, e.Catalog = true, len(e.Rules), &next; dryRun {
-			*e = Edit{}
-		}
-		return nil
+		return s.send(c, "text/csv; charset=utf-8", sheet)
 	})
-	if err == nil && changed && !dryRun {
-		s.audit(c, "changed the catalogue to version %d (%s, %s)", out.Version, api.Count(out.Turbines, "turbine"), api.Count(out.Sensors, "sensor"))
-	}
-	return out, err
 }
 
 func sizeOf(cat *catalog.Catalog) api.CatalogChange {

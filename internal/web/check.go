@@ -1,8 +1,8 @@
 package web
 
 import (
-	"context"
 	"slices"
+	"sync"
 	"unicode/utf16"
 
 	"github.com/windsnap/windsnap/api"
@@ -21,22 +21,44 @@ func (s *Server) checkRule(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Someone who is typing waits for no farm.
+	var live readings
 	if req.Cursor == nil {
-		check := checkOf(req.Text, s.checkLive(c.Context(), req.Text, config.Catalog))
-		if req.Text == "" {
-			for _, starter := range lang.Starters(config.Catalog) {
+		if live.values, err = s.readingsFor(c, req.Text, config.Catalog); err != nil {
+			return nil, err
+		}
+	}
+	return s.costly(func(*call) (any, error) {
+		names := s.names.of(config.Catalog)
+		check := checkOf(req.Text, names.Check(req.Text, &live))
+		switch {
+		case req.Cursor != nil:
+			offer := names.Complete(req.Text, bytesBefore(req.Text, *req.Cursor))
+			for _, item := range offer.Items {
+				check.Completions = append(check.Completions, api.Completion{Spot: spotOf(req.Text, offer.Start, item.End), Text: item.Text, Detail: item.Detail})
+			}
+		case req.Text == "":
+			for _, starter := range names.Starters() {
 				check.Starters = append(check.Starters, api.Starter(starter))
 			}
 		}
 		return check, nil
+	})(c)
+}
+
+// vocabularies keeps that of the catalogue in force.
+type vocabularies struct {
+	mu   sync.Mutex
+	last *lang.Vocabulary
+}
+
+func (v *vocabularies) of(cat *catalog.Catalog) *lang.Vocabulary {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.last == nil || v.last.Catalog() != cat {
+		v.last = lang.NewVocabulary(cat)
 	}
-	// Someone is typing, so this waits for no farm.
-	check := checkOf(req.Text, lang.Check(req.Text, config.Catalog, nil))
-	offer := lang.Complete(req.Text, bytesBefore(req.Text, *req.Cursor), config.Catalog)
-	for _, item := range offer.Items {
-		check.Completions = append(check.Completions, api.Completion{Spot: spotOf(req.Text, offer.Start, item.End), Text: item.Text, Detail: item.Detail})
-	}
-	return check, nil
+	return v.last
 }
 
 // maxLiveSensors bounds, for each turbine, the values that a check brings over the links.
@@ -55,13 +77,20 @@ func (r *readings) Latest(farm int, g sample.Group) []float64 {
 	return r.values[assemble.Place{Farm: farm, Group: g}]
 }
 
-// checkLive checks a rule once to learn which current values it could use, and again with them.
-func (s *Server) checkLive(ctx context.Context, text string, cat *catalog.Catalog) lang.Result {
-	var live readings
-	result := lang.Check(text, cat, &live)
+// readingsFor checks a rule to learn which current values a check could use, and fetches those.
+func (s *Server) readingsFor(c *call, text string, cat *catalog.Catalog) (map[assemble.Place][]float64, error) {
 	gauges, ok := s.Backend.(Gauges)
-	if !ok || result.Plan == nil || live.asked == nil {
-		return result
+	if !ok {
+		return nil, nil
+	}
+	var live readings
+	var result lang.Result
+	err := s.compute(c, func() error {
+		result = s.names.of(cat).Check(text, &live)
+		return nil
+	})
+	if err != nil || result.Plan == nil || live.asked == nil {
+		return nil, err
 	}
 	for _, gate := range result.Plan.While {
 		for _, read := range gate.Sensors {
@@ -73,10 +102,9 @@ func (s *Server) checkLive(ctx context.Context, text string, cat *catalog.Catalo
 		sensors += cat.Kinds[kind].Count
 	}
 	if sensors > maxLiveSensors {
-		return result
+		return nil, nil
 	}
-	live.values = gauges.Readings(ctx, live.asked)
-	return lang.Check(text, cat, &live)
+	return gauges.Readings(c.Context(), live.asked), nil
 }
 
 func checkOf(text string, r lang.Result) *api.Check {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -20,11 +19,7 @@ type coverage struct {
 	atHQ     bool
 }
 
-func (s *Server) coverage(c *call, config *records.Config) (*coverage, error) {
-	fleet, err := s.Backend.Fleet(c.Context())
-	if err != nil {
-		return nil, err
-	}
+func (s *Server) coverage(fleet Fleet, config *records.Config) *coverage {
 	cov := &coverage{cat: config.Catalog, atHQ: s.hq != nil}
 	for _, known := range s.farms(config.Catalog) {
 		farm, statuses := fleet.farm(known.ID), map[int]*records.RuleStatus{}
@@ -33,7 +28,7 @@ func (s *Server) coverage(c *call, config *records.Config) (*coverage, error) {
 		}
 		cov.farms, cov.statuses = append(cov.farms, farm), append(cov.statuses, statuses)
 	}
-	return cov, nil
+	return cov
 }
 
 // waiting lists the farms that run something other than this version of a rule. One that
@@ -104,15 +99,21 @@ func (s *Server) listRules(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	cov, err := s.coverage(c, config)
+	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return nil, err
 	}
+	return s.costly(func(c *call) (any, error) {
+		return s.describeRules(c, config, s.coverage(fleet, config), removed != nil && *removed)
+	})(c)
+}
+
+func (s *Server) describeRules(c *call, config *records.Config, cov *coverage, removed bool) ([]api.Rule, error) {
 	out := make([]api.Rule, len(config.Rules))
 	for i := range config.Rules {
 		out[i] = cov.describe(&config.Rules[i])
 	}
-	if removed == nil || !*removed || s.hq == nil {
+	if !removed || s.hq == nil {
 		return out, nil
 	}
 	gone, err := s.removedRules(c, config, cov)
@@ -147,13 +148,15 @@ func (s *Server) showRule(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	cov, err := s.coverage(c, config)
+	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return nil, err
 	}
-	out := cov.describe(rule)
-	out.Check = checkOf(rule.Text, lang.Check(rule.Text, config.Catalog, nil))
-	return out, nil
+	return s.costly(func(*call) (any, error) {
+		out := s.coverage(fleet, config).describe(rule)
+		out.Check = checkOf(rule.Text, s.names.of(config.Catalog).Check(rule.Text, nil))
+		return out, nil
+	})(c)
 }
 
 func (s *Server) probe(c *call) (any, error) {

@@ -1,15 +1,15 @@
 package web
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
@@ -23,7 +23,7 @@ type download struct {
 	filter  streamFilter
 	pic     *assemble.Picture
 	samples int64
-	buffer  []byte
+	cores   fair.Share
 }
 
 func (s *Server) alertSamples(c *call) error {
@@ -43,18 +43,24 @@ func (s *Server) snapshotSamples(c *call) error {
 }
 
 func (s *Server) download(c *call, p *params, name string, open func(*api.Manifest) (*assemble.Picture, error)) (err error) {
-	d := download{call: c, binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
+	d := download{call: c, cores: s.share(c), binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
 	if err := p.done(); err != nil {
 		return err
 	}
-	if err := s.downloading.enter(c.Context()); err != nil {
+	leave, err := s.downloading.enter(c)
+	if err != nil {
 		return err
 	}
-	defer s.downloading.leave()
+	defer leave()
 	manifest := api.Manifest{Format: 1}
-	if d.pic, err = open(&manifest); err != nil {
+	err = s.compute(c, func() (err error) {
+		d.pic, err = open(&manifest)
 		return err
-	} else if d.pic == nil {
+	})
+	if err != nil {
+		return err
+	}
+	if d.pic == nil {
 		return ErrAtHQ
 	}
 	all := d.pic.Streams()
@@ -77,7 +83,7 @@ func (s *Server) download(c *call, p *params, name string, open func(*api.Manife
 	if err := d.record(api.FrameManifest, "manifest", manifest); err != nil {
 		return err
 	}
-	if err := d.writeStreams(streams, s.decoders); err != nil {
+	if err := d.writeStreams(streams); err != nil {
 		return err
 	}
 	return d.record(api.FrameEnd, "end", api.End{Samples: d.samples})
@@ -109,58 +115,64 @@ type chunk struct {
 	err     error
 }
 
-// decoderCount is how many cores all downloads together may use. The others are
-// for alerts and acknowledgements.
-func decoderCount() int { return max(1, runtime.GOMAXPROCS(0)/2) }
-
-// writeStreams decodes a few groups ahead, and writes them in order.
-func (d *download) writeStreams(streams []assemble.StreamID, decoders chan struct{}) error {
-	ctx, cancel := context.WithCancel(d.Context())
-	var work sync.WaitGroup
-	defer work.Wait()
-	defer cancel()
-	var ahead []chan chunk
-	for len(streams) > 0 || len(ahead) > 0 {
-		for len(streams) > 0 && len(ahead) <= min(8, cap(decoders)) {
-			n := 1
-			for streams[0].Step == 0 && n < len(streams) && streams[n].Step == 0 && streams[n].Place() == streams[0].Place() {
-				n++
-			}
-			group, done := streams[:n], make(chan chunk, 1)
-			streams, ahead = streams[n:], append(ahead, done)
-			work.Go(func() {
-				select {
-				case decoders <- struct{}{}:
-					done <- d.encode(group)
-					<-decoders
-				case <-ctx.Done():
-					done <- chunk{err: ctx.Err()}
-				}
-			})
-		}
-		next := <-ahead[0]
-		if ahead = ahead[1:]; next.err != nil {
-			return next.err
-		}
-		if err := d.writeChunk(next, decoders); err != nil {
+// writeStreams decodes a few groups ahead, makes the text of a few sensors ahead, and writes them in order.
+func (d *download) writeStreams(streams []assemble.StreamID) error {
+	chunks := fair.InOrder(d.Context(), d.cores, byGroup(streams), d.encode)
+	for text, err := range fair.InOrder(d.Context(), d.cores, d.bySensor(chunks), textOf) {
+		if err != nil {
 			return err
 		}
-		d.samples += int64(next.samples)
+		if _, err := d.Write(*text); err != nil {
+			return err
+		}
+		texts.Put(text)
 	}
 	return nil
 }
 
-func (d *download) writeChunk(c chunk, decoders chan struct{}) (err error) {
+// byGroup yields each derived stream by itself, and the raw ones a group at a time.
+func byGroup(streams []assemble.StreamID) iter.Seq[[]assemble.StreamID] {
+	return func(yield func([]assemble.StreamID) bool) {
+		for len(streams) > 0 {
+			n := 1
+			for streams[0].Step == 0 && n < len(streams) && streams[n].Step == 0 && streams[n].Place() == streams[0].Place() {
+				n++
+			}
+			if !yield(streams[:n]) {
+				return
+			}
+			streams = streams[n:]
+		}
+	}
+}
+
+// bySensor counts the chunks' samples, and divides those of several lines.
+func (d *download) bySensor(chunks iter.Seq2[chunk, error]) iter.Seq[chunk] {
+	return func(yield func(chunk) bool) {
+		for c, err := range chunks {
+			d.samples += int64(c.samples)
+			if c.lines == nil && !yield(chunk{data: c.data, err: err}) {
+				return
+			}
+			for one := range slices.Chunk(c.lines, 1) {
+				if !yield(chunk{data: c.data, lines: one}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// texts has buffers that have been sent.
+var texts = sync.Pool{New: func() any { return new([]byte) }}
+
+func textOf(c chunk) (*[]byte, error) {
 	if c.lines == nil {
-		_, err = d.Write(c.data)
+		return &c.data, c.err
 	}
-	for i := 0; i < len(c.lines) && err == nil; i++ {
-		decoders <- struct{}{}
-		d.buffer = appendLines(d.buffer[:0], c.lines[i], c.data)
-		<-decoders
-		_, err = d.Write(d.buffer)
-	}
-	return err
+	text := texts.Get().(*[]byte)
+	*text = appendLines((*text)[:0], c.lines[0], c.data)
+	return text, nil
 }
 
 func appendLines(dst []byte, id assemble.StreamID, runs []byte) []byte {
@@ -174,14 +186,14 @@ func appendLines(dst []byte, id assemble.StreamID, runs []byte) []byte {
 	return dst
 }
 
-func (d *download) encode(group []assemble.StreamID) (out chunk) {
+func (d *download) encode(group []assemble.StreamID) (out chunk, err error) {
 	if group[0].Step > 0 {
 		return d.derived(group[0])
 	}
 	place := group[0].Place()
 	runs, err := groupRuns(d.pic, group)
 	if err != nil || len(runs) == 0 {
-		return chunk{err: err}
+		return out, err
 	}
 	for r := range sample.Runs(runs) {
 		out.samples += r.Count * r.Sensors
@@ -191,17 +203,17 @@ func (d *download) encode(group []assemble.StreamID) (out chunk) {
 	} else {
 		out.data, out.lines = runs, group
 	}
-	return out
+	return out, nil
 }
 
-func (d *download) derived(id assemble.StreamID) (out chunk) {
+func (d *download) derived(id assemble.StreamID) (out chunk, err error) {
 	points, err := d.pic.Reader().Points(nil, id)
 	if err != nil || len(points) == 0 {
-		return chunk{err: err}
+		return out, err
 	}
 	consumed, err := d.pic.Consumed(id)
 	if err != nil {
-		return chunk{err: err}
+		return out, err
 	}
 	var ranges []api.Range
 	for i, p := range points {
@@ -218,7 +230,7 @@ func (d *download) derived(id assemble.StreamID) (out chunk) {
 	if out.samples = len(points); d.binary {
 		out.data = framed(api.FrameDerived, out.data)
 	}
-	return out
+	return out, nil
 }
 
 // groupRuns returns some sensors of one group as encoded runs: the samples that

@@ -76,10 +76,11 @@ func (s *Server) edit(c *call, fill func(*records.Config, *Edit) error) error {
 
 // retry makes one change at a time, and starts it again if another machine's came first.
 func (s *Server) retry(c *call, change func() error) error {
-	if err := s.editing.enter(c.Context()); err != nil {
+	leave, err := s.editing.enter(c)
+	if err != nil {
 		return err
 	}
-	defer s.editing.leave()
+	defer leave()
 	for {
 		if err := change(); !errors.Is(err, ErrConflict) {
 			return err

@@ -1,8 +1,10 @@
 package web
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -23,6 +26,7 @@ type listener struct {
 	*Server
 	*call
 	query   Query
+	next    uint64 // The number of the first event that it has not read.
 	buffer  []byte
 	trouble string // The machine's problem, if it had one just before the feed was last read.
 }
@@ -35,40 +39,38 @@ func (s *Server) feed(c *call) error {
 	if err := p.done(); err != nil {
 		return err
 	}
-	if err := s.listening.enter(c.Context()); err != nil {
+	leave, err := s.listening.enter(c)
+	if err != nil {
 		return err
 	}
-	defer s.listening.leave()
+	defer leave()
 	c.w.Header().Set("Content-Type", "text/event-stream")
 	c.w.Header().Set("X-Accel-Buffering", "no")
 
 	feed := s.Backend.Feed()
 	next, exact := feed.seek(cursor)
+	l.next = next
 	if cursor != "" && !exact {
 		if err := l.restate(); err != nil {
 			return err
 		}
 	}
-	l.follow(next)
+	l.follow()
 	return nil
 }
 
-// follow sends the feed from event number next on, until the listener goes or must start again.
-func (l *listener) follow(next uint64) {
-	feed, ticker := l.Backend.Feed(), time.NewTicker(heartbeat)
+// follow sends the feed until the listener goes or must start again.
+func (l *listener) follow() {
+	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	for beatDue := true; ; {
-		// The problem is taken first, so that a heartbeat without one comes after all that it vouches for.
-		l.trouble = l.problem()
-		events, wake, ok := feed.read(next, batchSize)
-		if !ok {
-			return // The listener is too slow. When it comes back, it has the alerts restated.
+		events, wake, err := l.read()
+		if err != nil {
+			return
 		}
-		next += uint64(len(events))
-		caughtUp := len(events) == 0
-		events = slices.DeleteFunc(events, func(e *event) bool { return !l.query.Match(&e.alert) })
+		caughtUp := wake != nil
 		if len(events) > 0 || caughtUp && beatDue {
-			if l.send(feed.cursor(next), events) != nil {
+			if l.send(l.Backend.Feed().cursor(l.next), events) != nil {
 				return
 			}
 		}
@@ -97,44 +99,107 @@ func closed() <-chan struct{} {
 	return c
 }
 
-// restate sends the latest alerts as they stand, oldest first. The batches have no
-// cursor, so a listener that is cut off half way has them all again.
+// errTooSlow ends a listener that the feed has left behind. When it comes back, it has the alerts restated.
+var errTooSlow = errors.New("the listener is too slow for the feed")
+
+// read returns those of the next few events that the listener asked for or, once it has
+// caught up, a channel that closes when there are more.
+func (l *listener) read() ([]*event, <-chan struct{}, error) {
+	// The problem is taken first, so that a heartbeat without one comes after all that it vouches for.
+	l.trouble = l.problem()
+	events, wake, ok := l.Backend.Feed().read(l.next, batchSize)
+	if !ok {
+		return nil, nil, errTooSlow
+	}
+	l.next += uint64(len(events))
+	return slices.DeleteFunc(events, func(e *event) bool { return !l.query.Match(&e.alert) }), wake, nil
+}
+
+// restate sends the latest alerts as they stand, a slice at a time and the newest slice first. What
+// happens meanwhile goes between the slices. No batch has a cursor, so a listener that is cut off
+// half way has them all again.
 func (l *listener) restate() error {
+	defer func() { l.buffer = nil }()
 	q := l.query
 	q.Limit = maxPage
-	alerts, err := l.Backend.Alerts(l.Context(), q)
-	if err != nil {
-		return err
-	}
-	events := make([]*event, 0, len(alerts))
-	for _, a := range slices.Backward(alerts) {
-		events = append(events, &event{kind: api.EventCurrent, alert: a})
-	}
-	for batch := range slices.Chunk(events, batchSize) {
-		if err := l.send("", batch); err != nil {
+	// A slice may be older than what the listener has had of these.
+	told := map[records.AlertID]bool{}
+	for found, err := range l.slices(l.call, q) {
+		if err != nil {
+			return err
+		}
+		if err := l.sendSlice(found, told); err != nil {
+			return err
+		}
+		if err := l.sendNews(found.next, told); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// sendNews sends the events that have come, while a restatement has yet to go on from rest.
+func (l *listener) sendNews(rest Position, told map[records.AlertID]bool) error {
+	for rest.Time != 0 {
+		events, wake, err := l.read()
+		if err != nil || wake != nil {
+			return err
+		}
+		for _, e := range events {
+			if e.alert.Time <= rest.Time {
+				told[e.alert.ID()] = true
+			}
+		}
+		if len(events) == 0 {
+			continue
+		}
+		if err := l.send("", events); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendSlice sends a slice's alerts, oldest first, apart from those already told of.
+func (l *listener) sendSlice(found *slice, told map[records.AlertID]bool) error {
+	const opening = `{"type":"` + api.EventCurrent + `","alert":`
+	l.open("")
+	empty := len(l.buffer)
+	for i, id := range slices.Backward(found.ids) {
+		if !told[id] {
+			l.buffer = append(append(append(l.buffer, opening...), found.alert(i)...), "},"...)
+		}
+	}
+	if len(l.buffer) == empty {
+		return nil
+	}
+	return l.flush()
+}
+
 // send writes one api.Batch, joining the JSON of its events.
 func (l *listener) send(cursor string, events []*event) error {
+	l.open(cursor)
+	feed, encode := l.Backend.Feed(), l.eventJSON
+	for _, e := range events {
+		l.buffer = append(append(l.buffer, feed.text(e, encode)...), ',')
+	}
+	return l.flush()
+}
+
+// open begins a batch, up to its first event. Each event is to have a comma after it.
+func (l *listener) open(cursor string) {
 	head := api.Batch{Cursor: cursor, Now: api.Time(sample.Now()), Problem: l.trouble, Events: []api.Event{}}
 	b := l.buffer[:0]
 	if cursor != "" {
 		b = fmt.Appendf(b, "id: %s\n", cursor)
 	}
 	b = append(append(b, "data: "...), mustJSON(head)...)
-	b = b[:len(b)-len("]}")]
-	feed, encode := l.Backend.Feed(), l.eventJSON
-	for i, e := range events {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = append(b, feed.text(e, encode)...)
-	}
-	l.buffer = append(b, "]}\n\n"...)
+	l.buffer = b[:len(b)-len("]}")]
+}
+
+// flush ends a batch, and sends it.
+func (l *listener) flush() error {
+	l.buffer = append(bytes.TrimSuffix(l.buffer, []byte(",")), "]}\n\n"...)
 	if _, err := l.Write(l.buffer); err != nil {
 		return err
 	}

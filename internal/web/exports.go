@@ -35,15 +35,16 @@ func (s *Server) exportSnapshot(c *call) error {
 }
 
 func (s *Server) export(c *call, p *params, open func(*export.Job) error) (err error) {
-	job, filter := export.Job{Options: p.exportOptions(export.Formats()...), Status: api.Manifest{Format: 1}, Cores: s.decoders}, p.streamFilter()
+	job, filter := export.Job{Options: p.exportOptions(export.Formats()...), Status: api.Manifest{Format: 1}, Cores: s.share(c)}, p.streamFilter()
 	if err := p.done(); err != nil {
 		return err
 	}
-	if err := s.exporting.enter(c.Context()); err != nil {
+	leave, err := s.exporting.enter(c)
+	if err != nil {
 		return err
 	}
-	defer s.exporting.leave()
-	if err := open(&job); err != nil {
+	defer leave()
+	if err := s.compute(c, func() error { return open(&job) }); err != nil {
 		return err
 	} else if job.Picture == nil {
 		return ErrAtHQ
@@ -71,13 +72,23 @@ func (s *Server) exportAlerts(c *call) error {
 	if err := p.done(); err != nil {
 		return err
 	}
-	if err := s.downloading.enter(c.Context()); err != nil {
+	leave, err := s.downloading.enter(c)
+	if err != nil {
 		return err
 	}
-	defer s.downloading.leave()
+	defer leave()
 	var sheet export.AlertSheet
-	for q.Limit = maxPage / 4; ; {
-		alerts, err := s.search(c.Context(), q)
+	for q.Limit = 2 * laterSlice; ; {
+		var alerts []api.Alert
+		err := s.compute(c, func() error {
+			found, err := s.search(c.Context(), q)
+			if len(found) > 0 {
+				last := &found[len(found)-1]
+				q.Before.Time, q.Before.ID, q.Until = last.Time, last.ID(), last.Time
+			}
+			alerts = s.alertsOf(found)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -85,10 +96,8 @@ func (s *Server) exportAlerts(c *call) error {
 			c.attach("text/csv; charset=utf-8", "alerts.csv")
 			sheet = export.NewAlertSheet(c, options)
 		}
-		if err := sheet.Add(s.alertsOf(alerts)); err != nil || len(alerts) < q.Limit {
+		if err := sheet.Add(alerts); err != nil || len(alerts) < q.Limit {
 			return err
 		}
-		last := &alerts[len(alerts)-1]
-		q.Before.Time, q.Before.ID, q.Until = last.Time, last.ID(), last.Time
 	}
 }

@@ -90,10 +90,6 @@ func (s *Server) extremes(c *call) (any, error) {
 
 // series reads some streams of the alert in the path, and nothing else of it.
 func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]assemble.StreamID, view)) ([]api.Series, error) {
-	if err := s.surveying.enter(c.Context()); err != nil {
-		return nil, err
-	}
-	defer s.surveying.leave()
 	a, err := s.findAlert(c, c.PathValue("alert"))
 	if err != nil {
 		return nil, err
@@ -122,13 +118,10 @@ func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]ass
 	out, reader := make([]api.Series, len(ids)), pic.Reader()
 	var points []sample.Point
 	for i, id := range ids {
-		select {
-		case s.decoders <- struct{}{}:
-		case <-c.Context().Done():
-			return nil, c.Context().Err()
+		if err := c.Context().Err(); err != nil {
+			return nil, err
 		}
 		points, err = reader.Points(points[:0], id)
-		<-s.decoders
 		if errors.Is(err, assemble.ErrNoStream) {
 			return nil, notFound("the snapshot has no stream %s", streamOf(id))
 		} else if err != nil {

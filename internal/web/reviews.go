@@ -57,7 +57,7 @@ func (s *Server) reviewSnapshot(c *call) (any, error) {
 		return nil, err
 	}
 	id := c.PathValue("snapshot")
-	alerts, err := s.members(c, id)
+	alerts, err := s.membersInTurn(c, id)
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,8 @@ type Route struct {
 }
 
 // routes is the whole API. s.v1 takes a handler that returns a value to send as
-// JSON, and s.stream one that writes its own answer.
+// JSON, and s.stream one that writes its own answer. Work that grows with the fleet or its
+// history waits for a turn on a processor: all of it with s.costly, or else inside the handler.
 func (s *Server) routes() []Route {
 	return []Route{
 		{"GET /healthz", Public, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })},
@@ -34,7 +35,7 @@ func (s *Server) routes() []Route {
 		s.v1("POST /session/password", api.Viewer, s.atHQ(s.changePassword)),
 		s.v1("GET /node", api.Viewer, s.node),
 
-		s.v1("GET /catalog", api.Viewer, s.showCatalog),
+		s.v1("GET /catalog", api.Viewer, s.costly(s.showCatalog)),
 		s.v1("PUT /catalog", api.Admin, s.atHQ(s.putCatalog)),
 		s.v1("POST /catalog/import", api.Admin, s.atHQ(s.importCatalog)),
 		{"GET " + api.Prefix + "/catalog/sensors.csv", api.Viewer, s.catalogSheet((*catalog.Catalog).SensorSheet)},
@@ -43,14 +44,14 @@ func (s *Server) routes() []Route {
 		s.v1("POST /rules/check", api.Viewer, s.checkRule),
 		s.v1("GET /rules", api.Viewer, s.listRules),
 		s.v1("POST /rules", api.Operator, s.atHQ(s.addRule)),
-		s.v1("GET /rules/history", api.Viewer, s.atHQ(s.ruleHistory)),
+		s.v1("GET /rules/history", api.Viewer, s.atHQ(s.costly(s.ruleHistory))),
 		s.v1("GET /rules/{rule}", api.Viewer, s.showRule),
 		s.v1("PATCH /rules/{rule}", api.Operator, s.atHQ(s.changeRule)),
 		s.v1("DELETE /rules/{rule}", api.Operator, s.atHQ(s.removeRule)),
 		s.v1("POST /rules/{rule}/undo", api.Operator, s.atHQ(s.undoRule)),
 		s.v1("GET /rules/{rule}/probe", api.Viewer, s.probe),
 
-		s.v1("GET /alerts", api.Viewer, s.listAlerts),
+		{"GET " + api.Prefix + "/alerts", api.Viewer, s.stream(s.listAlerts)},
 		s.v1("GET /alerts/{alert}", api.Viewer, s.showAlert),
 		s.v1("POST /alerts/ack", api.Operator, s.acknowledge),
 		s.v1("POST /alerts/clear", api.Operator, s.clear),
@@ -59,11 +60,11 @@ func (s *Server) routes() []Route {
 		s.v1("POST /shelves", api.Operator, s.shelve),
 		s.v1("DELETE /shelves/{id}", api.Operator, s.unshelve),
 
-		s.v1("GET /alerts/{alert}/snapshot", api.Viewer, s.showPicture),
+		s.v1("GET /alerts/{alert}/snapshot", api.Viewer, s.costly(s.showPicture)),
 		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.stream(s.alertSamples)},
-		s.v1("GET /alerts/{alert}/plot", api.Viewer, s.plot),
-		s.v1("GET /alerts/{alert}/extremes", api.Viewer, s.extremes),
-		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.showSnapshot),
+		s.v1("GET /alerts/{alert}/plot", api.Viewer, s.costly(s.plot)),
+		s.v1("GET /alerts/{alert}/extremes", api.Viewer, s.costly(s.extremes)),
+		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.costly(s.showSnapshot)),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.stream(s.snapshotSamples)},
 		{"GET " + api.Prefix + "/alerts/{alert}/export", api.Viewer, s.stream(s.exportAlert)},
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/export", api.Viewer, s.stream(s.exportSnapshot)},
@@ -91,7 +92,7 @@ func (s *Server) routes() []Route {
 		s.v1("GET /tokens", api.Admin, s.listTokens),
 		s.v1("POST /tokens", api.Admin, s.atHQ(s.addToken)),
 		s.v1("DELETE /tokens/{name}", api.Admin, s.atHQ(s.revokeToken)),
-		s.v1("GET /audit", api.Admin, s.listAudit),
+		s.v1("GET /audit", api.Admin, s.costly(s.listAudit)),
 
 		s.v1("GET /webhooks", api.Admin, s.atHQ(s.listWebhooks)),
 		s.v1("POST /webhooks", api.Admin, s.atHQ(s.addWebhook)),

@@ -47,8 +47,8 @@ func (s *Server) findRule(c *call, config *records.Config) (*records.Rule, error
 }
 
 // compile gives a rule its plan. A rule that is only doubtful passes if confirmed.
-func compile(rule *records.Rule, cat *catalog.Catalog, confirmed bool) (*api.Check, error) {
-	result := lang.Check(rule.Text, cat, nil)
+func compile(rule *records.Rule, names *lang.Vocabulary, confirmed bool) (*api.Check, error) {
+	result := names.Check(rule.Text, nil)
 	check := checkOf(rule.Text, result)
 	if result.Outcome == lang.Stop || result.Outcome == lang.Ask && !confirmed {
 		err := refusal(http.StatusUnprocessableEntity, api.CodeRuleRefused, "%s", check.Message)
@@ -57,7 +57,7 @@ func compile(rule *records.Rule, cat *catalog.Catalog, confirmed bool) (*api.Che
 		}
 		return nil, err
 	}
-	rule.Plan, rule.Catalog = *result.Plan, cat.Version
+	rule.Plan, rule.Catalog = *result.Plan, names.Catalog().Version
 	return check, nil
 }
 
@@ -100,7 +100,10 @@ func (s *Server) saveRule(c *call, fill func(*records.Config, *Edit) error) erro
 		if len(config.Rules) >= maxRules && ruleIn(config, rule.ID) == nil {
 			return conflict("there are already %d rules: remove one first", maxRules)
 		}
-		return checkName(config, rule)
+		if err := checkName(config, rule); err != nil || rule.Test {
+			return err
+		}
+		return s.admitRules(c, config, e, nil)
 	})
 	if err == nil && changes != nil {
 		rule, trial := &changes[0].Rule, ""
@@ -120,7 +123,7 @@ func (s *Server) addRule(c *call) (any, error) {
 	var out api.Rule
 	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
 		rule := records.Rule{ID: max(s.hq.LastRuleID()+1, config.Floor), Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
-		check, err := compile(&rule, config.Catalog, req.Confirm)
+		check, err := compile(&rule, s.names.of(config.Catalog), req.Confirm)
 		if err != nil {
 			return err
 		}
@@ -154,12 +157,12 @@ func (s *Server) changeRule(c *call) (any, error) {
 		rule := *old
 		rule.Name, rule.Text = cmp.Or(strings.TrimSpace(req.Name), old.Name), cmp.Or(req.Text, old.Text)
 		rule.Trial, rule.Test = *cmp.Or(req.Trial, &old.Trial), old.Test && rule.Text == old.Text
-		check, err := compile(&rule, config.Catalog, req.Confirm || rule.Text == old.Text)
+		check, err := compile(&rule, s.names.of(config.Catalog), req.Confirm || rule.Text == old.Text)
 		if err != nil {
 			return err
 		}
 		// A name that was made from the old text would misdescribe the new one.
-		if rule.Text != old.Text && req.Name == "" && hasDefaultName(config, old) {
+		if rule.Text != old.Text && req.Name == "" && s.hasDefaultName(config, old) {
 			rule.Name = defaultName(without(config, old.ID), check.Tidy, rule.ID)
 		}
 		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial {
@@ -176,8 +179,8 @@ func (s *Server) changeRule(c *call) (any, error) {
 	return out, err
 }
 
-func hasDefaultName(config *records.Config, rule *records.Rule) bool {
-	plain := defaultName(&records.Config{}, lang.Check(rule.Text, config.Catalog, nil).Tidy, rule.ID)
+func (s *Server) hasDefaultName(config *records.Config, rule *records.Rule) bool {
+	plain := defaultName(&records.Config{}, s.names.of(config.Catalog).Check(rule.Text, nil).Tidy, rule.ID)
 	return rule.Name == plain || rule.Name == fmt.Sprintf("%s (%d)", plain, rule.ID)
 }
 
@@ -238,7 +241,7 @@ func (s *Server) undoRule(c *call) (any, error) {
 		rule, what := latest, RuleRemoved
 		if n := len(history); n > 1 && history[n-2].What != RuleRemoved {
 			rule, what = history[n-2].Rule, RuleRestored
-			if _, err := compile(&rule, config.Catalog, true); err != nil {
+			if _, err := compile(&rule, s.names.of(config.Catalog), true); err != nil {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
 			}
 		}

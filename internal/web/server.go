@@ -52,8 +52,11 @@ type Server struct {
 	unshared  unsharedSessions
 	lastAudit atomic.Int64
 
-	hashing, editing, surveying, downloading, exporting, listening gate
-	decoders                                                       chan struct{} // Holds a token for each group being decoded.
+	queues
+	shared sharedSlices
+	names  vocabularies
+	// estimates belongs to whoever is editing.
+	estimates *estimates
 }
 
 // Start serves the API until Close. Beyond loopback it serves only TLS.
@@ -64,16 +67,7 @@ func Start(o Options) (*Server, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{
-		Options:     o,
-		hashing:     newGate("sign-ins", 1, 64),
-		editing:     newGate("changes", 1, 1024),
-		surveying:   newGate("snapshot checks", 2*decoderCount(), 1024),
-		exporting:   newGate("exports", 4, 256),
-		downloading: newGate("downloads", 32, 1024),
-		decoders:    make(chan struct{}, decoderCount()),
-		listening:   newGate("live feeds", 1024, 0),
-	}
+	s := &Server{Options: o, queues: newQueues()}
 	s.hq, _ = o.Backend.(Headquarters)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.handler = s.guard(s.mux())
@@ -191,34 +185,4 @@ func (s *Server) enter() bool {
 	}
 	s.work.Add(1)
 	return true
-}
-
-// gate bounds how many requests do something at once, and how many wait to.
-type gate struct {
-	what            string
-	inside, present chan struct{}
-}
-
-func newGate(what string, inside, waiting int) gate {
-	return gate{what, make(chan struct{}, inside), make(chan struct{}, inside+waiting)}
-}
-
-func (g *gate) enter(ctx context.Context) error {
-	select {
-	case g.present <- struct{}{}:
-	default:
-		return throttled("this machine has too many %s under way; try again shortly", g.what)
-	}
-	select {
-	case g.inside <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		<-g.present
-		return ctx.Err()
-	}
-}
-
-func (g *gate) leave() {
-	<-g.inside
-	<-g.present
 }

@@ -163,10 +163,11 @@ func (s *Server) checkPassword(c *call, name, password string) (*access.Account,
 		c.w.Header().Set("Retry-After", fmt.Sprint(seconds))
 		return nil, throttled("too many wrong passwords: try again in %d seconds", seconds)
 	}
-	if err := s.hashing.enter(c.Context()); err != nil {
+	leave, err := s.hashing.enter(c)
+	if err != nil {
 		return nil, err
 	}
-	defer s.hashing.leave()
+	defer leave()
 	account := cmp.Or(state.Find(name), &access.Account{})
 	if !account.Password.Matches(password) {
 		// A name that isn't known stays out of the log: it may be a password in the wrong box.
@@ -232,10 +233,11 @@ func (s *Server) followLink(c *call) error {
 		return err
 	}
 	// Taking turns keeps two requests from both using one link.
-	if err := s.hashing.enter(c.Context()); err != nil {
+	leave, err := s.hashing.enter(c)
+	if err != nil {
 		return err
 	}
-	defer s.hashing.leave()
+	defer leave()
 	key := linkKey(c.PathValue("code"))
 	found, err := s.sessions(key)
 	if err != nil {

@@ -62,11 +62,15 @@ func (s *Server) shelvingFarms(c *call) ([]Farm, error) {
 	if err != nil {
 		return nil, err
 	}
-	cov, err := s.coverage(c, config)
+	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return nil, err
 	}
-	return cov.farms, nil
+	var farms []Farm
+	for _, known := range config.Catalog.Farms {
+		farms = append(farms, fleet.farm(known.ID))
+	}
+	return farms, nil
 }
 
 // awaiting lists the farms where a shelf does not yet work as it does here.
@@ -132,10 +136,11 @@ func (s *Server) shelve(c *call) (any, error) {
 // putShelf stores a new shelf. If the same person has already shelved the same thing for the
 // same reason, that shelf takes the new expiry instead, so that pressing twice makes one.
 func (s *Server) putShelf(c *call, shelf records.Shelf) (records.Shelf, error) {
-	if err := s.editing.enter(c.Context()); err != nil {
+	leave, err := s.editing.enter(c)
+	if err != nil {
 		return shelf, err
 	}
-	defer s.editing.leave()
+	defer leave()
 	live := s.shelves()
 	switch i := slices.IndexFunc(live, func(old records.Shelf) bool { return repeats(shelf, old) }); {
 	case i >= 0:

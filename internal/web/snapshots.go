@@ -215,19 +215,11 @@ func (s *Server) showPicture(c *call) (any, error) {
 	if err := p.done(); err != nil {
 		return nil, err
 	}
-	if err := s.surveying.enter(c.Context()); err != nil {
-		return nil, err
-	}
-	defer s.surveying.leave()
 	out, _, err := s.tracePicture(c, revision, quick != nil && *quick)
 	return out, err
 }
 
 func (s *Server) showSnapshot(c *call) (any, error) {
-	if err := s.surveying.enter(c.Context()); err != nil {
-		return nil, err
-	}
-	defer s.surveying.leave()
 	out, _, err := s.openSnapshot(c)
 	return out, err
 }

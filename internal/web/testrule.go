@@ -51,7 +51,7 @@ func (s *Server) startTest(c *call, id trust.Identity) (any, error) {
 			return conflict("turbine %d has no ordinary sensor that reports all the time", turbine.ID)
 		}
 		rule := records.Rule{ID: test.Rule, Version: 1, Name: testRuleName(req.Farm), Test: true, Text: fmt.Sprintf(testRuleText, test.Sensor, req.Farm, turbine.ID)}
-		_, err := compile(&rule, cat, true)
+		_, err := compile(&rule, s.names.of(cat), true)
 		e.add(c, RuleAdded, rule)
 		return err
 	})

@@ -12,9 +12,6 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// keepOutputs is how much of its steps' outputs a run keeps, for an alert whose opening marker is on its way.
-const keepOutputs = plan.Before + 10*sample.Second
-
 // run is one pass of a task's stages over its input. It does no I/O, and belongs to one goroutine at a time.
 type run struct {
 	*spec
@@ -169,7 +166,7 @@ func (r *run) advance() (raised []*finding, changed bool) {
 		if len(r.clears) > 0 {
 			next = min(to, r.clears[0].stopped)
 		}
-		keep := min(r.pin, r.done-keepOutputs)
+		keep := min(r.pin, r.done-stage.KeptOutputs)
 		r.stages.Keep(keep)
 		r.kept = max(r.kept, keep)
 		r.events = r.stages.Advance(next, r.events[:0])

@@ -33,7 +33,7 @@ var (
 )
 
 // Complete suggests steps, words and names for the text before a cursor, in bytes.
-func Complete(text string, cursor int, cat *catalog.Catalog) Completion {
+func (v *Vocabulary) Complete(text string, cursor int) Completion {
 	cursor = max(0, min(cursor, len(text)))
 	none := Completion{Start: cursor}
 	if cursor > 4*MaxLength {
@@ -46,7 +46,7 @@ func Complete(text string, cursor int, cat *catalog.Catalog) Completion {
 		return none
 	}
 	// A name has several words, so the longest ending of the step that begins one is taken.
-	x := newIndex(cat)
+	x := v.newIndex()
 	starts := mapped(wordStart.FindAllStringIndex(typed, -1), func(at []int) int { return at[0] })
 	if typed == "" || strings.HasSuffix(typed, " ") || strings.HasSuffix(typed, ",") {
 		starts = append(starts, len(typed))

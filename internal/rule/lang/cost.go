@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -16,8 +17,8 @@ const (
 	// linkBitsPerSample is what the codec needs for real recordings, and at most for the reference turbine.
 	linkBitsPerSample = 9
 	// mostLinkSeconds leaves half of the five minutes for a fade or a second alert.
-	mostLinkSeconds      = 150
-	memoryBytesPerSample = 4
+	mostLinkSeconds   = 150
+	rawBytesPerSample = 4
 )
 
 // Cost estimates one alert's snapshot, at the catalogue's declared rates.
@@ -137,7 +138,7 @@ func (c *checker) questionCost(cost Cost) {
 		counted(cost.Sensors, "sensor"), cost.linkTime(), question)
 }
 
-// checkLimits refuses a rule that looks back too far, or needs too much memory to do so.
+// checkLimits refuses a rule that looks back too far, or takes too much of a farm by itself.
 func (c *checker) checkLimits() {
 	c.plan.AllowForRates(c.cat)
 	var windows, wait sample.Time
@@ -165,10 +166,16 @@ func (c *checker) checkLimits() {
 		rates[farm] += rate
 		fastest = max(fastest, rates[farm])
 	})
-	// Edges keep 40 s of every sensor anyway, so a rule is charged only for what it adds.
-	added := max(c.plan.LookBack(), c.plan.WarmUp()-40*sample.Second)
-	if need := fastest * memoryBytesPerSample * added.Seconds(); need > MaxMemory {
-		c.stop(c.longestAt, noFix, "This rule needs its inputs of the last %s kept in memory: %.1f GB on one farm, where a rule may use 1 GB. Shorten its times, or read fewer sensors or turbines.",
-			lasting(c.plan.WarmUp()/sample.Second*sample.Second), need/MaxMemory)
+	// A task that moves reads its look-back again. The last 40 s are in memory anyway.
+	reread := max(c.plan.LookBack(), c.plan.WarmUp()-40*sample.Second)
+	if need := fastest * rawBytesPerSample * reread.Seconds(); need > MaxReplay {
+		c.stop(c.longestAt, noFix, "This rule would read its inputs of the last %s again whenever a machine fails: %.1f GB on one farm, where a rule may read 1 GB. Shorten its times, or read fewer sensors or turbines.",
+			lasting(c.plan.WarmUp()/sample.Second*sample.Second), need/MaxReplay)
+	}
+	for _, farm := range c.farmIDs() {
+		if need := stage.Estimate(&c.plan.Condition, c.cat, farm).Bytes; need > MaxMemory {
+			c.stop(c.longestAt, noFix, "This rule's steps need about %.1f GB of memory on one farm, where a rule may use 1 GB. Shorten its windows, use fewer steps, or read fewer sensors or turbines.",
+				need/MaxMemory)
+		}
 	}
 }

@@ -13,24 +13,38 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// index finds a catalogue's sensors by the words that operators use. It serves one check.
-type index struct {
+// Vocabulary is the names in one catalogue. Making it takes longer than a check, so whoever
+// checks many rules keeps it. It never changes.
+type Vocabulary struct {
 	cat   *catalog.Catalog
 	exact *catalog.Names
 	inUse []sample.KindID
 	// The stems of each kind's name and component, by kind.
 	name, component [][]string
-	found           map[string]match
-	stateValues     map[sample.KindID]map[string][]float64
 }
 
-func newIndex(cat *catalog.Catalog) *index {
-	x := &index{cat: cat, exact: cat.Names(), inUse: cat.InUse(), found: map[string]match{}, stateValues: map[sample.KindID]map[string][]float64{}}
+// NewVocabulary reads a catalogue's names.
+func NewVocabulary(cat *catalog.Catalog) *Vocabulary {
+	v := &Vocabulary{cat: cat, exact: cat.Names(), inUse: cat.InUse()}
 	for i := range cat.Kinds {
-		x.name = append(x.name, stems(cat.Kinds[i].Name))
-		x.component = append(x.component, stems(cat.Kinds[i].Component))
+		v.name = append(v.name, stems(cat.Kinds[i].Name))
+		v.component = append(v.component, stems(cat.Kinds[i].Component))
 	}
-	return x
+	return v
+}
+
+// Catalog is the one that the vocabulary was made from.
+func (v *Vocabulary) Catalog() *catalog.Catalog { return v.cat }
+
+// index finds a catalogue's sensors by the words that operators use. It serves one check.
+type index struct {
+	*Vocabulary
+	found       map[string]match
+	stateValues map[sample.KindID]map[string][]float64
+}
+
+func (v *Vocabulary) newIndex() *index {
+	return &index{v, map[string]match{}, map[sample.KindID]map[string][]float64{}}
 }
 
 var nameSynonyms = map[string]string{"temperature": "temp", "gen": "generator", "vib": "vibration", "freq": "frequency", "accel": "acceleration"}

@@ -23,7 +23,8 @@ const (
 	MaxMessage  = 300              // Characters.
 	MaxLookBack = sample.Hour      // Windows and the wait of "only while", added up.
 	MaxHold     = 24 * sample.Hour // Any one "for", "times in" or "clear after".
-	MaxMemory   = 1 << 30          // Bytes of raw input that one farm keeps for the rule.
+	MaxMemory   = 1 << 30          // Bytes that its steps hold on one farm.
+	MaxReplay   = 1 << 30          // Bytes of raw input that one farm reads to start it again.
 )
 
 // Outcome is the verdict on a rule.
@@ -71,7 +72,12 @@ type Live interface {
 
 // Check checks one rule against a catalogue. live may be nil.
 func Check(text string, cat *catalog.Catalog, live Live) Result {
-	names := newIndex(cat)
+	return NewVocabulary(cat).Check(text, live)
+}
+
+// Check checks one rule. live may be nil.
+func (v *Vocabulary) Check(text string, live Live) Result {
+	names := v.newIndex()
 	r := checkOnce(text, names, live)
 	if r.Problem != nil {
 		r.Problem.locate(text)

@@ -320,7 +320,7 @@ func TestComplete(t *testing.T) {
 		`read power | message "a | ro`:            "",
 	} {
 		got := ""
-		if c := Complete(typed+" | rest", len(typed), fleet); len(c.Items) > 0 {
+		if c := NewVocabulary(fleet).Complete(typed+" | rest", len(typed)); len(c.Items) > 0 {
 			got = typed[:c.Start] + c.Items[0].Text
 		}
 		if got != want {
@@ -341,7 +341,7 @@ func FuzzCheck(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		checked(t, text, cat)
 		Split(text)
-		if c := Complete(text, len(text)*2/3, cat); slices.ContainsFunc(c.Items, func(i Item) bool { return c.Start > i.End || i.End > len(text) }) {
+		if c := NewVocabulary(cat).Complete(text, len(text)*2/3); slices.ContainsFunc(c.Items, func(i Item) bool { return c.Start > i.End || i.End > len(text) }) {
 			t.Errorf("completion %+v", c)
 		}
 	})

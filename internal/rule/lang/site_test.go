@@ -120,10 +120,10 @@ func TestAComparisonSavesTheOddTurbinesStreams(t *testing.T) {
 }
 
 func TestStartersSuitTheCatalogue(t *testing.T) {
-	if got := Starters(fleet); len(got) != 5 {
+	if got := NewVocabulary(fleet).Starters(); len(got) != 5 {
 		t.Errorf("%+v", got)
 	}
-	if got := Starters(site(t)); !slices.Equal(got, []Starter{{"A sensor gone quiet", "read Gear oil temperature | warn if silent for 30s"}}) {
+	if got := NewVocabulary(site(t)).Starters(); !slices.Equal(got, []Starter{{"A sensor gone quiet", "read Gear oil temperature | warn if silent for 30s"}}) {
 		t.Errorf("%+v", got)
 	}
 }
@@ -139,7 +139,7 @@ func TestCompletionInsideAName(t *testing.T) {
 	} {
 		before, after, _ := strings.Cut(typed, "^")
 		text := before + after
-		c := Complete(text, len(before), fleet)
+		c := NewVocabulary(fleet).Complete(text, len(before))
 		if got := text[:c.Start] + c.Items[0].Text + text[c.Items[0].End:]; got != want {
 			t.Errorf("%s: got %s", typed, got)
 		}

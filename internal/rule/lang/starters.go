@@ -3,7 +3,6 @@ package lang
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -12,7 +11,8 @@ type Starter struct{ Name, Text string }
 
 // Starters lists rules that a catalogue can run as they are. A limit that suits one
 // sensor is never offered for another, so a site with other sensors gets fewer.
-func Starters(cat *catalog.Catalog) []Starter {
+func (v *Vocabulary) Starters() []Starter {
+	cat := v.cat
 	all := []Starter{
 		{"Too hot", "read gearbox temps | group by turbine | take highest | rolling mean 10s | alert if above 95°C"},
 		{"Too low, while producing", "read gearbox oil pressure | only while producing | critical if below 1.5 bar for 10s"},
@@ -34,5 +34,5 @@ func Starters(cat *catalog.Catalog) []Starter {
 			break
 		}
 	}
-	return slices.DeleteFunc(all, func(s Starter) bool { return Check(s.Text, cat, nil).Outcome != OK })
+	return slices.DeleteFunc(all, func(s Starter) bool { return v.Check(s.Text, nil).Outcome != OK })
 }

@@ -76,23 +76,30 @@ func (q *Query) Match(a *Alert) bool {
 func (q *Query) Select(all iter.Seq[Alert]) []Alert {
 	type found struct {
 		at    Position
-		index int
+		alert *Alert
 	}
-	var order []found
-	var matches []Alert
-	for a := range all {
-		if q.Match(&a) {
-			order = append(order, found{Position{a.Time, a.ID()}, len(matches)})
-			matches = append(matches, a)
+	var best []found
+	keepBest := func() {
+		slices.SortFunc(best, func(a, b found) int { return b.at.Compare(a.at) })
+		if q.Limit > 0 && len(best) > q.Limit {
+			best = best[:q.Limit]
 		}
 	}
-	slices.SortFunc(order, func(a, b found) int { return b.at.Compare(a.at) })
-	if q.Limit > 0 && len(order) > q.Limit {
-		order = order[:q.Limit]
+	var oldest sample.Time // No alert from before then can be among the best.
+	for a := range all {
+		if a.Time < oldest || !q.Match(&a) {
+			continue
+		}
+		best = append(best, found{Position{a.Time, a.ID()}, new(a)})
+		if len(best) == 2*q.Limit {
+			keepBest()
+			oldest = best[q.Limit-1].at.Time
+		}
 	}
-	out := make([]Alert, len(order))
-	for i, f := range order {
-		out[i] = matches[f.index]
+	keepBest()
+	out := make([]Alert, len(best))
+	for i, f := range best {
+		out[i] = *f.alert
 	}
 	return out
 }

@@ -79,6 +79,10 @@ type EdgeHealth struct {
 	OutboxBytes, OutboxBudget int64
 	SensorsSeen, SensorsDue   int      // On the shards of which it is primary.
 	Problems                  []string `cbor:",omitempty"` // Budgets reached and disk errors, in plain words.
+
+	// What the machine lets the process use, or zero if it has not said.
+	Cores       int   `cbor:",omitempty"`
+	MemoryLimit int64 `cbor:",omitempty"`
 }
 
 // RuleStatus is what one rule watches on one farm.

@@ -1,0 +1,174 @@
+package stage
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// KeptOutputs is how much of its steps' outputs a farm's task keeps, for an alert whose opening marker is on its way.
+const KeptOutputs = plan.Before + 10*sample.Second
+
+// What each part of a running rule takes. A test holds the bytes to what tasks really allocate,
+// and journal/admission.md has the measurements behind the times.
+const (
+	bytesPerTask   = 8 << 10
+	bytesPerInput  = 1 << 10 // For each group that a task reads.
+	bytesPerSensor = 450     // Its place in a reader and in the detector.
+	bytesPerKey    = 150     // At each step, besides its window and outputs.
+	bytesPerPane   = 25
+	bytesPerValue  = 8
+	// slack allows for the allocator's rounding.
+	slack = 1.15
+
+	nsPerAdvance = 2000 // A task's, every tick, with the edge's own work for it.
+	nsPerRun     = 500  // For each input, every tick.
+	nsPerSample  = 8
+	nsPerValue   = 40  // For each value that a step reads at each of its outputs.
+	nsPerPeer    = 200 // Instead, in a comparison with other turbines.
+)
+
+// Load is what running something takes of a farm's edges.
+type Load struct{ Cores, Bytes float64 }
+
+// Plus adds two loads.
+func (l Load) Plus(o Load) Load { return Load{l.Cores + o.Cores, l.Bytes + o.Bytes} }
+
+// census counts what a rule reads on a farm.
+type census struct {
+	turbines, feeders, tasks float64
+	sensors                  float64 // Of the rule's "read".
+	inputs, others           float64 // Groups, and the sensors of gates and second operands.
+	rate                     float64 // Samples a second, of all inputs.
+	fastest                  float64 // The highest rate of a sensor that the rule reads.
+}
+
+// Estimate returns about what a rule's tasks take on a farm, at the catalogue's declared rates,
+// while none of them alerts. It takes microseconds, whatever the rule.
+func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
+	n := takeCensus(c, cat, farm)
+	if n.turbines == 0 {
+		return Load{}
+	}
+	bytes := n.tasks*bytesPerTask + n.inputs*bytesPerInput + (n.sensors+n.others)*bytesPerSensor
+	ns := (n.tasks*nsPerAdvance+n.inputs*nsPerRun)/plan.Tick.Seconds() + n.rate*nsPerSample
+	in, period, copies := n.sensors, firstPeriod(c, n.fastest), 1.0
+	members := 0.0 // What a turnover follows of the last total or count.
+	for i := range c.Steps {
+		s := &c.Steps[i]
+		if onTicks(s) {
+			period = plan.Tick
+		}
+		out := min(in, n.keysAt(s.Group))
+		kept := Span(c, i, sample.Span{To: KeptOutputs + sample.Second}).Len()
+		// The outputs are in chunks: one is being filled, and one is spare.
+		bytes += bytesPerValue * (out*float64(kept/period) + 2*max(8*out, n.tasks*chunkValues))
+		bytes += bytesPerKey*in + (copies*out+members)*windowBytes(s)
+		ns += (copies*in + members) * valueTime(s) / period.Seconds()
+		if s.Adds() {
+			copies, members = 3, 2*in // The steps after it have two shadows, and may follow each member's share and room.
+		}
+		if !slices.ContainsFunc(c.Steps[i+1:], func(s plan.Step) bool { return s.Op == plan.Change || s.Op == plan.Rate }) {
+			members = 0
+		}
+		in = out
+	}
+	if len(c.Steps) > 0 {
+		ns += in * nsPerSample / period.Seconds()
+	}
+	return Load{Cores: ns / 1e9, Bytes: slack * bytes}
+}
+
+// windowBytes is what one instance of a step remembers of its window.
+func windowBytes(s *plan.Step) float64 {
+	ticks := float64(s.Window / plan.Tick)
+	if s.Op == plan.Rolling {
+		return ticks * bytesPerPane
+	}
+	return ticks * bytesPerValue
+}
+
+func valueTime(s *plan.Step) float64 {
+	if s.Peers != "" {
+		return nsPerPeer
+	}
+	return nsPerValue
+}
+
+// keysAt is how many keys are left at most, after merging at a level.
+func (n *census) keysAt(level plan.Level) float64 {
+	switch level {
+	case plan.Turbine:
+		return n.turbines
+	case plan.Feeder:
+		return n.feeders
+	case plan.Farm:
+		return 1
+	}
+	return math.Inf(1)
+}
+
+func takeCensus(c *plan.Condition, cat *catalog.Catalog, farm int) (n census) {
+	type sort struct {
+		model int
+		hz    float64
+	}
+	bySort, feeders := map[sort]census{}, map[int]bool{}
+	for _, id := range c.Watched(cat, farm) {
+		t := cat.Farm(farm).Turbine(id)
+		one, ok := bySort[sort{t.Model, t.Hz}]
+		if !ok {
+			one = turbineCensus(c, cat, t)
+			bySort[sort{t.Model, t.Hz}] = one
+		}
+		feeders[t.Feeder] = true
+		n.turbines++
+		n.tasks += one.tasks
+		n.sensors += one.sensors
+		n.inputs += one.inputs
+		n.others += one.others
+		n.rate += one.rate
+		n.fastest = max(n.fastest, one.fastest)
+	}
+	n.feeders = float64(len(feeders))
+	if c.AcrossTurbines() {
+		n.tasks = 1
+	}
+	return n
+}
+
+func turbineCensus(c *plan.Condition, cat *catalog.Catalog, t *catalog.Turbine) (n census) {
+	tasks, read := map[string]bool{}, map[sample.KindID]bool{}
+	for _, s := range c.Read {
+		if !cat.Has(t, s.Kind) {
+			continue
+		}
+		kind := &cat.Kinds[s.Kind]
+		tasks[kind.Component], read[s.Kind] = true, true
+		n.fastest = max(n.fastest, cat.Hz(t, s.Kind))
+		if s.Only == nil {
+			n.sensors += float64(kind.Count)
+		}
+		n.sensors += float64(len(s.Only))
+	}
+	n.tasks = float64(len(tasks))
+	if grouped(c) {
+		n.tasks = 1
+	}
+	for _, id := range c.InputKinds(plan.Key{}, len(c.Steps)) {
+		if !cat.Has(t, id) {
+			continue
+		}
+		sensors, readers := float64(cat.Kinds[id].Count), 1.0
+		if !read[id] {
+			readers = n.tasks
+			n.others += readers * sensors
+		}
+		n.inputs += readers
+		n.rate += readers * sensors * cat.Hz(t, id)
+	}
+	return n
+}

@@ -1,0 +1,141 @@
+package web
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/fair"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// draft is a new catalogue, and what it makes of the rules. Nearly all of it is worked out
+// while other changes go on.
+type draft struct {
+	old, next *catalog.Catalog
+	names     *lang.Vocabulary // Nil if nothing would change.
+	notes     []string
+	checked   map[string]lang.Result // By the rule's text.
+	estimates *estimates
+}
+
+// changeCatalog commits the catalogue that build makes, with a new version of every
+// rule. It refuses one that would leave a rule with nothing to read.
+func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Catalog) (*catalog.Catalog, error)) (api.CatalogChange, error) {
+	d, err := s.draftCatalog(c, build)
+	if err != nil {
+		return api.CatalogChange{}, err
+	}
+	out := sizeOf(d.next)
+	if d.names == nil {
+		return out, nil
+	}
+	err = s.edit(c, func(config *records.Config, e *Edit) error {
+		if config.Catalog.Version != d.old.Version {
+			return conflict("somebody else has just changed the catalogue: look at that change first")
+		}
+		questions, err := d.fill(c, config, e)
+		if err != nil {
+			return err
+		}
+		if err := s.admitRules(c, config, e, d.estimates); err != nil {
+			return err
+		}
+		out.Changed, out.Rules, out.Notes = true, len(e.Rules), slices.Concat(d.notes, questions)
+		if dryRun {
+			*e = Edit{}
+		}
+		return nil
+	})
+	if err == nil && !dryRun {
+		s.audit(c, "changed the catalogue to version %d (%s, %s)", out.Version, api.Count(out.Turbines, "turbine"), api.Count(out.Sensors, "sensor"))
+	}
+	return out, err
+}
+
+func (s *Server) draftCatalog(c *call, build func(old *catalog.Catalog) (*catalog.Catalog, error)) (*draft, error) {
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	d := &draft{old: config.Catalog, checked: map[string]lang.Result{}}
+	if err := s.compute(c, func() error { return d.build(build) }); err != nil || d.names == nil {
+		return d, err
+	}
+	d.estimates = newEstimates(d.next)
+	for r, err := range fair.InOrder(c.Context(), s.share(c), slices.Values(config.Rules), d.recheck) {
+		if err != nil {
+			return nil, err
+		}
+		d.checked[r.text], d.estimates.byText[r.text] = r.Result, r.loads
+	}
+	return d, nil
+}
+
+// rechecked is one rule under a new catalogue.
+type rechecked struct {
+	text string
+	lang.Result
+	loads []stage.Load
+}
+
+func (d *draft) recheck(rule records.Rule) (rechecked, error) {
+	r := rechecked{text: rule.Text, Result: d.names.Check(rule.Text, nil)}
+	if r.Plan != nil {
+		r.loads = loadsOf(r.Plan, d.next)
+	}
+	return r, nil
+}
+
+func (d *draft) build(build func(old *catalog.Catalog) (*catalog.Catalog, error)) error {
+	built, err := build(d.old)
+	if faults, ok := errors.AsType[catalog.Faults](err); ok {
+		err := badRequest("the catalogue can't be used as it is")
+		err.Problems = faults
+		return err
+	}
+	if err != nil {
+		return badRequest("%s", err)
+	}
+	d.next = new(*built)
+	d.next.Version = d.old.Version
+	if bytes.Equal(mustJSON(d.next), mustJSON(d.old)) {
+		return nil
+	}
+	d.next.Version++
+	d.names, d.notes = lang.NewVocabulary(d.next), d.next.Notes(d.old)
+	return nil
+}
+
+// fill puts the catalogue and a new version of each rule in an edit. It returns the checks' questions.
+func (d *draft) fill(c *call, config *records.Config, e *Edit) (questions []string, err error) {
+	var broken []string
+	for _, rule := range config.Rules {
+		result, ok := d.checked[rule.Text]
+		if !ok { // Somebody has just added or changed it.
+			result = d.names.Check(rule.Text, nil)
+		}
+		said := fmt.Sprintf("rule %d %q: %s", rule.ID, rule.Name, result.Message)
+		if result.Outcome == lang.Stop {
+			broken = append(broken, said)
+			continue
+		}
+		if result.Outcome == lang.Ask {
+			questions = append(questions, said)
+		}
+		rule.Version, rule.Plan, rule.Catalog = rule.Version+1, *result.Plan, d.next.Version
+		e.add(c, RuleRechecked, rule)
+	}
+	if broken != nil {
+		err := conflict("the new catalogue would break %s: change or remove those first", api.Count(len(broken), "rule"))
+		err.Problems = broken
+		return nil, err
+	}
+	e.Catalog = d.next
+	return questions, nil
+}
