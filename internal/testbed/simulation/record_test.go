@@ -114,7 +114,8 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 	}
 	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
 	isDeclared := func(c api.Clock) bool {
-		return c.Farm == s.Stream.Farm && c.Turbine == s.Stream.Turbine && c.Offset == s.Offset && spanOf(c.Span).Has(at)
+		nudge := s.Offset - c.Offset // Keeps it apart from samples with the same time.
+		return c.Farm == s.Stream.Farm && c.Turbine == s.Stream.Turbine && 0 <= nudge && nudge < int64(milli) && spanOf(c.Span).Has(at)
 	}
 	switch {
 	case seen[found]:
