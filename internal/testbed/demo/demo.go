@@ -134,7 +134,7 @@ func (d *demo) conclude(ctx context.Context, exit bool) error {
 	return nil
 }
 
-// origins counts the gateways that sent a picture's streams, and the edges that took them during its window.
+// origins counts the gateways that sent a picture's streams, and the edges whose source stages sent their markers.
 func (d *demo) origins(picture api.Picture) (gateways, machines int) {
 	kinds, wiring := d.Record.Story.Catalog().Kinds, d.Record.Story.Wiring
 	senders := map[[2]int]bool{}
@@ -146,14 +146,9 @@ func (d *demo) origins(picture api.Picture) (gateways, machines int) {
 		}
 	}
 	edges := map[string]bool{}
-	for _, log := range d.Record.Generators {
-		for _, line := range log {
-			at := api.At(line.At)
-			for _, g := range line.Gateways {
-				if senders[[2]int{g.Turbine, g.Gateway}] && g.Edge != "" && picture.Window.After < at && at <= picture.Window.Through {
-					edges[g.Edge] = true
-				}
-			}
+	for _, channel := range picture.Provenance.Channels {
+		for _, markers := range channel.Markers {
+			edges[markers.By] = true
 		}
 	}
 	return len(senders), len(edges)

@@ -24,6 +24,8 @@ func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *downloa
 	if p.Alert.State == api.Partial && len(p.Missing) == 0 {
 		c.broken(PartialIsTrue, subject, "is partial, and lists nothing as missing")
 	}
+	c.checkMarkers(subject, a, p)
+	c.checkNumbering(subject, p, d)
 	parts := slices.Clone(p.Raw)
 	for _, part := range c.scope(a) {
 		if !within(part, p.Raw) {

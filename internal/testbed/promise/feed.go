@@ -11,7 +11,6 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
-	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 const (
@@ -34,12 +33,13 @@ func (c *checker) standing() []*alert {
 }
 
 // mayBecome reports whether an alert's standing may change so. In these stories, a confirmed alert
-// can be wrong only if its rule went on without a gateway that was cut off.
-func (c *checker) mayBecome(a *alert, was, now string) bool {
-	if was == api.Confirmed && now == api.Withdrawn {
-		return c.on(a.rule, a.Farm).AcrossTurbines() && c.befell(a.Farm, 0, sim.Outage)
+// can be wrong only if it said that it was judged without some input.
+func mayBecome(was, now *api.Alert) bool {
+	from, to := standingOf(was), standingOf(now)
+	if from == api.Confirmed && to == api.Withdrawn {
+		return len(was.Without) > 0
 	}
-	return was == now || was == api.Provisional
+	return from == to || from == api.Provisional
 }
 
 // checkStanding checks that an alert was settled in the end.
@@ -106,7 +106,7 @@ func (c *checker) checkLater(a *alert, was, now *api.Alert) {
 	if was.Snapshot != "" && now.Snapshot == "" {
 		c.broken(OneID, a, "had the snapshot id %s, and then none", was.Snapshot)
 	}
-	if !c.mayBecome(a, standingOf(was), standingOf(now)) {
+	if !mayBecome(was, now) {
 		c.broken(AlertsAreRight, a, "was %s, and then %s", standingOf(was), standingOf(now))
 	}
 	final := was.State == api.Complete && was.Standing != api.Provisional

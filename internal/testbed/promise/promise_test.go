@@ -208,6 +208,16 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			f.Run.Generators["f1-sim-1"] = append(f.Run.Generators["f1-sim-1"], sim.Record{Type: sim.Rejected, Farm: 1, Turbine: 1})
 		}},
 
+		{"a stream that no marker brought", promise.MarkersFixTheCut, "no marker brought", func(f forgery) {
+			f.pictures("lone", func(p *api.Picture) { p.Provenance.Channels[1].Markers = nil })
+		}},
+		{"a stream with no channel", promise.MarkersFixTheCut, "channels for", func(f forgery) {
+			f.pictures("lone", func(p *api.Picture) { p.Provenance.Channels = p.Provenance.Channels[:1] })
+		}},
+		{"a step that no marker passed", promise.MarkersFixTheCut, "no marker passed step 2", func(f forgery) {
+			f.pictures("mean", func(p *api.Picture) { p.Provenance.Seals[1].By = "" })
+		}},
+
 		{"an all-clear from a machine that is cut off", promise.WhatIsShownIsTrue, "nothing new and no problem", func(f forgery) { f.allClearWhileCutOff(9 * second) }},
 
 		{"a split storm", promise.StormsMerge, "is split over 2 snapshots", func(f forgery) {
