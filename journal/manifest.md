@@ -30,8 +30,9 @@ The edition is now in that hash.
 
 ## Digests
 
-A piece that differs from its markers' digest is acknowledged, and stored as an open gap. Refusing it would end the connection, and a farm with a lasting fault
-would then block its own alerts. The cost is that the farm sends the span again only after it next connects.
+A piece that differs from its markers' digest is stored as an open gap. Ending the connection would let a farm with a lasting fault block its own alerts.
+At first the piece was acknowledged too, so the farm sent it again only after it next connected. The simulation showed the cost: markers that were dropped for 1.9 s
+in the middle of a window left 22 s missing for good. Now HQ answers that it differs, and the farm records the span again.
 
 The farm says in its hello that it uses markers, and HQ turns its unmarked pieces into gaps at intake. The other way was to mark stored pieces as
 unmarked, and judge them by the alert's release. That needs two sheets for each block, and an alert that saves the streams of a farm still on 0.1.0 could never be complete.

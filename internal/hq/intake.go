@@ -2,6 +2,7 @@ package hq
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -183,6 +184,7 @@ func undone(actions []records.Action, a *records.Alert) []records.Action {
 }
 
 // storePieces decodes and checks each piece, and stores it with its summary.
+// It returns assemble.ErrDigest if all are stored, but some only as gaps for that reason.
 func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) error {
 	for i := range pieces {
 		p := &pieces[i]
@@ -194,6 +196,7 @@ func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) erro
 	}
 	pieces = slices.DeleteFunc(pieces, func(p records.Piece) bool { return p.Span.Empty() })
 	var batches errgroup.Group
+	var differs atomic.Bool
 	for _, some := range bySize(pieces, pieceBytesPerBatch) {
 		batches.Go(func() error {
 			b := archive.Batch{Pieces: make([]archive.FarmPiece, len(some))}
@@ -217,6 +220,9 @@ func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) erro
 						if err != nil {
 							unreadable.Store(&err)
 						}
+						if errors.Is(err, assemble.ErrDigest) {
+							differs.Store(true)
+						}
 						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: summary.Encode()}
 					}
 					return nil
@@ -236,16 +242,23 @@ func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) erro
 			return s.reopenStored(some)
 		})
 	}
-	return batches.Wait()
+	if err := batches.Wait(); err != nil || !differs.Load() {
+		return err
+	}
+	return assemble.ErrDigest
 }
 
-// check reports whether headquarters has a span with just the samples that the farm now has.
-func (s *session) check(c *records.Check) (bool, error) {
+// check returns assemble.ErrDigest unless headquarters has a span with just the samples that the farm now has.
+func (s *session) check(c *records.Check) error {
 	if err := s.turns.Acquire(s.ctx, 1); err != nil {
-		return false, err
+		return err
 	}
 	defer s.turns.Release(1)
-	return assemble.Matches(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
+	same, err := assemble.Matches(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
+	if err == nil && !same {
+		return assemble.ErrDigest
+	}
+	return err
 }
 
 // bySize divides pieces into slices of about a size.

@@ -173,6 +173,24 @@ func TestACheckSaysWhetherASpanMustComeAgain(t *testing.T) {
 	})
 }
 
+func TestAnAlteredPieceIsAskedForAgain(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		pieces := r.pieces(scope, 1, always)
+		f.ship(1, pieces[1:]...)
+		altered, _ := r.causes(scope, scope.Window.To)
+		n := f.post(records.Up{Pieces: []records.Piece{altered}, Marks: []records.Mark{snapshottest.Marked(pieces[0], 1).Mark}})
+		f.awaitDown("a refusal", func(d *records.Down) bool { return slices.Contains(d.Differs, n) })
+		f.awaitVerdict(scope, records.Partial, 1, 2*grace)
+		if p := r.picture(r.any(), scope, 1); reasons(p) != "digest_mismatch" || f.isSaved(n) {
+			r.Errorf("the record lacks %+v", p.Missing)
+		}
+		f.ship(1, pieces[0])
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
+	})
+}
+
 func TestAFinalGapOpensAgain(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		f := r.marking(1)

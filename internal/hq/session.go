@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -197,18 +198,13 @@ func (s *session) handle(data []byte) error {
 	if err := s.storeAlerts(up.Alerts); err != nil {
 		return fmt.Errorf("store alerts: %w", err)
 	}
-	if err := s.handleRest(&up); err != nil {
-		return err
+	err := s.handleRest(&up)
+	if errors.Is(err, assemble.ErrDigest) {
+		s.send(&records.Down{Differs: []uint64{up.N}})
+		return nil
 	}
-	if up.Check != nil {
-		same, err := s.check(up.Check)
-		if err != nil {
-			return fmt.Errorf("check a span: %w", err)
-		}
-		if !same {
-			s.send(&records.Down{Differs: []uint64{up.N}})
-			return nil
-		}
+	if err != nil {
+		return err
 	}
 	if up.N != 0 {
 		s.send(&records.Down{Saved: []uint64{up.N}})
@@ -218,7 +214,7 @@ func (s *session) handle(data []byte) error {
 
 // handleRest takes what only the farm's own link can bring.
 func (s *session) handleRest(up *records.Up) error {
-	if len(up.Pieces)+len(up.Shelves) == 0 && up.Answer == nil && up.Hello == nil && up.Status == nil {
+	if len(up.Pieces)+len(up.Shelves) == 0 && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
 		return nil
 	}
 	if err := s.awaitHello(); err != nil {
@@ -232,6 +228,11 @@ func (s *session) handleRest(up *records.Up) error {
 	}
 	if err := s.storePieces(up.Pieces, up.Marks); err != nil {
 		return fmt.Errorf("store pieces: %w", err)
+	}
+	if up.Check != nil {
+		if err := s.check(up.Check); err != nil {
+			return fmt.Errorf("check a span: %w", err)
+		}
 	}
 	if err := s.confirmShelves(up.Shelves); err != nil {
 		return fmt.Errorf("confirm shelves: %w", err)

@@ -79,17 +79,8 @@ func (s *scheduler) outdated(piece *records.Piece, edition uint64) (spans sample
 		case j.Replaces:
 			spans = spans.Add(late)
 		default:
-			spans = spans.Union(filledOf(piece).Holes(late))
+			spans = spans.Union(piece.Filled().Holes(late))
 		}
 	}
 	return spans
-}
-
-// filledOf returns the part of a piece that has no gap.
-func filledOf(piece *records.Piece) sample.Spans {
-	var gaps sample.Spans
-	for _, gap := range piece.Gaps {
-		gaps = gaps.Add(gap.Span)
-	}
-	return gaps.Holes(piece.Span)
 }

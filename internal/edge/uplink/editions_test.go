@@ -98,3 +98,18 @@ func TestAPieceThatAlreadyHasTheLateSamplesIsNotSentTwice(t *testing.T) {
 		t.Errorf("it pulls %v, and has saved %v", pulls, d.group(p.group).saved)
 	}
 }
+
+func TestAPieceThatFailedItsDigestIsPulledAgain(t *testing.T) {
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	p := d.ask()[0]
+	piece := records.Piece{Group: p.group, Span: p.span}
+	d.pulled(p, &piece, 1, d.now)
+	d.refused(p, &piece, 1, d.now)
+	if pulls, saved := d.ask(), d.group(p.group).saved; len(pulls)+len(saved) > 0 {
+		t.Errorf("at once, it pulls %v and has saved %v", pulls, saved)
+	}
+	d.now += 30 * second
+	if pulls := d.ask(); len(pulls) != 1 || pulls[0].span != p.span {
+		t.Errorf("later, it pulls %v", pulls)
+	}
+}

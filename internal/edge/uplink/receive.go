@@ -38,7 +38,7 @@ func (s *session) receive(ctx context.Context) error {
 	}
 }
 
-// sendDiffering sends the pieces whose checks have failed.
+// sendDiffering acts on the checks and pieces whose digests have not matched.
 func (s *session) sendDiffering(numbers []uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -271,7 +271,7 @@ func (s *scheduler) failed(p *pull, now sample.Time) {
 func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sample.Time) bool {
 	delete(s.pulls, p)
 	sh, settled := s.group(p.group), piece.Settled()
-	sh.filled, sh.doubted = sh.filled.Union(filledOf(piece)), sh.doubted.Minus(filledOf(piece))
+	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled())
 	if outdated := s.outdated(piece, edition); len(outdated) > 0 {
 		sh.doubt(outdated)
 		s.retry(p, outdated, now)
@@ -289,10 +289,28 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 		}
 	}
 	if open := settled.Holes(piece.Span); len(open) > 0 {
-		// The longer it has been missing, the less often it is asked for.
-		s.retry(p, open, now+min(max((now-piece.Span.To)/20, sample.Second), 30*sample.Second))
+		s.retry(p, open, askAgainAt(piece.Span, now))
 	}
 	return news
+}
+
+// askAgainAt is when to pull a span that is still missing. The longer it has been, the less often.
+func askAgainAt(span sample.Span, now sample.Time) sample.Time {
+	return now + min(max((now-span.To)/20, sample.Second), 30*sample.Second)
+}
+
+// refused notes that a piece did not match its digest, so that headquarters has stored its samples as an open gap.
+func (s *scheduler) refused(p *pull, piece *records.Piece, edition uint64, now sample.Time) {
+	stored, lost := *piece, piece.Filled()
+	stored.Gaps = slices.Clone(piece.Gaps)
+	for _, span := range lost {
+		stored.Gaps = append(stored.Gaps, records.Gap{Span: span, Open: true})
+	}
+	s.saved(&stored, edition)
+	sh := s.group(p.group)
+	sh.filled = sh.filled.Minus(lost)
+	sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return lost.Meets(gap.Span) })
+	s.retry(p, lost, askAgainAt(piece.Span, now))
 }
 
 // saved notes headquarters' acknowledgement of a piece.

@@ -56,7 +56,8 @@ type unsaved struct {
 	alerts  []state.Sent
 	piece   *records.Piece
 	edition uint64
-	// instead sends the piece, if the message only asked whether headquarters has it, and it has not.
+	// instead is what to do if headquarters says that its samples differ. After a check it sends the
+	// piece, and after a piece it has that pulled again.
 	instead func() error
 }
 
@@ -256,6 +257,11 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		return nil
 	}
 	meaning := unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}, edition: mark.Edition}
+	meaning.instead = func() error {
+		s.scheduler.refused(p, meaning.piece, mark.Edition, sample.Now())
+		chans.Signal(s.pump)
+		return nil
+	}
 	send := func() error {
 		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{piece}, Marks: []records.Mark{mark}}
 		return s.conn.Send(records.Marshal(up), p.class, p.job.rank)

@@ -10,6 +10,9 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
+// ErrDigest reports a piece whose samples are not those that its markers stand for.
+var ErrDigest = errors.New("a piece does not match its markers' digest")
+
 // Summary is all that checking needs of one piece: its gaps, and the times and
 // sequence numbers at which each sensor's samples begin, break and end.
 type Summary struct {
@@ -84,7 +87,7 @@ func (list *lanes) split(sensor int) int {
 func Summarize(piece *records.Piece) (*Summary, error) {
 	runs, err := salvage(piece)
 	if err == nil && piece.Mark.Given() && sample.Digest(runs, piece.Span) != piece.Mark.Digest {
-		runs, err = nil, errors.New("a piece does not match its markers' digest")
+		runs, err = nil, ErrDigest
 		Void(piece, DigestMismatch)
 	}
 	return summarize(piece, runs, piece.Filled()), err

@@ -107,7 +107,8 @@ type Down struct {
 	Shelves []Shelf  `cbor:"8,keyasint,omitempty"`
 	// Unknown asks again for the alerts that a restore has lost or put back to an older state.
 	Unknown []AlertID `cbor:"9,keyasint,omitempty"`
-	// Differs lists the messages whose Check has failed.
+	// Differs takes the place of Saved for a message whose Check has failed, or that had a piece
+	// which did not match its mark. Such a piece is stored as an open gap.
 	Differs []uint64 `cbor:"12,keyasint,omitempty"`
 }
 
