@@ -151,11 +151,12 @@ type Channel struct {
 	Kind    int    `json:"kind"`
 	Name    string `json:"name"`
 	Cause   bool   `json:"cause,omitempty"` // The rule reads it.
-	// Markers is by rising time. Samples that release 0.1.0 recorded have none.
-	Markers   []Markers  `json:"markers"`
+	// Markers is by rising time, and may reach beyond the window. Samples that release 0.1.0 recorded have none.
+	Markers []Markers `json:"markers"`
+	// Positions is of all that the markers enclosed, apart from samples that came with no sequence numbers.
 	Positions []Position `json:"positions"`
 	Holes     []Span     `json:"holes,omitempty"`
-	Digest    string     `json:"digest"` // Of the revision's samples.
+	Digest    string     `json:"digest"` // The sum of the markers' digests.
 }
 
 // Markers is a span that one source stage sent between an opening and a closing marker.

@@ -43,6 +43,9 @@ The old limit for irregular times was three spacings, because numbers showed any
 times are those of arrival breaks that limit whenever the network stalls, so a pause of up to 2 s is excused if samples bunch beside it.
 That is a known weakness: a real loss next to such a bunch is seen only if all of the group's sensors have it, when the farm lists it.
 
+A farm lists a gap only where all of a group's sensors are silent. In the `blackout` scenario one sensor with its own phase lost a sample 3 ms before that,
+within the allowance for jitter, and the record didn't list it. Beside a gap the record is partial anyway, so there the doubt now goes the other way.
+
 Numbers are passed over exactly where the record lists a gap. They are not worked out from the spacing a second time, so the two can't disagree.
 
 **A wrong guess.** It seemed enough to stop comparing numbers when joining stretches of samples. The unit tests passed. On a real cluster, a clock that stepped
@@ -66,6 +69,11 @@ These are from a run with a pause of 3 s before the last second's pieces.
 
 With no pause at all, the time from the last piece to the last verdict was 92 to 116 ms with no check, and 814 to 999 ms with the first kind.
 The first try at timing the early check showed no gain, because the benchmark sends a minute of samples in under a second.
+
+## Provenance
+
+The first version gave each group's positions and digest for exactly the alert's window. That meant decoding up to 2 million samples for each request of a record,
+and a scenario with 444 alerts then spent about two minutes fetching them. It now gives what the markers themselves said, for whole pieces, from the stored summaries.
 
 ## No quorum
 

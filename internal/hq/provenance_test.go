@@ -49,7 +49,7 @@ func TestTheAPIAndExportsShowTheMarkersAndClocks(t *testing.T) {
 	if len(p.Missing) != 1 || p.Missing[0].Reason != "source_restarted" || len(p.Clocks) != 1 || len(p.Numbered) != 1 {
 		t.Errorf("missing %+v, clocks %+v, numbered %+v", p.Missing, p.Clocks, p.Numbered)
 	}
-	if len(channels) != len(pieces) || !channels[0].Cause || channels[1].Markers[0].By != "e1" || len(channels[0].Positions) != 2 || p.Provenance.Seals[0].By != "e2" {
+	if len(channels) != len(pieces) || !channels[0].Cause || channels[1].Markers[0].By != "e1" || len(channels[0].Positions) != 0 || len(channels[1].Positions) != 1 || p.Provenance.Seals[0].By != "e2" {
 		t.Errorf("the provenance is %+v", p.Provenance)
 	}
 

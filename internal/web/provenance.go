@@ -1,7 +1,6 @@
 package web
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/windsnap/windsnap/api"
@@ -9,11 +8,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Listing a channel means decoding its samples, so a large snapshot lists only so many of both.
-const (
-	mostChannels       = 256
-	mostChannelSamples = 2_000_000
-)
+// mostChannels bounds the groups whose markers a record lists. A whole farm has thousands.
+const mostChannels = 256
 
 // provenanceOf describes a scope and its picture, which may be nil.
 func provenanceOf(scope *assemble.Scope, pic *assemble.Picture) api.Provenance {
@@ -43,24 +39,15 @@ func skipsOf(skips []records.Skip) (out []api.Skip) {
 	return out
 }
 
-// addChannels lists the way that a saved picture's markers took. It leaves out a group that is damaged.
+// addChannels lists the way that a saved picture's markers took.
 func addChannels(out *api.Provenance, pic *assemble.Picture) error {
 	groups := pic.Groups()
-	var samples float64
-	for _, g := range groups {
-		if len(out.Channels) == mostChannels || samples > mostChannelSamples {
-			break
-		}
-		kind := &pic.Catalog.Kinds[g.Kind]
-		samples += float64(kind.Count) * g.Span.Len().Seconds() * pic.Catalog.Hz(pic.Catalog.Farm(g.Farm).Turbine(g.Turbine), g.Kind)
+	for _, g := range groups[:min(len(groups), mostChannels)] {
 		channel, err := pic.Channel(g)
-		if errors.Is(err, assemble.ErrDamaged) {
-			continue
-		}
 		if err != nil {
 			return err
 		}
-		out.Channels = append(out.Channels, channelOf(&channel, kind.Name))
+		out.Channels = append(out.Channels, channelOf(&channel, pic.Catalog.Kinds[g.Kind].Name))
 	}
 	out.ChannelsOmitted = len(groups) - len(out.Channels)
 	return nil

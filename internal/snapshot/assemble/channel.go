@@ -8,19 +8,19 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Channel is the way that one group's samples took into a picture.
+// Channel is the way that one group's samples took into a picture. It is what the markers said of
+// the pieces that the picture is read from, and those may reach beyond the group's span.
 type Channel struct {
 	Group
-	// Passes are what the markers said, by rising time. Pieces of release 0.1.0 have none.
-	Passes    []Pass
+	// Passes are by rising time. Pieces of release 0.1.0 have none.
+	Passes []Pass
+	// Positions leaves out samples that came with no sequence numbers.
 	Positions []Position
 	Holes     sample.Spans // Where no marker enclosed any sample.
-	// Digest is sample.Digest of the samples that the picture serves. It is the sum of the markers' own
-	// digests, less the samples outside the group's span.
-	Digest uint64
+	Digest    uint64       // The sum of those of Passes.
 }
 
-// Pass is a span that one source stage sent between markers. Its Digest is not set.
+// Pass is a span that one source stage sent between markers.
 type Pass struct {
 	records.Mark
 	Span sample.Span
@@ -33,36 +33,38 @@ type Position struct {
 	First, Last uint64
 }
 
-// Channel reads one of the picture's groups, and says how it got there.
+// Channel says how one of the picture's groups got there. It decodes no samples.
 func (p *Picture) Channel(g Group) (Channel, error) {
-	pieces, err := p.source.Pieces(g.Place, g.Span)
+	summaries, err := p.source.Summaries(g.Place, g.Span)
 	if err != nil {
 		return Channel{}, err
+	}
+	pieces := make([]records.Piece, len(summaries))
+	for i, s := range summaries {
+		pieces[i] = records.Piece{Span: s.Span, Gaps: s.Gaps, Mark: s.Mark}
 	}
 	choice := p.choices[g.Place]
 	shares, err := choice.shares(pieces, g.Span)
 	if err != nil {
 		return Channel{}, err
 	}
-	runs, err := joinShares(pieces, shares)
-	if err != nil {
-		return Channel{}, err
+	var used []*Summary
+	c := Channel{Group: g, Holes: choice.Unfilled}
+	for i, s := range summaries {
+		if len(shares[i]) > 0 {
+			used, c.Digest = append(used, s), c.Digest+s.Mark.Digest
+		}
 	}
-	return Channel{
-		Group: g, Passes: passesOf(pieces, shares), Positions: positionsOf(p.number(runs, g.Place), g.Kind),
-		Holes: choice.Unfilled, Digest: sample.Digest(runs, g.Span),
-	}, nil
+	c.Passes, c.Positions = passesOf(used), positionsOf(used, g.Kind)
+	return c, nil
 }
 
-// passesOf joins the shares that one machine sent one after another.
-func passesOf(pieces []records.Piece, shares []sample.Spans) []Pass {
+// passesOf joins the pieces that one machine sent one after another.
+func passesOf(pieces []*Summary) []Pass {
 	var all []Pass
-	for i := range pieces {
-		for _, span := range shares[i] {
-			if mark := pieces[i].Mark; mark.Given() {
-				mark.Digest = 0
-				all = append(all, Pass{mark, span})
-			}
+	for _, s := range pieces {
+		if s.Mark.Given() {
+			all = append(all, Pass{s.Mark, s.Span})
 		}
 	}
 	slices.SortFunc(all, func(a, b Pass) int { return cmp.Compare(a.Span.From, b.Span.From) })
@@ -75,28 +77,31 @@ func passesOf(pieces []records.Piece, shares []sample.Spans) []Pass {
 		}
 		last := &joined[n-1]
 		last.Span.To, last.Edition = next.Span.To, max(last.Edition, next.Edition)
+		last.Digest += next.Digest
 		last.Opened, last.Closed = min(last.Opened, next.Opened), max(last.Closed, next.Closed)
 	}
 	return joined
 }
 
 // positionsOf lists adjacent sensors together where they have the same numbers.
-func positionsOf(runs []byte, kind sample.KindID) []Position {
-	type life struct {
-		incarnation uint32
-		sensor      int
+func positionsOf(pieces []*Summary, kind sample.KindID) []Position {
+	var lanes lanes
+	for _, piece := range pieces {
+		for _, l := range piece.Lanes {
+			lanes.add(l, func(list []stretch) []stretch { return list })
+		}
 	}
 	var all []Position
-	index := map[life]int{}
-	for r := range sample.Runs(runs) {
-		for sensor := r.First; sensor < r.First+r.Sensors; sensor++ {
-			i, ok := index[life{r.Incarnation, sensor}]
-			if !ok {
-				i = len(all)
-				index[life{r.Incarnation, sensor}] = i
-				all = append(all, Position{Sensors: Sensors{Kind: kind, First: sensor, Count: 1}, Incarnation: r.Incarnation, First: r.Seq})
+	for _, l := range lanes {
+		for _, life := range byIncarnation(l.Stretches) {
+			if len(life) == 0 || unnumbered(life[0].Incarnation) {
+				continue
 			}
-			all[i].Last = r.Seq + uint64(r.Count-1)
+			at := Position{Sensors: Sensors{Kind: kind, First: l.First, Count: l.Sensors}, Incarnation: life[0].Incarnation, First: life[0].Seq}
+			for _, s := range life {
+				at.First, at.Last = min(at.First, s.Seq), max(at.Last, s.Seq+uint64(s.Count-1))
+			}
+			all = append(all, at)
 		}
 	}
 	slices.SortFunc(all, func(a, b Position) int {
@@ -105,7 +110,7 @@ func positionsOf(runs []byte, kind sample.KindID) []Position {
 	var joined []Position
 	for _, next := range all {
 		if n := len(joined); n > 0 && joined[n-1].continuedBy(next) {
-			joined[n-1].Count++
+			joined[n-1].Count += next.Count
 			continue
 		}
 		joined = append(joined, next)

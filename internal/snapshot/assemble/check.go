@@ -35,12 +35,16 @@ func (t *Track) check(place Place, want shape) {
 			t.lanes.split(sensor + 1)
 		}
 	}
+	var gaps sample.Spans
+	for _, g := range t.gaps {
+		gaps = gaps.Add(g.Span)
+	}
 	var before []Hole // The flaws of the lane before, so that like ones are listed once.
 	for _, l := range t.lanes {
 		if l.First >= want.sensors {
 			break
 		}
-		holes := laneHoles(l.Stretches, want, t.filled)
+		holes := laneHoles(l.Stretches, want, t.filled, gaps)
 		for i := range holes {
 			if h := &holes[i]; h.Reason != records.CopiesLost && t.lost[l.First].Meets(h.Span) {
 				h.Reason, h.Detail = records.CopiesLost, "The sensor's last value was lost with the edge machines that held it, and it had not reported since."
@@ -70,6 +74,8 @@ type checker struct {
 	// edge is the longest that an irregular sensor goes without a sample where no
 	// sequence number on the far side can show a loss, or zero if that is not known.
 	edge sample.Time
+	// soonest is how soon after a sample an irregular sensor may have the next.
+	soonest sample.Time
 }
 
 func newChecker(list []stretch, want shape) *checker {
@@ -97,8 +103,9 @@ func newChecker(list []stretch, want shape) *checker {
 	}
 	if c.exact, c.slack = jitter <= c.usual/100, 2*jitter; !c.exact {
 		c.usual = max(c.usual, want.period)
+		c.soonest = c.usual / 2
 		if low, high, count := spacingRange(list, jitterSpacings*c.usual); count >= enoughSpacings {
-			c.edge = high + (high-low)/2
+			c.edge, c.soonest = high+(high-low)/2, low-(high-low)/2
 		}
 	}
 	return c
@@ -118,7 +125,7 @@ func (c *checker) due(s *stretch) sample.Time {
 }
 
 // holes looks between each two stretches, and before the first and after the last.
-func (c *checker) holes(filled sample.Spans) []Hole {
+func (c *checker) holes(filled, gaps sample.Spans) []Hole {
 	var out []Hole
 	for i := range len(c.list) + 1 {
 		between := sample.Span{From: -sample.Forever, To: sample.Forever}
@@ -143,10 +150,29 @@ func (c *checker) holes(filled sample.Spans) []Hole {
 			}
 			if h, ok := c.between(last, next, span); ok && !c.madeUp(i, span) {
 				out = append(out, h)
+			} else if border, ok := c.besideGap(last, next, span, gaps); ok {
+				h.Test = Test{After: border, Before: border, Since: -sample.Forever}
+				out = append(out, h)
 			}
 		}
 	}
 	return out
+}
+
+// besideGap reports whether a sample may have been due between a stretch and a gap, and where those two meet.
+// A farm lists only the time in which all of a group's sensors are silent. One that has its own phase and no
+// sequence numbers can have lost a sample just outside that. Only windows that reach into the gap list it.
+func (c *checker) besideGap(last, next *stretch, span sample.Span, gaps sample.Spans) (border sample.Time, ok bool) {
+	if c.exact || c.onChange || span.Len() < max(c.soonest, 1) {
+		return 0, false
+	}
+	switch {
+	case last != nil && next == nil:
+		return span.To, unnumbered(last.Incarnation) && gaps.Meets(sample.Span{From: span.To, To: span.To + 1})
+	case last == nil && next != nil:
+		return span.From, unnumbered(next.Incarnation) && gaps.Meets(sample.Span{From: span.From - 1, To: span.From})
+	}
+	return 0, false
 }
 
 func (c *checker) overlap(last, next *stretch) Hole {

@@ -111,6 +111,32 @@ func TestUnnumberedSamplesMayComeInAnyRunsAndOrder(t *testing.T) {
 	}
 }
 
+func TestEverySampleLostBesideAGapIsListed(t *testing.T) {
+	l := newLone(t, false)
+	outage := rel(0, 5*second)
+	for seed := range uint64(30) {
+		rng := rand.New(rand.NewPCG(seed, 7))
+		sent := fieldSensors(rng, l.Window, 10*ms)
+		var kept [][]sample.Point
+		for _, points := range sent {
+			kept = append(kept, slices.DeleteFunc(slices.Clone(points), func(p sample.Point) bool { return outage.Has(p.Time) }))
+		}
+		gap := rel(30*ms, 4970*ms)
+		s := packed(rng, l.place, sample.Span{From: l.Window.From, To: gap.From}, kept)
+		s.add(l.place, gapPiece(l, gap, records.SourceSilent, false, 1))
+		s.add(l.place, packed(rng, l.place, sample.Span{From: gap.To, To: l.Window.To}, kept)[l.place]...)
+		p := assembled(t, l.Scope, s)
+		for sensor, points := range sent {
+			for _, point := range points {
+				lists := func(m assemble.Missing) bool { return m.Covers(p.Streams()[sensor].StreamID) && m.Span.Has(point.Time) }
+				if slices.ContainsFunc(p.Missing, lists) != outage.Has(point.Time) {
+					t.Fatalf("seed %d: sensor %d at %d ms: the record lacks %q", seed, sensor+1, (point.Time-at)/ms, describe(p.Missing))
+				}
+			}
+		}
+	}
+}
+
 func TestSamplesThatWereHeldUpAreNoLoss(t *testing.T) {
 	l := newLone(t, false)
 	for seed := range uint64(20) {

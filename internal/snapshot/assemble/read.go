@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // ErrNoStream reports a stream that is not in the alert's scope.
@@ -27,23 +26,6 @@ func ReadRuns(source Source, place Place, span sample.Span, choice Choice) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return joinShares(pieces, shares)
-}
-
-// Matches reports whether a source has all of a group's span, with the samples that a digest stands for.
-func Matches(source Source, place Place, span sample.Span, digest uint64) (bool, error) {
-	track, err := LoadTrack(source, place, span)
-	if err != nil || !track.Fills(span) {
-		return false, err
-	}
-	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})
-	if errors.Is(err, ErrDamaged) {
-		return false, nil
-	}
-	return sample.Digest(runs, span) == digest, err
-}
-
-func joinShares(pieces []records.Piece, shares []sample.Spans) ([]byte, error) {
 	var rows []sample.Run
 	for i, share := range shares {
 		if len(share) == 0 {
@@ -89,11 +71,7 @@ func (p *Picture) Runs(place Place) ([]byte, error) {
 		return nil, ErrNoStream
 	}
 	runs, err := ReadRuns(p.source, place, p.groups[i].Span, p.choices[place])
-	return p.number(runs, place), err
-}
-
-func (p *Picture) number(runs []byte, place Place) []byte {
-	return numberRuns(runs, place, shapeOf(p.Catalog, place), p.lacks[place])
+	return numberRuns(runs, place, shapeOf(p.Catalog, place), p.lacks[place]), err
 }
 
 // Reader reads a picture's streams. It decodes a group once for all its sensors if
@@ -179,4 +157,17 @@ func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []s
 		out[0].Offset = out[0].Time - source
 	}
 	return out
+}
+
+// Matches reports whether a source has all of a group's span, with the samples that a digest stands for.
+func Matches(source Source, place Place, span sample.Span, digest uint64) (bool, error) {
+	track, err := LoadTrack(source, place, span)
+	if err != nil || !track.Fills(span) {
+		return false, err
+	}
+	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	return sample.Digest(runs, span) == digest, err
 }

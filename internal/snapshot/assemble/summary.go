@@ -82,6 +82,14 @@ func (list *lanes) split(sensor int) int {
 	return i
 }
 
+// add gives a lane's stretches to all that it covers, and joins each incarnation's.
+func (list *lanes) add(l lane, join func([]stretch) []stretch) {
+	for i, end := list.split(l.First), list.split(l.First+l.Sensors); i < end; i++ {
+		own := &(*list)[i]
+		own.Stretches = joinEach(append(own.Stretches, l.Stretches...), join)
+	}
+}
+
 // Summarize decodes a piece, and checks it against its mark. One that fails is changed into a gap, so
 // that nothing of it is ever served, and the error says why.
 func Summarize(piece *records.Piece) (*Summary, error) {

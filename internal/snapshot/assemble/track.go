@@ -133,10 +133,7 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 		}
 	}
 	for _, l := range s.Lanes {
-		lo := t.lanes.split(l.First)
-		for i, hi := lo, t.lanes.split(l.First+l.Sensors); i < hi; i++ {
-			t.lanes[i].Stretches = joinEach(append(t.lanes[i].Stretches, l.Stretches...), joinNumbered)
-		}
+		t.lanes.add(l, joinNumbered)
 	}
 }
 
