@@ -97,6 +97,14 @@ func TestAStepBackKeepsBothRuns(t *testing.T) {
 	}
 }
 
+func TestOneFarmTimeFromTwoSourceTimesIsNoResend(t *testing.T) {
+	s := story{shape: tenHertz}
+	for _, offset := range []sample.Time{-second, -2 * second, -second} {
+		s.send(0, Reading{Time: t0 - offset, Offset: offset, Value: 1})
+	}
+	expect(t, describe(s.read(between(-ms, ms))), "0s=1 1ns=1s")
+}
+
 func TestABacklogFillsItsHole(t *testing.T) {
 	s := story{shape: tenHertz}
 	s.steady(-second, 0, 100*ms)

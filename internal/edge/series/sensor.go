@@ -42,12 +42,16 @@ func byTime(a, b logged) int {
 	if a.Farm() != b.Farm() {
 		return cmp.Compare(a.Farm(), b.Farm())
 	}
+	if a.Time != b.Time { // Their offsets differ.
+		return cmp.Compare(a.Time, b.Time)
+	}
 	return byArrival(&a, &b)
 }
 
-// repeats reports whether two samples of one time say the same.
+// repeats reports whether two samples say the same of one time.
 func repeats(a, b logged) bool {
-	return a.Mode == Timed && b.Mode == Timed && a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
+	sameTime := a.Time == b.Time && a.Offset == b.Offset
+	return sameTime && a.Mode == Timed && b.Mode == Timed && a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
 }
 
 // countThrough counts the readings of a sorted list that were sent with a time of t or less.
@@ -99,7 +103,7 @@ func (s *sensor) resolveAfter(t sample.Time) {
 	rest = slices.CompactFunc(rest, func(a, b logged) bool { return byTime(a, b) == 0 })
 	for len(rest) > 0 {
 		n := 1
-		for n < len(rest) && rest[n].Farm() == rest[0].Farm() && rest[n].entry == rest[0].entry {
+		for n < len(rest) && rest[n].Time == rest[0].Time && rest[n].Offset == rest[0].Offset && rest[n].entry == rest[0].entry {
 			n++
 		}
 		s.take(rest[:n])
@@ -134,8 +138,7 @@ func (s *sensor) take(sent []logged) {
 }
 
 func (s *sensor) endsWith(said []logged) bool {
-	end := s.kept[len(s.kept)-len(said):]
-	return end[0].Farm() == said[0].Farm() && slices.EqualFunc(end, said, repeats)
+	return slices.EqualFunc(s.kept[len(s.kept)-len(said):], said, repeats)
 }
 
 // within returns the range of kept that is served in a span.
