@@ -12,7 +12,7 @@ import (
 
 const (
 	overlapWords = "The source restarted with its clock set back. The samples of both its runs are here, in order of time."
-	steppedWords = "The sensor sent other samples for times that it had already filled, as it does when its clock steps back. All are here, in order of time."
+	steppedWords = "The sensor sent other samples for times that it had already filled, as it does when its clock steps back or is corrected. All are here, in order of time."
 )
 
 // byIncarnation divides stretches that are sorted by start. The incarnation that starts first comes first.
