@@ -143,7 +143,7 @@ func (a *audit) checkFeeds() {
 			a.fail("promise 8, vanished: %s was shown at %s, and headquarters lacks it", a.describe(h.first), a.when(cmp.Or(h.atFarm, h.atHQ)))
 		case h.snapshot != "" && h.snapshot != alert.Snapshot || alert.Snapshot == "" && a.hasQuorum(alert.Farm):
 			a.fail("promise 1, id: %s was shown in the snapshot %q", a.describe(alert), h.snapshot)
-		case h.revision > alert.Revision || h.completeAt != 0 && !hasMoved && alert.State != api.Complete:
+		case h.revision > alert.Revision || h.completeAt != 0 && !hasMoved && !a.sent.steppedOver(alert) && alert.State != api.Complete:
 			a.fail("promise 2, unsaved: %s was shown saved at revision %d, and is %s at %d", a.describe(alert), h.revision, alert.State, alert.Revision)
 		}
 	}

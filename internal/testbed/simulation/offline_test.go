@@ -68,10 +68,19 @@ func (o *offline) read(step int, key api.Key) []oracle.Point {
 }
 
 func (o *offline) points(s *sensor) (points []oracle.Point) {
-	for _, x := range s.readings[:s.through(o.horizon)] {
-		if o.guess.keeps(x) {
-			points = append(points, oracle.Point{Time: x.at, Value: x.good()})
+	var last *reading
+	byArrival := slices.Clone(s.readings[:s.through(o.horizon)])
+	slices.SortStableFunc(byArrival, func(a, b *reading) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.sent, b.sent)) })
+	for _, x := range byArrival {
+		isResend := last != nil && s.gateway.protocol != batch && x.at == last.at && x.twin() == last.twin()
+		if !o.guess.keeps(x) || isResend {
+			continue
 		}
+		at := x.at
+		if last != nil { // Samples of one time are a nanosecond apart.
+			at = max(at, points[len(points)-1].Time+1)
+		}
+		points, last = append(points, oracle.Point{Time: at, Value: x.good()}), x
 	}
 	if s.kind.OnChange {
 		return restated(points, s.gateway.during(sim.Reboot, sim.Silence, sim.Death), o.horizon)

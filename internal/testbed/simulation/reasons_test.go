@@ -102,6 +102,9 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 	g := s.gateway
 	if s.kind.OnChange {
 		stopped := g.during(sim.Reboot, sim.Silence, sim.Death)
+		if g.protocol != batch { // It has no heartbeat, so a gap in all its periodic samples is all that a stop would show.
+			stopped = stopped.Union(g.during(sim.Gap))
+		}
 		first := slices.IndexFunc(s.readings, (*reading).kept)
 		hadNoValue := first < 0 || span.From < s.readings[first].latest()
 		// What a gateway had not had acknowledged when it stopped includes its word that nothing had changed.

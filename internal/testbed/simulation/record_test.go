@@ -108,6 +108,9 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 		return nil
 	}
 	found.shown = true
+	if found.early > 0 && !isRestated {
+		found.sensor.noteCorrected(at, sample.Time(s.Offset))
+	}
 	if isRestated {
 		a.checkRestated(rec, found, at)
 		return found
@@ -217,13 +220,22 @@ func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
 			there[x.twin()] = true
 		}
 	}
+	// Where the record declares that an offset stepped back, farm time is not in the order of taking.
+	offsetStepsBack := slices.ContainsFunc(listed, s.overlaps.Meets)
+	mayLieOutside := func(x *reading) bool {
+		return slices.ContainsFunc(rec.Clocks, func(c api.Clock) bool {
+			at := x.stamp + sample.Time(c.Offset)
+			return c.Farm == s.Farm && c.Turbine == s.Turbine && x.earliest() <= at && at <= x.latest() && !span.Has(at)
+		})
+	}
 	start := window(rec.Alert).From
 	var standing *reading // A report-on-change sensor's value at the window's start.
 	for _, x := range s.readings {
 		if s.kind.OnChange && x.kept() && x.latest() <= start {
 			standing = x
 		}
-		isDue := x.kept() && (x.within(span) || x.early > 0 && taken.Has(x.taken))
+		liesBetween := x.early > 0 && taken.Has(x.taken) && (!offsetStepsBack || !mayLieOutside(x))
+		isDue := x.kept() && (x.within(span) || liesBetween)
 		isListed := lacking.Meets(sample.Span{From: x.earliest() - 1, To: x.latest()}) // Then its reason is checked.
 		if isDue && !there[x.twin()] && !isListed {
 			a.failIn(rec, "promise 4, unlisted", "neither has nor lists %s", a.tell(x))

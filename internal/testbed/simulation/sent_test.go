@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -29,6 +30,8 @@ type sensor struct {
 	readings []*reading // By farm time, and then in the order taken.
 	// overlaps is where a clock that stepped back, or a new start, gave it two runs of samples over the same times.
 	overlaps sample.Spans
+	// corrected is, by offset, where records have put its samples from a clock that is ahead.
+	corrected map[sample.Time]sample.Span
 }
 
 // reading is one sample.
@@ -97,6 +100,22 @@ func (s *sensor) insert(x *reading) {
 	s.readings = slices.Insert(s.readings, i, x)
 }
 
+// noteCorrected takes the time and offset that a record gives a sample from a clock that is ahead. The farm learns of
+// that only as samples outrun their arrival, so in a backlog each new offset steps back over the samples before it.
+func (s *sensor) noteCorrected(at, offset sample.Time) {
+	offset = sample.Time(time.Duration(offset).Round(time.Millisecond))
+	if s.corrected == nil {
+		s.corrected = map[sample.Time]sample.Span{}
+	}
+	own := s.corrected[offset].Hull(sample.Span{From: at - beat, To: at + beat})
+	s.corrected[offset] = own
+	for other, span := range s.corrected {
+		if other != offset {
+			s.overlaps = s.overlaps.Add(own.Clip(span))
+		}
+	}
+}
+
 // twin is what a record can tell of a sample on any protocol. Of two that are alike, the second is a resend.
 type twin struct {
 	stamp   sample.Time
@@ -150,6 +169,19 @@ func (l *sentLog) add(readings []*reading, offset sample.Time) {
 		}
 		x.sensor.insert(x)
 	})
+}
+
+// steppedOver reports whether some clock has stepped back into an alert's window. Nothing could have shown that
+// those samples were to come, and the revision that adds them declares the step, as a partial record.
+func (l *sentLog) steppedOver(alert api.Alert) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.sensors {
+		if s.overlaps.Meets(window(alert)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *sentLog) markSent(readings []*reading, at sample.Time) {
