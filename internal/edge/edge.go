@@ -155,7 +155,10 @@ func Start(opts Options) (*Edge, error) {
 func (e *Edge) wire(ctx context.Context) {
 	logger := e.opts.Log
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
-	e.keeper = keep.New(keep.Options{Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) }}, e.log)
+	e.keeper = keep.New(keep.Options{
+		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
+		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
+	}, e.log)
 	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.sources.SetReader(e.runner)

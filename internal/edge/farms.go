@@ -18,7 +18,7 @@ func (f flowFarm) Fetch(ctx context.Context, g sample.Group, span sample.Span, h
 	return f.sources.Fetch(ctx, g, span, heard, seen)
 }
 
-func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) error {
+func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) (uint64, error) {
 	return f.keeper.Secure(ctx, edge, boot, turbines, hurry)
 }
 

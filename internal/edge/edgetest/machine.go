@@ -46,7 +46,10 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 		t.Fatal(err)
 	}
 	m.Mesh = mesh.New(name, boot, m.host, quiet)
-	m.Keeper = keep.New(keep.Options{Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) }}, m.Log)
+	m.Keeper = keep.New(keep.Options{
+		Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) },
+		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
+	}, m.Log)
 	return m
 }
 

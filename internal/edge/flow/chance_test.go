@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many stories of chance to play")
+var seeds = flag.Uint64("seeds", 100, "how many stories of chance to play")
 
 // episode is what must be the same of an alert, however its input came.
 type episode struct {

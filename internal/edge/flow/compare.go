@@ -43,7 +43,7 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.forget(front, id)
 		}
 	}
-	front.holes.forget(front.done - t.memory)
+	front.forgetHoles()
 }
 
 func (d *difference) forget(front *run, id records.AlertID) {
@@ -54,7 +54,7 @@ func (d *difference) forget(front *run, id records.AlertID) {
 
 // holds reports whether an alert lacks only the word that its input is on two disks, and that may come any moment.
 func (t *task) holds(f *finding, now sample.Time) bool {
-	return !t.isSecured(f) && now < f.Found+holdFor && now >= f.waitUntil && !t.doubtful(f.Time)
+	return !t.isSecured(f) && now < f.Found+holdFor && now >= f.waitUntil && !t.doubtful(f)
 }
 
 func (t *task) isSecured(f *finding) bool { return f.Time <= t.secured && f.after < t.answered }
@@ -67,7 +67,7 @@ func (t *task) sure(f *finding, now sample.Time) bool {
 	if !f.assessed {
 		t.front.assess(f)
 	}
-	return t.isSecured(f) && now >= f.waitUntil && !t.doubtful(f.Time)
+	return t.isSecured(f) && now >= f.waitUntil && !t.doubtful(f)
 }
 
 // wanted returns what the ledger should now have of an alert, and whether that is the task's last word.
@@ -103,8 +103,9 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 	}
 	// An earlier run saw the episode end at another time.
 	unreached := have.Ended > t.front.done && f.Ended == 0
-	lost := t.front.holes.lostIn(sample.Span{From: have.Ended - t.warmUp, To: have.Ended})
-	if unreached || lost || t.doubtful(have.Ended) {
+	ending := t.bearsOn(have.Ended, have.Ended)
+	lost := t.front.holes.lostIn(ending)
+	if unreached || lost || t.outdated(ending) {
 		want.Ended, want.Unchecked = have.Ended, false
 		return want, final && lost && !unreached
 	}

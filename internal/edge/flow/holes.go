@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -54,6 +55,19 @@ func (h *holes) add(g sample.Group, hole series.Hole) {
 	(*h)[g] = append(list, hole)
 }
 
+// bearsOn returns the input that can bear on an event of a key that has been restless since some time.
+// An episode in a hole there could still be open, and the event would then be part of it.
+func (s *spec) bearsOn(restless, at sample.Time) sample.Span {
+	return sample.Span{From: max(restless, at-state.LateLimit) - s.warmUp, To: at}
+}
+
+// forgetHoles drops those that can't bear on a later alert.
+func (r *run) forgetHoles() {
+	if len(r.holes) > 0 {
+		r.holes.forget(r.bearsOn(min(r.stages.Restless(), r.done), r.done).From)
+	}
+}
+
 // forget drops the holes that ended before a time.
 func (h holes) forget(before sample.Time) {
 	for g, list := range h {
@@ -71,7 +85,7 @@ func (h holes) forget(before sample.Time) {
 // assess works out what an alert's input lacked, once the run has passed its time.
 func (r *run) assess(f *finding) {
 	f.lack, f.Without = lack{assessed: true}, nil
-	back := sample.Span{From: f.Time - r.memory, To: f.Time}
+	back := r.bearsOn(f.restless, f.Time)
 	// That nothing was heard stays true, whatever comes later.
 	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
 	for _, g := range slices.SortedFunc(maps.Keys(r.holes), compareGroups) {
@@ -96,12 +110,14 @@ func (r *run) assess(f *finding) {
 
 // knownHoles lists, one span a group, the holes that could still bear on an alert, but that a new run would not read.
 func (t *task) knownHoles() (known []records.Skip) {
-	if t.front == nil || t.memory == t.warmUp {
+	if t.front == nil {
 		return nil
 	}
 	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
 		list := t.front.holes[g]
-		known = append(known, records.Skip{Group: g, Span: list[0].Span.Hull(list[len(list)-1].Span)})
+		if list[0].Span.To < t.front.done-t.warmUp {
+			known = append(known, records.Skip{Group: g, Span: list[0].Span.Hull(list[len(list)-1].Span)})
+		}
 	}
 	return known
 }

@@ -100,7 +100,11 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 			defer t.mu.Unlock()
 			entry := farm.Tasks[t.slot]
 			if t.stopped || entry == nil || entry.OwnedAt != t.ownedAt || entry.Owner != r.self || !farm.View.Works(r.self, progress.As) {
-				return // It runs here only while the farm has no leader, and its alerts go out as notices.
+				// It runs here only while the farm has no leader, and its alerts go out as notices.
+				if t.front != nil {
+					t.front.forgetHoles()
+				}
+				return
 			}
 			before, held := len(diff.findings), diff.heldUntil
 			diff.heldUntil = 0

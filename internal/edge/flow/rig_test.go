@@ -144,13 +144,14 @@ func (f *farm) Fetch(_ context.Context, g sample.Group, span sample.Span, _ bool
 	return f.stretch(g.Turbine, span), nil
 }
 
-func (f *farm) Secure(context.Context, string, uint64, []int, bool) error {
+func (f *farm) Secure(context.Context, string, uint64, []int, bool) (lateAt uint64, err error) {
+	f.Read(func(s *state.State) { lateAt = s.LateAt })
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.faults.oneDisk {
-		return errors.New("it has found no second disk")
+		return 0, errors.New("it has found no second disk")
 	}
-	return nil
+	return lateAt, nil
 }
 
 // Seen says that the source stages are never behind the ledger.

@@ -37,6 +37,8 @@ type finding struct {
 	state.Finding
 	id      records.AlertID
 	stopped sample.Time // When a person cleared it.
+	// restless is stage.Event's, or zero if the run did not raise it.
+	restless sample.Time
 	// absent says that the ledger may have it, and that the run has not found it.
 	absent bool
 	// inherited says that it was raised before the run's time. The run can only say how it ends.
@@ -197,7 +199,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	if e.Type != stage.Raised {
 		return raised
 	}
-	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), Finding: state.Finding{
+	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), restless: e.Restless, Finding: state.Finding{
 		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing),
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,

@@ -42,7 +42,7 @@ type Farm interface {
 	Seen() uint64
 	// Fetch is source.Stages.Fetch, and Secure is keep.Keeper.Secure.
 	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
-	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) error
+	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) (lateAt uint64, err error)
 	// Show announces alerts that the ledger is slow to commit.
 	Show(notices []state.Notice)
 }

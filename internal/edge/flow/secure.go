@@ -140,8 +140,15 @@ func (r *Runner) awaitAnswer(a *asking, hurry bool) {
 	if a.anyOfThem {
 		a.turbines = nil
 	}
-	if r.farm.Secure(ctx, a.edge, a.boot, a.turbines, hurry) != nil {
+	lateAt, err := r.farm.Secure(ctx, a.edge, a.boot, a.turbines, hurry)
+	if err != nil {
 		return
+	}
+	// A fetch may have brought late samples that the tasks don't yet know to be late.
+	for pause := time.Millisecond; r.seen.Load() < lateAt; pause = min(2*pause, fetchRetry) {
+		if !chans.Sleep(ctx, pause) {
+			return
+		}
 	}
 	var waiting []*task
 	for _, q := range a.questions {

@@ -38,8 +38,7 @@ type spec struct {
 	kinds        sample.Kinds
 	rate         float64 // Samples a second.
 	testsSilence bool
-	// warmUp is the condition's. memory is how far back input can bear on whether an alert is raised.
-	warmUp, memory sample.Time
+	warmUp       sample.Time // The condition's.
 }
 
 // task is one slot at work.
@@ -87,11 +86,8 @@ func newTask(farm *state.State, slot state.Slot) *task {
 	condition := &rule.Plan.Condition
 	t := &task{until: entry.Span.To, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
-		warmUp: condition.WarmUp(), memory: condition.WarmUp(),
+		warmUp: condition.WarmUp(),
 	}}
-	if condition.Clear.Manual || condition.Clear.Check != "" { // An episode can then outlast its cause for ever.
-		t.memory = state.LateLimit
-	}
 	t.findInputs()
 
 	waiver := farm.WaiverOf(slot)
@@ -244,10 +240,8 @@ func (r *Runner) advance(t *task) {
 	}
 }
 
-// doubtful reports whether an event at some time may rest on input that has changed.
-func (t *task) doubtful(at sample.Time) bool {
-	return t.outdated(sample.Span{From: at - t.memory, To: at})
-}
+// doubtful reports whether an alert may rest on input that has changed.
+func (t *task) doubtful(f *finding) bool { return t.outdated(t.bearsOn(f.restless, f.Time)) }
 
 // wasBlind reports whether some input in a span may have been out of reach.
 func (t *task) wasBlind(span sample.Span) bool {

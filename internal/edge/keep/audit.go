@@ -15,7 +15,7 @@ import (
 // if it came late, and any later stage finds it in the logs. So the primary passes an entry once it is on
 // two disks, and the standby passes its copy once the primary's report of that is in the ledger.
 // Any other entry is a stray: its lane moved first, or it went to the wrong edge, or this edge has
-// restarted. A stray is reported as late, whether or not it was.
+// restarted. A stray is reported as late, and as replacing other samples, whether or not it was or does.
 type audit struct {
 	begun bool    // The entries from before this process have been looked at.
 	open  []*held // By rising stamp.
@@ -42,7 +42,7 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 		own, before := h.origin.edge == k.Self, int64(h.stamp)-1
 		switch {
 		case h.abandoned || !inOrder(table, h):
-			strays = AddLate(strays, state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: h.replaces, Stray: true})
+			strays = AddLate(strays, state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: true, Stray: true})
 			return true
 		case reported[h.origin.edge].Own >= int64(h.origin.stamp):
 			return true
@@ -71,7 +71,7 @@ func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
 		if stamp > k.openedAt {
 			break
 		}
-		strays = AddLate(strays, state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(&e), Replaces: e.Form == log.Field, Stray: true})
+		strays = AddLate(strays, state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(&e), Replaces: true, Stray: true})
 	}
 	return strays
 }

@@ -1,8 +1,6 @@
 package keep
 
 import (
-	"context"
-	"errors"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -30,7 +28,6 @@ type held struct {
 	turbine  int
 	kinds    sample.Kinds
 	span     sample.Span
-	replaces bool
 	hurried  bool
 
 	from    sender
@@ -81,7 +78,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 		return
 	}
 	h := &held{
-		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), replaces: e.Form == log.Field,
+		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e),
 		hurried: paceOf(e) == mesh.Now, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
@@ -90,6 +87,9 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	k.arriving.Lock()
 	stamp, err := k.log.Append(*e)
 	if err != nil {
+		k.mu.Lock()
+		k.noteOutcome(h)
+		k.mu.Unlock()
 		k.Arrived(e) // Alerting goes on without a disk.
 		k.arriving.Unlock()
 		return
@@ -142,6 +142,7 @@ func (k *Keeper) settle(answers []answer) []answer {
 			return false
 		}
 		h.safe = h.copied
+		k.noteOutcome(h)
 		delete(k.holding, h.from)
 		for _, waiter := range h.waiters {
 			answers = append(answers, answer{call: waiter})
@@ -178,66 +179,4 @@ func (k *Keeper) receiveHurry(from string, _ []byte) {
 	k.mu.Unlock()
 	k.log.Hurry()
 	k.Mesh.Send(from, mesh.KeepAck, mesh.Now, func(dst []byte) []byte { return dst }) // Those that wait for the beat go with it.
-}
-
-var errRestarted = errors.New("it has restarted")
-
-type secureRequest struct {
-	_        struct{} `cbor:",toarray"`
-	Boot     uint64
-	Turbines []int // Nil for all.
-	Hurry    bool
-}
-
-// Secure returns nil once every entry of some turbines, which one process of an edge has so
-// far given its source stages, is on two disks. With hurry, the disks don't wait for their beat.
-func (k *Keeper) Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) error {
-	_, err := k.secure.Call(ctx, edge, secureRequest{Boot: boot, Turbines: turbines, Hurry: hurry})
-	return err
-}
-
-func (k *Keeper) answerSecure(ctx context.Context, request secureRequest) (struct{}, error) {
-	if request.Boot != k.Boot {
-		return struct{}{}, errRestarted
-	}
-	awaited := func(h *held) bool {
-		return h.primary && (request.Turbines == nil || slices.Contains(request.Turbines, h.turbine))
-	}
-	k.mu.Lock()
-	var entries []*held
-	for _, h := range k.unsafe {
-		if awaited(h) {
-			entries = append(entries, h)
-		}
-	}
-	done := make(chan struct{})
-	waiter := afterAll(len(entries), func() { close(done) })
-	for _, h := range entries {
-		h.waiters = append(h.waiters, waiter)
-	}
-	var standbys []string
-	for _, t := range k.tickets {
-		if t.held != nil && awaited(t.held) && !slices.Contains(standbys, t.to) {
-			standbys = append(standbys, t.to)
-		}
-	}
-	k.mu.Unlock()
-	if len(entries) == 0 {
-		return struct{}{}, nil
-	}
-	if request.Hurry {
-		k.log.Hurry()
-		for _, edge := range standbys {
-			k.Mesh.Send(edge, mesh.KeepHurry, mesh.Now, func(dst []byte) []byte { return dst })
-		}
-	}
-	select {
-	case <-ctx.Done():
-		return struct{}{}, ctx.Err()
-	case <-done:
-	}
-	if slices.ContainsFunc(entries, func(h *held) bool { return !h.safe }) {
-		return struct{}{}, errors.New("it has found no second disk")
-	}
-	return struct{}{}, nil
 }

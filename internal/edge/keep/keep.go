@@ -17,6 +17,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -34,6 +35,9 @@ type Options struct {
 	Mesh *mesh.Mesh
 	// Arrived is given each entry that is logged here, after it has become readable. It must be quick.
 	Arrived func(e *log.Entry)
+	// Listed returns once the ledger lists all that has so far come late here of some turbines, or of all if nil.
+	// It returns the ledger's index of that.
+	Listed func(ctx context.Context, turbines []int) (lateAt uint64, err error)
 }
 
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
@@ -47,7 +51,7 @@ type Keeper struct {
 	openedAt log.Stamp
 	lacking  atomic.Bool
 
-	secure *mesh.Method[secureRequest, struct{}]
+	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]
 	export *mesh.Method[exportRequest, exportReply]
 
@@ -60,6 +64,7 @@ type Keeper struct {
 	unsafe     []*held              // Logged here, and not yet known to be on two disks. By rising stamp.
 	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
+	unkept     map[int]time.Time    // By turbine: when its last entry for a source stage here failed to get onto two disks.
 	audit      audit
 	spares     spares
 }
@@ -67,6 +72,7 @@ type Keeper struct {
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{Options: opts, log: l, moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{}}
+	k.unkept = map[int]time.Time{}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
 	k.openedAt = l.Last()
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)

@@ -224,7 +224,8 @@ func TestARestartedEdgeReportsWhatItHadNotAudited(t *testing.T) {
 func TestSecureAnswersOnlyForItsOwnProcessAndOnlyFromTwoDisks(t *testing.T) {
 	story(t, func(f *farm) {
 		secure := func(boot uint64, turbine int) error {
-			return f.machines["c"].Keeper.Secure(f.t.Context(), "a", boot, []int{turbine}, true)
+			_, err := f.machines["c"].Keeper.Secure(f.t.Context(), "a", boot, []int{turbine}, true)
+			return err
 		}
 		boot := edgetest.Live("a").Boot
 		f.world.Cut("a", "b")

@@ -117,7 +117,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 	}
 	if len(behind) > 0 && e.Flags&log.Carry == 0 {
 		s.suspects = append(s.suspects, suspect{*e, sample.KindsOf(behind...)})
-		chans.Signal(s.suspected)
+		s.oweReport(e.Turbine)
 	}
 }
 

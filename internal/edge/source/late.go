@@ -41,7 +41,8 @@ func (s *Stages) runReports(ctx context.Context) {
 			chans.Sleep(ctx, reportPause)
 		}
 		s.mu.Lock()
-		table := s.table
+		s.reports++
+		table, number := s.table, s.reports
 		s.mu.Unlock()
 		if table == nil || !s.Ledger.Led() {
 			late = s.sift(late)
@@ -58,9 +59,48 @@ func (s *Stages) runReports(ctx context.Context) {
 		try, cancel := context.WithTimeout(ctx, reportPatience)
 		if s.Ledger.Commit(try, state.Command{Report: report}) == nil {
 			late = nil
+			s.noteReported(number)
 		}
 		cancel()
 	}
+}
+
+// oweReport has the next report made soon, for a turbine's sake. The caller holds s.mu.
+func (s *Stages) oweReport(turbine int) {
+	s.owed[turbine] = s.reports + 1
+	chans.Signal(s.suspected)
+}
+
+func (s *Stages) noteReported(number int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.owed, func(_, awaited int) bool { return awaited <= number })
+	close(s.reported)
+	s.reported, s.lastReported = make(chan struct{}), number
+}
+
+// AwaitReport is keep.Options.Listed.
+func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64, err error) {
+	s.mu.Lock()
+	awaited := 0
+	for turbine, number := range s.owed {
+		if turbine == 0 || turbines == nil || slices.Contains(turbines, turbine) {
+			awaited = max(awaited, number)
+		}
+	}
+	for s.lastReported < awaited {
+		reported := s.reported
+		s.mu.Unlock()
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-reported:
+		}
+		s.mu.Lock()
+	}
+	s.mu.Unlock()
+	s.Ledger.Read(func(farm *state.State) { lateAt = farm.LateAt })
+	return lateAt, nil
 }
 
 // sift adds to a list the suspects that really change what their channels have brought.
@@ -144,77 +184,4 @@ func byKind(entries []log.Entry, kinds sample.Kinds) map[sample.KindID][]log.Ent
 		}
 	}
 	return out
-}
-
-// Listed tells the stages that the ledger lists more late spans.
-func (s *Stages) Listed() { chans.Signal(s.listed) }
-
-// runListed makes all that the ledger lists as late readable here.
-func (s *Stages) runListed(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.listed:
-			s.takeListed(ctx)
-		}
-	}
-}
-
-func (s *Stages) takeListed(ctx context.Context) {
-	var listed []state.Late
-	var index uint64
-	seen := s.Seen()
-	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(seen)), farm.LateAt })
-	for _, late := range listed {
-		for kind := range late.Kinds.All() {
-			s.takeLate(ctx, sample.Group{Turbine: late.Turbine, Kind: kind}, &late)
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.seen = index
-	s.takeWanted()
-	for _, t := range s.turbines {
-		for _, c := range t.byKind {
-			if c != nil {
-				s.markPassed(c)
-				c.wake()
-			}
-		}
-	}
-}
-
-// Seen returns the ledger index up to which this edge's source stages have taken in what is late.
-func (s *Stages) Seen() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.seen
-}
-
-func (s *Stages) takeLate(ctx context.Context, g sample.Group, late *state.Late) {
-	s.mu.Lock()
-	c := s.channel(g)
-	if c != nil && late.Stray {
-		c.elsewhere = c.elsewhere.Add(late.Span)
-	}
-	feedLacks := c != nil && late.Stray && c.feed != nil && late.Span.To > c.feed.Through()-unfedLag
-	s.mu.Unlock()
-	if c != nil && c.shape.OnChange {
-		s.carry(ctx, c, late.Span.From)
-	}
-	if !feedLacks {
-		return
-	}
-	recent := late.Span.Clip(sample.Span{From: sample.Now() - habitFrom, To: sample.Forever})
-	had := s.entries(ctx, c, recent, false)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c.feed == nil || s.channel(g) != c {
-		return
-	}
-	for _, e := range byKind(had.Entries, sample.KindsOf(g.Kind))[g.Kind] {
-		c.feed.Add(&e)
-	}
-	s.advance(c, sample.Now(), false)
 }

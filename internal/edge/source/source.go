@@ -71,6 +71,11 @@ type Stages struct {
 	seen     uint64
 	arrived  time.Time // When an entry last did.
 	suspects []suspect
+	// owed has the turbines of which the ledger may not list all that is late, and the number of the report that will.
+	// Turbine 0 stands for all. reports counts those begun. reported is closed when one after lastReported has been committed.
+	owed                  map[int]int
+	reports, lastReported int
+	reported              chan struct{}
 	// wanted is what the open cuts want. nextWanted takes its place once seen has reached wantedAt.
 	wanted, nextWanted state.Pins
 	wantedAt           uint64
@@ -92,7 +97,7 @@ type turbine struct {
 func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
-		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{},
+		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
 		encoding: signal(), starting: signal(), recording: signal(), suspected: signal(), listed: signal(),
 	}
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
@@ -110,6 +115,9 @@ func (s *Stages) SetTable(table *route.Table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.noteStandingBy()
+	if s.table == nil || s.table.PlacedAt != table.PlacedAt {
+		s.oweReport(0) // The audit may find strays.
+	}
 	s.table = table
 	old := s.turbines
 	s.turbines = map[int]*turbine{}

@@ -32,6 +32,8 @@ type Event struct {
 	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
 	Missing  Members // Those that a merge lacked when the episode was last raised.
 	Again    bool    // With Raised: a new fault in an open episode. It is a new code, or a test met anew while a missing member keeps the episode open.
+	// Restless, with Raised, is since when an earlier episode could not have ended. It is before the task's start if that is unknown.
+	Restless sample.Time
 }
 
 // Episode is a key's state after its last event, at Time.
@@ -56,6 +58,7 @@ type detector struct {
 	index    map[plan.Key]int
 	episodes []Episode
 	endsFrom []sample.Time // By key: its episode can't end before then.
+	restless []sample.Time // By key: since when an episode could not have ended, or Forever if it could now.
 	members  [][]int       // By key: columns of the input.
 	keyOf    []int         // By column.
 	gates    []*gate       // By key. Nil without "only while".
@@ -72,8 +75,8 @@ func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
 		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
-		endsFrom: filled(len(keys.keys), never),
-		keyOf:    make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
+		endsFrom: filled(len(keys.keys), never), restless: filled(len(keys.keys), never),
+		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}
 	for i, key := range keys.keys {
 		d.index[key] = i
@@ -174,6 +177,11 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		*e = Episode{Key: e.Key, Time: e.Time}
 	}
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
+	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || some&moving != 0 && every&recovered != 0)
+	d.restless[key] = min(d.restless[key], t)
+	if settled {
+		d.restless[key] = sample.Forever
+	}
 	if t <= e.Time {
 		return false
 	}
@@ -189,8 +197,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		}
 		return false
 	}
-	if e.Severity != 0 && !d.cond.Clear.Manual && t >= d.endsFrom[key] && (d.silence == nil || silent&recovered != 0) &&
-		(!d.judging || some&moving != 0 && every&recovered != 0) {
+	if e.Severity != 0 && settled && t >= d.endsFrom[key] {
 		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) || d.hasJustLost(key, e.Missing, t) {
 			return true
 		}
@@ -225,7 +232,8 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	}
 	e.Severity, e.Missing = test.Severity, d.roll.missing(key)
 	d.emit(e, Raised, t, value)
-	d.events[len(d.events)-1].Again = again
+	raised := &d.events[len(d.events)-1]
+	raised.Again, raised.Restless = again, min(d.restless[key], t)
 }
 
 // doubts reports whether a key's value may meet a test only because its members changed.

@@ -105,12 +105,18 @@ func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Conditi
 func sameEvents(t *testing.T, what string, got, want []stage.Event) {
 	t.Helper()
 	i := 0
-	for i < len(got) && i < len(want) && got[i] == want[i] {
+	for i < len(got) && i < len(want) && sameEvent(got[i], want[i]) {
 		i++
 	}
 	if len(got) > i || len(want) > i {
 		t.Fatalf("%s, event %d:\n got %+v\nwant %+v", what, i, got[i:min(i+2, len(got))], want[i:min(i+2, len(want))])
 	}
+}
+
+// sameEvent passes over Restless, which is a bound that depends on where a task started.
+func sameEvent(a, b stage.Event) bool {
+	a.Restless = b.Restless
+	return a == b
 }
 
 // checkSteps holds each step to the reference, given the step before, and returns the last one's outputs.

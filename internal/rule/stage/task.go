@@ -340,3 +340,13 @@ func (t *Task) Sustain(key plan.Key, until sample.Time) {
 		t.detector.endsFrom[i] = max(t.detector.endsFrom[i], until+t.cond.Clear.For)
 	}
 }
+
+// Restless returns the earliest Event.Restless that any key would now have, or sample.Forever.
+// Input from more than a warm-up before that can't bear on a later alert.
+func (t *Task) Restless() sample.Time {
+	earliest := sample.Forever
+	for _, since := range t.detector.restless {
+		earliest = min(earliest, since)
+	}
+	return earliest
+}
