@@ -59,9 +59,11 @@ type detector struct {
 	episodes []Episode
 	endsFrom []sample.Time // By key: its episode can't end before then.
 	restless []sample.Time // By key: since when an episode could not have ended, or Forever if it could now.
-	members  [][]int       // By key: columns of the input.
-	keyOf    []int         // By column.
-	gates    []*gate       // By key. Nil without "only while".
+	// unchecked is each episode's Unchecked, also through a warm-up. Resume may be given that flag as it was some time later.
+	unchecked []bool
+	members   [][]int // By key: columns of the input.
+	keyOf     []int   // By column.
+	gates     []*gate // By key. Nil without "only while".
 
 	changed   []int // Keys with a new verdict at changedAt.
 	changedAt sample.Time
@@ -75,7 +77,7 @@ func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
 		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
-		endsFrom: filled(len(keys.keys), never), restless: filled(len(keys.keys), never),
+		endsFrom: filled(len(keys.keys), never), restless: filled(len(keys.keys), never), unchecked: make([]bool, len(keys.keys)),
 		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}
 	for i, key := range keys.keys {
@@ -151,7 +153,8 @@ func (d *detector) tick(t sample.Time) {
 			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
 		}
 		held := d.decide(key, t, silent)
-		if e.Severity != 0 && t > e.Time && e.Unchecked != (held || opened > t) {
+		d.unchecked[key] = e.Severity != 0 && (held || opened > t)
+		if e.Severity != 0 && t > e.Time && e.Unchecked != d.unchecked[key] {
 			if e.Unchecked {
 				d.emit(e, Checked, t, 0)
 			} else {
@@ -174,7 +177,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	}
 	e := &d.episodes[key]
 	if e.Ends != 0 && t > e.Ends {
-		*e = Episode{Key: e.Key, Time: e.Time}
+		*e, d.unchecked[key] = Episode{Key: e.Key, Time: e.Time}, false
 	}
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
 	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || some&moving != 0 && every&recovered != 0)
@@ -182,17 +185,16 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	if settled {
 		d.restless[key] = sample.Forever
 	}
-	if t <= e.Time {
-		return false
-	}
+	warming := t <= e.Time
 	// A fault among the members that are left must not go unseen behind one that may never return.
-	waits := e.Unchecked && d.roll.lacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
+	waits := d.unchecked[key] && d.roll.lacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
 			continue
 		}
-		if _, isNew := d.newCode(key, t, bit); waits || isNew || test.Severity > e.Severity {
+		d.unchecked[key] = d.unchecked[key] && !warming
+		if _, isNew := d.newCode(key, t, bit); !warming && (waits || isNew || test.Severity > e.Severity) {
 			d.raise(key, t, i, waits || test.Severity <= e.Severity)
 		}
 		return false
@@ -200,6 +202,9 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	if e.Severity != 0 && settled && t >= d.endsFrom[key] {
 		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) || d.hasJustLost(key, e.Missing, t) {
 			return true
+		}
+		if warming {
+			return false
 		}
 		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
 		e.Severity = 0
@@ -255,6 +260,7 @@ func (d *detector) valueOf(key int, t sample.Time, bit verdict) float64 {
 
 func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {
 	e.Time, e.Unchecked = t, what == Unchecked
+	d.unchecked[d.index[e.Key]] = e.Unchecked
 	if what == Raised || what == Cleared {
 		e.Ends = 0
 	}

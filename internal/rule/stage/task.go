@@ -311,7 +311,7 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 	for _, e := range episodes {
 		if i, ok := d.index[e.Key]; ok {
 			e.Time = max(e.Time, since)
-			d.episodes[i] = e
+			d.episodes[i], d.unchecked[i] = e, e.Unchecked
 		}
 	}
 	d.watch = true
