@@ -128,9 +128,10 @@ func TestRoamingGatewayAndAHomeThatIsCutOff(t *testing.T) {
 	})
 }
 
-// These pairs hold both copies of some turbines' oil temperatures, and are not those turbines' homes.
+// These pairs hold both copies of some turbines' oil temperatures. The dead pair leaves out the edge that took those samples,
+// which offers them again.
 func TestRollingStepOutlastsBothHolders(t *testing.T) {
-	for name, faults := range map[string][]fault{"paused": losing(pause, 12*second, 3, 4), "dead": losing(powerOff, never, 1, 2)} {
+	for name, faults := range map[string][]fault{"paused": losing(pause, 12*second, 3, 4), "dead": losing(powerOff, never, 1, 3)} {
 		t.Run(name, func(t *testing.T) {
 			playField(t, fieldStory{edges: 5, faults: faults, taps: []tap{{0, 1}}, hotOil: []sample.Time{40 * second}, alerts: 1})
 		})
