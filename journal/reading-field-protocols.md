@@ -52,7 +52,11 @@ Ending an offset is the hard half. When a clock was 8 s ahead, a timely sample i
 Ending on the first timely sample would log such a resend twice. So it takes a timely sample too soon after a fast one to be a delay, or 2 s of timely samples with a steady lag. A report-on-change sensor has only its one sample, and that counts.
 A wrong decision here puts a few seconds of samples at the wrong time, with their offset declared. It loses none.
 
-Known ways to get one: a backlog sent beside live data from a fast clock, and an edge whose own clock is over 2 s slow.
+**The worst case that is left is a fast clock that is first seen in a backlog.** Each message proves only a lower bound, so the offset grows in steps, and the samples already stored lie too late, by up to the backlog's length.
+Drawn stories found it, since a gateway buffers until its farm is up. We tried leaving such samples unmarked, as their offsets are declared anyway. Records then said complete over two interleaved runs, so they are marked as stepped.
+Putting them right needs an entry that voids another, and would withdraw confirmed alerts without an admin's word. We did not build it.
+
+Other ways to get a wrong one: a backlog sent beside live data from a fast clock, and an edge whose own clock is over 2 s slow.
 
 ## Attempts to break it
 
@@ -63,6 +67,9 @@ Known ways to get one: a backlog sent beside live data from a fast clock, and an
 - `Feed.Add` missed that a batch ahead of the frontier changes the reason for a hole behind it (stories 40, 62 and 1812), and that a sample can close such a hole (54).
 - A worked example, not a drawn one, showed that one real loss spoiled the jitter test for the next 16 samples.
 - The taker's tests showed that an edge with no quorum noted a clock put right, and went on using the old offset for that message.
+
+The whole farm's simulation found two more. Two offsets of one fast clock put equal values on one farm time, and the second passed for a resend, so the test now looks at the source time (seed 1200053).
+And a review took an episode's "no longer checked" from the present, and raised a second alert in the past, so a stage now works that out in its warm-up (1200037).
 
 On paper we found one more. A gateway that polls a value with the time of its last change would log ten entries a second at one old time, and each would be read again for the next.
 The taker now keeps such a repeat twice, and then once in 10 s.
