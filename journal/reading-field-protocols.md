@@ -68,8 +68,9 @@ Other ways to get a wrong one: a backlog sent beside live data from a fast clock
 - A worked example, not a drawn one, showed that one real loss spoiled the jitter test for the next 16 samples.
 - The taker's tests showed that an edge with no quorum noted a clock put right, and went on using the old offset for that message.
 
-The whole farm's simulation found two more. Two offsets of one fast clock put equal values on one farm time, and the second passed for a resend, so the test now looks at the source time (seed 1200053).
+The whole farm's simulation found three more. Two offsets of one fast clock put equal values on one farm time, and the second passed for a resend, so the test now looks at the source time (seed 1200053).
 And a review took an episode's "no longer checked" from the present, and raised a second alert in the past, so a stage now works that out in its warm-up (1200037).
+A third was that a Sparkplug birth repeats the last sample of a sensor that has stopped, which counted as hearing it and put off its `silent` alert (1200373).
 
 On paper we found one more. A gateway that polls a value with the time of its last change would log ten entries a second at one old time, and each would be read again for the next.
 The taker now keeps such a repeat twice, and then once in 10 s.

@@ -121,6 +121,16 @@ func TestABacklogFillsItsHole(t *testing.T) {
 	expect(t, s.read(between(400*ms, second)).HeardApart, false)
 }
 
+func TestABirthsOldSampleIsKeptButEndsNoSilence(t *testing.T) {
+	s := story{shape: tenHertz}
+	s.send(0, says(0, 1))
+	s.send(5*second, Reading{Time: t0, Value: 1, Mode: Last})
+	s.send(6*second, Reading{Time: t0 + 100*ms, Value: 2, Mode: Last})
+	got := tell(s.shape, s.read(between(-second, 10*second)))
+	expect(t, len(got.Samples[0]), 2)
+	expect(t, slices.Equal(got.Heard[0], []sample.Time{t0}), true)
+}
+
 func TestJitterIsNoLossButOneMissingSampleIs(t *testing.T) {
 	s := story{shape: tenHertz}
 	for n := range sample.Time(100) {

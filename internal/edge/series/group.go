@@ -116,7 +116,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			if !r.IsSample() {
 				continue
 			}
-			if !timelyFor(e.Arrived).Has(r.Farm()) {
+			if r.Mode != Last && !timelyFor(e.Arrived).Has(r.Farm()) {
 				g.hearLate(int(r.Sensor), e.Arrived)
 			}
 			if g.shape.OnChange {

@@ -26,9 +26,12 @@ type Reading struct {
 func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
 
 // IsSample reports whether the reading has a value.
-func (r *Reading) IsSample() bool { return r.Mode == Timed || r.Mode == Untimed }
+func (r *Reading) IsSample() bool { return r.HasTime() || r.Mode == Untimed }
 
-// Mode says what a Reading is. The first two are samples. The rest are notices about
+// HasTime reports whether the reading is a sample that came with its own time.
+func (r *Reading) HasTime() bool { return r.Mode == Timed || r.Mode == Last }
+
+// Mode says what a Reading is. Timed, Untimed and Last are samples. The rest are notices about
 // report-on-change sensors, which have no value.
 type Mode uint8
 
@@ -50,6 +53,9 @@ const (
 	Replay
 	// Alive says whose periodic samples its entry has. It is for the whole kind, and for the entry's whole span.
 	Alive
+	// Last is Timed, for a periodic sensor's last sample that a gateway repeats when it connects. If that is old,
+	// the sensor has not been heard from.
+	Last
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

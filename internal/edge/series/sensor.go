@@ -51,7 +51,7 @@ func byTime(a, b logged) int {
 // repeats reports whether two samples say the same of one time.
 func repeats(a, b logged) bool {
 	sameTime := a.Time == b.Time && a.Offset == b.Offset
-	return sameTime && a.Mode == Timed && b.Mode == Timed && a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
+	return sameTime && a.HasTime() && b.HasTime() && a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
 }
 
 // countThrough counts the readings of a sorted list that were sent with a time of t or less.

@@ -45,7 +45,7 @@ func TestSeedsOfFieldGateways(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{1200037, 1200053} {
+	for _, seed := range []uint64{1200037, 1200053, 1200373} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed, allowed), nil, nil) })
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -51,7 +50,7 @@ func (t *turbine) correctTimes(ctx context.Context, cat *catalog.Catalog, p *Par
 	for sensor, readings := range p.sensors() {
 		for i := range readings {
 			r := &readings[i]
-			if r.Mode != series.Timed {
+			if !r.HasTime() {
 				continue
 			}
 			r.Offset = offsetAt(clocks, sensor, r.Time)
@@ -88,7 +87,7 @@ func (t *turbine) examine(cat *catalog.Catalog, p *Part, clocks []records.Clock,
 	for sensor, readings := range p.sensors() {
 		times = times[:0]
 		for _, r := range readings {
-			if r.Mode == series.Timed {
+			if r.HasTime() {
 				times = append(times, r.Time)
 			}
 		}

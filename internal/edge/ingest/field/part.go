@@ -43,6 +43,8 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, arrived sam
 	kept := series.Reading{Time: r.Time, Value: r.Value, Sensor: uint16(s.Index), Quality: r.Quality}
 	if onChange {
 		kept.Gateway = p.gateway
+	} else if r.Mode == Birth {
+		kept.Mode = series.Last
 	}
 	if r.Time == NoTime {
 		kept.Time, kept.Mode = arrived, series.Untimed

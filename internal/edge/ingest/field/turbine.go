@@ -140,7 +140,7 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID
 	for sensor, readings := range p.sensors() {
 		last, first := t.repeats[sensor], readings[0]
 		same := repeat{Reading: first, since: arrived, times: 1, kept: arrived}
-		differs := func(r series.Reading) bool { return r.Mode != series.Timed || !same.is(r) }
+		differs := func(r series.Reading) bool { return !r.HasTime() || !same.is(r) }
 		switch {
 		case first.Time >= old || slices.ContainsFunc(readings, differs):
 			delete(t.repeats, sensor)
