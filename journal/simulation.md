@@ -158,7 +158,7 @@ Afterwards 6 of 2,100 new starved seeds failed (from 203,001 and 214,001), and n
 | 214417, 214508 | Late alerts. In the first, a task that starts after an edit waits for its stalling source's next batch | The answers are right |
 | 214620 | A seal is marked `rebuilt` with no failover, in a seed with a clear by hand and budgets of zero | Not traced |
 
-The first three rows are among the [known limits](../docs/promises.md#known-breaches). The fourth and the last were [mended later](#false-reasons-and-split-storms).
+The first three rows are among the [breaches that 0.1.0 had](first-release.md#known-breaches). The fourth and the last were [mended later](#false-reasons-and-split-storms).
 
 ## A later sweep
 
