@@ -19,7 +19,7 @@ const (
 
 // The standings of an alert. An empty standing is Confirmed.
 const (
-	Provisional = "provisional" // Raised while some of its input was known to be missing.
+	Provisional = "provisional" // Input that is missing, late or not yet on two disks could still change it.
 	Confirmed   = "confirmed"
 	Withdrawn   = "withdrawn" // Late input has shown that it should not have been raised.
 )

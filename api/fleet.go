@@ -66,11 +66,11 @@ type Machine struct {
 	Leader       bool     `json:"leader,omitempty"`
 	Since        Time     `json:"since,omitempty"`
 	ClockOffset  float64  `json:"clock_offset_s"`
-	HorizonLag   float64  `json:"horizon_lag_s"`
-	MemoryBytes  int64    `json:"memory_bytes"`
-	HoldBytes    int64    `json:"hold_bytes"`
+	HorizonLag   float64  `json:"horizon_lag_s"` // How far its slowest rule is behind the clock.
+	MemoryBytes  int64    `json:"memory_bytes"`  // Samples in memory.
+	HoldBytes    int64    `json:"hold_bytes"`    // Its sample log, which normally fills its budget.
 	HoldBudget   int64    `json:"hold_budget"`
-	OutboxBytes  int64    `json:"outbox_bytes"`
+	OutboxBytes  int64    `json:"outbox_bytes"` // Kept beyond that, for unsent snapshots and slow rules.
 	OutboxBudget int64    `json:"outbox_budget"`
 	SensorsSeen  int      `json:"sensors_seen"`
 	SensorsDue   int      `json:"sensors_due"`
@@ -80,7 +80,7 @@ type Machine struct {
 // The types of Fault.
 const (
 	FaultStallRule       = "stall_rule"       // Rule's tasks on this edge.
-	FaultStallChannels   = "stall_channels"   // Those out of this edge's shards of Component.
+	FaultStallChannels   = "stall_channels"   // Those of this edge's source stages for Component.
 	FaultSuppressMarkers = "suppress_markers" // On the channels of Turbine's Component.
 	FaultSlowDisk        = "slow_disk"        // Each sync takes DelaySeconds longer.
 )

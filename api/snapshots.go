@@ -135,7 +135,7 @@ type Provenance struct {
 	// LeadNS is how many nanoseconds before the window its report-on-change streams start.
 	LeadNS int64  `json:"lead_ns,omitempty"`
 	Seals  []Seal `json:"seals,omitempty"`
-	Skips  []Skip `json:"skips,omitempty"`
+	Skips  []Skip `json:"skips,omitempty"` // Only in a record of release 0.1.0. Later alerts have Without.
 	// RecomputedValue is what the snapshot's samples give at the alert's time. In a complete
 	// record it is the alert's value, unless the alert was withdrawn.
 	RecomputedValue *Float `json:"recomputed_value,omitempty"`

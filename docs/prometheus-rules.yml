@@ -36,9 +36,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A rule at farm {{ $labels.farm }} is over a minute behind."}
       - alert: WindsnapBudgetNearlySpent
-        expr: >
-          max by (farm, machine) (windsnap_outbox_bytes / (windsnap_outbox_budget_bytes > 0)) > 0.8
-          or max by (farm, machine) (windsnap_hold_bytes / (windsnap_hold_budget_bytes > 0)) > 0.8
+        expr: max by (farm, machine) (windsnap_outbox_bytes / (windsnap_outbox_budget_bytes > 0)) > 0.8
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.machine }} (farm {{ $labels.farm }}) will soon drop data that snapshots need."}

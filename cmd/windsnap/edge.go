@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
-// edgeGCPercent keeps an edge's memory near the size of its history. That is mostly
+// edgeGCPercent keeps an edge's memory near the size of what it holds. That is mostly
 // samples, which the collector doesn't scan, so frequent collections cost little.
 const edgeGCPercent = 30
 

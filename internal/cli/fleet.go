@@ -75,7 +75,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	if hq != nil {
 		s.say("Headquarters: %s\n", strings.Join(hq, ", "))
 	}
-	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|HORIZON LAG", func(f *api.Farm) []any {
+	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|RULE LAG", func(f *api.Farm) []any {
 		name := strings.TrimSpace(fmt.Sprint(f.ID, " ", f.Name))
 		for _, problem := range f.Problems {
 			problems = append(problems, fmt.Sprintf("farm %d: %s", f.ID, problem))
@@ -109,7 +109,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	})
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")
-		columns(s, fleet.Farms[0].Edges, "", "EDGE|STATE|SENSORS SEEN|CLOCK|MEMORY|HOLD|OUTBOX", func(m *api.Machine) []any {
+		columns(s, fleet.Farms[0].Edges, "", "EDGE|STATE|SENSORS SEEN|CLOCK|MEMORY|SAMPLE LOG|OUTBOX", func(m *api.Machine) []any {
 			return []any{m.Name, machineState(m), outOf(m.SensorsSeen, m.SensorsDue), fmt.Sprintf("%+.3f s", m.ClockOffset), size(m.MemoryBytes),
 				size(m.HoldBytes) + " of " + size(m.HoldBudget), size(m.OutboxBytes) + " of " + size(m.OutboxBudget)}
 		})

@@ -43,8 +43,8 @@ const MachineState = ({ machine: m }: { machine: Machine }) => (
   <><Tag tone={({ live: "good", joining: "busy", down: "bad" } as const)[m.state]}>{capital(m.state)}</Tag> {m.leader && <Tag>Leader</Tag>}</>
 );
 
-const Budget = ({ used, of }: { used: number; of: number }) => (
-  <td class="nowrap"><Meter share={of ? used / of : 0} tone={used > 0.8 * of ? "warn" : "plain"} /> {bytes(used)} <span class="quiet">of {bytes(of)}</span></td>
+const Budget = ({ used, of, warn }: { used: number; of: number; warn?: boolean }) => (
+  <td class="nowrap"><Meter share={of ? used / of : 0} tone={warn ? "warn" : "plain"} /> {bytes(used)} <span class="quiet">of {bytes(of)}</span></td>
 );
 
 const Lag = ({ seconds }: { seconds: number }) => (seconds >= lagging ? <Tag tone="warn">{duration(seconds)} behind</Tag> : <>{duration(seconds)}</>);
@@ -53,7 +53,7 @@ function Edges({ edges }: { edges: Machine[] }) {
   return (
     <table class="inner">
       <thead>
-        <tr><th>Machine</th><th>State</th><th class="num">Sensors heard</th><th class="num">Horizon lag</th><th class="num">Clock</th><th class="num">History</th><th>Hold</th><th>Outbox</th></tr>
+        <tr><th>Machine</th><th>State</th><th class="num">Sensors heard</th><th class="num">Rule lag</th><th class="num">Clock</th><th class="num">In memory</th><th>Sample log</th><th>Outbox</th></tr>
       </thead>
       <tbody>
         {edges.map((m) => (
@@ -67,7 +67,7 @@ function Edges({ edges }: { edges: Machine[] }) {
                 <td class="num">{duration(m.clock_offset_s)}</td>
                 <td class="num">{bytes(m.memory_bytes)}</td>
                 <Budget used={m.hold_bytes} of={m.hold_budget} />
-                <Budget used={m.outbox_bytes} of={m.outbox_budget} />
+                <Budget used={m.outbox_bytes} of={m.outbox_budget} warn={m.outbox_bytes > 0.8 * m.outbox_budget} />
               </>
             )}
           </tr>
@@ -132,12 +132,12 @@ export function FleetPage() {
         {figure("Links up", `${fleet.farms.filter((f) => f.link_up).length} of ${fleet.farms.length}`)}
         {figure("Edge machines known live", `${live.length} of ${edges.length}`)}
         {figure("Waiting to be sent", ifHeard(bytes(heard.reduce((sum, f) => sum + f.backlog_bytes, 0))))}
-        {figure("Longest horizon lag", ifHeard(duration(Math.max(0, ...heard.map(lagOf)))))}
+        {figure("Longest rule lag", ifHeard(duration(Math.max(0, ...heard.map(lagOf)))))}
       </dl>
-      <Card title="Farms" aside="Horizon lag is how far the slowest rule is behind the sensors.">
+      <Card title="Farms" aside="Rule lag is how far the slowest rule is behind the clock. A full sample log is normal: it drops its oldest.">
         <table>
           <thead>
-            <tr><th>Farm</th><th>Watching</th><th>Link</th><th>Machines</th><th class="num">Sensors heard</th><th class="num">Backlog</th><th class="num">Oldest unsent</th><th class="num">Open snapshots</th><th class="num">Horizon lag</th><th>Rules</th></tr>
+            <tr><th>Farm</th><th>Watching</th><th>Link</th><th>Machines</th><th class="num">Sensors heard</th><th class="num">Backlog</th><th class="num">Oldest unsent</th><th class="num">Open snapshots</th><th class="num">Rule lag</th><th>Rules</th></tr>
           </thead>
           {fleet.farms.map((farm) => <FarmRows key={farm.id} farm={farm} fleet={fleet} />)}
         </table>

@@ -33,9 +33,9 @@ ingest = "{{.Ingest}}"  # Gateways that speak the batch protocol.
 hq = [{{range $i, $addr := .HQ}}{{if $i}}, {{end}}"{{$addr}}"{{end}}]
 # link_mbps = 2  # Caps the farm's use of its link. Set the same on every edge.
 
-# Disk budgets: for snapshots that wait for the link, and for rules that are behind.
+# Disk budgets: for the log of all samples, and for older ones that unsent snapshots and slow rules need.
+# hold_mb   = 16000
 # outbox_mb = 12000
-# hold_mb   = 8000
 {{else}}
 # UDP for farms, and TCP for headquarters' other machines. Machines join and renew
 # their certificates on the TCP port two above it.

@@ -146,7 +146,7 @@ const (
 	HoldFull       Reason = "hold_full"       // It left memory while the hold was at its budget.
 	OutboxFull     Reason = "outbox_full"     // It left memory while the outbox was at its budget.
 	DiskFailed     Reason = "disk_failed"     // It could not be written or read back.
-	HistoryExpired Reason = "history_expired" // It was asked for after the horizon's limit.
+	HistoryExpired Reason = "history_expired" // From release 0.1.0 only: it was asked for after the farm had stopped keeping it.
 )
 
 // Gap is a span for which a piece has no samples, and why.
