@@ -26,7 +26,7 @@ export function valueRange(spec: PlotSpec, drawn: Drawn[], [from, to]: Range): R
   for (const { series: { times = [], values = [] } } of drawn) {
     values.forEach((v, i) => v !== null && (times[i + 1] ?? to) >= from && (times[i - 1] ?? from) <= to && take(v));
   }
-  if (from <= 0 && to >= 0) spec.limits?.forEach((limit) => take(limit.value));
+  if (from <= 0 && to >= 0) spec.limits?.forEach((limit) => take(Number(limit.value)));
   if (low > high) return [0, 1];
   const margin = (high - low) * 0.1 || Math.abs(high) * 0.01 || 1;
   return [low - margin, high + margin];
@@ -121,8 +121,9 @@ export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: num
   for (const at of drawn.flatMap((d) => d.series.flagged ?? [])) ctx.fillRect(x(at) - 1, top + height - 5, 2, 5);
   for (const limit of spec.limits ?? []) {
     const ink = limit.name === "clear" ? "var(--quiet)" : "var(--bad)";
-    rule(sheet, left, y(limit.value), left + width, y(limit.value), ink, [6, 4]);
-    label(sheet, `${limit.name} ${limit.above ? "above" : "below"} ${number(limit.value)} ${spec.unit ?? ""}`, left + 8, y(limit.value) - 9, ink);
+    const value = Number(limit.value);
+    rule(sheet, left, y(value), left + width, y(value), ink, [6, 4]);
+    label(sheet, `${limit.name} ${limit.above ? "above" : "below"} ${number(value)} ${spec.unit ?? ""}`, left + 8, y(value) - 9, ink);
   }
   rule(sheet, x(0), top, x(0), top + height, "var(--bad)");
   if (spec.limits) label(sheet, "alert", x(0) + 6, top + 6, "var(--bad)");

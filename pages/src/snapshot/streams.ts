@@ -41,7 +41,7 @@ export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm$
 export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;
 export const upTo = (n: number) => Array.from({ length: n }, (_, i) => i + 1);
 
-export const sensorsOf = ({ first_sensor, count }: Sensors): number[] => upTo(count).map((n) => first_sensor + n - 1);
+export const sensorsOf = ({ first_sensor, count }: Omit<Sensors, "kind">): number[] => upTo(count).map((n) => first_sensor + n - 1);
 
 /** "+8 s". */
 export const clockOffset = (clock: Clock): string => offset(Number(clock.offset_ns) / 1e9);

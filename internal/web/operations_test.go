@@ -1,0 +1,164 @@
+package web_test
+
+import (
+	"github.com/windsnap/windsnap/api"
+)
+
+// operation is what docs/openapi.json says of one route, and a call that shows it to be true.
+type operation struct {
+	id, route, summary string
+	where              place
+	query              string // The names of its parameters.
+	// takes and gives are values of the JSON types. Without gives or media, the answer is 204.
+	takes, gives any
+	media        string // The types of an answer that is not JSON.
+	// path and body make the call. An empty path is the route's own. $NAME is a value that the test knows.
+	path, body string
+}
+
+// place is where a route is served.
+type place string
+
+const (
+	anywhere place = ""
+	atHQ     place = "Only at headquarters."
+	atFarm   place = "Only at a farm."
+)
+
+const (
+	filters  = "farm turbine rule snapshot severity "
+	searches = filters + "since until standing state active acked shelved "
+	narrows  = "format stream farm turbine kind component only "
+)
+
+// operations are called in this order, so some use what earlier ones have made.
+var operations = []operation{
+	{id: "showNode", route: "GET /node", summary: "Which machine this is, and who you are", gives: api.Node{}},
+
+	{id: "showCatalog", route: "GET /catalog", summary: "The catalogue in force, or the one that a rule ran with", query: "rule rule_version", gives: api.Catalog{}},
+	{id: "putCatalog", route: "PUT /catalog", summary: "Replace the catalogue", where: atHQ, takes: api.Catalog{}, gives: api.CatalogChange{}, body: "$catalog"},
+	{id: "importCatalog", route: "POST /catalog/import", summary: "Import a site's sheets", where: atHQ, takes: api.CatalogImport{}, gives: api.CatalogChange{}, body: `{"sensors":"$sheet","dry_run":true}`},
+	{id: "sensorSheet", route: "GET /catalog/sensors.csv", summary: "The sensor sheet", media: "text/csv"},
+	{id: "layoutSheet", route: "GET /catalog/layout.csv", summary: "The layout sheet", media: "text/csv"},
+
+	{id: "checkRule", route: "POST /rules/check", summary: "Say what a rule's text means", takes: api.CheckRequest{}, gives: api.Check{}, body: `{"text":"read gearbox temps | alert if above 95"}`},
+	{id: "addRule", route: "POST /rules", summary: "Add a rule", where: atHQ, takes: api.RuleRequest{}, gives: api.Rule{}, body: `{"text":"` + hot + `"}`},
+	{id: "listRules", route: "GET /rules", summary: "The rules, and what each is watching", query: "removed", gives: []api.Rule{}},
+	{id: "showRule", route: "GET /rules/{rule}", summary: "One rule", gives: api.Rule{}, path: "/rules/2"},
+	{id: "changeRule", route: "PATCH /rules/{rule}", summary: "Change a rule", where: atHQ, takes: api.RuleRequest{}, gives: api.Rule{}, path: "/rules/2", body: `{"name":"Hot"}`},
+	{id: "removeRule", route: "DELETE /rules/{rule}", summary: "Remove a rule", where: atHQ, query: "version", path: "/rules/2"},
+	{id: "undoRule", route: "POST /rules/{rule}/undo", summary: "Take back a rule's last change", where: atHQ, query: "version remove", gives: api.RuleChange{}, path: "/rules/2/undo"},
+	{id: "ruleHistory", route: "GET /rules/history", summary: "Who changed which rule", where: atHQ, query: "rule", gives: []api.RuleChange{}},
+	{id: "probeRule", route: "GET /rules/{rule}/probe", summary: "The value at each step now", query: "farm turbine", gives: []api.Probe{}, path: "/rules/1/probe?farm=1&turbine=1"},
+
+	{id: "listAlerts", route: "GET /alerts", summary: "Search alerts, newest first", query: searches + "limit page", gives: api.AlertPage{}},
+	{id: "exportAlerts", route: "GET /alerts.csv", summary: "Every alert of a search, as CSV", query: searches + "format decimal", media: "text/csv"},
+	{id: "acknowledge", route: "POST /alerts/ack", summary: "Acknowledge alerts", takes: api.Action{}, gives: api.Done{}, body: `{"alerts":["$alert"],"note":"seen"}`},
+	{id: "clear", route: "POST /alerts/clear", summary: "Clear alerts by hand", takes: api.Action{}, gives: api.Done{}, body: `{"snapshot":"s1"}`},
+	{id: "reviewAlerts", route: "PATCH /alerts/review", summary: "Give alerts a verdict, note or hold", where: atHQ, takes: api.AlertsReview{}, gives: api.Done{}, body: `{"alerts":["$alert"],"hold":true}`},
+	{id: "showAlert", route: "GET /alerts/{alert}", summary: "One alert", gives: api.Alert{}, path: "/alerts/$alert"},
+	{id: "feed", route: "GET /feed", summary: "Changes to alerts as they happen. Each event's data is a Batch", query: filters + "cursor", media: "text/event-stream"},
+	{id: "shelve", route: "POST /shelves", summary: "Shelve alerts", takes: api.Shelf{}, gives: api.Shelf{}, body: `{"farm":1,"turbine":1,"reason":"service","until":"$tomorrow"}`},
+	{id: "listShelves", route: "GET /shelves", summary: "The shelves", gives: []api.Shelf{}},
+	{id: "unshelve", route: "DELETE /shelves/{id}", summary: "End a shelf", path: "/shelves/$shelve"},
+
+	{id: "showPicture", route: "GET /alerts/{alert}/snapshot", summary: "The status of what one alert needs", query: "revision quick", gives: api.Picture{}, path: "/alerts/$alert/snapshot"},
+	{id: "plot", route: "GET /alerts/{alert}/plot", summary: "Streams thinned for drawing", query: "revision buckets from to stream", gives: []api.Series{}, path: "/alerts/$alert/plot?stream=farm1.turbine1.kind0.sensor2"},
+	{id: "extremes", route: "GET /alerts/{alert}/extremes", summary: "The range of each of a turbine's streams", query: "revision farm turbine", gives: []api.Series{}, path: "/alerts/$alert/extremes?farm=1&turbine=1"},
+	{id: "alertSamples", route: "GET /alerts/{alert}/samples", summary: "An alert's raw and derived samples", query: narrows + "revision", media: downloads, path: "/alerts/$alert/samples?kind=0"},
+	{id: "exportAlert", route: "GET /alerts/{alert}/export", summary: "An alert's export", query: narrows + "revision decimal", media: "application/zip", path: "/alerts/$alert/export?kind=0"},
+	{id: "showSnapshot", route: "GET /snapshots/{snapshot}", summary: "The status of all the alerts that share a snapshot", gives: api.Snapshot{}, path: "/snapshots/s1"},
+	{id: "snapshotSamples", route: "GET /snapshots/{snapshot}/samples", summary: "A snapshot's raw samples", query: narrows, media: downloads, path: "/snapshots/s1/samples?kind=0&format=binary"},
+	{id: "exportSnapshot", route: "GET /snapshots/{snapshot}/export", summary: "A snapshot's export", query: narrows + "decimal", media: "application/zip", path: "/snapshots/s1/export?kind=0"},
+	{id: "reviewSnapshot", route: "PATCH /snapshots/{snapshot}/review", summary: "Review all of a snapshot's alerts", where: atHQ, takes: api.ReviewRequest{}, gives: api.Review{}, path: "/snapshots/s1/review", body: `{"verdict":"test"}`},
+
+	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
+	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", path: "/machines/hq2"},
+	{id: "setOffset", route: "POST /turbines/{turbine}/offsets", summary: "Correct a turbine's clock", where: atFarm, takes: api.Offset{}, gives: []api.Offset{}, path: "/turbines/1/offsets", body: `{"offset_ns":"5000000000"}`},
+	{id: "listOffsets", route: "GET /turbines/{turbine}/offsets", summary: "A turbine's clock offsets", where: atFarm, gives: []api.Offset{}, path: "/turbines/1/offsets"},
+	{id: "inject", route: "POST /faults", summary: "Inject a fault into an edge whose settings allow it", where: atFarm, takes: api.Fault{}, body: `{"type":"stall_rule","rule":1,"seconds":1}`},
+	{id: "addCode", route: "POST /codes", summary: "Make a join code", where: atHQ, takes: api.JoinCode{}, gives: api.JoinCode{}, body: `{"farm":1,"machines":2}`},
+	{id: "listCodes", route: "GET /codes", summary: "The join codes", where: atHQ, gives: []api.JoinCode{}},
+	{id: "revokeCode", route: "DELETE /codes/{id}", summary: "Revoke a join code", where: atHQ, path: "/codes/$addCode"},
+	{id: "addCertificate", route: "POST /certificates", summary: "Sign a gateway's certificate", where: atHQ, takes: api.GatewayRequest{}, gives: api.Certificate{}, body: `{"name":"scada","farm":1,"request":"$request"}`},
+	{id: "listCertificates", route: "GET /certificates", summary: "Machines' and gateways' certificates", gives: []api.Certificate{}},
+	{id: "revokeCertificate", route: "DELETE /certificates/{farm}/{name}", summary: "Revoke a certificate. Farm 0 is headquarters", where: atHQ, path: "/certificates/1/scada"},
+
+	{id: "addUser", route: "POST /users", summary: "Add a person", where: atHQ, takes: api.User{}, gives: api.User{}, body: `{"name":"ann","role":"viewer","password":"` + password + `"}`},
+	{id: "changeUser", route: "PATCH /users/{name}", summary: "Change a person's role or password", where: atHQ, takes: api.User{}, gives: api.User{}, path: "/users/ann", body: `{"role":"operator"}`},
+	{id: "listUsers", route: "GET /users", summary: "The people", gives: []api.User{}},
+	{id: "signIn", route: "POST /session", summary: "Sign in. The answer sets a cookie, which then stands for a token", takes: api.SignIn{}, gives: api.Caller{}, body: `{"name":"ann","password":"` + password + `"}`},
+	{id: "changePassword", route: "POST /session/password", summary: "Change your own password", where: atHQ, takes: api.PasswordChange{}, gives: api.User{}, body: `{"old":"` + password + `","new":"another long password"}`},
+	{id: "signOut", route: "DELETE /session", summary: "Sign out"},
+	{id: "makeLink", route: "POST /session/link", summary: "Make a path that signs a browser in once. It needs a token", takes: api.SignInLink{}, gives: api.SignInLink{}, body: `{"next":"/fleet"}`},
+	{id: "removeUser", route: "DELETE /users/{name}", summary: "Remove a person", where: atHQ, path: "/users/ann"},
+	{id: "addToken", route: "POST /tokens", summary: "Make a token", where: atHQ, takes: api.Token{}, gives: api.Token{}, body: `{"name":"script","role":"viewer"}`},
+	{id: "listTokens", route: "GET /tokens", summary: "The tokens, without their secrets", gives: []api.Token{}},
+	{id: "revokeToken", route: "DELETE /tokens/{name}", summary: "Revoke a token", where: atHQ, path: "/tokens/script"},
+	{id: "listAudit", route: "GET /audit", summary: "Who changed what, newest first", query: "limit page", gives: api.AuditPage{}},
+
+	{id: "addWebhook", route: "POST /webhooks", summary: "Add a webhook", where: atHQ, takes: api.Webhook{}, gives: api.Webhook{}, body: `{"url":"https://hooks.example.com/windsnap"}`},
+	{id: "listWebhooks", route: "GET /webhooks", summary: "The webhooks", where: atHQ, gives: []api.Webhook{}},
+	{id: "removeWebhook", route: "DELETE /webhooks/{id}", summary: "Remove a webhook", where: atHQ, path: "/webhooks/$addWebhook"},
+	{id: "setRetention", route: "PUT /retention", summary: "Set how long snapshots are kept", where: atHQ, takes: api.Retention{}, gives: api.Retention{}, body: `{"days":30}`},
+	{id: "showRetention", route: "GET /retention", summary: "How long snapshots are kept", where: atHQ, gives: api.Retention{}},
+}
+
+const downloads = "application/jsonl application/octet-stream"
+
+// parameter is a query parameter's JSON type and meaning.
+type parameter struct{ kind, meaning string }
+
+var parameters = map[string]parameter{
+	"acked":        {"boolean", "Someone has acknowledged it."},
+	"active":       {"boolean", "It has not cleared."},
+	"buckets":      {"integer", "How many equal parts the span is thinned to: 1,000, and at most 4,096."},
+	"component":    {"string", "A component's name."},
+	"cursor":       {"string", "Resumes after the batch that had it, as the header Last-Event-ID does."},
+	"decimal":      {"string", "point, or comma."},
+	"farm":         {"integer", "A farm's number."},
+	"format":       {"string", "For samples, jsonl or binary. For an export, csv, excel, parquet or comtrade. For alerts, excel or csv. The first is the default."},
+	"from":         {"number", "The span's start, in seconds from the alert."},
+	"kind":         {"string", "A kind's name or id."},
+	"limit":        {"integer", "How many to give: 100 by default."},
+	"only":         {"string", "raw, or derived."},
+	"page":         {"string", "The next of an earlier answer."},
+	"quick":        {"boolean", "A farm checks only the causes, if there are over 200 other streams."},
+	"remove":       {"boolean", "With version, go ahead although that removes the rule."},
+	"removed":      {"boolean", "At headquarters, add the removed rules."},
+	"revision":     {"integer", "A saved revision. The default is the latest."},
+	"rule":         {"integer", "A rule's id."},
+	"rule_version": {"integer", "A version of that rule."},
+	"severity":     {"string", "The lowest: warn, alert or critical."},
+	"shelved":      {"boolean", "A shelf covers it."},
+	"since":        {"string", "An instant, or a day in UTC."},
+	"snapshot":     {"string", "A snapshot's id."},
+	"standing":     {"string", "provisional, confirmed or withdrawn."},
+	"state":        {"string", "pending, collecting, partial or complete."},
+	"stream":       {"string", "A stream's name. It may be repeated."},
+	"to":           {"number", "The span's end, in seconds from the alert."},
+	"turbine":      {"integer", "A turbine's number."},
+	"until":        {"string", "An instant, or a day in UTC."},
+	"version":      {"integer", "Refuse if the rule is no longer at this version."},
+}
+
+var (
+	severities = []any{"warn", "alert", "critical"}
+	states     = []any{api.Pending, api.Collecting, api.Partial, api.Complete}
+)
+
+// choices has the fields that are one of a few words.
+var choices = map[string][]any{
+	"Alert.severity": severities,
+	"Alert.standing": {api.Provisional, api.Confirmed, api.Withdrawn},
+	"Alert.state":    states,
+	"Check.outcome":  {api.OK, api.Ask, api.Stop},
+	"Event.type":     {api.EventRaised, api.EventAssigned, api.EventCleared, api.EventSnapshot, api.EventUpdated, api.EventCurrent},
+	"Farm.alerting":  {api.AlertingYes, api.AlertingNo, api.AlertingUnknown},
+	"Limit.name":     append([]any{"clear"}, severities...),
+	"Machine.state":  {"live", "joining", "down"},
+	"Node.role":      {"hq", "edge"},
+	"Note.action":    {api.NoteAck, api.NoteClear},
+	"Revision.state": states,
+	"Snapshot.state": states,
+}
