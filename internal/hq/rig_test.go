@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -323,7 +324,8 @@ type farm struct {
 	identity trust.Identity
 	pipe     *pipe
 	sent     uint64
-	revises  bool // It sends late samples, which can add a revision to a complete record.
+	revises  bool                  // It sends late samples, which can add a revision to a complete record.
+	tally    atomic.Pointer[tally] // If set, it takes all that the farm hears.
 
 	mu       sync.Mutex
 	saved    map[uint64]bool
@@ -340,6 +342,10 @@ func (r *rig) farm(id int) *farm {
 }
 
 func (f *farm) hear(down *records.Down) {
+	if t := f.tally.Load(); t != nil {
+		t.hear(down)
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, n := range down.Saved {
