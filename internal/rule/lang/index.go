@@ -19,13 +19,15 @@ type Vocabulary struct {
 	cat   *catalog.Catalog
 	exact *catalog.Names
 	inUse []sample.KindID
+	// related is what an alert saves by default.
+	related []sample.KindID
 	// The stems of each kind's name and component, by kind.
 	name, component [][]string
 }
 
 // NewVocabulary reads a catalogue's names.
 func NewVocabulary(cat *catalog.Catalog) *Vocabulary {
-	v := &Vocabulary{cat: cat, exact: cat.Names(), inUse: cat.InUse()}
+	v := &Vocabulary{cat: cat, exact: cat.Names(), inUse: cat.InUse(), related: cat.Related()}
 	for i := range cat.Kinds {
 		v.name = append(v.name, stems(cat.Kinds[i].Name))
 		v.component = append(v.component, stems(cat.Kinds[i].Component))

@@ -187,7 +187,7 @@ func (c *checker) saySaved(cost Cost) string {
 	parts := []string{"the rule's inputs and results"}
 	if c.savesDefaults() {
 		var names []string
-		if kinds := c.cat.Related(); len(kinds) > 0 {
+		if kinds := c.names.related; len(kinds) > 0 {
 			names = c.savedNames(kinds)
 		}
 		parts = append(parts, "that turbine's "+both(append(names, "the rest of the input's component")))

@@ -78,7 +78,7 @@ func (c *checker) savesDefaults() bool { return !c.savesOnly() && !wider(c.keyLe
 // relate spells out the streams saved besides the causes.
 func (c *checker) relate() {
 	if c.savesDefaults() {
-		c.plan.Related = []plan.Related{{Kinds: c.cat.Related(), OwnComponent: true, From: plan.Turbine}}
+		c.plan.Related = []plan.Related{{Kinds: slices.Clone(c.names.related), OwnComponent: true, From: plan.Turbine}}
 	}
 	for _, s := range c.saves {
 		c.plan.Related = append(c.plan.Related, s.Related)
