@@ -16,13 +16,11 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -60,7 +58,8 @@ type HQ struct {
 	archive *archive.Archive
 	server  *web.Server
 	feed    *web.Feed
-	cpu     *semaphore.Weighted // For decoding and recomputing. It leaves a processor for alerts.
+	queues
+	pieceWriter pieceWriter
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -69,7 +68,7 @@ type HQ struct {
 	mirror mirror
 	rules  ruleCache
 	live   liveCache
-	judge  atomic.Pointer[judge.Judge] // Nil unless this machine leads.
+	judge  atomic.Pointer[judge.Panel] // Nil unless this machine leads.
 	// currentAt is the latest moment at which this machine is known to have had every change.
 	currentAt atomic.Pointer[time.Time]
 	// misshelved says that an active alert may be out of step with the shelves.
@@ -119,7 +118,7 @@ func Start(o Options) (*HQ, error) {
 	}
 	h := &HQ{
 		opts: o, log: o.Log, feed: web.NewFeed(), hookEvents: make(chan struct{}, 1),
-		cpu:      semaphore.NewWeighted(workCores()),
+		queues:   newQueues(),
 		sessions: map[int]*session{}, received: map[int]int64{}, asks: map[question]chan *records.Answer{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
@@ -147,8 +146,6 @@ func Start(o Options) (*HQ, error) {
 	h.work.Go(h.heartbeat)
 	return h, nil
 }
-
-func workCores() int64 { return int64(max(1, runtime.GOMAXPROCS(0)-1)) }
 
 // Handler returns the machine's API, for use without a socket.
 func (h *HQ) Handler() http.Handler { return h.server.Handler() }

@@ -1,28 +1,22 @@
 package hq
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
-	rowsPerBatch       = 256
-	pieceBytesPerBatch = 1 << 20
-	// pieceBytesPerTurn is how much is decoded in one turn on a processor.
-	pieceBytesPerTurn = 32 << 10
-	turnsPerFarm      = 4
+	rowsPerBatch = 256
 
 	// recordWithin leaves room, inside the five minutes promised, for a failover and
 	// for the verdict to cross the link.
@@ -37,6 +31,13 @@ const (
 func (s *session) changeRows(ids []records.AlertID,
 	edit func(i int, row index.Record[index.Row], b *archive.Batch) (*index.Row, error), finish func(*archive.Batch, []*index.Row) error,
 ) error {
+	if len(ids) > manyRows {
+		leave, err := s.cpu.Enter(s.ctx, fair.Claim{Group: "alerts", Member: strconv.Itoa(s.farm)})
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	var known *verdicts
 	err := s.update(s.ctx, func(b *archive.Batch) error {
 		known = newVerdicts()
@@ -93,10 +94,8 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 			latest[id] = a
 		}
 	}
-	// In the order of the lists, where each entry then goes next to the one before.
-	slices.SortFunc(ids, func(a, b records.AlertID) int {
-		return cmp.Or(cmp.Compare(latest[a].Time, latest[b].Time), cmp.Compare(a, b))
-	})
+	// Alerts with the same causes reach their judge together, which then decodes those once.
+	slices.SortFunc(ids, func(a, b records.AlertID) int { return records.CompareAlerts(*latest[a], *latest[b]) })
 	var batches errgroup.Group
 	batches.SetLimit(4)
 	for ids := range slices.Chunk(ids, rowsPerBatch) {
@@ -181,95 +180,4 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 // undone returns the actions that the farm's record of an alert does not show yet.
 func undone(actions []records.Action, a *records.Alert) []records.Action {
 	return slices.DeleteFunc(slices.Clone(actions), a.Shows)
-}
-
-// storePieces decodes and checks each piece, and stores it with its summary.
-// It returns assemble.ErrDigest if all are stored, but some only as gaps for that reason.
-func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) error {
-	for i := range pieces {
-		p := &pieces[i]
-		if i < len(marks) && marks[i].Given() {
-			p.Mark = marks[i]
-		} else if s.hello.Marks {
-			assemble.Void(p, assemble.MarkerMissing)
-		}
-	}
-	pieces = slices.DeleteFunc(pieces, func(p records.Piece) bool { return p.Span.Empty() })
-	var batches errgroup.Group
-	var differs atomic.Bool
-	for _, some := range bySize(pieces, pieceBytesPerBatch) {
-		batches.Go(func() error {
-			b := archive.Batch{Pieces: make([]archive.FarmPiece, len(some))}
-			for i := range some {
-				b.Editions = append(b.Editions, some[i].Mark.Edition)
-			}
-			var turns errgroup.Group
-			var unreadable atomic.Pointer[error]
-			next := b.Pieces
-			for _, few := range bySize(some, pieceBytesPerTurn) {
-				out := next[:len(few)]
-				next = next[len(few):]
-				if s.turns.Acquire(s.ctx, 1) != nil || s.cpu.Acquire(s.ctx, 1) != nil {
-					break
-				}
-				turns.Go(func() error {
-					defer s.turns.Release(1)
-					defer s.cpu.Release(1)
-					for i := range few {
-						summary, err := assemble.Summarize(&few[i])
-						if err != nil {
-							unreadable.Store(&err)
-						}
-						if errors.Is(err, assemble.ErrDigest) {
-							differs.Store(true)
-						}
-						out[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: summary.Encode()}
-					}
-					return nil
-				})
-			}
-			_ = turns.Wait()
-			if err := s.ctx.Err(); err != nil {
-				return err
-			}
-			if err := unreadable.Load(); err != nil {
-				s.log.Error("stored a piece as a gap", "farm", s.farm, "error", *err)
-			}
-			if err := s.write(s.ctx, &b); err != nil {
-				return err
-			}
-			s.piecesStored.Store(true)
-			return s.reopenStored(some)
-		})
-	}
-	if err := batches.Wait(); err != nil || !differs.Load() {
-		return err
-	}
-	return assemble.ErrDigest
-}
-
-// check returns assemble.ErrDigest unless headquarters has a span with just the samples that the farm now has.
-func (s *session) check(c *records.Check) error {
-	if err := s.turns.Acquire(s.ctx, 1); err != nil {
-		return err
-	}
-	defer s.turns.Release(1)
-	same, err := assemble.Matches(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
-	if err == nil && !same {
-		return assemble.ErrDigest
-	}
-	return err
-}
-
-// bySize divides pieces into slices of about a size.
-func bySize(pieces []records.Piece, size int) [][]records.Piece {
-	const overhead = 256 // Even a piece with no data takes some work and room.
-	var out [][]records.Piece
-	from, bytes := 0, 0
-	for i := range pieces {
-		if bytes += len(pieces[i].Data) + overhead; bytes >= size || i == len(pieces)-1 {
-			out, from, bytes = append(out, pieces[from:i+1]), i+1, 0
-		}
-	}
-	return out
 }

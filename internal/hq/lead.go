@@ -68,7 +68,7 @@ func (h *HQ) lead() (resign func()) {
 func (h *HQ) judgeWhileLeading(ctx context.Context) {
 	for ok := true; ok; ok = chans.Sleep(ctx, watchEvery) {
 		j := judge.New(ctx, judge.Config{
-			Archive: h.archive, Scope: h.scope, Explain: h.explain, CPU: h.cpu, Cores: workCores(), Log: h.log,
+			Archive: h.archive, Scope: h.scope, Explain: h.explain, CPU: h.cpu, Log: h.log,
 			Saving: func(b *archive.Batch, rows []*index.Row) { hook.QueueSaved(b, h.Policy(), rows) },
 		})
 		h.judge.Store(j)

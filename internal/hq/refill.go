@@ -19,10 +19,16 @@ type disputes map[sample.Group]sample.Spans
 // reopenStored has the alerts judged again whose records some stored pieces may change.
 func (s *session) reopenStored(pieces []records.Piece) error {
 	found := disputes{}
-	for i := range pieces {
-		if err := s.findDisputes(found, pieces[i].Group, pieces[i].Span); err != nil {
-			return err
+	err := s.cpu.Do(s.ctx, s.claimFor(0), func() error {
+		for i := range pieces {
+			if err := s.findDisputes(found, pieces[i].Group, pieces[i].Span); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return s.reopenDisputed(found)
 }

@@ -369,7 +369,7 @@ func (f *farm) hear(down *records.Down) {
 }
 
 func (f *farm) dial(m *machine) {
-	f.pipe = &pipe{farm: f, door: m.door, up: make(chan []byte, 1<<16), closed: make(chan struct{})}
+	f.pipe = &pipe{farm: f, door: m.door, up: make(chan []byte, 1<<12), closed: make(chan struct{})}
 	m.door.conns <- f.pipe
 }
 

@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// workBudget bounds the bytes of one farm's messages that are being handled. It is
-	// half a minute of a link, so pieces keep alerts waiting only if storing has stalled.
-	workBudget = 16 << 20
+	// workBudget bounds the bytes of one farm's messages that are being handled. It is two
+	// seconds of a link. The rest wait in the connection, where alerts overtake pieces.
+	workBudget = 1 << 20
 	// messageCost is what a message counts for besides its bytes.
 	messageCost = 4 << 10
 	// fullPatience is how long a connection stays after the disk had no room for its
@@ -55,9 +55,6 @@ type session struct {
 	told    chan func() error
 	wake    chan struct{}
 	steward steward
-
-	// turns bounds this farm's places in the queue for a processor, so that no backlog fills it.
-	turns *semaphore.Weighted
 
 	heard          atomic.Int64 // The time of the last message.
 	actionsChanged atomic.Bool
@@ -89,7 +86,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 	}
 	s := &session{
 		HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
-		told: make(chan func() error), wake: make(chan struct{}, 1), turns: semaphore.NewWeighted(turnsPerFarm),
+		told: make(chan func() error), wake: make(chan struct{}, 1),
 		introduced: make(chan struct{}),
 	}
 	s.ctx, s.end = context.WithCancelCause(h.ctx)

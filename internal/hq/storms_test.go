@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
+	"github.com/windsnap/windsnap/internal/web"
 )
 
 const linkBytesPerSecond = 500_000
@@ -43,9 +44,14 @@ func stormPieces(r *rig, rule *records.Rule, start, length sample.Time) (message
 		scopes = append(scopes, assemble.NewScope(&a, rule, r.cat))
 	}
 	union := assemble.Union(scopes)
-	for from := union.Window.From; from < union.Window.To; from += length {
+	// As on a real link, a piece ends at the last alert's time.
+	for end := union.Window.To - sample.Minute + length; end <= union.Window.To; end += length {
+		span := sample.Span{From: end - length, To: end}
+		if span.From == union.Window.To-sample.Minute {
+			span.From = union.Window.From
+		}
 		for _, g := range union.Groups() {
-			piece := snapshottest.Marked(snapshottest.Whole(r.cat, g.Place, g.Span.Clip(sample.Span{From: from, To: from + length})), 1)
+			piece := snapshottest.Marked(snapshottest.Whole(r.cat, g.Place, g.Span.Clip(span)), 1)
 			up := records.Up{N: 1<<32 + uint64(len(messages)), Pieces: []records.Piece{piece}, Marks: []records.Mark{piece.Mark}}
 			messages = append(messages, records.Pack(up))
 		}
@@ -61,7 +67,11 @@ func (f *farm) upload(messages [][]byte) {
 		if wait := time.Until(due); wait > 20*time.Millisecond {
 			time.Sleep(wait)
 		}
-		f.pipe.up <- message
+		select {
+		case f.pipe.up <- message:
+		case <-f.pipe.closed:
+			return
+		}
 	}
 }
 
@@ -146,5 +156,65 @@ func (t *tally) hear(down *records.Down) {
 		if v.State == records.Complete {
 			t.complete.Add(int64(len(v.Alerts)))
 		}
+	}
+}
+
+// Farms whose pieces share batches and whose alerts have judges of their own each get their own
+// answers, although each sends more at once than its session takes in.
+func TestManyFarmsUploadAtOnce(t *testing.T) {
+	const farms = 8
+	inBubble(t, 3, farms, func(r *rig) {
+		rule := r.rule("read wind speed | critical if above 50 | snapshot only wind speed")
+		var work sync.WaitGroup
+		for id := 1; id <= farms; id++ {
+			f := r.farm(id)
+			f.connect(r.machines[id%3], records.Hello{})
+			scope := r.alert(rule, id, 1, sample.Now())
+			ups := []records.Up{{Alerts: []records.Alert{*scope.Alert}}}
+			lacks := id%2 == 0
+			for from, step := scope.Parts[0].Span.From, sample.Second/5; from < scope.Window.To; from += step {
+				span := sample.Span{From: from, To: from + step}
+				if !lacks || !span.Has(scope.Alert.Time) {
+					ups = append(ups, records.Up{Pieces: r.pieces(scope, id, span)})
+				}
+			}
+			work.Go(func() {
+				f.sendAll(ups)
+				if lacks {
+					time.Sleep(promptly)
+					f.noVerdict(scope)
+				} else {
+					f.awaitVerdict(scope, records.Complete, 1, promptly)
+				}
+			})
+		}
+		work.Wait()
+	})
+}
+
+// BenchmarkDownload fetches a snapshot of about 40 M samples through the API.
+func BenchmarkDownload(b *testing.B) {
+	r, _ := withAPI(b)
+	r.cat = catalog.Reference(2, 33)
+	r.cat.Version = 3
+	r.edit(web.Edit{Catalog: r.cat})
+	scope := r.alert(r.rule("read gearbox oil temp | alert if above 95 | snapshot only all sensors from whole farm"), 1, 1, sample.Now())
+	groups, samples := scope.Groups(), 0
+	ups := make([]records.Up, len(groups))
+	var work sync.WaitGroup
+	for i, g := range groups {
+		turbine := r.cat.Farm(1).Turbine(g.Turbine)
+		samples += r.cat.Kinds[g.Kind].Count * int(r.cat.Hz(turbine, g.Kind)*g.Span.Len().Seconds())
+		work.Go(func() { ups[i].Pieces = []records.Piece{snapshottest.Whole(r.cat, g.Place, g.Span)} })
+	}
+	work.Wait()
+	r.connected(1).finish([]*assemble.Scope{scope}, append(ups, records.Up{Alerts: []records.Alert{*scope.Alert}})...)
+	for _, path := range []string{"samples", "samples?format=binary", "export?format=parquet", "export?format=csv"} {
+		b.Run(path, func(b *testing.B) {
+			for b.Loop() {
+				b.SetBytes(r.fetch(b.Context(), fmt.Sprintf("/alerts/%s/%s", scope.Alert.ID(), path)))
+			}
+			b.ReportMetric(float64(samples)/1e6, "Msamples")
+		})
 	}
 }

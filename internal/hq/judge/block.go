@@ -109,7 +109,7 @@ func (b *block) reread(which func(*assemble.Track) bool) {
 func damaged(t *assemble.Track) bool { return t != nil && t.Damaged() }
 
 // doubt has a block's samples read, to find those that are damaged.
-func (j *Judge) doubt(b *block) {
+func (j *judge) doubt(b *block) {
 	if len(b.members) > 0 && b.ready() {
 		b.doubted, j.dirty[b] = true, struct{}{}
 		b.reread(func(t *assemble.Track) bool { return t != nil })
@@ -117,7 +117,7 @@ func (j *Judge) doubt(b *block) {
 }
 
 // join adds a job to the block for a part, which it makes if there is none.
-func (j *Judge) join(member *job, part *plan.Part) *block {
+func (j *judge) join(member *job, part *plan.Part) *block {
 	cat := member.scope.Catalog
 	key := string(assemble.AppendBlock(binary.AppendUvarint(make([]byte, 0, 256), uint64(cat.Version)), part))
 	like := j.blocks[key]
@@ -130,6 +130,7 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 			reach:   sample.Span{From: part.Span.From - shareWithin, To: part.Span.To + shareWithin},
 			members: map[*job]struct{}{}, tracks: make([]*assemble.Track, len(groups)),
 		}
+		j.follow(j, part.Farm)
 		b.reread(func(*assemble.Track) bool { return true })
 		i, like = len(like), append(like, b)
 		j.blocks[key], j.dirty[b] = like, struct{}{}
@@ -143,11 +144,12 @@ func (j *Judge) join(member *job, part *plan.Part) *block {
 		b.part.Span, b.common, b.freshUntil, j.dirty[b] = hull, common, 0, struct{}{}
 	}
 	b.members[member] = struct{}{}
+	part.Turbines, part.Kinds = b.part.Turbines, b.part.Kinds // A storm's alerts keep one copy.
 	return b
 }
 
 // leave takes a job out of a block, and forgets the block once it is empty.
-func (j *Judge) leave(member *job, b *block) {
+func (j *judge) leave(member *job, b *block) {
 	if delete(b.members, member); len(b.members) > 0 {
 		return
 	}
@@ -165,7 +167,7 @@ func remove[K comparable](lists map[K][]*block, key K, b *block) {
 	}
 }
 
-func (j *Judge) piece(a arrival) {
+func (j *judge) piece(a arrival) {
 	var summary *assemble.Summary
 	for _, b := range j.byTurbine[turbine{a.place.Farm, a.place.Turbine}] {
 		if a.span.Clip(b.reach).Empty() || b.index(a.place.Group) < 0 {
@@ -182,7 +184,7 @@ func (j *Judge) piece(a arrival) {
 	}
 }
 
-func (j *Judge) summary(a arrival) *assemble.Summary {
+func (j *judge) summary(a arrival) *assemble.Summary {
 	summary, err := assemble.DecodeSummary([]byte(a.summary))
 	if err != nil {
 		j.stop(err)
@@ -202,7 +204,7 @@ func (b *block) index(g sample.Group) int {
 	return -1
 }
 
-func (j *Judge) add(b *block, a arrival, summary *assemble.Summary) {
+func (j *judge) add(b *block, a arrival, summary *assemble.Summary) {
 	i := b.index(a.place.Group)
 	if b.tracks[i] == nil {
 		b.tracks[i] = &assemble.Track{}
@@ -226,7 +228,7 @@ func (b *block) stalled() bool {
 
 // refresh finds a block's flaws again, or first has its tracks read. It returns when it
 // should be called again, if it has put that off.
-func (j *Judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
+func (j *judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
 	if b.ready() && b.mendAt != 0 && now >= b.mendAt {
 		b.mendAt = 0
 		b.reread(damaged)
@@ -262,7 +264,7 @@ func (b *block) survey() *assemble.Sheet {
 }
 
 // explained is a block's sheet with the true reason for what has not arrived.
-func (j *Judge) explained(b *block) *assemble.Sheet {
+func (j *judge) explained(b *block) *assemble.Sheet {
 	if b.sheet == nil {
 		b.sheet = b.survey()
 	}
@@ -295,7 +297,7 @@ func distinctFlaws(sheet *assemble.Sheet) []flaw {
 	return out
 }
 
-func (j *Judge) read(b *block, crowd bool) {
+func (j *judge) read(b *block, crowd bool) {
 	if b.reading {
 		return
 	}

@@ -26,7 +26,7 @@ type derived struct {
 }
 
 // derive recomputes the steps of jobs. Those with the same causes decode them once.
-func (j *Judge) derive(jobs []*job) {
+func (j *judge) derive(jobs []*job) {
 	byCauses, byFarm := map[*block][]*job{}, map[int]int{}
 	for _, job := range jobs {
 		job.busy = true
@@ -45,7 +45,7 @@ func (j *Judge) derive(jobs []*job) {
 	}
 }
 
-func (j *Judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
+func (j *judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 	scopes, results := make([]assemble.Scope, len(jobs)), make([]*derived, len(jobs))
 	early, wholeVersions := make([]bool, len(jobs)), make([]int, len(jobs))
 	for i, job := range jobs {

@@ -41,14 +41,14 @@ type job struct {
 }
 
 // row takes in the latest of an alert.
-func (j *Judge) row(row index.Record[index.Row]) {
+func (j *judge) row(row index.Record[index.Row]) {
 	id := records.AlertID(index.Number(row.Key))
 	old := j.jobs[id]
 	if old != nil && !old.row.Value.Recorded() {
-		j.unrecorded--
+		j.unrecorded.Add(-1)
 	}
 	if row.Value.Open && !row.Value.Recorded() {
-		j.unrecorded++
+		j.unrecorded.Add(1)
 	}
 	if old != nil && row.Value.Open && old.row.Value.Committed() == row.Value.Committed() {
 		if !index.SameVerdict(&old.row.Value.Alert, &row.Value.Alert) {
@@ -65,7 +65,7 @@ func (j *Judge) row(row index.Record[index.Row]) {
 	}
 }
 
-func (j *Judge) drop(old *job) {
+func (j *judge) drop(old *job) {
 	delete(j.jobs, old.id)
 	delete(j.touched, old)
 	for _, b := range old.blocks {
@@ -73,7 +73,7 @@ func (j *Judge) drop(old *job) {
 	}
 }
 
-func (j *Judge) open(id records.AlertID, row index.Record[index.Row]) {
+func (j *judge) open(id records.AlertID, row index.Record[index.Row]) {
 	fresh := &job{id: id, row: row, saved: -1}
 	if row.Value.Committed() {
 		var err error
@@ -89,7 +89,7 @@ func (j *Judge) open(id records.AlertID, row index.Record[index.Row]) {
 }
 
 // release ends a job's work in the background.
-func (j *Judge) release(done *job) {
+func (j *judge) release(done *job) {
 	if done.busy = false; j.jobs[done.id] == done {
 		j.touched[done] = struct{}{}
 	}

@@ -6,31 +6,25 @@
 // condition that the alert's row is unchanged, so even two judges at once cannot
 // give one revision two meanings.
 //
-// One goroutine owns the alerts and blocks. Reading, recomputing and writing run
-// beside it, and hand their results back as functions.
+// Each farm's alerts have a judge, whose one goroutine owns them and their blocks. Reading,
+// recomputing and writing run beside it, and hand their results back as functions.
 package judge
 
 import (
-	"context"
 	"errors"
-	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
-	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
-	// maxBehind is how many rows and pieces may wait. A judge that is further behind starts afresh.
-	maxBehind = 1 << 20
 	// The pause after the archive fails grows by retryAfter with each failure in a row, up to longestRetry.
 	retryAfter, longestRetry = 100 * time.Millisecond, 5 * time.Second
 	// crowdAbove is how many of one farm's blocks or alerts can need work at once before they are a crowd.
@@ -39,118 +33,72 @@ const (
 	grain = 250 * sample.Millisecond
 )
 
-// ErrBehind ends Run when the judge has missed batches. A new one must take over.
-var ErrBehind = errors.New("the judge has fallen behind the archive")
+// judge has the alerts of one farm.
+type judge struct {
+	*Panel
+	farm string // For claims.
 
-// Config is what a Judge works with.
-type Config struct {
-	Archive *archive.Archive
-	// Scope fails only if the archive does.
-	Scope   func(*records.Alert) (*assemble.Scope, error)
-	Explain assemble.Explain
-	// Saving may add to a batch that saves records of these rows.
-	Saving func(*archive.Batch, []*index.Row)
-	CPU    *semaphore.Weighted // One unit for each running piece of work.
-	Cores  int64               // The size of CPU.
-	Log    *slog.Logger
-}
+	inboxMu sync.Mutex
+	inbox   []func()
+	waiting int // The rows and pieces in inbox.
+	wake    chan struct{}
 
-// Judge is one run of judging.
-type Judge struct {
-	Config
-
-	mu     sync.Mutex
-	inbox  []func()
-	behind int
-	wake   chan struct{}
-
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	workers  sync.WaitGroup
 	failures atomic.Int64
-	source   assemble.Source
-	crowd    *semaphore.Weighted
 
-	jobs       map[records.AlertID]*job
-	unrecorded int                  // How many of jobs have no record.
-	blocks     map[string][]*block  // By picture.AppendBlock and catalogue version.
-	byTurbine  map[turbine][]*block // For finding the blocks that want a piece.
-	dirty      map[*block]struct{}  // Those whose tracks have changed.
-	damaged    map[*block]struct{}  // Those with a mendAt.
-	touched    map[*job]struct{}    // Those to consider in this round.
-	next       sample.Time          // The earliest of the jobs' waking times, or before it.
+	jobs      map[records.AlertID]*job
+	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
+	byTurbine map[turbine][]*block // For finding the blocks that want a piece.
+	dirty     map[*block]struct{}  // Those whose tracks have changed.
+	damaged   map[*block]struct{}  // Those with a mendAt.
+	touched   map[*job]struct{}    // Those to consider in this round.
+	next      sample.Time          // The earliest of the jobs' waking times, or before it.
 }
 
 type turbine struct{ farm, id int }
 
-// New returns a judge that takes in batches from now on, and acts once it is Run.
-func New(ctx context.Context, c Config) *Judge {
-	j := &Judge{
-		Config: c, wake: make(chan struct{}, 1), next: sample.Forever, crowd: semaphore.NewWeighted(c.Cores),
+func newJudge(p *Panel, farm int) *judge {
+	return &judge{
+		Panel: p, farm: strconv.Itoa(farm), wake: make(chan struct{}, 1), next: sample.Forever,
 		jobs: map[records.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
 		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{},
 	}
-	j.ctx, j.stop = context.WithCancelCause(ctx)
-	j.source = index.Source(j.ctx, c.Archive)
-	return j
 }
 
-// Applied tells the judge of a durable batch. It never blocks.
-func (j *Judge) Applied(changes []index.Change, pieces []archive.FarmPiece) {
-	if len(changes)+len(pieces) == 0 {
-		return
-	}
-	heads := make([]arrival, len(pieces)) // Without the samples, which would be held in memory.
-	for i := range pieces {
-		p := &pieces[i]
-		heads[i] = arrival{assemble.Place{Farm: p.Farm, Group: p.Piece.Group}, p.Piece.Span, string(p.Summary)}
-	}
-	j.post(len(changes)+len(pieces), func() {
-		for _, c := range changes {
-			j.row(c.After)
-		}
-		for _, a := range heads {
-			j.piece(a)
-		}
-	})
-}
-
-// Skipped tells the judge that it has missed batches.
-func (j *Judge) Skipped() { j.stop(ErrBehind) }
-
-func (j *Judge) post(size int, f func()) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.behind += size; j.behind > maxBehind {
+// post has the judge's goroutine run f, which takes in some rows or pieces.
+func (j *judge) post(size int, f func()) {
+	if j.behind.Add(int64(size)) > maxBehind {
 		j.stop(ErrBehind)
 		return
 	}
-	j.inbox = append(j.inbox, f)
+	j.inboxMu.Lock()
+	defer j.inboxMu.Unlock()
+	j.inbox, j.waiting = append(j.inbox, f), j.waiting+size
 	chans.Signal(j.wake)
 }
 
-// Run judges until the context ends or the judge fails, and returns why.
-func (j *Judge) Run() error {
-	defer j.workers.Wait()
-	if err := index.Each(j.Archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
-		for _, row := range rows {
-			j.row(row)
-		}
-		return j.ctx.Err()
-	}); err != nil {
-		j.stop(err)
-	}
+func (j *judge) takeInbox() []func() {
+	j.inboxMu.Lock()
+	defer j.inboxMu.Unlock()
+	inbox := j.inbox
+	j.behind.Add(-int64(j.waiting))
+	j.inbox, j.waiting = nil, 0
+	return inbox
+}
+
+// run judges until the panel stops.
+func (j *judge) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for j.ctx.Err() == nil {
-		j.mu.Lock()
-		inbox := j.inbox
-		j.inbox, j.behind = nil, 0
-		j.mu.Unlock()
-		for _, f := range inbox {
+	for {
+		leave, err := j.rounds.Enter(j.ctx, j.claim(len(j.jobs) > batchRecords))
+		if err != nil {
+			return
+		}
+		for _, f := range j.takeInbox() {
 			f()
 		}
 		next := j.round(sample.Now())
+		leave()
 		// Waking at least once a minute bounds the harm of a step in the wall clock.
 		timer.Reset(time.Duration(min(next-sample.Now(), sample.Minute)))
 		select {
@@ -159,11 +107,10 @@ func (j *Judge) Run() error {
 		case <-j.ctx.Done():
 		}
 	}
-	return context.Cause(j.ctx)
 }
 
 // round acts on all that has changed since the last one, and returns when the next is due.
-func (j *Judge) round(now sample.Time) sample.Time {
+func (j *judge) round(now sample.Time) sample.Time {
 	putOff := sample.Forever
 	for b := range j.damaged {
 		if now < b.mendAt {
@@ -201,7 +148,7 @@ func (j *Judge) round(now sample.Time) sample.Time {
 		if job.wake = sample.Forever; job.busy {
 			continue
 		}
-		switch next, at := job.decide(now, j.unrecorded); next {
+		switch next, at := job.decide(now, int(j.unrecorded.Load())); next {
 		case deriveSteps:
 			job.recordNext, derive = at <= now, append(derive, job)
 		case saveRecord:
@@ -220,7 +167,7 @@ func (j *Judge) round(now sample.Time) sample.Time {
 }
 
 // start runs work beside the judge, and then done in it. After a failure it pauses first.
-func (j *Judge) start(what string, work func() error, done func(error)) {
+func (j *judge) start(what string, work func() error, done func(error)) {
 	j.workers.Go(func() {
 		err := work()
 		if err == nil {
@@ -236,18 +183,14 @@ func (j *Judge) start(what string, work func() error, done func(error)) {
 	})
 }
 
-// compute runs f when a processor is free. Work that came in a crowd, as a storm's does,
-// first queues apart, so that a lone alert's waits for one turn and not for them all.
-func (j *Judge) compute(crowd bool, f func() error) error {
+// claim is the judge's place in a queue. Work that came in a crowd, as a storm's does,
+// queues apart, so that a lone alert's waits for one turn and not for them all.
+func (j *judge) claim(crowd bool) fair.Claim {
 	if crowd {
-		if err := j.crowd.Acquire(j.ctx, 1); err != nil {
-			return err
-		}
-		defer j.crowd.Release(1)
+		return fair.Claim{Group: "judging a crowd", Member: j.farm}
 	}
-	if err := j.CPU.Acquire(j.ctx, 1); err != nil {
-		return err
-	}
-	defer j.CPU.Release(1)
-	return f()
+	return fair.Claim{Group: "judging", Member: j.farm}
 }
+
+// compute runs f when a processor is free.
+func (j *judge) compute(crowd bool, f func() error) error { return j.CPU.Do(j.ctx, j.claim(crowd), f) }

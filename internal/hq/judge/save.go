@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -40,7 +41,7 @@ type sheet struct {
 }
 
 // save writes the jobs' records, in several batches at once.
-func (j *Judge) save(jobs []*job, now sample.Time) {
+func (j *judge) save(jobs []*job, now sample.Time) {
 	// The index takes neighbouring keys faster than scattered ones.
 	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(a.id, b.id) })
 	sheets, earlier := map[*block]*sheet{}, map[*assemble.Sheet]*sheet{}
@@ -98,8 +99,15 @@ func encodeOnce(b *block, found *assemble.Sheet) *sheet {
 	return &sheet{found, sync.OnceValue(func() index.Blob { return index.NewBlob(index.Sheets, end, found) })}
 }
 
-func (j *Judge) write(due []record) {
+func (j *judge) write(due []record) {
 	j.start("save snapshot records", func() error {
+		if len(due) > crowdAbove {
+			leave, err := j.CPU.Enter(j.ctx, fair.Claim{Group: "saving a crowd", Member: j.farm})
+			if err != nil {
+				return err
+			}
+			defer leave()
+		}
 		var batch archive.Batch
 		var revised []*index.Row
 		blobs := map[string]index.Blob{}
@@ -128,7 +136,7 @@ func (j *Judge) write(due []record) {
 }
 
 // store writes blobs and then a batch that may refer to them. Those that fit go in the batch itself.
-func (j *Judge) store(batch *archive.Batch, blobs []index.Blob) error {
+func (j *judge) store(batch *archive.Batch, blobs []index.Blob) error {
 	var parts []archive.Pair
 	size := 0
 	for _, b := range blobs {

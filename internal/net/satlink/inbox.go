@@ -4,7 +4,7 @@ import "errors"
 
 const (
 	// With fullInbox bytes waiting for Receive, the peer is asked for urgent messages only.
-	fullInbox = 16 << 20
+	fullInbox = 2 << 20
 	// maxInbox is where a reader that is still behind loses the connection.
 	maxInbox = fullInbox + MaxQueued
 )
