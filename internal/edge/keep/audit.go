@@ -19,6 +19,8 @@ import (
 type audit struct {
 	begun bool    // The entries from before this process have been looked at.
 	open  []*held // By rising stamp.
+	// heardBefore is of the entries from before this process that the ledger was not told of.
+	heard, heardBefore hearing
 }
 
 // Audit returns the strays that have come to light, and how far the log has no others. That holds as long as
@@ -67,12 +69,17 @@ func inOrder(table *route.Table, h *held) bool {
 }
 
 func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
+	var heard hearing
 	for stamp, e := range k.log.Since(reported) {
 		if stamp > k.openedAt {
 			break
 		}
+		heard.note(&e, stamp)
 		strays = AddLate(strays, state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(&e), Replaces: true, Stray: true})
 	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.audit.heardBefore = heard
 	return strays
 }
 

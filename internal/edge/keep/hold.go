@@ -103,6 +103,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	k.unsafe = append(k.unsafe, h)
 	k.holding[from] = true
 	k.audit.open = append(k.audit.open, h)
+	k.audit.heard.note(e, stamp)
 	k.mu.Unlock()
 	k.Arrived(e)
 	k.arriving.Unlock()

@@ -56,6 +56,8 @@ func (s *Stages) runReports(ctx context.Context) {
 		}
 		late = s.sift(late)
 		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Audited: audited, PlacedAt: table.PlacedAt}
+		heard := s.Keeper.Heard()
+		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
 		try, cancel := context.WithTimeout(ctx, reportPatience)
 		if s.Ledger.Commit(try, state.Command{Report: report}) == nil {
 			late = nil

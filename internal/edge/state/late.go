@@ -31,6 +31,8 @@ type Report struct {
 	Edge string
 	As   Member
 	Late []Late `cbor:",omitempty"`
+	// Heard is when entries kept coming into its log, though the ledger stood still.
+	Heard sample.Spans `cbor:",omitempty"`
 	// Audited holds if no lane has moved since PlacedAt.
 	Audited  Audited
 	PlacedAt uint64
@@ -54,6 +56,7 @@ func (s *State) LateAfter(index uint64) []Late {
 }
 
 func (a *applier) report(r *Report) {
+	a.noteHeard(r.Heard)
 	if a.Config == nil {
 		return
 	}

@@ -36,7 +36,7 @@ type State struct {
 	Now   sample.Time
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
-	// Deaf is when the farm was down or had no quorum. That is nobody's silence.
+	// Deaf is when the farm heard no gateway, and its ledger stood still. That is nobody's silence.
 	Deaf sample.Spans
 
 	View   View
@@ -167,23 +167,6 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 // trustsClockOf reports whether a command is from the leader or a live edge. Any other's clock may be wrong.
 func (s *State) trustsClockOf(c *Command) bool {
 	return c.View != nil || c.Report != nil && s.View.Works(c.Report.Edge, c.Report.As) || c.Progress != nil && s.View.Works(c.Progress.Edge, c.Progress.As)
-}
-
-// noteTime finds the times in which the ledger stood still. Every edge commits once a second.
-func (a *applier) noteTime() {
-	const (
-		pause = 4 * sample.Second
-		// reconnect is left to gateways after it.
-		reconnect = 2 * sample.Second
-	)
-	if a.Now != 0 && a.now-a.Now > pause {
-		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
-		deaf := sample.Span{From: a.Now, To: a.now + reconnect}
-		a.Deaf = recent.Add(deaf)
-		a.list(Late{Span: deaf, Deaf: true})
-		a.Changes.Routing = true
-	}
-	a.Now = max(a.Now, a.now)
 }
 
 // route applies the parts of a command that can move work.
