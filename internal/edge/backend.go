@@ -188,7 +188,12 @@ func (b backend) SetClock(ctx context.Context, clock records.Clock) error {
 }
 
 func (b backend) Retire(ctx context.Context, name string) error {
-	if err := b.ledger.Remove(ctx, name); err != nil {
+	var err error
+	b.Read(func(farm *state.State) { err = farm.MayRetire(name) })
+	if err == nil {
+		err = b.ledger.Remove(ctx, name)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", web.ErrRefused, err)
 	}
 	return nil

@@ -138,6 +138,7 @@ func (s *session) run() {
 	s.sessions[s.farm] = s
 	s.mu.Unlock()
 	s.log.Info("farm connected", "farm", s.farm, "edge", s.conn.Peer().Name)
+	s.work.Go(func() { s.end(s.handBackPending()) })
 	s.end(s.serve())
 	_ = s.conn.Close()
 	s.work.Wait()
@@ -266,7 +267,7 @@ func (s *session) tell(f func() error) error {
 // send never blocks. A connection that can take no more is ended.
 func (s *session) send(down *records.Down) {
 	class := satlink.Urgent
-	if down.Config != nil || down.Welcome != nil || down.Relay != nil {
+	if down.Config != nil || down.Welcome != nil || down.Relay != nil || down.Pending != nil {
 		class = satlink.Tail
 	}
 	if err := s.conn.Send(records.Pack(down), class, 0); err != nil {

@@ -39,7 +39,7 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	audited.Own = int64(k.log.Synced())
-	audited.All = audited.Own
+	audited.All, audited.Copied = audited.Own, sample.Time(k.copied.Load())
 	k.audit.open = slices.DeleteFunc(k.audit.open, func(h *held) bool {
 		own, before := h.origin.edge == k.Self, int64(h.stamp)-1
 		switch {

@@ -44,6 +44,7 @@ type copyJob struct {
 func (k *Keeper) runCopying(ctx context.Context) {
 	var jobs []copyJob
 	var gone []string
+	var retired sample.Time // The last retirement that it has made jobs for.
 	for chans.Sleep(ctx, copyRest) {
 		table := k.table.Load()
 		if table == nil || table.Member.Role != state.Live {
@@ -52,12 +53,16 @@ func (k *Keeper) runCopying(ctx context.Context) {
 		before := gone
 		gone = goneEdges(table)
 		another := slices.ContainsFunc(gone, func(edge string) bool { return !slices.Contains(before, edge) })
-		if k.lacking.Swap(false) {
-			jobs = append(jobs, k.copyJobs(table, func(route.Lane) bool { return true })...)
+		lacking, last := k.lacking.Swap(false), slices.Max(append(slices.Clip(table.Retired), retired))
+		if lacking || last > retired {
+			jobs, retired = k.copyJobs(table, func(route.Lane) bool { return true }), last
 		} else if another {
 			jobs = append(jobs, k.copyJobs(table, func(lane route.Lane) bool { return !slices.Contains(lane.Usual, k.Self) })...)
 		}
-		jobs = k.copySome(ctx, jobs)
+		jobs = k.copySome(ctx, table.View, jobs)
+		if len(jobs) == 0 && k.log.Synced() >= k.adopted {
+			k.copied.Store(int64(retired))
+		}
 	}
 }
 
@@ -74,7 +79,7 @@ func (k *Keeper) copyJobs(table *route.Table, wanted func(route.Lane) bool) (job
 			if lane.Primary != k.Self && lane.Standby != k.Self || !wanted(lane) {
 				continue
 			}
-			for _, edge := range table.View.With(state.Live, state.Joining) {
+			for _, edge := range table.Edges() {
 				if edge != k.Self {
 					jobs = append(jobs, copyJob{edge, exportRequest{turbine, lane.Kinds, log.Stamp(sample.Forever)}})
 				}
@@ -85,10 +90,17 @@ func (k *Keeper) copyJobs(table *route.Table, wanted func(route.Lane) bool) (job
 }
 
 // copySome gives the jobs a turn each, until it has fetched enough for now. It returns those that are left.
-func (k *Keeper) copySome(ctx context.Context, jobs []copyJob) []copyJob {
+func (k *Keeper) copySome(ctx context.Context, view state.View, jobs []copyJob) []copyJob {
 	for turns, fetched := len(jobs), 0; turns > 0 && fetched < copyBytes; turns-- {
 		job := jobs[0]
 		jobs = jobs[1:]
+		if _, isMember := view.Edges[job.from]; !isMember {
+			continue
+		}
+		if view.Edges[job.from].Role == state.Down {
+			jobs = append(jobs, job)
+			continue
+		}
 		reply, err := k.export.Call(ctx, job.from, job.exportRequest)
 		if err == nil {
 			fetched += len(reply.Entries)
@@ -111,9 +123,11 @@ func (k *Keeper) adopt(kinds sample.Kinds, entries []log.Entry) error {
 		if slices.ContainsFunc(have, func(other log.Entry) bool { return other.ID == e.ID }) {
 			continue
 		}
-		if _, err := k.log.Append(e); err != nil {
+		stamp, err := k.log.Append(e)
+		if err != nil {
 			return err
 		}
+		k.adopted = stamp
 	}
 	return nil
 }

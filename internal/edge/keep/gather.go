@@ -14,6 +14,7 @@ type Gathered struct {
 	log.Found
 	Away []string // The edges that could not be asked.
 	// Begun is when each log was begun that has replaced an earlier one. It lacks what came before, but for what it has copied.
+	// A retired edge counts as such a log.
 	Begun  []sample.Time
 	copies int
 }
@@ -57,7 +58,8 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 
 	// This edge's own log comes last, so that nothing which reached it meanwhile is missed.
 	g := k.Local(q)
-	g.copies = min(2, len(edges))
+	g.copies = min(2, len(edges)+len(table.Retired))
+	g.Begun = slices.Clone(table.Retired)
 	for i, reply := range replies {
 		if errs[i] != nil {
 			g.Away = append(g.Away, edges[i])

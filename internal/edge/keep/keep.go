@@ -50,6 +50,8 @@ type Keeper struct {
 	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
 	openedAt log.Stamp
 	lacking  atomic.Bool
+	adopted  log.Stamp    // Of the last entry that runCopying has logged.
+	copied   atomic.Int64 // state.Audited.Copied.
 
 	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]

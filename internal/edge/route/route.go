@@ -26,8 +26,9 @@ type Table struct {
 	Catalog *catalog.Catalog
 	// Since is, by edge, from when it may have held samples.
 	Since map[string]sample.Time
-	Deaf  sample.Spans
-	// RoutingAt and PlacedAt are the ledger's.
+	// These are the ledger's.
+	Deaf                sample.Spans
+	Retired             []sample.Time
 	RoutingAt, PlacedAt uint64
 
 	Lanes   map[int][]Lane       // By turbine.
@@ -62,7 +63,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	}
 	t := &Table{
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
-		RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
+		Retired: s.Retired, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
 	}
 	for edge := range s.View.Edges {

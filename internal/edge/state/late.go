@@ -44,6 +44,8 @@ type Audited struct {
 	// Own is for the entries that it was the first to log, and All for copies too. Its standbys go by the
 	// first. With the second, two edges that hold each other's copies would each wait for the other.
 	Own, All int64
+	// Copied is the last of State.Retired since which the edge has copied all that its lanes have on others.
+	Copied sample.Time
 }
 
 // LateAfter returns what has been listed since a ledger index.
@@ -72,6 +74,7 @@ func (a *applier) report(r *Report) {
 	}
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
 		a.Audited[r.Edge] = r.Audited
+		a.forgetRetired()
 	}
 }
 

@@ -86,6 +86,12 @@ type Notice struct {
 	Alert   records.Alert
 }
 
+// NoticeOf makes a notice again from the alert that it showed.
+func NoticeOf(a *records.Alert) Notice {
+	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Standing: a.Standing, Without: a.Without}
+	return Notice{Finding: f, Alert: *a}
+}
+
 // Seals is all of one alert's seals so far.
 type Seals struct {
 	Alert records.AlertID

@@ -41,7 +41,9 @@ type State struct {
 
 	View   View
 	Joined map[string]sample.Time // When each edge was first in a view.
-	Lanes  map[int][]Lane         // By turbine.
+	// Retired is when edges were retired whose entries may not yet have been given a second disk again.
+	Retired []sample.Time
+	Lanes   map[int][]Lane // By turbine.
 	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
 	// changed, and CutsAt at which the cuts did.
 	PlacedAt, RoutingAt, CutsAt uint64

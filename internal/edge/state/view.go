@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -55,9 +57,41 @@ func (a *applier) changeView(c *ViewChange) {
 			a.Joined[edge] = a.now
 		}
 	}
+	for edge := range a.View.Edges {
+		if _, stays := c.Edges[edge]; !stays {
+			a.Retired = append(a.Retired, a.now)
+			delete(a.Joined, edge)
+		}
+	}
 	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 	a.Changes.Routing = true
+}
+
+// forgetRetired drops the retirements since which every edge has copied what it lacked.
+func (a *applier) forgetRetired() {
+	copied := sample.Forever
+	for edge := range a.View.Edges {
+		copied = min(copied, a.Audited[edge].Copied)
+	}
+	if len(a.Retired) > 0 && slices.Min(a.Retired) <= copied {
+		a.Retired = slices.DeleteFunc(slices.Clone(a.Retired), func(at sample.Time) bool { return at <= copied })
+		a.Changes.Routing = true
+	}
+}
+
+// MayRetire refuses an edge that works while it may have the only copy of some samples.
+func (s *State) MayRetire(edge string) error {
+	down := s.View.With(Down)
+	switch {
+	case s.View.Edges[edge].Role == "" || slices.Contains(down, edge):
+		return nil
+	case len(down) > 0:
+		return fmt.Errorf("%s may have the only copy of some samples while %s is down; bring that back, or retire it first", edge, down[0])
+	case len(s.Retired) > 0:
+		return errors.New("the farm is still copying what the last retired machine held; try again in a few minutes")
+	}
+	return nil
 }
 
 // Works reports whether an edge still has the standing under which it made a command.

@@ -83,6 +83,9 @@ func (s *session) take(down *records.Down) {
 	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
 	learnt.Actions = append(learnt.Actions, down.Actions...)
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
+	for i := range down.Pending {
+		learnt.Notices = append(learnt.Notices, state.NoticeOf(&down.Pending[i]))
+	}
 	if !reflect.ValueOf(*learnt).IsZero() {
 		chans.Signal(s.learn)
 	}

@@ -23,7 +23,9 @@ var (
 	// Active lists the alerts that have not cleared.
 	Active = Term{kind: 'a'}
 	// Open lists the rows that are Open, which includes all that have no record yet.
-	Open        = Term{kind: 'o'}
+	Open = Term{kind: 'o'}
+	// Pending lists the alerts that have no snapshot id.
+	Pending     = ofSnapshot("")
 	partial     = Term{kind: 'p'}
 	acked       = Term{kind: 'k'}
 	unacked     = Term{kind: 'u'}

@@ -110,6 +110,8 @@ type Down struct {
 	// Differs takes the place of Saved for a message whose Check has failed, or that had a piece
 	// which did not match its mark. Such a piece is stored as an open gap.
 	Differs []uint64 `cbor:"12,keyasint,omitempty"`
+	// Pending hands back alerts that still have no snapshot id. The edges that raised them may be gone.
+	Pending []Alert `cbor:"13,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.

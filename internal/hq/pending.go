@@ -1,0 +1,39 @@
+package hq
+
+import (
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// handBackEvery is how long a farm gets to commit a pending alert by itself, and the pause between reminders.
+	handBackEvery = 10 * time.Second
+	handBackMost  = 2000
+)
+
+// handBackPending reminds the farm of its alerts that stay pending here. No edge that still runs may know of them.
+func (s *session) handBackPending() error {
+	for chans.Sleep(s.ctx, handBackEvery) {
+		var alerts []records.Alert
+		due := sample.Now() - sample.Time(handBackEvery)
+		err := index.Each(s.archive, index.Pending, sample.Forever, func(rows []index.Record[index.Row]) error {
+			for _, row := range rows {
+				if row.Value.Alert.Farm == s.farm && row.Value.Received < due && len(alerts) < handBackMost {
+					alerts = append(alerts, row.Value.Alert)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(alerts) > 0 {
+			s.send(&records.Down{Pending: alerts})
+		}
+	}
+	return nil
+}
