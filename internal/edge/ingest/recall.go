@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -17,8 +18,13 @@ const (
 	// A source that has stopped is asked again a few times, while its lane moves to other edges.
 	askAgainAfter = 2 * time.Second
 	askAgainTimes = 5
-	// recalledPiece is the longest entry that is made of an answer. Each counts as having arrived at its end.
-	recalledPiece = sample.Second
+	// recalledPiece is the longest entry that is made of an answer. Each counts as having arrived at its end,
+	// so its samples are heard at their own times again.
+	recalledPiece = series.Timely
+	// askAtOnce keeps an answer short, since live batches wait behind it on a slow path.
+	askAtOnce = 750 * sample.Millisecond
+	// A long hole is filled in parts, the newest first: that is what open windows and rules lack.
+	fillAtOnce = 15 * sample.Second
 )
 
 // refill asks a connection's gateway again for batches whose copies may all be gone.
@@ -49,7 +55,7 @@ func (r *refill) run(ctx context.Context, group sample.Group) {
 	g := r.gateway
 	for {
 		acked := g.window.ackedThrough()
-		for _, hole := range g.sink.Lacking(ctx, group) {
+		for _, hole := range newestFirst(g.sink.Lacking(ctx, group)) {
 			if r.fill(ctx, hole, acked) != nil {
 				return // The connection has ended, or will at its next batch.
 			}
@@ -62,13 +68,22 @@ func (r *refill) run(ctx context.Context, group sample.Group) {
 	}
 }
 
+func newestFirst(holes sample.Spans) (parts []sample.Span) {
+	for _, hole := range slices.Backward(holes) {
+		for ; !hole.Empty(); hole.To -= fillAtOnce {
+			parts = append(parts, sample.Span{From: max(hole.From, hole.To-fillAtOnce), To: hole.To})
+		}
+	}
+	return parts
+}
+
 // fill recalls a hole. It takes the end of what had been acknowledged on this connection when the hole was found, or zero.
 func (r *refill) fill(ctx context.Context, hole sample.Span, acked sample.Time) error {
 	// It asks for the batch before the hole too. Only two answers in a row show that there was nothing between them.
 	reached, inRow, emptyAnswers := hole.From-1, false, 0
 	for reached < hole.To {
 		asked := sample.Now()
-		answer, err := r.ask(ctx, sample.Span{From: reached, To: hole.To})
+		answer, err := r.ask(ctx, sample.Span{From: reached, To: min(hole.To, reached+askAtOnce)})
 		if err != nil || answer == nil {
 			return err
 		}
