@@ -187,7 +187,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	}
 	warming := t <= e.Time
 	// A fault among the members that are left must not go unseen behind one that may never return.
-	waits := d.unchecked[key] && d.roll.lacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
+	waits := d.unchecked[key] && d.stillLacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
@@ -212,9 +212,19 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	return waits
 }
 
+// stillLacks reports whether a member that the roll call has missed is missing at t too. It may have returned since the tick.
+func (d *detector) stillLacks(key int, excused Members, t sample.Time) bool {
+	return d.roll.lacks(key, excused, t) && (!d.seesMembers() || d.hasJustLost(key, excused, t))
+}
+
+// seesMembers reports whether the members of the roll call are the detector's own, with no step that merges them.
+func (d *detector) seesMembers() bool {
+	return d.judging && d.roll != nil && d.roll.step >= len(d.cond.Steps)
+}
+
 // hasJustLost reports whether one of the detector's own members has no value at t. Between ticks, the roll call has yet to see that.
 func (d *detector) hasJustLost(key int, excused Members, t sample.Time) bool {
-	if !d.judging || d.roll == nil || d.roll.step < len(d.cond.Steps) {
+	if !d.seesMembers() {
 		return false
 	}
 	for place, column := range d.roll.keys[key].columns {

@@ -201,12 +201,13 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 			continue
 		}
 		var now []*finding
+		unmerged := limits && r.c.Merge() == len(r.c.Steps)
 		var lacksOne bool // Of the members that were there at the last raise.
 		for place, k := range members {
 			if f := findingAt(findings[k], m.t); f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
 				now = append(now, f)
 			} else if place/8 >= len(excused) || excused[place/8]&(1<<(place%8)) == 0 {
-				lacksOne = limits && r.c.Merge() == len(r.c.Steps)
+				lacksOne = unmerged
 			}
 		}
 		quiet := findingAt(silences, m.t-1+sample.Time(m.tick))
@@ -225,7 +226,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
 		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
 		held := ends && severity != 0 && (lacksOne || calls.lacks(excused, m.t-r.c.Clear.For))
-		waits := unchecked && calls.lacks(excused, m.t) && r.opened(key, m.t) <= m.t-plan.Tick
+		waits := unchecked && calls.lacks(excused, m.t) && (lacksOne || !unmerged) && r.opened(key, m.t) <= m.t-plan.Tick
 		closed = closed || held || waits
 		switch {
 		case event.Severity > severity || waits && event.Severity > 0:

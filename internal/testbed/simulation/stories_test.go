@@ -193,6 +193,15 @@ func TestMemberThatTurnsBadEndsNoEpisode(t *testing.T) {
 	play(t, s, nil, completeAlerts(1))
 }
 
+// The member's first good sample is hot, and comes before the tick that would call the roll.
+func TestMemberThatReturnsHotRepeatsNoAlert(t *testing.T) {
+	s := small(twoComponents)
+	s.trip(twoComponents, 1, 1, 5*second)
+	s.trip(twoComponents, 1, 1, 8500*milli)
+	s.mishaps = []mishap{{Event: sim.Event{Type: badQuality, Farm: 1, Kind: "nacelle temp", At: 8 * second, For: second}}}
+	play(t, s, nil, completeAlerts(1))
+}
+
 func TestClearByHandRaisesAgain(t *testing.T) {
 	s := small(rolling)
 	s.trip(rolling, 1, 1, second)
