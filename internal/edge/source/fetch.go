@@ -101,6 +101,9 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	for _, hole := range stretch.Holes {
 		holes = append(holes, explain(hole, c.group.Kind, had, elsewhere)...)
 	}
+	if !s.Ledger.Led() {
+		outOfReach(holes)
+	}
 	stretch.Holes = holes
 	return stretch
 }

@@ -130,9 +130,19 @@ func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
 	for i, shape := range shapes {
 		span, replaces := news(othersByKind[shape.Kind], &own[shape.Kind][0], shape)
 		span.To = min(span.To, read[i])
+		// What is a hole in this log may have samples on another edge.
+		replaces = replaces || e.Form == log.Field && s.mayLack(sample.Group{Turbine: e.Turbine, Kind: shape.Kind}, around)
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
 	}
 	return late
+}
+
+// mayLack reports whether other edges may have entries for a span that this one has not.
+func (s *Stages) mayLack(g sample.Group, span sample.Span) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.channel(g)
+	return c == nil || c.elsewhere.Meets(span)
 }
 
 // news is series.News against the entries that arrived earlier, so that two copies of
