@@ -107,6 +107,8 @@ type FarmCoverage struct {
 	Watched   int     `json:"watched"`
 	WouldFire int     `json:"would_fire,omitempty"`
 	Blind     []Blind `json:"blind,omitempty"`
+	// Unjudged is when the rule may lack alerts, because the farm had dropped some of its input at a budget.
+	Unjudged []Span `json:"unjudged,omitempty"`
 	// Stale says that the link is down, so this is what the farm last reported.
 	Stale bool `json:"stale,omitempty"`
 }

@@ -115,11 +115,15 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 			shares[key] = append(shares[key], share)
 		}
 	}
+	unjudged := map[int]sample.Spans{}
+	for _, line := range s.Lines {
+		unjudged[line.Rule] = unjudged[line.Rule].Union(line.Unjudged)
+	}
 	var out []records.RuleStatus
 	for _, line := range s.Running() {
 		rule, cat := s.RuleOf(line.Latest())
 		since := line.Watches[len(line.Watches)-1].From
-		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: since, WouldFire: line.WouldFire}
+		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: since, WouldFire: line.WouldFire, Unjudged: unjudged[rule.ID]}
 		reasons := map[int]string{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			for reason, turbines := range share.Blind {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -54,7 +55,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var unheard []int
+	var unheard, unjudged []int
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
 		if len(turbines) == 0 {
@@ -69,6 +70,12 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
 				one.Blind = append(one.Blind, api.Blind{Reason: reason, Turbines: status.Blind[reason]})
 			}
+			for _, span := range status.Unjudged {
+				one.Unjudged = append(one.Unjudged, spanOf(span))
+			}
+			if status.Unjudged.Meets(sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}) {
+				unjudged = append(unjudged, farm.ID)
+			}
 		}
 		if one.Stale = cov.atHQ && !farm.LinkUp; one.Stale {
 			unheard = append(unheard, farm.ID)
@@ -82,6 +89,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	}
 	if unheard != nil {
 		out.Summary += "; no link to " + api.Numbered("farm", unheard)
+	}
+	if unjudged != nil {
+		out.Summary += "; in the last day, a full disk budget left some input unjudged on " + api.Numbered("farm", unjudged)
 	}
 	if rule.Trial {
 		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")

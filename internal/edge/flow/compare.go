@@ -13,6 +13,7 @@ const holdFor = 200 * sample.Millisecond
 // difference is where some tasks and the ledger disagree.
 type difference struct {
 	findings []state.Finding
+	unjudged []state.Unjudged
 	// heldUntil is when the first alert that is being held back is due, or zero.
 	heldUntil sample.Time
 	// tentative says that an earlier difference may yet be applied, so that to agree now is not final.
@@ -42,6 +43,10 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 		case final:
 			diff.forget(front, id)
 		}
+	}
+	front.unjudged = front.unjudged.Minus(farm.Lines[t.slot.Line].Unjudged)
+	for _, span := range front.unjudged {
+		diff.unjudged = append(diff.unjudged, state.Unjudged{Line: t.slot.Line, Span: span})
 	}
 	front.forgetHoles()
 }

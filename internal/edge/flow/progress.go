@@ -119,6 +119,7 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 			}
 		})
 	}
+	progress.Unjudged = diff.unjudged
 	slices.SortFunc(diff.findings, compareFindings)
 	progress.Findings = diff.findings[:min(len(diff.findings), maxFindings)]
 	if waive && len(diff.findings) <= maxFindings && len(waivers) == len(tasks) && led {
@@ -140,7 +141,7 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		t.lookAgain(view.epoch, now)
 	}
 	r.startReview(t, farm)
-	if t.front != nil && t.secured >= t.until && len(t.front.changed) == 0 && t.reviewing.Empty() {
+	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged) == 0 && t.reviewing.Empty() {
 		t.front = nil
 	}
 }

@@ -201,6 +201,10 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	spoken := sample.Span{From: v.since, To: v.done}
 	t.blind = t.blind.Minus(sample.Spans{spoken}).Union(v.blind)
 	v.blind = nil
+	if t.front != nil {
+		v.unjudged = v.unjudged.Union(t.front.unjudged)
+		t.front.unjudged = v.unjudged
+	}
 	if v.agrees {
 		t.amend(v, farm, spoken)
 	} else {

@@ -21,6 +21,8 @@ type run struct {
 	cursors            []sample.Time // By input: how far it has been fed.
 	holes              holes
 	blind              sample.Spans
+	// unjudged is where it lacked input because a budget had run out, unless the ledger has that.
+	unjudged sample.Spans
 
 	open map[plan.Key][]*finding // The alerts of each episode, oldest first.
 	// changed has the alerts that the ledger may not have as the run finds them, or that are not yet sure.
@@ -153,6 +155,9 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 		return
 	}
 	r.stages.Deaf(g, hole.Span)
+	if hole.Reason == records.HoldFull || hole.Reason == records.OutboxFull {
+		r.unjudged = r.unjudged.Add(sample.Span{From: max(hole.Span.From, r.since), To: hole.Span.To + r.warmUp})
+	}
 	if hole.Open {
 		// One in the warm-up bears only on what follows it.
 		r.blind = r.blind.Add(sample.Span{From: max(hole.Span.From, r.since), To: max(hole.Span.To, r.since+1)})

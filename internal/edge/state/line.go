@@ -27,6 +27,16 @@ type Line struct {
 	DataFrom  sample.Time
 	WouldFire int                     // The alerts that it has counted, in a trial.
 	Spells    map[stage.Partition]int `cbor:",omitempty"` // The latest Slot.Spell, where that is not zero.
+	Unjudged  sample.Spans            `cbor:",omitempty"`
+}
+
+// declareUnjudged adds a span. Beyond a few, the oldest become one.
+func (l *Line) declareUnjudged(span sample.Span) {
+	const most = 10
+	l.Unjudged = l.Unjudged.Union(sample.Spans{span})
+	if len(l.Unjudged) > most {
+		l.Unjudged = l.Unjudged.Add(l.Unjudged[0].Hull(l.Unjudged[1]))
+	}
 }
 
 // Watch is one version of a rule, and when it came into force.
@@ -172,7 +182,8 @@ func (a *applier) newLine(rule *records.Rule, replaces *Line) *Line {
 	line := &Line{Rule: rule.ID, Span: sample.Span{From: a.now, To: sample.Forever}, DataFrom: a.now - headStart}
 	if replaces != nil {
 		// A fault that lasts across the edit counts from when it began, as far as the old condition read.
-		line.DataFrom = min(line.DataFrom, max(replaces.DataFrom, a.now-rule.Plan.WarmUp()))
+		// The steps in its first snapshot have all their input too.
+		line.DataFrom = min(line.DataFrom, max(replaces.DataFrom, a.now-plan.Before-rule.Plan.WarmUp()))
 	}
 	return line
 }

@@ -16,12 +16,19 @@ import (
 type Progress struct {
 	Edge     string
 	As       Member
-	Findings []Finding `cbor:",omitempty"`
-	Seals    []Seals   `cbor:",omitempty"`
+	Findings []Finding  `cbor:",omitempty"`
+	Seals    []Seals    `cbor:",omitempty"`
+	Unjudged []Unjudged `cbor:",omitempty"`
 	// Usual, if set, is the waiver of every task that the edge had at RoutingAt, but those in Except.
 	Usual     *Waiver         `cbor:",omitempty"`
 	Except    map[Slot]Waiver `cbor:",omitempty"`
 	RoutingAt uint64
+}
+
+// Unjudged is a span in which a line may lack alerts, because a budget had cost some of its input.
+type Unjudged struct {
+	Line int
+	Span sample.Span
 }
 
 // Waiver says that the ledger has all of a task's alerts up to Through, as they finally stand.
@@ -110,6 +117,11 @@ func (a *applier) progress(p *Progress) {
 	}
 	for _, seals := range p.Seals {
 		a.seal(seals)
+	}
+	for _, unjudged := range p.Unjudged {
+		if line := a.Lines[unjudged.Line]; line != nil {
+			line.declareUnjudged(unjudged.Span)
+		}
 	}
 	if p.Usual != nil && p.RoutingAt == a.RoutingAt {
 		a.waive(p)

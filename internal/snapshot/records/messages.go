@@ -92,6 +92,7 @@ type RuleStatus struct {
 	Blind         map[string][]int `cbor:",omitempty"` // The other turbines, by reason in plain words.
 	WouldFire     int              `cbor:",omitempty"` // Alerts counted in trial.
 	Since         sample.Time      // When the rule came into force.
+	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.
 }
 
 // Down is one message from headquarters, under the same terms as Up.
