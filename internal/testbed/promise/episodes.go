@@ -200,12 +200,6 @@ func (c *checker) sentPoints(run *oracle.Run, key api.Key) (points []oracle.Poin
 // compareEpisodes matches one key's alerts with those expected, which are by rising time.
 func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised []*alert) {
 	c.expected.Add(int64(len(expected)))
-	// Repeats that come faster than one a second may count as one chattering episode.
-	chatters := map[sample.Time]bool{}
-	for i := 1; i < len(expected); i++ {
-		was, now := expected[i-1], expected[i]
-		chatters[now.Time] = now.Severity <= was.Severity && now.Time-was.Time < second
-	}
 	r, inForce := c.on(p.rule, p.farm), sample.At(p.rule.InForce)
 	for _, a := range raised {
 		leeway := c.leeway(r, p, a)
@@ -222,7 +216,7 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 		expected = slices.Delete(expected, i, i+1)
 	}
 	for _, e := range expected {
-		due := e.Time > inForce && !chatters[e.Time] && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments
+		due := e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments
 		if due && !c.noCopy(p.rule, p.farm, e.Key, sample.Span{From: e.Time - 1, To: e.Time}) {
 			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
 			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)

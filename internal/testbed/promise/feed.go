@@ -109,8 +109,7 @@ func (c *checker) checkLater(a *alert, was, now *api.Alert) {
 	if !mayBecome(was, now) {
 		c.broken(AlertsAreRight, a, "was %s, and then %s", standingOf(was), standingOf(now))
 	}
-	final := was.State == api.Complete && was.Standing != api.Provisional
-	if saved(was) && (!saved(now) || now.Revision < was.Revision) || final && now.Revision != was.Revision {
+	if saved(was) && (!saved(now) || now.Revision < was.Revision) || was.State == api.Complete && now.Revision != was.Revision {
 		c.broken(SavedMeansAcknowledged, a, "was saved as %s in revision %d, and then was %s in revision %d", was.State, was.Revision, now.State, now.Revision)
 	}
 }
