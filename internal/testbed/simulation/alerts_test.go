@@ -24,10 +24,13 @@ func severityOf(a api.Alert) plan.Severity {
 	return plan.Severity(slices.Index([]string{"none", "warn", "alert", "critical"}, a.Severity))
 }
 
+// awaitsQuorum reports whether an alert's farm can't yet commit it, nor anything that becomes of it.
+func (r *run) awaitsQuorum(a api.Alert) bool { return a.Snapshot == "" && !r.hasQuorum(a.Farm) }
+
 func (a *audit) checkAlerts() {
 	for _, alert := range a.listed {
 		switch {
-		case alert.Standing == api.Provisional:
+		case alert.Standing == api.Provisional && !a.awaitsQuorum(alert):
 			a.fail("promise 8, provisional: %s is still provisional", a.describe(alert))
 		case !stands(alert) && alert.Active:
 			a.fail("promise 8, episode: %s is withdrawn, and still active", a.describe(alert))
@@ -35,11 +38,40 @@ func (a *audit) checkAlerts() {
 	}
 	for farm := 1; farm <= a.farms; farm++ {
 		for rule := 1; rule <= len(a.rules); rule++ {
+			a.checkUnjudged(farm, rule)
 			got := slices.DeleteFunc(slices.Clone(a.listed), func(x api.Alert) bool { return x.Farm != farm || x.Rule != rule })
 			a.violations = append(a.violations, a.bestFit(farm, rule, got)...)
 			a.checkSilences(farm, rule, got)
 		}
 	}
+}
+
+// fetchUnjudged asks headquarters which spans the farms have declared unjudged.
+func (a *audit) fetchUnjudged() {
+	rules, err := a.groups[0].api.Rules(a.ctx)
+	if err != nil {
+		a.fail("recovery, machine: headquarters lists no rules: %v", err)
+	}
+	for _, rule := range rules {
+		for _, farm := range rule.Coverage.Farms {
+			for _, span := range farm.Unjudged {
+				key := [2]int{farm.Farm, rule.ID}
+				a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
+			}
+		}
+	}
+}
+
+func (a *audit) checkUnjudged(farm, rule int) {
+	if spans := a.unjudged[[2]int{farm, rule}]; len(spans) > 0 && !isZero(a.holdMB) {
+		a.fail("promise 8, unjudged: farm %d has not judged rule %d from %s, and its budget has room", farm, rule, a.relative(spans[0]))
+	}
+}
+
+// isJudged reports whether a rule owes the right alerts for a time. It may not have been in force before the origin,
+// and the wind alone can trip one.
+func (a *audit) isJudged(farm, rule int, at sample.Time) bool {
+	return at > a.origin && !a.unjudged[[2]int{farm, rule}].Meets(instant(at))
 }
 
 // bestFit returns what is wrong with a rule's alerts, on the guess that suits them best.
@@ -131,8 +163,7 @@ func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 	return wrong
 }
 
-// match pairs expected alerts with those that stand, one for one. It leaves out those from before
-// the origin, when the rule may not have been in force: the wind alone can trip one.
+// match pairs expected alerts with those that stand, one for one.
 func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert) (wrong []string) {
 	byKey, paired := map[api.Key][]*api.Alert{}, map[*api.Alert]bool{}
 	var standing []*api.Alert
@@ -148,13 +179,13 @@ func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert)
 		if i >= 0 {
 			paired[byKey[e.Key][i]] = true
 			wrong = append(wrong, a.compareAlert(o, e, *byKey[e.Key][i])...)
-		} else if e.Time > a.origin {
+		} else if a.isJudged(o.farm, rule, e.Time) {
 			wrong = append(wrong, fmt.Sprintf("promise 8, missed: rule %d has no %v on farm %d turbine %d sensor %d at %s, with the value %v%s",
 				rule, e.Severity, o.farm, e.Key.Turbine, e.Key.Sensor, a.when(e.Time), e.Value, e.why))
 		}
 	}
 	for _, x := range standing {
-		if !paired[x] && sample.Time(x.Time) > a.origin {
+		if !paired[x] && a.isJudged(o.farm, rule, sample.Time(x.Time)) {
 			wrong = append(wrong, "promise 8, invented: the samples kept don't cause "+a.describe(*x))
 		}
 	}
@@ -167,7 +198,7 @@ func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong
 		wrong = append(wrong, fmt.Sprintf("promise 8, value: %s has the value %v, and the samples kept give %v%s", a.describe(got), float64(got.Value), want.Value, want.why))
 	}
 	hasEnded := want.Until < a.horizon-5*second
-	if hasEnded && got.Active && !got.Unchecked {
+	if hasEnded && got.Active && !got.Unchecked && !a.awaitsQuorum(got) {
 		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s is active, and its episode ended at %s", a.describe(got), a.when(want.Until)))
 	}
 	endedEarly := !got.Active && got.ClearedBy == "" && sample.Time(got.Cleared) < min(want.Until, a.horizon)-second

@@ -21,7 +21,8 @@ type audit struct {
 	runs       map[ruleAt]*offline
 	reachedBy  map[*sensor][]sample.Time
 	violations []string
-	faulted    map[[2]string]bool // By alert and promise.
+	faulted    map[[2]string]bool      // By alert and promise.
+	unjudged   map[[2]int]sample.Spans // By farm and rule.
 }
 
 type ruleAt struct {
@@ -31,6 +32,7 @@ type ruleAt struct {
 
 func (r *run) newAudit() *audit {
 	a := &audit{run: r, horizon: sample.Now() - 5*second, runs: map[ruleAt]*offline{}, reachedBy: map[*sensor][]sample.Time{}, faulted: map[[2]string]bool{}}
+	a.unjudged = map[[2]int]sample.Spans{}
 	for _, h := range r.habits() {
 		a.horizon = min(a.horizon, sample.Now()-5*second-h.every)
 	}
@@ -73,6 +75,7 @@ func (r *run) audit(last bool) []string {
 	if !last && len(a.violations) > 0 {
 		return a.violations
 	}
+	a.fetchUnjudged()
 	records := a.fetchRecords(last)
 
 	r.sent.mu.Lock()
@@ -145,8 +148,17 @@ func (a *audit) checkFeeds() {
 			a.fail("promise 1, id: %s was shown in the snapshot %q", a.describe(alert), h.snapshot)
 		case h.revision > alert.Revision || h.completeAt != 0 && !hasMoved && !a.sent.steppedOver(alert) && alert.State != api.Complete:
 			a.fail("promise 2, unsaved: %s was shown saved at revision %d, and is %s at %d", a.describe(alert), h.revision, alert.State, alert.Revision)
+		case h.vouched && !stands(alert) && !a.canBeSurprised(alert):
+			a.fail("promise 8, withdrawn: %s had been shown as confirmed on all of its input", a.describe(alert))
 		}
 	}
+}
+
+// canBeSurprised reports whether an alert's input may have a late sample whose absence nothing could have shown.
+func (a *audit) canBeSurprised(alert api.Alert) bool {
+	a.sent.mu.Lock()
+	defer a.sent.mu.Unlock()
+	return slices.ContainsFunc(a.inputs(a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text), alert.Key), (*sensor).canSurprise)
 }
 
 // hasQuorum reports whether most of a farm's edges are running.

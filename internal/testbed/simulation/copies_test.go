@@ -8,15 +8,6 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// twoDeaths loses two of five edges for good, the second at 20 s. An alert at 22 s wants everything.
-func twoDeaths(apart sample.Time) *script {
-	s := small(everything)
-	s.edges, s.turbines = 5, 4
-	s.trip(everything, 1, 1, 22*second)
-	s.add(fault{kind: powerOff, at: 20*second - apart, length: never, farm: 1, machine: 1}, fault{kind: powerOff, at: 20 * second, length: never, farm: 1, machine: 2})
-	return s
-}
-
 // twoAway is twoDeaths with edges that return.
 func twoAway(apart, length sample.Time, other int) *script {
 	s := twoDeaths(apart)
@@ -41,19 +32,6 @@ func TestBothCopiesAreAway(t *testing.T) {
 			play(t, s, nil, allComplete)
 		})
 	}
-}
-
-func TestBothCopiesAreLost(t *testing.T) {
-	play(t, twoDeaths(0), nil, func(r *run) {
-		partialFor("copies_lost")(r)
-		lost := map[[2]int]bool{}
-		for _, m := range r.picture(r.alerts[0]).Missing {
-			lost[[2]int{m.Stream.Turbine, m.Stream.Kind}] = true
-		}
-		if groups := 4 * 7; len(lost) > groups/2 {
-			r.Errorf("two of five edges took %d of %d groups with them", len(lost), groups)
-		}
-	})
 }
 
 // The link is down, so the record needs samples from before the first death, after the second.
@@ -91,32 +69,5 @@ func TestRuleWhoseLookBackIsAway(t *testing.T) {
 			s.add(fault{kind: starve, at: 20 * second, length: 30 * second, farm: 1, value: 3, paths: toGateways})
 			play(t, s, nil, completeAlerts(s.turbines))
 		})
-	}
-}
-
-func TestSilenceIsNoLossOfCopies(t *testing.T) {
-	for name, silence := range map[string]sample.Span{
-		"over the window's start": {From: -10 * second, To: 5 * second},
-		"as the edges go":         {From: 15 * second, To: 25 * second},
-		"until after the record":  {From: 15 * second, To: 90 * second},
-	} {
-		for other := 2; other <= 4; other++ {
-			t.Run(fmt.Sprint(name, ", edges 1 and ", other), func(t *testing.T) {
-				s := twoAway(400*milli, 15*second, other)
-				for turbine := 2; turbine <= s.turbines; turbine++ {
-					s.events = append(s.events, sim.Event{Type: sim.Silence, Farm: 1, Turbine: turbine, At: silence.From, For: silence.Len()})
-				}
-				play(t, s, nil, func(r *run) {
-					partialFor("source_silent")(r)
-					first, err := r.groups[0].api.Picture(r.ctx, r.alerts[0].ID, 1)
-					r.check(err)
-					for _, m := range first.Missing {
-						if m.Reason != "source_silent" {
-							r.Errorf("in the first record, %v lacks %s for the reason %s", m.Stream, r.relative(spanOf(m.Span)), m.Reason)
-						}
-					}
-				})
-			})
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/export"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -105,6 +106,27 @@ func TestReportOnChangeOutlastsBothCopies(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The gateways drop what they read in a blackout, a change among it, and then report the value that stands.
+// The old value must neither be restated meanwhile, nor open the gate afterwards.
+func TestReportOnChangeIsNotRestoredOverAGatewaysLoss(t *testing.T) {
+	s := small(whileTapped)
+	s.faults, s.taps = losing(powerOff, 10*second, 1, 2, 3), []tap{{0, 1}, {44 * second, 0}, {100 * second, 1}}
+	s.gateways = []habit{{protocol: line, components: append(slices.Clone(components), tapComponent)}}
+	s.events = []sim.Event{{Type: sim.Silence, Farm: 1, At: 40 * second, For: 12 * second}}
+	for _, at := range []sample.Time{20 * second, 65 * second, 105 * second} {
+		s.trip(whileTapped, 1, 0, at)
+	}
+	play(t, s, nil, func(r *run) {
+		standing(2 * s.turbines)(r)
+		first, err := r.fetchAll(r.alerts[0])
+		r.check(err)
+		tap := api.Stream{Farm: 1, Key: api.Key{Turbine: first.Alert.Turbine, Kind: len(r.whole.Kinds) - 1, Sensor: 1}}
+		if !first.listed(tap).Covers(sample.Span{From: r.origin + 44*second, To: window(first.Alert).To}) {
+			r.Errorf("%s should list the tap as unknown from 44 s, and lacks %+v", r.describe(first.Alert), first.Missing)
+		}
+	})
 }
 
 // With no quorum, the two edges that are left number and hold the samples. The others then return

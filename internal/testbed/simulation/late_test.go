@@ -50,18 +50,30 @@ func TestFaultLastsAcrossAnEdit(t *testing.T) {
 }
 
 func TestMostEdgesDieWithTheLeader(t *testing.T) {
-	s := small(rawLimit)
-	s.edges = 5
-	s.trip(rawLimit, 1, 0, 20*second)
-	play(t, s, func(r *run) {
-		r.at(5*second, func() {
-			first := slices.Index(r.groups[1].machines, r.groups[1].leader.Load())
-			for i := range 3 {
-				r.add(fault{kind: powerOff, at: r.now(), length: never, farm: 1, machine: 1 + (first+i)%5})
-				r.strike(&r.faults[i])
+	for name, returns := range map[string]bool{"for good": false, "beyond the deadline": true} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			s.edges = 5
+			s.trip(rawLimit, 1, 0, 20*second)
+			length, check := never, standing(s.turbines)
+			if returns {
+				length, check = 6*minute, completeAlerts(s.turbines)
 			}
+			play(t, s, func(r *run) { r.at(5*second, func() { r.powerOffLeaderAndTwo(length) }) }, check)
 		})
-	}, standing(s.turbines))
+	}
+}
+
+func (r *run) powerOffLeaderAndTwo(length sample.Time) {
+	first := slices.Index(r.groups[1].machines, r.groups[1].leader.Load())
+	for i := range 3 {
+		r.add(fault{kind: powerOff, at: r.now(), length: length, farm: 1, machine: 1 + (first+i)%r.edges})
+		for _, end := range r.strike(&r.faults[i]) {
+			if length != never {
+				r.at(r.now()+length, end)
+			}
+		}
+	}
 }
 
 // An edge that is cut off shows an alert, stores it and loses power. The others raise it too, and then

@@ -131,11 +131,24 @@ func TestSlowMarker(t *testing.T) {
 }
 
 func TestNoOutbox(t *testing.T) {
-	s := small(rawLimit)
-	s.holdMB, s.outboxMB = new(int64(0)), new(int64(0))
-	s.trip(rawLimit, 1, 1, 5*second)
-	s.add(fault{kind: linkDown, at: second, length: 3 * minute, farm: 1}, fault{kind: blackout, at: 150 * second, length: second, farm: 1})
-	play(t, s, func(r *run) { r.at(149*second, r.wantProblem) }, partialFor("outbox_full", "hold_full"))
+	cutOff := func() *script {
+		s := small(rawLimit)
+		s.outboxMB = new(int64(0))
+		s.trip(rawLimit, 1, 1, 5*second)
+		s.add(fault{kind: linkDown, at: second, length: 3 * minute, farm: 1}, fault{kind: blackout, at: 150 * second, length: second, farm: 1})
+		return s
+	}
+	t.Run("and a hold", func(t *testing.T) { play(t, cutOff(), nil, completeAlerts(1)) })
+	t.Run("and no hold", func(t *testing.T) {
+		s := cutOff()
+		s.holdMB = new(int64(0))
+		play(t, s, func(r *run) { r.at(149*second, r.wantProblem) }, func(r *run) {
+			partialFor("outbox_full", "hold_full")(r)
+			if missing := r.picture(r.alerts[0]).Missing; !slices.ContainsFunc(missing, func(m api.Missing) bool { return m.Reason == "outbox_full" }) {
+				r.Errorf("the outbox gets no blame in %+v", missing)
+			}
+		})
+	})
 }
 
 // A dead turbine must not keep the log from letting go.
@@ -145,6 +158,9 @@ func TestLogKeepsToItsBudget(t *testing.T) {
 	s.events = append(s.events, sim.Event{Type: sim.Death, Farm: 1, Turbine: 1, At: minute})
 	play(t, s, func(r *run) {
 		r.at(6*minute, func() {
+			if r.holdBytes() == 0 {
+				r.Error("the logs keep nothing")
+			}
 			for _, e := range r.fleet().Edges {
 				if e.HoldBytes > e.HoldBudget || e.OutboxBytes > 0 {
 					r.Errorf("%s keeps %d bytes of a budget of %d, and %d for records", e.Name, e.HoldBytes, e.HoldBudget, e.OutboxBytes)

@@ -50,6 +50,7 @@ type history struct {
 	revision            int      // The highest that any machine has shown.
 	completeAt          api.Time // Its time when it was first shown complete.
 	partial             bool
+	vouched             bool // It was shown as confirmed, with no input that it was judged without.
 }
 
 // feeds follows the live feed of every machine.
@@ -103,6 +104,7 @@ func (f *feeds) see(atHQ bool, a api.Alert) {
 	} else if a.Snapshot != "" && a.Snapshot != h.snapshot {
 		f.violations = append(f.violations, fmt.Sprintf("promise 1, id: alert %s was shown in snapshots %s and %s", a.ID, h.snapshot, a.Snapshot))
 	}
+	h.vouched = h.vouched || a.Standing == api.Confirmed && len(a.Without) == 0
 	h.revision = max(h.revision, a.Revision)
 	h.partial = h.partial || a.State == api.Partial
 	if a.State == api.Complete && h.completeAt == 0 {

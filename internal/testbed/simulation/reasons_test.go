@@ -27,7 +27,16 @@ func (a *audit) checkReasons(rec *record) {
 	}
 	for _, earlier := range rec.earlier {
 		a.checkEarlierReasons(rec, earlier)
+		if earlier.Alert.State == api.Complete && !slices.ContainsFunc(a.sensorsOf(earlier.Raw...), (*sensor).canSurprise) {
+			a.failIn(rec, "promise 4, revised", "follows revision %d, which was complete", earlier.Alert.Revision)
+		}
 	}
+}
+
+// canSurprise reports whether a sensor may have a late sample whose absence nothing could have shown:
+// a change on a field protocol, or a second run over the same times.
+func (s *sensor) canSurprise() bool {
+	return s.kind.OnChange && s.gateway.protocol != batch || len(s.overlaps) > 0
 }
 
 func streamsOf(m api.Missing) (streams []api.Stream) {
@@ -47,6 +56,8 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return falseReason, unless(isZero(a.holdMB), "that budget has room")
 	case "outbox_full":
 		return falseReason, unless(isZero(a.outboxMB), "that budget has room")
+	case "no_quorum":
+		return falseReason, unless(!a.hasQuorum(rec.Alert.Farm), "most of its farm's edges are running")
 	case "cause_missing":
 		lacksRaw := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.After < m.Through })
 		return falseReason, unless(lacksRaw && stream.Step > 0, "no raw sample is missing before it")

@@ -194,11 +194,13 @@ func (a *audit) checkScope(rec *record, due map[*sensor]sample.Spans) {
 	}
 }
 
-func (r *run) sensorsOf(part api.Part) (sensors []*sensor) {
-	for _, turbine := range part.Turbines {
-		for _, kind := range part.Kinds {
-			for id := (api.Stream{Farm: part.Farm, Key: api.Key{Turbine: turbine, Kind: kind, Sensor: 1}}); r.sent.sensors[id] != nil; id.Sensor++ {
-				sensors = append(sensors, r.sent.sensors[id])
+func (r *run) sensorsOf(parts ...api.Part) (sensors []*sensor) {
+	for _, part := range parts {
+		for _, turbine := range part.Turbines {
+			for _, kind := range part.Kinds {
+				for id := (api.Stream{Farm: part.Farm, Key: api.Key{Turbine: turbine, Kind: kind, Sensor: 1}}); r.sent.sensors[id] != nil; id.Sensor++ {
+					sensors = append(sensors, r.sent.sensors[id])
+				}
 			}
 		}
 	}
@@ -329,9 +331,6 @@ func (a *audit) checkOutputs(rec *record, stream api.Stream) {
 	o := a.runs[key]
 	want := o.read(stream.Step, stream.Key)
 	whole := a.origin - 3*second + o.LookBack() // Before this, a step may reach back to before its rule was in force.
-	if original := a.rules[rec.Alert.Rule-1].text; key.text != original && a.changeOf(key.farm, rec.Alert.Rule) != nil {
-		whole = max(whole, min(sample.Time(rec.Provenance.DataFrom), sample.Time(rec.Alert.Time))+o.LookBack())
-	}
 	for _, s := range rec.samples[stream] {
 		at := sample.Time(s.Time)
 		i := sort.Search(len(want), func(i int) bool { return want[i].Time >= at })

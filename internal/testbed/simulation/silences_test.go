@@ -10,11 +10,13 @@ import (
 )
 
 // Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
-// its sending to its acknowledgement, and one that came within 2 s may count as heard at its own time.
+// its sending to its acknowledgement, and one that came within 250 ms, or before its own time, may count as heard at its own time.
 // So an alert must lie in a silence that there may have been, and each silence that there certainly was must have one.
 
 // beat allows for the 100 ms of a batch, of a tick, and of a gateway's look for acknowledgements.
 const beat = 300 * milli
+
+const timely = 250 * milli
 
 func (a *audit) checkSilences(farm, id int, got []api.Alert) {
 	rule := a.ruleOn(farm, a.rules[id-1].text)
@@ -54,7 +56,6 @@ type silences struct {
 // arrived is the span in which a sample reached the farm, if it did.
 type arrived struct {
 	sample.Span
-	at   sample.Time
 	sure bool
 }
 
@@ -64,19 +65,19 @@ func (s *silences) hear(from *sensor) {
 			continue
 		}
 		way := sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, x.abandoned, sample.Forever)}
-		if x.sent-x.at <= clockTolerance {
+		if x.sent-x.at <= timely {
 			way = way.Hull(instant(x.at))
 		}
-		s.heard = append(s.heard, arrived{way, x.at, x.acked != 0})
+		s.heard = append(s.heard, arrived{way, x.acked != 0})
 	}
 }
 
-// possible returns the times that an alert may have. It may be dated from the last sample's own time.
+// possible returns the times that an alert may have.
 func (s *silences) possible() (times sample.Spans) {
 	next := sample.Now() // By when the next sample had certainly come.
 	for _, h := range slices.Backward(s.heard) {
 		if next-h.From >= s.For-beat {
-			times = times.Add(sample.Span{From: min(h.From, h.at) + s.For - beat, To: next + beat})
+			times = times.Add(sample.Span{From: h.From + s.For - beat, To: next + beat})
 		}
 		if h.sure {
 			next = min(next, h.To)
@@ -136,7 +137,7 @@ func (s *silences) checkNoneIsMissed() {
 
 // wantActive wants an alert to be active from the start of a span. A farm in trouble may date it later in the span.
 func (s *silences) wantActive(quiet, due sample.Span) {
-	if due.Len() < beat+second {
+	if due.Len() < beat+second || !s.isJudged(s.farm, s.rule, due.From) {
 		return
 	}
 	by := due.From + beat

@@ -13,14 +13,28 @@ import (
 // recovery is how long a farm gets to find its feet after a fault of its machines.
 const recovery = 15 * second
 
-// hurts are the faults that a machine of a group suffers.
-var hurts = []faultKind{kill, powerOff, wipe, oldDisk, blackout, retire, pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge, starve, stutter}
+// hurts are the faults that a machine of a group suffers, and ofOneEdge those of them that leave the others sound.
+var (
+	ofOneEdge = []faultKind{kill, powerOff, wipe, oldDisk, retire, pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge}
+	hurts     = slices.Concat(ofOneEdge, []faultKind{blackout, starve, stutter})
+)
+
+func (f fault) troubles(farm int) bool {
+	return f.farm == farm && (f.is(hurts...) || f.is(stallRule, stallChannels))
+}
+
+// troubles returns the faults of a farm's machines and rules that bear on a span. A machine that has gone for good always does.
+func (r *run) troubles(farm int, span sample.Span) []fault {
+	return slices.DeleteFunc(slices.Clone(r.faults), func(f fault) bool {
+		return !f.troubles(farm) || span.Clip(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + recovery}).Empty()
+	})
+}
 
 // troubled returns when a farm's machines or rules have faults, or are recovering. "A fault may cost time."
 // A machine that has gone for good is no trouble once the farm has recovered.
 func (r *run) troubled(farm int) (spans sample.Spans) {
 	for _, f := range r.faults {
-		if f.farm == farm && (f.is(hurts...) || f.is(stallRule, stallChannels)) {
+		if f.troubles(farm) {
 			spans = spans.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length%never + recovery})
 		}
 	}
@@ -76,7 +90,7 @@ func (f fault) disconnects(farm int) bool {
 	return isOnItsWay && f.length != never && (f.is(linkDown, linkDeaf, linkMute) || f.is(hurts...))
 }
 
-// checkShownInTime wants an alert at its farm within a second of its input, if none of the farm's machines is in trouble.
+// checkShownInTime wants an alert at its farm within a second of its input, or two if one of the farm's edges has a fault.
 func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	at, rule := sample.Time(alert.Time), a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text)
 	due := a.inputSent(rule, alert) + second + 4*sample.Time(a.sync+a.jitter)
@@ -86,14 +100,18 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if a.hadBacklog(rule, alert) {
 		due += replay
 	}
-	isLate := h.atFarm == 0 || h.atFarm > due
-	if isLate && !a.troubled(alert.Farm).Meets(sample.Span{From: min(at, due) - second, To: due}) {
+	met := a.troubles(alert.Farm, sample.Span{From: min(at, due) - second, To: due + second})
+	if len(met) > 0 {
+		due += second
+	}
+	hasLimit := len(met) == 0 || len(met) == 1 && met[0].is(ofOneEdge...) && a.edges >= 3
+	if hasLimit && (h.atFarm == 0 || h.atFarm > due) {
 		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
 	}
 }
 
 // replay is how much longer docs/promises.md gives an alert whose input came out of turn.
-const replay = 10 * second
+const replay = 3 * second
 
 // hadBacklog reports whether a gateway of an alert's input had been away, or had a wrong clock, in the time that its rule may look back over.
 func (a *audit) hadBacklog(rule *oracle.Rule, alert api.Alert) bool {
@@ -153,7 +171,9 @@ func (a *audit) allReached(s *sensor, through sample.Time) sample.Time {
 // reached returns when a sample got to the farm. That is when it was sent, unless its gateway had first to connect, or its path is slow.
 func (a *audit) reached(x *reading, troubled, connecting sample.Spans) sample.Time {
 	lately := sample.Span{From: x.sent - recovery, To: x.sent}
-	if a.gatewayBits > 0 || connecting.Meets(lately) || troubled.Meets(sample.Span{From: x.sent - 1, To: x.acked}) {
+	// The Go client leaves a failed edge at once. A field gateway takes its own time.
+	seeksEdge := x.sensor.gateway.protocol != batch && troubled.Meets(sample.Span{From: x.sent - 1, To: x.acked})
+	if a.gatewayBits > 0 || connecting.Meets(lately) || seeksEdge {
 		return max(x.sent, x.acked, x.abandoned)
 	}
 	return x.sent
