@@ -75,20 +75,66 @@ Two faults were new, and need no failure at all:
 While most seeds fail, a fault of the checks can hide behind the engine's. So we swept the kinds that the old engine handles, and read each failure. The rest could only be read through.
 `TestChecksCatchForgeries` guards the other direction, with 21 forgeries on two protocols.
 
-## Stories that changed with the engine
+## A second reader's verdicts
 
-Gateways no longer send again what two edges lose, so two edges that die together for good now make a partial record, where 0.1.0's was complete. Promise 4 allows that.
-The stories of refills became stories of edges that return, and of a lost disk that is copied again. "The hold stays all but empty" became "the log keeps to its budget".
-The slow replays have slower gateways, since only what was not acknowledged is sent again.
+Somebody who wrote none of these changes held each against the promises, and against release 0.1.0's tests.
+
+### Too lax, and made strict again
+
+| Change | Why it was wrong | Now, and what that found |
+|---|---|---|
+| Refills became stories of edges that return | 0.1.0 ended complete when two edges died for good, and gateways can still be asked | Restored, beside the new stories. `TestRefillDelaysNoAlert` failed in 6 of 6 orders: see below |
+| The story of a gateway that drops a switch's change was deleted | Nothing else had it | Restored in part. The value must be unknown in the gap, and the gate stay shut. The gateway now reports again afterwards: the old value holds again otherwise, as `docs/gateways.md` warns, where 0.1.0 kept it unknown |
+| Hearing times were good to 2 s, and an alert could be dated from a late sample's own time | `silent` is judged on arrival | 250 ms. A sample dated after its arrival still counts at its own time, so a clock 1.9 s fast dates its silence that much later |
+| 10 s more for an alert on a backlog | Reviews pause for 2 s at most | 3 s |
+| Any fault of a farm's machine lifted promise 7 | 0.1.0 allowed 1 s more for one edge's fault | The same again |
+| The simulation never asked whether a confirmed alert was withdrawn, or a complete record revised | Promises 4 and 8 limit both | Allowed only for a field protocol's switch, a second run over the same times, or an alert that names missing input |
+| After an edit, derived samples near the new rule's start were not compared | It hid a farm's total of 525 kW for 1,848 | Compared. The changed rule now reads 30 s further back |
+| `TestNoOutbox` gained a hold of zero, and took either reason | It no longer showed that the outbox mattered | Some span must be `outbox_full`, and with a hold the record must be complete |
+| The log's budget test passed on empty logs | | They must keep something |
+| The scenario checker let repeats under 1 s apart be missed | Promise 8 allows that above a *stated* rate, and the farm states none for limits | Removed |
+| It let a provisional alert's complete record be revised | Promise 4 has no such exception | Removed |
+
+### Sound
+
+| Change | Why |
+|---|---|
+| Slower gateways in the slow replays | Only what was not acknowledged is sent again, so the old speed made no slow replay. The stories assert that it is slow |
+| A silence may be seen 10 s later after a replay | Those are the rule's own 10 s, which count from the last arrival. The old limit wanted the alert before the silence had lasted |
+| The stages' reference holds an episode at the sample on which a member turns bad | `docs/stages.md` says so, and the oracle, which shares no code with it, agrees. The mirror case was still wrong in both: a member that returned hot repeated the alert (seed 1000174) |
+| Two ids for a storm | Promise 9's own exception. It needs exactly two, one of which had 19.7 s of alerts |
+| 12 more bits a sample on line protocol | Its jitter alone has 11. The simulation counts resends exactly |
+| `TestNewFaultInAnOpenEpisode` wanted one more alert | A second alarm code is a new fault. It went with the old ledger, and the stages' tests of codes have the case |
+| `TestCoverageCountsWhatNoFarmReports` | It wants more words, and no fewer |
+| The install tests ignore how long a sync takes | That is the test machine's load. A folder that can't be written still fails, and the limits have their own test |
+| `TestFailingAndFullDisk` lets the log take entries | Rules go on without a disk. It still wants them unsynced, so unacknowledged, and whole after a power cut |
+| The audit wants no starting value from a source that was silent | No sample was sent |
+| It lets a silence count afresh after a blackout | Nothing could have arrived, and it needs every edge dead |
+
+### Added excuses
+
+- A span that a farm declares unjudged may lack alerts, as promise 8 says. To declare one is a violation unless the budget is zero.
+- While a farm has no quorum, its alerts may lack everything as `no_quorum`, and stay provisional and active. A second story brings the quorum back after six minutes, and wants them all complete.
+
+### Recalls on a slow path
+
+One answer could be 256 kB, which on the story's 60 kbit/s path held live batches up until the gateway left for another edge, again and again.
+
+| Asked at once | Result |
+|---|---|
+| The whole hole | Nothing was refilled |
+| 4 s, oldest first | Complete, and alerts took 4.1 to 5.6 s |
+| 0.75 s, in parts of 15 s, the newest first | Complete, and under 1 s. By our estimate, oldest first would not reach the window before the gateway forgot it |
+
+Seed 10 found that recalled pieces of 1 s moved a confirmed `silent` alert by 0.3 s, since each counts as arriving at its end. They are now 250 ms long.
 
 ## Cost
 
 A passing seed takes 2.3 s of processor time under the `seeds` command, on a loaded machine. In a profile of 20 seeds, the checks took 5% and the gateways 8%.
-A failing seed takes about twice as long, since it waits out promise 3's five minutes. A test on the list of expected failures stops waiting after 30 s.
+A failing seed takes about twice as long, since it waits out promise 3's five minutes.
 
 ## Not checked
 
-- A span declared unjudged. The API has no such thing yet, so a budget of zero excuses no alert.
+- How late an alert is on a starved farm, or after a blackout. Release 0.1.0's checks had limits for some of those.
 - Samples without times, report-on-change on Sparkplug, and good, bad, good with one value and time. The promises don't give one right alert for these.
 - The oracle's roll call covers only a `group by` with no merging step.
-- The list marks every seed `sometimes`, since plain `go test` doesn't fix the order of goroutines. Such an entry's passing is logged, and is no failure.
