@@ -29,6 +29,7 @@ type holes map[sample.Group][]series.Hole
 // lack is what the holes before an alert mean for it.
 type lack struct {
 	assessed bool
+	holes    holes
 	// waitUntil is when the last of them is given up.
 	waitUntil sample.Time
 	// lost says that the farm once had some of that input.
@@ -83,19 +84,23 @@ func (h holes) forget(before sample.Time) {
 }
 
 // assess works out what an alert's input lacked, once the run has passed its time.
-func (r *run) assess(f *finding) {
+func (r *run) assess(f *finding) { r.weigh(f, r.holes) }
+
+// weigh sets an alert's lack from those of some holes that bear on it.
+func (r *run) weigh(f *finding, all holes) {
 	f.lack, f.Without = lack{assessed: true}, nil
 	back := r.bearsOn(f.restless, f.Time)
 	// That nothing was heard stays true, whatever comes later.
 	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
-	for _, g := range slices.SortedFunc(maps.Keys(r.holes), compareGroups) {
+	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {
 		var spans sample.Spans
-		for _, hole := range r.holes[g] {
+		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), lostByFarm(hole.Reason)
 			if span.Empty() || onlySilence && !lost {
 				continue
 			}
 			spans = spans.Add(span)
+			f.holes.add(g, hole)
 			f.lost = f.lost || lost
 			f.waitUntil = max(f.waitUntil, r.givesUp(hole))
 		}

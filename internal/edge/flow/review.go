@@ -204,6 +204,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	if t.front != nil {
 		v.unjudged = v.unjudged.Union(t.front.unjudged)
 		t.front.unjudged = v.unjudged
+		t.mendHoles(v)
 	}
 	if v.agrees {
 		t.amend(v, farm, spoken)
@@ -221,6 +222,19 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	t.reviewAt = time.Now().Add(t.pause + v.took)
 	r.unsecured.add(t)
 	r.sealer.poke()
+}
+
+// mendHoles gives the front, and the alerts that wait for their holes, those that a review has found in their place.
+// The late span may begin before the task's own time, in its warm-up.
+func (t *task) mendHoles(v *review) {
+	read := sample.Span{From: max(v.start, min(t.reviewing.From, v.since)), To: v.done}
+	t.front.holes.replace(read, v.holes)
+	for _, f := range t.front.changed {
+		if len(f.holes) > 0 {
+			f.holes.replace(read, v.holes)
+			t.front.weigh(f, f.holes)
+		}
+	}
 }
 
 // amend takes in a review that stopped short of the front.
@@ -247,7 +261,6 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 		front.changed[id] = f
 	}
 	front.blind = front.blind.Minus(sample.Spans{spoken})
-	front.holes.replace(spoken, v.holes)
 	t.staleThrough = max(t.staleThrough, t.reviewing.To)
 }
 

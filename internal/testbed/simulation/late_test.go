@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -100,4 +101,27 @@ func TestPendingAlertReturnsAfterManyOthers(t *testing.T) {
 			}
 		})
 	}, standing(s.turbines+int(busy.anomaly.For/period)*6*s.turbines))
+}
+
+// The rules are added about 13 s before the origin, and read back from there while their gateways are still away.
+func TestBacklogFromBeforeTheRule(t *testing.T) {
+	for name, backlog := range map[string]func(*script){
+		"at once": func(*script) {},
+		"slowly":  func(s *script) { s.gatewayBits = 4e5 },
+	} {
+		for _, until := range []sample.Time{-12 * second, -8 * second, second} {
+			t.Run(fmt.Sprint(name, " at ", until.Seconds()), func(t *testing.T) {
+				s := small(twoInputs)
+				s.turbines = 1
+				s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: -2 * minute, For: 2*minute + until}}
+				s.trip(twoInputs, 1, 1, 12*second)
+				backlog(s)
+				play(t, s, nil, func(r *run) {
+					if completeAlerts(1)(r); r.alerts[0].Revision != 1 || len(r.alerts[0].Without) > 0 {
+						r.Errorf("got %+v", r.alerts[0])
+					}
+				})
+			})
+		}
+	}
 }
