@@ -70,11 +70,14 @@ func inOrder(table *route.Table, h *held) bool {
 
 func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
 	var heard hearing
-	for stamp, e := range k.log.Since(reported) {
+	for stamp, e := range k.log.Since(reported - log.Stamp(state.Pause)) {
 		if stamp > k.openedAt {
 			break
 		}
 		heard.note(&e, stamp)
+		if stamp <= reported {
+			continue
+		}
 		strays = AddLate(strays, state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(&e), Replaces: true, Stray: true})
 	}
 	k.mu.Lock()

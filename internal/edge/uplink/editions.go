@@ -52,6 +52,20 @@ func (sh *shipped) doubt(spans sample.Spans) {
 	sh.filled, sh.doubted = rest, sh.doubted.Union(sh.filled.Minus(rest))
 }
 
+// splitDoubted has a doubted span taken again in parts, if its piece has both samples and gaps.
+// Only a part without gaps can be checked. It reports whether it did.
+func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time) bool {
+	filled := piece.Filled()
+	if !p.doubted || len(piece.Gaps) == 0 || len(filled) == 0 {
+		return false
+	}
+	sh := s.group(p.group)
+	sh.doubted = sh.doubted.Minus(filled.Holes(p.span))
+	delete(s.pulls, p)
+	s.retry(p, sample.Spans{p.span}, now)
+	return true
+}
+
 // wanting lists the parts of a span that have not been taken. Each is doubted either wholly or not at all.
 func (sh *shipped) wanting(span sample.Span) (parts []sample.Span) {
 	for _, hole := range sh.taken.Holes(span) {

@@ -29,8 +29,8 @@ const (
 	askEarly = 40 * sample.Millisecond
 	// stormPause leaves the machines and the link to a storm's alerts until it has stopped growing.
 	stormPause = 600 * sample.Millisecond
-	// remembered is how long the scheduler knows what headquarters has, beyond the cuts.
-	remembered = 20 * sample.Minute
+	// remembered is how long the scheduler knows what headquarters has, beyond the cuts, for the sake of late alerts.
+	remembered = sample.Hour
 )
 
 // A window is shipped while it is still happening, in pieces that end this long before

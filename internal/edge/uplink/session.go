@@ -253,6 +253,10 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	if len(s.scheduler.pulls) == maxPulls/2 || len(s.scheduler.pulls) == 1 {
 		chans.Signal(s.pump)
 	}
+	if s.scheduler.splitDoubted(p, &piece, sample.Now()) {
+		chans.Signal(s.pump)
+		return nil
+	}
 	if !s.scheduler.pulled(p, &piece, mark.Edition, sample.Now()) {
 		return nil
 	}
