@@ -5,7 +5,7 @@
 //
 // The taker is the edge that a gateway reached. The primary logs the entry and sends a copy on. It
 // acknowledges once its own log has synced and the standby has acknowledged, which that does once its log has.
-// Each sender keeps a ticket until then, and sends again if the receiver changes or a message may be lost.
+// Each sender keeps a ticket until then, and sends again if the receiver changes or says that it lacks it (resend.go).
 //
 // No edge refuses an entry because it is not the right one for it. Entries form a set that only grows,
 // so any two disks will do. What that costs is that a source stage may not have seen an entry. So
@@ -81,6 +81,8 @@ func New(opts Options, l *log.Log) *Keeper {
 	k.Mesh.Handle(mesh.KeepCopy, k.receiveCopy)
 	k.Mesh.Handle(mesh.KeepAck, k.receiveAck)
 	k.Mesh.Handle(mesh.KeepHurry, k.receiveHurry)
+	k.Mesh.Handle(mesh.KeepRemind, k.receiveReminder)
+	k.Mesh.Handle(mesh.KeepUnknown, k.receiveUnknown)
 	k.secure = mesh.NewMethod(k.Mesh, mesh.KeepSecure, k.answerSecure)
 	k.read = mesh.NewMethod(k.Mesh, mesh.KeepRead, k.answerRead)
 	k.export = mesh.NewMethod(k.Mesh, mesh.KeepExport, k.answerExport)

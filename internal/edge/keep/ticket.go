@@ -3,8 +3,6 @@ package keep
 import (
 	"context"
 	"encoding/binary"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +33,7 @@ type ticket struct {
 	generation uint64
 	made, sent time.Time
 	wait       time.Duration
+	reminded   bool // Its receiver has been asked after it, since it was last sent.
 }
 
 // Keep names an entry, and calls kept once two disks have it, unless ctx ends first.
@@ -119,7 +118,7 @@ func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
 // address notes that a ticket is about to be sent, and returns where. The caller holds k.mu.
 func (k *Keeper) address(t *ticket) string {
 	t.to, t.tenure = k.receiver(t)
-	t.generation, t.sent = k.Mesh.Generation(t.to), time.Now()
+	t.generation, t.sent, t.reminded = k.Mesh.Generation(t.to), time.Now(), false
 	return t.to
 }
 
@@ -146,37 +145,6 @@ func paceOf(e *log.Entry) mesh.Pace {
 		return mesh.Now
 	}
 	return mesh.NextBeat
-}
-
-// resend sends again, in their order, the tickets whose receivers have changed or whose answers are overdue.
-func (k *Keeper) resend() {
-	due := map[uint64]*ticket{}
-	to := map[uint64]string{}
-	k.mu.Lock()
-	for number, t := range k.tickets {
-		if t.held == nil && t.ctx.Err() != nil {
-			delete(k.tickets, number)
-			continue
-		}
-		if t.held != nil && time.Since(t.made) > copyPatience {
-			delete(k.tickets, number)
-			t.held.abandoned = true
-			continue
-		}
-		receiver, tenure := k.receiver(t)
-		overdue := time.Since(t.sent) > t.wait
-		if receiver == t.to && tenure == t.tenure && k.Mesh.Generation(t.to) == t.generation && !overdue {
-			continue
-		}
-		if overdue {
-			t.wait = min(2*t.wait, lastResend)
-		}
-		due[number], to[number] = t, k.address(t)
-	}
-	k.mu.Unlock()
-	for _, number := range slices.Sorted(maps.Keys(due)) {
-		k.send(number, due[number], to[number])
-	}
 }
 
 func (k *Keeper) receiveAck(_ string, body []byte) {

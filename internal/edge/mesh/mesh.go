@@ -59,6 +59,8 @@ const (
 	KeepCopy
 	KeepAck
 	KeepHurry
+	KeepRemind
+	KeepUnknown
 	KeepSecure
 	KeepRead
 	KeepExport
