@@ -96,12 +96,21 @@ type Range struct {
 
 // AppendJSON appends what encoding/json would write, several times faster.
 func (s *Sample) AppendJSON(b []byte) []byte {
-	b = s.Stream.append(append(b, `{"stream":"`...))
+	return s.appendReading(s.appendPosition(s.appendStream(b)))
+}
+
+func (s *Sample) appendStream(b []byte) []byte { return s.Stream.append(append(b, `{"stream":"`...)) }
+
+// appendPosition writes what the samples of a run's row have in common.
+func (s *Sample) appendPosition(b []byte) []byte {
 	b = strconv.AppendUint(append(b, `","incarnation":`...), uint64(s.Incarnation), 10)
 	b = strconv.AppendUint(append(b, `,"seq":"`...), s.Seq, 10)
 	b = s.Time.append(append(b, `","time":"`...))
 	b = strconv.AppendInt(append(b, `","source_ns":"`...), s.Source, 10)
-	b = strconv.AppendInt(append(b, `","offset_ns":"`...), s.Offset, 10)
+	return strconv.AppendInt(append(b, `","offset_ns":"`...), s.Offset, 10)
+}
+
+func (s *Sample) appendReading(b []byte) []byte {
 	b = s.Value.AppendJSON(append(b, `","value":`...))
 	b = s.Bits.append(append(b, `,"bits":"`...))
 	b = strconv.AppendUint(append(b, `","quality":`...), uint64(s.Quality), 10)

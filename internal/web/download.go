@@ -107,10 +107,11 @@ func framed(frame byte, parts ...[]byte) []byte {
 
 // chunk is one derived stream or one group.
 type chunk struct {
-	data []byte // Ready to send, unless lines is set.
-	// lines lists the sensors to send as JSON lines, of the runs in data. Lines are 60
-	// times larger than runs, so they are made one sensor at a time.
-	lines   []assemble.StreamID
+	data []byte // Ready to send, unless sensors is set.
+	// sensors lists those to send of lines. Their text is 60 times larger than their
+	// samples, so it is made one sensor at a time.
+	sensors []assemble.StreamID
+	lines   *api.Lines
 	samples int
 	err     error
 }
@@ -146,16 +147,16 @@ func byGroup(streams []assemble.StreamID) iter.Seq[[]assemble.StreamID] {
 	}
 }
 
-// bySensor counts the chunks' samples, and divides those of several lines.
+// bySensor counts the chunks' samples, and divides those of several sensors.
 func (d *download) bySensor(chunks iter.Seq2[chunk, error]) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
 		for c, err := range chunks {
 			d.samples += int64(c.samples)
-			if c.lines == nil && !yield(chunk{data: c.data, err: err}) {
+			if c.sensors == nil && !yield(chunk{data: c.data, err: err}) {
 				return
 			}
-			for one := range slices.Chunk(c.lines, 1) {
-				if !yield(chunk{data: c.data, lines: one}) {
+			for one := range slices.Chunk(c.sensors, 1) {
+				if !yield(chunk{lines: c.lines, sensors: one}) {
 					return
 				}
 			}
@@ -167,23 +168,12 @@ func (d *download) bySensor(chunks iter.Seq2[chunk, error]) iter.Seq[chunk] {
 var texts = sync.Pool{New: func() any { return new([]byte) }}
 
 func textOf(c chunk) (*[]byte, error) {
-	if c.lines == nil {
+	if c.sensors == nil {
 		return &c.data, c.err
 	}
 	text := texts.Get().(*[]byte)
-	*text = appendLines((*text)[:0], c.lines[0], c.data)
+	*text = c.lines.Append((*text)[:0], c.sensors[0].Key.Sensor)
 	return text, nil
-}
-
-func appendLines(dst []byte, id assemble.StreamID, runs []byte) []byte {
-	for r := range sample.Runs(runs) {
-		if one, ok := r.Column(id.Key.Sensor - 1); ok {
-			for s := range api.Samples(id.Farm, id.Key.Turbine, &one) {
-				dst = append(s.AppendJSON(dst), '\n')
-			}
-		}
-	}
-	return dst
 }
 
 func (d *download) encode(group []assemble.StreamID) (out chunk, err error) {
@@ -201,7 +191,10 @@ func (d *download) encode(group []assemble.StreamID) (out chunk, err error) {
 	if d.binary {
 		out.data = framed(api.FrameRaw, le.AppendUint32(le.AppendUint32(nil, uint32(place.Farm)), uint32(place.Turbine)), runs)
 	} else {
-		out.data, out.lines = runs, group
+		out.sensors, out.lines = group, api.NewLines(place.Farm, place.Turbine)
+		for r := range sample.Runs(runs) {
+			out.lines.Add(r)
+		}
 	}
 	return out, nil
 }
