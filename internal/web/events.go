@@ -19,6 +19,8 @@ const (
 	heartbeat = time.Second
 	// batchSize lets a client decode the start of a storm while the rest is being encoded.
 	batchSize = 256
+	// fewEvents go out without waiting for a turn on a processor.
+	fewEvents = 16
 )
 
 // listener is one connection to the feed.
@@ -178,10 +180,22 @@ func (l *listener) sendSlice(found *slice, told map[records.AlertID]bool) error 
 
 // send writes one api.Batch, joining the JSON of its events.
 func (l *listener) send(cursor string, events []*event) error {
-	l.open(cursor)
 	feed, encode := l.Backend.Feed(), l.eventJSON
-	for _, e := range events {
-		l.buffer = append(append(l.buffer, feed.text(e, encode)...), ',')
+	join := func() error {
+		l.open(cursor)
+		for _, e := range events {
+			l.buffer = append(append(l.buffer, feed.text(e, encode)...), ',')
+		}
+		return nil
+	}
+	var err error
+	if len(events) > fewEvents {
+		err = l.compute(l.call, join)
+	} else {
+		err = join()
+	}
+	if err != nil {
+		return err
 	}
 	return l.flush()
 }

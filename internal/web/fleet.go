@@ -44,6 +44,10 @@ func (s *Server) fleet(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.costly(func(*call) (any, error) { return s.describeFleet(fleet), nil })(c)
+}
+
+func (s *Server) describeFleet(fleet Fleet) api.Fleet {
 	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), Farms: []api.Farm{}}
 	if err := s.Backend.Ready(); err != nil {
 		out.Problem = err.Error()
@@ -72,7 +76,7 @@ func (s *Server) fleet(c *call) (any, error) {
 		s.diagnose(&one)
 		out.Farms = append(out.Farms, one)
 	}
-	return out, nil
+	return out
 }
 
 func machinesOf(all []records.EdgeHealth) []api.Machine {
