@@ -6,7 +6,6 @@ package main
 
 import (
 	"crypto/sha256"
-	"debug/buildinfo"
 	"flag"
 	"fmt"
 	"maps"
@@ -19,7 +18,7 @@ import (
 )
 
 func main() {
-	version := flag.String("version", "", "the release, such as 1.0.0 (default: from the commit)")
+	version := flag.String("version", "", "the release, such as 1.0.0 (default: the changelog's first)")
 	arches := flag.String("arch", "amd64,arm64", "the processors")
 	out := flag.String("out", "dist", "the `folder` to write to")
 	flag.Parse()
@@ -32,12 +31,17 @@ func main() {
 var versionForm = regexp.MustCompile(`^[0-9][0-9A-Za-z.+-]*$`)
 
 func release(version string, arches []string, out string) error {
-	if version != "" && !versionForm.MatchString(version) {
-		return fmt.Errorf("-version is a number such as 1.0.0, and not %q", version)
-	}
 	shared, err := sharedFiles()
 	if err != nil {
 		return fmt.Errorf("run this from the repository's root: %w", err)
+	}
+	if version == "" {
+		if version, err = latestRelease(); err != nil {
+			return err
+		}
+	}
+	if !versionForm.MatchString(version) {
+		return fmt.Errorf("a version is a number such as 1.0.0, and not %q", version)
 	}
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return err
@@ -47,7 +51,7 @@ func release(version string, arches []string, out string) error {
 		if arch != "amd64" && arch != "arm64" {
 			return fmt.Errorf("-arch takes amd64 and arm64, and not %q", arch)
 		}
-		program, version, err := build(arch, version)
+		program, err := build(arch, version)
 		if err != nil {
 			return err
 		}
@@ -81,30 +85,31 @@ func goFor(arch string, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// build returns the program, and the version that it says it is.
-func build(arch, version string) ([]byte, string, error) {
+// build returns the program.
+func build(arch, version string) ([]byte, error) {
 	dir, err := os.MkdirTemp("", "windsnap-build-")
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, "windsnap")
 	flags := "-ldflags=-s -w -X github.com/windsnap/windsnap/internal/base/version.release=" + version
 	if _, err := goFor(arch, "build", "-trimpath", "-o", path, flags, "./cmd/windsnap"); err != nil {
-		return nil, "", err
+		return nil, err
 	}
-	if version == "" {
-		info, err := buildinfo.ReadFile(path)
-		if err != nil {
-			return nil, "", err
-		}
-		if version = strings.TrimPrefix(info.Main.Version, "v"); !versionForm.MatchString(version) {
-			return build(arch, "0.0.0-devel") // Go saw no commit, as in a source archive.
-		}
-	}
-	program, err := os.ReadFile(path)
-	return program, version, err
+	return os.ReadFile(path)
 }
+
+// latestRelease returns the changelog's first heading.
+func latestRelease() (string, error) {
+	text, err := os.ReadFile("CHANGELOG.md")
+	_, rest, _ := strings.Cut(string(text), "\n## ")
+	heading, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSpace(heading), err
+}
+
+// sameFolder mends the links between files that are all installed in one folder.
+var sameFolder = strings.NewReplacer("](docs/", "](", "](../CHANGELOG.md", "](CHANGELOG.md", "](../internal/catalog/reference.csv", "](reference.csv")
 
 // sharedFiles reads what is installed beside the program.
 func sharedFiles() (files []file, err error) {
@@ -114,6 +119,9 @@ func sharedFiles() (files []file, err error) {
 	for _, place := range [][2]string{
 		{"packaging/files/*.service", "usr/lib/systemd/system/"},
 		{"docs/*.*", "usr/share/doc/windsnap/"},
+		{"README.md", "usr/share/doc/windsnap/"},
+		{"CHANGELOG.md", "usr/share/doc/windsnap/"},
+		{"internal/catalog/reference.csv", "usr/share/doc/windsnap/"},
 		{"LICEN[CS]E*", "usr/share/doc/windsnap/"},
 	} {
 		paths, _ := filepath.Glob(place[0]) // The patterns are valid.
@@ -121,6 +129,9 @@ func sharedFiles() (files []file, err error) {
 			data, err := os.ReadFile(path)
 			if err != nil {
 				return nil, err
+			}
+			if filepath.Ext(path) == ".md" {
+				data = []byte(sameFolder.Replace(string(data)))
 			}
 			files = append(files, file{place[1] + filepath.Base(path), 0o644, data})
 		}

@@ -1,0 +1,76 @@
+# The journal
+
+One file for each design decision: the problem, what was tried, the figures, and what failed. An entry describes the code of its day.
+[docs/](../README.md#documentation) describes today's.
+
+## The farm's engine
+
+| Entry | Question |
+|---|---|
+| [sample-log](sample-log.md) | How can an acknowledgement mean two disks, at this rate? |
+| [late-input](late-input.md) | How do alerts end up right when input comes late? |
+| [markers](markers.md) | How do markers decide what is in a snapshot? |
+| [reading-field-protocols](reading-field-protocols.md) | How are MQTT and line protocol samples read from the log? |
+| [ledger](ledger.md) | How does Raft survive a disk that forgets? |
+| [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |
+
+## The first engine
+
+Release 0.1.0 kept samples in memory, and never judged a span twice. These say why, and what that cost.
+
+| Entry | Question |
+|---|---|
+| [snapshot-algorithm](snapshot-algorithm.md) | How can a cut reach streams that are not upstream of the alert? |
+| [horizon](horizon.md) | What keeps the data of a detector that is far behind? |
+| [failover](failover.md) | How did alerts resume within 2 s? |
+| [hot-path](hot-path.md) | Where did an edge's processor time go? |
+| [field-protocols](field-protocols.md), [last-values](last-values.md) | How were samples without numbers put in order, and last values kept? |
+| [resend](resend.md) | How were lost spans got back from gateways? |
+| [overload](overload.md) | What went wrong on starved machines? |
+| [first-release](first-release.md) | What did its checks find, and what did it still get wrong? |
+
+## Gateways and rules
+
+| Entry | Question |
+|---|---|
+| [ingest](ingest.md) | Why this batch protocol and client? |
+| [real-clients](real-clients.md) | What broke with stock MQTT and InfluxDB clients? |
+| [language](language.md) | How can a language forgive slips and never guess? |
+| [offers-and-codes](offers-and-codes.md) | How do offered corrections, alarm codes, counters and renames work? |
+| [stages](stages.md) | How can every step be recomputed, bit for bit? |
+
+## The link
+
+| Entry | Question |
+|---|---|
+| [transport](transport.md) | Why paced UDP with repairs, and not TCP? |
+| [codec](codec.md) | How small can samples be made? |
+| [scheduler](scheduler.md) | What is sent first? |
+| [late-alerts](late-alerts.md) | Why did a storm's alerts reach headquarters late? |
+| [reconnecting](reconnecting.md) | How does a farm change headquarters machines quickly? |
+
+## Headquarters and people
+
+| Entry | Question |
+|---|---|
+| [archive](archive.md) | How are snapshots stored and replicated? |
+| [verification](verification.md), [manifest](manifest.md) | When may headquarters say complete, also if samples come late? |
+| [hq-memory](hq-memory.md) | Why did its memory grow? |
+| [api](api.md) | Why this API, and these sign-ins? |
+| [pages](pages.md) | How does a huge snapshot open as fast as a small one? |
+| [shown-is-true](shown-is-true.md) | How does what is shown stay true? |
+| [exports](exports.md) | How can an export be checked, whatever its format? |
+| [joining](joining.md) | How do machines join, renew and get revoked? |
+| [manual](manual.md) | How are the API's description and the settings page kept true? |
+
+## Testing and measuring
+
+| Entry | Question |
+|---|---|
+| [testbed](testbed.md), [signals](signals.md) | How are real clusters and their turbines simulated? |
+| [checker](checker.md) | How are the promises checked from outside? |
+| [simulation](simulation.md), [replaying-seeds](replaying-seeds.md) | How does the whole system run in virtual time, the same each time? |
+| [strict-checks](strict-checks.md), [audit](audit.md) | What did the checks excuse, and who checked them? |
+| [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
+| [baseline](baseline.md) | What are the figures compared with? |
+| [scale](scale.md) | What happened on a fleet of real machines? |
