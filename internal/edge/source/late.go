@@ -20,6 +20,9 @@ const (
 	reportPause = 50 * time.Millisecond
 	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
 	reportPatience = 5 * time.Second
+	// One report sifts at most mostSifted suspects, and for siftFor. Rules must not wait for that.
+	mostSifted = 64
+	siftFor    = 20 * time.Millisecond
 )
 
 // suspect is an entry that has landed behind the frontier of some kinds. It may only be a resend.
@@ -106,15 +109,37 @@ func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64
 }
 
 // sift adds to a list the suspects that really change what their channels have brought.
+// That only saves work, so those that it has no time for are listed whole.
 func (s *Stages) sift(late []state.Late) []state.Late {
 	s.mu.Lock()
 	suspects := s.suspects
 	s.suspects = nil
 	s.mu.Unlock()
+	began := time.Now()
 	for i := range suspects {
-		late = s.siftOne(late, &suspects[i])
+		if i < mostSifted && time.Since(began) < siftFor {
+			late = s.siftOne(late, &suspects[i])
+		} else {
+			late = s.addUnsifted(late, &suspects[i])
+		}
 	}
 	return late
+}
+
+// addUnsifted lists all that a suspect could change.
+func (s *Stages) addUnsifted(late []state.Late, one *suspect) []state.Late {
+	e := &one.entry
+	shapes, read := s.readSoFar(e.Turbine, one.kinds)
+	var hull sample.Span
+	for i, shape := range shapes {
+		span := series.Around(shape, e.Span)
+		if shape.OnChange && e.Form == log.Field {
+			span.To = sample.Forever
+		}
+		span.To = min(span.To, read[i])
+		hull = hull.Hull(span)
+	}
+	return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: hull, Replaces: true})
 }
 
 func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
