@@ -85,10 +85,23 @@ func (j *judge) pastBlackouts(from, count record.Time) record.Time {
 	for _, f := range j.Faults {
 		isBlackout := f.Type == record.Kill && len(f.Machines) == story.Edges
 		if isBlackout && f.From <= from+count+2*record.Tick {
-			from = max(from, f.To+afterOneEdge)
+			from = max(from, j.upAgain(f)+afterOneEdge)
 		}
 	}
 	return from
+}
+
+// upAgain is when a farm first acknowledged anything after a blackout. Until then it was still starting.
+func (j *judge) upAgain(blackout record.Fault) record.Time {
+	first := blackout.To + afterSeveral
+	for _, g := range j.Gateways {
+		for _, m := range g.Messages {
+			if m.Taken >= blackout.To {
+				first = min(first, m.Taken)
+			}
+		}
+	}
+	return first
 }
 
 // lastArrival is the latest that an edge can have read something of a gateway, once its fault had begun.
