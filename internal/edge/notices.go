@@ -107,7 +107,7 @@ func (n *notices) run(ctx context.Context) {
 	defer work.Wait()
 	work.Go(func() { n.runSaves(ctx) })
 	work.Go(func() { n.runAdoptions(ctx) })
-	var told map[string]mesh.Status
+	var told map[string]listener
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
 		told = n.tellNewcomers(told)
 	}
@@ -154,18 +154,22 @@ func (n *notices) runAdoptions(ctx context.Context) {
 	}
 }
 
-// tellNewcomers gives the notices to each edge that has started or come into reach since the last call, whose result it takes.
-func (n *notices) tellNewcomers(told map[string]mesh.Status) map[string]mesh.Status {
-	statuses := n.mesh.Statuses()
-	for name, status := range statuses {
-		if name == n.name || told[name].Boot == status.Boot {
+// listener changes whenever an edge may have missed a message.
+type listener struct{ boot, generation uint64 }
+
+// tellNewcomers gives the notices to each edge that may have missed them since the last call, whose result it takes.
+func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
+	listeners := map[string]listener{}
+	for name, status := range n.mesh.Statuses() {
+		listeners[name] = listener{status.Boot, n.mesh.Generation(name)}
+		if name == n.name || told[name] == listeners[name] {
 			continue
 		}
 		if list := n.replica.pendingNotices(); len(list) > 0 {
 			n.mesh.SendRecord(name, mesh.Notices, list)
 		}
 	}
-	return statuses
+	return listeners
 }
 
 // showPending announces the alerts that the ledger has never had.

@@ -26,9 +26,10 @@ type run struct {
 
 	open map[plan.Key][]*finding // The alerts of each episode, oldest first.
 	// changed has the alerts that the ledger may not have as the run finds them, or that are not yet sure.
-	changed map[records.AlertID]*finding
-	clears  []*finding // Those that people have cleared after done, by that time.
-	events  []stage.Event
+	changed  map[records.AlertID]*finding
+	believed []*finding // Those that stood when it began, and were raised after since.
+	clears   []*finding // Those that people have cleared after done, by that time.
+	events   []stage.Event
 
 	// pin is the start of the earliest window that an opening marker has announced, and kept that of the outputs.
 	pin, kept sample.Time
@@ -57,10 +58,9 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r := &run{spec: s, since: since, pin: sample.Forever, open: map[plan.Key][]*finding{}, changed: map[records.AlertID]*finding{}}
 	for _, f := range believed {
 		if f.activeAt(since) {
-			own := *f
-			own.Ended = 0
-			r.open[f.Key] = append(r.open[f.Key], &own)
-			r.changed[f.id] = &own
+			r.takeOn(f)
+		} else if f.Time > since {
+			r.believed = append(r.believed, f)
 		}
 	}
 	r.clears = slices.DeleteFunc(clears, func(f *finding) bool { return f.stopped <= since })
@@ -84,6 +84,29 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	}
 	r.stages.Resume(since, episodes)
 	return r
+}
+
+// takeOn has the run follow the episode of an alert that it has not raised.
+func (r *run) takeOn(f *finding) *finding {
+	own := *f
+	own.Ended = 0
+	r.open[f.Key] = append(r.open[f.Key], &own)
+	r.changed[f.id] = &own
+	return &own
+}
+
+// continues reports whether a new finding is only the rest of an episode that is believed in, whose start
+// the run could not see because the farm has since lost those samples. It takes that episode on.
+func (r *run) continues(f *finding) (does bool) {
+	for _, b := range r.believed {
+		own := r.changed[b.id]
+		unseen := b.Key == f.Key && b.Time < f.Time && b.activeAt(f.Time) && (own == nil || own.absent)
+		if unseen && r.holes.lostIn(r.bearsOn(b.Time, b.Time)) {
+			r.takeOn(b).inherited = true
+			does = does || b.Severity >= f.Severity
+		}
+	}
+	return does
 }
 
 func (f *finding) activeAt(t sample.Time) bool {
@@ -211,6 +234,9 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	}}
 	for _, cleared := range r.clears {
 		cleared.absent = cleared.absent && cleared.id != f.id
+	}
+	if r.continues(f) {
+		return raised
 	}
 	r.assess(f)
 	r.open[e.Key] = append(r.open[e.Key], f)
