@@ -29,6 +29,7 @@ type held struct {
 	kinds    sample.Kinds
 	span     sample.Span
 	hurried  bool
+	content  content
 
 	from    sender
 	origin  origin // This edge itself, unless the entry came as a copy.
@@ -78,36 +79,16 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 		return
 	}
 	h := &held{
-		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e),
+		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), content: contentOf(e),
 		hurried: paceOf(e) == mesh.Now, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
 	needsCopy := !h.copied
 
-	k.arriving.Lock()
-	stamp, err := k.log.Append(*e)
-	if err != nil {
-		k.mu.Lock()
-		k.noteOutcome(h)
-		k.mu.Unlock()
-		k.Arrived(e) // Alerting goes on without a disk.
-		k.arriving.Unlock()
+	if !k.takeRepeat(h) && !k.logAndFeed(e, h, copyOf) {
 		return
 	}
-	h.stamp = stamp
-	h.origin = origin{edge: k.Self, stamp: stamp, placedAt: table.PlacedAt}
-	if copyOf != nil && !h.primary {
-		h.origin = *copyOf
-	}
-	k.mu.Lock()
-	k.unsafe = append(k.unsafe, h)
-	k.holding[from] = true
-	k.audit.open = append(k.audit.open, h)
-	k.audit.heard.note(e, stamp)
-	k.mu.Unlock()
-	k.Arrived(e)
-	k.arriving.Unlock()
-
+	stamp := h.stamp
 	if needsCopy {
 		k.issue(&ticket{entry: *e, held: h})
 	}
@@ -116,6 +97,42 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	} else if h.hurried {
 		k.log.Hurry()
 	}
+}
+
+// takeRepeat reports whether the log has an entry already. It then only has to be made safe.
+func (k *Keeper) takeRepeat(h *held) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	h.stamp = k.repeats[h.content]
+	if h.stamp == 0 {
+		return false
+	}
+	k.unsafe, k.holding[h.from] = append(k.unsafe, h), true
+	return true
+}
+
+// logAndFeed reports whether the log has taken an entry. The source stage gets it either way, so alerting goes on without a disk.
+func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
+	k.arriving.Lock()
+	defer k.arriving.Unlock()
+	defer k.Arrived(e)
+	stamp, err := k.log.Append(*e)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil {
+		k.noteOutcome(h)
+		return false
+	}
+	h.stamp = stamp
+	h.origin = origin{edge: k.Self, stamp: stamp, placedAt: h.placedAt}
+	if copyOf != nil && !h.primary {
+		h.origin = *copyOf
+	}
+	k.unsafe, k.holding[h.from] = append(k.unsafe, h), true
+	k.repeats.add(h.content, stamp)
+	k.audit.open = append(k.audit.open, h)
+	k.audit.heard.note(e, stamp)
+	return true
 }
 
 // reach is the span in which an entry can change what a rule sees.
@@ -144,6 +161,9 @@ func (k *Keeper) settle(answers []answer) []answer {
 		}
 		h.safe = h.copied
 		k.noteOutcome(h)
+		if h.safe {
+			delete(k.repeats, h.content)
+		}
 		delete(k.holding, h.from)
 		for _, waiter := range h.waiters {
 			answers = append(answers, answer{call: waiter})

@@ -63,10 +63,11 @@ type Keeper struct {
 	mu         sync.Mutex
 	lastTicket uint64
 	tickets    map[uint64]*ticket
-	unsafe     []*held              // Logged here, and not yet known to be on two disks. By rising stamp.
+	unsafe     []*held              // Logged here, and not yet known to be on two disks.
 	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	unkept     map[int]time.Time    // By turbine: when its last entry for a source stage here failed to get onto two disks.
+	repeats    repeats
 	audit      audit
 	spares     spares
 }
@@ -74,7 +75,7 @@ type Keeper struct {
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{Options: opts, log: l, moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{}}
-	k.unkept = map[int]time.Time{}
+	k.unkept, k.repeats = map[int]time.Time{}, repeats{}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
 	k.openedAt = l.Last()
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // resend sends again, in their order, the tickets whose receivers have changed. If an answer is only overdue, it
@@ -14,6 +15,7 @@ func (k *Keeper) resend() {
 	var moved []uint64
 	reminders := map[string][]uint64{}
 	k.mu.Lock()
+	k.repeats.forget(sample.Now() - repeatsFor)
 	for number, t := range k.tickets {
 		if k.givesUp(t) {
 			delete(k.tickets, number)
