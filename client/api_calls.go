@@ -238,6 +238,11 @@ func (a *API) Retire(ctx context.Context, name string) error {
 	return a.remove(ctx, "/machines/", name)
 }
 
+// Reception returns what a turbine's gateways are sending. A farm of zero means the only one.
+func (a *API) Reception(ctx context.Context, farm int, turbine string) (api.Reception, error) {
+	return apiGet[api.Reception](ctx, a, "/turbines/"+url.PathEscape(turbine)+"/sensors", apiQuery("farm", farm))
+}
+
 // Offsets returns the corrections of a turbine's clocks, oldest first. Use the API of the turbine's farm.
 func (a *API) Offsets(ctx context.Context, turbine string) ([]api.Offset, error) {
 	return apiGet[[]api.Offset](ctx, a, "/turbines/"+url.PathEscape(turbine)+"/offsets", nil)

@@ -44,7 +44,7 @@ func fleetCommand() *cobra.Command {
 	})
 	retire.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask first")
 	retire.Flags().BoolVar(&lose, "lose-data", false, "also if it may hold snapshots that are not yet sent")
-	cmd.AddCommand(retire, offsetCommand())
+	cmd.AddCommand(retire, offsetCommand(), sensorsCommand())
 	return cmd
 }
 

@@ -55,6 +55,10 @@ func (b backend) Fleet(ctx context.Context) (web.Fleet, error) {
 	return web.Fleet{Farms: []web.Farm{b.survey(ctx)}}, nil
 }
 
+func (b backend) Reception(ctx context.Context, _, turbine int) (*records.Reception, error) {
+	return b.reception(ctx, turbine)
+}
+
 func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]records.Probe, error) {
 	if farmID != b.opts.Settings.Farm {
 		return nil, fmt.Errorf("%w: this is farm %d; ask headquarters about farm %d", web.ErrNotFound, b.opts.Settings.Farm, farmID)

@@ -78,8 +78,10 @@ type Edge struct {
 	counters ingest.Counters
 	intake   intake
 
-	inspect *mesh.Method[struct{}, inspection]
-	probe   *mesh.Method[records.Ask, []records.Probe]
+	inspect  *mesh.Method[struct{}, inspection]
+	probe    *mesh.Method[records.Ask, []records.Probe]
+	refusals *mesh.Method[int, []records.Refusal]
+	asking   chan struct{} // Full while the logs are read for somebody's question.
 	control
 }
 
@@ -166,6 +168,8 @@ func (e *Edge) wire(ctx context.Context) {
 	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: e.opts.Settings.HQ, Dial: e.opts.Dial, Farm: uplinkFarm{e}, Log: logger})
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)
+	e.refusals = mesh.NewMethod(e.mesh, mesh.Refusals, e.answerRefusals)
+	e.asking = make(chan struct{}, 1)
 }
 
 // Web returns the edge's API server.

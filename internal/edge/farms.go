@@ -59,6 +59,10 @@ func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.Rule
 	return found.Health, found.Rules
 }
 
+func (f uplinkFarm) Reception(ctx context.Context, turbine int) (*records.Reception, error) {
+	return f.reception(ctx, turbine)
+}
+
 func (f uplinkFarm) Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
 	return f.probeRule(ctx, rule, turbine)
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// answerWithin is how long a farm has to answer a question.
-const answerWithin = 10 * time.Second
-
 // note goes through the archive's log without being stored, so that a question
 // reaches whichever machine has the farm's connection, and the answer comes back.
 type note struct {
@@ -51,6 +48,26 @@ func (h *HQ) noted(data []byte) {
 
 // Probe asks a farm for the current value at each step of a rule on one turbine.
 func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]records.Probe, error) {
+	answer, err := h.askIfUp(ctx, farm, records.Ask{Rule: rule, Turbine: turbine})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Probes, nil
+}
+
+// Reception asks a farm what it has lately had from a turbine's gateways.
+func (h *HQ) Reception(ctx context.Context, farm, turbine int) (*records.Reception, error) {
+	answer, err := h.askIfUp(ctx, farm, records.Ask{Turbine: turbine, Reception: true})
+	if err != nil {
+		return nil, err
+	}
+	if answer.Reception == nil {
+		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can show its sensors", web.ErrRefused, farm)
+	}
+	return answer.Reception, nil
+}
+
+func (h *HQ) askIfUp(ctx context.Context, farm int, ask records.Ask) (*records.Answer, error) {
 	v := h.view()
 	if v == nil {
 		return nil, errCatchingUp
@@ -58,11 +75,7 @@ func (h *HQ) Probe(ctx context.Context, farm, rule, turbine int) ([]records.Prob
 	if !v.farms[farm].linkUp(sample.Now()) {
 		return nil, fmt.Errorf("%w: farm %d's link is down, so only the farm's own page can show its values", web.ErrRefused, farm)
 	}
-	answer, err := h.ask(ctx, farm, records.Ask{Rule: rule, Turbine: turbine})
-	if err != nil {
-		return nil, err
-	}
-	return answer.Probes, nil
+	return h.ask(ctx, farm, ask)
 }
 
 func (h *HQ) ask(ctx context.Context, farm int, ask records.Ask) (*records.Answer, error) {
@@ -85,8 +98,8 @@ func (h *HQ) ask(ctx context.Context, farm int, ask records.Ask) (*records.Answe
 			return nil, fmt.Errorf("%w: %s", web.ErrRefused, a.Error)
 		}
 		return a, nil
-	case <-time.After(answerWithin):
-		return nil, fmt.Errorf("%w: farm %d did not answer within %s", web.ErrRefused, farm, answerWithin)
+	case <-time.After(records.AnswerWithin):
+		return nil, fmt.Errorf("%w: farm %d did not answer within %s", web.ErrRefused, farm, records.AnswerWithin)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -44,6 +44,8 @@ type Backend interface {
 	Rule(id, version int) (*records.Rule, *catalog.Catalog)
 	// Fleet returns the latest health and rule coverage.
 	Fleet(ctx context.Context) (Fleet, error)
+	// Reception returns what a farm that this machine knows has lately had from a turbine's gateways.
+	Reception(ctx context.Context, farm, turbine int) (*records.Reception, error)
 	// Probe returns the current value at each step of a rule on one turbine.
 	Probe(ctx context.Context, farm, rule, turbine int) ([]records.Probe, error)
 

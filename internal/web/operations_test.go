@@ -74,6 +74,7 @@ var operations = []operation{
 
 	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
 	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", path: "/machines/hq2"},
+	{id: "showReception", route: "GET /turbines/{turbine}/sensors", summary: "What a turbine's gateways are sending, and what was refused", query: "farm", gives: api.Reception{}, path: "/turbines/1/sensors"},
 	{id: "setOffset", route: "POST /turbines/{turbine}/offsets", summary: "Correct a turbine's clock", where: atFarm, takes: api.Offset{}, gives: []api.Offset{}, path: "/turbines/1/offsets", body: `{"offset_ns":"5000000000"}`},
 	{id: "listOffsets", route: "GET /turbines/{turbine}/offsets", summary: "A turbine's clock offsets", where: atFarm, gives: []api.Offset{}, path: "/turbines/1/offsets"},
 	{id: "inject", route: "POST /faults", summary: "Inject a fault into an edge whose settings allow it", where: atFarm, takes: api.Fault{}, body: `{"type":"stall_rule","rule":1,"seconds":1}`},

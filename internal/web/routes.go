@@ -74,6 +74,7 @@ func (s *Server) routes() []Route {
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.v1("DELETE /machines/{name}", api.Admin, s.retire),
+		s.v1("GET /turbines/{turbine}/sensors", api.Viewer, s.showReception),
 		s.v1("GET /turbines/{turbine}/offsets", api.Viewer, s.listOffsets),
 		s.v1("POST /turbines/{turbine}/offsets", api.Admin, s.setOffset),
 		s.v1("GET /codes", api.Admin, s.atHQ(s.listCodes)),

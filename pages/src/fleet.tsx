@@ -94,7 +94,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
             : <><Tag tone="bad">Down</Tag> {farm.last_contact ? `for ${duration(between(farm.last_contact, fleet.now))}` : "never heard from"}</>}
         </td>
         <td class={old}>{live < farm.edges.length ? <Tag tone="bad">{live} of {farm.edges.length} live</Tag> : `${live} live`}</td>
-        <td class={`num ${old}`}>{count(farm.sensors_seen)} <span class="quiet">of {count(farm.sensors_due)}</span></td>
+        <td class={`num ${old}`}><a href={`/sensors?farm=${farm.id}`} title="See each sensor">{count(farm.sensors_seen)}</a> <span class="quiet">of {count(farm.sensors_due)}</span></td>
         <td class={`num ${old}`}>{farm.backlog_bytes ? bytes(farm.backlog_bytes) : "none"}</td>
         <td class={`num ${old}`}>{farm.oldest_unsent ? duration(between(farm.oldest_unsent, fleet.now)) : "–"}</td>
         <td class={`num ${old}`}>{count(farm.open_cuts)}</td>

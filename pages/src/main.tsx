@@ -11,6 +11,7 @@ import type { Fleet, Node } from "./lib/types";
 import { clock, sentence } from "./lib/words";
 import { RulesPage } from "./rules/list";
 import { RulePage } from "./rules/page";
+import { SensorsPage } from "./sensors";
 import { FirstAlert, SnapshotPage } from "./snapshot/page";
 
 const Brand = () => <a class="brand" href="/"><img src="/assets/icon.svg" alt="" />windsnap</a>;
@@ -32,6 +33,7 @@ function SignIn() {
 
 function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
   if (section === "fleet") return <FleetPage />;
+  if (section === "sensors") return <SensorsPage search={search} />;
   if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage />;
   if (section === "snapshots") return <FirstAlert snapshot={id!} />;
   return id ? <SnapshotPage key={id} id={id} search={search} /> : <AlertsPage search={search} />;

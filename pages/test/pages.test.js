@@ -206,7 +206,7 @@ test("a link keeps the chosen plots, and one that names others still opens", asy
 
 test("every page can be used on a tablet and on a phone", async () => {
   const narrowest = (selector) => page.locator(selector).evaluateAll((all) => Math.min(...all.map((e) => e.getBoundingClientRect().width)));
-  const parts = { "/alerts": ".alert-row .what", [`/alerts/${hot.id}`]: ".plot .u-over", "/rules": ".rules .what", "/rules/1": ".editor", "/fleet": ".figures" };
+  const parts = { "/alerts": ".alert-row .what", [`/alerts/${hot.id}`]: ".plot .u-over", "/rules": ".rules .what", "/rules/1": ".editor", "/fleet": ".figures", "/sensors?turbine=1": ".card table" };
   for (const width of [1280, 1024, 768, 360]) {
     await page.setViewportSize({ width, height: 800 });
     for (const [path, selector] of Object.entries(parts)) {
@@ -219,6 +219,19 @@ test("every page can be used on a tablet and on a phone", async () => {
     }
   }
   await page.setViewportSize({ width: 1440, height: 900 });
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
+});
+
+test("the Sensors page gives each sensor's value and real rate", async () => {
+  await page.goto(`${site.hq}/fleet`);
+  await page.getByTitle("See each sensor").click();
+  await page.getByLabel("Turbine's number or name").fill("T99");
+  await press("Show now");
+  await see('Farm 1 has no turbine "T99".');
+  await page.getByLabel("Turbine's number or name").fill("T1");
+  await press("Show now");
+  await page.getByLabel("Find a sensor").fill("gearbox oil temp");
+  await shows(page.locator("tbody"), /^gearbox oil temp.*\s[\d.]+ °C\s+[\d:]+\s+10 Hz\s+10 Hz/);
   await page.goto(`${site.hq}/alerts/${hot.id}`);
 });
 

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Counter names one count, such as {"influx", "unknown_sensor"}.
@@ -17,19 +19,7 @@ type Counters struct {
 
 	mu     sync.Mutex
 	counts map[Counter]uint64
-}
-
-// Add counts n refusals.
-func (c *Counters) Add(protocol, reason string, n int) {
-	if c == nil || n == 0 {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.counts == nil {
-		c.counts = map[Counter]uint64{}
-	}
-	c.counts[Counter{protocol, reason}] += uint64(n)
+	recent map[records.Refused]records.Refusal
 }
 
 // Read returns a copy of the counts.

@@ -189,7 +189,7 @@ func (g *gateway) takeRecalled(body []byte) error {
 	}
 	answer, refusal := g.checkRecalled(body)
 	if refusal != nil {
-		g.Counters.Add("batch", refusal.Code, 1)
+		g.count(refusal)
 	}
 	select {
 	case g.refill.answers <- answer:

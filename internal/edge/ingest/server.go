@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -56,14 +57,14 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 	mtls.Serve(ctx, l, func(conn net.Conn) {
 		defer open.Add(-1)
 		if open.Add(1) > maxConnections {
-			options.Counters.Add("batch", "too_many_connections", 1)
+			options.Counters.Refuse(records.Refused{Protocol: protocol, Reason: "too_many_connections"}, 1, "the edge has too many connections")
 			return
 		}
 		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1)}
 		g.window.room = make(chan struct{}, 1)
 		if err := g.authenticate(ctx, config); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
-				options.Counters.Add("batch", "handshake", 1)
+				options.Counters.Refuse(records.Refused{Protocol: protocol, Reason: "handshake"}, 1, err.Error())
 				options.Log.Warn("gateway failed its TLS handshake", "from", conn.RemoteAddr(), "error", err)
 			}
 			return
@@ -253,7 +254,7 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 	}
 	if stray != nil {
 		stray.Batch = g.batches
-		g.Counters.Add("batch", stray.Code, 1)
+		g.count(stray)
 		if now-g.complained >= complainEvery {
 			g.complained = now
 			return g.complain(stray)
@@ -313,6 +314,13 @@ func (g *gateway) send(message []byte) error {
 	return err
 }
 
+// protocol is this server's name in counts of refusals.
+const protocol = "batch"
+
+func (g *gateway) count(refusal *batchproto.Error) {
+	g.Counters.Refuse(records.Refused{Protocol: protocol, Gateway: g.peer.Name, Reason: refusal.Code, Turbine: g.source.Turbine}, 1, refusal.Message)
+}
+
 func (g *gateway) complain(e *batchproto.Error) error {
 	if e.Code != batchproto.CodeNotReady {
 		g.Log.Warn("refused data from a gateway", "gateway", g.peer.Name, "turbine", g.source.Turbine, "error", e)
@@ -327,7 +335,7 @@ func (g *gateway) refuse(err error) {
 		refusal, ok = malformed("%v", err), true
 	}
 	if ok {
-		g.Counters.Add("batch", refusal.Code, 1)
+		g.count(refusal)
 		ok = g.complain(refusal) == nil
 	}
 	g.writing <- struct{}{} // Never released, so no status follows.

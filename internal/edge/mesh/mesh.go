@@ -71,6 +71,7 @@ const (
 	Notices
 	Inspect
 	Probe
+	Refusals
 )
 
 // Status is what an edge says of itself.

@@ -125,9 +125,17 @@ func (s *session) resend(ids []records.AlertID) error {
 func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 	answer := records.Answer{N: ask.N}
 	var err error
-	if ask.Kinds != nil {
+	ctx, cancel := context.WithTimeout(ctx, records.AnswerWithin)
+	defer cancel()
+	switch {
+	case ask.Kinds != nil:
 		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
-	} else if answer.Probes, err = s.Farm.Probe(ctx, ask.Rule, ask.Turbine); err != nil {
+	case ask.Reception:
+		answer.Reception, err = s.Farm.Reception(ctx, ask.Turbine)
+	default:
+		answer.Probes, err = s.Farm.Probe(ctx, ask.Rule, ask.Turbine)
+	}
+	if err != nil {
 		answer.Error = err.Error()
 	}
 	return s.conn.Send(records.Pack(records.Up{Answer: &answer}), satlink.Bulk, 0)

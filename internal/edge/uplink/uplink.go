@@ -37,6 +37,8 @@ type Farm interface {
 	// Inspect returns the state of the farm's machines and rules.
 	Inspect(ctx context.Context) (records.Health, []records.RuleStatus)
 	Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error)
+	// Reception returns what the farm has lately had from a turbine's gateways.
+	Reception(ctx context.Context, turbine int) (*records.Reception, error)
 	// Readings returns the current values of some kinds, on the turbines that have any.
 	Readings(ctx context.Context, kinds []sample.KindID) []records.Reading
 }

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"time"
+
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -136,19 +138,25 @@ type Relay struct {
 }
 
 // Ask asks for the current value at each step of a rule on one turbine or, if Kinds
-// is set, for the current values of those kinds on every turbine.
+// is set, for the current values of those kinds on every turbine. With Reception,
+// it asks for that of the turbine.
 type Ask struct {
 	N             uint64
 	Rule, Turbine int
 	Kinds         []sample.KindID `cbor:",omitempty"`
+	Reception     bool            `cbor:",omitempty"`
 }
+
+// AnswerWithin is how long a farm has to answer an Ask.
+const AnswerWithin = 10 * time.Second
 
 // Answer answers an Ask.
 type Answer struct {
-	N        uint64
-	Probes   []Probe
-	Readings []Reading `cbor:",omitempty"`
-	Error    string    `cbor:",omitempty"`
+	N         uint64
+	Probes    []Probe
+	Readings  []Reading  `cbor:",omitempty"`
+	Reception *Reception `cbor:",omitempty"`
+	Error     string     `cbor:",omitempty"`
 }
 
 // Reading is the latest value of each of a group's sensors, NaN where it is unknown.

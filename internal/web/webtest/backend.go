@@ -26,18 +26,19 @@ type Backend struct {
 
 // State is all that a Backend holds.
 type State struct {
-	Config   *records.Config
-	Catalogs map[int]*catalog.Catalog
-	History  []web.RuleChange
-	Alerts   map[records.AlertID]web.Alert
-	Pieces   assemble.PieceFunc
-	Shelves  []records.Shelf
-	Records  web.RecordSet
-	Policy   web.Policy
-	Fleet    web.Fleet
-	Faults   []api.Fault
-	Retired  []string
-	Clocks   map[int][]records.Clock
+	Config    *records.Config
+	Catalogs  map[int]*catalog.Catalog
+	History   []web.RuleChange
+	Alerts    map[records.AlertID]web.Alert
+	Pieces    assemble.PieceFunc
+	Shelves   []records.Shelf
+	Records   web.RecordSet
+	Policy    web.Policy
+	Fleet     web.Fleet
+	Faults    []api.Fault
+	Retired   []string
+	Clocks    map[int][]records.Clock
+	Reception records.Reception
 	// CutOff, if set, is what Ready says, and how Write fails.
 	CutOff error
 }
@@ -244,4 +245,9 @@ func (b *Backend) SetPolicy(_ context.Context, p web.Policy) error {
 		s.Policy = p
 		return nil
 	})
+}
+
+// Reception gives the same for every turbine.
+func (b *Backend) Reception(context.Context, int, int) (*records.Reception, error) {
+	return new(read(b, func(s *State) records.Reception { return s.Reception })), nil
 }

@@ -64,8 +64,9 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 		for _, noteKept := range afterwards {
 			noteKept()
 		}
-		for reason, t := range w.refused {
-			w.in.Refused(w.protocol, w.who.Name, reason, t.n, t.example)
+		for what, t := range w.refused {
+			what.Protocol, what.Gateway = w.protocol, w.who.Name
+			w.in.refused(what, t.n, t.example)
 		}
 		return nil
 	}

@@ -111,8 +111,12 @@ func (in *Inputs) Identify(state *tls.ConnectionState, token string) (trust.Iden
 
 // Refused counts refusals, and logs one every few seconds at most.
 func (in *Inputs) Refused(protocol, gateway, reason string, n int, example string) {
-	in.Counters.Add(protocol, reason, n)
+	in.refused(records.Refused{Protocol: protocol, Gateway: gateway, Reason: reason}, n, example)
+}
+
+func (in *Inputs) refused(what records.Refused, n int, example string) {
+	in.Counters.Refuse(what, n, example)
 	if now, last := int64(sample.Now()), in.warned.Load(); now-last >= int64(5*sample.Second) && in.warned.CompareAndSwap(last, now) {
-		in.Log.Warn("refused data from a gateway", "protocol", protocol, "gateway", gateway, "count", n, "error", example)
+		in.Log.Warn("refused data from a gateway", "protocol", what.Protocol, "gateway", what.Gateway, "count", n, "error", example)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -41,7 +42,7 @@ type Write struct {
 	index    *index
 	parts    []*Part
 	count    int
-	refused  map[string]*tally
+	refused  map[records.Refused]*tally
 	problems map[int]Problem
 }
 
@@ -50,6 +51,9 @@ type Problem struct {
 	Place           int
 	Reason, Message string
 }
+
+// maxTallies is how many unknown tags of one write are counted one by one.
+const maxTallies = 256
 
 type tally struct {
 	n       int
@@ -64,7 +68,7 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	}
 	return &Write{
 		Arrived: sample.Now(), in: in, protocol: protocol, who: who, index: x,
-		refused: map[string]*tally{}, problems: map[int]Problem{},
+		refused: map[records.Refused]*tally{}, problems: map[int]Problem{},
 	}, nil
 }
 
@@ -76,14 +80,21 @@ func (w *Write) Len() int { return w.count }
 
 // Refuse records one refusal. It calls describe only if the words are needed.
 func (w *Write) Refuse(place int, reason string, describe func() string) {
-	t := w.refused[reason]
+	w.refuse(place, records.Refused{Reason: reason}, describe)
+}
+
+func (w *Write) refuse(place int, what records.Refused, describe func() string) {
+	if w.refused[what] == nil && len(w.refused) >= maxTallies {
+		what = records.Refused{Reason: what.Reason}
+	}
+	t := w.refused[what]
 	if t == nil {
 		t = &tally{example: describe()}
-		w.refused[reason] = t
+		w.refused[what] = t
 	}
 	t.n++
 	if _, have := w.problems[place]; !have && len(w.problems) < maxProblems {
-		w.problems[place] = Problem{place, reason, describe()}
+		w.problems[place] = Problem{place, what.Reason, describe()}
 	}
 }
 
@@ -147,7 +158,8 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 			p.addNotice(s, series.Doubt, min(r.Time, w.Arrived))
 		}
 	case !known:
-		w.Refuse(place, UnknownSensor, func() string { return w.index.whyUnknown(p.entry, string(name)) })
+		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
+		w.refuse(place, unknown, func() string { return w.index.whyUnknown(p.entry, string(name)) })
 	case r.Time != NoTime && (r.Time < year1990 || r.Time > year2200):
 		w.Refuse(place, Malformed, func() string {
 			return fmt.Sprintf("the time reads as %s: check its unit, and the source's clock", r.Time.UTC().Format(time.DateOnly))

@@ -1,0 +1,95 @@
+// The Sensors page: what one turbine's gateways are sending, for whoever is connecting them.
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { query, useLoad } from "./lib/api";
+import { Card, Field, fieldsOf, Problem, Tag, useMore } from "./lib/parts";
+import { go, useTitle } from "./lib/router";
+import type { Reception, Refusal, SensorState } from "./lib/types";
+import { capital, count, duration, number, sentence, when } from "./lib/words";
+
+const hertz = (hz: number): string => `${number(hz, 3)} Hz`;
+
+function SensorRow({ sensor: s }: { sensor: SensorState }): VNode {
+  return (
+    <tr>
+      <td>{s.name} <span class="quiet">{s.tag}</span></td>
+      <td class="num">{s.value === undefined ? "–" : `${number(s.value)} ${s.unit ?? ""}`}</td>
+      <td class="num">{s.time ? when(s.time) : "–"}</td>
+      <td class="num">{s.hz ? hertz(s.hz) : "–"}</td>
+      <td class="num">{s.on_change ? "on change" : hertz(s.declared_hz)}</td>
+      <td class="num">{s.delay_s === undefined ? "–" : duration(s.delay_s)}</td>
+      <td>{s.problems?.map((problem) => <Tag key={problem} tone="warn">{capital(problem)}</Tag>)}</td>
+    </tr>
+  );
+}
+
+function Sensors({ sensors }: { sensors: SensorState[] }): VNode {
+  const [words, setWords] = useState("");
+  const troubled = sensors.filter((s) => s.problems);
+  const matches = (s: SensorState): boolean => `${s.name} ${s.tag ?? ""}`.toLowerCase().includes(words.trim().toLowerCase());
+  const [shown, more] = useMore([...troubled, ...sensors.filter((s) => !s.problems)].filter(matches), 100);
+  const find = <input type="search" aria-label="Find a sensor" placeholder="Find a name or tag" onInput={(e) => setWords(e.currentTarget.value)} />;
+  return (
+    <Card title={`${count(troubled.length)} of ${count(sensors.length, "sensor")} have a problem`} aside={find}>
+      <table>
+        <thead>
+          <tr><th>Sensor</th><th class="num">Last value</th><th class="num">At</th><th class="num">Rate</th><th class="num">Declared</th><th class="num">Delay</th><th>Problems</th></tr>
+        </thead>
+        <tbody>{shown.map((s) => <SensorRow key={s.stream} sensor={s} />)}</tbody>
+      </table>
+      {more}
+    </Card>
+  );
+}
+
+function Refusals({ refusals }: { refusals: Refusal[] }): VNode {
+  const [shown, more] = useMore(refusals, 10);
+  return (
+    <Card title="Refused in the last 10 minutes">
+      <table>
+        <thead><tr><th>Gateway</th><th>Protocol</th><th class="num">Times</th><th class="num">Last</th><th>Why</th></tr></thead>
+        <tbody>
+          {shown.map((r) => (
+            <tr><td>{r.gateway ?? "Not known"}</td><td>{r.protocol}</td><td class="num">{count(r.count)}</td><td class="num">{when(r.last)}</td><td class="wide">{sentence(r.message)}</td></tr>
+          ))}
+        </tbody>
+      </table>
+      {more}
+    </Card>
+  );
+}
+
+/** Asks once, since each answer crosses the farm's link. */
+function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
+  const { data, error } = useLoad<Reception>(`/turbines/${encodeURIComponent(turbine)}/sensors${query({ farm })}`);
+  if (!data) return error ? <Problem error={error} /> : <p class="quiet">Asking the farm…</p>;
+  return (
+    <>
+      <p class="quiet">Farm {data.farm}, turbine {data.turbine}, as it was at {when(data.now)} UTC.</p>
+      {data.problem && <p class="problem">{data.problem}.</p>}
+      {data.refusals.length > 0 && <Refusals refusals={data.refusals} />}
+      <Sensors sensors={data.sensors} />
+    </>
+  );
+}
+
+export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
+  const farm = search.get("farm") ?? "";
+  const turbine = search.get("turbine") ?? "";
+  const [asked, setAsked] = useState(0);
+  useTitle("Sensors");
+  const show = (e: SubmitEvent): void => {
+    go(`/sensors${query({ farm, turbine: fieldsOf(e).turbine.trim() })}`);
+    setAsked(asked + 1);
+  };
+  return (
+    <>
+      <div class="title"><h1>Sensors{farm && ` of farm ${farm}`}</h1></div>
+      <form class="card body buttons" onSubmit={show}>
+        <Field label="Turbine's number or name"><input key={turbine} name="turbine" defaultValue={turbine} required /></Field>
+        <button class="primary">Show now</button>
+      </form>
+      {turbine && <Turbine key={`${farm} ${turbine} ${asked}`} farm={farm} turbine={turbine} />}
+    </>
+  );
+}
