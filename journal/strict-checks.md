@@ -115,6 +115,8 @@ Somebody who wrote none of these changes held each against the promises, and aga
 
 - A span that a farm declares unjudged may lack alerts, as promise 8 says. To declare one is a violation unless the budget is zero.
 - While a farm has no quorum, its alerts may lack everything as `no_quorum`, and stay provisional and active. A second story brings the quorum back after six minutes, and wants them all complete.
+- A confirmed `silent` alert may be withdrawn if an edge was out of reach during the silence (seed 5638). That edge had heard the gateway and acknowledged nothing. The other choice was to confirm no silence while any edge is away.
+- A window that runs on past its stopped source gets 8 s more during an edge's fault (seed 149: 6.3 s, since each move of its lane starts the wait again). Release 0.1.0's check gave it no limit.
 
 ### Recalls on a slow path
 

@@ -19,6 +19,11 @@ var (
 	hurts     = slices.Concat(ofOneEdge, []faultKind{blackout, starve, stutter})
 )
 
+// hidesAnEdge reports whether a fault can keep from the others what an edge has taken.
+func (f fault) hidesAnEdge() bool {
+	return f.is(kill, powerOff, pause, isolate, deaf, mute, cutPair, stutter)
+}
+
 func (f fault) troubles(farm int) bool {
 	return f.farm == farm && (f.is(hurts...) || f.is(stallRule, stallChannels))
 }
@@ -104,10 +109,23 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if len(met) > 0 {
 		due += second
 	}
+	if len(met) > 0 && a.outlastsItsSource(rule, alert) {
+		due += findingAnEdge
+	}
 	hasLimit := len(met) == 0 || len(met) == 1 && met[0].is(ofOneEdge...) && a.edges >= 3
 	if hasLimit && (h.atFarm == 0 || h.atFarm > due) {
 		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
 	}
+}
+
+// findingAnEdge is how long a farm may take a stopped source for one that is looking for another edge.
+const findingAnEdge = 8 * second
+
+// outlastsItsSource reports whether one turbine's window has run on past its last sample. Only the clock can raise that alert.
+func (a *audit) outlastsItsSource(rule *oracle.Rule, alert api.Alert) bool {
+	return !rule.AcrossTurbines() && !rule.Silent() && slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool {
+		return s.gateway.during(sim.Reboot, sim.Silence, sim.Death).Meets(instant(sample.Time(alert.Time)))
+	})
 }
 
 // replay is how much longer docs/promises.md gives an alert whose input came out of turn.
