@@ -260,7 +260,10 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 				return false
 			}
 			status.Clock -= sample.Now()
-			from.status.Store(&status)
+			before := from.status.Swap(&status)
+			if before != nil && before.Boot != status.Boot {
+				from.lanes[1].drop(nil) // A reply on the connection to its last process would be lost.
+			}
 		case kind == kindRequest && len(body) > callHeader:
 			m.work.Go(func() { m.answer(ctx, from, body) })
 		case kind == kindReply && len(body) >= callHeader:

@@ -78,3 +78,34 @@ func TestPacesKeepTheirBounds(t *testing.T) {
 		}
 	})
 }
+
+// The lane for calls has no heartbeats, so nothing else shows that its connection has gone.
+func TestRestartedEdgeGetsItsFirstReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var work sync.WaitGroup
+		defer work.Wait()
+		world := memnet.New(1)
+		start := func(name string, boot uint64) (echo *Method[int, int], powerOff func()) {
+			ctx, cancel := context.WithCancel(t.Context())
+			host := world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})
+			m := New(name, boot, host, slog.New(slog.DiscardHandler))
+			echo = NewMethod(m, SourceFetch, func(_ context.Context, n int) (int, error) { return n, nil })
+			work.Go(func() { m.Run(ctx, func() map[string]string { return map[string]string{"a": "a", "b": "b"} }) })
+			return echo, func() {
+				host.PowerOff()
+				cancel()
+			}
+		}
+		_, stopA := start("a", 1)
+		defer stopA()
+		_, stopB := start("b", 1)
+		time.Sleep(time.Second)
+		stopB()
+		echo, stopB := start("b", 2)
+		defer stopB()
+		time.Sleep(time.Second)
+		if got, err := echo.Call(t.Context(), "a", 7); got != 7 || err != nil {
+			t.Errorf("got %d, %v", got, err)
+		}
+	})
+}
