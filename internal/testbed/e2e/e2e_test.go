@@ -118,7 +118,7 @@ func figures(s *session) (out map[string]any) {
 func TestSmallScenarios(t *testing.T) {
 	long(t)
 	// The others are made of the same parts. WINDSNAP_SCENARIOS=all runs them too.
-	names := []string{"chaos", "slow-marker", "slow-marker-no-hold", "wide-faults"}
+	names := []string{"chaos", "slow-marker", "slow-marker-no-hold", "wide-faults", "site", "blackout", "alert-rate", "rules", "flood"}
 	if os.Getenv("WINDSNAP_SCENARIOS") == "all" {
 		names = story.Names()
 	}
