@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/base/settings"
@@ -20,6 +23,9 @@ func init() {
 			s, err := settings.Load[settings.HQ](file)
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(hq.GCPercent)
 			}
 			return hq.Run(cmd.Context(), s)
 		},

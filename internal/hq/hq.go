@@ -36,6 +36,10 @@ import (
 // writeLimit is how long a write may wait for the other machines.
 const writeLimit = 15 * time.Second
 
+// GCPercent is for the program to give the collector. Storms on 100 farms keep about 1 GiB
+// in use, which Go's default would double.
+const GCPercent = 40
+
 // Options is what a machine runs on.
 type Options struct {
 	Settings settings.HQ

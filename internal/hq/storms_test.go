@@ -3,6 +3,7 @@ package hq_test
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -96,6 +98,7 @@ func peakMemory(f func()) (peak float64) {
 // a link can, while another has lone alerts. Run it with -benchtime 1x.
 func BenchmarkStormsEverywhere(b *testing.B) {
 	const farms = 100
+	defer debug.SetGCPercent(debug.SetGCPercent(hq.GCPercent))
 	for _, length := range []sample.Time{30 * sample.Second, 2 * sample.Second} {
 		b.Run(fmt.Sprintf("%.0fs-pieces", length.Seconds()), func(b *testing.B) {
 			for b.Loop() {

@@ -49,6 +49,8 @@ type block struct {
 	reads int
 
 	changed    bool
+	stirred    bool        // A piece has come since refresh last looked.
+	wasStalled bool        // As refresh last found it.
 	version    int         // Counts the refreshes that followed a change to the tracks.
 	freshUntil sample.Time // While the block is stalled, the next refresh can wait until then.
 	// flaws is what refresh found, and sheet its holes, which are replaced and never
@@ -213,7 +215,7 @@ func (j *judge) add(b *block, a arrival, summary *assemble.Summary) {
 		b.unread = append(b.unread, i)
 	}
 	if len(b.unread) > 0 || !a.span.Clip(b.part.Span).Empty() {
-		b.changed, j.dirty[b] = true, struct{}{}
+		b.changed, b.stirred, j.dirty[b] = true, true, struct{}{}
 	}
 }
 
@@ -237,8 +239,16 @@ func (j *judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
 		j.read(b, crowd)
 		return sample.Forever
 	}
+	if !b.stirred && now < b.freshUntil {
+		return b.freshUntil
+	}
+	b.stirred = false
+	// A read sets freshUntil to zero, and members may have been waiting for it.
+	stalledAsBefore := b.freshUntil != 0 && b.wasStalled
+	b.wasStalled = b.stalled()
 	switch {
-	case !b.stalled():
+	case !b.wasStalled:
+		stalledAsBefore = false
 		b.sheet = b.survey()
 		b.flaws = distinctFlaws(b.sheet)
 	case now < b.freshUntil:
@@ -250,9 +260,16 @@ func (j *judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
 		b.version, b.changed = b.version+1, false
 	}
 	for member := range b.members {
-		j.touched[member] = struct{}{}
+		if !stalledAsBefore || member.follows(b) {
+			j.touched[member] = struct{}{}
+		}
 	}
 	return sample.Forever
+}
+
+// follows reports whether pieces that leave a block stalled can still give a job something to do.
+func (job *job) follows(b *block) bool {
+	return job.row.Value.Recorded() || job.blocks[0] == b && job.needsDeriving()
 }
 
 func (b *block) survey() *assemble.Sheet {
