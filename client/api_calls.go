@@ -85,6 +85,19 @@ func (a *API) CheckRule(ctx context.Context, req api.CheckRequest) (api.Check, e
 	return apiSafe[api.Check](ctx, a, http.MethodPost, "/rules/check", req)
 }
 
+// TryRule says what a rule would have raised on a farm's past. It asks until it has every turbine.
+func (a *API) TryRule(ctx context.Context, req api.TryRequest) (all api.Tried, err error) {
+	all.Places = []api.TriedPlace{}
+	for next := &req; next != nil; {
+		some, err := apiSafe[api.Tried](ctx, a, http.MethodPost, "/rules/try", next)
+		if err != nil {
+			return all, err
+		}
+		all.Farm, all.Places, next = some.Farm, append(all.Places, some.Places...), some.Next
+	}
+	return all, nil
+}
+
 // AddRule adds a rule. If the same one is in force, it returns that.
 func (a *API) AddRule(ctx context.Context, req api.RuleRequest) (api.Rule, error) {
 	return apiSafe[api.Rule](ctx, a, http.MethodPost, "/rules", req)

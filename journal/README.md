@@ -37,6 +37,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [real-clients](real-clients.md) | What broke with stock MQTT and InfluxDB clients? |
 | [language](language.md) | How can a language forgive slips and never guess? |
 | [offers-and-codes](offers-and-codes.md) | How do offered corrections, alarm codes, counters and renames work? |
+| [asking-the-logs](asking-the-logs.md) | How are sensors inspected, and rules tried on the past, beside live alerting? |
 | [stages](stages.md) | How can every step be recomputed, bit for bit? |
 
 ## The link

@@ -17,7 +17,7 @@ import (
 
 func rulesCommand() *cobra.Command {
 	return group("rules", "Add, list and change the rules in force",
-		rulesAdd(), rulesChange(), rulesWhy(), rulesUndo(),
+		rulesAdd(), rulesTry(), rulesChange(), rulesWhy(), rulesUndo(),
 		Command("list", "List the rules, and what each is watching", cobra.NoArgs, listRules),
 		Command("show RULE", "Say a rule back in plain words, with what it is not watching", cobra.ExactArgs(1), showRule),
 		Command("remove RULE", "Take a rule out of force", cobra.ExactArgs(1), removeRule),

@@ -59,6 +59,10 @@ func (b backend) Reception(ctx context.Context, _, turbine int) (*records.Recept
 	return b.reception(ctx, turbine)
 }
 
+func (b backend) Rehearse(ctx context.Context, _ int, ask *records.Rehearsal) (*records.Rehearsed, error) {
+	return b.rehearse(ctx, ask)
+}
+
 func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]records.Probe, error) {
 	if farmID != b.opts.Settings.Farm {
 		return nil, fmt.Errorf("%w: this is farm %d; ask headquarters about farm %d", web.ErrNotFound, b.opts.Settings.Farm, farmID)

@@ -63,6 +63,10 @@ func (f uplinkFarm) Reception(ctx context.Context, turbine int) (*records.Recept
 	return f.reception(ctx, turbine)
 }
 
+func (f uplinkFarm) Rehearse(ctx context.Context, ask *records.Rehearsal) (*records.Rehearsed, error) {
+	return f.rehearse(ctx, ask)
+}
+
 func (f uplinkFarm) Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
 	return f.probeRule(ctx, rule, turbine)
 }

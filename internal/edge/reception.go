@@ -55,16 +55,6 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 	return out, ctx.Err()
 }
 
-// takeTurn waits until this edge is reading the logs for nobody else, so that people's questions take one core at most.
-func (e *Edge) takeTurn(ctx context.Context) (done func(), err error) {
-	select {
-	case e.asking <- struct{}{}:
-		return func() { <-e.asking }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
 // hear describes each sensor of a group that has a sample in some entries.
 func hear(entries []log.Entry, shape series.Shape) (heard []records.Heard) {
 	latest := series.Latest(entries, shape)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -67,6 +68,18 @@ func (h *HQ) Reception(ctx context.Context, farm, turbine int) (*records.Recepti
 	return answer.Reception, nil
 }
 
+// Rehearse asks a farm to try a rule on its past.
+func (h *HQ) Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*records.Rehearsed, error) {
+	answer, err := h.askIfUp(ctx, farm, records.Ask{Rehearsal: ask})
+	if err != nil {
+		return nil, err
+	}
+	if answer.Rehearsed == nil {
+		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can try a rule", web.ErrRefused, farm)
+	}
+	return answer.Rehearsed, nil
+}
+
 func (h *HQ) askIfUp(ctx context.Context, farm int, ask records.Ask) (*records.Answer, error) {
 	v := h.view()
 	if v == nil {
@@ -95,7 +108,7 @@ func (h *HQ) ask(ctx context.Context, farm int, ask records.Ask) (*records.Answe
 	select {
 	case a := <-answer:
 		if a.Error != "" {
-			return nil, fmt.Errorf("%w: %s", web.ErrRefused, a.Error)
+			return nil, fmt.Errorf("%w: %s", web.ErrRefused, strings.TrimPrefix(a.Error, web.ErrRefused.Error()+": "))
 		}
 		return a, nil
 	case <-time.After(records.AnswerWithin):

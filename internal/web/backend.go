@@ -46,6 +46,8 @@ type Backend interface {
 	Fleet(ctx context.Context) (Fleet, error)
 	// Reception returns what a farm that this machine knows has lately had from a turbine's gateways.
 	Reception(ctx context.Context, farm, turbine int) (*records.Reception, error)
+	// Rehearse tries a rule on the past of such a farm.
+	Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*records.Rehearsed, error)
 	// Probe returns the current value at each step of a rule on one turbine.
 	Probe(ctx context.Context, farm, rule, turbine int) ([]records.Probe, error)
 

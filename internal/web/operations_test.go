@@ -42,6 +42,7 @@ var operations = []operation{
 	{id: "layoutSheet", route: "GET /catalog/layout.csv", summary: "The layout sheet", media: "text/csv"},
 
 	{id: "checkRule", route: "POST /rules/check", summary: "Say what a rule's text means", takes: api.CheckRequest{}, gives: api.Check{}, body: `{"text":"read gearbox temps | alert if above 95"}`},
+	{id: "tryRule", route: "POST /rules/try", summary: "Say what a rule would have raised on a farm's past", takes: api.TryRequest{}, gives: api.Tried{}, body: `{"text":"` + hot + `"}`},
 	{id: "addRule", route: "POST /rules", summary: "Add a rule", where: atHQ, takes: api.RuleRequest{}, gives: api.Rule{}, body: `{"text":"` + hot + `"}`},
 	{id: "listRules", route: "GET /rules", summary: "The rules, and what each is watching", query: "removed", gives: []api.Rule{}},
 	{id: "showRule", route: "GET /rules/{rule}", summary: "One rule", gives: api.Rule{}, path: "/rules/2"},

@@ -30,10 +30,7 @@ func (s *Server) showReception(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if farms := s.farms(config.Catalog); farm == 0 && len(farms) > 1 {
-		return nil, badRequest("say which farm")
-	}
-	if farm, err = s.findTurbine(config, farm, 0); err != nil {
+	if farm, err = s.findFarm(config, farm); err != nil {
 		return nil, err
 	}
 	name := c.PathValue("turbine")

@@ -42,6 +42,7 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/catalog/layout.csv", api.Viewer, s.catalogSheet((*catalog.Catalog).LayoutSheet)},
 
 		s.v1("POST /rules/check", api.Viewer, s.checkRule),
+		s.v1("POST /rules/try", api.Operator, s.tryRule),
 		s.v1("GET /rules", api.Viewer, s.listRules),
 		s.v1("POST /rules", api.Operator, s.atHQ(s.addRule)),
 		s.v1("GET /rules/history", api.Viewer, s.atHQ(s.costly(s.ruleHistory))),

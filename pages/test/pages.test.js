@@ -231,7 +231,17 @@ test("the Sensors page gives each sensor's value and real rate", async () => {
   await page.getByLabel("Turbine's number or name").fill("T1");
   await press("Show now");
   await page.getByLabel("Find a sensor").fill("gearbox oil temp");
-  await shows(page.locator("tbody"), /^gearbox oil temp.*\s[\d.]+ °C\s+[\d:]+\s+10 Hz\s+10 Hz/);
+  await shows(page.locator("tbody").last(), /^gearbox oil temp.*\s[\d.]+ °C\s+[\d:]+\s+10 Hz\s+10 Hz/);
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
+});
+
+test("a rule is tried on the past before it is saved", async () => {
+  await page.goto(`${site.hq}/rules/new`);
+  await write("read gearbox oil temp | alert if above 100");
+  await press("Try on the last hour");
+  await see(/On farm 1 it would have raised [1-9]\d* alerts?\./);
+  await shows(page.locator("tbody tr").first(), new RegExp(`^Turbine ${hot.turbine}\\s.*gearbox oil temp 1[\\d.]+ °C`, "s"));
+  await write("");
   await page.goto(`${site.hq}/alerts/${hot.id}`);
 });
 

@@ -130,6 +130,8 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 	switch {
 	case ask.Kinds != nil:
 		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
+	case ask.Rehearsal != nil:
+		answer.Rehearsed, err = s.Farm.Rehearse(ctx, ask.Rehearsal)
 	case ask.Reception:
 		answer.Reception, err = s.Farm.Reception(ctx, ask.Turbine)
 	default:

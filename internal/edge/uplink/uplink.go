@@ -39,6 +39,8 @@ type Farm interface {
 	Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error)
 	// Reception returns what the farm has lately had from a turbine's gateways.
 	Reception(ctx context.Context, turbine int) (*records.Reception, error)
+	// Rehearse tries a rule on the farm's past.
+	Rehearse(ctx context.Context, ask *records.Rehearsal) (*records.Rehearsed, error)
 	// Readings returns the current values of some kinds, on the turbines that have any.
 	Readings(ctx context.Context, kinds []sample.KindID) []records.Reading
 }

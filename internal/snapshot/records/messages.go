@@ -139,12 +139,13 @@ type Relay struct {
 
 // Ask asks for the current value at each step of a rule on one turbine or, if Kinds
 // is set, for the current values of those kinds on every turbine. With Reception,
-// it asks for that of the turbine.
+// it asks for that of the turbine, and with Rehearsal for that alone.
 type Ask struct {
 	N             uint64
 	Rule, Turbine int
 	Kinds         []sample.KindID `cbor:",omitempty"`
 	Reception     bool            `cbor:",omitempty"`
+	Rehearsal     *Rehearsal      `cbor:",omitempty"`
 }
 
 // AnswerWithin is how long a farm has to answer an Ask.
@@ -156,6 +157,7 @@ type Answer struct {
 	Probes    []Probe
 	Readings  []Reading  `cbor:",omitempty"`
 	Reception *Reception `cbor:",omitempty"`
+	Rehearsed *Rehearsed `cbor:",omitempty"`
 	Error     string     `cbor:",omitempty"`
 }
 

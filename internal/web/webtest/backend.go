@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -250,4 +251,15 @@ func (b *Backend) SetPolicy(_ context.Context, p web.Policy) error {
 // Reception gives the same for every turbine.
 func (b *Backend) Reception(context.Context, int, int) (*records.Reception, error) {
 	return new(read(b, func(s *State) records.Reception { return s.Reception })), nil
+}
+
+// Rehearse finds one alert on each of turbines 1 and 2, which take an answer each.
+func (b *Backend) Rehearse(_ context.Context, _ int, ask *records.Rehearsal) (*records.Rehearsed, error) {
+	turbine := max(ask.From, 1)
+	alert := records.WouldRaise{Key: plan.Key{Turbine: turbine, Sensor: 1}, Severity: ask.Condition.Tests[0].Severity, Time: ask.Span.To, Value: 96}
+	found := &records.Rehearsed{Places: []records.RehearsedPlace{{Turbine: turbine, Span: ask.Span, Alerts: 1, First: []records.WouldRaise{alert}, Input: 1, Tested: true}}}
+	if turbine == 1 {
+		found.Next = 2
+	}
+	return found, nil
 }

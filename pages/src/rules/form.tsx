@@ -10,6 +10,7 @@ import type { Rule, RuleChange } from "../lib/types";
 import { when } from "../lib/words";
 import { ReadBack, Starters, useCheck } from "./check";
 import { Editor } from "./editor";
+import { TryOnPast } from "./past";
 
 type Wording = Pick<Rule, "text" | "name" | "trial">;
 
@@ -92,6 +93,7 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
       <Problem error={checkError} />
       {check && <div class={`stack ${current ? "" : "old"}`}><ReadBack check={check} fix={editable && current ? (fixed) => edit({ text: fixed }) : undefined} /></div>}
       {!text && editable && <Starters start={(starter) => edit({ text: starter })} />}
+      {operates && text && <TryOnPast text={text} disabled={!current || current.outcome === "stop"} />}
       {editable ? (
         <>
           <Field label="Name (optional)"><input value={name} maxLength={100} placeholder={rule?.name ?? "Shown with each alert"} onInput={(e) => edit({ name: e.currentTarget.value })} /></Field>

@@ -1,0 +1,43 @@
+package api
+
+// TryRequest asks what a rule would have raised on one farm's past.
+type TryRequest struct {
+	Text    string  `json:"text"`
+	Farm    int     `json:"farm,omitempty"`    // It may be left out if there is only one.
+	Seconds float64 `json:"seconds,omitempty"` // How far back: an hour by default, and a day at most.
+	// Through ends the span. The default is a few seconds ago.
+	Through Time `json:"through,omitempty"`
+	// FromTurbine leaves out the turbines below it.
+	FromTurbine int `json:"from_turbine,omitempty"`
+}
+
+// Tried is what a rule would have raised, on as many turbines as one answer allows.
+type Tried struct {
+	Farm   int          `json:"farm"`
+	Places []TriedPlace `json:"places"`
+	// Next is the request for the turbines that are left.
+	Next *TryRequest `json:"next,omitempty"`
+}
+
+// TriedPlace is one turbine or, for a rule across turbines, the farm.
+type TriedPlace struct {
+	Turbine int `json:"turbine,omitempty"`
+	// Span is shorter than the one asked for if the farm is younger, or if that would be too much work.
+	Span
+	// InputShare is how much of the rule's input the farm had in the span, from 0 to 1.
+	InputShare float64 `json:"input_share"`
+	// Tested is false if the rule had nothing to judge, as when its "only while" was never true.
+	Tested bool         `json:"tested"`
+	Alerts int          `json:"alerts"`
+	First  []TriedAlert `json:"first,omitempty"` // The first ten.
+}
+
+// TriedAlert is an alert that a rule would have raised.
+type TriedAlert struct {
+	Key
+	SensorName string `json:"sensor_name,omitempty"`
+	Severity   string `json:"severity"`
+	Time       Time   `json:"time"`
+	Value      Float  `json:"value"`
+	Unit       string `json:"unit,omitempty"`
+}

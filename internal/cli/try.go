@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/windsnap/windsnap/api"
+)
+
+func rulesTry() *cobra.Command {
+	var req api.TryRequest
+	var last string
+	cmd := Command("try 'TEXT'", "Say how often, and where, a rule would have fired on a farm's past", cobra.MinimumNArgs(1), func(s *Session) error {
+		length, ok := parseLength(last)
+		if !ok {
+			return fmt.Errorf("--last is a length of time, such as 10m or 1h, and not %q", last)
+		}
+		req.Text, req.Seconds = strings.Join(s.Args, " "), length.Seconds()
+		tried, err := s.TryRule(s.Ctx, req)
+		return s.show(tried, err, func() { s.tried(&tried) })
+	})
+	cmd.Flags().IntVar(&req.Farm, "farm", 0, "the farm, if there are several")
+	cmd.Flags().StringVar(&last, "last", "1h", "how far back to go")
+	return cmd
+}
+
+func (s *Session) tried(tried *api.Tried) {
+	alerts := 0
+	for _, place := range tried.Places {
+		alerts += place.Alerts
+	}
+	s.say("On farm %d it would have raised %s.\n", tried.Farm, api.Count(alerts, "alert"))
+	slices.SortStableFunc(tried.Places, func(a, b api.TriedPlace) int { return b.Alerts - a.Alerts })
+	columns(s, tried.Places, "It watches none of that farm's turbines.", "WHERE|TRIED ON|INPUT|ALERTS|THE FIRST", func(p *api.TriedPlace) []any {
+		where, first := "the farm", ""
+		if p.Turbine != 0 {
+			where = fmt.Sprint("turbine ", p.Turbine)
+		}
+		switch {
+		case len(p.First) > 0:
+			a := p.First[0]
+			first = fmt.Sprintf("%s, %s: %s %.6g %s", when(a.Time), a.Severity, a.SensorName, float64(a.Value), a.Unit)
+		case !p.Tested:
+			first = "it had nothing to judge"
+		}
+		return []any{where, between(p.After, p.Through), fmt.Sprintf("%d%%", int(100*p.InputShare)), p.Alerts, first}
+	})
+}

@@ -1,0 +1,62 @@
+package rehearse
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const now = 1000 * sample.Hour
+
+var table = &route.Table{Farm: 1, Catalog: catalog.Reference(1, 90), Since: map[string]sample.Time{"e1": now - 5*sample.Hour}}
+
+// dropped is a farm whose logs have dropped everything, and whose channels are 10 s behind.
+func dropped(_ context.Context, _ sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+	span.To = max(span.From, min(span.To, now-10*sample.Second))
+	return series.Stretch{Span: span, Holes: []series.Hole{{Span: span, Reason: records.HoldFull}}}, nil
+}
+
+func try(t *testing.T, text string, back sample.Time, from int) (*records.Rehearsed, error) {
+	condition := lang.Check(text, table.Catalog, nil).Plan.Condition
+	return Run(t.Context(), table, dropped, &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - back, To: now}, From: from})
+}
+
+func TestEveryTurbineIsTriedOnce(t *testing.T) {
+	var turbines, answers []int
+	for from := 1; from != 0; {
+		found := must.Get(try(t, "read gearbox temps | warn if silent for 10s", sample.Hour, from))
+		for _, p := range found.Places {
+			turbines = append(turbines, p.Turbine)
+			if want := (sample.Span{From: now - sample.Hour, To: now - 10*sample.Second}); p.Span != want || p.Input != 0 || p.Alerts != 0 {
+				t.Fatalf("samples that the farm has dropped gave %+v", p)
+			}
+		}
+		from, answers = found.Next, append(answers, from)
+	}
+	if len(answers) < 2 || len(turbines) != 90 || !slices.IsSorted(turbines) || len(slices.Compact(turbines)) != 90 {
+		t.Errorf("answers from %v had the turbines %v", answers, turbines)
+	}
+}
+
+func TestSpanIsCutToTheWorkAndTheFarmsAge(t *testing.T) {
+	across := must.Get(try(t, "read power | group by farm | take total | alert if below 1 MW", sample.Hour, 0))
+	if span := across.Places[0].Span; len(across.Places) != 1 || span.Len() > 15*sample.Minute || span.Len() < sample.Minute {
+		t.Errorf("across the farm, got %+v", across)
+	}
+	one := must.Get(try(t, "read power | only turbines 3 | alert if below 1 kW", 24*sample.Hour, 0))
+	if from := one.Places[0].Span.From; from != now-5*sample.Hour {
+		t.Errorf("it went back %v s", (now - from).Seconds())
+	}
+	if _, err := try(t, "read power | rolling mean 1 hour | group by farm | take total | alert if below 1 MW", sample.Hour, 0); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a huge rule gave %v", err)
+	}
+}

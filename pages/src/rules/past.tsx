@@ -1,0 +1,84 @@
+// Trying a rule's text on a farm's last hour, before it is saved.
+import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { call } from "../lib/api";
+import { Problem, useMore } from "../lib/parts";
+import { useSite } from "../lib/site";
+import type { Tried, TriedPlace, TryRequest } from "../lib/types";
+import { between, count, duration, number, when } from "../lib/words";
+
+interface Progress { places: TriedPlace[]; done: boolean; error?: Error }
+
+/** A farm answers for some turbines at a time. */
+function useTried(text: string, farm: number): Progress {
+  const [progress, setProgress] = useState<Progress>({ places: [], done: false });
+  useEffect(() => {
+    let wanted = true;
+    const askAll = async (): Promise<void> => {
+      for (let request: TryRequest | undefined = { text, farm }; request && wanted; ) {
+        const { places, next }: Tried = await call<Tried>("POST", "/rules/try", request);
+        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next }));
+        request = next;
+      }
+    };
+    askAll().catch((error: Error) => setProgress((sofar) => ({ ...sofar, error })));
+    return () => void (wanted = false);
+  }, []);
+  return progress;
+}
+
+function firstOf(place: TriedPlace): string {
+  const a = place.first?.[0];
+  if (a) return `${when(a.time)} UTC: ${a.sensor_name ?? ""} ${number(a.value)} ${a.unit ?? ""}`;
+  return place.tested ? "–" : "It had nothing to judge";
+}
+
+function Result({ text, farm }: { text: string; farm: number }): VNode {
+  const { places, done, error } = useTried(text, farm);
+  const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts), 5);
+  const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), "alert");
+  return (
+    <div class="stack">
+      <p role="status"><b>{done ? `On farm ${farm} it would have raised ${alerts}.` : `${error ? "Stopped" : "Trying"}: ${alerts} so far, on ${count(places.length, "turbine")}.`}</b></p>
+      <Problem error={error} />
+      {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}
+      {places.length > 0 && (
+        <table>
+          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">Input</th><th class="num">Alerts</th><th>The first</th></tr></thead>
+          <tbody>
+            {shown.map((place) => (
+              <tr key={place.turbine}>
+                <td>{place.turbine ? `Turbine ${place.turbine}` : "The farm"}</td>
+                <td class="num">{duration(between(place.after, place.through))}</td>
+                <td class="num">{Math.floor(100 * place.input_share)}%</td>
+                <td class="num">{count(place.alerts)}</td>
+                <td>{firstOf(place)}</td>
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      )}
+      {more}
+    </div>
+  );
+}
+
+export function TryOnPast({ text, disabled }: { text: string; disabled: boolean }): VNode {
+  const farms = useSite().fleet?.farms ?? [];
+  const [chosen, choose] = useState<number>();
+  const [asked, ask] = useState<{ text: string; farm: number; at: number }>();
+  const farm = chosen ?? farms[0]?.id;
+  return (
+    <>
+      <div class="buttons">
+        <button disabled={disabled || !farm} onClick={() => ask({ text, farm, at: Date.now() })}>Try on the last hour</button>
+        {farms.length > 1 && (
+          <select aria-label="Farm to try it on" value={farm} onChange={(e) => choose(Number(e.currentTarget.value))}>
+            {farms.map((f) => <option key={f.id} value={f.id}>Farm {f.id} {f.name}</option>)}
+          </select>
+        )}
+      </div>
+      {asked?.text === text && <Result key={asked.at} text={text} farm={asked.farm} />}
+    </>
+  );
+}
