@@ -60,7 +60,7 @@ func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time)
 		return false
 	}
 	sh := s.group(p.group)
-	sh.doubted = sh.doubted.Minus(filled.Holes(p.span))
+	sh.gapped = sh.gapped.Add(p.span).Minus(filled)
 	delete(s.pulls, p)
 	s.retry(p, sample.Spans{p.span}, now)
 	return true
@@ -69,7 +69,10 @@ func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time)
 // wanting lists the parts of a span that have not been taken. Each is doubted either wholly or not at all.
 func (sh *shipped) wanting(span sample.Span) (parts []sample.Span) {
 	for _, hole := range sh.taken.Holes(span) {
-		parts = slices.Concat(parts, sh.doubted.Holes(hole), sh.doubted.Clip(hole))
+		parts = append(parts, sh.doubted.Holes(hole)...)
+		for _, doubted := range sh.doubted.Clip(hole) {
+			parts = slices.Concat(parts, sh.gapped.Holes(doubted), sh.gapped.Clip(doubted))
+		}
 	}
 	return parts
 }

@@ -78,6 +78,7 @@ type shipped struct {
 	filled sample.Spans // The part of taken that has been sent with no gap.
 	// doubted was filled until samples came late. Headquarters is asked before any of it is sent again.
 	doubted sample.Spans
+	gapped  sample.Spans  // Where a piece of those last had gaps.
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
 	retries []retry       // Parts of taken that will be asked for again.
@@ -331,9 +332,10 @@ func (s *scheduler) forget(wanted sample.Spans) {
 		unwanted := wanted.Holes(sample.Span{To: sample.Forever})
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
+		sh.gapped = sh.gapped.Minus(unwanted)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return !wanted.Meets(gap.Span) })
-		if len(sh.taken)+len(sh.open)+len(sh.told) == 0 {
+		if len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.doubted) == 0 {
 			delete(s.groups, g)
 		}
 	}
