@@ -202,7 +202,7 @@ func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong
 		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s is active, and its episode ended at %s", a.describe(got), a.when(want.Until)))
 	}
 	endedEarly := !got.Active && got.ClearedBy == "" && sample.Time(got.Cleared) < min(want.Until, a.horizon)-second
-	if endedEarly && want.earliest == want.latest && a.changeOf(got.Farm, got.Rule) == nil {
+	if endedEarly && a.isJudged(got.Farm, got.Rule, sample.Time(got.Cleared)) && want.earliest == want.latest && a.changeOf(got.Farm, got.Rule) == nil {
 		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s ended at %s, and its episode ends at %s", a.describe(got), a.when(sample.Time(got.Cleared)), a.when(want.Until)))
 	}
 	return wrong
