@@ -68,3 +68,21 @@ Wrong guesses:
 - That a durable log makes a gateway's resend useless. With both holders away, it is the only copy in reach, and five old stories said so at once. Recall came back, but now the taker alone drives it.
 - That a sample which arrives within 2 s may count as heard at its own time. An 11.4 s outage then hid a `silent for 10s` alert, since the backlog's last 2 s were "timely". It is 250 ms now.
 - That sending a doubtful span again is harmless. Every failover then resent up to 5 s of field samples that HQ already had. The farm now asks HQ first, with the span's digest.
+
+## What the seeds and the audit found next
+
+With the stories passing, 19 of the 78 seeds that had once failed on the old engine failed on the new one. Few were in the three rules. Most were things that the old engine did by accident.
+
+| Fault | How it showed | Options | Chosen |
+|---|---|---|---|
+| A farm with no quorum counted as deaf, though its edges heard every gateway | 9 of the 19: a missed `silent` alert | An edge's uptime as evidence; or entries that kept coming into a log | Entries. They survive a restart, and an edge that is up but cut off from all gateways raises no alert for every turbine |
+| Nothing copied what a retired edge held, and a read didn't count it as a lost disk | 4 seeds: a false `source_silent` | | `State.Retired` until every edge has copied. A working edge can't be retired while it may have the only copy |
+| A pending alert that only HQ and a dead edge knew stayed pending for ever | 2 seeds | Show it only once on two disks; or HQ hands it back | HQ. A lone edge must still alert |
+| How far back a hole can bear on an alert | A fuzz of the tasks: under `for 8s`, short excursions keep a hidden episode open without limit | A day for every such rule, which names stale holes in every alert; or ask the detector | The detector notes since when a key has been restless, and a hole counts from one warm-up before that |
+| A fetch could bring late samples before the ledger listed them | The same fuzz: 12 of 1,500 went from confirmed to withdrawn | Keep open holes in the waiver (tried: 6 still failed); or let the source's word wait for the listing | The second. With the row above, 600 of 600 pass |
+| A review over samples that had since expired raised an episode a second time | Seeds with a budget of zero | | It takes on the episode that is believed in |
+| Overdue entries were sent again whole | On a machine at load 150, one edge's fault tipped a farm into 128 MiB queues for good | Longer timeouts; or a reminder with the ticket's number | Reminders. The connection is ordered, so "I don't know it" is exact |
+| A lone edge logged its gateways' two minutes again every 3 s | Two seeds took over 200 s of processor time | | A batch that was never acknowledged is logged once in 30 s |
+
+Another wrong guess: that the rewrite would be smaller. The old middle (pubsub, history, task, field ingest, farm state, cuts and wiring) had 10,900 lines without tests.
+The new one had 15,300 before these fixes, and 500 more to convert old folders. What went was special cases. What came was a log on disk, late input and the audit.
