@@ -148,6 +148,14 @@ func TestASensorThatIsSlowerThanDeclared(t *testing.T) {
 	s.expectHoles(t, between(0, 20*second), "open(10.5s,11.95s]")
 }
 
+func TestBirthsTeachNoPace(t *testing.T) {
+	s := story{shape: tenHertz}
+	for at := sample.Time(0); at <= 10*second; at += 2 * second {
+		s.send(at, Reading{Time: t0 + at, Value: 1, Mode: Last})
+	}
+	s.expectHoles(t, between(6*second, 10*second), "open(6.05s,7.95s]", "open(8.05s,9.95s]")
+}
+
 func TestTenMinuteData(t *testing.T) {
 	const step = 10 * sample.Minute
 	s := story{shape: Shape{Kind: kind, Sensors: 1, Period: step}}

@@ -87,7 +87,7 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 		return sample.Span{}
 	}
 	var room [16]sample.Time
-	steps := s.recentSteps(room[:0], i)
+	steps := s.recentSteps(room[:0], i, period)
 	step := pace(steps, period)
 	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) {
 		return sample.Span{}
@@ -106,10 +106,13 @@ func (s *sensor) gapBehind(t, period sample.Time) sample.Span {
 }
 
 // recentSteps fills a buffer with the steps that led to a sample, the latest first.
-func (s *sensor) recentSteps(steps []sample.Time, i int) []sample.Time {
+// It leaves out a long step up to a birth, which shows when the gateway connected, and no pace.
+func (s *sensor) recentSteps(steps []sample.Time, i int, period sample.Time) []sample.Time {
 	since := s.kept[i].Farm() - paceMemory
 	for ; i > 0 && len(steps) < cap(steps) && s.kept[i-1].Farm() > since; i-- {
-		if step := s.kept[i].Farm() - s.kept[i-1].Farm(); step > 0 {
+		step := s.kept[i].Farm() - s.kept[i-1].Farm()
+		reconnected := s.kept[i].Mode == Last && step > period*5/4
+		if step > 0 && !reconnected {
 			steps = append(steps, step)
 		}
 	}

@@ -83,6 +83,14 @@ func newChecker(list []stretch, want shape) *checker {
 		list = atPauses(list, RestateWithin)
 	}
 	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list)}
+	if !want.onChange && keptRate(list, want.period) {
+		// The sensor is not just slower than declared, so a trickle of its samples is a loss.
+		if c.usual > want.period*7/4 {
+			c.usual = want.period
+		}
+		list = atTrickles(list, max(c.usual, want.period)*3/2)
+		c.list = list
+	}
 	inBursts := len(list) > 0 && unnumbered(list[0].Incarnation) && c.usual < min(nudge, want.period)/10
 	if c.usual == 0 || inBursts {
 		c.usual = want.period

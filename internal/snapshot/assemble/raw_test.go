@@ -229,6 +229,38 @@ func TestFlaws(t *testing.T) {
 	}
 }
 
+func TestATrickleIsNoChangeOfRate(t *testing.T) {
+	l := newLone(t, false)
+	wide := rel(-40*second, 40*second)
+	for name, story := range map[string]struct {
+		step, jitter sample.Time
+		slow         sample.Span
+		lacks        bool
+	}{
+		"three steps":     {2100 * ms, 0, rel(0, 8*second), true},
+		"to the end":      {second, 0, rel(0, wide.To-at), true},
+		"most samples":    {500 * ms, 0, rel(-28*second, wide.To-at), true},
+		"with jitter":     {500 * ms, 5 * ms, rel(-28*second, wide.To-at), true},
+		"steadily slower": {second, 0, wide, false},
+		"slower, jitter":  {second, 5 * ms, wide, false},
+	} {
+		rows := slices.DeleteFunc(regular(100*ms, wide), func(r row) bool { return story.slow.Has(r.time) && (r.time-at)%story.step != 0 })
+		if story.jitter > 0 {
+			rows = jittered(rows, story.jitter)
+		}
+		rows = changed(renumbered(rows), -sample.Hour, func(r *row) { r.incarnation = sample.Unnumbered })
+		for seed := range uint64(6) {
+			p := assembled(t, l.Scope, l.chopped(rand.New(rand.NewPCG(seed, 0)), l.Window, rows))
+			for _, lost := range []sample.Time{2300 * ms, 4700 * ms} {
+				listed := slices.ContainsFunc(p.Missing, func(m assemble.Missing) bool { return m.Span.Has(at + lost) })
+				if listed != story.lacks {
+					t.Errorf("%s, seed %d: missing %q", name, seed, describe(p.Missing))
+				}
+			}
+		}
+	}
+}
+
 func TestEverySingleLossIsCaught(t *testing.T) {
 	l := newLone(t, false)
 	rows := regular(100*ms, l.Window)

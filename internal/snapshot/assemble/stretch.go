@@ -81,6 +81,9 @@ func joinNumbered(life []stretch) []stretch {
 // maxStretches is how many stretches a lane of one piece has before its jitter is summed up.
 const maxStretches = 8
 
+// enoughPeriods is for how many steps a sensor must keep a rate, to show that it has it.
+const enoughPeriods = 5
+
 // joinJittered merges, in place, neighbours whose spacing is near the usual one. It
 // keeps a summary small when no two spacings are the same.
 func joinJittered(list []stretch) []stretch {
@@ -89,15 +92,39 @@ func joinJittered(list []stretch) []stretch {
 	}
 	usual := usualSpacing(list)
 	limit := min(usual+usual/2, RestateWithin) // A report-on-change sensor's long pauses must keep their places.
+	quick := quickRuns(list, usual*2/3)
 	out := list[:1]
-	for _, next := range list[1:] {
-		if last := &out[len(out)-1]; last.joins(&next) && max(next.Start-last.End, last.Max, next.Max) <= limit {
+	for i, next := range list[1:] {
+		samePace := quick[i] == quick[i+1]
+		if last := &out[len(out)-1]; samePace && last.joins(&next) && max(next.Start-last.End, last.Max, next.Max) <= limit {
 			last.absorb(&next)
 			continue
 		}
 		out = append(out, next)
 	}
 	return out
+}
+
+// quickRuns marks the stretches with no numbers that lie in a run of several spacings under a limit.
+// Such a run shows that the rest may be a trickle, so it must not be summed up with them.
+func quickRuns(list []stretch, limit sample.Time) []bool {
+	quick := make([]bool, len(list))
+	unmarked, rows := 0, 0
+	for i := range list {
+		s := &list[i]
+		if i > 0 && s.Start-list[i-1].End >= limit {
+			unmarked, rows = i, 0
+		}
+		if s.Max >= limit || !unnumbered(s.Incarnation) {
+			unmarked, rows = i+1, 0
+			continue
+		}
+		rows += s.Count
+		for ; rows > enoughPeriods && unmarked <= i; unmarked++ {
+			quick[unmarked] = true
+		}
+	}
+	return quick
 }
 
 // atPauses splits into its rows each regular stretch whose spacing is over a limit.
@@ -108,11 +135,54 @@ func atPauses(list []stretch, limit sample.Time) (out []stretch) {
 			continue
 		}
 		for i := range s.Count {
-			t := s.Start + sample.Time(i)*s.Max
-			out = append(out, stretch{Incarnation: s.Incarnation, Seq: s.Seq + uint64(i), Count: 1, Start: t, End: t, Offset: s.Offset})
+			out = append(out, s.row(i, s.Start+sample.Time(i)*s.Max))
 		}
 	}
 	return out
+}
+
+// meanSpacing is zero for a single row.
+func (s *stretch) meanSpacing() sample.Time {
+	return (s.End - s.Start) / sample.Time(max(1, s.Count-1))
+}
+
+// keptRate reports whether samples with no numbers came at a declared rate, or faster, for several periods in all.
+func keptRate(list []stretch, period sample.Time) bool {
+	var kept sample.Time
+	for i := range list {
+		s := &list[i]
+		if !unnumbered(s.Incarnation) {
+			continue
+		}
+		if s.meanSpacing() <= period*5/4 {
+			kept += s.End - s.Start
+		}
+		if i > 0 && list[i-1].joins(s) && s.Start-list[i-1].End <= period*5/4 {
+			kept += s.Start - list[i-1].End
+		}
+	}
+	return kept >= enoughPeriods*period
+}
+
+// atTrickles splits each stretch with no numbers whose mean spacing is over a limit.
+// Of an irregular one, only the first and last rows' times are known.
+func atTrickles(list []stretch, limit sample.Time) (out []stretch) {
+	for _, s := range list {
+		switch {
+		case !unnumbered(s.Incarnation) || s.meanSpacing() <= limit:
+			out = append(out, s)
+		case s.regular():
+			out = append(out, atPauses([]stretch{s}, limit)...)
+		default:
+			out = append(out, s.row(0, s.Start), s.row(s.Count-1, s.End))
+		}
+	}
+	return out
+}
+
+// row is one of a stretch's rows, by its place and time.
+func (s *stretch) row(i int, t sample.Time) stretch {
+	return stretch{Incarnation: s.Incarnation, Seq: s.Seq + uint64(i), Count: 1, Start: t, End: t, Offset: s.Offset}
 }
 
 // usualSpacing is the median time between consecutive samples, or zero if there
@@ -127,7 +197,7 @@ func usualSpacing(list []stretch) sample.Time {
 	for i := range list {
 		s := &list[i]
 		if s.Count > 1 {
-			all = append(all, seen{(s.End - s.Start) / sample.Time(s.Count-1), s.Count - 1})
+			all = append(all, seen{s.meanSpacing(), s.Count - 1})
 			total += s.Count - 1
 		}
 		if i > 0 && list[i-1].joins(s) {
