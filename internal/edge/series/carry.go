@@ -26,7 +26,7 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		if n := countThrough(s.notices, at); n > 0 {
-			last := s.notices[n-1]
+			last := s.notices[s.noticeInForce(n-1)]
 			body = appendCarried(body, last)
 			l := g.lives.of(last.Gateway)
 			if t, ok := l.replayNear(last.Farm()); ok {

@@ -112,6 +112,7 @@ func (g *group) followedGateways(t sample.Time) int {
 // state is all that a report-on-change sensor's past means for its future.
 type state struct {
 	time, offset, arrived sample.Time
+	affirmed              sample.Time // The birth in force, which may void a later Doubt.
 	value                 uint64
 	gateway               uint32
 	quality               sample.Quality
@@ -131,7 +132,7 @@ func (g *group) states(t sample.Time) []state {
 		}
 		change := &s.kept[n-1]
 		states[i] = state{
-			time: change.at(), offset: change.Offset, arrived: change.arrived,
+			time: change.at(), offset: change.Offset, arrived: change.arrived, affirmed: s.affirmedAt(t),
 			value: math.Float64bits(change.Value), quality: change.Quality, gateway: change.Gateway,
 			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1}, &g.lives)) > 0,
 			followed: g.lives.of(change.Gateway).followedFrom(change) <= t,

@@ -32,7 +32,7 @@ func (r *Reading) IsSample() bool { return r.HasTime() || r.Mode == Untimed }
 func (r *Reading) HasTime() bool { return r.Mode == Timed || r.Mode == Last }
 
 // Mode says what a Reading is. Timed, Untimed and Last are samples. The rest are notices about
-// report-on-change sensors, which have no value.
+// report-on-change sensors, which are no values.
 type Mode uint8
 
 // The modes.
@@ -42,6 +42,7 @@ const (
 	// Untimed has the time of its arrival, so it is never taken for a resend.
 	Untimed
 	// Doubt says that changes may have been lost. A value that arrived before it is no longer known.
+	// Its Value is how many whole milliseconds earlier its connection had its birth. A later birth voids it.
 	Doubt
 	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time.
 	Affirm

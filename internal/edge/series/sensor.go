@@ -164,7 +164,7 @@ func (s *sensor) newest() sample.Time {
 
 // forget drops what is older than a time, except for what is still in force then.
 func (s *sensor) forget(t sample.Time) {
-	s.notices = s.notices[max(0, countThrough(s.notices, t)-1):]
+	s.notices = s.notices[max(0, s.noticeInForce(countThrough(s.notices, t)-1)):]
 	if old := countThrough(s.kept, t); old > 1 {
 		// The sample before the last shows the sensor's pace.
 		t = s.kept[old-2].Farm() - 1

@@ -236,6 +236,27 @@ func TestDoubtsEndWithABirthOrAReplay(t *testing.T) {
 	})
 }
 
+func TestADoubtAboutAnEarlierBirthIsVoid(t *testing.T) {
+	withSite(t, func(s *site) {
+		birth := reading{inlet, field.Reading{Time: s.start - sample.Hour, Value: 7, Mode: field.Birth}}
+		doubt := func(born sample.Time) reading {
+			return reading{inlet, field.Reading{Time: sample.Forever, Mode: field.Doubt, Born: born}}
+		}
+		first := sample.Now()
+		s.keep(birth)
+		time.Sleep(10 * time.Second)
+		again := sample.Now()
+		s.keep(birth)
+		time.Sleep(10 * time.Second)
+		s.keep(doubt(first)) // A frozen edge wakes, and finds the first connection closed.
+		time.Sleep(10 * time.Minute)
+		s.keep(doubt(again))
+		time.Sleep(10 * time.Second)
+		s.keep(doubt(first))
+		s.expectHeld(inlet, "[7 7 7 ? ?]", 15, 25, 600, 625, 635)
+	})
+}
+
 func TestAPolledValueIsNotLoggedAtEveryPoll(t *testing.T) {
 	withSite(t, func(s *site) {
 		good := at(inlet, s.start-sample.Hour, 7)

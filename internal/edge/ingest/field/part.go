@@ -60,9 +60,10 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, arrived sam
 	}
 }
 
-// addNotice adds a notice that speaks of all that had arrived by a time.
-func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t sample.Time) {
-	p.readings[s.Kind] = append(p.readings[s.Kind], series.Reading{Time: t + 1, Gateway: p.gateway, Sensor: uint16(s.Index), Mode: mode})
+// addNotice adds a notice that speaks of all that had arrived by a time, some time after its connection's birth.
+func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t, sinceBirth sample.Time) {
+	notice := series.Reading{Time: t + 1, Value: float64(sinceBirth / sample.Millisecond), Gateway: p.gateway, Sensor: uint16(s.Index), Mode: mode}
+	p.readings[s.Kind] = append(p.readings[s.Kind], notice)
 }
 
 // sensors ranges over each sensor's readings.

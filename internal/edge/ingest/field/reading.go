@@ -20,6 +20,8 @@ type Reading struct {
 	Value   float64
 	Quality sample.Quality
 	Mode    Mode
+	// Born is when the birth arrived that a Doubt is about, or zero. A later birth on another connection voids the Doubt.
+	Born sample.Time
 }
 
 // Mode says how a Reading came about.

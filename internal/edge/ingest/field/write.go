@@ -2,6 +2,7 @@ package field
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -155,7 +156,8 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	switch {
 	case r.Mode == Doubt:
 		if onChange {
-			p.addNotice(s, series.Doubt, min(r.Time, w.Arrived))
+			since := min(r.Time, w.Arrived)
+			p.addNotice(s, series.Doubt, since, since-cmp.Or(r.Born, since))
 		}
 	case !known:
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
@@ -170,7 +172,7 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		w.count++
 		p.addSample(s, r, onChange, w.Arrived)
 		if onChange && r.Mode == Birth {
-			p.addNotice(s, series.Affirm, w.Arrived)
+			p.addNotice(s, series.Affirm, w.Arrived, 0)
 		}
 	}
 }

@@ -38,6 +38,7 @@ type edgeNode struct {
 type device struct {
 	turbine []byte
 	born    bool
+	since   sample.Time // When its birth, or else its first data, arrived.
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
 	last    *declared // The last that was found by its alias.
@@ -207,7 +208,7 @@ var errTooMany = fmt.Errorf("one connection may declare %d metrics and devices, 
 
 // newDevice takes its turbine from the device's name, or else from its node's.
 func newDevice(w *field.Write, names ...string) *device {
-	d := &device{byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
+	d := &device{since: w.Arrived, byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
 	for _, name := range names {
 		if _, ok := w.TurbineNumber(name); ok && d.turbine == nil {
 			d.turbine = []byte(name)
@@ -301,7 +302,7 @@ func (d *device) doubt(w *field.Write, place int, since sample.Time) {
 		if part == nil {
 			return
 		}
-		w.Add(place, part, m.name, field.Reading{Mode: field.Doubt, Time: since})
+		w.Add(place, part, m.name, field.Reading{Mode: field.Doubt, Time: since, Born: d.since})
 	}
 }
 
