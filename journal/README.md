@@ -39,6 +39,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [offers-and-codes](offers-and-codes.md) | How do offered corrections, alarm codes, counters and renames work? |
 | [asking-the-logs](asking-the-logs.md) | How are sensors inspected, and rules tried on the past, beside live alerting? |
 | [stages](stages.md) | How can every step be recomputed, bit for bit? |
+| [admission](admission.md) | How does a farm refuse rules that it has no room for? |
 
 ## The link
 
@@ -58,6 +59,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [verification](verification.md), [manifest](manifest.md) | When may headquarters say complete, also if samples come late? |
 | [hq-memory](hq-memory.md) | Why did its memory grow? |
 | [api](api.md) | Why this API, and these sign-ins? |
+| [crowds](crowds.md) | How do crowds of readers and large imports delay nobody else? |
 | [pages](pages.md) | How does a huge snapshot open as fast as a small one? |
 | [shown-is-true](shown-is-true.md) | How does what is shown stay true? |
 | [exports](exports.md) | How can an export be checked, whatever its format? |
