@@ -93,8 +93,8 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]
 			health.Name, health.State, health.Since, health.Clock = name, string(member.Role), member.Since, statuses[name].Clock
-			if !answered {
-				health.State = string(state.Down)
+			if !answered && member.Role != state.Down { // The ledger has yet to say since when.
+				health.State, health.Since = string(state.Down), 0
 			}
 			out.Health.Edges = append(out.Health.Edges, health)
 			if link := answer.Link; link != nil {
