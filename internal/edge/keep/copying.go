@@ -118,11 +118,17 @@ func (k *Keeper) copySome(ctx context.Context, view state.View, jobs []copyJob) 
 
 // adopt logs those of one turbine's entries that this edge lacks. Their first holders have audited them.
 func (k *Keeper) adopt(kinds sample.Kinds, entries []log.Entry) error {
+	known := map[sample.Kinds]*logged{}
 	for _, e := range entries {
-		have := k.log.Read(log.Query{Turbine: e.Turbine, Kinds: firstOf(e.Kinds.And(kinds)), Span: e.Span}).Entries
-		if slices.ContainsFunc(have, func(other log.Entry) bool { return other.ID == e.ID }) {
+		kind := firstOf(e.Kinds.And(kinds))
+		if known[kind] == nil {
+			known[kind] = &logged{ids: map[log.ID]bool{}}
+		}
+		known[kind].lookUp(k.log, log.Query{Turbine: e.Turbine, Kinds: kind, Span: e.Span})
+		if known[kind].ids[e.ID] {
 			continue
 		}
+		known[kind].ids[e.ID] = true
 		stamp, err := k.log.Append(e)
 		if err != nil {
 			return err
@@ -130,6 +136,25 @@ func (k *Keeper) adopt(kinds sample.Kinds, entries []log.Entry) error {
 		k.adopted = stamp
 	}
 	return nil
+}
+
+// logged is which entries a log has of one kind in some spans.
+type logged struct {
+	spans sample.Spans
+	ids   map[log.ID]bool
+}
+
+// lookUp reads further back than it is asked to, since older entries follow, and each read may cost a block from the disk.
+func (l *logged) lookUp(in *log.Log, q log.Query) {
+	const further = 20 * sample.Second
+	if !q.Span.Empty() && l.spans.Covers(q.Span) {
+		return
+	}
+	q.Span.From -= further
+	l.spans = l.spans.Add(q.Span)
+	for _, e := range in.Read(q).Entries {
+		l.ids[e.ID] = true
+	}
 }
 
 func firstOf(kinds sample.Kinds) sample.Kinds {

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -142,8 +143,32 @@ func (s *Stages) addUnsifted(late []state.Late, one *suspect) []state.Late {
 	return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: hull, Replaces: true})
 }
 
+// plainNews is a quick way for the commonest suspects, which need none of their neighbours' samples read:
+// a batch that is resent, and one that carries straight on into a hole.
+func (s *Stages) plainNews(one *suspect) (span sample.Span, isPlain bool) {
+	e := &one.entry
+	if e.Form != log.Batch {
+		return sample.Span{}, false
+	}
+	var follows, mixed bool
+	touching := sample.Span{From: e.Span.From - 1, To: e.Span.To}
+	for _, other := range s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: touching}).Entries {
+		isAlike := other.Form == log.Batch && one.kinds.Within(other.Kinds)
+		cameFirst := isAlike && other.Span == e.Span && other.Before == e.Before && other.Arrived < e.Arrived
+		if cameFirst && bytes.Equal(other.Only(one.kinds).Data, e.Only(one.kinds).Data) {
+			return sample.Span{}, true
+		}
+		follows = follows || isAlike && other.Span.To == e.Span.From
+		mixed = mixed || other.Form != log.Batch || other.ID != e.ID && !other.Span.Clip(e.Span).Empty()
+	}
+	return e.Span, follows && !mixed
+}
+
 func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
+	if span, isPlain := s.plainNews(one); isPlain {
+		return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: span})
+	}
 	shapes, read := s.readSoFar(e.Turbine, one.kinds)
 	var around sample.Span
 	for _, shape := range shapes {
