@@ -32,15 +32,36 @@ const finePeriod = 10 * sample.Millisecond
 
 // newLayout lays out the partition's sensors for which wanted is true.
 func newLayout(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, wanted func(plan.Key) bool) *layout {
+	l := newReading(c, cat, farm, p, wanted)
+	l.addLevels(firstPeriod(c, fastest(c, cat, farm, p)))
+	return l
+}
+
+func everyKey(plan.Key) bool { return true }
+
+// fastest returns the highest rate of any sensor that a rule reads on a partition's turbines.
+func fastest(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition) (hz float64) {
+	l := &layout{cat: cat, farm: cat.Farm(farm)}
+	for _, id := range c.Watched(cat, farm) {
+		if p.Turbine != 0 && id != p.Turbine {
+			continue
+		}
+		for _, key := range l.sensors(id, c.Read) {
+			hz = max(hz, cat.Hz(l.farm.Turbine(id), key.Kind))
+		}
+	}
+	return hz
+}
+
+// newReading returns a layout that has its sensors, and no levels yet.
+func newReading(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, wanted func(plan.Key) bool) *layout {
 	l := &layout{cond: c, cat: cat, farm: cat.Farm(farm)}
-	var hz float64
 	for _, id := range c.Watched(cat, farm) {
 		if p.Turbine != 0 && id != p.Turbine {
 			continue
 		}
 		before := len(l.read)
 		for _, key := range l.sensors(id, c.Read) {
-			hz = max(hz, cat.Hz(l.farm.Turbine(id), key.Kind))
 			if (p.Component == "" || cat.Kinds[key.Kind].Component == p.Component) && wanted(key) {
 				l.read = append(l.read, key)
 			}
@@ -49,9 +70,14 @@ func newLayout(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, w
 			l.turbines = append(l.turbines, id)
 		}
 	}
-	keys, period := l.read, firstPeriod(c, hz)
-	for i := range c.Steps {
-		s := &c.Steps[i]
+	return l
+}
+
+// addLevels lays out the steps. Those before any that is onTicks have the given period.
+func (l *layout) addLevels(period sample.Time) {
+	keys := l.read
+	for i := range l.cond.Steps {
+		s := &l.cond.Steps[i]
 		next := l.merge(keys, s.Group)
 		if s.Peers != "" {
 			next.inputs = l.peers(keys, s.Peers)
@@ -62,7 +88,6 @@ func newLayout(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, w
 		next.period, keys = period, next.keys
 		l.levels = append(l.levels, next)
 	}
-	return l
 }
 
 // keyLayout lays out only what one alert key is calculated from.

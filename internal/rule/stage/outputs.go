@@ -1,8 +1,10 @@
 package stage
 
 import (
+	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -54,6 +56,32 @@ func (k *kept) trim(t sample.Time) {
 	k.chunks = slices.Delete(k.chunks, 0, n)
 }
 
+// rows yields the rows that are kept in a span, with their times.
+func (k *kept) rows(span sample.Span) iter.Seq2[sample.Time, []float64] {
+	return func(yield func(sample.Time, []float64) bool) {
+		for _, c := range k.chunks[k.firstAfter(span.From):] {
+			part := c.span.Clip(span)
+			for t := floorTo(part.From, k.period) + k.period; t <= part.To; t += k.period {
+				if !yield(t, k.rowOf(&c, t)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// row returns the row of a time that is kept.
+func (k *kept) row(t sample.Time) []float64 { return k.rowOf(&k.chunks[k.firstAfter(t-1)], t) }
+
+// firstAfter returns the index of the first chunk that ends after t.
+func (k *kept) firstAfter(t sample.Time) int {
+	return sort.Search(len(k.chunks), func(i int) bool { return k.chunks[i].span.To > t })
+}
+
+func (k *kept) rowOf(c *chunk, t sample.Time) []float64 {
+	return c.values[int((t-c.span.From)/k.period-1)*k.width:][:k.width]
+}
+
 func (k *kept) points(column int, span sample.Span) []sample.Point {
 	out := make([]sample.Point, 0, span.Len()/k.period+1)
 	chunks := k.chunks
@@ -63,7 +91,7 @@ func (k *kept) points(column int, span sample.Span) []sample.Point {
 		}
 		p := sample.Point{Time: t, Seq: uint64(t / k.period), Value: unknown}
 		if len(chunks) > 0 && chunks[0].span.Has(t) {
-			p.Value = chunks[0].values[int((t-chunks[0].span.From)/k.period-1)*k.width+column]
+			p.Value = k.rowOf(&chunks[0], t)[column]
 		}
 		if !known(p.Value) {
 			p.Quality = sample.Bad
@@ -110,8 +138,10 @@ func Span(c *plan.Condition, step int, window sample.Span) sample.Span {
 }
 
 // Sum is a checksum of streams, for finding differences that nobody intended.
-func Sum(streams []Stream) uint64 {
-	var sum uint64
+func Sum(streams []Stream) uint64 { return SumOn(0, streams) }
+
+// SumOn carries a Sum on over more streams.
+func SumOn(sum uint64, streams []Stream) uint64 {
 	for _, s := range streams {
 		for _, n := range [...]int{s.Step, s.Key.Feeder, s.Key.Turbine, int(s.Key.Kind), s.Key.Sensor, len(s.Points)} {
 			sum = mix(sum, uint64(n))

@@ -16,7 +16,7 @@ import (
 func (t *Task) Coverage() (watched []int, blind map[string][]int) {
 	// The first level at which a turbine has no known value gives its reason.
 	reasons := map[int]string{}
-	for step := range len(t.steps) + 1 {
+	for step := t.received; step <= len(t.steps); step++ {
 		t.explainUnknown(step, reasons)
 	}
 	t.explainMissing(reasons)
@@ -151,8 +151,12 @@ func (r *reader) whyUnknown(column int, t sample.Time) string {
 
 // whyUnknown says why a column of the stream that a step reads has no value.
 func (t *Task) whyUnknown(step, column int) string {
+	if t.relay != nil && step == t.received {
+		key := t.input(step).keys[column]
+		return cmp.Or(t.relay.whyUnknown[key.Turbine], t.whyClosed(key), "no data is arriving")
+	}
 	if step == 0 {
-		if why := t.source.whyUnknown(column, t.now); why != "" && t.detector.judging {
+		if why := t.source.whyUnknown(column, t.now); why != "" && (t.detector == nil || t.detector.judging) {
 			return why
 		}
 	}
@@ -189,11 +193,25 @@ func (t *Task) whyUnknown(step, column int) string {
 	return fmt.Sprintf("%q has no value", s.Text)
 }
 
-// Probe returns the current value at each step of the rule for one turbine.
+// Probe returns the current value at each step of the rule for one turbine. A merging task leaves out what a Leader's gives.
 func (t *Task) Probe(turbine int) []records.Probe {
 	if !slices.Contains(t.turbines, turbine) {
 		return nil
 	}
+	var out []records.Probe
+	if t.relay == nil {
+		out = t.probeSensors(turbine)
+	}
+	for i := t.received; i < len(t.steps); i++ {
+		out = t.probeStep(out, i, turbine)
+	}
+	for i := range t.cond.Tests {
+		out = t.probeTest(out, i, turbine)
+	}
+	return out
+}
+
+func (t *Task) probeSensors(turbine int) []records.Probe {
 	out := t.source.probe("read", turbine, t.now)
 	if g := t.gates[plan.Key{Turbine: turbine}]; g != nil {
 		for _, c := range g.terms {
@@ -207,19 +225,19 @@ func (t *Task) Probe(turbine int) []records.Probe {
 			}
 		}
 	}
-	for i, s := range t.steps {
-		for column, key := range s.out.keys {
-			if slices.Contains(t.turbinesOf(key), turbine) {
-				p := records.Probe{Step: t.cond.Steps[i].Text, Key: key, Time: floorTo(t.now, s.kept.period), Value: s.out.value[column]}
-				if !known(p.Value) {
-					p.Note = t.whyUnknown(i+1, column)
-				}
-				out = append(out, p)
+	return out
+}
+
+func (t *Task) probeStep(out []records.Probe, i, turbine int) []records.Probe {
+	s := &t.steps[i]
+	for column, key := range s.out.keys {
+		if slices.Contains(t.turbinesOf(key), turbine) {
+			p := records.Probe{Step: t.cond.Steps[i].Text, Key: key, Time: floorTo(t.now, s.kept.period), Value: s.out.value[column]}
+			if !known(p.Value) {
+				p.Note = t.whyUnknown(i+1, column)
 			}
+			out = append(out, p)
 		}
-	}
-	for i := range t.cond.Tests {
-		out = t.probeTest(out, i, turbine)
 	}
 	return out
 }

@@ -29,7 +29,7 @@ func (t *Task) passSteadyTime(to sample.Time) {
 	if t.now < t.steadyAt {
 		return
 	}
-	if t.now-t.source.heard < settleTime || t.detector.silence != nil ||
+	if t.now-t.source.heard < settleTime || t.detector.silence != nil || t.relay != nil ||
 		slices.ContainsFunc(t.cond.Steps, func(s plan.Step) bool { return s.Window > 0 }) {
 		return
 	}

@@ -27,7 +27,12 @@ type Task struct {
 	own      []*gate // Of turbines.
 	shared   []*gate // Of feeders and the farm.
 	steps    []step
-	detector *detector // Nil in a recomputation.
+	detector *detector // Nil in a recomputation, and in a Leader.
+
+	// A merging task receives the outputs of its first steps, through a relay. A Leader may note its members' presence.
+	received int
+	relay    *relay
+	presence *presence
 
 	settling sample.Time // How long after its last input the task can still change.
 	steadyAt sample.Time // When passSteadyTime looks next.
@@ -54,30 +59,46 @@ type step struct {
 
 // New returns a task that reads its input after from.
 func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sample.Time) *Task {
-	t := newTask(newLayout(c, cat, farm, p, func(plan.Key) bool { return true }), from)
+	t := newTask(newLayout(c, cat, farm, p, everyKey), from)
+	t.addDetector()
+	return t
+}
+
+func (t *Task) addDetector() {
+	c := t.cond
 	t.detector = newDetector(t, t.input(len(t.steps)))
 	for i := range c.Tests {
 		if test := &c.Tests[i]; test.Check == plan.Silent {
 			t.settling += quietFor(c, test) + test.Within + c.Clear.For
 		}
 	}
-	return t
 }
 
 func newTask(l *layout, from sample.Time) *Task {
+	t := newIdleTask(l, from)
+	t.connect(t.source)
+	t.addSteps()
+	return t
+}
+
+// newIdleTask returns a task that has no steps yet, and does not read its sensors.
+func newIdleTask(l *layout, from sample.Time) *Task {
 	t := &Task{
 		layout: l, from: from, now: from, pace: plan.Tick, keep: sample.Forever, steadyAt: from,
 		inlets: map[groupID][]*inlet{}, gates: map[plan.Key]*gate{}, source: l.newReader(l.read, l.cond.Read),
 	}
 	t.source.gates = t.gatesOf(l.read)
-	t.connect(t.source)
-	for i, level := range l.levels {
-		out := t.newOutput(i)
+	return t
+}
+
+// addSteps adds those that the task does not have yet.
+func (t *Task) addSteps() {
+	for i := len(t.steps); i < len(t.levels); i++ {
+		level, out := t.levels[i], t.newOutput(i)
 		t.steps = append(t.steps, step{t.newCalculator(i, t.input(i), out), out, kept{period: level.period, width: len(level.keys)}, nil})
 		t.addShadows(i)
 		t.pace = min(t.pace, level.period)
 	}
-	return t
 }
 
 func (t *Task) newOutput(step int) *stream {
@@ -222,7 +243,9 @@ func (t *Task) run(to sample.Time) {
 		for _, r := range t.partners {
 			r.drain(t.now)
 		}
-		t.source.drain(t.now)
+		if t.relay == nil {
+			t.source.drain(t.now)
+		}
 		if t.now == next {
 			t.calculate()
 		}
@@ -242,18 +265,21 @@ func (t *Task) calculate() {
 			g.tick(t.now)
 		}
 	}
-	for i := range t.steps {
+	for i := max(0, t.received-1); i < len(t.steps); i++ {
 		s := &t.steps[i]
 		if !tick && s.kept.period != t.pace {
 			return
 		}
-		if d := t.detector; d != nil && d.roll != nil && d.roll.step == i {
+		if d := t.detector; d != nil && d.roll != nil && d.roll.step == i && i >= t.received {
 			d.roll.call(t.now)
+		}
+		if t.presence != nil && t.presence.step == i {
+			t.presence.take(t.now)
 		}
 		s.calculate(t.now)
 		s.calculateShadows(t.now)
 		s.out.publish(t.now)
-		if !t.forgetful {
+		if !t.forgetful && i >= t.received {
 			s.kept.add(t.now, s.out.value)
 		}
 	}
