@@ -192,6 +192,8 @@ type Seal struct {
 	// Rebuilt says that the farm had lost some of the step's causes, and could not vouch for it. It is then
 	// calculated from the snapshot's samples alone, and Sum is not of it.
 	Rebuilt bool `json:"rebuilt,omitempty"`
+	// Unmarked lists the turbines that Sum leaves out, as their markers have not arrived.
+	Unmarked []int `json:"unmarked,omitempty"`
 	Passage
 }
 

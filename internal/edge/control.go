@@ -172,6 +172,7 @@ func (e *Edge) follow(usable map[string]uint64) {
 			e.route(s, usable)
 			markers = true
 		}
+		e.prefixes.Follow(s)
 		e.runner.Follow(s)
 		if markers {
 			e.sources.SetUnsealed(s)
@@ -191,6 +192,7 @@ func (e *Edge) route(s *state.State, usable map[string]uint64) {
 	// The source stages come first, so that they take every entry that the keeper thinks they do.
 	e.sources.SetTable(table)
 	e.keeper.SetTable(table)
+	e.prefixes.Place(s, table)
 	e.runner.Place(s, table)
 }
 

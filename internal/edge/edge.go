@@ -22,6 +22,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/ledger"
@@ -70,6 +71,7 @@ type Edge struct {
 	mesh     *mesh.Mesh
 	keeper   *keep.Keeper
 	sources  *source.Stages
+	prefixes *prefix.Stages
 	runner   *flow.Runner
 	notices  *notices
 	uplink   *uplink.Uplink
@@ -134,6 +136,7 @@ func Start(opts Options) (*Edge, error) {
 	}
 
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
+	e.work.Go(e.prefixes.Run)
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.runControl, e.runCuts} {
 		e.work.Go(func() { run(ctx) })
@@ -163,7 +166,9 @@ func (e *Edge) wire(ctx context.Context) {
 	}, e.log)
 	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
-	e.sources.SetReader(e.runner)
+	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})
+	e.runner.SetPrefixes(e.prefixes)
+	e.sources.SetReader(e.prefixes)
 	e.notices = newNotices(e)
 	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: e.opts.Settings.HQ, Dial: e.opts.Dial, Farm: uplinkFarm{e}, Log: logger})
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)

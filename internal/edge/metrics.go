@@ -38,6 +38,9 @@ func (b backend) Measure(m web.Meter) {
 	m.Counter("ingest_batches_total", "Batches that this edge has taken.", float64(b.intake.batches.Load()))
 	m.Counter("ingest_samples_total", "Samples that this edge has taken, resends included.", float64(b.intake.samples.Load()))
 	m.Counter("ingest_bytes_total", "The size of those samples.", float64(b.intake.bytes.Load()))
+	live, sent := b.prefixes.Usage()
+	m.Gauge("prefix_stages", "Leading steps of rules across turbines that this edge calculates, one for each turbine.", float64(live))
+	m.Counter("prefix_sent_bytes_total", "The size of their outputs that went to other edges.", float64(sent))
 	for counter, n := range b.counters.Read() {
 		m.Counter("ingest_refused_total", "What this edge has refused from gateways.", float64(n), "protocol", counter.Protocol, "reason", counter.Reason)
 	}

@@ -149,6 +149,7 @@ func (c *causeCheck) checkSeal(r *Report, step int, streams []stage.Stream) {
 		r.note("Step %d was not compared with the farm's seal, which was made after a failover from other input.", step+1)
 		return
 	}
+	streams = slices.DeleteFunc(slices.Clone(streams), func(s stage.Stream) bool { return slices.Contains(seal.Unmarked, s.Key.Turbine) })
 	for i := range streams {
 		streams[i].Points = slices.DeleteFunc(streams[i].Points, func(p sample.Point) bool { return p.Time > sample.Time(seal.Through) })
 	}

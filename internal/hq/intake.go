@@ -160,7 +160,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
 	complete := old.Latest().State == records.Complete
 	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition
-	if !complete || sealedAgain {
+	if !complete || sealedAgain && len(a.Seals[len(a.Seals)-1].Unmarked) == 0 {
 		have.Seals = a.Seals
 	}
 	row := *old

@@ -17,7 +17,7 @@ func provenanceOf(scope *assemble.Scope, pic *assemble.Picture) api.Provenance {
 	var skips []records.Skip
 	for i, seal := range scope.Alert.Seals {
 		out.Seals = append(out.Seals, api.Seal{
-			Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt,
+			Step: i + 1, Through: api.Time(seal.Through), Sum: fmt.Sprintf("%016x", seal.Sum), Ended: seal.Ended, Rebuilt: seal.Rebuilt, Unmarked: seal.Unmarked,
 			Passage: api.Passage{By: seal.By, Opened: api.Time(seal.Opened), Closed: api.Time(seal.Closed), Edition: seal.Edition},
 		})
 		skips = seal.Skips

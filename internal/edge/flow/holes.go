@@ -36,11 +36,6 @@ type lack struct {
 	lost bool
 }
 
-// lostByFarm reports whether a hole is the farm's doing, and not its source's.
-func lostByFarm(reason records.Reason) bool {
-	return reason != records.SourceSilent && reason != records.SourceDropped
-}
-
 func (h *holes) add(g sample.Group, hole series.Hole) {
 	if *h == nil {
 		*h = holes{}
@@ -48,7 +43,8 @@ func (h *holes) add(g sample.Group, hole series.Hole) {
 	list := (*h)[g]
 	if n := len(list); n > 0 {
 		last := &list[n-1]
-		if last.Span.To >= hole.Span.From && last.Reason == hole.Reason && last.Open == hole.Open && last.Some == hole.Some {
+		touches := last.Span.To >= hole.Span.From && hole.Span.To >= last.Span.From
+		if touches && last.Reason == hole.Reason && last.Open == hole.Open && last.Some == hole.Some {
 			last.Span = last.Span.Hull(hole.Span)
 			return
 		}
@@ -95,7 +91,7 @@ func (r *run) weigh(f *finding, all holes) {
 	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {
 		var spans sample.Spans
 		for _, hole := range all[g] {
-			span, lost := hole.Span.Clip(back), lostByFarm(hole.Reason)
+			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
 			if span.Empty() || onlySilence && !lost {
 				continue
 			}
@@ -141,7 +137,7 @@ func (r *run) givesUp(hole series.Hole) sample.Time {
 	switch {
 	case !hole.Open:
 		return 0
-	case lostByFarm(hole.Reason):
+	case series.LostByFarm(hole.Reason):
 		return hole.Span.From + awayFor
 	case hole.Some && hole.Span.From <= r.start: // Some of the group's sensors have not been sending at all.
 		return 0
@@ -153,7 +149,7 @@ func (r *run) givesUp(hole series.Hole) sample.Time {
 func (h holes) lostIn(span sample.Span) bool {
 	for _, list := range h {
 		for _, hole := range list {
-			if lostByFarm(hole.Reason) && !hole.Span.Clip(span).Empty() {
+			if series.LostByFarm(hole.Reason) && !hole.Span.Clip(span).Empty() {
 				return true
 			}
 		}

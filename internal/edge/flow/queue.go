@@ -8,7 +8,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/source"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 // queue takes what channels bring off the network's goroutines, and keeps its order.
 type queue struct {
 	wake    chan struct{}
-	readers atomic.Pointer[map[sample.Group][]reader]
+	readers atomic.Pointer[map[channelID][]reader]
 
 	mu      sync.Mutex
 	pushes  []push
@@ -41,7 +40,7 @@ type push struct {
 
 func newQueue() *queue {
 	q := &queue{wake: make(chan struct{}, 1)}
-	q.readers.Store(&map[sample.Group][]reader{})
+	q.readers.Store(&map[channelID][]reader{})
 	return q
 }
 
@@ -50,14 +49,15 @@ func (r *Runner) subscribe(p *placement) {
 	for _, t := range p.list {
 		rates[t.slot.Line] += t.rate
 	}
-	light, heavy := map[sample.Group][]reader{}, map[sample.Group][]reader{}
+	light, heavy := map[channelID][]reader{}, map[channelID][]reader{}
 	for _, t := range p.list {
 		readers := light
 		if rates[t.slot.Line] >= heavyRate {
 			readers = heavy
 		}
 		for i, g := range t.liveInputs() {
-			readers[g] = append(readers[g], reader{t, i})
+			id := t.channelOf(g)
+			readers[id] = append(readers[id], reader{t, i})
 		}
 	}
 	r.light.readers.Store(&light)
@@ -67,7 +67,7 @@ func (r *Runner) subscribe(p *placement) {
 // Push implements source.Reader.
 func (r *Runner) Push(from string, p source.Push) {
 	for _, q := range [...]*queue{r.light, r.heavy} {
-		if (*q.readers.Load())[p.Group] == nil {
+		if (*q.readers.Load())[channelOf(&p)] == nil {
 			continue
 		}
 		q.mu.Lock()
@@ -116,14 +116,14 @@ func (r *Runner) runQueue(q *queue) {
 }
 
 // deliver feeds pushes to their tasks, and adds those to a list.
-func (r *Runner) deliver(pushes []push, readers map[sample.Group][]reader, fed []*task) []*task {
+func (r *Runner) deliver(pushes []push, readers map[channelID][]reader, fed []*task) []*task {
 	table := r.placed.Load().table
 	for i := range pushes {
 		p := &pushes[i]
-		if table.LaneOf(p.Group).Primary != p.from {
-			continue // That edge has been replaced, and may lack entries.
+		if !p.fromPlacedStage(table) {
+			continue
 		}
-		for _, to := range readers[p.Group] {
+		for _, to := range readers[channelOf(&p.Push)] {
 			if to.task.take(to.input, &p.Stretch, table.Deaf, r.stalls.has(to.task)) {
 				fed = append(fed, to.task)
 			}

@@ -32,19 +32,19 @@ func (s *stride) after(fetched []*series.Stretch) {
 	s.next = min(2*s.next, 8*s.usual)
 }
 
-// fetch gets a span of each of some groups. A stretch is nil if its span is empty, or it could not be had.
-func (r *Runner) fetch(groups []sample.Group, spans []sample.Span, heard bool) []*series.Stretch {
-	fetched := make([]*series.Stretch, len(groups))
+// fetch gets a span of each of some inputs. A stretch is nil if its span is empty, or it could not be had.
+func (r *Runner) fetch(get fetcher, spans []sample.Span) []*series.Stretch {
+	fetched := make([]*series.Stretch, len(spans))
 	seen := r.seen.Load()
 	var calls sync.WaitGroup
-	for i, g := range groups {
+	for i := range spans {
 		if spans[i].Empty() {
 			continue
 		}
 		r.fetches <- struct{}{}
 		calls.Go(func() {
 			defer func() { <-r.fetches }()
-			if stretch, err := r.farm.Fetch(r.ctx, g, spans[i], heard, seen); err == nil {
+			if stretch, err := get(r.ctx, i, spans[i], seen); err == nil {
 				fetched[i] = &stretch
 			}
 		})
@@ -88,10 +88,10 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	for i := range spans {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
-	tenures := t.tenures
+	tenures, get := t.tenures, r.fetcherOf(front)
 	t.mu.Unlock()
 
-	fetched := r.fetch(t.inputs, spans, t.testsSilence)
+	fetched := r.fetch(get, spans)
 	step.after(fetched)
 
 	t.mu.Lock()
@@ -114,7 +114,7 @@ func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Str
 		if stretch == nil {
 			continue
 		}
-		t.front.feed(i, stretch, deaf)
+		t.front.feedFetched(i, stretch, deaf)
 		if in := &t.channels[i]; stretch.Span.To < spans[i].To {
 			in.head = max(stretch.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
 		}

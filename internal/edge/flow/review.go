@@ -158,11 +158,11 @@ func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
 	r.reviews <- struct{}{}
 	defer func() { <-r.reviews }()
 	began, before := time.Now(), v.done
-	fetched := r.fetch(v.inputs, spans, v.testsSilence)
+	fetched := r.fetch(r.fetcherOf(v.run), spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
 		if stretch != nil {
-			v.feed(i, stretch, r.placed.Load().table.Deaf)
+			v.feedFetched(i, stretch, r.placed.Load().table.Deaf)
 		}
 	}
 	v.advance()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -18,7 +19,8 @@ type run struct {
 	stages *stage.Task
 	// It reads its input from start, speaks for the alerts after since, and has worked through all up to done.
 	start, since, done sample.Time
-	cursors            []sample.Time // By input: how far it has been fed.
+	cursors            []sample.Time    // By input: how far it has been fed.
+	readings           []prefix.Reading // By input, for those that are derived.
 	holes              holes
 	blind              sample.Spans
 	// unjudged is where it lacked input because a budget had run out, unless the ledger has that.
@@ -72,7 +74,8 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.start = max(s.dataFrom, since-s.warmUp)
 	r.done, r.kept = r.start, -sample.Forever
 	r.cursors = slices.Repeat([]sample.Time{r.start}, len(s.inputs))
-	r.stages = stage.New(s.condition(), s.catalog, s.farm, s.slot.Partition(), r.start)
+	r.readings = slices.Repeat([]prefix.Reading{{Start: r.start}}, len(s.inputs))
+	r.stages = s.newStages(r.start)
 	r.stages.InForceAt(s.inForce)
 	r.stages.HearApart()
 	var episodes []stage.Episode
@@ -136,10 +139,13 @@ func (r *run) canTake(input int, stretch *series.Stretch) bool {
 func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
 	g := r.inputs[input]
 	span := sample.Span{From: r.cursors[input], To: stretch.Span.To}
-	if span.Empty() {
+	if span.Empty() || !r.admits(input, stretch) {
 		return
 	}
 	r.cursors[input] = span.To
+	if stretch.Derived != nil {
+		r.feedDerived(input, stretch.Derived, span)
+	}
 	eachRun(stretch.Runs, span, g.Turbine, r.stages.Feed)
 	for _, hole := range stretch.Holes {
 		hole.Span = hole.Span.Clip(span)
@@ -174,7 +180,7 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 		return
 	}
 	r.holes.add(g, hole)
-	if !lostByFarm(hole.Reason) {
+	if !series.LostByFarm(hole.Reason) {
 		return
 	}
 	r.stages.Deaf(g, hole.Span)

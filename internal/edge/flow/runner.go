@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -53,6 +54,8 @@ type Runner struct {
 	self string
 	farm Farm
 	work sync.WaitGroup
+
+	prefixes *prefix.Stages
 
 	placed atomic.Pointer[placement]
 	// seen is the ledger index up to which every task knows what is late.
@@ -95,6 +98,7 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.runQueue(r.heavy) })
 	r.work.Go(r.runSecuring)
 	r.work.Go(r.runNotices)
+	r.work.Go(r.runAsking)
 	r.work.Go(r.sealer.run)
 	r.runProgress()
 }
@@ -108,7 +112,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	r.Follow(farm)
 	old := r.placed.Load()
 	next := &placement{table: table, tasks: map[state.Slot]*task{}}
-	var started []*task
+	var started, moved []*task
 	for _, slot := range slices.SortedFunc(maps.Keys(table.Owners), compareSlots) {
 		if table.Owners[slot] != r.self {
 			continue
@@ -120,6 +124,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 		}
 		if t.follow(farm, table) {
 			r.stirred.add(t)
+			moved = append(moved, t)
 		}
 		next.tasks[slot], next.list = t, append(next.list, t)
 	}
@@ -134,6 +139,9 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 		t.mu.Lock()
 		r.catchUp(t)
 		t.mu.Unlock()
+	}
+	for _, t := range moved {
+		r.askBehind(t, sample.Forever)
 	}
 }
 

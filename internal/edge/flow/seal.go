@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -32,7 +33,8 @@ type sealer struct {
 	runner       *Runner
 	wake, sealed chan struct{}
 	waiting      atomic.Bool // Some step has its markers, and awaits its task.
-	recomputing  chan struct{}
+	// Each of these bounds some work that is under way.
+	recomputing, collecting chan struct{}
 
 	mu      sync.Mutex
 	markers []source.Marker
@@ -48,6 +50,10 @@ type sealing struct {
 	catalog *catalog.Catalog
 	causes  plan.Part
 	inputs  [][]sample.Group // By step: the channels that it descends from.
+	raw     [][]sample.Group // By step: the raw groups behind those.
+	// If the rule is split, its leading steps are its prefix's.
+	prefix  *stage.Prefix
+	leading int
 	// opened and closed say when each channel's markers came.
 	opened, closed    map[sample.Group]sample.Time
 	firstClosed, last sample.Time
@@ -59,7 +65,8 @@ type sealing struct {
 
 func newSealer(r *Runner) *sealer {
 	return &sealer{
-		runner: r, wake: make(chan struct{}, 1), sealed: make(chan struct{}, 1), recomputing: make(chan struct{}, 2),
+		runner: r, wake: make(chan struct{}, 1), sealed: make(chan struct{}, 1),
+		recomputing: make(chan struct{}, 2), collecting: make(chan struct{}, 16),
 		alerts: map[records.AlertID]*sealing{}, stirred: map[records.AlertID]*sealing{},
 	}
 }
@@ -157,7 +164,7 @@ func (s *sealer) note(farm *state.State, g sample.Group, mark source.Mark) {
 	if farm.Rules[mark.Watch] == nil || a != nil && a.Edition > mark.Edition {
 		return
 	}
-	if a == nil || a.Edition < mark.Edition {
+	if a == nil || a.Edition < mark.Edition || a.Prefix != mark.Prefix {
 		a = newSealing(farm, mark)
 		s.alerts[mark.Alert] = a
 		delete(s.stirred, mark.Alert)
@@ -181,23 +188,33 @@ func newSealing(farm *state.State, mark source.Mark) *sealing {
 	for step := range condition.Steps {
 		part := a.causes
 		part.Kinds = condition.InputKinds(mark.Key, step+1)
-		a.inputs = append(a.inputs, part.Groups(a.catalog))
+		a.raw = append(a.raw, part.Groups(a.catalog))
+	}
+	a.inputs = slices.Clone(a.raw)
+	if mark.Prefix != 0 {
+		a.split(farm.Farm)
 	}
 	return a
 }
 
 // reached returns seals, as yet without their sums, for the steps that have a marker from all their channels.
+// A step of a prefix is sealed for those turbines whose own stages have passed one on.
 func (a *sealing) reached(self string) (seals []records.Seal) {
-	for _, groups := range a.inputs {
+	for step, groups := range a.inputs {
 		seal := records.Seal{Through: plan.Window(a.Time).To, Edition: a.Edition, By: self}
 		for _, g := range groups {
 			if a.opened[g] == 0 {
-				return seals
+				seal.Unmarked = append(seal.Unmarked, g.Turbine)
+				continue
 			}
 			if a.closed[g] == 0 {
 				seal.Through = a.Time
 			}
 			seal.Opened, seal.Closed = max(seal.Opened, a.opened[g]), max(seal.Closed, a.closed[g])
+		}
+		someTurbines := step < a.leading && len(seal.Unmarked) < len(groups)
+		if len(seal.Unmarked) > 0 && !someTurbines {
+			return seals
 		}
 		if seal.Through == a.Time {
 			seal.Closed = 0
@@ -229,7 +246,7 @@ func (s *sealer) sealDue() (waits bool) {
 		}
 		switch s.runner.sumOutputs(a, seals) {
 		case summed:
-			s.finish(a, seals)
+			s.complete(a, seals)
 		case notYet:
 			waits = true
 			s.finish(a, nil)
@@ -249,8 +266,9 @@ func (s *sealer) claim(a *sealing) []records.Seal {
 	}
 	now, seals := sample.Now(), a.reached(s.runner.self)
 	closed, waited := a.closedSteps(seals), a.firstClosed != 0 && now-a.firstClosed > partWait
-	alike := len(seals) == len(a.inputs) && (closed == 0 || closed == len(seals))
-	if (alike || waited) && (len(seals) > len(a.seals) || closed > a.closedSteps(a.seals)) {
+	alike := len(seals) == len(a.inputs) && (closed == 0 || closed == len(seals)) && unmarked(seals) == 0
+	further := len(seals) > len(a.seals) || closed > a.closedSteps(a.seals) || unmarked(seals) < unmarked(a.seals)
+	if (alike || waited) && further {
 		a.busy = true
 		return seals
 	}

@@ -16,7 +16,7 @@ const securePatience = 10 * time.Second
 
 // securing is how much of a task's input is known to be on two disks.
 type securing struct {
-	sources []sourceOf // One for each of the task's inputs.
+	sources []sourceOf // One for each of the task's raw groups.
 	tenures int        // Rises when any of them changes.
 	// secured is the time up to which the front's input is. securings counts the times that the task
 	// has asked, and answered is the highest of those that has been answered.
@@ -34,9 +34,9 @@ type sourceOf struct {
 func (t *task) setSources(table *route.Table) (replaced bool) {
 	first := t.sources == nil
 	if first {
-		t.sources = make([]sourceOf, len(t.inputs))
+		t.sources = make([]sourceOf, len(t.raw))
 	}
-	for i, g := range t.inputs {
+	for i, g := range t.raw {
 		lane := table.LaneOf(g)
 		now := sourceOf{lane.Primary, lane.Tenure}
 		replaced = replaced || !first && t.sources[i] != now

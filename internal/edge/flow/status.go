@@ -77,14 +77,20 @@ func (r *Runner) Lag() (lag sample.Time) {
 // Probe returns the current value at each step of a rule on a turbine.
 func (r *Runner) Probe(rule, turbine int) ([]records.Probe, error) {
 	var probes []records.Probe
+	var leading func() ([]records.Probe, error)
 	found := false
 	r.eachRunning(func(t *task) {
 		if t.rule.ID == rule && (t.slot.Turbine == 0 || t.slot.Turbine == turbine) {
 			probes, found = append(probes, t.front.stages.Probe(turbine)...), true
+			leading = r.probePrefix(t, turbine)
 		}
 	})
 	if !found {
 		return nil, fmt.Errorf("rule %d, turbine %d: %w", rule, turbine, ErrNoTask)
 	}
-	return probes, nil
+	if leading == nil {
+		return probes, nil
+	}
+	first, err := leading()
+	return append(first, probes...), err
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -24,6 +25,9 @@ const (
 
 // sumOutputs fills in the seals' sums from the outputs that the task's stages have kept.
 func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
+	if len(seals) <= a.leading {
+		return summed // All are a prefix's.
+	}
 	if r.seen.Load() < a.Edition {
 		return notYet
 	}
@@ -35,7 +39,7 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 	defer t.mu.Unlock()
 	window := sample.Span{From: plan.Window(a.Time).From, To: seals[0].Through}
 	causes := a.causes.Span.Clip(sample.Span{From: a.DataFrom, To: window.To})
-	if t.stopped || t.front == nil || t.until < window.To || t.rule.Catalog != a.rule.Catalog {
+	if t.stopped || t.front == nil || t.until < window.To || t.rule.Catalog != a.rule.Catalog || t.prefix != nil && a.prefix == nil {
 		return notKept
 	}
 	if t.front.done < window.To {
@@ -45,7 +49,7 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 	if !current || t.front.start > causes.From || t.front.kept > window.From {
 		return notKept
 	}
-	for step := range seals {
+	for step := a.leading; step < len(seals); step++ {
 		window.To = seals[step].Through
 		seals[step].Sum = stage.Sum(t.front.stages.Outputs(a.Key, step, stage.Span(t.condition(), step, window)))
 	}
@@ -67,7 +71,7 @@ func (s *sealer) recompute(a *sealing, seals []records.Seal) {
 		// Headquarters may have samples that the farm has since lost, and would then get another sum.
 		seals[step].Sum, seals[step].Rebuilt = stage.Sum(upTo(streams[step], seals[step].Through)), lost
 	}
-	s.finish(a, seals)
+	s.complete(a, seals)
 }
 
 func upTo(streams []stage.Stream, through sample.Time) []stage.Stream {
@@ -81,8 +85,8 @@ func upTo(streams []stage.Stream, through sample.Time) []stage.Stream {
 func (r *Runner) fetchCauses(a *sealing, seals []records.Seal) (runs map[sample.Group][]byte, lost, ok bool) {
 	runs = map[sample.Group][]byte{}
 	for step, seal := range seals { // A later step has the earlier ones' channels too, and is sealed no further.
-		groups := slices.DeleteFunc(slices.Clone(a.inputs[step]), func(g sample.Group) bool {
-			return step > 0 && slices.Contains(a.inputs[step-1], g)
+		groups := slices.DeleteFunc(slices.Clone(a.raw[step]), func(g sample.Group) bool {
+			return step > 0 && slices.Contains(a.raw[step-1], g)
 		})
 		some, someLost, ok := r.fetchWhole(groups, sample.Span{From: a.causes.Span.From, To: seal.Through}, a.catalog, a.causes.Farm)
 		if !ok {
@@ -101,13 +105,16 @@ func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalo
 		fastest = max(fastest, state.Rate(cat, farm, g))
 	}
 	runs = map[sample.Group][]byte{}
+	get := func(ctx context.Context, i int, part sample.Span, seen uint64) (series.Stretch, error) {
+		return r.farm.Fetch(ctx, groups[i], part, false, seen)
+	}
 	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
 		part := sample.Span{From: span.From, To: min(span.To, span.From+step)}
-		for i, stretch := range r.fetch(groups, slices.Repeat([]sample.Span{part}, len(groups)), false) {
+		for i, stretch := range r.fetch(get, slices.Repeat([]sample.Span{part}, len(groups))) {
 			if stretch == nil || stretch.Span.To < part.To {
 				return nil, false, false
 			}
-			lost = lost || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return lostByFarm(h.Reason) })
+			lost = lost || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return series.LostByFarm(h.Reason) })
 			runs[groups[i]] = append(runs[groups[i]], stretch.Runs...)
 		}
 	}

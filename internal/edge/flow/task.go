@@ -34,7 +34,9 @@ type spec struct {
 	inForce  sample.Time
 	ownedAt  uint64
 
-	inputs       []sample.Group
+	// prefix is nil unless the rule is split. inputs is the channels that the task reads, and raw all the groups behind them.
+	prefix       *stage.Prefix
+	inputs, raw  []sample.Group
 	kinds        sample.Kinds
 	rate         float64 // Samples a second.
 	testsSilence bool
@@ -110,10 +112,14 @@ func newTask(farm *state.State, slot state.Slot) *task {
 
 func (t *task) findInputs() {
 	stages := stage.New(t.condition(), t.catalog, t.farm, t.slot.Partition(), t.dataFrom)
-	t.inputs, t.testsSilence = stages.Inputs(), stages.TestsSilence()
+	t.raw, t.testsSilence = stages.Inputs(), stages.TestsSilence()
+	t.inputs, t.prefix = t.raw, stage.Split(t.condition(), t.catalog, t.farm)
+	if t.prefix != nil {
+		t.inputs = t.newStages(t.dataFrom).Inputs()
+	}
 	t.channels = make([]input, len(t.inputs))
 	var kinds []sample.KindID
-	for _, g := range t.inputs {
+	for _, g := range t.raw {
 		kinds = append(kinds, g.Kind)
 		t.rate += state.Rate(t.catalog, t.farm, g)
 	}
@@ -188,6 +194,9 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.front != nil && !t.front.admits(i, stretch) {
+		return false
+	}
 	in := &t.channels[i]
 	in.pushed, in.head = stretch.Span.To, max(in.head, stretch.Span.To)
 	if t.stopped || t.front == nil || stalled {

@@ -72,6 +72,10 @@ const (
 	Inspect
 	Probe
 	Refusals
+	PrefixPush
+	PrefixFetch
+	PrefixSeal
+	PrefixProbe
 )
 
 // Status is what an edge says of itself.

@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -36,6 +37,8 @@ type Table struct {
 	Owners  map[state.Slot]string
 	// Readers lists, for each group whose source stage is on this edge, the edges whose tasks read it.
 	Readers map[sample.Group][]string
+	// Stages is where the prefixes of the rules that are split run.
+	Stages map[StageID]*Stage
 }
 
 // Lane is where some kinds of a turbine are kept, and where their source stages run.
@@ -65,6 +68,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		Retired: s.Retired, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
+		Stages: map[StageID]*Stage{},
 	}
 	for edge := range s.View.Edges {
 		t.Since[edge] = max(s.Started, s.Joined[edge])
@@ -131,18 +135,30 @@ func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(s
 func (t *Table) subscribe(s *state.State) {
 	own := func(lane Lane) bool { return lane.Primary == t.Self }
 	for slot, task := range s.Tasks {
-		if slot.Turbine != 0 && !slices.ContainsFunc(t.Lanes[slot.Turbine], own) || s.WaiverOf(slot).Through >= task.Span.To {
+		if slot.Turbine != 0 && !slices.ContainsFunc(t.Lanes[slot.Turbine], own) {
 			continue
 		}
 		rule, cat := s.RuleOf(task.Watch)
-		owner := t.Owners[slot]
-		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, task.Span, 0)
-		for _, g := range causes.Groups(cat) {
-			if own(t.LaneOf(g)) && !slices.Contains(t.Readers[g], owner) {
-				t.Readers[g] = append(t.Readers[g], owner)
-			}
+		reader := t.Owners[slot]
+		if s.WaiverOf(slot).Through >= task.Span.To {
+			reader = ""
+		}
+		if prefix := stage.Split(&rule.Plan.Condition, cat, s.Farm); prefix != nil {
+			t.placePrefix(&rule.Plan.Condition, prefix, reader)
+		} else if reader != "" {
+			causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, task.Span, 0)
+			t.addReader(causes.Groups(cat), reader)
 		}
 	}
+}
+
+// SealerOf returns the edge to which the markers of a task's alerts go. If the task is gone, any one edge will do.
+func (t *Table) SealerOf(slot state.Slot) string {
+	if owner := t.Owners[slot]; owner != "" {
+		return owner
+	}
+	first, _ := state.Pick(t.View.With(state.Live), func(string) bool { return true })
+	return first
 }
 
 // LaneOf returns a group's lane, or the zero one if the farm has no such turbine.

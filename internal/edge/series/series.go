@@ -29,6 +29,8 @@ type Stretch struct {
 	// time at which a sensor was heard from, with values that mean nothing.
 	Heard      []byte
 	HeardApart bool
+	// Derived is set if the stretch is of a derived channel. Its holes are then there.
+	Derived *Derivation `cbor:",omitempty"`
 }
 
 // Hole is a span in which samples were due, and are missing.

@@ -4,6 +4,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -13,6 +14,8 @@ import (
 type Marker struct {
 	Group sample.Group
 	Marks []Mark
+	// ForPrefix says that it is for the group's prefix stages, and not for tasks.
+	ForPrefix bool `cbor:",omitempty"`
 }
 
 // Mark is one alert's part of a marker. It is all that a stage is told of the cut.
@@ -28,13 +31,21 @@ type Mark struct {
 	Edition uint64
 	// Closes says that the channel has brought all of the alert's window.
 	Closes bool
+	// Prefix is set if the rule's first steps are sealed by prefix stages.
+	Prefix stage.PrefixID
 }
 
 // mark is a Mark that a channel owes to an edge, and how much of that it has sent.
 type mark struct {
 	Mark
-	to             string
+	to             reader
 	opened, closed bool
+}
+
+// reader is the tasks of an edge, or its prefix stages.
+type reader struct {
+	edge   string
+	prefix bool
 }
 
 // SetUnsealed tells the source stages of the alerts for which they owe markers to tasks.
@@ -45,19 +56,18 @@ func (s *Stages) SetUnsealed(farm *state.State) {
 	if table == nil {
 		return
 	}
-	owed := map[sample.Group][]mark{}
+	owed, byWatch := map[sample.Group][]mark{}, map[int]*ways{}
 	for id, edition := range farm.Unsealed {
 		alert := farm.Alerts[id]
-		owner := table.Owners[alert.Slot]
-		if owner == "" { // Its task is gone, so any one edge will do.
-			owner, _ = state.Pick(table.View.With(state.Live), func(string) bool { return true })
+		if byWatch[alert.Watch] == nil {
+			byWatch[alert.Watch] = waysOf(farm, table, alert.Watch)
 		}
 		m := Mark{Alert: id, Slot: alert.Slot, Watch: alert.Watch, Key: alert.Key, Time: alert.Time, DataFrom: alert.DataFrom, Edition: edition}
 		_, cat := farm.RuleOf(alert.Watch)
 		causes := farm.CausesOf(alert)
 		for _, g := range causes.Groups(cat) {
 			if table.LaneOf(g).Primary == s.Self {
-				owed[g] = append(owed[g], mark{Mark: m, to: owner})
+				owed[g] = append(owed[g], byWatch[alert.Watch].marks(m, g, table)...)
 			}
 		}
 	}
@@ -71,12 +81,16 @@ func (s *Stages) SetUnsealed(farm *state.State) {
 
 // owe replaces a channel's marks, and remembers what it has sent of those that stay.
 func (c *channel) owe(marks []mark) {
-	had := make(map[records.AlertID]mark, len(c.marks))
+	type debt struct {
+		alert records.AlertID
+		to    reader
+	}
+	had := make(map[debt]mark, len(c.marks))
 	for _, m := range c.marks {
-		had[m.Alert] = m
+		had[debt{m.Alert, m.to}] = m
 	}
 	for i := range marks {
-		if old := had[marks[i].Alert]; old.Mark == marks[i].Mark && old.to == marks[i].to {
+		if old := had[debt{marks[i].Alert, marks[i].to}]; old.Mark == marks[i].Mark {
 			marks[i] = old
 		}
 	}
@@ -89,7 +103,7 @@ func (s *Stages) markPassed(c *channel) {
 		return
 	}
 	frontier := c.frontier(sample.Now())
-	var due map[string][]Mark
+	var due map[reader][]Mark
 	for i := range c.marks {
 		m := &c.marks[i]
 		closes := frontier >= plan.Window(m.Time).To
@@ -102,18 +116,18 @@ func (s *Stages) markPassed(c *channel) {
 		sent := m.Mark
 		sent.Closes = closes
 		if due == nil {
-			due = map[string][]Mark{}
+			due = map[reader][]Mark{}
 		}
 		due[m.to] = append(due[m.to], sent)
 	}
-	for edge, marks := range due {
-		marker := Marker{Group: c.group, Marks: marks}
+	for to, marks := range due {
+		marker := Marker{Group: c.group, Marks: marks, ForPrefix: to.prefix}
 		s.emitMarker(c, func() {
-			if edge == s.Self {
+			if to.edge == s.Self {
 				s.reader.Marker(marker)
 				return
 			}
-			s.Mesh.SendRecord(edge, mesh.SourceMarker, marker)
+			s.Mesh.SendRecord(to.edge, mesh.SourceMarker, marker)
 		})
 	}
 }

@@ -271,7 +271,7 @@ func (a *applier) seal(s Seals) {
 }
 
 func sealsAll(seals []records.Seal, alert *Alert, steps int) bool {
-	return len(seals) == steps && seals[steps-1].Through >= plan.Window(alert.Time).To
+	return len(seals) == steps && seals[steps-1].Through >= plan.Window(alert.Time).To && len(seals[steps-1].Unmarked) == 0
 }
 
 // reach adds up how far some seals go.

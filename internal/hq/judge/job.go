@@ -122,7 +122,7 @@ func (job *job) wholeVersion() int { return job.restated + job.blocks[0].reads }
 func (job *job) sealed() bool {
 	seals := job.row.Value.Alert.Seals
 	for i := range job.scope.Rule.Plan.Steps {
-		if i >= len(seals) || seals[i].Through < job.scope.Window.To && !seals[i].Ended {
+		if i >= len(seals) || len(seals[i].Unmarked) > 0 || seals[i].Through < job.scope.Window.To && !seals[i].Ended {
 			return false
 		}
 	}

@@ -100,13 +100,18 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 
 	consumed, lacks := make([][]stage.Input, len(streams)), make([][]Missing, len(streams))
 	checkable := !sealed.Empty() && !seal.Rebuilt
+	var sum uint64
 	for i := range streams {
-		streams[i].Points = within(streams[i].Points, sample.Spans{sealed})
 		consumed[i] = stage.Consumed(d.cond, d.Catalog, d.Alert.Farm, step, streams[i].Key)
+		if slices.Contains(seal.Unmarked, streams[i].Key.Turbine) {
+			continue
+		}
+		streams[i].Points = within(streams[i].Points, sample.Spans{sealed})
+		sum = stage.SumOn(sum, streams[i:i+1])
 		lacks[i] = d.lacking(step, consumed[i], sealed)
 		checkable = checkable && len(lacks[i]) == 0
 	}
-	mismatch := checkable && stage.Sum(streams) != seal.Sum
+	mismatch := checkable && sum != seal.Sum
 
 	for i, s := range streams {
 		id := StreamID{d.Alert.Farm, step + 1, s.Key}
@@ -116,6 +121,9 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 		}
 		if rest := (sample.Span{From: sealed.To, To: span.To}); !rest.Empty() {
 			missing = append(missing, d.unsealed(seal, consumed[i], rest))
+		}
+		if slices.Contains(seal.Unmarked, s.Key.Turbine) {
+			missing = []Missing{d.unsealed(seal, consumed[i], span)}
 		}
 		var gone sample.Spans
 		for j := range missing {

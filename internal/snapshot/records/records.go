@@ -113,7 +113,10 @@ type Seal struct {
 	Rebuilt bool `cbor:",omitempty"`
 	// Skips is the input that the task went on without. The last seal's list covers all stages.
 	Skips []Skip `cbor:",omitempty"`
-	// Edition is like a Mark's. By is the edge that ran the stage. The opening marker had arrived on
+	// Unmarked lists the turbines whose own stages have not had their markers, if the step runs on each
+	// turbine's edge. The seal does not speak for their instances, and Sum leaves those out.
+	Unmarked []int `cbor:",omitempty"`
+	// Edition is like a Mark's. By is the edge that ran the stage, or lists them with commas. The opening marker had arrived on
 	// all its inputs at Opened, and the closing one at Closed.
 	Edition        uint64      `cbor:",omitempty"`
 	By             string      `cbor:",omitempty"`

@@ -1,0 +1,255 @@
+// Package prefix runs the leading steps of rules across turbines, for each turbine on its own edge, and once for
+// all the rules that begin with the same steps. Their outputs go to the merging tasks on derived channels.
+//
+//	source stages --> prefix stage, turbine 1, edge a --+
+//	source stages --> prefix stage, turbine 2, edge b --+--> a rule's merging task, on any edge
+//
+// To a task, a derived channel is like a raw one: pushes, a fetch for what it has missed, and markers in band.
+//
+// A stage calculates in passes (pass.go). Each reads the raw channels from some start, and keeps a history of its outputs.
+// A stage never decides that a pass is out of date. The merging task knows of all that can change its input, and
+// each of its runs, a review too, has a new pass begun by its first fetch (fetch.go). It takes nothing from an older one.
+// A pass that reaches the present goes live: it follows the raw pushes, and pushes its own outputs. Once a newer one
+// gives the same, it ends. So a stage has one pass, but for a while after a rule has started.
+package prefix
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/source"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// maxQueued bounds the pushes that wait. A pass fetches what was dropped.
+const maxQueued = 50_000
+
+// Farm is what the stages need of their edge.
+type Farm interface {
+	// Read calls f with the ledger's state, which f must not keep or change.
+	Read(f func(*state.State))
+	// Fetch is source.Stages.Fetch.
+	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
+}
+
+// Options configure the stages.
+type Options struct {
+	Self string
+	Mesh *mesh.Mesh
+	Farm Farm
+	// Tasks gets all that this edge's channels bring, but the markers for prefixes.
+	Tasks source.Reader
+}
+
+// Stages is one edge's prefix stages. It is safe for concurrent use.
+type Stages struct {
+	Options
+	ctx  context.Context
+	work sync.WaitGroup
+
+	fetch *mesh.Method[fetchRequest, series.Stretch]
+	seal  *mesh.Method[sealRequest, []records.Seal]
+	probe *mesh.Method[probeRequest, []records.Probe]
+
+	placed atomic.Pointer[placement]
+	// seen is the ledger index up to which every stage knows what is late. Place and Follow own it.
+	seen     uint64
+	lastPass atomic.Uint64
+	sent     atomic.Int64
+	// replays bounds the steps over raw history that are under way, so that they leave cores for live alerts.
+	replays chan struct{}
+
+	wake    chan struct{}
+	mu      sync.Mutex
+	pushes  []source.Push
+	markers []source.Marker
+}
+
+// placement is the stages on this edge under one routing. It never changes.
+type placement struct {
+	table   *route.Table
+	stages  map[route.StageID]*instance
+	readers map[sample.Group][]*instance
+}
+
+// instance is one prefix at work for one turbine.
+type instance struct {
+	id      route.StageID
+	prefix  *stage.Prefix
+	inputs  []sample.Group
+	sources uint64
+	stride  sample.Time // How much raw history it reads at once.
+
+	mu      sync.Mutex // Guards what follows, and orders the channel's pushes.
+	placed  *route.Stage
+	tenures []route.Tenure // By input.
+	seen    uint64
+	passes  []*pass // By rising number.
+	windows map[records.AlertID]*window
+	pin     sample.Time // The start of the earliest of those.
+}
+
+// New registers the stages with their mesh. They work until ctx ends.
+func New(ctx context.Context, opts Options) *Stages {
+	s := &Stages{Options: opts, ctx: ctx, wake: make(chan struct{}, 1), replays: make(chan struct{}, 8)}
+	s.placed.Store(&placement{})
+	s.Mesh.Handle(mesh.PrefixPush, s.receivePush)
+	s.fetch = mesh.NewMethod(s.Mesh, mesh.PrefixFetch, s.answerFetch)
+	s.seal = mesh.NewMethod(s.Mesh, mesh.PrefixSeal, s.answerSeal)
+	s.probe = mesh.NewMethod(s.Mesh, mesh.PrefixProbe, s.answerProbe)
+	return s
+}
+
+// Place starts and stops stages to match a routing, which was made from the ledger's state.
+// One goroutine may call it and Follow.
+func (s *Stages) Place(farm *state.State, table *route.Table) {
+	s.Follow(farm)
+	old := s.placed.Load()
+	next := &placement{table: table, stages: map[route.StageID]*instance{}, readers: map[sample.Group][]*instance{}}
+	for id, placed := range table.Stages {
+		if placed.Edge != s.Self {
+			continue
+		}
+		in := old.stages[id]
+		if in == nil || in.sources != placed.Sources { // What the old source gave, and did not get onto two disks, may be gone.
+			in = newInstance(id, placed, s.seen)
+		}
+		in.follow(placed, table)
+		next.stages[id] = in
+		for _, g := range in.inputs {
+			next.readers[g] = append(next.readers[g], in)
+		}
+	}
+	s.placed.Store(next)
+}
+
+func newInstance(id route.StageID, placed *route.Stage, seen uint64) *instance {
+	const strideSamples = 100_000
+	var rate float64
+	for _, g := range placed.Inputs {
+		rate += state.Rate(placed.Prefix.Catalog, placed.Prefix.Farm, g)
+	}
+	stride := sample.Time(min(max(strideSamples/max(rate, 1), 1), 3600) * float64(sample.Second))
+	return &instance{
+		id: id, prefix: placed.Prefix, inputs: placed.Inputs, sources: placed.Sources, stride: stride,
+		seen: seen, pin: sample.Forever, windows: map[records.AlertID]*window{},
+	}
+}
+
+// follow takes in a new routing.
+func (in *instance) follow(placed *route.Stage, table *route.Table) {
+	var tenures []route.Tenure
+	for _, g := range in.inputs {
+		tenures = append(tenures, table.LaneOf(g).Tenure)
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, p := range in.passes {
+		p.live = p.live && len(placed.Readers) > 0
+		if !slices.Equal(tenures, in.tenures) {
+			p.outdated = p.outdated.Add(sample.Span{From: p.start, To: slices.Max(p.cursors)})
+		}
+	}
+	in.placed, in.tenures = placed, tenures
+}
+
+// Follow tells the stages of what the ledger has listed as late since the last call. They need that only for their seals.
+func (s *Stages) Follow(farm *state.State) {
+	if farm.LateAt == s.seen {
+		return
+	}
+	listed := farm.LateAfter(s.seen)
+	s.seen = farm.LateAt
+	for _, in := range s.placed.Load().stages {
+		in.doubt(listed, s.seen)
+	}
+}
+
+func (in *instance) doubt(listed []state.Late, seen uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.seen = seen
+	for i := range listed {
+		late := &listed[i]
+		reads := late.Turbine == in.id.Turbine && slices.ContainsFunc(in.inputs, func(g sample.Group) bool { return late.Kinds.Has(g.Kind) })
+		for _, p := range in.passes {
+			if reads && late.Index > p.seen {
+				p.outdated = p.outdated.Add(late.Span)
+			}
+		}
+	}
+}
+
+// Push implements source.Reader.
+func (s *Stages) Push(from string, p source.Push) {
+	s.Tasks.Push(from, p)
+	placed := s.placed.Load()
+	if placed.readers[p.Group] == nil || placed.table.LaneOf(p.Group).Primary != from {
+		return
+	}
+	s.mu.Lock()
+	if len(s.pushes) < maxQueued {
+		s.pushes = append(s.pushes, p)
+	}
+	s.mu.Unlock()
+	chans.Signal(s.wake)
+}
+
+// Marker implements source.Reader.
+func (s *Stages) Marker(m source.Marker) {
+	if !m.ForPrefix {
+		s.Tasks.Marker(m)
+		return
+	}
+	s.mu.Lock()
+	s.markers = append(s.markers, m)
+	s.mu.Unlock()
+	chans.Signal(s.wake)
+}
+
+// Run works through what the channels bring, in their order, until the stages' context ends.
+func (s *Stages) Run() {
+	defer s.work.Wait()
+	seconds := chans.Every(s.ctx, time.Second)
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-seconds:
+			for _, in := range s.placed.Load().stages {
+				in.forget(sample.Now())
+			}
+		case <-s.wake:
+			s.mu.Lock()
+			pushes, markers := s.pushes, s.markers
+			s.pushes, s.markers = nil, nil
+			s.mu.Unlock()
+			s.deliver(pushes)
+			s.passOn(markers)
+		}
+	}
+}
+
+// Usage returns how many passes are live on this edge, and the bytes that they have pushed to other edges.
+func (s *Stages) Usage() (live int, sent int64) {
+	for _, in := range s.placed.Load().stages {
+		in.mu.Lock()
+		for _, p := range in.passes {
+			if p.live {
+				live++
+			}
+		}
+		in.mu.Unlock()
+	}
+	return live, s.sent.Load()
+}
