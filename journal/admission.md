@@ -14,7 +14,7 @@ Twenty rolling steps on all sensors of 54 turbines took 4.6 GB on one edge withi
 | Measure at the farm, and stop a rule that takes too much | Not built. The harm is done by then, and whether a rule alerts would depend on timing |
 | A formula over the plan | Chosen. It lives in package `stage`, beside what it describes, and a test compares it with the heap |
 
-The formula puts those two rules at 5.0 and 8.5 GB, and both are refused. Its first version was within 8% of the heap for five shapes of rule with windows, gates or pairs, but always under,
+The formula puts those two rules at 5.0 and 8.5 GB, and both are refused. Its first version was up to 7% under the heap for five of 11 shapes of rule,
 and 24% under for the change of a farm total, which follows each member twice. It now counts that, and adds 15%.
 
 In a benchmark of 11 shapes, the stages alone took 10 to 64% of their estimated time. The rest is a guess at the edge's own work for each task and input.
