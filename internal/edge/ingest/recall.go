@@ -152,7 +152,7 @@ func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted samp
 	kept := make(chan struct{}, 1)
 	for rest := answer.Span.Clip(wanted); !rest.Empty(); rest.From += recalledPiece {
 		span := rest.Clip(sample.Span{To: rest.From + recalledPiece})
-		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: span.To, Span: span, Kinds: r.kinds}
+		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Flags: log.Recalled, Arrived: span.To, Span: span, Kinds: r.kinds}
 		if span.From == answer.Span.From {
 			e.Before = answer.Before
 		}

@@ -20,7 +20,7 @@ const (
 	Field
 )
 
-// Flags say what a Field entry holds.
+// Flags say what an entry holds.
 type Flags uint8
 
 // The flags.
@@ -32,6 +32,8 @@ const (
 	Carry
 	// Unsent has no data. It says that a batch gateway has sent nothing for the span, so a hole there is no loss of copies.
 	Unsent
+	// Recalled is a Batch that its gateway was asked for again. It does not say when its samples first arrived.
+	Recalled
 )
 
 // ID names an entry on every edge that holds it.

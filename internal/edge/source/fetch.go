@@ -87,11 +87,16 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 // read returns a span of a channel, with the true reason for each hole.
 func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
 	had := s.entries(ctx, c, span, heard)
+	var unheard []series.Hole
+	if heard {
+		unheard = unhear(had, c.group.Kind, span)
+	}
 	stretch := series.Read(had.Entries, c.shape, span, heard)
 	if c.shape.OnChange {
 		forget(&stretch, staleSpans(had, c.group.Kind, span))
 	}
 	if len(stretch.Holes) == 0 {
+		stretch.Holes = unheard
 		return stretch
 	}
 	s.mu.Lock()
@@ -104,8 +109,28 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	if !s.Ledger.Led() {
 		outOfReach(holes)
 	}
-	stretch.Holes = holes
+	stretch.Holes = append(holes, unheard...)
+	slices.SortFunc(stretch.Holes, byStart)
 	return stretch
+}
+
+// unhear keeps recalled batches from counting as heard. Where the farm has no others,
+// it has lost the times of arrival, and for a test of silence that is a hole.
+func unhear(had *keep.Gathered, kind sample.KindID, span sample.Span) (holes []series.Hole) {
+	var recalled, others sample.Spans
+	for i := range had.Entries {
+		switch e := &had.Entries[i]; {
+		case e.Form != log.Batch || !e.Kinds.Has(kind):
+		case e.Flags&log.Recalled != 0:
+			recalled, e.Arrived = recalled.Add(e.Span), sample.Forever
+		default:
+			others = others.Add(e.Span)
+		}
+	}
+	for _, lost := range recalled.Minus(others).Clip(span) {
+		holes = append(holes, series.Hole{Span: lost, Reason: records.CopiesLost, Open: len(had.Away) > 0})
+	}
+	return holes
 }
 
 // staleSpans returns where a report-on-change group may have changed in entries that could not be read.
