@@ -42,6 +42,10 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.findings = append(diff.findings, want)
 		case final:
 			diff.forget(front, id)
+			if f.absent && have.Standing != records.Withdrawn && have.Cleared == 0 && !diff.tentative {
+				// It stands on samples that the farm has lost. A run that starts at its time will see it end.
+				t.dirty = t.dirty.Add(sample.Span{From: f.Time, To: f.Time + 1})
+			}
 		}
 	}
 	front.unjudged = front.unjudged.Minus(farm.Lines[t.slot.Line].Unjudged)
