@@ -116,3 +116,10 @@ func TestSilenceIsNoLossOfCopies(t *testing.T) {
 		}
 	}
 }
+
+// The gateways are cut off for 15 s. What they are later asked for again doesn't show when it first came.
+func TestRefillWithdrawsNoSilence(t *testing.T) {
+	s := twoDeaths(0)
+	s.rules, s.events = []rule{silent}, []sim.Event{{Type: sim.Outage, Farm: 1, At: second, For: 15 * second}}
+	play(t, s, nil, standing(s.turbines))
+}
