@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Gathered is what some edges' logs have for a query.
 type Gathered struct {
 	log.Found
-	Away []string // The edges that could not be asked.
+	Away []string // The edges that could not be asked, or are not yet sure of their disks.
 	// Begun is when each log was begun that has replaced an earlier one. It lacks what came before, but for what it has copied.
 	// A retired edge counts as such a log.
 	Begun  []sample.Time
@@ -38,6 +39,7 @@ type readReply struct {
 	Entries []byte
 	Lost    []log.Loss
 	Born    sample.Time
+	Checked bool // The edge knows whether its disk is an old one.
 }
 
 // Local reads this edge's log alone.
@@ -66,7 +68,10 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 			continue
 		}
 		if edges[i] == k.Self {
-			reply.Born = k.log.Born()
+			reply.Born, reply.Checked = k.wholeFrom(), k.checked.Load()
+		}
+		if !reply.Checked && table.View.Edges[edges[i]].Role == state.Down {
+			g.Away = append(g.Away, edges[i])
 		}
 		if reply.Born > table.Since[edges[i]] {
 			g.Begun = append(g.Begun, reply.Born)
@@ -77,9 +82,17 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 	return g
 }
 
+// wholeFrom returns the time before which this edge's log may lack what it once had.
+func (k *Keeper) wholeFrom() sample.Time {
+	if k.wentBack.Load() {
+		return k.started
+	}
+	return k.log.Born()
+}
+
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
 	found := k.log.Read(q)
-	reply := readReply{Lost: found.Lost, Born: k.log.Born()}
+	reply := readReply{Lost: found.Lost, Checked: k.checked.Load(), Born: k.wholeFrom()}
 	for i := range found.Entries {
 		part := found.Entries[i].Only(q.Kinds)
 		reply.Entries = part.Append(reply.Entries)

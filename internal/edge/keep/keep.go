@@ -23,6 +23,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // ErrNotPlaced says that the farm has no place for a turbine's samples yet.
@@ -50,8 +51,11 @@ type Keeper struct {
 	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
 	openedAt log.Stamp
 	lacking  atomic.Bool
-	adopted  log.Stamp    // Of the last entry that runCopying has logged.
-	copied   atomic.Int64 // state.Audited.Copied.
+	// started is when this process did. Once its disk has been checked, wentBack says whether that is an old one.
+	started           sample.Time
+	checked, wentBack atomic.Bool
+	adopted           log.Stamp    // Of the last entry that runCopying has logged.
+	copied            atomic.Int64 // state.Audited.Copied.
 
 	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]
@@ -74,7 +78,10 @@ type Keeper struct {
 
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
-	k := &Keeper{Options: opts, log: l, moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{}}
+	k := &Keeper{
+		Options: opts, log: l, started: sample.Now(),
+		moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
+	}
 	k.unkept, k.repeats = map[int]time.Time{}, repeats{}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
 	k.openedAt = l.Last()

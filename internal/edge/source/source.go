@@ -137,6 +137,7 @@ func (s *Stages) SetTable(table *route.Table) {
 	}
 	chans.Signal(s.starting)
 	chans.Signal(s.listed)
+	chans.Signal(s.suspected) // An edge that joins learns from its first audit whether its disk is an old one.
 }
 
 func (s *Stages) placeLane(id int, lane route.Lane, old *turbine) {

@@ -73,7 +73,7 @@ func (a *audit) checkTimes() {
 			a.fail("promise 8, shown: no feed showed %s", a.describe(alert))
 			continue
 		}
-		if stands(alert) {
+		if stands(alert) && !a.unjudged[[2]int{alert.Farm, alert.Rule}].Meets(instant(sample.Time(alert.Time))) {
 			a.checkShownInTime(alert, h)
 		}
 		from := sample.Time(alert.Raised)
