@@ -185,6 +185,9 @@ func (e *Edge) route(s *state.State, usable map[string]uint64) {
 	if table == nil {
 		return
 	}
+	// Until the ledger moves again, it can't say that the farm has been down.
+	untilStart := sample.Spans{{To: sample.At(e.started) + state.Reconnect}}
+	table.Deaf = table.Deaf.Union(s.SeemsDeaf(untilStart, sample.Now()))
 	if old := e.table.Swap(table); old == nil || old.View.Epoch != s.View.Epoch {
 		e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", table.Member.Role,
 			"joining", s.View.With(state.Joining), "down", s.View.With(state.Down))

@@ -68,7 +68,7 @@ func (n *notices) load() error {
 	return nil
 }
 
-// raise announces what this edge's tasks have found: here, and on every edge in reach.
+// raise announces what this edge's tasks have found: here, and on the other edges.
 func (n *notices) raise(list []state.Notice) {
 	n.mu.Lock()
 	n.unsaved = append(n.unsaved, list...)
@@ -83,11 +83,18 @@ func (n *notices) raise(list []state.Notice) {
 	n.mu.Lock()
 	n.unsaved = n.unsaved[len(list):]
 	n.mu.Unlock()
-	for name := range n.mesh.Statuses() {
-		if name != n.name {
-			n.mesh.SendRecord(name, mesh.Notices, list)
-		}
+	for _, name := range n.others() {
+		n.mesh.SendRecord(name, mesh.Notices, list)
 	}
+}
+
+// others lists the farm's other edges. One that seems out of reach may yet get a message.
+func (n *notices) others() []string {
+	table := n.table.Load()
+	if table == nil {
+		return nil
+	}
+	return slices.DeleteFunc(table.Edges(), func(name string) bool { return name == n.name })
 }
 
 func (n *notices) receive(_ string, body []byte) {
@@ -159,10 +166,10 @@ type listener struct{ boot, generation uint64 }
 
 // tellNewcomers gives the notices to each edge that may have missed them since the last call, whose result it takes.
 func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
-	listeners := map[string]listener{}
-	for name, status := range n.mesh.Statuses() {
-		listeners[name] = listener{status.Boot, n.mesh.Generation(name)}
-		if name == n.name || told[name] == listeners[name] {
+	listeners, statuses := map[string]listener{}, n.mesh.Statuses()
+	for _, name := range n.others() {
+		listeners[name] = listener{statuses[name].Boot, n.mesh.Generation(name)}
+		if told[name] == listeners[name] {
 			continue
 		}
 		if list := n.replica.pendingNotices(); len(list) > 0 {

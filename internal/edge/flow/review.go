@@ -100,6 +100,11 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 			v.believedThrough = min(v.believedThrough, last.Stopped) // The front has not heard of that clear.
 		}
 	}
+	for _, f := range v.believed {
+		if t.front != nil && f.Time <= t.front.done && f.activeAt(sample.Forever) && t.front.find(f) == nil {
+			v.believedThrough = min(v.believedThrough, f.Time) // The front is not following that episode.
+		}
+	}
 	clears, known := t.clears(farm), t.knownHoles()
 	r.work.Go(func() {
 		v.run = newRun(&t.spec, since, v.believed, clears)
