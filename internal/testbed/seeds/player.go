@@ -81,7 +81,7 @@ func (p *player) play(ctx context.Context, order uint64, args ...string) (outcom
 	defer cancel()
 	cmd := exec.CommandContext(limited, p.program(), append([]string{"-test.v"}, args...)...)
 	cmd.Dir = p.source
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB", "GODEBUG=asyncpreemptoff=1",
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT="+*memory, "GODEBUG=asyncpreemptoff=1",
 		"TMPDIR="+temp, fmt.Sprint("WINDSNAP_ORDER=", order))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // It prints its stacks.
 	cmd.WaitDelay = 10 * time.Second
