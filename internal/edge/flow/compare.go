@@ -91,7 +91,7 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 		want = have.Finding()
 	case decided && (!sure || f.lost): // Without samples that it once had, the farm knows no better than it did.
 		want, final = have.Finding(), sure
-	case f.absent && sure && f.lost: // It was raised from samples that the farm has lost since.
+	case f.absent && sure && f.holes.lostIn(t.bearsOn(f.Time, f.Time)): // It was raised from samples that the farm has lost since.
 		want = have.Finding()
 		want.Standing, want.Without = records.Confirmed, f.Without
 	case f.absent && sure:
