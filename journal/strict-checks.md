@@ -117,6 +117,20 @@ Somebody who wrote none of these changes held each against the promises, and aga
 - While a farm has no quorum, its alerts may lack everything as `no_quorum`, and stay provisional and active. A second story brings the quorum back after six minutes, and wants them all complete.
 - A confirmed `silent` alert may be withdrawn if an edge was out of reach during the silence (seed 5638). That edge had heard the gateway and acknowledged nothing. The other choice was to confirm no silence while any edge is away.
 - A window that runs on past its stopped source gets 8 s more during an edge's fault (seed 149: 6.3 s, since each move of its lane starts the wait again). Release 0.1.0's check gave it no limit.
+- An alert in a span that is declared unjudged has no time limit, and its episode may end early there.
+- The seeds that once failed are played in one order of goroutines, so a failure can be played again. That is sound, but covers less than plain `go test` did: sweeps must vary `-order`.
+
+### What the stricter checks found
+
+| Seed or story | Fault |
+|---|---|
+| 15616 | A restarted edge's first call was answered on the connection to its dead process, and an alert waited 10 s |
+| 2195, 202126 | An old disk passed for a whole one. With one more edge away, its holes were blamed on the source: a false `silent` alert, and a wrong seal |
+| `TestRuleWaitsForASlowGateway` | Holes that a review had seen filled still counted against waiting alerts, so superseded ones were confirmed |
+| 1000002 | After its lane had moved, a late change was taken to fill a hole, so headquarters kept the old value |
+
+On real processes, at a load of over 100, steps had `seal_mismatch`. We first suspected the reviews, and could not reproduce it in the simulation, where work takes no time.
+The likely cause was that an edge sifted every entry of a backlog before it reported any. With 20 ms for that, the exam passed, though at a load of about 60.
 
 ### Recalls on a slow path
 
