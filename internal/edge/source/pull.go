@@ -13,7 +13,10 @@ import (
 const (
 	// pullPatience is how long a pull waits for a span that is about to end.
 	pullPatience = 400 * time.Millisecond
-	largeEncode  = 64 << 10
+	// A pull of more than largePull samples takes turns with others, and is refused if that takes turnPatience.
+	// Its caller would otherwise have given up before the work was done, and asked for the same again.
+	largePull    = 16_000
+	turnPatience = 3 * time.Second
 	// noMarker is the reason for a span that no markers have enclosed.
 	noMarker records.Reason = "marker_not_arrived"
 )
@@ -46,6 +49,11 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if err != nil {
 		return pullReply{}, err
 	}
+	done, err := s.awaitTurn(ctx, request)
+	if err != nil {
+		return pullReply{}, err
+	}
+	defer done()
 	taken, missing := s.recorder.Take(request.Group, request.Span, request.Edition)
 	if taken == nil {
 		// The recorder has dropped it, has handed it over before, or has only an earlier edition.
@@ -58,7 +66,10 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if err != nil {
 		return pullReply{}, err
 	}
-	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps, Data: s.encode(taken.Runs)}
+	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
+	if len(taken.Runs) > 0 {
+		piece.Data = codec.Encode(taken.Runs)
+	}
 	return pullReply{Piece: piece, Mark: taken.Mark}, nil
 }
 
@@ -111,16 +122,22 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 	return c, c.moved
 }
 
-// encode compresses runs for the link. Large ones take turns.
-func (s *Stages) encode(runs []byte) []byte {
-	if len(runs) == 0 {
-		return nil
+// awaitTurn lets large pulls go one at a time, so that they leave a core for alerts. Call done after the work.
+func (s *Stages) awaitTurn(ctx context.Context, request pullRequest) (done func(), err error) {
+	s.mu.Lock()
+	samples := s.table.Rate(request.Group) * request.Span.Len().Seconds()
+	s.mu.Unlock()
+	if samples <= largePull {
+		return func() {}, nil
 	}
-	if len(runs) > largeEncode {
-		s.encoding <- struct{}{}
-		defer func() { <-s.encoding }()
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	select {
+	case s.encoding <- struct{}{}:
+		return func() { <-s.encoding }, nil
+	case <-ctx.Done():
+		return nil, ErrNotYet
 	}
-	return codec.Encode(runs)
 }
 
 // Preview returns what the farm has of a span so far, for its own pages. It is no part of any record.
