@@ -499,3 +499,71 @@ As a control, `-seed 7 -steady-gateways` has no fault at all. At `54c1f16`, wher
 - It took the generator's certificate to be for the whole farm. It is for that generator's turbines, so those on the batch protocol come first.
 
 All four were mended before the 14 seeds.
+
+## The rebuilt engine
+
+The audit's first runs on the engine with logs, markers and reviews were made by a reader who had written none of it, and changed none of it. Faults were mended between runs, so each row gives its commit.
+Two to four ran at once on a shared 32-core computer. "Load" is its load average at a run's end, and "light" is `-load 20`, a tenth of the usual samples. No finished run is left out.
+
+| Commit | Seed and story | Load | Late alerts | Other findings, by promise and sort |
+|---|---|---:|---:|---|
+| `af1dee7` | 7 `calm` | 167 | 4,755 | None |
+| `af1dee7` | 15 `no-quorum` | 106 | 1,576 | 4 `false-reason` (3), 4 `needless-partial` (2), 4 `source-blamed` (2), 8 `missed` (1), 8 `missed-silence` (6), 10 `acknowledged-but-lost` (9) |
+| `af1dee7` | 8 `one` | 112 | 6,060 | 4 `false-reason` (3), 4 `needless-partial` (314), 4 `unlisted-gap` (71), 8 `invented` (1), 8 `missed` (7), 8 `never-cleared` (5), 8 `repeated` (2), 8 `still-provisional` (4,306), 8 `wrong` (1), 12 `machines-differ` (1) |
+| `af1dee7` | 7 `calm`, steady gateways | 168 | 3,062 | None |
+| `af1dee7` | 9 `two` | 118 | 17 | None |
+| `af1dee7` | 10 `most` | 109 | 82 | 4 `false-complete` (9), 4 `false-reason` (26), 4 `needless-partial` (8), 4 `source-blamed` (77), 4 `unlisted-gap` (34), 5 `trigger-differs` (1), 6 `renumbered` (35), 8 `missed` (16), 8 `missed-silence` (5), 8 `wrong` (5), 10 `acknowledged-but-lost` (22), 12 `machines-differ` (2) |
+| `f49f3b5` | 11 `blackout`, light | 81 | 0 | 8 `missed-silence` (3) |
+| `73d6ad2` | 12 `starved`, light | 57 | 11 | None |
+| `73d6ad2` | 13 `mixed`, light | 46 | 1 | 4 `needless-partial` (9), 8 `wrong-silence` (3) |
+| `73d6ad2` | 8 `one`, light | 33 | 7 | None |
+| `cddf401` | 15 `no-quorum`, light † | 123 | 12 | 3 `no-record-in-time` (6,079), 4 `source-blamed` (2), 4 `unlisted-gap` (2), 6 `renumbered` (2), 8 `missed` (1), 8 `missed-silence` (10), 8 `repeated` (2), 8 `still-provisional` (6,142), 10 `acknowledged-but-lost` (25) |
+| `b34e2c9` | 101 `most`, light | 59 | 17 | 4 `source-blamed` (1), 8 `confirmed-then-withdrawn` (1), 8 `missed-silence` (1) |
+| `7000554` | 10 `most` | 112 | 0 | 4 `needless-partial` (40), 8 `missed` (1), 10 `acknowledged-but-lost` (1) |
+| `2d27a84` | 8 `one` | 58 | 7 | None |
+| `2d27a84` | 102 `blackout`, light | 47 | 0 | 4 `false-reason` (1), 8 `repeated` (1) |
+| `5258e25` | 15 `no-quorum`, light | 17 | 0 | None |
+| `5258e25` | 107 `two` | 22 | 0 | None |
+| `b952120` | 104 `mixed` | 16 | 8 | None |
+| `7aa567a` | 103 `starved` | 14 | 0 | None |
+| `1263629` | 106 `one` | 13 | 5 | None |
+| `e2f9885` | 108 `most` | 17 | 0 | None |
+| `62d74cc` | 109 `blackout` | 57 | 0 | None |
+| `62d74cc` | 102 `blackout` | 50 | 0 | None |
+| `62d74cc` | 111 `mixed` | 32 | 1 | None |
+| `62d74cc` | 115 `most` | 19 | 0 | 8 `missed` (1) |
+| `62d74cc` | 114 `two` | 19 | 0 | None |
+| `62d74cc` | 11 `blackout` | 8 | 0 | None |
+
+The 27 runs had 171,575 alerts, most of them in storms. Their 8,373 downloads had 12.0 M raw and 0.87 M derived samples. Promises 1, 2, 9 and 11 had no finding.
+**The last 6, at `62d74cc`, had 37,400 alerts and two findings:** one alert 0.5 s late on a fast clock, and one `missed` that seems to be the audit's mistake. Seeds 109, 111, 114 and 115 were new.
+
+† The whole computer stood still for 96 s in this run, which explains its findings under promise 3. Another run of seed 8 was cut short by that.
+
+### What lay behind the findings
+
+| Fault | Seen in | Cause | Afterwards |
+|---|---|---|---|
+| One edge's fault tipped a farm that was short of processor time into resending, and it never recovered. Edges grew to 2.8 GB | 8, 15 | An overdue entry was queued again behind its first copy, and logged twice | `7acd7bd`. Not seen again, but the computer was never as loaded again |
+| **A complete record lacked 63 of 66 samples of a span** | 10 | Only a Sparkplug node's births got through, every 2.1 s. Farm and HQ both took that for a slow sensor | `d618726` |
+| Late input waited for minutes, so alerts were missing or stayed provisional | 10, 15 | An edge compared all of a backlog with its log before it reported any | `2eb8170` |
+| No `silent` alert stood for a silence without a quorum | 10, 15 | A ledger that stood still counted as a farm that heard nothing | `8b3aab4` |
+| A gated alert was missed, and switches were unknown, after one edge's pause | 10, 13 | On waking it doubted a Sparkplug connection that a later birth had replaced | `44e5386` |
+| A true, confirmed `silent` alert was withdrawn | 101 | Recalled batches counted as heard on time | `d36ff5f`. That seed was not run again |
+| Two confirmed alerts for one episode | 102 | An old hole, far outside its look-back, kept an alert from being withdrawn | `5f45973` |
+| Alerts on a report-on-change sensor or gate come up to 1.8 s after their input | Many | They wait for their own time if the clock is fast, but by under the 2 s that earns an offset | **Open** |
+| A `silent` alert is missed between two blackouts | 11 | The 2 s that gateways get to reconnect also cover one that has been heard again | Not mended. That seed passed at `62d74cc`, but it turns on a second or so |
+| A record got its missing samples minutes late | 15 | Revisions that only changed a gap's reason had doubled the pause between revisions | Not mended, and not seen again |
+
+In seed 101, 17 alerts came 19 to 22 s after their edges' return, where 16 s are allowed. That was not diagnosed, and not seen again.
+At a load of 167, calm runs had thousands of late alerts, so those runs say nothing of promise 7.
+
+### Wrong guesses, and one change to the audit
+
+- The second `no-quorum` run looked like a new deadlock. Its ledger had no edge's report in its last three minutes, and its build was from just before `2eb8170`. Reading the ledger first would have saved a profile that showed nothing.
+- The audit counted a silence from 2 s after a blackout's processes were launched. An edge that is starting hears nothing, so it now counts from 2 s after the first acknowledgement (`8f82811`).
+  That clears seed 13's three `wrong-silence`, which were 0.1 s over, and one of seed 11's three findings. The table has the counts from before.
+- Seed 115's `missed` is of a farm-wide mean whose members had been silent in turn since its last alert. By [stages.md](../docs/stages.md#missing-members), that episode could not yet have ended.
+  The audit's offline run has no such roll call, and should get one. This was worked out by hand.
+
+The audit still doesn't read a record's markers or `numbered_by_windsnap`. It takes 20 s of still feeds for the end, which was too soon in seed 10.
