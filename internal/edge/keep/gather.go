@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Gathered is what some edges' logs have for a query.
@@ -109,4 +110,10 @@ func parseAll(encoded []byte) (entries []log.Entry) {
 		entries, encoded = append(entries, e), rest
 	}
 	return entries
+}
+
+// NoteLost has reads say that the farm has lost a span of a group.
+func (k *Keeper) NoteLost(g sample.Group, span sample.Span) {
+	loss := log.Loss{Kinds: sample.KindsOf(g.Kind), Span: span, Reason: records.CopiesLost}
+	_ = k.log.NoteLost(map[int][]log.Loss{g.Turbine: {loss}}) // If the disk fails, the span is still missing, for a less exact reason.
 }

@@ -63,6 +63,9 @@ func (s *Stages) takeLate(ctx context.Context, g sample.Group, late *state.Late)
 	}
 	feedLacks := c != nil && late.Stray && c.feed != nil && late.Span.To > c.feed.Through()-unfedLag
 	s.mu.Unlock()
+	if c != nil && late.Lost {
+		s.Keeper.NoteLost(g, late.Span)
+	}
 	if c != nil && c.shape.OnChange {
 		s.carry(ctx, c, late.Span.From)
 	}

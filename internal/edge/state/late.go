@@ -24,6 +24,8 @@ type Late struct {
 	Slot *Slot `cbor:",omitempty"`
 	// Deaf says the same of every task that tests for silence.
 	Deaf bool `cbor:",omitempty"`
+	// Lost says that headquarters has samples here which the farm no longer has. They never reached a second disk.
+	Lost bool `cbor:",omitempty"`
 }
 
 // Report is what has come late into one edge's log.
@@ -75,6 +77,14 @@ func (a *applier) report(r *Report) {
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
 		a.Audited[r.Edge] = r.Audited
 		a.forgetRetired()
+	}
+}
+
+// noteLost has all that was worked out over a span done again, in the knowledge that the farm has lost it.
+func (a *applier) noteLost(late Late) {
+	if a.Config != nil {
+		a.list(late)
+		a.reopen(&late)
 	}
 }
 

@@ -108,6 +108,7 @@ type Command struct {
 	Report   *Report           `cbor:",omitempty"`
 	Progress *Progress         `cbor:",omitempty"`
 	Notices  []Notice          `cbor:",omitempty"`
+	Lost     []Late            `cbor:",omitempty"`
 	Sent     []Sent            `cbor:",omitempty"`
 	Verdicts []records.Verdict `cbor:",omitempty"`
 	Settled  []Settled         `cbor:",omitempty"`
@@ -151,6 +152,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	if c.Progress != nil {
 		a.progress(c.Progress)
+	}
+	for _, late := range c.Lost {
+		a.noteLost(late)
 	}
 	for i := range c.Notices {
 		a.notice(&c.Notices[i])

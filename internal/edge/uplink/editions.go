@@ -3,6 +3,8 @@ package uplink
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -100,4 +102,15 @@ func (s *scheduler) outdated(piece *records.Piece, edition uint64) (spans sample
 		}
 	}
 	return spans
+}
+
+// noteLost takes a piece of a span that headquarters has filled. Where the farm now blames
+// the source for a gap, it has in truth lost what it once sent. The caller holds s.mu.
+func (s *session) noteLost(piece *records.Piece) {
+	for _, gap := range piece.Gaps {
+		if !gap.Open && (gap.Reason == records.SourceSilent || gap.Reason == records.SourceDropped) {
+			s.learnt.Lost = append(s.learnt.Lost, state.Late{Turbine: piece.Group.Turbine, Kinds: sample.KindsOf(piece.Group.Kind), Span: gap.Span, Lost: true})
+			chans.Signal(s.learn)
+		}
+	}
 }

@@ -257,6 +257,9 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		chans.Signal(s.pump)
 		return nil
 	}
+	if p.doubted {
+		s.noteLost(&piece)
+	}
 	if !s.scheduler.pulled(p, &piece, mark.Edition, sample.Now()) {
 		return nil
 	}
