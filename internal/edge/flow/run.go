@@ -105,7 +105,9 @@ func (r *run) continues(f *finding) (does bool) {
 		own := r.changed[b.id]
 		unseen := b.Key == f.Key && b.Time < f.Time && b.activeAt(f.Time) && (own == nil || own.absent)
 		if unseen && r.holes.lostIn(r.bearsOn(b.Time, b.Time)) {
-			r.takeOn(b).inherited = true
+			own = r.takeOn(b)
+			own.inherited = b.Standing != records.Provisional // Nothing else would decide a provisional one.
+			own.restless = b.Time
 			does = does || b.Severity >= f.Severity
 		}
 	}
