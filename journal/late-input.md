@@ -86,3 +86,20 @@ With the stories passing, 19 of the 78 seeds that had once failed on the old eng
 
 Another wrong guess: that the rewrite would be smaller. The old middle (pubsub, history, task, field ingest, farm state, cuts and wiring) had 10,900 lines without tests.
 The new one had 15,300 before these fixes, and 500 more to convert old folders. What went was special cases. What came was a log on disk, late input and the audit.
+
+Two more were found last:
+
+- **HQ can have samples that the farm has lost.** A recorder sends what is on one disk. If that disk goes, and the gateway has rebooted, the farm's seals differ from HQ's sums for good (551770, in one order of five).
+  Making pulls wait for two disks would not have helped, since an entry that finds no second disk is sent in the end. But the uplink sees it exactly: a span that HQ has filled comes back as a gap. It now tells the ledger, and the seals say `rebuilt`.
+- **Pulls collapsed on slow machines.** Up to 512 queued behind one encoder, timed out after 10 s, were encoded all the same, and were asked for again. The link was idle with one edge at 100%. A large pull now takes its turn before any work, or is refused.
+
+Not mended, from a sweep of new seeds:
+
+| Seed | Sort |
+|---|---|
+| 2000004, 2000118, 2000229 | An alert 1.4 to 6.6 s later than its limit: after a clear by hand, and on field gateways |
+| 2000248 | A Sparkplug sample is in a record twice, after a clock step and a resend across four failures |
+| 2000312 | A retired edge that still runs takes writes and never answers, so a roaming gateway doesn't catch up |
+| 2000317 | The engine and the independent arithmetic disagree on whether a fault just after a member's return is a new alert. The old one was still active |
+| 600054 | With a budget of zero, `silent` alerts that split edges raised for one episode all stand |
+| 600082 | A gap keeps the reason `marker_not_arrived`, where the source was silent too |
