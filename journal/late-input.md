@@ -103,3 +103,44 @@ Not mended, from a sweep of new seeds:
 | 2000317 | The engine and the independent arithmetic disagree on whether a fault just after a member's return is a new alert. The old one was still active |
 | 600054 | With a budget of zero, `silent` alerts that split edges raised for one episode all stand |
 | 600082 | A gap keeps the reason `marker_not_arrived`, where the source was silent too |
+
+## The two engines, measured
+
+Release 0.1.0 (c4ef02f) and the new engine (2d27a84) took turns on an otherwise idle AMD EPYC virtual machine of 32 cores, three times each.
+Four scenarios ran side by side on one disk, each under `taskset` on 8 cores: `windsnap bench NAME --seed N --json`. The build predates split rules and the fix to pulls.
+Every alert in the table ended complete, and the only violations were the late alerts. The new engine lost no acknowledged sample.
+
+| Engine | Scenario | Seed | Late alerts | Picture max, s | Slowest alert at the farm; at HQ, s | M samples a CPU-second | Edge, MiB | Gateways behind, s |
+|---|---|---|---:|---:|---|---:|---:|---:|
+| New | `single` | 907653889 | 0 | 0.47 | 0.215; 0.53 | 1.17 | 301 | 0.59 |
+| New | `whole-farm` | 901589184 | 3,186 | 139 | 2.20; 2.50 | 0.58 | 456 | 2.48 |
+| New | `whole-farm` | 642799636 | 2,200 | 139 | 1.87; 2.19 | 0.61 | 455 | 1.90 |
+| New | `whole-farm` | 1002373350 | 1,805 | 139 | 2.00; 2.28 | 0.61 | 454 | 1.97 |
+| New | `ingest` | 442830472 | 0 | 0.45 | 0.063; 0.36 | 6.21 | 725 | 0.86 |
+| New | `ingest` | 690745711 | 0 | 0.41 | 0.008; 0.31 | 6.25 | 702 | 0.73 |
+| New | `ingest` | 594161371 | 0 | 0.38 | 0.010; 0.31 | 5.93 | 714 | 0.80 |
+| 0.1.0 | `ingest` | 514134800 | 0 | 0.43 | 0.025; 0.33 | 7.18 | 854 | 0.43 |
+| 0.1.0 | `ingest` | 468143930 | 0 | 0.38 | 0.021; 0.33 | 8.07 | 846 | 0.42 |
+| 0.1.0 | `ingest` | 937021815 | 0 | 0.40 | 0.053; 0.36 | 8.44 | 839 | 0.48 |
+| 0.1.0 | `ingest-one-rule` | 789483002 | 0 | 0.44 | 0.044; 0.35 | 16.4 | 529 | 0.65 |
+| 0.1.0 | `ingest-one-rule` | 66060479 | 0 | 0.35 | 0.088; 0.39 | 17.9 | 523 | 0.48 |
+| 0.1.0 | `ingest-one-rule` | 185807258 | 0 | 0.34 | 0.106; 0.41 | 18.5 | 521 | 0.58 |
+| 0.1.0 | `storm` | 897767591 | 0 | 1.04 | 0.259; 0.60 | 0.80 | 309 | 0.56 |
+| 0.1.0 | `storm` | 955400122 | 0 | 1.08 | 0.097; 0.45 | 0.78 | 292 | 0.49 |
+| 0.1.0 | `storm` | 1012811635 | 0 | 0.97 | 0.086; 0.42 | 0.82 | 312 | 0.47 |
+
+Runs that gave no figures:
+
+| Engine | Scenario and seeds | Why |
+|---|---|---|
+| New | `wide` 308413947, 762969985, 119579572; `site` 380476851 | **Failed to start:** the first generator never caught up |
+| New | `busy` 816824857, 977423672, 349799823 | Stopped by the sitting's limit of 375 s, while the checker was reading snapshots |
+| New | `peak-failure` 568090587 | The same limit, with 681 alerts complete and 6,030 partial |
+| New | `storm` and `ingest-one-rule`, three each | The same limit: they were last in their queues |
+| 0.1.0 | `wide` 64865352, 215604290, 1034721902 | Its limit of 135 s, after the story had been played |
+
+So the new engine takes about 30% more processor time for a sample in `ingest`, and 15% less memory. Its pictures are as fast, where they were measured.
+It got worse in two ways, and neither has been profiled. When 6,030 alerts each save the whole farm, 30 to 53% of them are late, where 0.1.0's slowest took 0.09 s in an earlier sitting.
+And six farms no longer start on 8 cores and one disk.
+
+In the round with `single` and the first `whole-farm` and `ingest`, the machine's cores waited 95 s in all for the host's, against 1 to 16 s in the others. That may explain `single`'s alert p99 of 206 ms, but it was not run again.
