@@ -77,3 +77,4 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
 | [baseline](baseline.md) | What are the figures compared with? |
 | [scale](scale.md) | What happened on a fleet of real machines? |
+| [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
