@@ -129,6 +129,13 @@ Every alert in the table ended complete, and the only violations were the late a
 | 0.1.0 | `storm` | 955400122 | 0 | 1.08 | 0.097; 0.45 | 0.78 | 292 | 0.49 |
 | 0.1.0 | `storm` | 1012811635 | 0 | 0.97 | 0.086; 0.42 | 0.82 | 312 | 0.47 |
 
+A second sitting played 074e4ab alone. Neither run had a violation, and `wide` had all 32 cores:
+
+| Scenario | Seed | Picture, s | Alert at the farm; at HQ, s | M samples a CPU-second | Edge, MiB | Gateways behind, s |
+|---|---|---:|---|---:|---:|---:|
+| `ingest-one-rule` | 218889701 | 0.35 | 0.012; 0.32 | 6.12 | 573 | 0.85 |
+| `wide` | 701017455 | 7.85 | 0.022; 0.32 | 0.78 | 321 | 0.96 |
+
 Runs that gave no figures:
 
 | Engine | Scenario and seeds | Why |
@@ -137,10 +144,12 @@ Runs that gave no figures:
 | New | `busy` 816824857, 977423672, 349799823 | Stopped by the sitting's limit of 375 s, while the checker was reading snapshots |
 | New | `peak-failure` 568090587 | The same limit, with 681 alerts complete and 6,030 partial |
 | New | `storm` and `ingest-one-rule`, three each | The same limit: they were last in their queues |
+| New, second sitting | `storm` 607969065, 711297711, 980709520 | Its limit of 135 s, after 40 s of checking. On 0.1.0 the whole run fitted in that |
 | 0.1.0 | `wide` 64865352, 215604290, 1034721902 | Its limit of 135 s, after the story had been played |
 
 So the new engine takes about 30% more processor time for a sample in `ingest`, and 15% less memory. Its pictures are as fast, where they were measured.
-It got worse in two ways, and neither has been profiled. When 6,030 alerts each save the whole farm, 30 to 53% of them are late, where 0.1.0's slowest took 0.09 s in an earlier sitting.
+It got worse in three ways, and none has been profiled. `ingest-one-rule` takes nearly three times the processor time, and misses its goal of 16 M.
+When 6,030 alerts each save the whole farm, 30 to 53% of them are late, where 0.1.0's slowest took 0.09 s in an earlier sitting.
 And six farms no longer start on 8 cores and one disk.
 
-In the round with `single` and the first `whole-farm` and `ingest`, the machine's cores waited 95 s in all for the host's, against 1 to 16 s in the others. That may explain `single`'s alert p99 of 206 ms, but it was not run again.
+In the round with `single` and the first `whole-farm` and `ingest`, the machine's cores waited 95 s in all for the host's, against 1 to 16 s in that sitting's others. That may explain `single`'s alert p99 of 206 ms, but it was not run again.
