@@ -22,7 +22,7 @@ import (
 type inspection struct {
 	Health records.EdgeHealth
 	Rules  []records.RuleStatus
-	Link   *uplink.Link // From the leader.
+	Link   *uplink.Link // From the leader, or any edge that has none.
 }
 
 var problemWords = map[records.Reason]string{
@@ -51,8 +51,10 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	if mesh.WrongClock(e.mesh.Statuses(), e.name) {
 		out.Health.Problems = append(out.Health.Problems, "Its clock is more than 5 s from the other machines', so it is given no work. Set its clock.")
 	}
-	if out.Health.Leader {
+	if out.Health.Leader || !e.Led() {
 		out.Link = new(e.uplink.Link())
+	}
+	if out.Health.Leader {
 		out.Health.Problems = append(out.Health.Problems, e.unjudged()...)
 	}
 	return out, nil
@@ -97,7 +99,8 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 				health.State, health.Since = string(state.Down), 0
 			}
 			out.Health.Edges = append(out.Health.Edges, health)
-			if link := answer.Link; link != nil {
+			// With no leader, the edge that last heard headquarters knows best.
+			if link := answer.Link; link != nil && (health.Leader || link.LastContact > out.LastContact) {
 				out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
 				out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest
 			}

@@ -132,6 +132,9 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	}
 	row.SetAlert(*a)
 	row.Alert.Resent = false
+	if pending != nil {
+		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
+	}
 	row.Due, row.Open = max(began, s.opened)+recordWithin, true
 	if a.Snapshot == "" {
 		return row, nil

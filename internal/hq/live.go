@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// liveFor is how long one answer serves, so that typing a rule costs the links little.
-	liveFor = 20 * time.Second
+	// liveFor is how long one answer serves, so that typing a rule costs the links little. The editor asks every 5 s.
+	liveFor = 4 * time.Second
 	// livePatience is how long after the question anyone waits for its answers.
 	livePatience = 1500 * time.Millisecond
 )

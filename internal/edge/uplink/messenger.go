@@ -39,6 +39,8 @@ func (u *Uplink) carryNews(ctx context.Context) error {
 	}
 	work, ctx := errgroup.WithContext(ctx)
 	s := u.newSession(conn, work)
+	u.connected(s)
+	defer u.disconnected(s)
 	work.Go(func() error { return s.receive(ctx) })
 	work.Go(func() error { return s.sendAlerts(ctx) })
 	work.Go(func() error {

@@ -8,7 +8,6 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -22,9 +21,6 @@ func (s *session) receive(ctx context.Context) error {
 		if err := records.Unmarshal(message, &down); err != nil {
 			return err
 		}
-		s.Uplink.mu.Lock()
-		s.lastContact = sample.Now()
-		s.Uplink.mu.Unlock()
 		if ask := down.Ask; ask != nil {
 			s.work.Go(func() error { return s.answer(ctx, ask) })
 		}

@@ -83,17 +83,12 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
 	if err := s.hello(); err != nil {
 		return err
 	}
-	u.mu.Lock()
-	u.session = s
-	u.mu.Unlock()
+	u.connected(s)
+	defer u.disconnected(s)
 	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendPieces, s.sendStatus, s.tellLedger} {
 		work.Go(func() error { return run(ctx) })
 	}
-	err := work.Wait()
-	u.mu.Lock()
-	u.session = nil
-	u.mu.Unlock()
-	return err
+	return work.Wait()
 }
 
 func (s *session) hello() error {

@@ -83,14 +83,28 @@ type Link struct {
 	Oldest       sample.Time
 }
 
-// Link reports on the link. It means something only on the ledger's leader.
+func (u *Uplink) connected(s *session) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.session = s
+}
+
+func (u *Uplink) disconnected(s *session) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.lastContact, u.session = s.lastHeard(), nil
+}
+
+func (s *session) lastHeard() sample.Time { return sample.Now() - sample.Time(s.conn.Silence()) }
+
+// Link reports on the link. It means something only on the ledger's leader, or on an edge that is connected for want of one.
 func (u *Uplink) Link() Link {
 	u.mu.Lock()
 	s, link := u.session, Link{LastContact: u.lastContact}
 	u.mu.Unlock()
 	saved := func(sample.Group) sample.Spans { return nil }
 	if s != nil {
-		link.Up, link.Bits, saved = true, s.conn.Rate(), s.saved
+		link.Up, link.LastContact, link.Bits, saved = true, s.lastHeard(), s.conn.Rate(), s.saved
 	}
 	cuts, groups := u.cuts()
 	link.OpenCuts = len(cuts)

@@ -24,7 +24,8 @@ function Episode({ alert: a }: { alert: Alert }): VNode {
   if (a.active && unheard) return <Tag tone="bad">Active when last heard</Tag>;
   if (a.active && a.unchecked) return <Tag tone="warn" title="The rule's “only while” is false, or some of its sensors have no data, so it can't tell whether the fault is still there.">Active, no longer checked</Tag>;
   if (a.active) return <Tag tone="bad">Active</Tag>;
-  return <Tag title={`At ${when(a.cleared!)} UTC`}>{a.cleared_by ? `Cleared by ${a.cleared_by}` : `Cleared after ${duration(between(a.time, a.cleared!))}`}</Tag>;
+  const by = ["the rule was changed or removed", "it was withdrawn"].includes(a.cleared_by ?? "") ? "because" : "by";
+  return <Tag title={`At ${when(a.cleared!)} UTC`}>{a.cleared_by ? `Cleared ${by} ${a.cleared_by}` : `Cleared after ${duration(between(a.time, a.cleared!))}`}</Tag>;
 }
 
 function FloodEpisodes({ alerts }: { alerts: Alert[] }): VNode {

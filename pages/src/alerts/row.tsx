@@ -79,14 +79,14 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
         <td class="what">
           <a href={`/alerts/${first.id}`}>{flood && `Flood of ${count(row.length, "alert")}: `}{rules}</a>
           {flood
-            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. First: {within(first)}{subject && `, ${subject}`}</p>
+            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {row[1].time === first.time ? "Tied for first" : "First"}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}
           {!flood && <StandingReason alert={first} />}
           {first.message && <p class="instruction">{first.message}</p>}
           {lastNote && !open && <p><span class="quiet">{lastNote.by}: </span><q>{lastNote.note}</q></p>}
           <Problem error={error} />
         </td>
-        <td class="num">{valueOf(first)}</td>
+        <td class="num">{valueOf(worst)}</td>
         <td><Condition alerts={row} /></td>
         <td><SnapshotState state={worstState(row)} /></td>
         <td class="num">

@@ -16,7 +16,7 @@ function causeCheck({ derived, missing = [], provenance }: Picture): string {
 /** Names input that a rule did without. Turbines that lack the same are one line. */
 function Skips({ picture: p, skips, lead }: { picture: Picture; skips: Skip[]; lead: string }): VNode {
   const [shown, more] = useMore([...Map.groupBy(skips, (s) => `${s.kind} ${spanIn(p, s)}`).values()], 5);
-  const line = (alike: Skip[]): string => `${lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${numbered("turbine", alike.map((s) => s.turbine))} from ${spanIn(p, alike[0])}.`;
+  const line = (alike: Skip[]): string => `${lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${numbered("turbine", alike.map((s) => s.turbine))} in some or all of ${spanIn(p, alike[0])}.`;
   return <>{shown.map((alike) => <p>{line(alike)}</p>)}{more}</>;
 }
 
