@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -150,6 +151,7 @@ func (l *Log) Append(e Entry) (Stamp, error) {
 
 // add puts a record in a segment that is not yet packed. The caller holds l.mu.
 func (l *Log) add(s *segment, r *record) {
+	r.sections = new(atomic.Pointer[[]section])
 	s.add(r)
 	l.unsynced += r.size()
 	l.unpacked += r.size()

@@ -28,7 +28,7 @@ type Found struct {
 //   - the Changes and Carry entries from before it that no Carry has replaced by its start;
 //   - for each kind that has no batch at its end, the next batch, which explains the hole.
 //
-// Entries from disk are cut down to the kinds that were asked for. Those from memory are whole.
+// Entries from disk are cut down to the kinds that were asked for. Those from memory are whole, unless that was one kind.
 func (l *Log) Read(q Query) Found {
 	for {
 		r := l.beginRead(q)
@@ -130,8 +130,13 @@ func (r *reading) readSpan() error {
 
 func (r *reading) take(v *view, wanted []sample.Kinds) {
 	loaded, damaged := r.log.load(v, wanted)
+	kinds := slices.Collect(r.Kinds.All())
 	for _, e := range loaded {
-		r.found.Entries = append(r.found.Entries, e.Entry)
+		if len(kinds) == 1 {
+			r.found.Entries = append(r.found.Entries, e.only(kinds[0], r.Kinds))
+		} else {
+			r.found.Entries = append(r.found.Entries, e.Entry)
+		}
 	}
 	r.damage.addDamage(v, wanted, damaged, r.carries)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -13,6 +14,7 @@ import (
 type record struct {
 	stamp Stamp
 	Entry
+	sections *atomic.Pointer[[]section] // Nil unless it is held in memory. Filled by the first read of one kind.
 }
 
 // size is what the record takes in a tail file, and about what it takes in memory.

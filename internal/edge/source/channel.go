@@ -218,7 +218,7 @@ func (c *channel) wake() {
 
 // runFeeds gives a feed to each channel that needs one, and takes it from the others.
 func (s *Stages) runFeeds(ctx context.Context) {
-	const together = 16
+	const together = 4 // More would keep live entries waiting for a processor.
 	for {
 		select {
 		case <-ctx.Done():
