@@ -218,7 +218,7 @@ func (c *channel) wake() {
 
 // runFeeds gives a feed to each channel that needs one, and takes it from the others.
 func (s *Stages) runFeeds(ctx context.Context) {
-	const together = 4 // More would keep live entries waiting for a processor.
+	const together = 16
 	for {
 		select {
 		case <-ctx.Done():
@@ -230,15 +230,19 @@ func (s *Stages) runFeeds(ctx context.Context) {
 		for _, c := range s.channels(func(c *channel) bool { return c.feed != nil && !c.needsFeed(now) }) {
 			s.stopFeed(c)
 		}
-		unfed := s.channels(func(c *channel) bool { return c.feed == nil && c.needsFeed(now) })
+		read := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) > 0 })
+		recorded := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) == 0 && c.needsFeed(now) })
 		s.mu.Unlock()
 		var work errgroup.Group
 		work.SetLimit(together)
-		for _, c := range unfed {
+		for _, c := range read {
 			work.Go(func() error {
 				s.startFeed(ctx, c)
 				return nil
 			})
+		}
+		for _, c := range recorded { // These go one at a time, which leaves a processor for alerts.
+			s.startFeed(ctx, c)
 		}
 		_ = work.Wait() // None fails.
 	}
@@ -262,6 +266,12 @@ func (s *Stages) serve(c *channel, through sample.Time) {
 func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	began := sample.Now()
 	had := s.entries(ctx, c, sample.Span{From: began - habitFrom, To: sample.Forever}, true)
+	patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()
+	feed := series.NewFeed(c.shape, had.Entries, sample.Now()-patience)
+	known := map[log.ID]bool{}
+	for i := range had.Entries {
+		known[had.Entries[i].ID] = true
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -270,14 +280,16 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.
 	since := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: began - unfedLag, To: sample.Forever}, Arrived: true}
-	entries := append(had.Entries, s.Keeper.Local(since).Entries...)
-	now := sample.Now()
-	patience := series.NewFeed(c.shape, entries, now-unfedLag).Patience()
-	c.feed = series.NewFeed(c.shape, entries, now-patience)
+	for _, e := range s.Keeper.Local(since).Entries {
+		if !known[e.ID] || e.ID == (log.ID{}) {
+			feed.Add(&e)
+		}
+	}
+	c.feed = feed
 	c.blind = c.shape.OnChange && had.Blind()
 	t := s.turbines[c.group.Turbine]
 	t.fed = append(t.fed, c)
-	s.advance(c, now, false)
+	s.advance(c, sample.Now(), false)
 	c.wake()
 	chans.Signal(s.recording)
 }

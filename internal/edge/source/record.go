@@ -72,7 +72,7 @@ func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
 			c.tape = s.open(c, span.From)
 		}
 		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
-		s.record(c, c.tape, stretch, span, s.seen, closes)
+		s.record(c, c.tape, partOf(stretch, span), s.seen, closes)
 		c.marked, c.tapeAt = c.marked.Add(span), span.To
 		if closes {
 			c.tape = 0
@@ -89,13 +89,24 @@ func (s *Stages) open(c *channel, position sample.Time) uint64 {
 	return to.Number
 }
 
-// record sends one span of a stretch, and behind it a marker with its digest.
-func (s *Stages) record(c *channel, tape uint64, stretch *series.Stretch, span sample.Span, edition uint64, closes bool) {
-	now := sample.Now()
+// part is one span of a stretch, ready to be recorded.
+type part struct {
+	span   sample.Span
+	runs   []byte
+	gaps   []records.Gap
+	digest uint64
+}
+
+func partOf(stretch *series.Stretch, span sample.Span) part {
+	runs := clip(stretch, span)
+	return part{span, runs, gapsOf(stretch.Holes, span, sample.Now()), sample.Digest(runs, span)}
+}
+
+// record sends a part, and behind it a marker with its digest.
+func (s *Stages) record(c *channel, tape uint64, p part, edition uint64, closes bool) {
 	to := recorder.Channel{Group: c.group, Number: tape}
-	runs, gaps := clip(stretch, span), gapsOf(stretch.Holes, span, now)
-	marker := recorder.Marker{Closes: closes, Position: span.To, Follows: span.From, Digest: sample.Digest(runs, span), Edition: edition, Sent: now}
-	s.emit(c, func() { s.recorder.Data(to, runs, gaps) })
+	marker := recorder.Marker{Closes: closes, Position: p.span.To, Follows: p.span.From, Digest: p.digest, Edition: edition, Sent: sample.Now()}
+	s.emit(c, func() { s.recorder.Data(to, p.runs, p.gaps) })
 	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
 }
 
@@ -189,9 +200,10 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 		for !rest.Empty() {
 			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
 			stretch := s.read(ctx, c, span, false)
+			p := partOf(&stretch, span) // Not under the lock, for which live entries wait.
 			s.mu.Lock()
 			if ctx.Err() == nil { // Otherwise every other edge has seemed to be away.
-				s.record(c, s.open(c, span.From), &stretch, span, edition, true)
+				s.record(c, s.open(c, span.From), p, edition, true)
 			}
 			s.mu.Unlock()
 			rest.From = span.To
