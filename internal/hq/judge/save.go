@@ -101,7 +101,9 @@ func encodeOnce(b *block, found *assemble.Sheet) *sheet {
 
 func (j *judge) write(due []record) {
 	j.start("save snapshot records", func() error {
-		if len(due) > crowdAbove {
+		// First records that go out unfinished are at their deadline. With a slow disk, taking turns would miss it.
+		atDeadline := slices.ContainsFunc(due, func(r record) bool { return r.revision.Awaits && !r.row.Value.Recorded() })
+		if len(due) > crowdAbove && !atDeadline {
 			leave, err := j.CPU.Enter(j.ctx, fair.Claim{Group: "saving a crowd", Member: j.farm})
 			if err != nil {
 				return err
