@@ -98,7 +98,10 @@ Not mended, from a sweep of new seeds:
 | Seed | Sort |
 |---|---|
 | 2000004, 2000118, 2000229 | An alert 1.4 to 6.6 s later than its limit: after a clear by hand, and on field gateways |
-| 2000248 | A Sparkplug sample is in a record twice, after a clock step and a resend across four failures |
+| 3000142 | A confirmed alert that the samples kept don't cause. Not diagnosed |
+| 3000226, 3000230 | An open `copies_lost` that the checks find untrue. Not diagnosed |
+| 3000264 | Not diagnosed |
+| 2000248, 3000187 | A Sparkplug sample is in a record twice, in the first after a clock step and a resend across four failures |
 | 2000312 | A retired edge that still runs takes writes and never answers, so a roaming gateway doesn't catch up |
 | 2000317 | The engine and the independent arithmetic disagree on whether a fault just after a member's return is a new alert. The old one was still active |
 | 600054 | With a budget of zero, `silent` alerts that split edges raised for one episode all stand |
@@ -153,3 +156,18 @@ When 6,030 alerts each save the whole farm, 30 to 53% of them are late, where 0.
 And six farms no longer start on 8 cores and one disk.
 
 In the round with `single` and the first `whole-farm` and `ingest`, the machine's cores waited 95 s in all for the host's, against 1 to 16 s in that sitting's others. That may explain `single`'s alert p99 of 206 ms, but it was not run again.
+
+## Why a whole-farm cut delayed its own storm
+
+The measurements above showed `whole-farm` breaking promise 7, which no simulation could, since virtual time has no processor. A profile of the 10 s after the storm found two causes.
+
+| Build | Change | Late alerts | Slowest, at the farm |
+|---|---|---:|---:|
+| Before | | 3,118 | 6.1 s |
+| Sections found once | Each of a turbine's 55 kinds walked the headers of all 55 in 300 entries, a cache miss each: 16 of 45 CPU-seconds. A record now remembers where its kinds lie. Feeds started 4 at a time, not 16 | 2,701 | 1.35 s |
+| Work outside the lock | Feeds were built, and history digested, under the lock that every live entry takes. Feeds that only a cut wants now start one at a time | 0 | 0.96 s |
+
+Each is one run on 8 cores of a busy machine. 0.1.0 took 0.09 s, because its history was already split by kind. What is left is two readers, an encoder and the collector on two threads.
+Next to try: one budget for all of an edge's background work, in which a lone alert's small share goes first.
+
+A test run on one thread showed HQ missing the 5-minute deadline for 5,000 of 12,000 records on a slow disk: a batch kept its turn at a processor while it waited for the disk. Records at their deadline now take no turn.
