@@ -99,8 +99,7 @@ Not mended, from a sweep of new seeds:
 |---|---|
 | 2000004, 2000118, 2000229 | An alert 1.4 to 6.6 s later than its limit: after a clear by hand, and on field gateways |
 | 3000142 | A confirmed alert that the samples kept don't cause. Not diagnosed |
-| 3000226, 3000230 | An open `copies_lost` that the checks find untrue. Not diagnosed |
-| 3000264 | Not diagnosed |
+| 3000226, 3000230, 3000264 | An open `copies_lost` that the checks find untrue. Not diagnosed |
 | 2000248, 3000187 | A Sparkplug sample is in a record twice, in the first after a clock step and a resend across four failures |
 | 2000312 | A retired edge that still runs takes writes and never answers, so a roaming gateway doesn't catch up |
 | 2000317 | The engine and the independent arithmetic disagree on whether a fault just after a member's return is a new alert. The old one was still active |
