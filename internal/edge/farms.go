@@ -32,7 +32,8 @@ type uplinkFarm struct{ *Edge }
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 
 func (f uplinkFarm) Stranded() bool {
-	return f.unled.Load() > stranded && slices.Min(slices.Collect(maps.Keys(f.mesh.Statuses()))) == f.name
+	unheard := f.unled.Load() > stranded || f.replica.hasStuckNotice()
+	return unheard && slices.Min(slices.Collect(maps.Keys(f.mesh.Statuses()))) == f.name
 }
 
 func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {

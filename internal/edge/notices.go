@@ -194,6 +194,18 @@ func (r *replica) showPending(list []state.Notice) {
 	}
 }
 
+// hasStuckNotice reports whether an alert has long been pending. Leaders that come and go may never commit it.
+func (r *replica) hasStuckNotice() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, p := range r.pending {
+		if time.Since(p.since) > 2*adoptAfter {
+			return true
+		}
+	}
+	return false
+}
+
 // pendingNotices returns all that is shown here and not committed.
 func (r *replica) pendingNotices() (list []state.Notice) {
 	r.mu.RLock()
