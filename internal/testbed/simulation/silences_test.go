@@ -106,7 +106,7 @@ func (s *silences) checkEachIsTrue() {
 		if !possible.Meets(instant(at)) {
 			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
 		}
-		if last != nil && last.ClearedBy == "" {
+		if last != nil && last.ClearedBy == "" && s.isJudged(s.farm, s.rule, at) {
 			between := sample.Span{From: sample.Time(last.Time), To: at}
 			if last.Active && !last.Unchecked || last.Cleared > x.Time || certain.Covers(between) {
 				s.fail("promise 8, repeated: %s is of the same episode as %s", s.describe(x), s.describe(*last))
