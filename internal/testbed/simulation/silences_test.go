@@ -106,7 +106,8 @@ func (s *silences) checkEachIsTrue() {
 		if !possible.Meets(instant(at)) {
 			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
 		}
-		if last != nil && last.ClearedBy == "" && s.isJudged(s.farm, s.rule, at) {
+		unjudged := s.unjudged[[2]int{s.farm, s.rule}].Meets(instant(at))
+		if last != nil && last.ClearedBy == "" && !unjudged {
 			between := sample.Span{From: sample.Time(last.Time), To: at}
 			if last.Active && !last.Unchecked || last.Cleared > x.Time || certain.Covers(between) {
 				s.fail("promise 8, repeated: %s is of the same episode as %s", s.describe(x), s.describe(*last))
@@ -116,7 +117,9 @@ func (s *silences) checkEachIsTrue() {
 		if x.Active && !x.Unchecked && longHeard && !slices.ContainsFunc(s.got, func(o api.Alert) bool { return o.Active && severityOf(o) > s.Severity }) {
 			s.fail("promise 8, episode: %s is active, and its sensors have long been heard again", s.describe(x))
 		}
-		last = &x
+		if !unjudged {
+			last = &x
+		}
 	}
 }
 
