@@ -183,10 +183,14 @@ func (a *audit) checkGateways(last bool) {
 	if last && len(a.sent.refusals) > 0 {
 		a.fail("promise 10, refused: %d messages of well-formed samples were refused. The first: %s", len(a.sent.refusals), a.sent.refusals[0])
 	}
+	patience := 5 * second
+	if !last { // The story must not end on a gateway that is only just within the limit, and still catching up.
+		patience = 3 * second
+	}
 	for _, g := range a.sent.gateways {
 		readings := g.kinds[0][0].readings
 		i := slices.IndexFunc(readings, func(x *reading) bool { return x.acked == 0 && x.abandoned == 0 })
-		if i >= 0 && readings[i].taken < a.horizon-g.every-5*second {
+		if i >= 0 && readings[i].taken < a.horizon-g.every-patience {
 			a.fail("promise 10, waiting: %s still waits for the acknowledgement of %s", g.addr, a.tell(readings[i]))
 		}
 	}
