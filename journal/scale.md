@@ -118,3 +118,5 @@ The edges took 10.2 cores and 196 MiB each at most. So 22% of the samples cost 3
 ## Not done
 
 `fleet-faults` has not been run on 14 farms since the fix for tasks that fell behind.
+
+`fleet-faults` never passed on 14 farms in release 0.1.0: its two runs there had every alert right and complete, but some late, from a fault that was fixed afterwards.
