@@ -97,6 +97,26 @@ func TestAStepBackKeepsBothRuns(t *testing.T) {
 	}
 }
 
+func TestAResendOfBothRunsAddsNothing(t *testing.T) {
+	s := story{shape: tenHertz}
+	sent := []Reading{says(-100*ms, 1), says(0, 2), says(100*ms, 3), says(0, 4), says(100*ms, 5)}
+	for i, r := range slices.Concat(sent, sent[1:]) {
+		s.send(sample.Time(i)*100*ms, r)
+	}
+	expect(t, describe(s.read(between(-ms, 150*ms))), "0s=2 1ns=4s 100ms=3 100.000001ms=5s")
+}
+
+func TestAPeriodicSampleMayReturnAtOneTime(t *testing.T) {
+	rounded, failing := story{shape: tenHertz}, story{shape: tenHertz}
+	rounded.send(-second, says(-second, 1))
+	for i, quality := range []sample.Quality{0, sample.Bad, 0} {
+		rounded.send(sample.Time(i)*100*ms, says(0, float64(i%2)))
+		failing.send(sample.Time(i)*100*ms, Reading{Time: t0 + ms, Value: 7, Quality: quality})
+	}
+	expect(t, describe(rounded.read(between(-1, 2))), "0s=0 1ns=1s 2ns=0s")
+	expect(t, describe(failing.read(between(0, 2*ms))), "1ms=7 1.000001ms=7!s 1.000002ms=7s")
+}
+
 func TestOneFarmTimeFromTwoSourceTimesIsNoResend(t *testing.T) {
 	s := story{shape: tenHertz}
 	for _, offset := range []sample.Time{-second, -2 * second, -second} {

@@ -146,6 +146,9 @@ func (g *group) sensor(index uint16) *sensor {
 	if g.sensors == nil {
 		g.sensors = make([]sensor, g.shape.Sensors)
 	}
+	if !g.shape.OnChange {
+		g.sensors[index].period = g.shape.Period
+	}
 	return &g.sensors[index]
 }
 

@@ -66,6 +66,7 @@ func countThrough(list []logged, t sample.Time) int {
 
 // sensor holds what field gateways said of one sensor.
 type sensor struct {
+	period sample.Time // Zero if it reports on change.
 	// kept are its samples, by time and then by arrival. Those from settled on have yet to be sorted in.
 	kept    []logged
 	settled int
@@ -129,12 +130,34 @@ func (s *sensor) take(sent []logged) {
 			continue
 		}
 		fresh = fresh[1:]
+		if s.hasInEarlierRun(l) {
+			s.resends = append(s.resends, l)
+			continue
+		}
 		l.nudge = 0
 		if n := len(s.kept); n > 0 {
 			l.nudge = int32(max(0, s.kept[n-1].at()+1-l.Farm()))
 		}
 		s.kept = append(s.kept, l)
 	}
+}
+
+// hasInEarlierRun reports whether a periodic sample repeats one that is no longer the latest at its time. Such a sensor
+// has one sample for each time in each run of its clock, so a value doesn't return there, though its quality may.
+// The exception is a gateway that rounds its times to seconds.
+func (s *sensor) hasInEarlierRun(l logged) bool {
+	before := countThrough(s.kept, l.Farm()-1)
+	carriesOn := before > 0 && l.Farm()-s.kept[before-1].Farm() <= s.period*3/2
+	mayBeRounded := l.Time%sample.Second == 0 && !carriesOn
+	if s.period == 0 || mayBeRounded {
+		return false
+	}
+	for _, earlier := range slices.Backward(s.kept[before:]) {
+		if earlier.Time == l.Time && math.Float64bits(earlier.Value) == math.Float64bits(l.Value) {
+			return repeats(earlier, l)
+		}
+	}
+	return false
 }
 
 func (s *sensor) endsWith(said []logged) bool {
