@@ -98,6 +98,11 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 	return s.keeper.Keep(ctx, e, kept)
 }
 
+// Gather reads the logs of all the edges in reach.
+func (s sink) Gather(ctx context.Context, q log.Query) []log.Entry {
+	return s.keeper.Gather(ctx, q).Entries
+}
+
 // Lane gives the kinds of a turbine that are placed with one kind.
 func (s sink) Lane(turbine int, kind sample.KindID) sample.Kinds {
 	return s.table.Load().LaneOf(sample.Group{Turbine: turbine, Kind: kind}).Kinds

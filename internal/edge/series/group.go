@@ -103,6 +103,9 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			continue
 		}
 		for r := range Readings(log.SectionBody(section)) {
+			if r.Mode == Named || r.Mode == Released {
+				continue
+			}
 			if r.Mode == Alive {
 				g.lives.of(r.Gateway).addPeriodic(e)
 				continue

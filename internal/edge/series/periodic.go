@@ -36,7 +36,7 @@ func (s *sensor) appendPeriodic(points []sample.Point, span sample.Span, period 
 
 // stepped reports whether a sample came over a time that earlier arrivals had filled.
 func (s *sensor) stepped(i int, period sample.Time) bool {
-	if i == 0 || s.kept[i].Mode == Untimed {
+	if i == 0 || s.kept[i].isUntimed() {
 		return false
 	}
 	if s.kept[i-1].Farm() == s.kept[i].Farm() {
@@ -134,7 +134,7 @@ func pace(steps []sample.Time, period sample.Time) sample.Time {
 func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 	gap := next.Farm() - last.Farm()
 	switch {
-	case gap <= step*3/2, next.Mode == Untimed && gap <= untimedJitter:
+	case gap <= step*3/2, next.isUntimed() && gap <= untimedJitter:
 		return true
 	case gap > step*7/4:
 		return false

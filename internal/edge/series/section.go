@@ -26,13 +26,15 @@ type Reading struct {
 func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
 
 // IsSample reports whether the reading has a value.
-func (r *Reading) IsSample() bool { return r.HasTime() || r.Mode == Untimed }
+func (r *Reading) IsSample() bool { return r.HasTime() || r.isUntimed() }
+
+func (r *Reading) isUntimed() bool { return r.Mode == Untimed || r.Mode == Again }
 
 // HasTime reports whether the reading is a sample that came with its own time.
 func (r *Reading) HasTime() bool { return r.Mode == Timed || r.Mode == Last }
 
-// Mode says what a Reading is. Timed, Untimed and Last are samples. The rest are notices about
-// report-on-change sensors, which are no values.
+// Mode says what a Reading is. Timed, Untimed, Last and Again are samples. The rest are notices,
+// which are no values.
 type Mode uint8
 
 // The modes.
@@ -57,6 +59,11 @@ const (
 	// Last is Timed, for a periodic sensor's last sample that a gateway repeats when it connects. If that is old,
 	// the sensor has not been heard from.
 	Last
+	// Again is Untimed, from a message that has come before. It has the time that the message got then, and no other has.
+	Again
+	// Named and Released let an edge find that time. They change nothing that is read. See Name and Release.
+	Named
+	Released
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

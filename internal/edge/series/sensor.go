@@ -25,7 +25,7 @@ func (l *logged) at() sample.Time { return l.Farm() + sample.Time(l.nudge) }
 
 func (l *logged) point() sample.Point {
 	p := sample.Point{Time: l.at(), Offset: l.Offset, Value: l.Value, Quality: l.Quality, Incarnation: sample.Unnumbered}
-	if l.Mode != Untimed {
+	if !l.isUntimed() {
 		p.Offset += sample.Time(l.nudge)
 	}
 	return p
@@ -115,6 +115,10 @@ func (s *sensor) resolveAfter(t sample.Time) {
 // take keeps what is new among the samples that one message gave for one time. They are a resend
 // as far as they repeat the latest at that time: "on, off" sent twice is one pulse, not two.
 func (s *sensor) take(sent []logged) {
+	if n := len(s.kept); n > 0 && sent[0].Mode == Again && s.kept[n-1].Time == sent[0].Time {
+		s.resends = append(s.resends, sent...)
+		return
+	}
 	said := sent
 	if len(sent) > 1 {
 		said = slices.CompactFunc(slices.Clone(sent), repeats)

@@ -24,6 +24,8 @@ type Sink interface {
 	Healthy() bool
 	// Add takes an entry, and never waits. It calls kept once two disks have it, unless ctx ends first.
 	Add(ctx context.Context, gateway string, e log.Entry, kept func()) error
+	// Gather reads the logs of all the edges in reach.
+	Gather(ctx context.Context, q log.Query) []log.Entry
 	// Lane gives the kinds of a turbine that are placed with one kind.
 	Lane(turbine int, kind sample.KindID) sample.Kinds
 	// Clocks gives the offsets that the ledger has for a turbine.

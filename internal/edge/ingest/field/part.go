@@ -39,19 +39,17 @@ func (p *Part) reset(entry *catalog.Turbine, kinds int, gateway uint32) {
 
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
 
-func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, arrived sample.Time) {
-	kept := series.Reading{Time: r.Time, Value: r.Value, Sensor: uint16(s.Index), Quality: r.Quality}
+func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
+	kept := series.Reading{Time: at.time, Value: r.Value, Quality: r.Quality, Mode: at.mode}
 	if onChange {
 		kept.Gateway = p.gateway
-	} else if r.Mode == Birth {
+	} else if r.Mode == Birth && kept.HasTime() {
 		kept.Mode = series.Last
 	}
-	if r.Time == NoTime {
-		kept.Time, kept.Mode = arrived, series.Untimed
-	} else {
+	if kept.HasTime() {
 		p.times = p.times.Hull(instant(r.Time))
 	}
-	p.readings[s.Kind] = append(p.readings[s.Kind], kept)
+	p.add(s, kept)
 	if r.Mode == Replayed {
 		n := len(p.replayed)
 		if n == 0 || p.replayed[n-1]/sample.Second != kept.Time/sample.Second {
@@ -62,8 +60,12 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, arrived sam
 
 // addNotice adds a notice that speaks of all that had arrived by a time, some time after its connection's birth.
 func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t, sinceBirth sample.Time) {
-	notice := series.Reading{Time: t + 1, Value: float64(sinceBirth / sample.Millisecond), Gateway: p.gateway, Sensor: uint16(s.Index), Mode: mode}
-	p.readings[s.Kind] = append(p.readings[s.Kind], notice)
+	p.add(s, series.Reading{Time: t + 1, Value: float64(sinceBirth / sample.Millisecond), Gateway: p.gateway, Mode: mode})
+}
+
+func (p *Part) add(s catalog.Sensor, r series.Reading) {
+	r.Sensor = uint16(s.Index)
+	p.readings[s.Kind] = append(p.readings[s.Kind], r)
 }
 
 // sensors ranges over each sensor's readings.

@@ -45,6 +45,8 @@ type Write struct {
 	count    int
 	refused  map[records.Refused]*tally
 	problems map[int]Problem
+	untimed  sample.Time // The time for samples that have none.
+	message  *Message    // The one at hand, if it has a name.
 }
 
 // Problem is the first thing that was refused at one place.
@@ -67,8 +69,9 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	if x == nil {
 		return nil, ingest.ErrNotReady
 	}
+	now := sample.Now()
 	return &Write{
-		Arrived: sample.Now(), in: in, protocol: protocol, who: who, index: x,
+		Arrived: now, untimed: now, in: in, protocol: protocol, who: who, index: x,
 		refused: map[records.Refused]*tally{}, problems: map[int]Problem{},
 	}, nil
 }
@@ -170,7 +173,11 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
 		w.count++
-		p.addSample(s, r, onChange, w.Arrived)
+		at := stamp{r.Time, series.Timed}
+		if r.Time == NoTime {
+			at = w.stampFor(p, s)
+		}
+		p.addSample(s, r, onChange, at)
 		if onChange && r.Mode == Birth {
 			p.addNotice(s, series.Affirm, w.Arrived, 0)
 		}

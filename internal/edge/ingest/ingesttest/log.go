@@ -84,6 +84,11 @@ func (l *Log) acknowledge() {
 	l.held = nil
 }
 
+// Gather implements field.Sink.
+func (l *Log) Gather(_ context.Context, q log.Query) []log.Entry {
+	return slices.DeleteFunc(l.Entries(q.Turbine), func(e log.Entry) bool { return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() })
+}
+
 // Lane implements field.Sink. Each component is a lane.
 func (l *Log) Lane(_ int, kind sample.KindID) sample.Kinds {
 	kinds := l.Catalog().Kinds

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 	"sync"
@@ -55,6 +56,7 @@ type packet struct {
 	topic   string
 	payload []byte
 	retain  bool
+	resent  bool // The DUP flag.
 	tooBig  bool // The payload was skipped.
 	filters []string
 	codes   []byte // For each filter, the QoS that is asked for, or the answer.
@@ -69,6 +71,12 @@ type packet struct {
 
 	code   byte
 	reason string
+}
+
+// name is a hash of a PUBLISH's id and content.
+func (p *packet) name() uint32 {
+	name := crc32.Update(uint32(p.id), crc32.IEEETable, []byte(p.topic))
+	return crc32.Update(name, crc32.IEEETable, p.payload)
 }
 
 // codec reads and writes one connection's packets. CONNECT sets its version.
@@ -87,7 +95,7 @@ func (c *codec) read() (p packet, err error) {
 	if err != nil {
 		return p, err
 	}
-	p.typ = first >> 4
+	p.typ, p.resent = first>>4, first&0x08 != 0
 	keep := size
 	switch {
 	case size >= 1<<28 || (p.typ == v5.CONNECT) != (c.version == 0) || p.typ != v5.PUBLISH && size > maxControl:

@@ -27,6 +27,7 @@ var errNotAuthorized = errors.New("the gateway may no longer send")
 
 // session is what MQTT has a server remember of a client. It ends with its connection: the client
 // may go on at another edge, and packet ids remembered here would then stand for other messages.
+// What must outlast it, to take a QoS 2 message once, is in the farm's logs.
 type session struct {
 	inputs *field.Inputs
 	conn   *tls.Conn
@@ -38,7 +39,8 @@ type session struct {
 	heard   sample.Time // When the last packet came.
 	filters []string
 	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
-	unreleased map[uint16]bool
+	unreleased map[uint16]*field.Message
+	sender     *field.Sender
 	will       *packet
 	sparkplug  sparkplug
 }
@@ -60,7 +62,7 @@ func (s *session) connect() (accepted packet, err error) {
 		_ = s.write(s.appendPacket(nil, reply)) // The connection ends either way.
 		return packet{}, fmt.Errorf("refused with code %#x", reply.code)
 	}
-	s.heard, s.will, s.unreleased = sample.Now(), s.hello.will, map[uint16]bool{}
+	s.heard, s.will, s.unreleased = sample.Now(), s.hello.will, map[uint16]*field.Message{}
 	return reply, nil
 }
 
@@ -134,6 +136,10 @@ func (s *session) begin() (*field.Write, error) {
 // the answers that are due once the write is on two disks. An error ends the session.
 func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err error) {
 	s.heard, s.out = w.Arrived, nil
+	if s.sender == nil {
+		s.sender = w.NewSender(s.hello.clientID)
+	}
+	s.sender.Hear(w)
 	place := 0
 	for err == nil && place < len(packets) && w.Len() < field.HalfFull {
 		err = s.take(w, place, &packets[place])
@@ -149,7 +155,9 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 		s.takePublish(w, place, p)
 	case v5.PUBREL:
 		reply := packet{typ: v5.PUBCOMP, id: p.id}
-		if !s.unreleased[p.id] {
+		if m := s.unreleased[p.id]; m != nil {
+			w.Release(place, m)
+		} else {
 			reply.code = packetIDNotFound
 		}
 		delete(s.unreleased, p.id)
@@ -172,9 +180,13 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 
 func (s *session) takePublish(w *field.Write, place int, p *packet) {
 	defer p.release()
-	repeated := p.qos == 2 && s.unreleased[p.id]
-	if !repeated {
+	message := s.unreleased[p.id]
+	switch {
+	case p.qos < 2:
 		s.decode(w, place, p, field.NoTime)
+	case message == nil:
+		message = &field.Message{From: s.sender, Name: p.name(), Resent: p.resent}
+		w.AddMessage(message, func() { s.decode(w, place, p, field.NoTime) })
 	}
 	reply := packet{typ: v5.PUBACK, id: p.id}
 	if problem, ok := w.ProblemAt(place); ok {
@@ -184,7 +196,7 @@ func (s *session) takePublish(w *field.Write, place int, p *packet) {
 		reply.typ = v5.PUBREC
 		// In MQTT 5 a refusal ends the exchange, and frees its id.
 		if reply.code == 0 || s.codec.version != 5 {
-			s.unreleased[p.id] = true
+			s.unreleased[p.id] = message
 		}
 	}
 	if p.qos > 0 {

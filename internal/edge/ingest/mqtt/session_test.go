@@ -168,6 +168,35 @@ func TestQoS2TakesAMessageOnce(t *testing.T) {
 	})
 }
 
+func TestQoS2TakesAMessageOnceAcrossEdges(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, port *ingesttest.Port, version byte) {
+		const first, second, resent = "\x00\x01", "\x00\x02", 0x08
+		var c *wire
+		reconnect := func() { c = dial(t, port.ServeField(Serve), hello{version: version, id: "gw"}) }
+		publish := func(flags byte, id, value string) {
+			c.send(0x34|flags, text("windsnap/1/power")+id+c.five+value)
+			c.expect("\x50" + id)
+		}
+		release := func(id string) {
+			c.send(0x62, id)
+			c.expect("\x70" + id)
+		}
+		for _, flags := range []byte{0, resent, resent} {
+			reconnect()
+			publish(flags, first, "1")
+			publish(flags, second, "1")
+		}
+		checkValues(t, port.Points(1, power, 0), 1, 1)
+
+		// The first copy of the next message never arrives. It has the id and the value of one that is done with.
+		release(first)
+		reconnect()
+		publish(resent, second, "1")
+		publish(resent, first, "1")
+		checkValues(t, port.Points(1, power, 0), 1, 1, 1)
+	})
+}
+
 func TestAWillIsASampleUnlessTheClientSaysGoodbye(t *testing.T) {
 	inBothVersions(t, func(t *testing.T, port *ingesttest.Port, version byte) {
 		connect := func(topic, will string) *wire {

@@ -1,0 +1,146 @@
+package field
+
+import (
+	"context"
+	"hash/crc32"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Samples with no times of their own get that of their arrival, so a resend would be new samples. But some
+// protocols name each message until its sender has released the name, as MQTT does at QoS 2. Both facts are
+// logged beside the samples, so that any edge can give a resend the time that the message had at first.
+
+const (
+	// resentWithin is how far back the first copy of a resend is looked for.
+	resentWithin = sample.Hour
+	// After longPause with nothing read, this edge may have stood still while the client went on at another.
+	// What it reads in the next longPause may then have been resent there.
+	longPause = 2 * sample.Second
+	// lookPatience is how long a look in the logs waits for an edge that hangs.
+	lookPatience = 500 * time.Millisecond
+)
+
+// Sender is one connection of a client that names its messages. It belongs to one goroutine.
+type Sender struct {
+	client uint32
+	heard  sample.Time
+	pause  sample.Span // The last long one.
+	looks  map[look]series.Names
+}
+
+// look is a search of the logs, from some time on.
+type look struct {
+	group sample.Group
+	from  sample.Time
+}
+
+// NewSender takes a client's id among those of the write's gateway.
+func (w *Write) NewSender(id string) *Sender {
+	return &Sender{client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), heard: w.Arrived, looks: map[look]series.Names{}}
+}
+
+// Hear notes that the connection has been read.
+func (s *Sender) Hear(w *Write) {
+	if w.Arrived-s.heard > longPause {
+		s.pause = sample.Span{From: s.heard, To: w.Arrived}
+		clear(s.looks)
+	}
+	s.heard = w.Arrived
+}
+
+// Message is a named message.
+type Message struct {
+	From *Sender
+	// Name is a hash of its id and its content.
+	Name uint32
+	// Resent says that the client may have sent it before.
+	Resent bool
+
+	receipts []receipt
+}
+
+// receipt is what became of a message's untimed samples of one turbine.
+type receipt struct {
+	turbine string
+	id      int
+	sensor  catalog.Sensor // The first, with which the message's notices are kept.
+	stamp   stamp
+}
+
+// stamp is the time and mode that samples get if they have no time.
+type stamp struct {
+	time sample.Time
+	mode series.Mode
+}
+
+// AddMessage calls decode, which adds a named message's samples.
+func (w *Write) AddMessage(m *Message, decode func()) {
+	// The message has a time to itself, which tells it from its neighbours when it comes again.
+	w.message = m
+	w.untimed++
+	decode()
+	w.message = nil
+	w.untimed++
+}
+
+// Release notes that a message's sender will not send it again, and may give its name to another.
+func (w *Write) Release(place int, m *Message) {
+	for _, r := range m.receipts {
+		if p := w.Turbine(place, []byte(r.turbine)); p != nil {
+			p.add(r.sensor, series.Release(m.From.client, r.stamp.time, w.Arrived))
+		}
+	}
+}
+
+// stampFor returns the stamp for a sensor's sample that has no time.
+func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
+	m, given := w.message, stamp{w.untimed, series.Untimed}
+	if m == nil {
+		return given
+	}
+	for _, r := range m.receipts {
+		if r.id == p.entry.ID {
+			return r.stamp
+		}
+	}
+	if first, found := w.firstCopy(m, sample.Group{Turbine: p.entry.ID, Kind: s.Kind}); found {
+		given = stamp{first, series.Again}
+	}
+	p.add(s, series.Name(m.From.client, m.Name, given.time))
+	m.receipts = append(m.receipts, receipt{p.name, p.entry.ID, s, given})
+	return given
+}
+
+// firstCopy returns the time that another connection gave a message.
+func (w *Write) firstCopy(m *Message, g sample.Group) (first sample.Time, found bool) {
+	s := m.From
+	switch {
+	case m.Resent:
+		names := w.names(s, look{group: g})
+		first, found = names.Times[m.Name]
+		return first, found && first > names.Released
+	case w.Arrived-s.pause.To < longPause:
+		since := s.pause.From + sample.Millisecond // Past the times of its own messages.
+		first, found = w.names(s, look{g, since}).Times[m.Name]
+		return first, found && first > since
+	}
+	return 0, false
+}
+
+// names returns what the logs had of a sender's messages when it first looked.
+func (w *Write) names(s *Sender, l look) series.Names {
+	if names, ok := s.looks[l]; ok {
+		return names
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
+	defer cancel()
+	span := sample.Span{From: max(l.from, w.Arrived-resentWithin), To: sample.Forever}
+	entries := w.in.Sink.Gather(ctx, log.Query{Turbine: l.group.Turbine, Kinds: sample.KindsOf(l.group.Kind), Span: span})
+	s.looks[l] = series.NamesIn(entries, l.group.Kind, s.client)
+	return s.looks[l]
+}
