@@ -34,6 +34,7 @@ const (
 type control struct {
 	table            atomic.Pointer[route.Table]
 	led, inTouch     atomic.Bool
+	retired          atomic.Bool
 	unled            atomic.Int64 // Beats in a row.
 	routing, sealing atomic.Bool
 	wake, cutsMoved  chan struct{}
@@ -132,6 +133,7 @@ func (e *Edge) checkStanding() (leader string) {
 	}
 	e.led.Store(sound && leader != "")
 	e.inTouch.Store(sound && (leader != "" || electing))
+	e.retired.Store(e.ledger.Retired())
 	e.mesh.SetStalled(stalled)
 	e.replica.setCurrent(e.ledger.Ready())
 	return leader

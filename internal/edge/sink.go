@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// lackingPatience is how long an edge may hang before a gateway is asked for what it may hold.
 	lackingPatience = time.Second
 )
+
+var errRetired = errors.New("this edge machine has been retired: send to another")
 
 // sink is the edge as the gateways' servers see it.
 type sink struct{ *Edge }
@@ -90,6 +93,9 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 	table := s.table.Load()
 	if table == nil {
 		return ingest.ErrNotReady
+	}
+	if s.retired.Load() {
+		return errRetired
 	}
 	if !e.Kinds.Within(table.Claimed[e.Turbine]) {
 		s.claim(table, gateway, &e)

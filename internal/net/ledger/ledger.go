@@ -186,6 +186,13 @@ func (g *Group) Ready() bool {
 	return g.ready && !g.removed
 }
 
+// Retired reports whether this machine knows that it has been taken out of its group.
+func (g *Group) Retired() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.removed
+}
+
 // Incarnation is a random number that the group drew when it was founded. It is
 // zero until this machine belongs to one.
 func (g *Group) Incarnation() uint64 {
