@@ -188,7 +188,7 @@ func (e *Edge) route(s *state.State, usable map[string]uint64) {
 		return
 	}
 	// Until the ledger moves again, it can't say that the farm has been down.
-	untilStart := sample.Spans{{To: sample.At(e.started) + state.Reconnect}}
+	untilStart := sample.Spans{{To: sample.At(e.started)}}
 	table.Deaf = table.Deaf.Union(s.SeemsDeaf(untilStart, sample.Now()))
 	if old := e.table.Swap(table); old == nil || old.View.Epoch != s.View.Epoch {
 		e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", table.Member.Role,

@@ -20,7 +20,7 @@ func (h *hearing) note(e *log.Entry, stamp log.Stamp) {
 		(*h)[n-1].To = at
 	default:
 		*h = slices.DeleteFunc(*h, func(old sample.Span) bool { return old.To < at-state.LateLimit })
-		*h = append(*h, sample.Span{From: at + state.Reconnect, To: at})
+		*h = append(*h, sample.Span{From: at, To: at})
 	}
 }
 

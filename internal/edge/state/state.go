@@ -141,7 +141,7 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
 	if s.trustsClockOf(c) {
-		a.noteTime()
+		a.noteTime(c)
 	}
 	a.route(c)
 	if c.Clock != nil {

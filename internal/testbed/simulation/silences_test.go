@@ -124,8 +124,12 @@ func (s *silences) checkEachIsTrue() {
 }
 
 func (s *silences) checkNoneIsMissed() {
-	deaf := s.allAway(s.farm)
+	away := s.allAway(s.farm)
 	for _, quiet := range s.certain() {
+		var deaf sample.Spans // A farm that has heard this key since it was away needs no more time to begin listening.
+		for _, span := range away.Clip(quiet) {
+			deaf = deaf.Add(sample.Span{From: span.From, To: span.To + recovery})
+		}
 		for _, listening := range deaf.Holes(quiet) {
 			due := sample.Span{From: listening.From + s.For, To: listening.To}
 			s.wantActive(quiet, due)

@@ -46,7 +46,7 @@ func (r *run) troubled(farm int) (spans sample.Spans) {
 	return spans
 }
 
-// allAway returns when no edge of a farm can listen, or one has only just begun to.
+// allAway returns when no edge of a farm can listen.
 func (r *run) allAway(farm int) sample.Spans {
 	all := sample.Spans{{To: sample.Forever}}
 	for machine := 1; machine <= r.edges; machine++ {
@@ -54,7 +54,7 @@ func (r *run) allAway(farm int) sample.Spans {
 		for _, f := range r.faults {
 			isAway := f.kind == blackout || f.is(kill, powerOff, wipe, oldDisk, pause, stutter) && (f.machine == machine || f.machine == 0)
 			if f.farm == farm && isAway {
-				away = away.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + recovery})
+				away = away.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length})
 			}
 		}
 		all = all.Minus(all.Minus(away))
