@@ -22,6 +22,8 @@ const (
 type connection interface {
 	// send sends the samples of a span, counts them, and waits for the answer if the protocol has one.
 	send(ctx context.Context, span sample.Span) (samples int, err error)
+	// taken says how far the edge is known to have taken what was sent on this connection.
+	taken(delivered sample.Time) sample.Time
 	close()
 }
 
@@ -36,8 +38,6 @@ type fieldOutlet struct {
 	gateway *gateway
 	edges   []string
 	connect connector
-	// grace is how long a connection must outlast a message for it to count as taken.
-	grace time.Duration
 
 	due  chan struct{}
 	stop context.CancelFunc
@@ -46,18 +46,12 @@ type fieldOutlet struct {
 	mu               sync.Mutex
 	edge             string
 	backlog          sample.Spans // Not yet taken.
-	unsure           []delivery
 	delivered, taken sample.Time
 	counted          sample.Time // Samples up to here are in the gateway's count.
 }
 
-type delivery struct {
-	through sample.Time
-	at      time.Time
-}
-
-func openField(ctx context.Context, g *gateway, edges []string, connect connector, grace time.Duration) *fieldOutlet {
-	o := &fieldOutlet{gateway: g, edges: edges, connect: connect, grace: grace, due: make(chan struct{}, 1), done: make(chan struct{})}
+func openField(ctx context.Context, g *gateway, edges []string, connect connector) *fieldOutlet {
+	o := &fieldOutlet{gateway: g, edges: edges, connect: connect, due: make(chan struct{}, 1), done: make(chan struct{})}
 	ctx, o.stop = context.WithCancel(context.WithoutCancel(ctx))
 	go o.run(ctx)
 	return o
@@ -81,7 +75,7 @@ func (o *fieldOutlet) run(ctx context.Context) {
 		err := o.serve(ctx, addr)
 		o.mu.Lock()
 		wasInUse := o.edge != ""
-		o.edge, o.unsure, o.delivered = "", nil, o.taken
+		o.edge, o.delivered = "", o.taken
 		o.mu.Unlock()
 		if !chans.Sleep(ctx, retryAfter) {
 			return
@@ -116,7 +110,7 @@ func (o *fieldOutlet) serve(ctx context.Context, addr string) error {
 		} else if err != nil {
 			return err
 		}
-		o.noteDelivery(addr, span, samples)
+		o.noteDelivery(addr, span, samples, conn.taken(span.To))
 	}
 }
 
@@ -142,19 +136,14 @@ func (o *fieldOutlet) waiting() sample.Spans {
 	return o.backlog.Clip(sample.Span{From: o.delivered, To: sample.Forever})
 }
 
-func (o *fieldOutlet) noteDelivery(addr string, span sample.Span, samples int) {
+func (o *fieldOutlet) noteDelivery(addr string, span sample.Span, samples int, taken sample.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if span.To > o.counted {
 		o.counted = span.To
 		o.gateway.samples.Add(int64(samples))
 	}
-	now := time.Now()
-	o.edge, o.delivered = addr, span.To
-	o.unsure = append(o.unsure, delivery{span.To, now})
-	for len(o.unsure) > 0 && now.Sub(o.unsure[0].at) >= o.grace {
-		o.taken, o.unsure = o.unsure[0].through, o.unsure[1:]
-	}
+	o.edge, o.delivered, o.taken = addr, span.To, max(o.taken, taken)
 	o.backlog = o.backlog.Clip(sample.Span{From: o.taken, To: sample.Forever})
 }
 

@@ -130,9 +130,9 @@ func (g *gateway) boot(ctx context.Context, incarnation uint32) error {
 		}
 		g.outlet = publisher
 	case Sparkplug:
-		g.outlet = openField(ctx, g, g.all.MQTT, connectSparkplug, takenAfter)
+		g.outlet = openField(ctx, g, g.all.MQTT, connectSparkplug)
 	case Line:
-		g.outlet = openField(ctx, g, g.all.Influx, connectLine, 0)
+		g.outlet = openField(ctx, g, g.all.Influx, connectLine)
 	}
 	g.incarnation = incarnation
 	g.latest.Store(&life{g.outlet, g.status()})

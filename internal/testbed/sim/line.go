@@ -71,4 +71,6 @@ func (c *lineConnection) send(ctx context.Context, span sample.Span) (samples in
 	return 0, errors.Join(err, fmt.Errorf("status %d: %s", response.StatusCode, answer))
 }
 
+func (c *lineConnection) taken(delivered sample.Time) sample.Time { return delivered }
+
 func (c *lineConnection) close() { c.client.CloseIdleConnections() }

@@ -64,6 +64,7 @@ func TestASwitchReportsAtEachStartAndOnChange(t *testing.T) {
 // fakeEdge takes messages until a time, and then fails.
 type fakeEdge struct {
 	until sample.Time
+	grace time.Duration // How long a message is in doubt.
 	mu    sync.Mutex
 	got   sample.Spans
 }
@@ -78,6 +79,8 @@ func (e *fakeEdge) send(_ context.Context, span sample.Span) (int, error) {
 	return 1, nil
 }
 
+func (e *fakeEdge) taken(delivered sample.Time) sample.Time { return delivered - sample.Time(e.grace) }
+
 func (e *fakeEdge) close() {}
 
 func TestAFieldGatewaySendsAgainWhatWasNotTaken(t *testing.T) {
@@ -85,9 +88,9 @@ func TestAFieldGatewaySendsAgainWhatWasNotTaken(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			start := sample.Now()
 			failure, end := start+3*sample.Second, start+5*sample.Second
-			edges := map[string]*fakeEdge{"first": {until: failure}, "second": {until: sample.Forever}}
+			edges := map[string]*fakeEdge{"first": {until: failure, grace: grace}, "second": {until: sample.Forever, grace: grace}}
 			connect := func(_ context.Context, _ *gateway, addr string) (connection, error) { return edges[addr], nil }
-			outlet := openField(t.Context(), newGateway(&Gateways{}, siteTurbine(start), 1), []string{"first", "second"}, connect, grace)
+			outlet := openField(t.Context(), newGateway(&Gateways{}, siteTurbine(start), 1), []string{"first", "second"}, connect)
 			for at := start; at < end; at += BatchEvery {
 				time.Sleep(time.Duration(BatchEvery))
 				must.Do(outlet.send(sample.Span{From: at, To: at + BatchEvery}))

@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
@@ -16,9 +15,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
-
-// takenAfter is when a message with no acknowledgement counts as taken.
-const takenAfter = time.Second
 
 // Field numbers in Sparkplug B's Payload and Metric, and its type for a float.
 const (
@@ -32,6 +28,7 @@ type sparkplugConnection struct {
 	gateway *gateway
 	conn    net.Conn
 	client  *paho.Client
+	pinger  *pinger
 	sensors []namedSensor // A sensor's place here is its alias.
 	born    atomic.Bool
 	seq     uint8
@@ -44,7 +41,7 @@ func connectSparkplug(ctx context.Context, g *gateway, addr string) (connection,
 	}
 	config := g.all.Publish.TLS.Clone()
 	config.ServerName, _, _ = net.SplitHostPort(addr)
-	c := &sparkplugConnection{gateway: g, conn: plain, sensors: g.sensors()}
+	c := &sparkplugConnection{gateway: g, conn: plain, pinger: newPinger(), sensors: g.sensors()}
 	// The only command that a farm sends asks for a rebirth.
 	rebirth := func(paho.PublishReceived) (bool, error) {
 		c.born.Store(false)
@@ -53,6 +50,7 @@ func connectSparkplug(ctx context.Context, g *gateway, addr string) (connection,
 	c.client = paho.NewClient(paho.ClientConfig{
 		Conn:              packets.NewThreadSafeConn(tls.Client(plain, config)),
 		OnPublishReceived: []func(paho.PublishReceived) (bool, error){rebirth},
+		PingHandler:       c.pinger,
 	})
 	_, err = c.client.Connect(ctx, &paho.Connect{CleanStart: true, KeepAlive: 30})
 	if err == nil {
@@ -97,7 +95,15 @@ func (c *sparkplugConnection) send(ctx context.Context, span sample.Span) (sampl
 			return 0, err
 		}
 	}
-	return samples, c.publish(ctx, "NDATA", data)
+	if err := c.publish(ctx, "NDATA", data); err != nil {
+		return 0, err
+	}
+	c.pinger.follow(span.To)
+	return samples, nil
+}
+
+func (c *sparkplugConnection) taken(sample.Time) sample.Time {
+	return sample.Time(c.pinger.taken.Load())
 }
 
 func (c *sparkplugConnection) millis(at sample.Time) uint64 {
