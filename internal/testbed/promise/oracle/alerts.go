@@ -194,6 +194,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	backSince := sample.Forever
 	restarts := r.restarts(key)
 	var roll rollCall
+	merged := r.merge(key)
 	for {
 		t := nextTick
 		if len(restarts) > 0 {
@@ -216,12 +217,12 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if n := heard.through(t); n > 0 {
 			quiet = min(quiet, t-heard.points[n-1].Time)
 		}
-		met, back := r.judge(members, t, quiet, t == nextTick)
+		met, back := r.judge(members, merged, t, quiet, t == nextTick)
 		if t == nextTick {
 			nextTick += tick
 		}
 		restarts = slices.DeleteFunc(restarts, func(at sample.Time) bool { return at == t })
-		waits := episode > 0 && roll.waits(t, t-r.Clear.For)
+		waits := episode > 0 && (roll.waits(t, t-r.Clear.For) || merged.waits(t) && opened(gate, t) <= t-tick)
 
 		for _, c := range r.Clears {
 			// A clear that comes after the next episode has begun does nothing to that one.
@@ -231,6 +232,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		}
 		if (met > episode || met > 0 && waits || r.hasNewCode(members, met, t)) && t > r.Since {
 			roll = callRoll(members, t)
+			merged.raise(t)
 			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})
 			if len(members) == 1 && members[0].last.Time == t {
 				alerts[len(alerts)-1].Value = members[0].last.Value
@@ -242,9 +244,11 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if before = t; back {
 			backSince = min(backSince, t)
 		}
-		if met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual && roll.allThere(t-r.Clear.For, t) {
+		couldEnd := met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual
+		if couldEnd && roll.allThere(t-r.Clear.For, t) && merged.allThere(t-r.Clear.For, t) {
 			end(t)
 		}
+		merged.hold(t, episode > 0 && met == 0 && (couldEnd || waits))
 	}
 }
 
@@ -263,7 +267,7 @@ func (r *Run) restarts(key api.Key) (ticks []sample.Time) {
 }
 
 // judge returns the highest severity that a key meets at t, and whether it is back from every test.
-func (r *Run) judge(members []*member, t, quiet sample.Time, onTick bool) (highest plan.Severity, allBack bool) {
+func (r *Run) judge(members []*member, merged *merge, t, quiet sample.Time, onTick bool) (highest plan.Severity, allBack bool) {
 	allBack = true
 	for i := range r.Tests {
 		test := &r.Tests[i]
@@ -271,6 +275,9 @@ func (r *Run) judge(members []*member, t, quiet sample.Time, onTick bool) (highe
 		for _, m := range members {
 			if test.Check != plan.Silent && known(m.last.Value) && t-m.last.Time < m.stale && opened(m.gate, t) <= m.last.Time {
 				isMet, isBack := m.judge(test, &m.tests[i], r.Clear)
+				if doubt := merged.doubt(test, t); doubt > 0 && isMet {
+					isMet, _ = beyond(test.Check, test.Low, test.High, m.last.Value-doubt, m.last.Value+doubt)
+				}
 				if judged++; isMet {
 					met++
 				}

@@ -1,0 +1,136 @@
+package oracle
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// merge is the roll call of a step that merges other than by adding up, for one alert's key.
+// A nil merge has no members.
+type merge struct {
+	steps []plan.Step    // From the one that merges.
+	there []sample.Spans // By member: from each output at which it has a value, until the next.
+	jumps []jump
+
+	awaited   []sample.Spans // Those of there that were there at the episode's last raise.
+	unchecked bool
+}
+
+// jump is how far the merge moved at one output because members left, and because they came.
+type jump struct {
+	at         sample.Time
+	left, came float64
+}
+
+// merge calls the roll at each output of a rule's first such step, if it has one.
+func (r *Run) merge(key api.Key) *merge {
+	first := slices.IndexFunc(r.Steps, func(s plan.Step) bool { return s.Group != "" && !adds(s) })
+	if first < 0 || r.OnlySilent() {
+		return nil
+	}
+	keys := r.Keys(first, key)
+	members, spacing := r.streams(first, keys), r.Spacing(first+1, key)
+	m := &merge{steps: r.Steps[first:], there: make([]sample.Spans, len(members))}
+	bounded := m.steps[0].Op == plan.Take && r.Tests[0].Group == "" && onlySmoothed(m.steps[1:])
+	was, now := slices.Repeat([]float64{unknown}, len(members)), make([]float64, len(members))
+	for _, t := range Multiples(spacing, r.Span) {
+		for i, member := range members {
+			if now[i] = member.latest(t); known(now[i]) {
+				m.there[i] = m.there[i].Add(sample.Span{From: t - 1, To: t + spacing - 1})
+			}
+		}
+		if j := (jump{t, m.jumpSize(was, now, bounded), m.jumpSize(now, was, bounded)}); j.left > 0 || j.came > 0 {
+			m.jumps = append(m.jumps, j)
+		}
+		was, now = now, was
+	}
+	return m
+}
+
+// onlySmoothed reports whether some steps are only rolling ones that merge nothing, and at most one change or rate.
+func onlySmoothed(steps []plan.Step) bool {
+	others := slices.DeleteFunc(slices.Clone(steps), func(s plan.Step) bool { return s.Op == plan.Rolling && s.Group == "" })
+	return len(others) == 0 || len(others) == 1 && changes(others[0])
+}
+
+// jumpSize returns how far the merge of some values is from that of the members that have a value in other too.
+func (m *merge) jumpSize(values, other []float64, bounded bool) float64 {
+	var all, stayed []*stream
+	for i, v := range values {
+		if known(v) && !known(other[i]) {
+			all = append(all, constant(v))
+		}
+	}
+	if len(all) == 0 {
+		return 0
+	}
+	for i, v := range values {
+		if known(v) && known(other[i]) {
+			stayed = append(stayed, constant(v))
+		}
+	}
+	size := math.Abs(take(&m.steps[0], append(all, stayed...), 1, 1) - take(&m.steps[0], stayed, 1, 1))
+	if !bounded || !known(size) {
+		return math.Inf(1)
+	}
+	return size
+}
+
+// constant returns a stream that has a value at the time 1.
+func constant(v float64) *stream {
+	return &stream{points: []Point{{1, v}}, gate: sample.Spans{{From: 0, To: sample.Forever}}, stale: usualStale}
+}
+
+// doubt returns how much of the value at t may be due to jumps, as far as a test cares.
+func (m *merge) doubt(test *plan.Test, t sample.Time) (size float64) {
+	if m == nil || !test.HasLimit() {
+		return 0
+	}
+	f := m.steps[0].Func
+	falls, rises := f == plan.Max || f == plan.Peak || f == plan.Spread, f == plan.Min
+	lasts, change := recall, slices.IndexFunc(m.steps, changes)
+	if change >= 0 {
+		lasts = tick
+		for _, s := range m.steps {
+			lasts += s.Window
+		}
+	}
+	onThatSide := falls && test.Check != plan.Above || rises && test.Check != plan.Below
+	for _, j := range m.jumps {
+		switch {
+		case j.at > t || t-j.at >= lasts:
+		case change >= 0 && (falls || rises):
+			size += perWindow(&m.steps[change], j.left+j.came)
+		case onThatSide:
+			size += j.left
+		}
+	}
+	return size
+}
+
+// raise notes who is there as an alert is raised.
+func (m *merge) raise(t sample.Time) {
+	if m != nil {
+		m.awaited = slices.DeleteFunc(slices.Clone(m.there), func(there sample.Spans) bool { return opened(there, t) > t })
+		m.unchecked = false
+	}
+}
+
+// allThere reports whether each member that was there at the last raise has been there from one time to another.
+func (m *merge) allThere(from, to sample.Time) bool {
+	return m == nil || !slices.ContainsFunc(m.awaited, func(there sample.Spans) bool { return opened(there, to) > from })
+}
+
+// waits reports whether the episode is "no longer checked", and the member that it waits for still missing.
+func (m *merge) waits(t sample.Time) bool { return m != nil && m.unchecked && !m.allThere(t, t) }
+
+// hold notes at a tick whether the episode is "no longer checked".
+func (m *merge) hold(t sample.Time, unchecked bool) {
+	if m != nil && t%tick == 0 {
+		m.unchecked = unchecked
+	}
+}
