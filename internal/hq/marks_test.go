@@ -112,7 +112,13 @@ func TestNothingIsCompleteWithoutItsMarkers(t *testing.T) {
 		f.awaitVerdict(scope, records.Complete, 2, promptly)
 
 		p = r.picture(r.any(), scope, 2)
-		c := must.Get(p.Channel(p.Groups()[1]))
+		// What is remembered of the first revision must not stand in for the second.
+		var channels assemble.Channels
+		first := r.picture(r.any(), scope, 1)
+		if c := must.Get(channels.Of(first, first.Groups()[1])); len(c.Passes) > 0 {
+			r.Errorf("in the first revision, the channel is %+v", c)
+		}
+		c := must.Get(channels.Of(p, p.Groups()[1]))
 		run := snapshottest.Run(r.cat, c.Place, c.Span)
 		if len(c.Passes) != 1 || c.Passes[0].By != "e1" || c.Passes[0].Span != scope.Window || c.Digest != snapshottest.Marked(pieces[1], 1).Mark.Digest ||
 			len(c.Positions) != 1 || c.Positions[0].First != run.Seq || c.Positions[0].Last != run.Seq+uint64(run.Count-1) {

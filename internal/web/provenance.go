@@ -40,10 +40,10 @@ func skipsOf(skips []records.Skip) (out []api.Skip) {
 }
 
 // addChannels lists the way that a saved picture's markers took.
-func addChannels(out *api.Provenance, pic *assemble.Picture) error {
+func (s *Server) addChannels(out *api.Provenance, pic *assemble.Picture) error {
 	groups := pic.Groups()
 	for _, g := range groups[:min(len(groups), mostChannels)] {
-		channel, err := pic.Channel(g)
+		channel, err := s.channels.Of(pic, g)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/access"
 )
 
@@ -53,8 +54,9 @@ type Server struct {
 	lastAudit atomic.Int64
 
 	queues
-	shared sharedSlices
-	names  vocabularies
+	shared   sharedSlices
+	names    vocabularies
+	channels assemble.Channels
 	// estimates belongs to whoever is editing.
 	estimates *estimates
 }

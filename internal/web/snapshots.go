@@ -127,11 +127,9 @@ func (s *Server) describe(c *call, revision int, quick bool) (*api.Picture, *ass
 		if s.hq != nil {
 			scope, a.Value = pic.Scope, pic.Alert.Value
 		}
-		for _, stream := range pic.Streams() {
-			if stream.Step > 0 {
-				step := &scope.Rule.Plan.Steps[stream.Step-1]
-				out.Derived = append(out.Derived, api.Derived{Stream: streamOf(stream.StreamID), Text: step.Text, Unit: step.Unit, Span: spanOf(stream.Span)})
-			}
+		for _, stream := range pic.DerivedStreams() {
+			step := &scope.Rule.Plan.Steps[stream.Step-1]
+			out.Derived = append(out.Derived, api.Derived{Stream: streamOf(stream.StreamID), Text: step.Text, Unit: step.Unit, Span: spanOf(stream.Span)})
 		}
 	}
 	out.Alert, out.Contents, out.Provenance = s.alertOf(&a), contentsOf(scope, pic), provenanceOf(scope, pic)
@@ -146,7 +144,7 @@ func (s *Server) tracePicture(c *call, revision int, quick bool) (*api.Picture, 
 	if err != nil || s.hq == nil || out.Alert.Revision == 0 {
 		return out, pic, err
 	}
-	return out, pic, addChannels(&out.Provenance, pic)
+	return out, pic, s.addChannels(&out.Provenance, pic)
 }
 
 // savedPicture opens a revision by its number, and sets the alert's state to that

@@ -2,7 +2,9 @@ package assemble
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -57,6 +59,48 @@ func (p *Picture) Channel(g Group) (Channel, error) {
 	}
 	c.Passes, c.Positions = passesOf(used), positionsOf(used, g.Kind)
 	return c, nil
+}
+
+// channelsKept is enough for the largest records of a few dozen moments.
+const channelsKept = 8192
+
+// Channels remembers those of saved pictures, which never change. The thousands of alerts of
+// a storm have a few hundred windows between them. It is safe for concurrent use.
+type Channels struct {
+	mu    sync.Mutex
+	known map[channelKey]Channel
+}
+
+type channelKey struct {
+	Place
+	span   sample.Span
+	choice string
+}
+
+// Of is Picture.Channel, for a saved picture.
+func (c *Channels) Of(p *Picture, g Group) (Channel, error) {
+	key := channelKey{Place: g.Place, span: g.Span}
+	if choice, ok := p.choices[g.Place]; ok {
+		key.choice = fmt.Sprint(choice)
+	}
+	c.mu.Lock()
+	channel, ok := c.known[key]
+	c.mu.Unlock()
+	if ok {
+		channel.Group = g
+		return channel, nil
+	}
+	channel, err := p.Channel(g)
+	if err != nil {
+		return channel, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.known == nil || len(c.known) == channelsKept {
+		c.known = map[channelKey]Channel{}
+	}
+	c.known[key] = channel
+	return channel, nil
 }
 
 // passesOf joins the pieces that one machine sent one after another.

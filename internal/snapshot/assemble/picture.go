@@ -97,8 +97,9 @@ func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
 func Open(scope *Scope, source Source, found Findings) *Picture {
 	p := &Picture{
 		Scope: scope, source: source, groups: scope.Groups(), derived: found.Derived,
-		index: map[Place]int{}, choices: map[Place]Choice{}, lacks: map[Place][]Missing{},
+		choices: map[Place]Choice{}, lacks: map[Place][]Missing{},
 	}
+	p.index = make(map[Place]int, len(p.groups))
 	for i, g := range p.groups {
 		p.index[g.Place] = i
 	}
@@ -166,12 +167,7 @@ func (p *Picture) Complete() bool { return len(p.Missing) == 0 }
 // Streams lists every stream that the picture should have: the rule's steps, its
 // causes, then the related streams. The sensors of a group are adjacent.
 func (p *Picture) Streams() []Stream {
-	var out []Stream
-	if p.derived != nil {
-		for i := range p.derived.Streams {
-			out = append(out, p.derived.Streams[i].Stream)
-		}
-	}
+	out := p.DerivedStreams()
 	for _, g := range p.groups {
 		for sensor := range p.Catalog.Kinds[g.Kind].Count {
 			out = append(out, Stream{sensorID(g.Place, sensor), g.Span, g.Part == 0})
@@ -179,6 +175,19 @@ func (p *Picture) Streams() []Stream {
 	}
 	return out
 }
+
+// DerivedStreams lists those of the rule's steps.
+func (p *Picture) DerivedStreams() (out []Stream) {
+	if p.derived != nil {
+		for i := range p.derived.Streams {
+			out = append(out, p.derived.Streams[i].Stream)
+		}
+	}
+	return out
+}
+
+// Groups is Scope.Groups, worked out once. The caller must not change them.
+func (p *Picture) Groups() []Group { return p.groups }
 
 // Progress is how much of a picture's raw data is there.
 type Progress struct {

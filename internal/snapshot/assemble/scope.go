@@ -77,8 +77,11 @@ type Group struct {
 
 // Groups lists each raw group once, causes first.
 func (s *Scope) Groups() []Group {
-	var out []Group
-	index := map[Place]int{}
+	most := 0
+	for _, part := range s.Parts {
+		most = max(most, len(part.Turbines)*len(part.Kinds))
+	}
+	out, index := make([]Group, 0, most), make(map[Place]int, most)
 	for i := range s.Parts {
 		part := &s.Parts[i]
 		for _, g := range part.Groups(s.Catalog) {
