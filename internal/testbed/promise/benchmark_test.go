@@ -79,7 +79,7 @@ func BenchmarkWholeFarm(b *testing.B) {
 	}
 
 	for b.Loop() {
-		report, err := promise.Check(b.Context(), rec, f.tape)
+		report, err := promise.Check(b.Context(), rec, &promise.Progress{}, f.tape)
 		must(b, err)
 		if len(report.Violations) > 0 {
 			b.Fatal(len(report.Violations), report.Violations[0])

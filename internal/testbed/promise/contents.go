@@ -24,15 +24,14 @@ func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *downloa
 	if p.Alert.State == api.Partial && len(p.Missing) == 0 {
 		c.broken(PartialIsTrue, subject, "is partial, and lists nothing as missing")
 	}
-	c.checkMarkers(subject, a, p)
-	c.checkNumbering(subject, p, d)
-	parts := slices.Clone(p.Raw)
-	for _, part := range c.scope(a) {
-		if !within(part, p.Raw) {
-			parts = append(parts, part)
-		}
+	due := c.spread(p.Raw)
+	c.checkMarkers(subject, a, p, due)
+	c.checkNumbering(subject, p, due, d)
+	unlisted := slices.DeleteFunc(c.scope(a), func(part api.Part) bool { return within(part, p.Raw) })
+	for g, spans := range c.spread(unlisted) {
+		due[g] = due[g].Union(spans)
 	}
-	c.checkContents(subject, p.Alert.State, parts, p.Missing, d, judged)
+	c.checkContents(subject, p.Alert.State, due, p.Missing, d, judged)
 }
 
 // exists reports whether the fleet has the sensors that are listed as missing.
@@ -42,11 +41,11 @@ func (c *checker) exists(m api.Missing) bool {
 }
 
 // checkContents checks that a download has exactly the raw samples that are due and not listed as missing.
-func (c *checker) checkContents(subject any, state string, parts []api.Part, missing []api.Missing, d *download, judged func(group) bool) {
+func (c *checker) checkContents(subject any, state string, due map[group]sample.Spans, missing []api.Missing, d *download, judged func(group) bool) {
 	if state == api.Complete && len(missing) > 0 {
 		c.broken(PartialIsTrue, subject, "is complete, and lists %v as missing", missing[0].Stream)
 	}
-	due, listed := c.spread(parts), map[group][]api.Missing{}
+	listed := map[group][]api.Missing{}
 	for _, m := range missing {
 		if g := groupOf(m.Stream); m.Stream.Step == 0 {
 			if listed[g] = append(listed[g], m); !due[g].Covers(spanOf(m.Span)) {

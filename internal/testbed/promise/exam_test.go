@@ -146,7 +146,7 @@ func TestExamsOnRealProcesses(t *testing.T) {
 			defer run.Stop()
 			must(t, run.Play(t.Context()))
 			tape := &tape{Run: rec, Pictures: map[string]*api.Picture{}, Downloads: map[string][]byte{}, live: run.HQ}
-			report, err := promise.Check(t.Context(), rec, tape)
+			report, err := promise.Check(t.Context(), rec, &promise.Progress{}, tape)
 			must(t, err)
 			t.Logf("%d alerts, %d raw samples, %d derived", report.Expected, report.Raw, report.Derived)
 			for _, v := range report.Violations {

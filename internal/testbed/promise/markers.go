@@ -9,11 +9,11 @@ import (
 )
 
 // checkMarkers checks that markers brought all of a complete picture's window, on every channel and at every step.
-func (c *checker) checkMarkers(subject any, a *alert, p *api.Picture) {
+func (c *checker) checkMarkers(subject any, a *alert, p *api.Picture, groups map[group]sample.Spans) {
 	if p.Alert.State != api.Complete {
 		return
 	}
-	way, groups := &p.Provenance, c.spread(p.Raw)
+	way := &p.Provenance
 	if listed := len(way.Channels) + way.ChannelsOmitted; listed != len(groups) {
 		c.broken(MarkersFixTheCut, subject, "is complete, and has %d channels for %d groups of streams", listed, len(groups))
 	}
@@ -37,13 +37,17 @@ func (c *checker) checkMarkers(subject any, a *alert, p *api.Picture) {
 }
 
 // checkNumbering checks that a picture says whose sequence numbers are windsnap's.
-func (c *checker) checkNumbering(subject any, p *api.Picture, d *download) {
-	for g := range c.spread(p.Raw) {
-		_, hasSamples := d.whole[g]
-		said := slices.ContainsFunc(p.Numbered, func(n api.TurbineKinds) bool {
-			return n.Farm == g.farm && n.Turbine == g.turbine && slices.Contains(n.Kinds, g.kind)
-		})
-		if hasSamples && c.protocol(g) != sim.Batch && !said {
+func (c *checker) checkNumbering(subject any, p *api.Picture, groups map[group]sample.Spans, d *download) {
+	said := map[[2]int][]int{}
+	for _, n := range p.Numbered {
+		turbine := [2]int{n.Farm, n.Turbine}
+		said[turbine] = append(said[turbine], n.Kinds...)
+	}
+	for g := range groups {
+		if c.protocol(g) == sim.Batch || slices.Contains(said[[2]int{g.farm, g.turbine}], g.kind) {
+			continue
+		}
+		if _, hasSamples := d.whole[g]; hasSamples {
 			c.broken(Contiguous, subject, "does not say that the numbers of %v are windsnap's", g.stream(0))
 		}
 	}

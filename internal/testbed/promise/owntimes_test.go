@@ -45,7 +45,7 @@ func checkSaved(kindName string, change func([]sample.Point) []sample.Point) (fo
 		}
 	}
 	part := api.Part{Farm: 1, Turbines: []int{1}, Kinds: []int{g.kind}, Span: api.Span{After: api.Time(span.From), Through: api.Time(span.To)}}
-	c.checkContents("it", api.Complete, []api.Part{part}, nil, d, func(group) bool { return true })
+	c.checkContents("it", api.Complete, c.spread([]api.Part{part}), nil, d, func(group) bool { return true })
 	for _, v := range c.violations {
 		found = append(found, v.Text)
 	}

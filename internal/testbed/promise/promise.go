@@ -100,6 +100,7 @@ type checker struct {
 	changes      sync.Map // The times of a report-on-change stream's samples, by stream.
 
 	raw, derived, expected atomic.Int64
+	progress               *Progress
 
 	mu         sync.Mutex
 	violations map[[2]string]record.Violation
@@ -107,13 +108,20 @@ type checker struct {
 	lost       map[api.Stream]sample.Spans // Acknowledged, and missing for good.
 }
 
+// Progress counts what a check has done so far. It can be read while the check runs.
+type Progress struct {
+	// Fetched counts the alerts whose pictures have come, and Judged those that have been held against their samples.
+	Fetched, Judged atomic.Int64
+}
+
 // Check checks a run that has been played. The machines take turns at answering, and each
 // must list every alert. An error means that the check could not be made.
-func Check(ctx context.Context, rec *record.Run, machines ...Headquarters) (*Report, error) {
+func Check(ctx context.Context, rec *record.Run, progress *Progress, machines ...Headquarters) (*Report, error) {
 	c, err := newChecker(rec)
 	if err != nil {
 		return nil, err
 	}
+	c.progress = progress
 	if err := c.checkLists(ctx, machines); err != nil {
 		return nil, err
 	}
@@ -188,7 +196,7 @@ func (c *checker) on(r *rule, farm int) *oracle.Rule {
 // each does some work for each item, on all cores.
 func each[T any](items []T, do func(i int, item T) error) error {
 	var all errgroup.Group
-	all.SetLimit(min(8, runtime.GOMAXPROCS(0)))
+	all.SetLimit(min(16, runtime.GOMAXPROCS(0)))
 	for i, item := range items {
 		all.Go(func() error { return do(i, item) })
 	}

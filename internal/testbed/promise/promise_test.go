@@ -17,7 +17,7 @@ import (
 
 func TestARealRunKeepsEveryPromise(t *testing.T) {
 	tape := recorded(t)
-	report, err := promise.Check(t.Context(), tape.Run, tape)
+	report, err := promise.Check(t.Context(), tape.Run, &promise.Progress{}, tape)
 	must(t, err)
 	if len(report.Violations) > 0 || report.Expected != 9 || report.Raw < 40_000 || report.Derived < 1_200 {
 		t.Errorf("%+v", report)
@@ -266,7 +266,7 @@ func TestWhatAFaultExcusesIsNoViolation(t *testing.T) {
 func violationsAfter(t *testing.T, plant func(forgery)) []record.Violation {
 	f := forgery{recorded(t), t}
 	plant(f)
-	report, err := promise.Check(t.Context(), f.Run, f.tape)
+	report, err := promise.Check(t.Context(), f.Run, &promise.Progress{}, f.tape)
 	must(t, err)
 	return report.Violations
 }

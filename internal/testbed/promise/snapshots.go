@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -54,18 +55,7 @@ func (c *checker) checkSnapshots(ctx context.Context, machines []Headquarters) e
 
 func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string, members []*alert) error {
 	// Pictures come first: a snapshot only grows, so its download then has all that they claim.
-	err := each(members, func(_ int, a *alert) error {
-		p, err := hq.Picture(ctx, a.ID, 0)
-		if notFound(err) {
-			c.broken(AlertsAreRight, a, "was shown at headquarters, which no longer has it")
-			return nil
-		} else if err == nil {
-			p.Kinds, a.picture = nil, &p
-			c.checkLater(a, &a.Alert.Alert, &p.Alert)
-		}
-		return err
-	})
-	if err != nil {
+	if err := c.fetchPictures(ctx, hq, members); err != nil {
 		return err
 	}
 	subject := "snapshot " + id
@@ -90,10 +80,11 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 		}
 	}
 	if all.Snapshot.State != api.Collecting {
-		c.checkContents(subject, all.Snapshot.State, all.Snapshot.Raw, all.Snapshot.Missing, all, func(group) bool { return true })
+		c.checkContents(subject, all.Snapshot.State, c.spread(all.Snapshot.Raw), all.Snapshot.Missing, all, func(group) bool { return true })
 	}
 	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
 	return each(members, func(i int, a *alert) error {
+		defer c.progress.Judged.Add(1)
 		if !listed[a.ID] {
 			c.broken(OneID, a, "is not a member of its snapshot %s", id)
 		}
@@ -111,6 +102,28 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 			return c.checkRevisions(ctx, hq, a, 0)
 		case i%(len(members)/ownDownloads+1) == 0 && a.Turbine != 0:
 			return c.checkRevisions(ctx, hq, a, a.Turbine)
+		}
+		return nil
+	})
+}
+
+// fetchPictures asks for the alerts of one moment one after another, which headquarters answers fastest.
+func (c *checker) fetchPictures(ctx context.Context, hq Headquarters, alerts []*alert) error {
+	const inOneTurn = 64
+	byTime := slices.SortedFunc(slices.Values(alerts), func(a, b *alert) int { return cmp.Compare(a.Time, b.Time) })
+	return each(slices.Collect(slices.Chunk(byTime, inOneTurn)), func(_ int, turn []*alert) error {
+		for _, a := range turn {
+			p, err := hq.Picture(ctx, a.ID, 0)
+			switch {
+			case notFound(err):
+				c.broken(AlertsAreRight, a, "was shown at headquarters, which no longer has it")
+			case err != nil:
+				return err
+			default:
+				p.Kinds, a.picture = nil, &p
+				c.checkLater(a, &a.Alert.Alert, &p.Alert)
+			}
+			c.progress.Fetched.Add(1)
 		}
 		return nil
 	})

@@ -15,8 +15,8 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/record"
 )
 
-// violationsShown is how many are printed. The record has them all.
-const violationsShown = 20
+// violationsShown is how many are printed of each promise. The record has them all.
+const violationsShown = 5
 
 // Bench plays and checks the run, and tells its progress and its violations on log.
 func (r *Run) Bench(ctx context.Context, log io.Writer) error {
@@ -40,7 +40,15 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	if err := r.Play(ctx); err != nil {
 		return err
 	}
-	r.say("The story is over. Checking the promises.")
+	figures, err := r.Figures()
+	if err != nil {
+		return err
+	}
+	r.say("The story is over. These are its figures, whose answers are not checked yet:")
+	if err := figures.writeMeasures(log); err != nil {
+		return err
+	}
+	r.say("Checking the promises, for %d alerts.", figures.Alerts)
 	report, err := r.Check(ctx)
 	if err != nil {
 		return err
@@ -48,10 +56,24 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	violations := r.Record.Violations
 	r.say("Compared %d saved samples with those sent, recomputed %d derived ones, and expected %d alerts. Violations: %d.",
 		report.Raw, report.Derived, report.Expected, len(violations))
-	for _, v := range violations[:min(violationsShown, len(violations))] {
-		r.say("Broke %s", v)
-	}
+	r.sayViolations()
 	return nil
+}
+
+func (r *Run) sayViolations() {
+	byPromise := map[int][]record.Violation{}
+	for _, v := range r.Record.Violations {
+		byPromise[v.Promise] = append(byPromise[v.Promise], v)
+	}
+	for _, number := range slices.Sorted(maps.Keys(byPromise)) {
+		all := byPromise[number]
+		for _, v := range all[:min(violationsShown, len(all))] {
+			r.say("Broke %s", v)
+		}
+		if len(all) > violationsShown {
+			r.say("Broke promise %d in %d more cases.", number, len(all)-violationsShown)
+		}
+	}
 }
 
 // Write prints the figures as one line of JSON, or as a table.
@@ -61,6 +83,11 @@ func (f *Figures) Write(out io.Writer, asJSON bool) error {
 	}
 	fmt.Fprintf(out, "%s, seed %d: %d violations; %d alerts in %d snapshots, %.1f%% complete\n\n",
 		f.Scenario, f.Seed, f.Violations, f.Alerts, f.Snapshots, 100*f.CompleteShare)
+	return f.writeMeasures(out)
+}
+
+// writeMeasures prints the figures that need no check.
+func (f *Figures) writeMeasures(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "seconds\talerts\tpicture p50\tp99\tmax\tfloor\talert p50\tp99\tmax\tat HQ p50\tp99\tmax\t")
 	for _, class := range slices.Sorted(maps.Keys(f.Classes)) {

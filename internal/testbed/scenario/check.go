@@ -3,7 +3,10 @@ package scenario
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/promise"
 )
@@ -22,7 +25,17 @@ func (r *Run) Check(ctx context.Context) (*promise.Report, error) {
 		defer hq.Close()
 		machines = append(machines, hq)
 	}
-	report, err := promise.Check(r.Context(ctx), r.Record, machines...)
+	ctx, done := context.WithCancel(r.Context(ctx))
+	var telling sync.WaitGroup
+	var progress promise.Progress
+	telling.Go(func() {
+		for chans.Sleep(ctx, 10*time.Second) {
+			r.say("Fetched the records of %d alerts, and checked the samples of %d.", progress.Fetched.Load(), progress.Judged.Load())
+		}
+	})
+	report, err := promise.Check(ctx, r.Record, &progress, machines...)
+	done()
+	telling.Wait()
 	if err != nil {
 		return nil, err
 	}
