@@ -10,7 +10,7 @@
 |---|---|
 | Rewrite the system as one event loop | Not tried. Pebble and `net/http` start goroutines of their own |
 | A prototype: seed the runtime, cancel a context's children in order of birth, use `cryptotest.SetGlobalRandom`, and sort four loops over pointer-keyed maps | 42 seeds gave the same trace twice. But any new loop over such a map, ours or a library's, breaks it silently, and `SetGlobalRandom` forbids parallel tests |
-| Seed the runtime, and hash each pointer by the order in which maps first meet it | Chosen. It covers contexts and the four loops with no edit to them. It needs the collector off, so that no address is used twice |
+| Seed the runtime, and hash each pointer by the order in which maps first meet it | Chosen. It covers contexts and the four loops with no edit to them. At first it needed the collector off, so that no address was used twice |
 
 The operating system's random bytes are replaced in the overlay too. The scheduler's own shuffling, which Go turns on for `-race`, is on, so that `-order` reaches other interleavings.
 Each edit is a short pattern that must match, so none of Go's source is kept here, and a Go that an edit doesn't fit is refused.
@@ -32,6 +32,29 @@ At first the removals of preemption and mutex timing passed, because the test's 
 On a shared 32-core machine, the first build took 39 s and 5 minutes of processor time. Later ones take about 5 s. A seed takes 1 to 5 s. The largest process of a run, the linker included, had 0.6 to 1.1 GB.
 
 Of three seeds that had failed under plain `go test`, 171157 failed in every replay, with the same digest. 551770 and 552051 passed in orders 0 to 3: a failure found without the overlay has to be found again with it.
+
+## Cheaper seeds
+
+We wanted 20,000 new seeds to pass, and one cost 7 s of processor time and up to 7 GB. A quarter of the time was the kernel's, for page faults.
+The figures are means over 18 seeds (60000, 208000, 240000 and 4000000 to 4000014), on a machine with more work than cores.
+
+### A collector that can't be seen
+
+We first meant to collect at fixed points, such as every so many switches. But memory doesn't grow with switches, and a count of bytes is not quite the same in two runs, nor after a print is added.
+So the collector runs whenever the heap has grown, and the run is made blind to it instead:
+
+- It runs only when the bubble's root wakes, and every other goroutine waits. The random stream and the scheduler's tick are put back afterwards.
+- A freed address loses its number, so the next object there gets a new one, as it would have at a new address.
+- No finalizer runs, and pools and weak pointers keep all that they have. Otherwise a library would build something again, and a new map draws a random number.
+
+| Collects when the heap passes twice what was live, plus | User, s | Kernel, s | Mean, MB | Most, MB |
+|---|---:|---:|---:|---:|
+| Never, with small pages, as before | 5.39 | 1.84 | 1,774 | 6,470 |
+| Never, with huge pages | 4.51 | 4.25 | 1,970 | 7,142 |
+| 512 MB, with huge pages: chosen | 4.74 | 0.44 | 646 | 1,012 |
+| 128 MB, with huge pages | 5.23 | 0.42 | 330 | 523 |
+
+The last three rows gave the same 18 digests. Huge pages alone were worse than nothing here; we didn't find out why.
 
 ## The race detector
 

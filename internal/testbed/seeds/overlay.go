@@ -53,6 +53,17 @@ var edits = []edit{
 	first("runtime/alg.go", "alginit", "replayInit()"),
 	{"internal/runtime/maps/*.go", `\b(\w+(?:\.typ)?)\.Hasher\(`, "ReplayHash(${1}, "},
 
+	// Garbage is collected while a bubble is idle, and the program can't tell: nothing is finalized, and pools and weak pointers keep all they have.
+	{"runtime/synctest.go", `(?m)^\t\tgopark\(synctestidle_c, .*$`, "${0}; replayCollect()"},
+	first("runtime/mfinal.go", "SetFinalizer", "return"),
+	first("runtime/mcleanup.go", `AddCleanup\[.*\]`, "return Cleanup{}"),
+	first("runtime/mgc.go", "clearpools", "return"),
+	first("runtime/mheap.go", "internal_weak_runtime_registerWeakPointer", "replay.kept = append(replay.kept, p)"),
+	first("runtime/mgcscavenge.go", `\(s \*scavengerState\) wake`, "return"),
+
+	// The heap asks for huge pages, which saves most page faults.
+	{"runtime/mem.go", `(?m)^\tsysMapOS\(.*$`, "${0}; sysHugePage(v, n)"},
+
 	// The digest that ends a trace.
 	first("runtime/proc.go", "execute", "replayNote(gp)"),
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 )
 
 // many is enough keys for a map to order them by their hashes.
@@ -32,6 +33,7 @@ func TestChance(t *testing.T) {
 		fmt.Println("select", selects())
 		fmt.Println("timers", finish(func() { time.Sleep(time.Second) }))
 		fmt.Println("ties", ties())
+		fmt.Println("collections", collections(t))
 		fmt.Println("busy", finish(func() { compute(40 * time.Millisecond) }))
 
 		var contended sync.Mutex
@@ -105,6 +107,30 @@ func ties() (picks []int) {
 		}
 	}
 	return picks
+}
+
+var garbage []byte
+
+// collections makes uneven garbage, so that the collector runs at other steps in each process.
+// At each it returns all that could show the collector's work.
+func collections(t *testing.T) (seen []any) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	pool, weakly, finalized := sync.Pool{}, weak.Make(new([4]int)), false
+	pool.Put(new(int))
+	runtime.SetFinalizer(new([4]int), func(*[4]int) { finalized = true })
+	runtime.AddCleanup(new([4]int), func(done *bool) { *done = true }, &finalized)
+	for range many {
+		garbage = make([]byte, 30<<20+noise.IntN(100<<20))
+		pointers := walk(func(i int) *[4]int { return &[4]int{i} })
+		timers := finish(func() { time.Sleep(time.Second) })
+		seen = append(seen, pointers[0], timers[0], weakly.Value() != nil, finalized)
+	}
+	runtime.ReadMemStats(&after)
+	if after.NumGC < before.NumGC+2 || pool.Get() == nil {
+		t.Error("the collector hardly ran, or it emptied a pool")
+	}
+	return seen
 }
 
 // finish returns the order in which goroutines get through some work.
