@@ -232,7 +232,19 @@ func TestBatchesThatOverlap(t *testing.T) {
 type gateway struct {
 	flush, delay sample.Time
 	offline      sample.Span // Since t0.
+	newestFirst  bool        // It sends each flush a second at a time, from its end.
 	buffer       []Reading
+}
+
+// empty returns the messages of a flush.
+func (g *gateway) empty() (messages [][]Reading) {
+	messages = [][]Reading{g.buffer}
+	if g.newestFirst {
+		messages = slices.Collect(slices.Chunk(g.buffer, 10))
+		slices.Reverse(messages)
+	}
+	g.buffer = nil
+	return messages
 }
 
 // play runs gateways, one for each sensor, through a feed. It returns the last time at which the feed left a hole.
@@ -243,8 +255,9 @@ func play(length sample.Time, gateways ...*gateway) (feed *Feed, lastHole sample
 		for sensor, g := range gateways {
 			g.buffer = append(g.buffer, Reading{Time: t0 + t - g.delay, Sensor: uint16(sensor)})
 			if t%max(g.flush, 100*ms) == 0 && !g.offline.Has(t) {
-				feed.Add(s.send(t, g.buffer...))
-				g.buffer = nil
+				for _, message := range g.empty() {
+					feed.Add(s.send(t, message...))
+				}
 			}
 			if stretch, _ := feed.Take(t0+t, true); len(stretch.Holes) > 0 {
 				lastHole = t
@@ -261,6 +274,7 @@ func TestAFeedLearnsHabits(t *testing.T) {
 	}{
 		"a moment in two messages":    {[]*gateway{{}, {}}, 0, 0, 100 * ms},
 		"a flush every 10 s":          {[]*gateway{{flush: 10 * second}}, 0, 9900 * ms, 30 * second},
+		"a flush sent newest first":   {[]*gateway{{flush: 5 * second, newestFirst: true}}, 0, 4900 * ms, 20 * second},
 		"a second gateway, every 5 s": {[]*gateway{{}, {flush: 5 * second}}, 0, 4900 * ms, 15 * second},
 		"a steady delay":              {[]*gateway{{delay: 20 * second}}, 20*second - 50*ms, 20 * second, 30 * second},
 		"a delay, and then silence":   {[]*gateway{{delay: 20 * second, offline: sample.Span{From: 50 * second, To: sample.Forever}}}, 2 * second, 20 * second, sample.Minute},

@@ -78,14 +78,14 @@ func (f *Feed) nearHole() bool { return f.holed > f.through-f.group.shape.memory
 func (f *Feed) settle(e *log.Entry) (closesGap bool) {
 	g := &f.group
 	inHole := !g.shape.OnChange && f.nearHole()
-	oldest := sample.Forever
+	oldest, remembered := sample.Forever, f.through-g.shape.memory()
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		if s.settled == len(s.kept) {
 			continue
 		}
 		for _, l := range s.kept[s.settled:] {
-			if l.Farm() > s.newest() {
+			if s.hasNone(l.Farm(), remembered) {
 				oldest = min(oldest, l.Farm())
 			}
 		}

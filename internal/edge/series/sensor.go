@@ -189,6 +189,15 @@ func (s *sensor) newest() sample.Time {
 	return s.kept[s.settled-1].Farm()
 }
 
+// hasNone reports whether the sensor has surely had no sample at t. It may have forgotten those up to remembered.
+func (s *sensor) hasNone(t, remembered sample.Time) bool {
+	if t > s.newest() {
+		return true
+	}
+	settled := s.kept[:s.settled]
+	return t > remembered && countThrough(settled, t) == countThrough(settled, t-1)
+}
+
 // forget drops what is older than a time, except for what is still in force then.
 func (s *sensor) forget(t sample.Time) {
 	s.notices = s.notices[max(0, s.noticeInForce(countThrough(s.notices, t)-1)):]
