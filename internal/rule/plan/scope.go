@@ -95,15 +95,6 @@ func (c *Condition) WarmUp() sample.Time {
 	return c.LookBack() + c.timers() + c.Clear.For + 3*StaleAfter(c.Read) + Tick
 }
 
-// CalmWarmUp is WarmUp for keys that have no episode to end.
-func (c *Condition) CalmWarmUp() sample.Time {
-	timers, stale := c.timers(), StaleAfter(c.Read)
-	if timers > 0 {
-		timers += stale
-	}
-	return c.LookBack() + timers + stale + Tick
-}
-
 // timers is the longest that a test looks back.
 func (c *Condition) timers() (timers sample.Time) {
 	for _, t := range c.Tests {

@@ -52,12 +52,12 @@ type Episode struct {
 type detector struct {
 	judge
 	silence *silence // Nil without a "silent" test.
-	roll    *roll    // Nil unless limits are judged on a merge.
+	roll    *roll    // Nil unless limits are judged on a step's merge.
 	judging bool     // There is a test other than "silent".
+	grouped bool     // Such tests see each member of a group, as no step merges them.
 
 	index    map[plan.Key]int
 	episodes []Episode
-	endsFrom []sample.Time // By key: its episode can't end before then.
 	restless []sample.Time // By key: since when an episode could not have ended, or Forever if it could now.
 	// unchecked is each episode's Unchecked, also through a warm-up. Resume may be given that flag as it was some time later.
 	unchecked []bool
@@ -77,7 +77,7 @@ func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
 		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
-		endsFrom: filled(len(keys.keys), never), restless: filled(len(keys.keys), never), unchecked: make([]bool, len(keys.keys)),
+		restless: filled(len(keys.keys), never), unchecked: make([]bool, len(keys.keys)),
 		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}
 	for i, key := range keys.keys {
@@ -94,7 +94,8 @@ func newDetector(t *Task, in *stream) *detector {
 			d.silence = newSilence(t.layout, t.source, d.index, t.from)
 		}
 	}
-	if d.judging {
+	d.grouped = d.judging && t.cond.Merge() == len(t.cond.Steps)
+	if d.judging && !d.grouped {
 		d.roll = newRoll(t, d.index)
 	}
 	if n := len(t.steps); n > 0 {
@@ -134,9 +135,6 @@ func (d *detector) settle() {
 }
 
 func (d *detector) tick(t sample.Time) {
-	if d.roll != nil && d.roll.step == len(d.cond.Steps) {
-		d.roll.call(t)
-	}
 	if d.silence != nil {
 		d.silence.excuse(t)
 	} else if !d.watch {
@@ -181,13 +179,14 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	}
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
 	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || some&moving != 0 && every&recovered != 0)
+	mayEnd := settled && !d.leftAtFault(key, t)
 	d.restless[key] = min(d.restless[key], t)
-	if settled {
+	if mayEnd {
 		d.restless[key] = sample.Forever
 	}
 	warming := t <= e.Time
 	// A fault among the members that are left must not go unseen behind one that may never return.
-	waits := d.unchecked[key] && d.stillLacks(key, e.Missing, t) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
+	waits := d.unchecked[key] && d.lacks(key, e.Missing, t, 0) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
@@ -199,38 +198,15 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		}
 		return false
 	}
-	if e.Severity != 0 && settled && t >= d.endsFrom[key] {
-		if d.roll.lacks(key, e.Missing, t-d.cond.Clear.For) || d.hasJustLost(key, e.Missing, t) {
-			return true
-		}
-		if warming {
-			return false
-		}
+	if e.Severity == 0 || !settled {
+		return waits
+	}
+	if d.lacks(key, e.Missing, t, d.cond.Clear.For) {
+		return true
+	}
+	if mayEnd && !warming {
 		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
 		e.Severity = 0
-	}
-	return waits
-}
-
-// stillLacks reports whether a member that the roll call has missed is missing at t too. It may have returned since the tick.
-func (d *detector) stillLacks(key int, excused Members, t sample.Time) bool {
-	return d.roll.lacks(key, excused, t) && (!d.seesMembers() || d.hasJustLost(key, excused, t))
-}
-
-// seesMembers reports whether the members of the roll call are the detector's own, with no step that merges them.
-func (d *detector) seesMembers() bool {
-	return d.judging && d.roll != nil && d.roll.step >= len(d.cond.Steps)
-}
-
-// hasJustLost reports whether one of the detector's own members has no value at t. Between ticks, the roll call has yet to see that.
-func (d *detector) hasJustLost(key int, excused Members, t sample.Time) bool {
-	if !d.seesMembers() {
-		return false
-	}
-	for place, column := range d.roll.keys[key].columns {
-		if !excused.has(place) && d.current(column, t) == 0 {
-			return true
-		}
 	}
 	return false
 }
@@ -245,7 +221,7 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	case !isNew:
 		value = d.valueOf(key, t, bit)
 	}
-	e.Severity, e.Missing = test.Severity, d.roll.missing(key)
+	e.Severity, e.Missing = test.Severity, d.missing(key, t)
 	d.emit(e, Raised, t, value)
 	raised := &d.events[len(d.events)-1]
 	raised.Again, raised.Restless = again, min(d.restless[key], t)

@@ -38,13 +38,14 @@ type instance struct {
 	value     float64
 	at        sample.Time
 	changed   sample.Time // Since when the value has been the same.
+	stirred   sample.Time // Its last sample that was not back.
 	recovered hold
 	moving    hold
 }
 
 func newJudge(c *plan.Condition, in *stream) judge {
 	j := judge{cond: c, in: in, low: math.Inf(-1), high: math.Inf(1)}
-	j.instances, j.holds = filled(len(in.keys), instance{at: never}), make([]hold, len(in.keys)*len(c.Tests))
+	j.instances, j.holds = filled(len(in.keys), instance{at: never, stirred: never}), make([]hold, len(in.keys)*len(c.Tests))
 	for _, test := range c.Tests {
 		if test.Check == plan.Above || test.Check == plan.Outside {
 			j.high = min(j.high, test.High)
@@ -82,7 +83,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	}
 	holds := j.holds[column*len(tests):][:len(tests)]
 	if m.verdict == 0 || t-m.at > j.in.staleAfter(column) || opened > m.at {
-		*m, j.tested = instance{value: unknown}, true
+		*m, j.tested = instance{value: unknown, stirred: m.stirred}, true
 		clear(holds)
 	}
 	if v != m.value {
@@ -136,6 +137,9 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	ending := &j.cond.Clear
 	if ending.Check != "" {
 		inside = ending.Check == plan.Above && low > ending.Limit || ending.Check == plan.Below && high < ending.Limit
+	}
+	if !inside {
+		m.stirred = t
 	}
 	if m.recovered.lasted(inside, t, ending.For) {
 		now |= recovered

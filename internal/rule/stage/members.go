@@ -13,11 +13,50 @@ type Members string
 
 func (m Members) has(place int) bool { return place/8 < len(m) && m[place/8]&(1<<(place%8)) != 0 }
 
+// with adds a member that comes after all the others.
+func (m Members) with(place int) Members {
+	bits := append([]byte(m), make([]byte, place/8+1-len(m))...)
+	bits[place/8] |= 1 << (place % 8)
+	return Members(bits)
+}
+
+// missing returns the members that a key lacks at t.
+func (d *detector) missing(key int, t sample.Time) (absent Members) {
+	if !d.grouped {
+		return d.roll.missing(key)
+	}
+	for place, column := range d.members[key] {
+		if d.current(column, t) == 0 {
+			absent = absent.with(place)
+		}
+	}
+	return absent
+}
+
+// lacks reports whether a member, other than the excused, has been missing within some time before t.
+// Where the tests see each member, only t counts: one that has returned starts its own timers afresh.
+func (d *detector) lacks(key int, excused Members, t, within sample.Time) bool {
+	if !d.grouped {
+		return d.roll.lacks(key, excused, t-within)
+	}
+	for place, column := range d.members[key] {
+		if !excused.has(place) && d.current(column, t) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// leftAtFault reports whether a member of a group was not back within the clear time. To go missing is not to recover.
+func (d *detector) leftAtFault(key int, t sample.Time) bool {
+	return d.grouped && slices.ContainsFunc(d.members[key], func(column int) bool { return t-d.instances[column].stirred <= d.cond.Clear.For })
+}
+
 // roll is the roll call of a merge that shadows can't bound, such as a mean or a
 // highest: which members have a value, and since when.
 type roll struct {
 	cond  *plan.Condition
-	step  int // The step that merges, or len(Steps) for the detector.
+	step  int // The step that merges.
 	in    *stream
 	since []sample.Time // By column of in. Forever while it is missing.
 	keys  []rollKey     // By alert key.
@@ -127,18 +166,16 @@ func (r *roll) moved(columns []int, values, other []float64) float64 {
 }
 
 // missing returns the members that a key lacks now.
-func (r *roll) missing(key int) Members {
+func (r *roll) missing(key int) (absent Members) {
 	if r == nil {
 		return ""
 	}
-	var bits []byte
 	for place, column := range r.keys[key].columns {
 		if r.since[column] == sample.Forever {
-			bits = append(bits, make([]byte, place/8+1-len(bits))...)
-			bits[place/8] |= 1 << (place % 8)
+			absent = absent.with(place)
 		}
 	}
-	return Members(bits)
+	return absent
 }
 
 // lacks reports whether a member, other than the excused, has been missing after a time.

@@ -77,7 +77,7 @@ func (t *Task) whyHeld(column int) string {
 		return ""
 	}
 	key, v := d.keyOf[column], d.instances[column].value
-	if e := &d.episodes[key]; e.Severity != 0 && d.roll.lacks(key, e.Missing, t.now) {
+	if e := &d.episodes[key]; e.Severity != 0 && d.lacks(key, e.Missing, t.now, 0) {
 		return "part of the group has had no value since its alert was raised, so the alert can't clear by itself"
 	}
 	low, high := d.bounds(column, v)

@@ -206,12 +206,6 @@ func checkRestart(t *testing.T, rng *rand.Rand, live *farmRun, keys []plan.Key) 
 			}
 			episodes = append(episodes, episode)
 		}
-		if !slices.ContainsFunc(episodes, func(e stage.Episode) bool { return e.Severity != 0 }) {
-			calm := play(rng, c, w, since-c.CalmWarmUp(), func(task *stage.Task) { task.Resume(since, episodes) })
-			for _, key := range keys {
-				sameEvents(t, "after a calm restart", calm.events[key], want[key])
-			}
-		}
 		again := play(rng, c, w, from, func(task *stage.Task) { task.Resume(since, episodes) })
 		for _, key := range keys {
 			sameEvents(t, "after a restart", again.events[key], want[key])

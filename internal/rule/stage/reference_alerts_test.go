@@ -14,6 +14,7 @@ type finding struct {
 	known, joined     bool
 	met               []bool // By test.
 	recovered, moving bool
+	stirred           sample.Time // The last sample so far that was not back.
 }
 
 // lastedFor reports for each finding whether so has held for d with no break.
@@ -91,7 +92,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 			into[i] = into[i] || outside[i] || maybe[i] || test.Times > 0 && enough[i]
 		}
 	}
-	recovered := lastedFor(list, joined, r.c.Clear.For, func(i int) bool {
+	isBack := func(i int) bool {
 		switch r.c.Clear.Check {
 		case plan.Above:
 			return low[i] > r.c.Clear.Limit
@@ -99,9 +100,14 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 			return high[i] < r.c.Clear.Limit
 		}
 		return !beyond[i]
-	})
+	}
+	recovered := lastedFor(list, joined, r.c.Clear.For, isBack)
+	var stirred sample.Time
 	for i, moving := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !stuck[i] }) {
-		list[i].joined, list[i].recovered, list[i].moving = joined[i], recovered[i], moving
+		if list[i].known && !isBack(i) {
+			stirred = list[i].Time
+		}
+		list[i].joined, list[i].recovered, list[i].moving, list[i].stirred = joined[i], recovered[i], moving, stirred
 	}
 	return list
 }
@@ -203,15 +209,23 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		var now []*finding
 		unmerged := limits && r.c.Merge() == len(r.c.Steps)
 		var lacksOne bool // Of the members that were there at the last raise.
+		var stirred bool
+		var absent []byte
 		for place, k := range members {
-			if f := findingAt(findings[k], m.t); f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
+			f := findingAt(findings[k], m.t)
+			stirred = stirred || unmerged && m.t-f.stirred <= r.c.Clear.For
+			if f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
 				now = append(now, f)
-			} else if place/8 >= len(excused) || excused[place/8]&(1<<(place%8)) == 0 {
+				continue
+			}
+			absent = append(absent, make([]byte, place/8+1-len(absent))...)
+			absent[place/8] |= 1 << (place % 8)
+			if place/8 >= len(excused) || excused[place/8]&(1<<(place%8)) == 0 {
 				lacksOne = unmerged
 			}
 		}
 		quiet := findingAt(silences, m.t-1+sample.Time(m.tick))
-		event, calls := stage.Event{Key: key, Time: m.t}, roll.until(m.t, m.tick == 1)
+		event, calls := stage.Event{Key: key, Time: m.t}, roll.until(m.t)
 		for n, test := range r.c.Tests {
 			first := slices.IndexFunc(now, func(f *finding) bool { return f.met[n] })
 			switch {
@@ -226,14 +240,17 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
 		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
 		held := ends && severity != 0 && (lacksOne || calls.lacks(excused, m.t-r.c.Clear.For))
-		waits := unchecked && calls.lacks(excused, m.t) && (lacksOne || !unmerged) && r.opened(key, m.t) <= m.t-plan.Tick
+		waits := unchecked && (lacksOne || calls.lacks(excused, m.t)) && r.opened(key, m.t) <= m.t-plan.Tick
 		closed = closed || held || waits
 		switch {
 		case event.Severity > severity || waits && event.Severity > 0:
 			event.Type, event.Again, severity, excused = stage.Raised, waits, event.Severity, calls.missing()
+			if unmerged {
+				excused = stage.Members(absent)
+			}
 		case severity == 0:
 			continue
-		case ends && !held:
+		case ends && !held && !stirred:
 			if event.Type, event.Severity, severity = stage.Cleared, severity, 0; limits {
 				event.Value = now[0].Value
 			}

@@ -147,20 +147,17 @@ func (r *reference) bounds(key plan.Key, points []sample.Point) (low, high []flo
 
 // rollCalls has, for each member of a merge, the times at which it came and left by turns.
 type rollCalls struct {
-	turns  [][]sample.Time
-	byTest bool
-	moved  func(at sample.Time, came bool) float64 // How far those that left, or came, moved the tested value.
+	turns [][]sample.Time
+	moved func(at sample.Time, came bool) float64 // How far those that left, or came, moved the tested value.
 }
 
 func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
-	step, period := r.c.Merge(), plan.Tick
-	if step < 0 || !limits {
+	step := r.c.Merge()
+	if step < 0 || step == len(r.c.Steps) || !limits {
 		return out
 	}
-	if out.byTest = step == len(r.c.Steps); !out.byTest {
-		points := r.inputs[step+1][r.keys(step + 1)[0]]
-		period = points[1].Time - points[0].Time
-	}
+	points := r.inputs[step+1][r.keys(step + 1)[0]]
+	period := points[1].Time - points[0].Time
 	o := &operands{in: r.inputs[step], step: step}
 	out.moved = func(at sample.Time, came bool) float64 {
 		later := r.c.Steps[step+1:]
@@ -203,13 +200,11 @@ func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
 	return out
 }
 
-// until drops what is not yet known at t. A test's group is called only after a tick's samples.
-func (c rollCalls) until(t sample.Time, tick bool) (out rollCalls) {
-	if out.moved = c.moved; tick || !c.byTest {
-		t++
-	}
+// until drops what is not yet known at t.
+func (c rollCalls) until(t sample.Time) (out rollCalls) {
+	out.moved = c.moved
 	for _, turns := range c.turns {
-		n, _ := slices.BinarySearch(turns, t)
+		n, _ := slices.BinarySearch(turns, t+1)
 		out.turns = append(out.turns, turns[:n])
 	}
 	return out

@@ -15,7 +15,7 @@ type silence struct {
 	cond    *plan.Condition
 	read    *reader
 	sensors [][]int       // By alert key: columns of read.
-	excused []sample.Time // By column: the task's start, the end of the last lost span, or the last late sample.
+	excused []sample.Time // By column: the task's start, or the end of the last lost span.
 	edge    sample.Time   // The last start or end of a lost span that was passed.
 	keys    []silentKey
 }
@@ -119,24 +119,6 @@ func (s *silence) excuse(t sample.Time) {
 				break
 			}
 			s.edge, in.lost = max(s.edge, in.lost[0].To), in.lost[1:]
-		}
-	}
-}
-
-// HeardLate takes a run that came after the task had gone on without it. Its values count
-// for nothing, but its sensors were not silent.
-func (t *Task) HeardLate(turbine int, r *sample.Run) {
-	s := t.detector.silence
-	if s == nil {
-		return
-	}
-	for _, in := range s.read.inlets {
-		if in.group != (sample.Group{Turbine: turbine, Kind: r.Kind}) {
-			continue
-		}
-		for sensor := max(r.First, in.first); sensor < min(r.First+r.Sensors, in.first+in.count); sensor++ {
-			excused := &s.excused[in.column+sensor-in.first]
-			*excused = max(*excused, r.End())
 		}
 	}
 }

@@ -75,13 +75,11 @@ func (d *detector) noteTimers(s *stillness) {
 	last, next := d.stirs(s.now)
 	s.note(last)
 	s.note(next)
-	for _, at := range d.endsFrom {
-		s.note(at)
-	}
 	tests, clearing := d.cond.Tests, d.cond.Clear.For
 	for column := range d.instances {
 		m := &d.instances[column]
 		s.note(m.recovered.since + clearing)
+		s.note(m.stirred + clearing)
 		s.note(m.moving.since + clearing)
 		for i := range tests {
 			timer := column*len(tests) + i
@@ -110,6 +108,9 @@ func (j *judge) repeat(from, to sample.Time) {
 	for i := range j.instances {
 		if m := &j.instances[i]; m.at == from {
 			m.at = to
+		}
+		if m := &j.instances[i]; m.stirred == from {
+			m.stirred = to
 		}
 	}
 	for i := range j.tallies {

@@ -190,12 +190,6 @@ func (t *Task) Inputs() []sample.Group {
 	return groups
 }
 
-// Clocked reports whether the task should go on without a silent source. If not,
-// it can raise nothing without that source, and should wait for it.
-func (t *Task) Clocked() bool {
-	return t.cond.AcrossTurbines() || t.detector.silence != nil || grouped(t.cond) && spansComponents(t.cond, t.cat)
-}
-
 // Feed queues a run. Each sensor's times must rise, and rows up to the last Advance
 // are ignored. The task keeps the run's byte slices, but not r.
 func (t *Task) Feed(turbine int, r *sample.Run) {
@@ -348,22 +342,6 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 func (t *Task) End(key plan.Key, at sample.Time) {
 	if i, ok := t.detector.index[key]; ok && t.detector.episodes[i].Severity != 0 {
 		t.detector.episodes[i].Ends = at
-	}
-}
-
-// Defer keeps a key's state as it is up to a time that Advance has not yet passed.
-func (t *Task) Defer(key plan.Key, until sample.Time) {
-	if i, ok := t.detector.index[key]; ok {
-		e := &t.detector.episodes[i]
-		e.Time = max(e.Time, until)
-	}
-}
-
-// Sustain keeps a key's episode from ending until the rule's clear time after until. It is
-// for a key whose value may have been beyond its limit up to then, in input that is lost.
-func (t *Task) Sustain(key plan.Key, until sample.Time) {
-	if i, ok := t.detector.index[key]; ok {
-		t.detector.endsFrom[i] = max(t.detector.endsFrom[i], until+t.cond.Clear.For)
 	}
 }
 

@@ -11,20 +11,19 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-func TestPartitionsAndClocks(t *testing.T) {
+func TestPartitionsAndTheirInputs(t *testing.T) {
 	cat := catalog.Reference(2, 4)
 	for _, c := range []struct {
 		rule               string
 		partitions, inputs int
-		clocked            bool
 	}{
-		{"read gearbox temps | group by turbine | rolling mean 10s | alert if above 95", 4, 2, false},
-		{"read power | only while producing | minus expected power | alert if above 95", 4, 3, false},
-		{"read nacelle temp, brake temp | alert if above 95", 8, 1, false},
-		{"read nacelle temp, brake temp | group by turbine | take highest | alert if above 95", 4, 2, true},
-		{"read nacelle temp | alert if silent for 10s", 4, 1, true},
-		{"read nacelle temp | compare with farm | alert if above 9", 1, 4, true},
-		{"read nacelle temp | only farm 2 | group by farm | take highest | alert if above 95", 0, 0, false},
+		{"read gearbox temps | group by turbine | rolling mean 10s | alert if above 95", 4, 2},
+		{"read power | only while producing | minus expected power | alert if above 95", 4, 3},
+		{"read nacelle temp, brake temp | alert if above 95", 8, 1},
+		{"read nacelle temp, brake temp | group by turbine | take highest | alert if above 95", 4, 2},
+		{"read nacelle temp | alert if silent for 10s", 4, 1},
+		{"read nacelle temp | compare with farm | alert if above 9", 1, 4},
+		{"read nacelle temp | only farm 2 | group by farm | take highest | alert if above 95", 0, 0},
 	} {
 		cond := check(t, c.rule, cat)
 		parts := stage.Partitions(cond, cat, 1)
@@ -32,8 +31,8 @@ func TestPartitionsAndClocks(t *testing.T) {
 			t.Errorf("%s has the partitions %v", c.rule, parts)
 		}
 		for _, p := range parts {
-			if task := stage.New(cond, cat, 1, p, epoch); len(task.Inputs()) != c.inputs || task.Clocked() != c.clocked {
-				t.Errorf("%s: %v reads %v, and clocked is %v", c.rule, p, task.Inputs(), task.Clocked())
+			if task := stage.New(cond, cat, 1, p, epoch); len(task.Inputs()) != c.inputs {
+				t.Errorf("%s: %v reads %v", c.rule, p, task.Inputs())
 			}
 		}
 	}

@@ -63,7 +63,8 @@ type member struct {
 	last      Point
 	low, high float64     // The least and the most that last could be.
 	steady    sample.Time // Since when there has been no break.
-	stirred   sample.Time // When it was last not back.
+	stirred   sample.Time // Its last sample that was not back.
+	calmed    sample.Time // The one after that.
 	equal     sample.Time // Since when the value has not changed.
 	tests     []excursions
 }
@@ -99,6 +100,9 @@ func (m *member) see(r *Rule) {
 		m.equal = p.Time
 	}
 	before := m.last.Time
+	if before == m.stirred {
+		m.calmed = p.Time
+	}
 	m.points, m.last, m.low, m.high = m.points[1:], p, p.Value, p.Value
 	if !known(p.Value) {
 		return
@@ -176,7 +180,10 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	}
 	gate, heard, nextTick := r.gate(key), &stream{}, sample.Forever
 	if r.Silent() {
-		heard, nextTick = r.heard(key), (r.Span.From/tick+1)*tick
+		heard = r.heard(key)
+	}
+	if r.Silent() || len(members) > 1 { // A member can go missing between samples.
+		nextTick = (r.Span.From/tick + 1) * tick
 	}
 	var episode plan.Severity
 	var before sample.Time
@@ -195,6 +202,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	restarts := r.restarts(key)
 	var roll rollCall
 	merged := r.merge(key)
+	onlyLimits := !slices.ContainsFunc(r.Tests, func(t plan.Test) bool { return t.Check == plan.Silent || t.Check == plan.Stuck })
 	for {
 		t := nextTick
 		if len(restarts) > 0 {
@@ -217,12 +225,13 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if n := heard.through(t); n > 0 {
 			quiet = min(quiet, t-heard.points[n-1].Time)
 		}
-		met, back := r.judge(members, merged, t, quiet, t == nextTick)
-		if t == nextTick {
+		onTick := t == nextTick
+		met, back := r.judge(members, merged, t, quiet, onTick)
+		if onTick {
 			nextTick += tick
 		}
 		restarts = slices.DeleteFunc(restarts, func(at sample.Time) bool { return at == t })
-		waits := episode > 0 && (roll.waits(t, t-r.Clear.For) || merged.waits(t) && opened(gate, t) <= t-tick)
+		waits := episode > 0 && (roll.waits(t) || merged.waits(t) && opened(gate, t) <= t-tick)
 
 		for _, c := range r.Clears {
 			// A clear that comes after the next episode has begun does nothing to that one.
@@ -244,11 +253,18 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if before = t; back {
 			backSince = min(backSince, t)
 		}
-		couldEnd := met == 0 && t-backSince >= r.Clear.For && !r.Clear.Manual
-		if couldEnd && roll.allThere(t-r.Clear.For, t) && merged.allThere(t-r.Clear.For, t) {
+		isOver := t-backSince >= r.Clear.For
+		if len(roll.members) > 0 {
+			isOver = (isOver || onlyLimits) && roll.letsEnd(t, r.Clear.For)
+		}
+		couldEnd := met == 0 && isOver && !r.Clear.Manual
+		if couldEnd && merged.allThere(t-r.Clear.For, t) {
 			end(t)
 		}
 		merged.hold(t, episode > 0 && met == 0 && (couldEnd || waits))
+		if onTick && !r.Clear.Manual {
+			roll.call(t, r.Clear.For)
+		}
 	}
 }
 
@@ -283,8 +299,8 @@ func (r *Run) judge(members []*member, merged *merge, t, quiet sample.Time, onTi
 				}
 				if isBack {
 					back++
-				} else {
-					m.stirred = t
+				} else if test.Check != plan.Stuck { // One member that moves is enough for that.
+					m.stirred = m.last.Time
 				}
 			}
 		}
