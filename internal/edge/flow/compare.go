@@ -25,7 +25,8 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	front, judges := t.front, farm.Tasks[t.slot].Span
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
-		if have == nil && (f.absent || !judges.Has(f.Time)) {
+		isAnothers := have == nil && !judges.Has(f.Time) || have != nil && have.Slot != t.slot
+		if isAnothers || have == nil && f.absent {
 			diff.forget(front, id)
 			continue
 		}

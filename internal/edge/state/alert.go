@@ -52,7 +52,7 @@ func (a *Alert) Differs(f *Finding) bool {
 		return a.Standing != records.Withdrawn
 	}
 	active := a.Cleared == 0
-	return a.Slot != f.Slot || a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked ||
+	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked ||
 		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without)
 }
 
@@ -64,7 +64,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		}
 		return
 	}
-	a.Slot, a.Value, a.Missing, a.Without = f.Slot, f.Value, f.Missing, f.Without
+	a.Value, a.Missing, a.Without = f.Value, f.Missing, f.Without
 	a.Ended, a.Unchecked = f.Ended, f.Unchecked
 	a.showEnd()
 }

@@ -125,6 +125,8 @@ func (a *applier) configure(c *records.Config) {
 			running[line.Rule] = id
 		}
 	}
+	commanded := a.now
+	a.now = a.afterAlerts(c, running)
 	ending := maps.Clone(running)
 	for _, rule := range c.Rules {
 		if a.startWatch(&rule, running[rule.ID]) {
@@ -135,8 +137,28 @@ func (a *applier) configure(c *records.Config) {
 		a.Lines[id].Span.To = max(a.now, a.Lines[id].Span.From)
 	}
 	a.endTasks()
+	a.now = commanded
 	a.forgetRules()
 	a.Changes.Routing = true
+}
+
+// afterAlerts returns when a configuration takes effect: now, or with the last alert of a rule that it changes,
+// if that is later. A command is dated before it is committed, and a gateway's clock may be ahead.
+// An alert's time then always lies in its own task's span.
+func (a *applier) afterAlerts(c *records.Config, running map[int]int) sample.Time {
+	versions := map[int]int{}
+	for _, rule := range c.Rules {
+		versions[rule.ID] = rule.Version
+	}
+	from := a.now
+	for slot, t := range a.Tasks {
+		rule := a.Rules[t.Watch]
+		isChanged := running[rule.ID] == slot.Line && versions[rule.ID] != rule.Version
+		if isChanged && len(t.Alerts) > 0 {
+			from = max(from, t.Alerts[len(t.Alerts)-1].Time)
+		}
+	}
+	return from
 }
 
 func (a *applier) takeCatalog(c *records.Config) {

@@ -36,6 +36,27 @@ func TestANewLimitEndsTheOldAlertsAndReadsBackAcrossTheEdit(t *testing.T) {
 	}
 }
 
+func TestATaskThatRunsPastAnEditLeavesItsSuccessorsAlertAlone(t *testing.T) {
+	l, old := newLedger(t, hot, "a"), found(1, 20*second)
+	l.setRules(10*second, "read nacelle temp | alert if above 72")
+	f := old
+	f.Slot.Line = 2
+	l.tell(20*second, f)
+	l.tell(21*second, old)
+	if got := l.alert(f); got.Cleared != 0 || got.Slot != f.Slot {
+		t.Errorf("the alert is %+v", got)
+	}
+}
+
+func TestAnEditTakesEffectAfterTheAlertsThatWereCommittedBeforeIt(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, 11*second)
+	l.tell(11*second, f)
+	l.setRules(10*second, "read nacelle temp | alert if above 72") // It was long on its way to the ledger.
+	if old, next := l.Tasks[f.Slot].Span, l.Running()[0].Span; !old.Has(f.Time) || next.From != old.To {
+		t.Errorf("the alert at %v is of %v, and the new limit holds for %v", f.Time, old, next)
+	}
+}
+
 func TestARemovedRuleStillJudgesItsOwnTime(t *testing.T) {
 	l := newLedger(t, hot, "a")
 	l.setRules(10 * second)

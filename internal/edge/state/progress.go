@@ -149,7 +149,7 @@ func (a *applier) find(t *Task, f *Finding) {
 	switch {
 	case have == nil && t.Span.Has(f.Time) && f.Standing != records.Withdrawn:
 		a.raise(&Alert{Alert: raised, Watch: watch}, f)
-	case have != nil && have.Differs(f):
+	case have != nil && have.Slot == f.Slot && have.Differs(f): // A task that has run past its end finds its successor's alerts too.
 		a.revise(id, func(alert *Alert) {
 			alert.take(f, a.now)
 			alert.endWith(t)
