@@ -192,7 +192,8 @@ func TestShelves(t *testing.T) {
 		"which rule or turbine": {Farm: 1, Reason: "x", Until: until},
 		"which farm":            {Turbine: 4, Reason: "x", Until: until},
 		"needs a reason":        {Farm: 1, Turbine: 4, Until: until},
-		"needs an expiry":       {Farm: 1, Turbine: 4, Reason: "x"},
+		"until when":            {Farm: 1, Turbine: 4, Reason: "x"},
+		"that time has passed":  {Farm: 1, Turbine: 4, Reason: "x", Until: api.At(time.Now().Add(-time.Hour))},
 		"at most 90 days":       {Farm: 1, Turbine: 4, Reason: "x", Until: api.At(time.Now().AddDate(1, 0, 0))},
 	} {
 		refused(t, errOf(hq.Shelve(ctx, shelf)), api.CodeBadRequest, words)

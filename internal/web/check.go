@@ -22,15 +22,15 @@ func (s *Server) checkRule(c *call) (any, error) {
 		return nil, err
 	}
 	// Someone who is typing waits for no farm.
-	var live readings
+	var live lang.Live
 	if req.Cursor == nil {
-		if live.values, err = s.readingsFor(c, req.Text, config.Catalog); err != nil {
+		if live, err = s.readingsFor(c, req.Text, config.Catalog); err != nil {
 			return nil, err
 		}
 	}
 	return s.costly(func(*call) (any, error) {
 		names := s.names.of(config.Catalog)
-		check := checkOf(req.Text, names.Check(req.Text, &live))
+		check := checkOf(req.Text, names.Check(req.Text, live))
 		switch {
 		case req.Cursor != nil:
 			offer := names.Complete(req.Text, bytesBefore(req.Text, *req.Cursor))
@@ -78,7 +78,8 @@ func (r *readings) Latest(farm int, g sample.Group) []float64 {
 }
 
 // readingsFor checks a rule to learn which current values a check could use, and fetches those.
-func (s *Server) readingsFor(c *call, text string, cat *catalog.Catalog) (map[assemble.Place][]float64, error) {
+// It returns nil if it asks no farm.
+func (s *Server) readingsFor(c *call, text string, cat *catalog.Catalog) (lang.Live, error) {
 	gauges, ok := s.Backend.(Gauges)
 	if !ok {
 		return nil, nil
@@ -104,7 +105,7 @@ func (s *Server) readingsFor(c *call, text string, cat *catalog.Catalog) (map[as
 	if sensors > maxLiveSensors {
 		return nil, nil
 	}
-	return gauges.Readings(c.Context(), live.asked), nil
+	return &readings{values: gauges.Readings(c.Context(), live.asked)}, nil
 }
 
 func checkOf(text string, r lang.Result) *api.Check {

@@ -114,8 +114,14 @@ func (s *Server) shelve(c *call) (any, error) {
 		return nil, notFound("there is no rule %d", shelf.Rule)
 	case shelf.Reason == "":
 		return nil, badRequest("a shelf needs a reason, for whoever has the next shift")
-	case shelf.Until <= shelf.From || shelf.Until > now+maxShelfDays*24*sample.Hour:
-		return nil, badRequest("a shelf needs an expiry (until) after its start, and at most %d days from now", maxShelfDays)
+	case shelf.Until == 0:
+		return nil, badRequest("say until when to shelve")
+	case shelf.Until <= now:
+		return nil, badRequest("that time has passed: it is now %s UTC", now.UTC().Format("2006-01-02 15:04"))
+	case shelf.Until <= shelf.From:
+		return nil, badRequest("a shelf must end after it starts")
+	case shelf.Until > now+maxShelfDays*24*sample.Hour:
+		return nil, badRequest("a shelf can last at most %d days", maxShelfDays)
 	}
 	if err := short("reason", shelf.Reason, 500); err != nil {
 		return nil, err

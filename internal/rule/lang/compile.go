@@ -33,6 +33,7 @@ type checker struct {
 	longestAt span
 	notes     []string
 	doubts    []*Problem
+	shortened []string // Each converted limit that is too long to read, and then its short form.
 }
 
 func (c *checker) noteTime(t sample.Time, at span) {

@@ -8,6 +8,7 @@ package lang
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -83,11 +84,18 @@ func (v *Vocabulary) Check(text string, live Live) Result {
 		r.Problem.locate(text)
 		fix, further := finishFix(r.Problem.Fix, names)
 		r.Problem.Fix = fix
+		if fix == "" {
+			r.Problem.Message = aboutOffer.ReplaceAllString(r.Problem.Message, "")
+			r.Message = aboutOffer.ReplaceAllString(r.Message, "")
+		}
 		r.Problem.Message += further
 		r.Message += further
 	}
 	return r
 }
+
+// aboutOffer is the sentence that says what an offer chose. It goes if the offer does.
+var aboutOffer = regexp.MustCompile(` The offer takes [^.]*\.`)
 
 // finishFix corrects the further slips of a corrected rule and says what they were. If one
 // has no correction, it drops the rule and says why.
@@ -98,7 +106,7 @@ func finishFix(fix string, names *index) (finished, further string) {
 			return fix, further
 		}
 		if next.Problem.Fix == "" {
-			return "", " After that, there is more to put right: " + next.Message
+			return "", " After that, there is more to put right: " + aboutOffer.ReplaceAllString(next.Message, "")
 		}
 		if further == "" {
 			further = " The offer also answers this:"
@@ -109,6 +117,7 @@ func finishFix(fix string, names *index) (finished, further string) {
 }
 
 func checkOnce(text string, names *index, live Live) (r Result) {
+	c := &checker{text: text, names: names, cat: names.cat, live: live}
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -117,8 +126,8 @@ func checkOnce(text string, names *index, live Live) (r Result) {
 		default:
 			panic(p)
 		}
+		r.shorten(c.shortened)
 	}()
-	c := &checker{text: text, names: names, cat: names.cat, live: live}
 	c.compile()
 	r = Result{Outcome: OK, Tidy: c.tidy(), Plan: &c.plan, Cost: c.cost()}
 	c.questionCost(r.Cost)
@@ -129,6 +138,18 @@ func checkOnce(text string, names *index, live Live) (r Result) {
 		r.Message = strings.Join(mapped(c.doubts, func(p *Problem) string { return p.Message }), " ")
 	}
 	return r
+}
+
+// shorten replaces long numbers in what people read. pairs has each long one, and then its short form.
+func (r *Result) shorten(pairs []string) {
+	short := strings.NewReplacer(pairs...).Replace
+	r.Message, r.ReadBack = short(r.Message), short(r.ReadBack)
+	for i, note := range r.Notes {
+		r.Notes[i] = short(note)
+	}
+	if r.Problem != nil {
+		r.Problem.Message = short(r.Problem.Message)
+	}
 }
 
 func (p *Problem) locate(text string) {

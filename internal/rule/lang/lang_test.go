@@ -274,6 +274,21 @@ func TestCurrentValues(t *testing.T) {
 	}
 }
 
+func TestAFarmWithoutReadingsIsNamedAsUntested(t *testing.T) {
+	const rule = "read gearbox oil temp | only farms 1 to 3 | warn if above 85 | alert if above 95"
+	for heard, want := range []string{"not tested on farms 1 to 3:", "not tested on farms 2 and 3:", "not tested on farm 3:", "not tested"} {
+		live := liveFunc(func(farm int, _ sample.Group) []float64 {
+			if farm > heard {
+				return nil
+			}
+			return []float64{60}
+		})
+		if r := Check(rule, fleet, live); strings.Count(r.Message, want) != min(1, 3-heard) {
+			t.Errorf("with %d farms heard: %s", heard, r.Message)
+		}
+	}
+}
+
 func TestStatedLimits(t *testing.T) {
 	for rule, want := range map[string]string{
 		strings.Repeat("read ", 1<<20):                              "4,000 characters",

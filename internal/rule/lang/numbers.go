@@ -2,7 +2,6 @@ package lang
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -85,60 +84,6 @@ func (s *step) questionSeparator(t token, v *value) {
 	}
 }
 
-func (s *step) timeUnit(n int) sample.Time { return timeUnits[strings.Trim(s.look(n).text, "-.")] }
-
-// duration reads a length of time, such as 10s, "1 min 30 s" or "an hour".
-func (s *step) duration() (sample.Time, span) {
-	s.skip("over", "of", "for", "the", "last", "past", "window")
-	from := s.at
-	var total float64
-	saysOne := slices.Contains([]string{"last", "past", "per"}, s.tokens[s.at-1].text) && !strings.HasSuffix(s.look(0).text, "s")
-	if s.timeUnit(0) != 0 && !saysOne {
-		s.stop(s.look(0).span, noFix, "How many? Write a number before '%s', such as '10 %[1]s'.", s.typed(s.look(0).span))
-	}
-	if half := s.accept("half"); s.accept("a", "an", "one") || s.timeUnit(0) != 0 {
-		if total = float64(s.timeUnit(0)); half {
-			total /= 2
-		}
-		if s.next(); total == 0 {
-			s.at = from
-		}
-	}
-	for total == 0 || s.look(0).kind == number && s.timeUnit(1) != 0 {
-		if s.done() {
-			s.stop(s.rest(), noFix, "'%s' needs a time, such as 10s or 10 min.", s.typed(s.since(0)))
-		}
-		at := s.look(0).span
-		x := s.number(nil, "a time, such as 10s or 10 min,")
-		if s.timeUnit(0) == 0 {
-			if near := nearest(s.look(0).text, slices.Sorted(maps.Keys(timeUnits))); near != "" && !s.sees(stepWords) {
-				s.stop(s.look(0).span, near, "I don't know the time '%s'. Did you mean '%s'?", s.typed(s.look(0).span), near)
-			}
-			s.stop(at, decimal(x)+"s", "%[1]s seconds or %[1]s minutes? Write '%[1]ss' or '%[1]s min'. The offer takes seconds.", decimal(x))
-		}
-		if x <= 0 {
-			s.stop(at, noFix, "A time must be more than zero.")
-		}
-		total += x * float64(s.timeUnit(0))
-		s.at++
-	}
-	if total < float64(sample.Millisecond) {
-		s.stop(s.since(from), noFix, "The shortest time is 1 ms.")
-	}
-	return sample.Time(math.Round(min(total, 1e18)/1e3)) * 1e3, s.since(from)
-}
-
-// hold reads the time of a "for", "times in" or "clear after".
-func (s *step) hold() sample.Time {
-	s.skip("at", "least", "more", "longer", "than")
-	t, at := s.duration()
-	if t > MaxHold {
-		s.stop(at, noFix, "A rule can wait %s at most.", lasting(MaxHold))
-	}
-	s.noteTime(t, at)
-	return t
-}
-
 // limit is a number as typed, with its unit if it has one.
 type limit struct {
 	at, digits span
@@ -199,9 +144,7 @@ func (s *step) convert(l limit, v *value) float64 {
 	case v.per == 0 && l.per != 0:
 		s.stop(l.at, noFix, "'%s' is a rate. Put 'rate of change over' and a time before the alert, or write '%s'.", s.typed(l.at), own.write(l.x))
 	case !l.hasUnit:
-		if earlier := (measure{unit: v.typedIn}); earlier.symbol != "" {
-			s.ask(l.at, earlier.write(l.x), "With no unit, this is %s, but an earlier limit is in %s. Did you mean %s?", own.write(l.x), earlier, earlier.write(l.x))
-		}
+		s.questionBareLimit(l, v)
 		return rounded(l.x, 15)
 	}
 	scale, shift := v.conversion(l.unit)
@@ -216,10 +159,45 @@ func (s *step) convert(l limit, v *value) float64 {
 		s.stop(l.at, noFix, "'%s' is too far from anything that %s can be.", s.typed(l.at), v.subject)
 	}
 	if l.unit.scale != v.scale || shift != 0 {
-		s.note("%s is %s.", s.typed(l.at), v.write(x))
-		v.typedIn = l.unit
+		s.noteConversion(l, v, x)
+		v.typedIn, v.typedLimit = l.unit, x
 	}
 	return x
+}
+
+// noteConversion says what a limit is in the sensor's unit. The rule keeps every digit, and people are shown five.
+func (s *step) noteConversion(l limit, v *value, x float64) {
+	const shownDigits, longestExact = 5, 8
+	if rounded(x, longestExact) == x {
+		s.note("%s is %s.", s.typed(l.at), v.write(x))
+		return
+	}
+	short := rounded(x, max(shownDigits, len(decimal(math.Trunc(math.Abs(x))))))
+	s.shortened = append(s.shortened, decimal(math.Abs(x)), decimal(math.Abs(short)))
+	s.note("%s is about %s.", s.typed(l.at), v.write(short))
+}
+
+// questionBareLimit asks about a limit with no unit, after one in another unit than the sensor's.
+// It offers a unit only if the other puts the limit out of a sensor's reach, or at under a hundredth of the earlier one.
+func (s *step) questionBareLimit(l limit, v *value) {
+	earlier := measure{unit: v.typedIn}
+	if earlier.symbol == "" {
+		return
+	}
+	scale, shift := v.conversion(earlier.unit)
+	likely := func(x float64) bool {
+		dwarfed := shift == 0 && 100*math.Abs(x) < math.Abs(v.typedLimit)
+		return v.reach.has(x) && !dwarfed
+	}
+	var readings []string
+	if likely(l.x) {
+		readings = append(readings, v.write(l.x))
+	}
+	if likely(l.x*scale + shift) {
+		readings = append(readings, earlier.write(l.x))
+	}
+	fix, question := offerOne(readings)
+	s.ask(l.at, fix, "With no unit, this is %s, but an earlier limit is in %s. %s", v.write(l.x), earlier, question)
 }
 
 // refuseUnit stops at a limit whose unit measures something else than the value.

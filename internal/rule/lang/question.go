@@ -1,6 +1,7 @@
 package lang
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -148,13 +149,15 @@ func offerOne(readings []string) (fix, question string) {
 
 // alertingNow counts the turbines whose current values pass a test, as if they had
 // held steady, and those whose values are known. It knows none for a rule that
-// needs more than one moment of one turbine.
+// needs more than one moment of one turbine. It notes the farms of which it knows nothing.
 func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
 	if c.live == nil || c.plan.AcrossTurbines() || c.value.derived || c.value.wraps {
 		return 0, 0
 	}
+	heard := map[int]bool{}
 	c.eachWatched(func(farm int, turbine *catalog.Turbine) {
 		values := c.latest(farm, turbine, c.plan.Read)
+		heard[farm] = heard[farm] || len(values) > 0
 		if len(values) == 0 {
 			return
 		}
@@ -173,6 +176,10 @@ func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
 			alerting++
 		}
 	})
+	maps.DeleteFunc(heard, func(_ int, some bool) bool { return some })
+	if len(heard) > 0 {
+		c.note("The limit was not tested on %s: no current readings came, so a link may be down or the sensors silent.", numbered("farm", slices.Sorted(maps.Keys(heard))))
+	}
 	return alerting, known
 }
 

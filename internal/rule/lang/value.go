@@ -34,16 +34,17 @@ func declared(low, high float64) interval {
 // value is what is known of the value that flows from one step to the next.
 type value struct {
 	measure
-	subject string     // What to call it in a message.
-	reach   interval   // What working sensors can give.
-	usual   interval   // What a healthy turbine gives.
-	wraps   bool       // It is a direction.
-	swings  bool       // It is a raw vibration.
-	counts  bool       // It only rises, unless it wraps or is reset.
-	whole   bool       // It is a whole number.
-	level   plan.Level // What has been merged into one value; "" for single sensors.
-	derived bool       // It is no longer on the scale of the sensors' own readings.
-	typedIn unit       // Another unit that an earlier limit on it was typed in.
+	subject    string     // What to call it in a message.
+	reach      interval   // What working sensors can give.
+	usual      interval   // What a healthy turbine gives.
+	wraps      bool       // It is a direction.
+	swings     bool       // It is a raw vibration.
+	counts     bool       // It only rises, unless it wraps or is reset.
+	whole      bool       // It is a whole number.
+	level      plan.Level // What has been merged into one value; "" for single sensors.
+	derived    bool       // It is no longer on the scale of the sensors' own readings.
+	typedIn    unit       // Another unit that an earlier limit on it was typed in.
+	typedLimit float64    // That limit, converted.
 }
 
 // valueOf describes the readings of some sensors.
