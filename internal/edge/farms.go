@@ -60,6 +60,15 @@ func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.Rule
 	return found.Health, found.Rules
 }
 
+func (f uplinkFarm) Hears() bool {
+	for _, status := range f.mesh.Statuses() {
+		if status.Hearing {
+			return true
+		}
+	}
+	return false
+}
+
 func (f uplinkFarm) Reception(ctx context.Context, turbine int) (*records.Reception, error) {
 	return f.reception(ctx, turbine)
 }

@@ -87,6 +87,8 @@ type Status struct {
 	Filled sample.Time
 	// Stalled says that it can't follow the ledger, and so should be given no work.
 	Stalled bool
+	// Hearing says that samples are reaching its source stages as often as they usually do.
+	Hearing bool
 }
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -176,7 +178,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		}
 		status := m.judge(time.Since(last) > deafAfter*Beat, min(deafAfter+int32(strain/2), deafAtMost))
 		last = time.Now()
-		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || !slices.Equal(status.Deaf, told.Deaf)
+		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf)
 		told = status
 		for _, p := range *m.peers.Load() {
 			if tell && p.name != m.self {
@@ -347,6 +349,13 @@ func (m *Mesh) SetStalled(stalled bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Stalled = stalled
+}
+
+// SetHearing sets that part of this edge's status.
+func (m *Mesh) SetHearing(hearing bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Hearing = hearing
 }
 
 // Steady returns when a peer last came or went, or this machine last stood still.

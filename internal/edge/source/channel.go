@@ -98,6 +98,9 @@ func (s *Stages) Arrived(e *log.Entry) {
 		return
 	}
 	s.arrived = time.Now()
+	if e.Flags&log.Carry == 0 {
+		s.hearing.heard(s.arrived)
+	}
 	now := sample.At(s.arrived)
 	var behind []sample.KindID
 	if e.Span.From < t.served {

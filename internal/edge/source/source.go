@@ -70,6 +70,7 @@ type Stages struct {
 	// seen is the ledger index up to which all that it lists as late can be read here.
 	seen     uint64
 	arrived  time.Time // When an entry last did.
+	hearing  hearing
 	suspects []suspect
 	// owed has the turbines of which the ledger may not list all that is late, and the number of the report that will.
 	// Turbine 0 stands for all. reports counts those begun. reported is closed when one after lastReported has been committed.
@@ -221,6 +222,7 @@ func (s *Stages) Run(ctx context.Context) {
 		case <-beats:
 		}
 		s.goOn()
+		s.Mesh.SetHearing(s.Hears())
 		if beat%10 == 0 {
 			s.repeatMarkers()
 			s.recorder.Trim(sample.Now())

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,9 @@ type rig struct {
 	arrived map[records.AlertID]sample.Time
 	hellos  []string // The machines that got one, in turn.
 	dials   int
+	healths []sample.Time // When each report of health arrived.
+	deaf    atomic.Bool   // The farm hears no gateway.
+	mute    atomic.Bool   // The machines answer nothing, as when the farm has no news.
 }
 
 func must[T any](v T, err error) T {
@@ -97,6 +101,9 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		if up.Hello != nil {
 			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{}
 		}
+		if up.Status != nil && up.Status.Health != nil {
+			r.healths = append(r.healths, sample.Now())
+		}
 		r.copies = append(r.copies, up.Alerts...)
 		for i := range up.Alerts {
 			if id := up.Alerts[i].ID(); r.arrived[id] == 0 {
@@ -104,7 +111,9 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 			}
 		}
 		r.mu.Unlock()
-		_ = conn.Send(records.Pack(down), satlink.Urgent, 0) // Receive fails too.
+		if !r.mute.Load() {
+			_ = conn.Send(records.Pack(down), satlink.Urgent, 0) // Receive fails too.
+		}
 	}
 }
 
@@ -146,6 +155,8 @@ func (r *rig) greeted() []string {
 }
 
 func (r *rig) Leader() string { return "edge" }
+
+func (r *rig) Hears() bool { return !r.deaf.Load() }
 
 func (r *rig) Stranded() bool { return false }
 

@@ -22,18 +22,19 @@ const (
 func (s *session) sendStatus(ctx context.Context) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
-	told, toldConfig := map[int]records.RuleStatus{}, 0
+	told, toldConfig, toldHears := map[int]records.RuleStatus{}, 0, false
 	for count := 0; ; count++ {
 		if leader := s.Farm.Leader(); leader != "" && leader != s.Self {
 			return errDeposed
 		}
 		var status records.Status
 		s.Farm.Read(func(state *state.State) { status.Config = state.ConfigVersion() })
-		if count%healthEvery == 1 || status.Config != toldConfig {
+		hears := s.Farm.Hears()
+		if count%healthEvery == 1 || status.Config != toldConfig || hears != toldHears {
 			inspectCtx, cancel := context.WithTimeout(ctx, statusEvery)
 			health, rules := s.Farm.Inspect(inspectCtx)
 			cancel()
-			status.Health, toldConfig = &health, status.Config
+			status.Health, toldConfig, toldHears = &health, status.Config, hears
 			for _, rule := range rules {
 				if !reflect.DeepEqual(told[rule.Rule], rule) {
 					told[rule.Rule], status.Rules = rule, append(status.Rules, rule)

@@ -94,3 +94,33 @@ func TestAShortOutageKeepsTheConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOutageOnAQuietLinkIsDatedFromItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, 1, 0)
+		r.mute.Store(true)
+		time.Sleep(time.Minute)
+		r.world.Partition(r.sockets, slices.Collect(maps.Keys(r.machines)))
+		cut := sample.Now()
+		time.Sleep(30 * time.Second)
+		if link := r.uplink.Link(); link.Up || (link.LastContact-cut).Seconds() < -2 || (link.LastContact-cut).Seconds() > 1 {
+			t.Errorf("up is %v, and the last contact was %.1f s from the cut", link.Up, (link.LastContact - cut).Seconds())
+		}
+	})
+}
+
+func TestHeadquartersIsToldAtOnceWhenTheFarmStopsHearing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, 1, 0)
+		for range healthEvery {
+			changed := sample.Now()
+			r.deaf.Store(!r.deaf.Load())
+			time.Sleep(2 * statusEvery)
+			r.mu.Lock()
+			if last := r.healths[len(r.healths)-1]; last < changed {
+				t.Errorf("the last health is from %.1f s before the change", (changed - last).Seconds())
+			}
+			r.mu.Unlock()
+		}
+	})
+}
