@@ -29,6 +29,7 @@ type Alert struct {
 	ID   string `json:"id"`
 	Farm int    `json:"farm"`
 	Key
+	TurbineName string `json:"turbine_name,omitempty"` // The site's own, if the layout gives one.
 	SensorName  string `json:"sensor_name,omitempty"`
 	Rule        int    `json:"rule"`
 	RuleVersion int    `json:"rule_version"`

@@ -119,6 +119,29 @@ type Blind struct {
 	Turbines []int  `json:"turbines"`
 }
 
+// Activity says how much each rule in force has alerted. Withdrawn alerts are left out, and shelved ones counted.
+type Activity struct {
+	// Since is a week ago, or later if the week had over 200,000 alerts.
+	Since Time           `json:"since"`
+	Rules []RuleActivity `json:"rules"` // The noisiest first.
+}
+
+// RuleActivity counts one rule's alerts, of all its versions.
+type RuleActivity struct {
+	Rule        int         `json:"rule"`
+	Alerts      int         `json:"alerts"`
+	Noisiest    *PlaceCount `json:"noisiest,omitempty"`     // Where most of them were.
+	Active      int         `json:"active"`                 // Now, however old.
+	ActiveSince Time        `json:"active_since,omitempty"` // The time of the oldest of those.
+}
+
+// PlaceCount is a number of alerts on a turbine, or about a farm or its feeders.
+type PlaceCount struct {
+	Farm    int `json:"farm"`
+	Turbine int `json:"turbine,omitempty"`
+	Alerts  int `json:"alerts"`
+}
+
 // RuleChange is one entry of a rule's history.
 type RuleChange struct {
 	Rule

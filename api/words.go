@@ -24,9 +24,13 @@ func (s Shelf) Subject() string {
 	return list([]string{"farm", "turbine", "rule"}, s.Farm, s.Turbine, s.Rule)
 }
 
-// Place says where an alert is: "farm 3, turbine 41".
+// Place says where an alert is: "farm 3, turbine 41", or "farm 3, turbine 41 (HOT_T41)".
 func (a *Alert) Place() string {
-	return list([]string{"farm", "feeder", "turbine"}, a.Farm, a.Feeder, a.Turbine)
+	place := list([]string{"farm", "feeder", "turbine"}, a.Farm, a.Feeder, a.Turbine)
+	if a.TurbineName != "" {
+		place += " (" + a.TurbineName + ")"
+	}
+	return place
 }
 
 // String rounds to six digits, for a person to read.

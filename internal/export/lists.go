@@ -104,7 +104,7 @@ func NewAlertSheet(w io.Writer, o Options) AlertSheet {
 	l := newLines(w, o)
 	l.text(strings.Split("time (UTC),farm,feeder,turbine,sensor,severity,value,unit,rule,rule version,rule name,message,"+
 		"active,cleared (UTC),cleared by,shelved,acknowledged (UTC),acknowledged by,note,alert,snapshot,snapshot state,saved (UTC),"+
-		"value is,standing,standing reason,all notes,verdict,review note,never delete", ",")...)
+		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name", ",")...)
 	l.end()
 	return AlertSheet{l}
 }
@@ -126,7 +126,7 @@ func (s AlertSheet) Add(alerts []api.Alert) error {
 		l.text(ack.By, ack.Note, a.ID, a.Snapshot, a.State)
 		l.time(a.Saved)
 		review := cmp.Or(a.Review, &api.Review{})
-		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold))
+		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold), a.TurbineName)
 		l.end()
 	}
 	return s.l.err

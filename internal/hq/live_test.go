@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
@@ -44,6 +45,23 @@ func TestASilentFarmDelaysReadingsOnlyOnce(t *testing.T) {
 		time.Sleep(time.Minute)
 		if got := r.machines[2].Readings(r.Context(), kinds); len(got) != 0 {
 			r.Errorf("old readings were used: %v", got)
+		}
+	})
+}
+
+func TestTheEditorsNextRefreshGetsNewReadings(t *testing.T) {
+	const refresh = 5 * time.Second
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.connected(1)
+		time.Sleep(promptly)
+		kind := snapshottest.Kind(r.cat, "gearbox oil temp")
+		for _, value := range []float64{60, 115, 61} {
+			go f.answerReadings(value)
+			got := r.any().Readings(r.Context(), []sample.KindID{kind})
+			if !slices.Equal(got[assemble.Place{Farm: 1, Group: sample.Group{Turbine: 1, Kind: kind}}], []float64{value}) {
+				r.Fatalf("the farm reads %v, and headquarters says %v", value, got)
+			}
+			time.Sleep(refresh)
 		}
 	})
 }

@@ -311,11 +311,15 @@ func TestAFarmWithNoQuorumGetsARecordByTheDeadline(t *testing.T) {
 		f := r.marking(1)
 		messengers[0].dial(r.any())
 		messengers[0].send(records.Up{Hello: &records.Hello{Messenger: true}})
+		scope.Alert.Raised = sample.Now() // Its task finds it again when the quorum is back.
 		f.raise(scope)
 		messengers[1].send(records.Up{Alerts: []records.Alert{pending}})
 		f.stays(scope, 1)
 		f.ship(1, r.pieces(scope, 1, always)...)
 		f.awaitVerdict(scope, records.Complete, 2, promptly)
+		if a := must.Get(r.any().Alert(r.Context(), pending.ID())); a.Raised != pending.Raised {
+			r.Errorf("it was first raised at %v, and now says %v", pending.Raised, a.Raised)
+		}
 		if after := r.picture(r.any(), scope, 1).Missing; !slices.Equal(before, after) {
 			r.Errorf("the first revision lacked %+v, and now lacks %+v", before, after)
 		}

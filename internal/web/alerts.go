@@ -36,6 +36,18 @@ func sensorName(cat *catalog.Catalog, k plan.Key) string {
 	return cat.Kinds[k.Kind].SensorName(k.Sensor - 1)
 }
 
+// turbineName is the name that the site now has for a turbine, if any.
+func (s *Server) turbineName(farm, id int) string {
+	config := s.Backend.Config()
+	if config == nil {
+		return ""
+	}
+	if turbine := config.Catalog.Farm(farm).Turbine(id); turbine != nil {
+		return turbine.Name
+	}
+	return ""
+}
+
 func (s *Server) alertOf(a *Alert) api.Alert {
 	out := api.Alert{
 		ID: a.ID().String(), Farm: a.Farm, Key: keyOf(a.Key), Rule: a.Rule, RuleVersion: a.Version,
@@ -62,7 +74,7 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	} else if config := s.Backend.Config(); config != nil {
 		cat = config.Catalog
 	}
-	out.SensorName = sensorName(cat, a.Key)
+	out.SensorName, out.TurbineName = sensorName(cat, a.Key), s.turbineName(a.Farm, a.Key.Turbine)
 	if rule != nil && cat != nil {
 		out.ValueName = valueName(&out, &rule.Plan, cat)
 	}

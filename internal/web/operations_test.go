@@ -49,6 +49,7 @@ var operations = []operation{
 	{id: "changeRule", route: "PATCH /rules/{rule}", summary: "Change a rule", where: atHQ, takes: api.RuleRequest{}, gives: api.Rule{}, path: "/rules/2", body: `{"name":"Hot"}`},
 	{id: "removeRule", route: "DELETE /rules/{rule}", summary: "Remove a rule", where: atHQ, query: "version", path: "/rules/2"},
 	{id: "undoRule", route: "POST /rules/{rule}/undo", summary: "Take back a rule's last change", where: atHQ, query: "version remove", gives: api.RuleChange{}, path: "/rules/2/undo"},
+	{id: "ruleActivity", route: "GET /rules/activity", summary: "Each rule's alerts of the last week, and those still active", where: atHQ, gives: api.Activity{}},
 	{id: "ruleHistory", route: "GET /rules/history", summary: "Who changed which rule", where: atHQ, query: "rule", gives: []api.RuleChange{}},
 	{id: "probeRule", route: "GET /rules/{rule}/probe", summary: "The value at each step now", query: "farm turbine", gives: []api.Probe{}, path: "/rules/1/probe?farm=1&turbine=1"},
 

@@ -46,6 +46,7 @@ func (s *Server) routes() []Route {
 		s.v1("GET /rules", api.Viewer, s.listRules),
 		s.v1("POST /rules", api.Operator, s.atHQ(s.addRule)),
 		s.v1("GET /rules/history", api.Viewer, s.atHQ(s.costly(s.ruleHistory))),
+		s.v1("GET /rules/activity", api.Viewer, s.atHQ(s.ruleActivity)),
 		s.v1("GET /rules/{rule}", api.Viewer, s.showRule),
 		s.v1("PATCH /rules/{rule}", api.Operator, s.atHQ(s.changeRule)),
 		s.v1("DELETE /rules/{rule}", api.Operator, s.atHQ(s.removeRule)),

@@ -1,13 +1,14 @@
 // The frame around every page: signing in, the menu, and anything that is down.
 import { render, type VNode } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { AlertsPage } from "./alerts/page";
 import { FleetPage, troubles } from "./fleet";
 import { call, signedOut, useLoad } from "./lib/api";
+import { learnNames } from "./lib/names";
 import { Field, Problem, useAction } from "./lib/parts";
 import { useAddress, useTitle } from "./lib/router";
 import { SiteContext } from "./lib/site";
-import type { Fleet, Node } from "./lib/types";
+import type { Catalog, CatalogFarm, Fleet, Node } from "./lib/types";
 import { clock, sentence } from "./lib/words";
 import { RulesPage } from "./rules/list";
 import { RulePage } from "./rules/page";
@@ -47,17 +48,28 @@ function measure(top: HTMLElement | null): (() => void) | undefined {
   return () => sizes.disconnect();
 }
 
+/** The layout as it is in force, which a change of the configuration may change. */
+function useFarms(node: Node, fleet?: Fleet): CatalogFarm[] {
+  const catalog = useLoad<Catalog>("/catalog", { version: fleet?.config ?? node.config }).data;
+  return useMemo(() => {
+    const all = catalog?.farms ?? [];
+    learnNames(all);
+    return all.filter((f) => !node.farm || f.id === node.farm);
+  }, [catalog]);
+}
+
 function Frame({ node }: { node: Node }) {
   const address = useAddress();
   const [section, id] = address.pathname.slice(1).split("/");
   const { data: fleet, error } = useLoad<Fleet>("/fleet", { every: 2000, patience: 6000 });
   const { run, error: signOutError } = useAction();
   const [dialog, showDialog] = useState<VNode>();
+  const farms = useFarms(node, fleet);
   const atHQ = node.role === "hq";
   const down = fleet ? troubles(fleet, atHQ) : [];
   const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
   return (
-    <SiteContext.Provider value={{ node, fleet, atHQ, dead: !!error, operates: node.you.role !== "viewer", showDialog }}>
+    <SiteContext.Provider value={{ node, fleet, farms, atHQ, dead: !!error, operates: node.you.role !== "viewer", showDialog }}>
       <div class="top" ref={measure}>
         <nav>
           <Brand />

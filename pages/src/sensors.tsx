@@ -1,11 +1,12 @@
 // The Sensors page: what one turbine's gateways are sending, for whoever is connecting them.
+import { useSite } from "./lib/site";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { query, useLoad } from "./lib/api";
 import { Card, Field, fieldsOf, Problem, Tag, useMore } from "./lib/parts";
 import { go, useTitle } from "./lib/router";
 import type { Reception, Refusal, SensorState } from "./lib/types";
-import { capital, count, duration, number, sentence, when } from "./lib/words";
+import { capital, count, duration, number, place, sentence, when } from "./lib/words";
 
 const hertz = (hz: number): string => `${number(hz, 3)} Hz`;
 
@@ -65,7 +66,7 @@ function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
   if (!data) return error ? <Problem error={error} /> : <p class="quiet">Asking the farm…</p>;
   return (
     <>
-      <p class="quiet">Farm {data.farm}, turbine {data.turbine}, as it was at {when(data.now)} UTC.</p>
+      <p class="quiet">{place(data)}, as it was at {when(data.now)} UTC.</p>
       {data.problem && <p class="problem">{data.problem}.</p>}
       {data.refusals.length > 0 && <Refusals refusals={data.refusals} />}
       <Sensors sensors={data.sensors} />
@@ -77,6 +78,7 @@ export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
   const farm = search.get("farm") ?? "";
   const turbine = search.get("turbine") ?? "";
   const [asked, setAsked] = useState(0);
+  const turbines = useSite().farms.filter((f) => !farm || f.id === Number(farm)).flatMap((f) => f.turbines);
   useTitle("Sensors");
   const show = (e: SubmitEvent): void => {
     go(`/sensors${query({ farm, turbine: fieldsOf(e).turbine.trim() })}`);
@@ -86,7 +88,8 @@ export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
     <>
       <div class="title"><h1>Sensors{farm && ` of farm ${farm}`}</h1></div>
       <form class="card body buttons" onSubmit={show}>
-        <Field label="Turbine's number or name"><input key={turbine} name="turbine" defaultValue={turbine} required /></Field>
+        <Field label="Turbine's number or name"><input key={turbine} name="turbine" defaultValue={turbine} list="turbines" autocomplete="off" required /></Field>
+        <datalist id="turbines">{turbines.map((t) => <option value={t.name ?? t.id}>{t.name && `turbine ${t.id}`}</option>)}</datalist>
         <button class="primary">Show now</button>
       </form>
       {turbine && <Turbine key={`${farm} ${turbine} ${asked}`} farm={farm} turbine={turbine} />}

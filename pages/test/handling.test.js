@@ -1,6 +1,6 @@
 // Two people handle the same alerts, and the farm's link and machines fail under them.
 import assert from "node:assert/strict";
-import { alerts, amend, drawn, newPage, page, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { alerts, amend, drawn, newPage, page, press, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
 import { until } from "./site.js";
 
 const row = (text, on = page) => on.locator(".alert-row", { hasText: text });
@@ -117,7 +117,7 @@ test("a provisional or withdrawn alert says so, and why", async () => {
   assert.doesNotMatch(await rowOf(hot, tab).innerText(), /Cleared by/);
   await rowOf(hot, tab).getByRole("link", { name: "hot", exact: true }).click();
   await shows(tab.locator(".headline"), /Withdrawn: Late samples show/);
-  await see("It was judged without gearbox oil temp of turbines 1, 3–4", tab);
+  await see("It was judged without gearbox oil temp of turbines 1, 3–4 in some or all of", tab);
   await tab.unrouteAll({ behavior: "ignoreErrors" });
   await tab.close();
 });
@@ -164,6 +164,11 @@ test("with the link down, no change looks delivered until it is", async () => {
   await page.goto(site.hq);
   await site.command("link-down 1");
   await see("Active when last heard");
+  await bob.goto(`${site.hq}/rules/new`);
+  await write("read gearbox oil temp | alert if above 30", bob);
+  await see("The limit was not tested on farm 1", bob);
+  await press("Try on the last hour", bob);
+  await see("It could not be tried on farm 1.", bob);
   await press("Acknowledge", row("odd"));
   await shows(row("odd"), /Farm not yet told/);
   await site.api("POST", "/shelves", { farm: 1, turbine: 1, reason: "crew at work", until: new Date(Date.now() + 3_600_000) });
@@ -198,6 +203,9 @@ test("a farm that has lost most of its machines never says that alerts ring", as
   await see("That is no all-clear for farm 1", farm);
   await see("This list may lack alerts.", farm);
   assert.doesNotMatch(await banner(farm).innerText(), /still ring/);
+  await farm.getByRole("link", { name: "Fleet", exact: true }).click();
+  await shows(farm.locator(".figures"), /Links up\s+1 of 1.*known live\s+1 of 3/s);
+  await farm.goBack();
   await banner().waitFor();
   assert.doesNotMatch(await banner().innerText(), /ring on site/);
   await site.mend();

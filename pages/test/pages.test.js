@@ -60,7 +60,7 @@ test("a rule goes on trial, starts, changes, and is changed back", async () => {
   await shows(page.locator("h1"), `Rules / ${name}`);
 
   await watching(1);
-  await page.getByLabel("Turbine").fill("2");
+  await page.getByLabel("Turbine").selectOption("2");
   await press("Show each step now");
   await see("not met");
 });
@@ -101,7 +101,7 @@ test("a dialog outlasts its row's clearing, and a flood is acknowledged at once"
 
 test("a search narrows the list, and survives a reload", async () => {
   await page.getByLabel("Severity").selectOption("Critical");
-  await page.getByLabel("Turbine").fill("3");
+  await page.getByLabel("Turbine").selectOption("3");
   await page.reload();
   await see("Flood of 64 alerts");
   await rows(1);

@@ -26,7 +26,7 @@ test("the last example starts, shows its steps, and fires", async () => {
   await page.getByLabel("Name").fill("Hot gearbox");
   await press("Start rule");
   await see("watching 6 of 6 turbines");
-  await page.getByLabel("Turbine").fill("2");
+  await page.getByLabel("Turbine").selectOption("2");
   await press("Show each step now");
   await see("not met");
   await site.command(/typing `(.*?)`/.exec(tutorial)[1]);

@@ -5,6 +5,7 @@ import { prefix, query } from "../lib/api";
 import { Field } from "../lib/parts";
 import { go } from "../lib/router";
 import { useSite } from "../lib/site";
+import { TurbineSelect, type Place } from "../lib/turbines";
 import type { Rule } from "../lib/types";
 import { instant, ruleName } from "../lib/words";
 import { Bell } from "./bell";
@@ -65,16 +66,18 @@ function removedRules(rules: Rule[], rows: Row[], chosen?: string): [number, str
 }
 
 export function Filters({ search, rules, rows = [], unseen }: { search: Search; rules?: Rule[]; rows?: Row[]; unseen?: Row[] }): VNode {
-  const { fleet, atHQ } = useSite();
+  const { fleet, farms, atHQ } = useSite();
   const removed = rules ? removedRules(rules, rows, search.rule) : [];
   const set = (changes: Search) => go(`/alerts${query({ ...search, ...changes })}`, true);
   const bind = (name: string) => ({ value: search[name] ?? "", onInput: (e: Event) => set({ [name]: (e.target as HTMLInputElement).value }) });
+  const at = { farm: Number(search.farm) || 0, turbine: Number(search.turbine) || 0 };
+  const setTurbine = (to: Place): void => set({ ...(farms.length > 1 && to.farm > 0 && { farm: String(to.farm) }), turbine: String(to.turbine || "") });
   const status = Object.keys(statuses).find((s) => search[s.split("=")[0]] === s.split("=")[1]) ?? "";
   const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", standing: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
   return (
     <div class="filters" role="search">
       {atHQ && <Field label="Farm"><select {...bind("farm")}><option value="">All</option>{fleet?.farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
-      <Field label="Turbine"><input type="number" min="1" placeholder="All" {...bind("turbine")} /></Field>
+      <Field label="Turbine"><TurbineSelect farms={at.farm ? [at.farm] : undefined} none="All" value={at} choose={setTurbine} /></Field>
       <Field label="Rule">
         <select {...bind("rule")}>
           <option value="">All</option>

@@ -9,6 +9,7 @@ import { Filters } from "./filters";
 import type { Row } from "./fold";
 import { searchOf, useLive, type Search } from "./live";
 import { AlertRow } from "./row";
+import { ShelveAny } from "./shelve";
 import { Shelves } from "./shelves";
 
 function List({ title, rows, empty, older, changed }: { title: string; rows: Row[]; empty: string; older?(): void; changed(): void }) {
@@ -47,6 +48,8 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
+  const searched = { farm: Number(search.farm) || 0, turbine: Number(search.turbine) || 0, rule: Number(search.rule) || 0 };
+  const shelve = (): void => site.showDialog(<ShelveAny rules={rules!} from={searched} done={shelves.reload} />);
   useTitle(unseen?.length ? `(${unseen.length}) Alerts` : "Alerts", !!deadSince || !!problem);
   return (
     <>
@@ -56,6 +59,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}
+        {site.operates && <button class="small" disabled={!rules} onClick={shelve}>Shelve a turbine or rule…</button>}
         <Filters search={search} rules={everyRule} rows={rows} unseen={unseen} />
       </div>
       {deadSince && <p class="banner dead" role="alert"><b>This list is not live.</b> Nothing has been heard since {clock(instant(deadSince))} UTC. Trying again…</p>}

@@ -4,12 +4,13 @@ import { useLoad } from "../lib/api";
 import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
-import { between, clock, count, duration, numbered, place, ruleName, valueOf, what, when, within } from "../lib/words";
+import { between, clock, count, duration, place, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
 import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
 import type { Row } from "./fold";
 import { changeAlerts, Handling } from "./handling";
 import { rank } from "./live";
 import { ReviewDialog, Reviews } from "./review";
+import { tied } from "./ties";
 
 function Members({ row }: { row: Row }) {
   const [shown, more] = useMore(row, 10);
@@ -57,7 +58,7 @@ const worstState = (row: Row) => (["pending", "collecting", "partial", "complete
 
 function floodPlace(row: Row): string {
   const turbines = new Set(row.flatMap((a) => a.turbine ?? []));
-  return `Farm ${row[0].farm}${turbines.size ? `, ${turbines.size > 2 ? count(turbines.size, "turbine") : numbered("turbine", turbines)}` : ""}`;
+  return `Farm ${row[0].farm}${turbines.size ? `, ${turbines.size > 2 ? count(turbines.size, "turbine") : turbinesOf(row[0].farm, turbines)}` : ""}`;
 }
 
 export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
@@ -79,14 +80,14 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
         <td class="what">
           <a href={`/alerts/${first.id}`}>{flood && `Flood of ${count(row.length, "alert")}: `}{rules}</a>
           {flood
-            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {row[1].time === first.time ? "Tied for first" : "First"}: {within(first)}{subject && `, ${subject}`}</p>
+            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {row.some((a) => tied(first, a, between(first.time, a.time))) ? "Tied for first" : "First"}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}
           {!flood && <StandingReason alert={first} />}
           {first.message && <p class="instruction">{first.message}</p>}
           {lastNote && !open && <p><span class="quiet">{lastNote.by}: </span><q>{lastNote.note}</q></p>}
           <Problem error={error} />
         </td>
-        <td class="num">{valueOf(worst)}</td>
+        <td class="num" title={flood ? `Of the first of its gravest alerts, on ${within(worst)}` : undefined}>{valueOf(worst)}</td>
         <td><Condition alerts={row} /></td>
         <td><SnapshotState state={worstState(row)} /></td>
         <td class="num">

@@ -1,11 +1,13 @@
 // What every page knows of the machine that serves it.
 import { createContext, type VNode } from "preact";
 import { useContext } from "preact/hooks";
-import type { Fleet, Node } from "./types";
+import type { CatalogFarm, Fleet, Node } from "./types";
 
 export interface Site {
   node: Node;
   fleet?: Fleet;
+  /** The farms that the machine speaks for, with their turbines. */
+  farms: CatalogFarm[];
   atHQ: boolean;
   /** The machine has stopped answering. */
   dead: boolean;

@@ -1,4 +1,5 @@
 // Numbers, times and places as people read them. Every time is UTC.
+import { turbineName } from "./names";
 import type { Alert, Float, Time } from "./types";
 
 const grouped = new Intl.NumberFormat("en-GB");
@@ -57,24 +58,42 @@ export const day = (t: Time) => `${Number(t.slice(8, 10))} ${"JanFebMarAprMayJun
 /** The time of day, with the day unless it is today. */
 export const when = (t: Time) => (t.startsWith(instant(Date.now()).slice(0, 10)) ? clock(t) : `${day(t)} ${clock(t)}`);
 
-/** "turbine 4", "turbines 1–3, 7". */
-export function numbered(noun: string, numbers: Iterable<number>): string {
+/** "turbine 4", "turbines 1–3, 7". A run is followed by the names of its ends, if nameOf gives any. */
+export function numbered(noun: string, numbers: Iterable<number>, nameOf?: (n: number) => string | undefined): string {
   const sorted = [...new Set(numbers)].sort((a, b) => a - b);
   const runs: string[] = [];
   for (let i = 0, last = 0; i < sorted.length; i = ++last) {
     while (sorted[last + 1] === sorted[last] + 1) last++;
-    runs.push(last > i ? `${sorted[i]}–${sorted[last]}` : String(sorted[i]));
+    const ends = last > i ? [sorted[i], sorted[last]] : [sorted[i]];
+    const names = ends.some((n) => nameOf?.(n)) ? ` (${ends.map((n) => nameOf!(n) ?? n).join(" to ")})` : "";
+    runs.push(ends.join("–") + names);
   }
   return `${noun}${sorted.length === 1 ? "" : "s"} ${runs.join(", ")}`;
 }
 
-/** "Farm 3, turbine 41". */
-export function place(at: { farm?: number; feeder?: number; turbine?: number }): string {
-  return capital((["farm", "feeder", "turbine"] as const).filter((name) => at[name]).map((name) => `${name} ${at[name]}`).join(", "));
+/** "turbine 41 (HOT_T41)", "turbines 1–3, 7". */
+export const turbinesOf = (farm: number | undefined, ids: Iterable<number>): string => numbered("turbine", ids, (id) => turbineName(farm, id));
+
+/** The same for turbines that may be on several farms. The farm home goes without saying. */
+export function turbinesAmong(places: { farm: number; turbine: number }[], home: number): string {
+  const byFarm = [...Map.groupBy(places, (at) => at.farm)];
+  return byFarm.map(([farm, some]) => turbinesOf(farm, some.map((at) => at.turbine)) + (farm === home ? "" : ` of farm ${farm}`)).join(" and ");
 }
 
+/** "HOT_T41" or "T41", where there is little room. */
+export const shortTurbine = (farm: number, id: number): string => turbineName(farm, id) ?? `T${id}`;
+
+interface Where { farm?: number; feeder?: number; turbine?: number }
+
+const partsOf = (at: Where): string[] => [at.feeder && `feeder ${at.feeder}`, at.turbine && turbinesOf(at.farm, [at.turbine])].filter((part) => typeof part === "string");
+
+/** "farm 3, turbine 41". */
+export const placeWords = (at: Where): string => [...(at.farm ? [`farm ${at.farm}`] : []), ...partsOf(at)].join(", ");
+
+export const place = (at: Where): string => capital(placeWords(at));
+
 /** "turbine 41", where the farm goes without saying. */
-export const within = (a: Alert) => place({ ...a, farm: 0 }).toLowerCase() || "the whole farm";
+export const within = (at: Where): string => partsOf(at).join(", ") || "the whole farm";
 
 export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;
 

@@ -6,15 +6,16 @@ import { useDrafts } from "../lib/drafts";
 import { Card, Meter, Problem, Tag, useMore, Waiting } from "../lib/parts";
 import { useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
-import type { Rule } from "../lib/types";
+import type { Activity, Rule } from "../lib/types";
 import { count, numbered } from "../lib/words";
+import { AlertCounts, countedOver, orders } from "./activity";
 import type { RuleDraft } from "./form";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
 
 const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p>;
 
-function RuleRow({ rule }: { rule: Rule }) {
+function RuleRow({ rule, counts }: { rule: Rule; counts: VNode }) {
   const { watched, turbines, would_fire = 0, farms } = rule.coverage!;
   const unheard = farms.filter((f) => f.stale).map((f) => f.farm);
   return (
@@ -29,7 +30,7 @@ function RuleRow({ rule }: { rule: Rule }) {
         {unheard.length > 0 && <p class="quiet">as last heard: no link to {numbered("farm", unheard)}</p>}
       </td>
       <td class="num version">{rule.version}</td>
-      <td><a href={`/alerts?rule=${rule.id}`}>Alerts</a></td>
+      <td class="nowrap">{counts}</td>
     </tr>
   );
 }
@@ -76,7 +77,11 @@ export function RulesPage() {
   const [search, setSearch] = useState("");
   const words = search.toLowerCase().split(/\s+/);
   const found = (data ?? []).filter((r) => words.every((word) => `${r.name} ${r.text}`.toLowerCase().includes(word)));
-  const [shown, more] = useMore(found.sort((a, b) => Number(blind(b)) - Number(blind(a))), 100);
+  const { data: activity, error: countError } = useLoad<Activity>(atHQ ? "/rules/activity" : undefined, { every: 15_000, version: data?.length });
+  const counts = new Map(activity?.rules.map((of) => [of.rule, of]));
+  const [order, setOrder] = useState("");
+  const rank = (rule: Rule): number => (order ? orders[order].rank(counts.get(rule.id)) : Number(blind(rule)));
+  const [shown, more] = useMore(found.sort((a, b) => rank(b) - rank(a)), 100);
   return (
     <>
       <div class="title">
@@ -84,17 +89,23 @@ export function RulesPage() {
         {data && <span class="quiet">{count(data.length, "rule")}{!atHQ && ", changed at headquarters"}</span>}
         <div class="filters">
           <input type="search" placeholder="Find a rule" aria-label="Find a rule" value={search} onInput={(e) => setSearch(e.currentTarget.value)} />
+          {atHQ && (
+            <select aria-label="Order" value={order} onInput={(e) => setOrder(e.currentTarget.value)}>
+              <option value="">Not watching first</option>
+              {Object.entries(orders).map(([name, { label }]) => <option value={name}>{label}</option>)}
+            </select>
+          )}
           {operates && atHQ && <a class="button primary" href="/rules/new">New rule</a>}
         </div>
       </div>
-      <Problem error={error} />
+      <Problem error={error ?? countError} />
       {data && <Drafts rules={data} />}
       {data && (
         <section class="card">
           {found.length === 0 ? <p class="empty">{data.length ? "No rule matches." : "There are no rules yet, so nothing is being watched."}</p> : (
             <table class="rules">
-              <thead><tr><th>Rule</th><th>State</th><th>Watching</th><th class="num">Version</th><th /></tr></thead>
-              <tbody>{shown.map((rule) => <RuleRow key={rule.id} rule={rule} />)}</tbody>
+              <thead><tr><th>Rule</th><th>State</th><th>Watching</th><th class="num">Version</th><th class="nowrap">{activity && `In the last ${countedOver(activity)}`}</th></tr></thead>
+              <tbody>{shown.map((rule) => <RuleRow key={rule.id} rule={rule} counts={<AlertCounts rule={rule} of={counts.get(rule.id)} since={activity?.since} />} />)}</tbody>
             </table>
           )}
           {more}

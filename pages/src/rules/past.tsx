@@ -5,7 +5,7 @@ import { call } from "../lib/api";
 import { Problem, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Tried, TriedPlace, TryRequest } from "../lib/types";
-import { between, count, duration, number, when } from "../lib/words";
+import { between, capital, count, duration, number, turbinesOf, when } from "../lib/words";
 
 interface Progress { places: TriedPlace[]; done: boolean; error?: Error }
 
@@ -37,9 +37,11 @@ function Result({ text, farm }: { text: string; farm: number }): VNode {
   const { places, done, error } = useTried(text, farm);
   const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts), 5);
   const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), "alert");
+  const sofar = `${alerts} so far, on ${count(places.length, "turbine")}`;
+  const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on farm ${farm}.`;
   return (
     <div class="stack">
-      <p role="status"><b>{done ? `On farm ${farm} it would have raised ${alerts}.` : `${error ? "Stopped" : "Trying"}: ${alerts} so far, on ${count(places.length, "turbine")}.`}</b></p>
+      <p role="status"><b>{done ? `On farm ${farm} it would have raised ${alerts}.` : error ? stopped : `Trying: ${sofar}.`}</b></p>
       <Problem error={error} />
       {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}
       {places.length > 0 && (
@@ -48,7 +50,7 @@ function Result({ text, farm }: { text: string; farm: number }): VNode {
           <tbody>
             {shown.map((place) => (
               <tr key={place.turbine}>
-                <td>{place.turbine ? `Turbine ${place.turbine}` : "The farm"}</td>
+                <td>{place.turbine ? capital(turbinesOf(farm, [place.turbine])) : "The farm"}</td>
                 <td class="num">{duration(between(place.after, place.through))}</td>
                 <td class="num">{Math.floor(100 * place.input_share)}%</td>
                 <td class="num">{count(place.alerts)}</td>

@@ -2,8 +2,9 @@
 import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
 import { Card, fieldsOf, Problem, Tag, useMore } from "../lib/parts";
+import { placeFrom, TurbineSelect, type Place } from "../lib/turbines";
 import type { Probe, Rule } from "../lib/types";
-import { capital, count, number, numbered, place, sentence } from "../lib/words";
+import { capital, count, number, sentence, turbinesOf, within } from "../lib/words";
 
 export function Coverage({ rule }: { rule: Rule }) {
   const { summary, farms } = rule.coverage!;
@@ -20,7 +21,7 @@ export function Coverage({ rule }: { rule: Rule }) {
                 {f.stale && <Tag tone="bad">No link: as last reported</Tag>}{" "}
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
                 {rule.trial && `, would have raised ${count(f.would_fire ?? 0, "alert")}`}
-                {f.blind?.map((b) => <p>{capital(numbered("turbine", b.turbines))}: {b.reason}</p>)}
+                {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
               </td>
             </tr>
           ))}
@@ -30,14 +31,14 @@ export function Coverage({ rule }: { rule: Rule }) {
   );
 }
 
-function Step({ step, probes }: { step: string; probes: Probe[] }) {
+function Step({ farm, step, probes }: { farm: number; step: string; probes: Probe[] }) {
   const [shown, more] = useMore(probes, 8);
   return (
     <tbody>
       <tr><td colSpan={3}><code>{step}</code></td></tr>
       {shown.map((p) => (
         <tr class="sub">
-          <td class="nowrap">{p.sensor_name ?? (place(p) || "The farm")}</td>
+          <td class="nowrap">{p.sensor_name ?? capital(within({ ...p, farm }))}</td>
           <td class="num">{number(p.value, 5)}</td>
           <td class="quiet wide">{p.note}</td>
         </tr>
@@ -48,18 +49,17 @@ function Step({ step, probes }: { step: string; probes: Probe[] }) {
 }
 
 export function WhyNot({ rule }: { rule: Rule }) {
-  const [at, setAt] = useState<Record<string, string>>();
-  const { data, error, settled } = useLoad<Probe[]>(at && `/rules/${rule.id}/probe${query(at)}`, { every: 2000 });
+  const [at, setAt] = useState<Place>();
+  const { data, error, settled } = useLoad<Probe[]>(at && `/rules/${rule.id}/probe${query({ ...at })}`, { every: 2000 });
   return (
     <Card title="Why didn't it fire?">
-      <form class="buttons body" onSubmit={(e) => setAt(fieldsOf(e))}>
-        <select name="farm" aria-label="Farm">{rule.coverage!.farms.map((f) => <option value={f.farm}>Farm {f.farm}</option>)}</select>
-        <input name="turbine" type="number" min="1" placeholder="Turbine" aria-label="Turbine" required />
+      <form class="buttons body" onSubmit={(e) => setAt(placeFrom(fieldsOf(e).place))}>
+        <TurbineSelect name="place" farms={rule.coverage!.farms.map((f) => f.farm)} />
         <button>Show each step now</button>
         {at && !settled && <span class="quiet">Asking the farm…</span>}
       </form>
       <Problem error={error} />
-      {data && !error && <table>{[...Map.groupBy(data, (p) => p.step)].map(([step, probes]) => <Step key={step} step={step} probes={probes} />)}</table>}
+      {data && !error && <table>{[...Map.groupBy(data, (p) => p.step)].map(([step, probes]) => <Step key={step} farm={at!.farm} step={step} probes={probes} />)}</table>}
     </Card>
   );
 }

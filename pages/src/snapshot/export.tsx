@@ -5,8 +5,9 @@ import { prefix, query } from "../lib/api";
 import { Card, FormDialog } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Picture } from "../lib/types";
+import type { Place } from "../lib/turbines";
 import { count, place } from "../lib/words";
-import { placesOf, type Place } from "./streams";
+import { placesOf } from "./streams";
 
 const formats = {
   Excel: { format: "excel" },

@@ -13,12 +13,15 @@ const ownIncarnations: Record<number, string> = { 4294967295: "windsnap's number
 
 const fromAlert = (p: Picture, t?: Time): string => (t ? offset(between(p.alert.time, t), 3) : "–");
 
+/** A step may have run on many machines. Their list wraps between names, and never inside one. */
+const Machines = ({ names = "" }: { names?: string }): VNode => <>{names.split(" ").map((name) => <><span class="nowrap">{name}</span> </>)}</>;
+
 /** The cells for where and when markers passed. A stage that moved, or recorded again, has a line for each time. */
 function Passages({ picture: p, passages }: { picture: Picture; passages: (Passage & { span: string })[] }): VNode {
   if (!passages.length) return <td colSpan={4} class="quiet">No marker is recorded.</td>;
   return (
     <>
-      <td class="nowrap">{passages.map((m) => <p title={`Edition ${m.edition ?? 0}`}>{m.by}</p>)}</td>
+      <td>{passages.map((m) => <p title={`Edition ${m.edition ?? 0}`}><Machines names={m.by} /></p>)}</td>
       <td class="num">{passages.map((m) => <p>{fromAlert(p, m.opened)}</p>)}</td>
       <td class="num">{passages.map((m) => <p>{fromAlert(p, m.closed)}</p>)}</td>
       <td class="nowrap">{passages.map((m) => <p>{m.span}</p>)}</td>

@@ -4,7 +4,7 @@ import { useMemo, useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
 import { Tag, useMore } from "../lib/parts";
 import type { Catalog, Missing, Picture, Series, Span } from "../lib/types";
-import { between, capital, count, number, numbered, place } from "../lib/words";
+import { between, capital, count, number, numbered, place, turbinesOf } from "../lib/words";
 import { catalogPath, kindOf, parse, plotPath, spanIn, turbineIn } from "./streams";
 
 /** More wordings of one reason, or more gaps in one stream, are summed up. */
@@ -55,7 +55,7 @@ function Spans({ picture: p, missing }: { picture: Picture; missing: Missing[] }
   return (
     <>
       <table class="inner">
-        <tbody>{shown.map((r) => <tr><td>{r.what}</td><td>Farm {r.farm}{r.turbines.length > 0 && `, ${numbered("turbine", r.turbines)}`}</td><td class="end">{r.span}</td></tr>)}</tbody>
+        <tbody>{shown.map((r) => <tr><td>{r.what}</td><td>Farm {r.farm}{r.turbines.length > 0 && `, ${turbinesOf(r.farm, r.turbines)}`}</td><td class="end">{r.span}</td></tr>)}</tbody>
       </table>
       {more}
     </>

@@ -2,9 +2,10 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
 import { Card, Problem, Twisty } from "../lib/parts";
+import type { Place } from "../lib/turbines";
 import type { Catalog, Kind, Picture, Series, Turbine } from "../lib/types";
-import { capital, count, number, numbered, place } from "../lib/words";
-import { arrival, catalogPath, choiceOf, home, kindsOn, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice, type Place } from "./streams";
+import { capital, count, number, place, turbinesOf } from "../lib/words";
+import { arrival, catalogPath, choiceOf, home, kindsOn, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice } from "./streams";
 
 export interface Choosing { picture: Picture; choices: Choice[]; choose(choices: Choice[]): void }
 
@@ -44,7 +45,7 @@ function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Choo
         <Figures series={upTo(kind.count).map(series)} />
         <td class="num">
           {neighbours.length > 0 && (
-            <button class="small" aria-pressed={!!chosen?.neighbours} title={`Overlay ${numbered("turbine", neighbours)}`} onClick={() => set({ ...(chosen ?? fresh), neighbours: chosen?.neighbours ? undefined : neighbours })}>
+            <button class="small" aria-pressed={!!chosen?.neighbours} title={`Overlay ${turbinesOf(at.farm, neighbours)}`} onClick={() => set({ ...(chosen ?? fresh), neighbours: chosen?.neighbours ? undefined : neighbours })}>
               Neighbours
             </button>
           )}

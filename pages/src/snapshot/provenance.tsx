@@ -2,7 +2,7 @@
 import type { VNode } from "preact";
 import { Card, useMore } from "../lib/parts";
 import type { Clock, Picture, Skip } from "../lib/types";
-import { between, capital, count, duration, number, numbered, place, sentence, valueOf, when } from "../lib/words";
+import { between, capital, count, duration, number, numbered, place, sentence, turbinesAmong, turbinesOf, valueOf, when } from "../lib/words";
 import { clockOffset, kindOf, sensorsOf, spanIn } from "./streams";
 
 function causeCheck({ derived, missing = [], provenance }: Picture): string {
@@ -16,7 +16,7 @@ function causeCheck({ derived, missing = [], provenance }: Picture): string {
 /** Names input that a rule did without. Turbines that lack the same are one line. */
 function Skips({ picture: p, skips, lead }: { picture: Picture; skips: Skip[]; lead: string }): VNode {
   const [shown, more] = useMore([...Map.groupBy(skips, (s) => `${s.kind} ${spanIn(p, s)}`).values()], 5);
-  const line = (alike: Skip[]): string => `${lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${numbered("turbine", alike.map((s) => s.turbine))} in some or all of ${spanIn(p, alike[0])}.`;
+  const line = (alike: Skip[]): string => `${lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${turbinesOf(p.alert.farm, alike.map((s) => s.turbine))} in some or all of ${spanIn(p, alike[0])}.`;
   return <>{shown.map((alike) => <p>{line(alike)}</p>)}{more}</>;
 }
 
@@ -37,7 +37,7 @@ function Clocks({ picture: p }: { picture: Picture }): VNode {
 export function Provenance({ picture: p }: { picture: Picture }) {
   const { alert: a, provenance: { rule, skips, recomputed_value: recomputed }, progress } = p;
   const differs = recomputed !== undefined && number(recomputed) !== number(a.value);
-  const ownNumbers = p.numbered_by_windsnap?.map((n) => n.turbine) ?? [];
+  const ownNumbers = p.numbered_by_windsnap ?? [];
   const flawed = progress ? progress.streams - progress.whole : 0;
   return (
     <Card title="Provenance" id="provenance">
@@ -65,7 +65,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
             <dt>Gap check</dt>
             <dd>
               {flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}
-              {ownNumbers.length > 0 && ` Some streams of ${numbered("turbine", ownNumbers)} came without numbers. Theirs are windsnap's, and hold only within this revision.`}
+              {ownNumbers.length > 0 && ` Some streams of ${turbinesAmong(ownNumbers, a.farm)} came without numbers. Theirs are windsnap's, and hold only within this revision.`}
             </dd>
             <dt>Cause check</dt>
             <dd>

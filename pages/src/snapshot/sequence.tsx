@@ -2,8 +2,10 @@
 import type { VNode } from "preact";
 import { useCallback, useMemo, useState } from "preact/hooks";
 import { flood } from "../alerts/fold";
+import { tied, usualClockError } from "../alerts/ties";
 import { Card, SeverityMark, Tag, useMore } from "../lib/parts";
 import { go } from "../lib/router";
+import { useSite } from "../lib/site";
 import type { Alert } from "../lib/types";
 import { between, clock, count, duration, offset, place, valueOf, what, within } from "../lib/words";
 import { Chart, type Range, type Sheet } from "./chart";
@@ -15,13 +17,14 @@ interface Event { alert: Alert; at: number }
 const clockErrors = [0.001, 0.01, 0.1, 2];
 const inks = { warn: "var(--warn)", alert: "var(--alert)", critical: "var(--bad)" };
 
-/** The events that can't be put before or after one. A turbine's own alerts share a clock. */
+/** The events that can't be put before or after one. */
 function tiedWith(events: Event[], e: Event, error: number): Event[] {
-  return events.filter((other) => other !== e && Math.abs(other.at - e.at) <= (other.alert.turbine === e.alert.turbine ? 0 : error));
+  return events.filter((other) => tied(e.alert, other.alert, other.at - e.at, error));
 }
 
-function Overview({ events, current }: { events: Event[]; current: string }) {
+function Overview({ events, firstTied, current }: { events: Event[]; firstTied: boolean; current: string }) {
   const last = events.at(-1)!.at, margin = Math.max(last * 0.03, 0.005);
+  const { farms } = useSite(); // The labels have their turbines' names.
   const [view, zoom] = useState<Range>();
   const row = (e: Event) => e.alert.turbine ?? 0;
   const [top, bottom] = events.reduce(([low, high], e) => [Math.min(low, row(e)), Math.max(high, row(e))], [Infinity, 0]);
@@ -44,8 +47,8 @@ function Overview({ events, current }: { events: Event[]; current: string }) {
     };
     const own = events.find((e) => e.alert.id === current);
     if (own && own !== events[0] && (own.at > 0 || row(own) !== row(events[0]))) ring(own, "This alert");
-    ring(events[0], "First");
-  }, [events, current]);
+    ring(events[0], firstTied ? "Tied for first" : "First");
+  }, [events, firstTied, current, farms]);
   const pick = (sheet: Sheet, x: number, y: number) => {
     const distance = (e: Event) => Math.hypot(sheet.x(e.at) - x, sheet.y(row(e)) - y);
     const nearest = events.reduce((a, b) => (distance(b) < distance(a) ? b : a));
@@ -67,7 +70,7 @@ export function Sequence({ members, cut, current }: { members: Alert[]; cut: boo
 }
 
 function Events({ members, withdrawn, cut, current }: { members: Alert[]; withdrawn: number; cut: boolean; current: string }): VNode {
-  const [error, setError] = useState(0.01);
+  const [error, setError] = useState(usualClockError);
   const events = useMemo(() => members.toReversed().map((alert) => ({ alert, at: between(members.at(-1)!.time, alert.time) })), [members]);
   const storm = events.length > flood;
   const [shown, more] = useMore(events, storm ? 0 : flood, 50);
@@ -89,7 +92,7 @@ function Events({ members, withdrawn, cut, current }: { members: Alert[]; withdr
         </p>
       )}
       {withdrawn > 0 && <p class="lead quiet">Left out: {count(withdrawn, "withdrawn alert")}.</p>}
-      {storm && <Overview events={events} current={current} />}
+      {storm && <Overview events={events} firstTied={rivals > 0} current={current} />}
       {shown.length > 0 && (
         <table>
           <thead><tr><th>Time (UTC)</th><th class="num">After the first</th><th>Order</th><th>Severity</th><th>Where</th><th>What</th><th class="num">Value</th></tr></thead>

@@ -2,7 +2,7 @@
 import { Meter, type Tone } from "../lib/parts";
 import { useSite, type Site } from "../lib/site";
 import type { Picture } from "../lib/types";
-import { between, count, duration, numbered, when } from "../lib/words";
+import { between, count, duration, turbinesAmong, when } from "../lib/words";
 import { MissingList } from "./missing";
 
 function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
@@ -42,7 +42,7 @@ export function Status({ picture: p }: { picture: Picture }) {
       {p.missing && <MissingList picture={p} missing={p.missing} />}
       {p.unchecked && !p.at_hq && <p class="reason quiet">Another {count(p.unchecked, "stream")} are not counted here. Headquarters checks them.</p>}
       {!!p.clocks?.length && (
-        <p class="reason"><b>An offset was added to the times</b> of {numbered("turbine", p.clocks.map((c) => c.turbine))}. <a href="#provenance">See by how much</a></p>
+        <p class="reason"><b>An offset was added to the times</b> of {turbinesAmong(p.clocks, p.alert.farm)}. <a href="#provenance">See by how much</a></p>
       )}
     </section>
   );

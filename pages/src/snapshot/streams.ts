@@ -1,7 +1,8 @@
 // Which streams a snapshot has, and how they are grouped into plots.
 import { query } from "../lib/api";
 import type { Catalog, Clock, Key, Kind, Limit, Picture, Sensors, Span, Turbine } from "../lib/types";
-import { between, capital, offset, place } from "../lib/words";
+import type { Place } from "../lib/turbines";
+import { between, capital, offset, place, shortTurbine } from "../lib/words";
 
 export interface Stream extends Key { step?: number; farm: number }
 
@@ -74,8 +75,6 @@ export function kindsOn(p: Picture, farm: number, turbine: number): Kind[] {
   return p.kinds.filter((k) => ids.has(k.id) && has.includes(k.id));
 }
 
-export interface Place { farm: number; turbine: number }
-
 /** Every turbine that the snapshot has streams of, in order. */
 export function placesOf(p: Picture): Place[] {
   return p.models.flatMap((m) => m.turbines.map((turbine) => ({ farm: m.farm, turbine }))).sort((a, b) => a.farm - b.farm || a.turbine - b.turbine);
@@ -108,7 +107,7 @@ export function plotOf(p: Picture, c: Choice): PlotSpec {
   const kind = kindOf(p, c.kind), turbines = [c.turbine, ...(c.neighbours ?? [])], at = home(p);
   const lines = turbines.flatMap((turbine, t) => c.sensors.map((sensor, s): Line => ({
     stream: streamName({ ...c, turbine }, sensor),
-    label: [turbines.length > 1 && `T${turbine}`, kind.count > 1 && sensor].filter(Boolean).join("·"),
+    label: [turbines.length > 1 && shortTurbine(c.farm, turbine), kind.count > 1 && sensor].filter(Boolean).join("·"),
     colour: colour(turbines.length > 1 ? t : s),
     weight: t ? "dashed" : undefined,
     kind,
@@ -122,7 +121,7 @@ export function plotOf(p: Picture, c: Choice): PlotSpec {
 export function triggerPlots(p: Picture): PlotSpec[] {
   const { inputs, tested, limits, hold_s: hold, same_scale } = p.trigger;
   const shown = sensorsAtFirst * 2;
-  const label = (s: Stream) => [s.turbine !== p.alert.turbine && `T${s.turbine}`, s.sensor && sensorName(kindOf(p, s.kind), s.sensor)].filter(Boolean).join(" ");
+  const label = (s: Stream) => [s.turbine && s.turbine !== p.alert.turbine && shortTurbine(s.farm, s.turbine), s.sensor && sensorName(kindOf(p, s.kind), s.sensor)].filter(Boolean).join(" ");
   const steps = p.derived.filter((d) => tested.includes(d.stream)).slice(0, shown);
   const overlaid = same_scale && steps.length > 0;
   const raw = inputs.slice(0, shown).map((stream, i): Line => {

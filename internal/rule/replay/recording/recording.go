@@ -141,7 +141,7 @@ func (r *Recording) read() error {
 		case err != nil:
 			return err
 		case r.last.Number > 0 && t == r.last.Time:
-			return r.table.Errorf(r.clock.Columns[0], "the time is the same as on line %d: each row needs a time of its own, so save the times with all their digits", r.last.Line)
+			return r.table.Errorf(r.clock.Columns[0], "the time is the same as on line %d: each row needs a time of its own, so save the times with all their digits, and each turbine in a file of its own", r.last.Line)
 		case r.last.Number > 0 && t < r.last.Time:
 			return r.table.Errorf(r.clock.Columns[0], "the time is earlier than on line %d: sort the rows from oldest to newest", r.last.Line)
 		}
