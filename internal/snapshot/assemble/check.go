@@ -18,6 +18,8 @@ const (
 	// longestStall is how late a sample may be, on a sensor whose times are those of its arrivals.
 	longestStall = 2 * sample.Second
 
+	silentWords  = "The sensor sent nothing."
+	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
 	restartWords = "The source restarted and began its sequence numbers again."
 )
 
@@ -75,18 +77,19 @@ type checker struct {
 	// sequence number on the far side can show a loss, or zero if that is not known.
 	edge sample.Time
 	// soonest is how soon after a sample an irregular sensor may have the next.
-	soonest sample.Time
+	soonest     sample.Time
+	silentWords string
 }
 
 func newChecker(list []stretch, want shape) *checker {
 	if want.onChange {
 		list = atPauses(list, RestateWithin)
 	}
-	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list)}
-	if !want.onChange && keptRate(list, want.period) {
-		// The sensor is not just slower than declared, so a trickle of its samples is a loss.
+	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list), silentWords: silentWords}
+	if !want.onChange && len(list) > 0 && unnumbered(list[0].Incarnation) {
+		// Nothing but the declared rate tells a trickle of a sensor's samples from all of them.
 		if c.usual > want.period*7/4 {
-			c.usual = want.period
+			c.usual, c.silentWords = want.period, slowWords
 		}
 		list = atTrickles(list, max(c.usual, want.period)*3/2)
 		c.list = list
@@ -191,7 +194,7 @@ func (c *checker) overlap(last, next *stretch) Hole {
 // between judges a span with no samples. The stretches on either side are nil where
 // it ends at the edge of what has arrived.
 func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
-	h := Hole{Missing: Missing{Span: span, Reason: records.SourceSilent, Detail: "The sensor sent nothing."}, Test: meets(span)}
+	h := Hole{Missing: Missing{Span: span, Reason: records.SourceSilent, Detail: c.silentWords}, Test: meets(span)}
 	due := c.due
 	if c.edge > 0 && (last == nil || next == nil) {
 		due = func(s *stretch) sample.Time { return min(c.edge, c.due(s)) }

@@ -241,8 +241,9 @@ func TestATrickleIsNoChangeOfRate(t *testing.T) {
 		"to the end":      {second, 0, rel(0, wide.To-at), true},
 		"most samples":    {500 * ms, 0, rel(-28*second, wide.To-at), true},
 		"with jitter":     {500 * ms, 5 * ms, rel(-28*second, wide.To-at), true},
-		"steadily slower": {second, 0, wide, false},
-		"slower, jitter":  {second, 5 * ms, wide, false},
+		"steadily slower": {second, 0, wide, true},
+		"slower, jitter":  {second, 5 * ms, wide, true},
+		"none":            {100 * ms, 5 * ms, wide, false},
 	} {
 		rows := slices.DeleteFunc(regular(100*ms, wide), func(r row) bool { return story.slow.Has(r.time) && (r.time-at)%story.step != 0 })
 		if story.jitter > 0 {

@@ -146,24 +146,6 @@ func (s *stretch) meanSpacing() sample.Time {
 	return (s.End - s.Start) / sample.Time(max(1, s.Count-1))
 }
 
-// keptRate reports whether samples with no numbers came at a declared rate, or faster, for several periods in all.
-func keptRate(list []stretch, period sample.Time) bool {
-	var kept sample.Time
-	for i := range list {
-		s := &list[i]
-		if !unnumbered(s.Incarnation) {
-			continue
-		}
-		if s.meanSpacing() <= period*5/4 {
-			kept += s.End - s.Start
-		}
-		if i > 0 && list[i-1].joins(s) && s.Start-list[i-1].End <= period*5/4 {
-			kept += s.Start - list[i-1].End
-		}
-	}
-	return kept >= enoughPeriods*period
-}
-
 // atTrickles splits each stretch with no numbers whose mean spacing is over a limit.
 // Of an irregular one, only the first and last rows' times are known.
 func atTrickles(list []stretch, limit sample.Time) (out []stretch) {
