@@ -217,3 +217,19 @@ func TestBacklogOfALongOutage(t *testing.T) {
 		})
 	})
 }
+
+// The second farm has sent all that it was asked for, and forgotten the cut, when a change from within the window arrives.
+func TestLateChangeAtAnotherFarm(t *testing.T) {
+	everywhere := rule{"everywhere", "read wind speed | critical if above 50 m/s | snapshot only tap position from all farms", otherFarms.anomaly}
+	s := small(everywhere)
+	s.farms, s.turbines, s.taps = 2, 2, []tap{{-minute, 1}, {20 * second, 2}}
+	s.gateways = []habit{{protocol: batch, components: components}, {protocol: line, components: []string{tapComponent}, steady: true}}
+	s.mishaps = []mishap{{sim.Event{Type: sim.Outage, Farm: 2, Turbine: 1, At: 15 * second, For: 70 * second}, 2}}
+	s.trip(everywhere, 1, 1, 10*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(1)(r)
+		if revisions := r.picture(r.alerts[0]).Revisions; len(revisions) < 2 || revisions[0].State != api.Complete {
+			r.Errorf("the revisions are %+v", revisions)
+		}
+	})
+}
