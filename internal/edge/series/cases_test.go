@@ -304,3 +304,31 @@ func TestAChangeNeverWaits(t *testing.T) {
 	stretch, _ = feed.Take(t0+2500*ms, true)
 	expect(t, describe(stretch), "2s=0r 2.5s=1")
 }
+
+func TestAFastClockDelaysNothing(t *testing.T) {
+	const ahead, now = 1900 * ms, 10 * second
+	for name, c := range map[string]struct {
+		shape Shape
+		send  func(s *story, lead sample.Time)
+	}{
+		"a change":       {switches, func(s *story, lead sample.Time) { s.send(now, says(now+lead, 1)) }},
+		"a value stands": {switches, func(s *story, lead sample.Time) { s.send(0, says(lead, 1)) }},
+		"a value is followed": {switches, func(s *story, lead sample.Time) {
+			s.send(0, says(0, 1), Reading{Time: t0, Mode: Follow})
+			s.live(now, between(0, now+lead), 0)
+		}},
+		"silence":            {tenHertz, func(s *story, lead sample.Time) { s.send(0, says(lead, 1)) }},
+		"silence of batches": {tenHertz, func(s *story, lead sample.Time) { s.batch(0, between(-second, lead), 1, "") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			through := func(lead sample.Time) sample.Time {
+				s := story{shape: c.shape}
+				c.send(&s, lead)
+				feed := NewFeed(s.shape, s.entries, t0-second)
+				feed.Take(t0+now, true)
+				return feed.Through()
+			}
+			expect(t, since(through(ahead)), since(through(0)+ahead))
+		})
+	}
+}

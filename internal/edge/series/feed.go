@@ -16,6 +16,8 @@ const (
 	trail = 250 * sample.Millisecond
 	// giveUpAfter is how long past its patience a Feed waits for one sensor, while others report.
 	giveUpAfter = 3 * sample.Second
+	// mostAhead is how fast a source's clock can be without getting an offset.
+	mostAhead = 2 * sample.Second
 )
 
 // Feed is the live end of one group. It gives each span once, as soon as it is whole.
@@ -28,6 +30,7 @@ type Feed struct {
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
 	spans, samples habit
 	pauses         habit // Between arrivals.
+	clock          clock
 }
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
@@ -50,6 +53,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	}
 	if e.Flags&(log.Carry|log.Unsent) == 0 {
 		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
+		f.clock.note(e)
 	}
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
@@ -116,6 +120,7 @@ func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPa
 
 // Take returns the next stretch, as Read would give it, and false if there is none. It goes as far as
 // the data is whole. With goOn it also goes up to Patience before now, and leaves open holes.
+// Where the source's clock is a little fast, it goes by that.
 // Once nothing has arrived for longer than is usual, it no longer allows for the source's lag.
 func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	g := &f.group
@@ -134,7 +139,7 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 		if stopped {
 			patience = leastPatience
 		}
-		to = max(to, now-patience)
+		to = max(to, now+f.clock.ahead-patience)
 	}
 	if to <= f.through {
 		return Stretch{}, false
@@ -162,7 +167,7 @@ func (f *Feed) periodicWhole(now sample.Time) sample.Time {
 	whole := sample.Forever
 	for i := range g.sensors {
 		if s := &g.sensors[i]; s.newest() > max(0, lately) {
-			whole = min(whole, s.unbrokenFrom(f.through, now-trail, g.shape.Period))
+			whole = min(whole, s.unbrokenFrom(f.through, now+f.clock.ahead-trail, g.shape.Period))
 		}
 	}
 	return whole
@@ -180,7 +185,7 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 	var reached []sample.Time // By each sensor's gateway.
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		n := s.servedThrough(now)
+		n := s.servedThrough(now + mostAhead)
 		if n == 0 {
 			continue
 		}
@@ -188,9 +193,9 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 		changed = max(changed, change.at())
 		l := g.lives.of(change.Gateway)
 		if l.followedFrom(change) <= now {
-			reached = append(reached, min(l.spanned, unfollowed))
+			reached = append(reached, min(l.clock.newest, unfollowed+l.clock.ahead))
 		} else {
-			reached = append(reached, unfollowed)
+			reached = append(reached, unfollowed+aheadBy(change.Farm(), change.arrived))
 		}
 	}
 	if len(reached) == 0 {

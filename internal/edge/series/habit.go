@@ -3,6 +3,7 @@ package series
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -31,3 +32,18 @@ func (h *habit) note(arrived, oldest sample.Time) {
 	slices.Sort(sorted[:])
 	h.lag = sorted[len(sorted)-3]
 }
+
+// clock is what a source's newest entry shows of its clock.
+type clock struct {
+	newest sample.Time // The entry's end.
+	ahead  sample.Time
+}
+
+func (c *clock) note(e *log.Entry) {
+	if e.Span.To > c.newest {
+		c.newest, c.ahead = e.Span.To, aheadBy(e.Span.To, e.Arrived)
+	}
+}
+
+// aheadBy returns how fast a clock is at least, if one of its times had arrived by another.
+func aheadBy(t, arrived sample.Time) sample.Time { return min(max(0, t-arrived), mostAhead) }

@@ -93,16 +93,16 @@ func (list lives) aliveThrough(t sample.Time) sample.Spans {
 // life says when the report-on-change values that one gateway sent can be trusted to hold.
 type life struct {
 	gateway          uint32
-	spanned          sample.Time // The end of its latest periodic samples.
-	follows, replays instants    // Of Follow and Replay notices.
-	sent             signs       // By the times of samples.
-	heard            signs       // By when the farm heard them.
+	clock            clock    // Of its periodic samples.
+	follows, replays instants // Of Follow and Replay notices.
+	sent             signs    // By the times of samples.
+	heard            signs    // By when the farm heard them.
 }
 
 // addPeriodic takes an entry of the gateway's periodic samples.
 func (l *life) addPeriodic(e *log.Entry) {
 	l.addSign(e, e.Span)
-	l.spanned = max(l.spanned, e.Span.To)
+	l.clock.note(e)
 }
 
 // addSign takes a span of an entry's samples.
