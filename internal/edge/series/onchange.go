@@ -11,7 +11,7 @@ func (s *sensor) noticeInForce(i int) int {
 	var born sample.Time // The latest birth that the doubts since the last Affirm are about.
 	for j := i; j >= 0; j-- {
 		notice := &s.notices[j]
-		if notice.Mode == Doubt {
+		if notice.isDoubt() {
 			born = max(born, notice.Farm()-sample.Time(notice.Value)*sample.Millisecond)
 			continue
 		}
@@ -41,7 +41,9 @@ func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) samp
 			doubt.To = s.notices[i+1].Farm()
 		}
 		_, replayed := gateways.of(s.notices[i].Gateway).replayNear(doubt.From)
-		if s.notices[i].Mode == Doubt && doubt.From > change.arrived && !replayed && s.noticeInForce(i) == i {
+		mayHaveChanged := s.notices[i].Mode == Doubt && doubt.From > change.arrived && !replayed
+		hasLoss := s.notices[i].Mode == Lost && doubt.From > min(change.arrived, change.Farm())
+		if (mayHaveChanged || hasLoss) && s.noticeInForce(i) == i {
 			doubts = doubts.Add(doubt.Clip(span))
 		}
 	}

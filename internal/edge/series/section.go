@@ -28,6 +28,8 @@ func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
 // IsSample reports whether the reading has a value.
 func (r *Reading) IsSample() bool { return r.HasTime() || r.isUntimed() }
 
+func (r *Reading) isDoubt() bool { return r.Mode == Doubt || r.Mode == Lost }
+
 func (r *Reading) isUntimed() bool { return r.Mode == Untimed || r.Mode == Again }
 
 // HasTime reports whether the reading is a sample that came with its own time.
@@ -64,6 +66,8 @@ const (
 	// Named and Released let an edge find that time. They change nothing that is read. See Name and Release.
 	Named
 	Released
+	// Lost is a Doubt for a message that is known to be lost. It is about the value in force at its time, whenever that arrived, and no Replay voids it.
+	Lost
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

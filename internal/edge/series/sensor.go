@@ -72,7 +72,7 @@ type sensor struct {
 	settled int
 	// resends are put aside, and not forgotten, since an entry that arrived before them may still be added.
 	resends []logged
-	notices []logged // Doubt and Affirm, by time.
+	notices []logged // Doubt, Lost and Affirm, by time.
 }
 
 func (s *sensor) addNotice(notice logged) {

@@ -276,8 +276,8 @@ func (d *drawer) drawChanges() {
 		r.Gateway = pick(d, uint32(r.Sensor), uint32(r.Sensor), 1)
 		again := r
 		again.Value = 1 - r.Value
-		notice := Reading{Time: t0 + t, Sensor: r.Sensor, Gateway: r.Gateway, Mode: pick(d, Doubt, Doubt, Affirm, Replay)}
-		if notice.Mode == Doubt {
+		notice := Reading{Time: t0 + t, Sensor: r.Sensor, Gateway: r.Gateway, Mode: pick(d, Doubt, Doubt, Lost, Affirm, Replay)}
+		if notice.isDoubt() {
 			notice.Value = float64(t % (20 * second) / ms)
 		}
 		d.send(t+d.delay(), pick(d, []Reading{r}, []Reading{r}, []Reading{r, again}, []Reading{r, again, r}, []Reading{notice})...)

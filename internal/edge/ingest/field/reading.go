@@ -37,6 +37,8 @@ const (
 	// Doubt is not a sample. It says that changes of a report-on-change sensor may have been
 	// lost, unless the sensor has reported since Time, by the edges' clocks.
 	Doubt
+	// Lost is a Doubt for a message that is known to be lost, which came after Time. No backlog makes up for it.
+	Lost
 )
 
 // Reasons for a refusal, as the counters name them.

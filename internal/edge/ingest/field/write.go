@@ -152,15 +152,17 @@ func (w *Write) Knows(p *Part, name []byte) bool {
 	return ok
 }
 
+var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost}
+
 // Add adds a reading of the sensor with a name or tag.
 func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	s, known := w.index.find(p, name)
 	onChange := known && w.index.cat.Kinds[s.Kind].OnChange
 	switch {
-	case r.Mode == Doubt:
+	case r.Mode == Doubt || r.Mode == Lost:
 		if onChange {
 			since := min(r.Time, w.Arrived)
-			p.addNotice(s, series.Doubt, since, since-cmp.Or(r.Born, since))
+			p.addNotice(s, notices[r.Mode], since, since-cmp.Or(r.Born, since))
 		}
 	case !known:
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}

@@ -9,10 +9,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -150,6 +152,56 @@ func TestAQuietNodeIsKnownUntilItsLastPing(t *testing.T) {
 	c.expectEnd("")
 	if holes := port.Read(1, stopCommand, sample.Span{From: born, To: alive}).Holes; len(holes) > 0 || stillKnown(port) {
 		t.Errorf("while it was connected: %+v. Afterwards known: %v", holes, stillKnown(port))
+	}
+}
+
+func TestALostMessageIsAHoleFromTheOneBefore(t *testing.T) {
+	const live, historical = "", "\x28\x01"
+	// They arrive 20 s apart, from the start. One with seq 0 is a birth on a new connection.
+	type message struct {
+		seq, second int64
+		name, flags string
+	}
+	const stop = "stop command"
+	for name, c := range map[string]struct {
+		messages []message
+		known    string // At 5, 15, 25 and 35 s.
+	}{
+		"a live one":           {[]message{{1, 10, stop, live}, {3, 30, stop, live}}, "[true true false true]"},
+		"within history":       {[]message{{1, 10, stop, historical}, {3, 30, stop, historical}}, "[true false false true]"},
+		"none":                 {[]message{{0, 0, stop, live}, {1, 2, "power", historical}}, "[true true true true]"},
+		"none, and no history": {[]message{{0, 0, stop, live}}, "[false false true true]"},
+		"the first of history": {[]message{{0, 0, stop, live}, {2, 2, "power", historical}}, "[false false false false]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cat := catalog.Reference(1, 1)
+				cat.Kinds[stopCommand].OnChange = true
+				farm, start := ingesttest.NewLog(t, cat), sample.Now()
+				var node sparkplug
+				for _, m := range append([]message{{0, 0, stop, live}}, c.messages...) {
+					w, err := farm.Field().NewWrite(protocol, ingesttest.Gateway)
+					must(t, err)
+					topic := "farm/NDATA/T1"
+					if m.seq == 0 {
+						node.hangUp(w, start+sample.Second)
+						node, topic = sparkplug{}, "farm/NBIRTH/T1"
+					}
+					metric := wholeMetric(m.name, int64(start/sample.Millisecond)+1000*m.second, m.second, []byte(m.flags)...)
+					node.decode(w, 0, topic, append(appendNumber(nil, payloadSeq, m.seq), metric...))
+					_, _, err = w.Commit(t.Context())
+					must(t, err)
+					time.Sleep(20 * time.Second)
+				}
+				var known []bool
+				for at := start + 5*sample.Second; len(known) < 4; at += 10 * sample.Second {
+					known = append(known, len(farm.Read(1, stopCommand, sample.Span{From: at - 1, To: at}).Holes) == 0)
+				}
+				if fmt.Sprint(known) != c.known {
+					t.Errorf("known: %v, want %s", known, c.known)
+				}
+			})
+		})
 	}
 }
 

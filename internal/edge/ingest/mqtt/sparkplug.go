@@ -33,6 +33,10 @@ type edgeNode struct {
 	seq     uint8
 	needed  bool // A new birth is.
 	asked   sample.Time
+	// reached is the time of its last message: that of its newest value if it was history, and else that of its arrival.
+	reached sample.Time
+	// skipped says that a message has been lost since its birth, so that its history is not whole.
+	skipped bool
 }
 
 type device struct {
@@ -98,10 +102,12 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	}
 	if t.typ == "NBIRTH" {
 		sp.forgetAll(w, place, node)
-		node.born, node.needed, node.bdSeq, node.seq = true, false, m.bdSeq(), uint8(m.seq)
+		node.born, node.needed, node.skipped = true, false, false
+		node.bdSeq, node.seq = m.bdSeq(), uint8(m.seq)
 	} else {
 		node.follow(w, place, uint8(m.seq))
 	}
+	node.reached = w.Arrived
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
 	}
@@ -146,8 +152,9 @@ func (n *edgeNode) follow(w *field.Write, place int, seq uint8) {
 	n.needed = n.needed || lost || !n.born
 	if lost {
 		// A lost message may have held any change, and only a new birth says what holds now.
+		n.skipped = n.born
 		for _, d := range n.devices {
-			d.doubt(w, place, sample.Forever)
+			d.doubt(w, place, field.Lost, n.reached)
 		}
 	}
 }
@@ -165,6 +172,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		sp.metrics++
 	}
 	var part *field.Part
+	var history sample.Time
 	payload.eachMetric(func(m metric, err error) {
 		switch {
 		case err != nil:
@@ -186,11 +194,16 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		if part == nil {
 			part = w.Turbine(place, d.turbine)
 		}
-		if part != nil {
-			m.millis = cmp.Or(m.millis, payload.millis)
-			add(w, place, part, &m, birth)
+		if part == nil {
+			return
 		}
+		m.millis = cmp.Or(m.millis, payload.millis)
+		if m.historical {
+			history = max(history, m.time())
+		}
+		add(w, place, part, &m, node.modeOf(&m, birth))
 	})
+	node.reached = cmp.Or(history, node.reached)
 	return nil
 }
 
@@ -263,18 +276,27 @@ func isHousekeeping(name []byte) bool {
 	return false
 }
 
-func add(w *field.Write, place int, part *field.Part, m *metric, birth bool) {
-	r := field.Reading{Time: field.NoTime, Quality: m.quality}
-	if m.millis != 0 {
-		r.Time = sample.Time(min(m.millis, 9e12)) * sample.Millisecond
+func (n *edgeNode) modeOf(m *metric, birth bool) field.Mode {
+	switch {
+	case m.historical && !n.skipped:
+		return field.Replayed
+	case birth && !m.historical:
+		return field.Birth
 	}
+	return field.Live
+}
+
+func (m *metric) time() sample.Time {
+	if m.millis == 0 {
+		return field.NoTime
+	}
+	return sample.Time(min(m.millis, 9e12)) * sample.Millisecond
+}
+
+func add(w *field.Write, place int, part *field.Part, m *metric, mode field.Mode) {
+	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode}
 	if m.null {
 		r.Quality = sample.Bad
-	}
-	if m.historical {
-		r.Mode = field.Replayed
-	} else if birth {
-		r.Mode = field.Birth
 	}
 	if m.valueField == 0 && !m.null {
 		w.AddText(place, part, m.name, r)
@@ -290,7 +312,7 @@ func add(w *field.Write, place int, part *field.Part, m *metric, birth bool) {
 }
 
 // doubt says that the device's report-on-change sensors no longer vouch for their last values.
-func (d *device) doubt(w *field.Write, place int, since sample.Time) {
+func (d *device) doubt(w *field.Write, place int, mode field.Mode, since sample.Time) {
 	var part *field.Part
 	for _, m := range d.byName {
 		if isHousekeeping(m.name) {
@@ -302,13 +324,13 @@ func (d *device) doubt(w *field.Write, place int, since sample.Time) {
 		if part == nil {
 			return
 		}
-		w.Add(place, part, m.name, field.Reading{Mode: field.Doubt, Time: since, Born: d.since})
+		w.Add(place, part, m.name, field.Reading{Mode: mode, Time: since, Born: d.since})
 	}
 }
 
 func (sp *sparkplug) forget(w *field.Write, place int, node *edgeNode, name string) {
 	if d := node.devices[name]; d != nil {
-		d.doubt(w, place, sample.Forever)
+		d.doubt(w, place, field.Doubt, sample.Forever)
 		sp.metrics -= len(d.byName) + 1
 		delete(node.devices, name)
 	}
@@ -325,7 +347,7 @@ func (sp *sparkplug) forgetAll(w *field.Write, place int, node *edgeNode) {
 func (sp *sparkplug) hangUp(w *field.Write, heard sample.Time) {
 	for _, node := range sp.nodes {
 		for _, d := range node.devices {
-			d.doubt(w, 0, heard)
+			d.doubt(w, 0, field.Doubt, heard)
 		}
 	}
 }
