@@ -125,6 +125,31 @@ func TestPublisherStaysWhenEveryEdgeIsUnhealthy(t *testing.T) {
 	})
 }
 
+// An edge that is alone acknowledges nothing. A gateway that had to start again would never get as far as its live samples.
+func TestPublisherIsHeardHoweverMuchIsUnacknowledged(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		p.site.HoldAcks(true)
+		for _, edge := range p.site.Edges {
+			edge.Unhealthy.Store(true)
+		}
+		megabyte := make([]float32, 250_000)
+		for range 70 {
+			start := time.Now()
+			time.Sleep(time.Second)
+			must(p.T, errors.Join(p.AddTable(p.oil, start.Add(time.Millisecond), time.Microsecond, megabyte), p.Flush(time.Now())))
+		}
+		time.Sleep(tenth)
+		if heard := len(p.site.Entries(1)); heard != 70 || p.site.Opens() != 1 {
+			p.Fatalf("the edge has had %d batches of 70, in %d sessions", heard, p.site.Opens())
+		}
+		p.site.HoldAcks(false)
+		time.Sleep(2 * time.Second)
+		if s := p.Status(); s.Acknowledged != s.Flushed || len(p.site.Entries(1)) != 140 {
+			p.Errorf("it has not sent all again: %+v", s)
+		}
+	})
+}
+
 func TestPublisherMovesSlowlyWhenNothingIsAcknowledged(t *testing.T) {
 	withProbe(t, PublishOptions{}, func(p *probe) {
 		p.send(time.Second)

@@ -249,7 +249,8 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		return sinkError(err)
 	}
 	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: now, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
-	if err := g.sink.Add(ctx, g.name, e, g.window.add(b.Span, len(body))); err != nil {
+	keeping, kept := g.window.add(ctx, b.Span, len(body))
+	if err := g.sink.Add(keeping, g.name, e, kept); err != nil {
 		return sinkError(err)
 	}
 	if stray != nil {
@@ -289,7 +290,8 @@ func (g *gateway) beat() {
 	}
 	g.told.Store(int64(now))
 	g.out = s.Append(g.out[:0])
-	if now-sample.Time(g.heard.Load()) > sample.Time(patience) || g.send(g.out) != nil {
+	hasGoneQuiet := now-sample.Time(g.heard.Load()) > sample.Time(patience)
+	if hasGoneQuiet || g.window.needsResend() || g.send(g.out) != nil {
 		g.conn.Close()
 	}
 }

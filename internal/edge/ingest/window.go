@@ -17,11 +17,16 @@ const (
 	replayAge   = 2 * sample.Second
 	// replayPatience is how long acknowledgements may stand still before a replay goes on regardless.
 	replayPatience = 500 * time.Millisecond
-	// maxUnacked ends a connection. Its gateway keeps the batches.
-	maxUnacked = 64 << 20
+	// An edge stops looking for a second disk for a connection's batches when they come to maxUnacked,
+	// or none has found one for keepPatience. Their gateway still has them.
+	maxUnacked   = 64 << 20
+	keepPatience = 20 * time.Second
 )
 
 // window counts a connection's batches that have been kept, in their order. It is safe for concurrent use.
+//
+// An edge that is alone can keep nothing, and must still hear its gateways for as long as that lasts. So the window
+// lapses: it forgets its batches, takes more, and acknowledges none. Once one is kept, the gateway must start again.
 type window struct {
 	room chan struct{}
 
@@ -31,6 +36,10 @@ type window struct {
 	waiting []*unacked
 	bytes   int
 	moved   time.Time // When acked last rose, or a batch began to wait.
+	// keeping ends when the waiting batches are forgotten.
+	keeping            context.Context
+	forget             context.CancelFunc
+	lapsed, keepsAgain bool
 }
 
 type unacked struct {
@@ -39,10 +48,17 @@ type unacked struct {
 	kept  bool
 }
 
-// add lists the next batch, and returns what to call once it is kept.
-func (w *window) add(span sample.Span, bytes int) (kept func()) {
+// add lists the next batch of a connection. It returns for how long to try to keep that, and what to call once it is kept.
+func (w *window) add(connection context.Context, span sample.Span, bytes int) (keeping context.Context, kept func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.bytes > maxUnacked || len(w.waiting) > 0 && time.Since(w.moved) > keepPatience {
+		w.forget()
+		w.keeping, w.waiting, w.bytes, w.lapsed = nil, nil, 0, true
+	}
+	if w.keeping == nil {
+		w.keeping, w.forget = context.WithCancel(connection)
+	}
 	if len(w.waiting) == 0 {
 		w.moved = time.Now()
 	}
@@ -51,11 +67,11 @@ func (w *window) add(span sample.Span, bytes int) (kept func()) {
 	}
 	batch := &unacked{end: span.To, bytes: bytes}
 	w.waiting, w.bytes = append(w.waiting, batch), w.bytes+bytes
-	return func() {
+	return w.keeping, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		batch.kept = true
-		for len(w.waiting) > 0 && w.waiting[0].kept {
+		batch.kept, w.keepsAgain = true, w.lapsed
+		for !w.lapsed && len(w.waiting) > 0 && w.waiting[0].kept {
 			w.acked++
 			w.safe.To = w.waiting[0].end
 			w.bytes -= w.waiting[0].bytes
@@ -69,6 +85,13 @@ func (w *window) state() (acked, bytes int, moved time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.acked, w.bytes, w.moved
+}
+
+// needsResend reports whether the edge could now keep the batches that it has forgotten.
+func (w *window) needsResend() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.keepsAgain
 }
 
 // start returns where the first batch began, or sample.Forever if there has been none.
@@ -90,10 +113,7 @@ func (w *window) admit(ctx context.Context, span sample.Span) error {
 	for {
 		_, bytes, moved := w.state()
 		wait := replayPatience - time.Since(moved)
-		switch {
-		case bytes > maxUnacked:
-			return ErrNotReady
-		case bytes < replayBytes || span.To > sample.Now()-replayAge || wait <= 0:
+		if bytes < replayBytes || span.To > sample.Now()-replayAge || wait <= 0 {
 			return nil
 		}
 		select {
