@@ -119,3 +119,35 @@ func TestAReviewOutlastsAllThatTheFarmSendsLater(t *testing.T) {
 		}
 	})
 }
+
+func TestAPendingAlertIsToldOfAtOnceAndOnlyOnce(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		hook := r.listen(api.HookAlertRaised, api.HookAlertConfirmed, api.HookAlertCleared)
+		rule, f := r.rule(oilRule), r.connected(1)
+		scope := r.alert(rule, 1, 1, sample.Now())
+		pending := *scope.Alert
+		pending.Snapshot, pending.Standing = "", records.Provisional
+		ended := pending
+		ended.Cleared = pending.Time + sample.Second
+		committed := ended
+		committed.Snapshot = scope.Alert.Snapshot
+		confirmed := committed
+		confirmed.Rev, confirmed.Standing = 1, records.Confirmed
+
+		var want []string
+		for _, step := range []struct {
+			alert records.Alert
+			event []string
+		}{
+			{pending, []string{api.HookAlertRaised}}, {pending, nil}, {ended, []string{api.HookAlertCleared}}, {pending, nil},
+			{committed, nil}, {confirmed, []string{api.HookAlertConfirmed}},
+		} {
+			f.send(records.Up{Alerts: []records.Alert{step.alert}})
+			f.wait(2 * time.Second)
+			want = append(want, step.event...)
+			if got := eventsOf(hook.about(scope)); !slices.Equal(got, want) {
+				r.Fatalf("after %+v: got %v, want %v", step.alert, got, want)
+			}
+		}
+	})
+}

@@ -117,7 +117,9 @@ func supersedes(a, old *records.Alert) bool {
 	if (a.Snapshot == "") != (old.Snapshot == "") {
 		return a.Snapshot != ""
 	}
-	return a.Rev > old.Rev
+	// A farm without a quorum can't count a change, but it can tell of an end.
+	hasEnded := a.Rev == old.Rev && a.Cleared != 0 && old.Cleared == 0
+	return a.Rev > old.Rev || hasEnded
 }
 
 // newRow makes an alert's row, in place of the one that it had while pending, if any.
@@ -125,7 +127,7 @@ func supersedes(a, old *records.Alert) bool {
 func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, error) {
 	now := sample.Now()
 	began := min(max(a.Time, a.Raised-lateDetector), now)
-	row := &index.Row{Received: now, Recovered: a.Resent}
+	row := &index.Row{Received: now, Recovered: a.Resent, Early: a.Snapshot == ""}
 	if pending != nil {
 		row.Alert, row.Revisions, row.Review = pending.Alert, pending.Revisions, pending.Review
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)

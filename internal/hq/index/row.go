@@ -33,6 +33,8 @@ type Row struct {
 	// Recovered says that a restore lost the alert, whose webhooks had gone, and the farm sent it again.
 	Recovered bool            `cbor:"21,keyasint,omitempty"`
 	Review    *listing.Review `cbor:"22,keyasint,omitempty"`
+	// Early says that webhooks don't wait for the alert's snapshot id. They do for one that 0.1.0 stored.
+	Early bool `cbor:"30,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
@@ -51,15 +53,16 @@ type Revision struct {
 }
 
 // Committed reports whether there is a row, and its alert has a snapshot id. Until then the
-// alert asks nothing of other farms and sends no webhook, and any record of it is empty.
+// alert asks nothing of other farms, and any record of it is empty.
 func (r *Row) Committed() bool { return r != nil && r.Alert.Snapshot != "" }
 
 // Recorded reports whether the alert has had a record since it was committed or, until then, at all.
 func (r *Row) Recorded() bool { return len(r.Revisions) > 0 && r.Latest().Pending != r.Committed() }
 
-// Announced reports whether the alert's webhook has been queued. That happens once: when
-// it is first both committed and not shelved.
-func (r *Row) Announced() bool { return r.Committed() && (!r.Alert.Shelved || r.ShelvedLate) }
+// Announced reports whether the alert's webhook has been queued. That happens once: when it is first not shelved.
+func (r *Row) Announced() bool {
+	return r != nil && (r.Early || r.Committed()) && (!r.Alert.Shelved || r.ShelvedLate)
+}
 
 // Latest is the newest revision, or a zero one.
 func (r *Row) Latest() Revision {
