@@ -87,11 +87,9 @@ func (b backend) Alert(ctx context.Context, id records.AlertID) (web.Alert, erro
 	}
 	b.replica.mu.RLock()
 	defer b.replica.mu.RUnlock()
-	if alert := b.replica.State.Alerts[id]; alert != nil && !alert.Trial {
-		return shown(alert), nil
-	}
-	if pending, ok := b.replica.pending[id]; ok {
-		return pending.Alert, nil
+	committed, p := b.replica.State.Alerts[id], b.replica.pending[id]
+	if committed != nil && !committed.Trial || p != nil {
+		return shown(committed, p), nil
 	}
 	return web.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", web.ErrNotFound, id)
 }
@@ -102,19 +100,19 @@ func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 	}
 	b.replica.mu.RLock()
 	committed := make([]*state.Alert, 0, len(b.replica.State.Alerts))
-	for _, alert := range b.replica.State.Alerts {
-		if !alert.Trial {
+	for id, alert := range b.replica.State.Alerts {
+		if !alert.Trial && b.replica.pending[id] == nil {
 			committed = append(committed, alert)
 		}
 	}
 	var pending []web.Alert
-	for _, alert := range b.replica.pending {
-		pending = append(pending, alert.Alert)
+	for id, p := range b.replica.pending {
+		pending = append(pending, shown(b.replica.State.Alerts[id], p))
 	}
 	b.replica.mu.RUnlock()
 	return q.Select(func(yield func(web.Alert) bool) {
 		for _, alert := range committed {
-			if !yield(shown(alert)) {
+			if !yield(shown(alert, nil)) {
 				return
 			}
 		}

@@ -24,7 +24,7 @@ const (
 	leaderless, handBack = 3, 10
 	// stranded is how many it takes before an edge does so when it is alone or has just started, and
 	// before it tells headquarters itself.
-	stranded        = 40
+	stranded        = 15
 	manyPatience    = 700 * time.Millisecond
 	longestElection = 4 * time.Second
 )

@@ -164,12 +164,13 @@ func (e *Edge) wire(ctx context.Context) {
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
 	}, e.log)
-	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e})
+	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Unlisted: e.tellUnlisted})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})
 	e.runner.SetPrefixes(e.prefixes)
 	e.sources.SetReader(e.prefixes)
 	e.notices = newNotices(e)
+	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
 	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: e.opts.Settings.HQ, Dial: e.opts.Dial, Farm: uplinkFarm{e}, Log: logger})
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)

@@ -32,7 +32,8 @@ type uplinkFarm struct{ *Edge }
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 
 func (f uplinkFarm) Stranded() bool {
-	unheard := f.unled.Load() > stranded || f.replica.hasStuckNotice()
+	// Leaders that come and go may never commit a notice.
+	unheard := f.unled.Load() > stranded || f.replica.hasNoticeOlderThan(2*adoptAfter)
 	return unheard && slices.Min(slices.Collect(maps.Keys(f.mesh.Statuses()))) == f.name
 }
 
@@ -40,7 +41,7 @@ func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {
 	f.replica.mu.RLock()
 	defer f.replica.mu.RUnlock()
 	for id, p := range f.replica.pending {
-		visit(id, &p.Alert.Alert)
+		visit(id, new(shown(f.replica.State.Alerts[id], p).Alert))
 	}
 }
 

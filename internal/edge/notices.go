@@ -27,14 +27,13 @@ const (
 	adoptMost  = 20_000
 )
 
-// pending is an alert that is shown here, and that the ledger has not committed.
+// pending is an alert, or the end of one, that is shown here and that the ledger has not committed.
 type pending struct {
-	web.Alert
 	notice state.Notice
 	since  time.Time
 }
 
-// notices looks after the alerts that are shown before the ledger has them, as when the farm has no quorum.
+// notices looks after the alerts and ends that are shown before the ledger has them, as when the farm has no quorum.
 // Such an alert must never vanish, so every edge in reach keeps it on disk, and any of them commits it.
 // The ledger takes it as provisional, and has its task judge that time again.
 type notices struct {
@@ -149,9 +148,10 @@ func (n *notices) runSaves(ctx context.Context) {
 }
 
 // runAdoptions commits the alerts that stay pending although the farm has a leader.
+// After a lost quorum that comes before the link is up again, so headquarters never sees an end undone.
 func (n *notices) runAdoptions(ctx context.Context) {
-	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
-		if !n.Led() {
+	for chans.Sleep(ctx, chans.UntilNext(2*mesh.Beat)) {
+		if !n.Led() || !n.replica.hasNoticeOlderThan(adoptAfter) {
 			continue
 		}
 		orphans := n.replica.orphans()
@@ -179,27 +179,50 @@ func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
 	return listeners
 }
 
-// showPending announces the alerts that the ledger has never had.
+// shown returns an alert as people see it. Either the ledger's record or the notice may be nil.
+func shown(committed *state.Alert, p *pending) (alert web.Alert) {
+	if committed != nil {
+		alert = web.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved}
+	} else {
+		alert.Alert = p.notice.Alert
+	}
+	if p != nil && p.notice.Finding.Ended != 0 && alert.Cleared == 0 {
+		alert.Cleared, alert.Unchecked = p.notice.Finding.Ended, false
+	}
+	return alert
+}
+
+// showPending announces the alerts and ends that are new here.
 func (r *replica) showPending(list []state.Notice) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, notice := range list {
 		id := notice.Alert.ID()
-		if r.pending[id] != nil || r.State.Knows(id) {
+		committed, old := r.State.Alerts[id], r.pending[id]
+		addsNothing := old != nil && (old.notice.Finding.Ended != 0 || notice.Finding.Ended == 0)
+		if addsNothing || r.State.Has(&notice) {
 			continue
 		}
-		r.pending[id] = &pending{Alert: web.Alert{Alert: notice.Alert}, notice: notice, since: time.Now()}
-		r.feed.Publish(nil, r.pending[id].Alert)
+		var before *web.Alert
+		if committed != nil || old != nil {
+			before = new(shown(committed, old))
+		}
+		next := &pending{notice: notice, since: time.Now()}
+		if old != nil {
+			next = new(*old)
+			next.notice.Finding.Ended = notice.Finding.Ended
+		}
+		r.pending[id] = next
+		r.feed.Publish(before, shown(committed, next))
 		chans.Signal(r.pendingChanged)
 	}
 }
 
-// hasStuckNotice reports whether an alert has long been pending. Leaders that come and go may never commit it.
-func (r *replica) hasStuckNotice() bool {
+func (r *replica) hasNoticeOlderThan(age time.Duration) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, p := range r.pending {
-		if time.Since(p.since) > 2*adoptAfter {
+		if time.Since(p.since) >= age {
 			return true
 		}
 	}
@@ -234,7 +257,7 @@ func (r *replica) orphans() (list []state.Notice) {
 	defer r.mu.Unlock()
 	for id, p := range r.pending {
 		switch {
-		case r.State.Knows(id):
+		case r.State.Has(&p.notice):
 			delete(r.pending, id)
 			chans.Signal(r.pendingChanged)
 		case time.Since(p.since) >= adoptAfter:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -107,24 +108,22 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.changed(changes)
 }
 
-func shown(a *state.Alert) web.Alert {
-	return web.Alert{Alert: a.Alert, State: a.State, Revision: a.Revision, Saved: a.Saved}
-}
-
+// announce publishes a change of the ledger's, and drops the notice that it has caught up with.
 func (r *replica) announce(change state.AlertChange) {
+	var p *pending
+	if len(r.pending) > 0 { // An id is a hash.
+		p = r.pending[change.After.ID()]
+	}
 	var before *web.Alert
-	if change.Before != nil {
-		before = new(shown(change.Before))
-	} else if len(r.pending) > 0 {
-		id := change.After.ID()
-		if pending, ok := r.pending[id]; ok {
-			before = &pending.Alert
-			delete(r.pending, id)
-			chans.Signal(r.pendingChanged)
-		}
+	if change.Before != nil || p != nil {
+		before = new(shown(change.Before, p))
+	}
+	if p != nil && change.After.Has(&p.notice) {
+		delete(r.pending, change.After.ID())
+		chans.Signal(r.pendingChanged)
 	}
 	if r.current.Load() {
-		r.feed.Publish(before, shown(change.After))
+		r.feed.Publish(before, shown(change.After, p))
 	}
 }
 
@@ -182,8 +181,16 @@ func (e *Edge) Read(f func(*state.State)) {
 	f(e.replica.State)
 }
 
-// Commit returns once the ledger has applied a command here.
+// Commit returns once the ledger has applied a command here. It soon gives up while there
+// is no leader, since its callers then have work of their own. The command may be applied all the same.
 func (e *Edge) Commit(ctx context.Context, c state.Command) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for chans.Sleep(ctx, 2*mesh.Beat) && e.unled.Load() == 0 {
+		}
+		cancel()
+	}()
 	return e.ledger.Commit(ctx, entryOf(c))
 }
 

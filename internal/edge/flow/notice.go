@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,59 +12,56 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// showAfter is how long an alert waits for the ledger before it is announced anyway.
+// showAfter is how long an alert, or its end, waits for the ledger before it is announced anyway.
 const showAfter = 500 * sample.Millisecond
 
-// raised is the alerts that front runs have lately found, oldest first.
-type raised struct {
+// news is the tasks whose alerts have lately changed, oldest first.
+type news struct {
 	wake chan struct{}
 
 	mu   sync.Mutex
-	list []fresh
+	list []change
 }
 
-type fresh struct {
+type change struct {
 	task *task
-	id   records.AlertID
-	state.Finding
+	at   sample.Time
 }
 
-func (r *raised) add(t *task, findings []*finding) {
+func (n *news) add(t *task) {
 	if t.rule.Trial {
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, f := range findings {
-		r.list = append(r.list, fresh{t, f.id, f.Finding})
-	}
-	chans.Signal(r.wake)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.list = append(n.list, change{t, sample.Now()})
+	chans.Signal(n.wake)
 }
 
-// due takes the alerts that have waited long enough, and returns when the next will have.
-func (r *raised) due(now sample.Time) (due []fresh, next sample.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n := slices.IndexFunc(r.list, func(f fresh) bool { return f.Found+showAfter > now })
-	if n < 0 {
-		due, r.list = r.list, nil
+// due takes the changes that have waited long enough, and returns when the next will have.
+func (n *news) due(now sample.Time) (due []change, next sample.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	count := slices.IndexFunc(n.list, func(c change) bool { return c.at+showAfter > now })
+	if count < 0 {
+		due, n.list = n.list, nil
 		return due, 0
 	}
-	due, r.list = r.list[:n], r.list[n:]
-	return due, r.list[0].Found + showAfter
+	due, n.list = n.list[:count], n.list[count:]
+	return due, n.list[0].at + showAfter
 }
 
-// runNotices announces the alerts that the ledger has not committed in time.
+// runNotices announces what the ledger has not committed in time.
 func (r *Runner) runNotices() {
 	const together = 20 * sample.Millisecond
 	for {
 		select {
 		case <-r.ctx.Done():
 			return
-		case <-r.raised.wake:
+		case <-r.news.wake:
 		}
 		for {
-			due, next := r.raised.due(sample.Now())
+			due, next := r.news.due(sample.Now())
 			if notices := r.uncommitted(due); len(notices) > 0 {
 				r.farm.Show(notices)
 			}
@@ -74,28 +72,72 @@ func (r *Runner) runNotices() {
 	}
 }
 
-func (r *Runner) uncommitted(due []fresh) (notices []state.Notice) {
-	if len(due) == 0 {
-		return nil
-	}
-	r.farm.Read(func(farm *state.State) {
-		for _, f := range due {
-			entry := farm.Tasks[f.Slot]
-			if farm.Alerts[f.id] != nil || entry == nil || !entry.Span.Has(f.Time) || f.task.hasDropped(f.id) {
-				continue
-			}
-			line := farm.Lines[f.Slot.Line]
-			f.Standing = records.Provisional
-			notices = append(notices, state.Notice{Finding: f.Finding, Alert: f.Alert(farm.Farm, farm.Rules[line.At(f.Time)], line.DataFrom)})
+func (r *Runner) uncommitted(due []change) (notices []state.Notice) {
+	looked, led := map[*task]bool{}, r.farm.Led()
+	for _, c := range due {
+		if looked[c.task] {
+			continue
 		}
-	})
+		looked[c.task] = true
+		r.farm.Read(func(farm *state.State) {
+			some, more := c.task.notices(farm, led)
+			notices = append(notices, some...)
+			if more {
+				r.news.add(c.task)
+			}
+		})
+	}
 	return notices
 }
 
-// hasDropped reports whether a review has found that an alert of the front was not to be, or the task has
-// stopped. It may then have worked on stale input, and its successor finds all that is true.
-func (t *task) hasDropped(id records.AlertID) bool {
+// notices returns the alerts and ends that are due to be shown, and reports whether an end may yet become so.
+func (t *task) notices(farm *state.State, led bool) (notices []state.Notice, more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.stopped || t.front == nil || t.front.changed[id] == nil || t.front.changed[id].absent
+	entry, now := farm.Tasks[t.slot], sample.Now()
+	if t.stopped || t.front == nil || entry == nil {
+		return nil, false // It may have worked on stale input, and its successor finds all that is true.
+	}
+	maps.DeleteFunc(t.shown, func(id records.AlertID, _ bool) bool { return t.front.changed[id] == nil })
+	line := farm.Lines[t.slot.Line]
+	for id, f := range t.front.changed {
+		have := farm.Alerts[id]
+		shownEnded, shown := t.shown[id]
+		isOver := shownEnded || have != nil && have.Cleared != 0
+		isNew := have == nil && !shown
+		if isOver || isNew && (f.absent || !entry.Span.Has(f.Time) || f.Found+showAfter > now) {
+			continue
+		}
+		ended := t.endOf(f, led)
+		if ended != 0 && !t.mayShowEnd(ended, now) {
+			ended, more = 0, true
+		}
+		if !isNew && ended == 0 {
+			continue
+		}
+		t.shown[id] = ended != 0
+		found := f.Finding
+		found.Standing, found.Ended = records.Provisional, ended
+		notices = append(notices, state.Notice{Finding: found, Alert: found.Alert(farm.Farm, farm.Rules[line.At(f.Time)], line.DataFrom)})
+	}
+	return notices, more
+}
+
+// endOf returns when an alert's fault had passed, or zero. Only the ledger can withdraw one that
+// a review has not found. Without a leader, that is over once its key has no episode.
+func (t *task) endOf(f *finding, led bool) sample.Time {
+	if !f.absent {
+		return f.Ended
+	}
+	if led || len(t.front.open[f.Key]) > 0 || t.front.done <= f.Time {
+		return 0
+	}
+	return max(f.Time, t.front.done-showAfter)
+}
+
+// mayShowEnd reports whether the ledger has had its time, and this edge has all the input that ended an episode.
+// People are not told that a fault has passed on the word of only part of a farm.
+func (t *task) mayShowEnd(ended, now sample.Time) bool {
+	ending := t.bearsOn(ended, ended)
+	return ended+showAfter <= now && !t.front.holes.lostIn(ending) && !t.outdated(ending)
 }

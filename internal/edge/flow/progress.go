@@ -99,11 +99,11 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			entry := farm.Tasks[t.slot]
-			if t.stopped || entry == nil || entry.OwnedAt != t.ownedAt || entry.Owner != r.self || !farm.View.Works(r.self, progress.As) {
-				// It runs here only while the farm has no leader, and its alerts go out as notices.
-				if t.front != nil {
-					t.front.forgetHoles()
-				}
+			if t.stopped || entry == nil || entry.OwnedAt != t.ownedAt {
+				return
+			}
+			if entry.Owner != r.self || !farm.View.Works(r.self, progress.As) {
+				r.lookAsStandIn(t, farm)
 				return
 			}
 			before, held := len(diff.findings), diff.heldUntil
@@ -144,6 +144,17 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged) == 0 && t.reviewing.Empty() {
 		t.front = nil
 	}
+}
+
+// lookAsStandIn is look for a task that runs here only while the farm has no leader. Its alerts go out as notices.
+func (r *Runner) lookAsStandIn(t *task, farm *state.State) {
+	if t.reviewed != nil {
+		r.takeReview(t, farm)
+	}
+	if t.front != nil {
+		t.front.forgetHoles()
+	}
+	r.startReview(t, farm)
 }
 
 // lookAgain has the spans reviewed whose samples may have come into reach.

@@ -226,6 +226,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	t.pause = min(max(2*t.pause, firstPause), longestPause)
 	t.reviewAt = time.Now().Add(t.pause + v.took)
 	r.unsecured.add(t)
+	r.news.add(t)
 	r.sealer.poke()
 }
 

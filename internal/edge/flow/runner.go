@@ -44,7 +44,7 @@ type Farm interface {
 	// Fetch is source.Stages.Fetch, and Secure is keep.Keeper.Secure.
 	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
 	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) (lateAt uint64, err error)
-	// Show announces alerts that the ledger is slow to commit.
+	// Show announces alerts, and ends of alerts, that the ledger is slow to commit.
 	Show(notices []state.Notice)
 }
 
@@ -67,7 +67,7 @@ type Runner struct {
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
-	raised             raised
+	news               news
 	stalls             stalls
 	// unanswered says that the last commit failed, and so may yet be applied. runProgress owns it.
 	unanswered bool
@@ -86,7 +86,7 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
 		fetches: make(chan struct{}, 16), reviews: make(chan struct{}, 2), stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
-	r.raised.wake = make(chan struct{}, 1)
+	r.news.wake = make(chan struct{}, 1)
 	r.sealer = newSealer(r)
 	r.placed.Store(&placement{})
 	return r
@@ -151,16 +151,20 @@ func compareSlots(a, b state.Slot) int {
 
 // Follow tells the tasks of what the ledger has listed as late since the last call.
 func (r *Runner) Follow(farm *state.State) {
-	listed := farm.LateAfter(r.seen.Load())
+	r.Doubt(farm.LateAfter(r.seen.Load()))
+	r.seen.Store(farm.LateAt)
+	r.sealer.poke()
+}
+
+// Doubt has the tasks judge some late spans again.
+func (r *Runner) Doubt(listed []state.Late) {
 	var doubting []*task
 	for _, t := range r.placed.Load().list {
 		if len(listed) > 0 && t.doubt(listed) {
 			doubting = append(doubting, t)
 		}
 	}
-	r.seen.Store(farm.LateAt)
 	r.stirred.add(doubting...)
-	r.sealer.poke()
 }
 
 // taskSet is the tasks that one of the runner's loops should look at.

@@ -71,6 +71,8 @@ type task struct {
 	lookedAt, lookPause sample.Time
 	// staleThrough is the end of the last late span that the front's outputs lack.
 	staleThrough sample.Time
+	// shown has the front's alerts of which it has given notice, and says whether that had their end.
+	shown map[records.AlertID]bool
 
 	securing
 }
@@ -86,7 +88,7 @@ func newTask(farm *state.State, slot state.Slot) *task {
 	entry, line := farm.Tasks[slot], farm.Lines[slot.Line]
 	rule, cat := farm.RuleOf(entry.Watch)
 	condition := &rule.Plan.Condition
-	t := &task{until: entry.Span.To, spec: spec{
+	t := &task{until: entry.Span.To, shown: map[records.AlertID]bool{}, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
 		warmUp: condition.WarmUp(),
 	}}
@@ -240,8 +242,10 @@ func (r *Runner) advance(t *task) {
 	}
 	raised, changed := t.front.advance()
 	if len(raised) > 0 {
-		r.raised.add(t, raised)
 		r.unsecured.add(t)
+	}
+	if changed {
+		r.news.add(t)
 	}
 	reachedDoubt := len(t.dirty) > 0 && t.reviewing.Empty() && t.front.done > t.dirty[0].From && !time.Now().Before(t.reviewAt)
 	if changed || reachedDoubt {

@@ -69,6 +69,7 @@ const (
 	SourceFetch
 	SourcePull
 	Notices
+	Unlisted
 	Inspect
 	Probe
 	Refusals

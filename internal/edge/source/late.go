@@ -49,7 +49,11 @@ func (s *Stages) runReports(ctx context.Context) {
 		table, number := s.table, s.reports
 		s.mu.Unlock()
 		if table == nil || !s.Ledger.Led() {
-			late = s.sift(late)
+			unlisted := s.sift(nil)
+			for _, one := range unlisted {
+				late = keep.AddLate(late, one)
+			}
+			s.Unlisted(unlisted)
 			continue
 		}
 		var reported map[string]state.Audited
@@ -66,6 +70,8 @@ func (s *Stages) runReports(ctx context.Context) {
 		if s.Ledger.Commit(try, state.Command{Report: report}) == nil {
 			late = nil
 			s.noteReported(number)
+		} else {
+			s.Unlisted(late)
 		}
 		cancel()
 	}

@@ -55,7 +55,7 @@ func story(t *testing.T, play func(f *farm)) {
 		world := memnet.New(1)
 		for _, edge := range edges {
 			m := edgetest.NewMachine(t, world, edge, vfs.NewCrashableMem())
-			stages := source.New(source.Options{Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Ledger: f})
+			stages := source.New(source.Options{Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Ledger: f, Unlisted: func([]state.Late) {}})
 			stages.SetReader(f)
 			m.Arrived = stages.Arrived
 			f.machines[edge], f.stages[edge] = m, stages

@@ -50,6 +50,8 @@ type Options struct {
 	Mesh   *mesh.Mesh
 	Keeper *keep.Keeper
 	Ledger Ledger
+	// Unlisted is given what comes late while there is no leader to list it.
+	Unlisted func([]state.Late)
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.

@@ -56,6 +56,9 @@ func (a *Alert) Differs(f *Finding) bool {
 		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without)
 }
 
+// Has reports whether a notice of the alert would add nothing to it.
+func (a *Alert) Has(n *Notice) bool { return n.Finding.Ended == 0 || a.Cleared != 0 }
+
 func (a *Alert) take(f *Finding, now sample.Time) {
 	a.Standing, a.StandingReason = f.Standing, f.reason()
 	if f.Standing == records.Withdrawn {

@@ -87,7 +87,7 @@ func (f *Finding) reason() string {
 	return ""
 }
 
-// Notice is an alert that was shown before the ledger had it. Any edge can commit it.
+// Notice is an alert, or the end of one, that was shown before the ledger had it. Any edge can commit it.
 type Notice struct {
 	Finding Finding
 	Alert   records.Alert
@@ -95,7 +95,7 @@ type Notice struct {
 
 // NoticeOf makes a notice again from the alert that it showed.
 func NoticeOf(a *records.Alert) Notice {
-	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Standing: a.Standing, Without: a.Without}
+	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Ended: a.Cleared, Standing: a.Standing, Without: a.Without}
 	return Notice{Finding: f, Alert: *a}
 }
 
@@ -202,16 +202,27 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	}
 }
 
-// notice commits an alert that has been shown, unless it is known, and has its task judge that time again.
+// notice commits what has been shown, unless it is known, and has the alert's task judge that time again.
 func (a *applier) notice(n *Notice) {
-	if a.Config == nil || a.Knows(n.Alert.ID()) {
+	if a.Config == nil || a.Has(n) {
 		return
 	}
 	f := n.Finding
+	if have := a.Alerts[n.Alert.ID()]; have != nil {
+		a.revise(have.ID(), func(alert *Alert) {
+			alert.Ended = f.Ended
+			alert.showEnd()
+		})
+		a.doubt(have.Slot, f.Ended)
+		return
+	}
 	if slot, ok := a.slotOf(&n.Alert); ok {
 		f.Slot, f.Standing = slot, records.Provisional
 		a.find(a.Tasks[slot], &f)
 		a.doubt(slot, f.Time)
+		if f.Ended != 0 {
+			a.doubt(slot, f.Ended)
+		}
 		return
 	}
 	// Its edge was cut off, and went on with a rule that had been changed.
@@ -228,9 +239,13 @@ func (a *applier) notice(n *Notice) {
 	alert.StandingReason = "It was raised by a machine that was cut off, under a version of the rule that was no longer in force."
 }
 
-// Knows reports whether the ledger has ever committed an alert that an edge could still show as pending.
-func (s *State) Knows(id records.AlertID) bool {
-	return s.Alerts[id] != nil || s.Forgotten[id] != 0
+// Has reports whether the ledger has, or has had, all that a notice says.
+func (s *State) Has(n *Notice) bool {
+	id := n.Alert.ID()
+	if alert := s.Alerts[id]; alert != nil {
+		return alert.Has(n)
+	}
+	return s.Forgotten[id] != 0
 }
 
 // slotOf finds the task that judges an alert's rule, key and time.

@@ -120,7 +120,7 @@ func (s *session) number(meaning unsaved) uint64 {
 
 // sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
 func (s *session) sendAlerts(ctx context.Context) error {
-	var told map[records.AlertID]bool // The pending ones that have been sent.
+	var told map[records.AlertID]sample.Time // The pending ones that have been sent, with their ends.
 	for {
 		var fresh, revised []records.Alert
 		var shelves []records.Shelf
@@ -145,10 +145,15 @@ func (s *session) sendAlerts(ctx context.Context) error {
 			}
 			s.newCuts = true
 		})
-		pending := map[records.AlertID]bool{}
+		pending := map[records.AlertID]sample.Time{}
 		s.Farm.Pending(func(id records.AlertID, alert *records.Alert) {
-			if pending[id] = true; !told[id] {
+			pending[id] = alert.Cleared
+			end, sent := told[id]
+			switch {
+			case !sent && alert.Snapshot == "":
 				fresh = append(fresh, *alert)
+			case end != alert.Cleared:
+				revised = append(revised, *alert)
 			}
 		})
 		told = pending

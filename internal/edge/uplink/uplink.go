@@ -27,7 +27,7 @@ type Farm interface {
 	Stranded() bool
 	// Read calls f with the ledger's state, which f must not keep.
 	Read(f func(*state.State))
-	// Pending calls f with each alert that the farm shows, and the ledger has not committed.
+	// Pending calls f with each alert that the farm shows, and of which the ledger has not committed the start or the end.
 	Pending(f func(records.AlertID, *records.Alert))
 	Commit(ctx context.Context, c state.Command) error
 	// Pull takes a span from its recorder, in at least some edition.

@@ -24,7 +24,7 @@ func severityOf(a api.Alert) plan.Severity {
 	return plan.Severity(slices.Index([]string{"none", "warn", "alert", "critical"}, a.Severity))
 }
 
-// awaitsQuorum reports whether an alert's farm can't yet commit it, nor anything that becomes of it.
+// awaitsQuorum reports whether an alert's farm can't yet commit it.
 func (r *run) awaitsQuorum(a api.Alert) bool { return a.Snapshot == "" && !r.hasQuorum(a.Farm) }
 
 func (a *audit) checkAlerts() {
@@ -198,7 +198,7 @@ func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong
 		wrong = append(wrong, fmt.Sprintf("promise 8, value: %s has the value %v, and the samples kept give %v%s", a.describe(got), float64(got.Value), want.Value, want.why))
 	}
 	hasEnded := want.Until < a.horizon-5*second
-	if hasEnded && got.Active && !got.Unchecked && !a.awaitsQuorum(got) {
+	if hasEnded && got.Active && !got.Unchecked {
 		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s is active, and its episode ended at %s", a.describe(got), a.when(want.Until)))
 	}
 	endedEarly := !got.Active && got.ClearedBy == "" && sample.Time(got.Cleared) < min(want.Until, a.horizon)-second

@@ -46,11 +46,14 @@ type history struct {
 	first api.Alert
 	// When it was first seen at its farm and at headquarters, and there as saved.
 	atFarm, atHQ, saved sample.Time
-	snapshot            string
-	revision            int      // The highest that any machine has shown.
-	completeAt          api.Time // Its time when it was first shown complete.
-	partial             bool
-	vouched             bool // It was shown as confirmed, with no input that it was judged without.
+	// clearedAtFarm is when it was first seen cleared there. revivedAtHQ says that headquarters showed it cleared, and then active.
+	clearedAtFarm            sample.Time
+	clearedAtHQ, revivedAtHQ bool
+	snapshot                 string
+	revision                 int      // The highest that any machine has shown.
+	completeAt               api.Time // Its time when it was first shown complete.
+	partial                  bool
+	vouched                  bool // It was shown as confirmed, with no input that it was judged without.
 }
 
 // feeds follows the live feed of every machine.
@@ -99,6 +102,11 @@ func (f *feeds) see(atHQ bool, a api.Alert) {
 	note(&h.atFarm, !atHQ)
 	note(&h.atHQ, atHQ)
 	note(&h.saved, atHQ && a.Revision > 0)
+	note(&h.clearedAtFarm, !atHQ && !a.Active)
+	if atHQ {
+		h.revivedAtHQ = h.revivedAtHQ || h.clearedAtHQ && a.Active
+		h.clearedAtHQ = !a.Active
+	}
 	if h.snapshot == "" {
 		h.snapshot = a.Snapshot
 	} else if a.Snapshot != "" && a.Snapshot != h.snapshot {

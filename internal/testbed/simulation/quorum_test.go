@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -45,4 +47,82 @@ func TestShortBlackoutIsNobodysSilence(t *testing.T) {
 	s := small(rule{name: "hardly silent", text: "read wind speed | group by turbine | alert if silent for 1s"})
 	s.add(fault{kind: blackout, at: 10 * second, length: 2200 * milli, farm: 1})
 	play(t, s, nil, standing(0))
+}
+
+// part keeps each edge of a farm from all the others. Gateways and the link still reach them.
+func (s *script) part(at, length sample.Time) {
+	for machine := 1; machine < s.edges; machine++ {
+		s.add(fault{kind: isolate, at: at, length: length, farm: 1, machine: machine})
+	}
+}
+
+// withoutQuorum are ways to lose it from 5 s on, for a length of time.
+var withoutQuorum = map[string]func(s *script, length sample.Time){
+	"all parted": func(s *script, length sample.Time) { s.part(5*second, length) },
+	"one survivor": func(s *script, length sample.Time) {
+		s.add(fault{kind: powerOff, at: 5 * second, length: length, farm: 1, machine: 1}, fault{kind: powerOff, at: 5 * second, length: length, farm: 1, machine: 2})
+	},
+	"two of four": func(s *script, length sample.Time) {
+		s.edges = 4
+		s.add(fault{kind: pause, at: 5 * second, length: length, farm: 1, machine: 1}, fault{kind: pause, at: 5 * second, length: length, farm: 1, machine: 2})
+	},
+}
+
+// The first alerts are committed before the quorum goes, and the others are pending.
+func TestAlertsClearWithoutAQuorum(t *testing.T) {
+	for name, lose := range withoutQuorum {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			lose(s, 40*second)
+			s.trip(rawLimit, 1, 0, 2*second)
+			s.events[0].For = 6 * second
+			s.trip(rawLimit, 1, 0, 20*second)
+			play(t, s, func(r *run) {
+				r.at(34*second, func() {
+					atHQ := r.list(r.groups[0])
+					if len(atHQ) != 6 || slices.ContainsFunc(atHQ, func(a api.Alert) bool { return a.Active }) {
+						r.Errorf("after both faults have passed, headquarters shows %+v", atHQ)
+					}
+				})
+			}, func(r *run) {
+				completeAlerts(6)(r)
+				for _, a := range r.alerts {
+					h := r.feeds.alerts[a.ID]
+					if late := h.clearedAtFarm - sample.Time(a.Cleared); h.clearedAtFarm == 0 || late > second || h.revivedAtHQ {
+						r.Errorf("%s was shown cleared after %.3f s, and active again at headquarters: %t", r.describe(a), late.Seconds(), h.revivedAtHQ)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestBacklogIsJudgedWithoutAQuorum(t *testing.T) {
+	for name, lose := range withoutQuorum {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit, rolling)
+			lose(s, 70*second)
+			s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 15 * second, For: 25 * second}}
+			s.trip(rawLimit, 1, 0, 20*second)
+			s.trip(rolling, 1, 0, 20*second)
+			play(t, s, nil, func(r *run) {
+				completeAlerts(6)(r)
+				for _, a := range r.alerts {
+					if shown := r.feeds.alerts[a.ID].atFarm; shown > r.origin+44*second {
+						r.Errorf("%s was shown at %s", r.describe(a), r.when(shown))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAlertsSoonGoOnWhenEveryEdgeIsAlone(t *testing.T) {
+	s := small(flapper)
+	s.part(5*second, 25*second)
+	s.trip(flapper, 1, 0, 5*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(30)(r)
+		r.wantShownWithin(3 * second)
+	})
 }
