@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -67,10 +68,27 @@ func (c *checker) checkDerived(subject any, a *alert, d *download) {
 		}
 		c.derived.Add(int64(len(t.points)))
 		if stream.Step == len(run.Steps) && stream.Key == a.Key && !run.Silent() {
-			i := sort.Search(len(t.points), func(i int) bool { return t.points[i].Time >= a.time() })
-			if i < len(t.points) && t.points[i].Time == a.time() && t.points[i].Value != float64(a.Value) {
-				c.broken(NoMissingCause, subject, "has the value %v, and its last step has %v then", float64(a.Value), t.points[i].Value)
-			}
+			c.checkValue(subject, a, p, t.points)
 		}
+	}
+}
+
+// checkValue checks that a record's last step gives the alert's value. Late input may change that
+// value, and so each revision has its own. The record of an alert that was withdrawn must show both.
+func (c *checker) checkValue(subject any, a *alert, p *api.Picture, outputs []oracle.Point) {
+	i := sort.Search(len(outputs), func(i int) bool { return outputs[i].Time >= a.time() })
+	if i == len(outputs) || outputs[i].Time != a.time() {
+		return
+	}
+	given := outputs[i].Value
+	same := func(v api.Float) bool { return float64(v) == given || math.IsNaN(float64(v)) && math.IsNaN(given) }
+	recomputed, isLast := p.Provenance.RecomputedValue, p.Alert.Revision == a.picture.Alert.Revision
+	showsBoth := recomputed != nil && same(*recomputed)
+	switch {
+	case a.Standing == api.Withdrawn && showsBoth:
+	case !same(p.Alert.Value):
+		c.broken(NoMissingCause, subject, "has the value %v, and its last step has %v then", float64(p.Alert.Value), given)
+	case isLast && !same(a.Value):
+		c.broken(NoMissingCause, subject, "was last shown with the value %v, and its last step has %v then", float64(a.Value), given)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -108,27 +109,19 @@ func (c *checker) checkEpisodes() {
 			}
 		}
 	}
-	// Where a rule starts reading is the farm's choice, which only an alert's record tells.
-	starts := map[partition]sample.Time{}
 	for _, a := range c.standing() {
 		p := of(a.rule, a.Farm, a.Turbine)
 		if raised[p] == nil {
 			all = append(all, p)
 		}
-		if raised[p] = append(raised[p], a); a.picture != nil {
-			starts[partition{a.rule, a.Farm, 0}] = sample.Time(a.picture.Provenance.DataFrom)
-		}
+		raised[p] = append(raised[p], a)
 	}
 	_ = each(all, func(_ int, p partition) error {
-		start, ok := starts[partition{p.rule, p.farm, 0}]
-		if latest := sample.At(p.rule.InForce); !ok || start > latest {
-			start = latest
-		}
 		expected, got := map[api.Key][]oracle.Alert{}, map[api.Key][]*alert{}
 		for _, a := range raised[p] {
 			expected[a.Key], got[a.Key] = nil, append(got[a.Key], a)
 		}
-		for _, e := range c.evaluate(p, start) {
+		for _, e := range c.evaluate(p, c.readsFrom(p), true) {
 			expected[e.Key] = append(expected[e.Key], e)
 		}
 		for key := range expected {
@@ -154,12 +147,14 @@ func (c *checker) disturbed(r *oracle.Rule, turbine int) bool {
 }
 
 // evaluate returns the alerts that a rule should raise, if it reads what was sent after start.
-func (c *checker) evaluate(p partition, start sample.Time) []oracle.Alert {
+// Without the backlogs, they are those that it can raise while a gateway is cut off.
+func (c *checker) evaluate(p partition, start sample.Time, backlogs bool) []oracle.Alert {
 	run := &oracle.Run{Rule: c.on(p.rule, p.farm), Span: sample.Span{From: start, To: sample.At(c.rec.Ended)}}
 	outputs := map[api.Stream][]oracle.Point{}
+	run.Heard = func(key api.Key) []oracle.Point { return c.sentPoints(run, key, false) }
 	run.Read = func(step int, key api.Key) []oracle.Point {
 		if step == 0 {
-			return c.sentPoints(run, key)
+			return c.sentPoints(run, key, backlogs)
 		}
 		stream := api.Stream{Step: step, Key: key}
 		if outputs[stream] == nil {
@@ -170,16 +165,32 @@ func (c *checker) evaluate(p partition, start sample.Time) []oracle.Alert {
 	return run.Alerts(api.Key{Turbine: p.turbine})
 }
 
-// sentPoints regenerates what a rule could read of one sensor.
-func (c *checker) sentPoints(run *oracle.Run, key api.Key) (points []oracle.Point) {
+// needsBacklog reports whether a rule across turbines raises an alert only with what a cut-off gateway sends later.
+func (c *checker) needsBacklog(a *alert) bool {
+	p := partition{a.rule, a.Farm, 0}
+	without, _ := c.withoutBacklogs.LoadOrStore(p, sync.OnceValue(func() []oracle.Alert { return c.evaluate(p, c.readsFrom(p), false) }))
+	return !slices.ContainsFunc(without.(func() []oracle.Alert)(), func(e oracle.Alert) bool { return e.Key == a.Key && e.Time == a.time() })
+}
+
+// readsFrom returns where a rule starts reading. That is the farm's choice, which only an alert's record tells.
+func (c *checker) readsFrom(p partition) sample.Time {
+	inForce := sample.At(p.rule.InForce)
+	if start, ok := c.starts[partition{p.rule, p.farm, 0}]; ok {
+		return min(start, inForce)
+	}
+	return inForce
+}
+
+// sentPoints regenerates what one sensor sent, with or without what waited for an outage's end.
+func (c *checker) sentPoints(run *oracle.Run, key api.Key, backlogs bool) (points []oracle.Point) {
 	if key.Sensor == 0 {
 		return nil
 	}
-	t, kind := c.model.Turbine(run.Farm.ID, key.Turbine), sample.KindID(key.Kind)
-	protocol := c.protocol(group{t.Farm, t.ID, key.Kind})
+	g := group{run.Farm.ID, key.Turbine, key.Kind}
+	t, kind, protocol := c.model.Turbine(g.farm, g.turbine), sample.KindID(g.kind), c.protocol(g)
 	var late sample.Spans
-	if clocked(run.Rule) {
-		late = c.scripted(group{t.Farm, t.ID, key.Kind}, sim.Outage)
+	if !backlogs {
+		late = c.heldBack(g)
 	}
 	for _, span := range late.Holes(sample.Span{From: max(run.Span.From, sample.At(c.rec.Start)), To: run.Span.To}) {
 		if !run.OnlySilent() || c.model.Wiring().OwnTimes() {
@@ -201,8 +212,8 @@ func (c *checker) sentPoints(run *oracle.Run, key api.Key) (points []oracle.Poin
 func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised []*alert) {
 	c.expected.Add(int64(len(expected)))
 	r, inForce := c.on(p.rule, p.farm), sample.At(p.rule.InForce)
+	leeway := c.leeway(r, p)
 	for _, a := range raised {
-		leeway := c.leeway(r, p, a)
 		i := slices.IndexFunc(expected, func(e oracle.Alert) bool {
 			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-leeway <= a.time() && a.time() <= c.putOff(p, e)+leeway
 		})
@@ -232,8 +243,8 @@ func (c *checker) noCopy(r *rule, farm int, key api.Key, span sample.Span) bool 
 }
 
 // putOff returns the latest time that an alert may have. What was true before its rule came
-// into force is raised when it does. Silence is counted afresh after the farm has lost both
-// copies of its history, since it can't know that nothing was sent then.
+// into force is raised when it does. Silence is counted afresh after a blackout, since the
+// farm can't know that nothing was sent then.
 func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 	if inForce := sample.At(p.rule.InForce); e.Time <= inForce {
 		return inForce + second
@@ -243,27 +254,26 @@ func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 		if test.Check != plan.Silent || test.Severity != e.Severity {
 			continue
 		}
-		for _, lost := range c.twoDown(p.farm, losesMemory) {
-			if lost.From < latest+laggardFor && lost.To+restart > e.Time-test.For {
-				latest = lost.To + restart + test.For
+		for _, f := range c.rec.Faults {
+			if f.Type != story.Blackout || f.Farm != p.farm {
+				continue
+			}
+			if afresh := c.backAfter(f) + laggardFor; lasted(f).From < latest+laggardFor && afresh > e.Time-test.For {
+				latest = afresh + test.For
 			}
 		}
 	}
 	return latest
 }
 
-// leeway is how far an alert's time may be from the oracle's. It is zero unless what the
-// rule read depended on timing: a wrong clock's offset, or a source that it went on without.
-func (c *checker) leeway(r *oracle.Rule, p partition, a *alert) (leeway sample.Time) {
-	if c.clockWrong(p.farm, p.turbine) || clocked(r) && c.befell(p.farm, p.turbine, sim.Outage) {
-		leeway = clockTolerance
+// leeway is how far an alert's time may be from the oracle's. It is zero unless it depends on
+// timing: on a wrong clock's offset, or on which batch was the last to get out before an outage.
+func (c *checker) leeway(r *oracle.Rule, p partition) sample.Time {
+	switch {
+	case c.clockWrong(p.farm, p.turbine):
+		return clockTolerance
+	case r.Silent() && c.befell(p.farm, p.turbine, sim.Outage):
+		return inFlight
 	}
-	if a.picture != nil && clocked(r) {
-		var skipped sample.Spans
-		for _, s := range a.picture.Provenance.Skips {
-			skipped = skipped.Add(spanOf(s.Span))
-		}
-		leeway += skipped.Clip(sample.Span{From: a.time() - halfWindow, To: a.time()}).Len()
-	}
-	return leeway
+	return 0
 }

@@ -69,7 +69,7 @@ func shortExam(t *testing.T) *story.Story {
 }
 
 // longExam fires every step, test and way of clearing of the language, around a gate that
-// closes, a gap, a silence, a reboot, a wrong clock and a death.
+// closes, a gap, a silence, an outage, a reboot, a wrong clock and a death.
 func longExam(t *testing.T) *story.Story {
 	var rules [][2]string
 	for i, text := range []string{
@@ -121,6 +121,8 @@ func longExam(t *testing.T) *story.Story {
 		sim.Event{Type: sim.GridFault, Farm: 1, At: 9 * second},
 		sim.Event{Type: sim.Silence, Farm: 1, Turbine: 5, At: 5 * second, For: 7 * second},
 		sim.Event{Type: sim.Reboot, Farm: 1, Turbine: 6, At: 12 * second},
+		// Its overheating begins while it is cut off, so the rules across turbines must be judged again.
+		sim.Event{Type: sim.Outage, Farm: 1, Turbine: 4, At: 5 * second, For: 12 * second},
 		sim.Event{Type: sim.Clock, Farm: 1, Turbine: 1, At: 20 * second, Value: 3600},
 		sim.Event{Type: sim.Death, Farm: 1, Turbine: 2, At: 25 * second},
 	)

@@ -40,6 +40,9 @@ func losesMemory(f record.Fault) bool {
 	return f.Type == story.Kill || f.Type == story.Wipe || f.Type == story.Blackout
 }
 
+// losesDisk reports whether what a fault's machines had is gone for good.
+func losesDisk(f record.Fault) bool { return f.Type == story.Wipe || stopsMachine(f) && f.To.IsZero() }
+
 // stopsMachine reports whether the others have to go on without a fault's machines.
 func stopsMachine(f record.Fault) bool {
 	return losesMemory(f) || f.Type == story.Pause || f.Type == story.CutOff
@@ -79,6 +82,34 @@ func (c *checker) scripted(g group, types ...sim.Type) (spans sample.Spans) {
 		}
 	}
 	return spans
+}
+
+// heldBack returns the times whose samples a gateway sent only after an outage.
+func (c *checker) heldBack(g group) (spans sample.Spans) {
+	t := c.model.Turbine(g.farm, g.turbine)
+	for _, outage := range c.scripted(g, sim.Outage) {
+		spans = spans.Add(sample.Span{From: t.BatchEnd(outage.From+1) - sim.BatchEvery, To: outage.To})
+	}
+	return spans
+}
+
+// backAfter returns by when a farm had surely come back from a blackout: it had acknowledged a sample from after the cut.
+func (c *checker) backAfter(f record.Fault) sample.Time {
+	back := lasted(f).To + restart
+	for _, log := range c.rec.Generators {
+		for _, line := range log {
+			at := sample.At(line.At)
+			if line.Farm != f.Farm || at < lasted(f).To || at >= back {
+				continue
+			}
+			for turbine, through := range line.Acknowledged {
+				if sample.At(through) > begun(f)+inFlight && !c.clockWrong(f.Farm, turbine) {
+					back = at
+				}
+			}
+		}
+	}
+	return back
 }
 
 // undelivered returns the times whose samples may exist nowhere: the farm was down, and

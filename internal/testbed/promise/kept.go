@@ -6,9 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
-	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
 // gateway is one of a turbine's gateways, counted from 0.
@@ -87,7 +85,6 @@ func (c *checker) checkKept(a *alert, p *api.Picture) {
 // mayBeLost reports whether the promises let a record end without some acknowledged samples:
 // their budget was set too low, two disks are gone, or the run ended before they could cross.
 func (c *checker) mayBeLost(a *alert, m *api.Missing) bool {
-	losesDisk := func(f record.Fault) bool { return f.Type == story.Wipe || stopsMachine(f) && f.To.IsZero() }
 	sinceTaken := sample.Span{From: sample.Time(m.After), To: sample.Forever}
 	tooSoon := m.Open && sample.At(c.rec.Ended) < a.window().To+lastMoments
 	gatewayGaveUp := m.Reason == "source_dropped" && c.droppedBatches()

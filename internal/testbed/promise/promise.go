@@ -98,6 +98,9 @@ type checker struct {
 	// acknowledged has the times for which each gateway was told that its samples are taken.
 	acknowledged map[gateway]sample.Spans
 	changes      sync.Map // The times of a report-on-change stream's samples, by stream.
+	// starts has where each rule began to read on each farm, and withoutBacklogs what needsBacklog has worked out.
+	starts          map[partition]sample.Time
+	withoutBacklogs sync.Map
 
 	raw, derived, expected atomic.Int64
 	progress               *Progress
@@ -127,6 +130,12 @@ func Check(ctx context.Context, rec *record.Run, progress *Progress, machines ..
 	}
 	if err := c.checkSnapshots(ctx, machines); err != nil {
 		return nil, err
+	}
+	c.starts = map[partition]sample.Time{}
+	for _, a := range c.standing() {
+		if a.picture != nil {
+			c.starts[partition{a.rule, a.Farm, 0}] = sample.Time(a.picture.Provenance.DataFrom)
+		}
 	}
 	for _, a := range c.alerts {
 		c.checkFeed(a)

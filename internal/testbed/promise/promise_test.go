@@ -99,6 +99,10 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			f.fault(story.Kill, 1, 10*second, 0)
 			f.blame("copies_lost")
 		}},
+		{"lost copies after a blackout that kept the disks", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
+			f.fault(story.Blackout, 2, 20*second, 5*second)
+			f.blame("copies_lost")
+		}},
 		{"a full hold with no limit set", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("hold_full") }},
 		{"data that never crosses", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("not_arrived") }},
 		{"a loss blamed on the source", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
@@ -131,6 +135,11 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 				s := &d.derived[len(d.derived)-9]
 				s.Bits.Value = math.Float64bits(float64(s.Value) + 1e-6)
 			})
+		}},
+
+		{"a withdrawn alert's record with only one of its values", promise.NoMissingCause, "its last step has", func(f forgery) {
+			f.alerts("mean", func(a *api.Alert) { a.Standing, a.Value = api.Withdrawn, a.Value+1 })
+			f.pictures("mean", func(p *api.Picture) { p.Provenance.RecomputedValue = nil })
 		}},
 
 		{"a changed bit", promise.Contiguous, "not the one sent", func(f forgery) {
@@ -168,6 +177,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			f.delayAlert("lone", 8*time.Second, 0, 1)
 		}},
 		{"an alert late on the link", promise.AlertingComesFirst, "from its farm to headquarters", func(f forgery) { f.delayAlert("lone", 1100*time.Millisecond, 0) }},
+
+		{"an alert held up by an edge with no part in the link", promise.AlertingComesFirst, "from its farm to headquarters", func(f forgery) {
+			f.fault(story.Kill, 1, second, 0)
+			f.Run.Faults[0].Machine, f.Run.Faults[0].Nodes = story.Plain, []string{"f1-edge-9"}
+			f.delayAlert("lone", 1100*time.Millisecond, 0)
+		}},
 
 		{"a missed alert", promise.AlertsAreRight, "was missed", func(f forgery) {
 			f.miss("storm")

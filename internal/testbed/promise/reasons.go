@@ -9,12 +9,8 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-const (
-	// history is how long an edge keeps samples in memory.
-	history = 40 * second
-	// startUp is how long after a fault's recorded end its new processes may not be running yet.
-	startUp = 250 * sample.Millisecond
-)
+// history is how long an edge keeps samples in memory.
+const history = 40 * second
 
 // reasonHolds reports whether the run's faults make the reason for some missing samples true.
 // The last revision must also have all that could still be had.
@@ -27,7 +23,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 		sofar.To = sample.Time(p.Alert.Saved)
 	}
 	atEnd := sample.Span{From: sofar.To - 1, To: sofar.To}
-	bothCopiesLost := c.twoDown(farm, losesMemory).Meets(sofar)
+	bothCopiesLost := c.twoDown(farm, losesDisk).Meets(sofar)
 	// An open story may end before its last alerts' data could cross.
 	onItsWay := m.Open && (replaced || sofar.To < a.window().To+lastMoments) ||
 		c.twoDown(farm, stopsMachine).Meets(atEnd) || c.struck(farm, atEnd, disconnects)
@@ -66,7 +62,8 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "source_dropped":
 		return c.droppedBatches()
 	case "copies_lost":
-		return bothCopiesLost || c.twoDown(farm, losesMemory).Meets(sample.Span{From: span.To - startUp, To: span.To})
+		twoWereAway := c.twoDown(farm, stopsMachine).Meets(sofar)
+		return bothCopiesLost || m.Open && twoWereAway && onItsWay || c.diedWithTheFarm(g, m)
 	case "hold_full", "history_expired":
 		return c.rec.Story.HoldMB != nil && slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
 			// The samples must have left memory while the alert or its cut was held up.
@@ -80,6 +77,12 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	}
 	// No scenario damages a disk or fills an outbox.
 	return false
+}
+
+// diedWithTheFarm reports whether some samples were on their way, or not yet taken, when a blackout stopped their gateway too.
+func (c *checker) diedWithTheFarm(g group, m *api.Missing) bool {
+	lost, span := c.undelivered(g), spanOf(m.Span)
+	return lost.Meets(span) && c.explains(lost.Union(c.scripted(g, sim.Reboot, sim.Death)), m.Stream, m.Count, span)
 }
 
 // silences returns the times for which a source sent no batch: for good, or else perhaps only so far.

@@ -76,10 +76,12 @@ func (c *checker) raisable(a *alert) (sent, due sample.Time) {
 	due = max(sent, sample.At(a.rule.InForce))
 	if clocked(r) {
 		due += laggardFor
-	} else {
-		for _, outage := range c.scripted(group{a.Farm, a.Turbine, a.Kind}, sim.Outage) {
-			if outage.From < sent+inFlight {
-				due = max(due, outage.To+reconnect)
+	}
+	for _, id := range r.Turbines(key) {
+		for _, outage := range c.scripted(group{a.Farm, id, a.Kind}, sim.Outage) {
+			heldUp := outage.From < sent+inFlight && due < outage.To+reconnect
+			if heldUp && (!clocked(r) || r.AcrossTurbines() && !r.OnlySilent() && c.needsBacklog(a)) {
+				due = outage.To + reconnect
 			}
 		}
 	}
@@ -123,6 +125,11 @@ func (c *checker) checkLatency(a *alert) {
 			leaves = max(leaves, span.To+restart)
 		case disconnects(f):
 			leaves = max(leaves, span.To+reconnect)
+		case stopsMachine(f) && f.Machine == story.Plain:
+			// It has no part in the link, but may have been the only one to show the alert.
+			if a.sightings[0].Node == f.Nodes[0] {
+				leaves = max(leaves, begun(f)+failover)
+			}
 		case stopsMachine(f):
 			leaves = max(leaves, begun(f)+reconnect)
 		case f.Type == story.LinkFade:

@@ -155,11 +155,15 @@ func (m *member) judge(test *plan.Test, e *excursions, clear plan.Clear) (met, b
 func (r *Run) heard(key api.Key) *stream {
 	var all stream
 	var previous []Point
+	read := r.Heard
+	if read == nil {
+		read = func(sensor api.Key) []Point { return r.Read(0, sensor) }
+	}
 	for _, sensor := range r.Keys(0, api.Key{Feeder: key.Feeder, Turbine: key.Turbine}) {
 		if key.Sensor != 0 && sensor != key {
 			continue
 		}
-		if points := r.Read(0, sensor); !slices.EqualFunc(points, previous, func(a, b Point) bool { return a.Time == b.Time }) {
+		if points := read(sensor); !slices.EqualFunc(points, previous, func(a, b Point) bool { return a.Time == b.Time }) {
 			all.points, previous = append(all.points, points...), points
 		}
 	}

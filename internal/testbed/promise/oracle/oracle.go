@@ -148,6 +148,8 @@ type Run struct {
 	Span sample.Span
 	// Read returns the samples of a sensor (step 0), or the outputs of a step, by rising time.
 	Read func(step int, key api.Key) []Point
+	// Heard, if set, returns those of a sensor's samples that arrived in time to count against a silence. Otherwise all do.
+	Heard func(key api.Key) []Point
 	// Since is when an edit brought the rule's tests into force. They look back over it, and raise nothing up to it.
 	// Silence counts from then.
 	Since  sample.Time
