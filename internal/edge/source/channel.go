@@ -219,7 +219,7 @@ func (c *channel) wake() {
 	}
 }
 
-// runFeeds gives a feed to each channel that needs one, and takes it from the others.
+// runFeeds gives a feed to each channel that tasks read, and takes it from those that need none.
 func (s *Stages) runFeeds(ctx context.Context) {
 	const together = 16
 	for {
@@ -234,7 +234,6 @@ func (s *Stages) runFeeds(ctx context.Context) {
 			s.stopFeed(c)
 		}
 		read := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) > 0 })
-		recorded := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) == 0 && c.needsFeed(now) })
 		s.mu.Unlock()
 		var work errgroup.Group
 		work.SetLimit(together)
@@ -244,10 +243,35 @@ func (s *Stages) runFeeds(ctx context.Context) {
 				return nil
 			})
 		}
-		for _, c := range recorded { // These go one at a time, which leaves a processor for alerts.
+		_ = work.Wait() // None fails.
+		chans.Signal(s.startingRecorded)
+	}
+}
+
+// runRecordedFeeds gives a feed to each channel that only a cut wants. There may be thousands, so they go one at
+// a time, which leaves a processor for alerts. Every few it looks again for those that the link is waiting for.
+func (s *Stages) runRecordedFeeds(ctx context.Context) {
+	const few = 8
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.startingRecorded:
+		}
+		now := sample.Now()
+		s.mu.Lock()
+		unfed := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) == 0 && c.needsFeed(now) })
+		pulled := slices.DeleteFunc(slices.Clone(unfed), func(c *channel) bool { return c.moved == nil })
+		s.mu.Unlock()
+		if len(unfed) > 0 {
+			chans.Signal(s.startingRecorded)
+		}
+		if len(pulled) > 0 {
+			unfed = pulled
+		}
+		for _, c := range unfed[:min(few, len(unfed))] {
 			s.startFeed(ctx, c)
 		}
-		_ = work.Wait() // None fails.
 	}
 }
 
@@ -266,7 +290,16 @@ func (s *Stages) serve(c *channel, through sample.Time) {
 	t.served = max(t.served, through)
 }
 
+// lacksFeed reports whether a channel still starts here, and has no feed. The caller holds s.mu.
+func (s *Stages) lacksFeed(c *channel) bool { return s.channel(c.group) == c && c.feed == nil }
+
 func (s *Stages) startFeed(ctx context.Context, c *channel) {
+	s.mu.Lock()
+	lacks := s.lacksFeed(c)
+	s.mu.Unlock()
+	if !lacks {
+		return
+	}
 	began := sample.Now()
 	had := s.entries(ctx, c, sample.Span{From: began - habitFrom, To: sample.Forever}, true)
 	patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()
@@ -278,7 +311,7 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.channel(c.group) != c {
+	if !s.lacksFeed(c) {
 		return
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.

@@ -3,10 +3,13 @@ package source_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 func TestAChannelFollowsWholeDataAtOnce(t *testing.T) {
@@ -35,6 +38,35 @@ func TestAChannelGoesOnWithoutItsGatewayAndTheBacklogIsListed(t *testing.T) {
 		}
 		f.wantSamples(f.fetch(f.span(5, 20)).Runs, f.span(5, 20))
 	})
+}
+
+func TestNeitherARuleNorAPullWaitsForAllTheFeedsOfALargeCut(t *testing.T) {
+	for name, ask := range map[string]func(*farm){
+		"a rule": func(f *farm) {
+			f.SetRule("read nacelle temp | alert if above 70")
+			f.route(edges...)
+		},
+		"a pull": func(f *farm) { _, _, _ = f.stages["c"].Pull(f.t.Context(), nacelle, f.span(0, 5), 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(f *farm) {
+				f.SetRule("read wind speed | alert if above 30")
+				f.route(edges...)
+				f.stream(0, 5)
+				// Each feed now takes 100 ms to read its history, and 52 come before the nacelle's.
+				f.world.Set("a", "b", memnet.Conditions{Delay: 100 * time.Millisecond})
+				everything := state.Pins{}
+				for kind := range nacelle.Kind + 1 {
+					everything[sample.Group{Turbine: 1, Kind: kind}] = sample.Spans{f.span(0, 60)}
+				}
+				f.stages["a"].SetWanted(everything, 0)
+				f.stream(5, 6)
+				ask(f)
+				f.stream(6, 8)
+				f.wantSamples(f.fetch(f.span(0, 8)).Runs, f.span(0, 8))
+			})
+		})
+	}
 }
 
 func TestAResendIsNotLate(t *testing.T) {

@@ -31,6 +31,7 @@ type farm struct {
 	*edgetest.Ledger
 	t        *testing.T
 	t0       sample.Time
+	world    *memnet.World
 	machines map[string]*edgetest.Machine
 	stages   map[string]*source.Stages
 
@@ -52,9 +53,9 @@ func story(t *testing.T, play func(f *farm)) {
 			machines: map[string]*edgetest.Machine{}, stages: map[string]*source.Stages{},
 		}
 		f.SetRule("read nacelle temp | rolling mean 5s | alert if above 70")
-		world := memnet.New(1)
+		f.world = memnet.New(1)
 		for _, edge := range edges {
-			m := edgetest.NewMachine(t, world, edge, vfs.NewCrashableMem())
+			m := edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
 			stages := source.New(source.Options{Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Ledger: f, Unlisted: func([]state.Late) {}})
 			stages.SetReader(f)
 			m.Arrived = stages.Arrived

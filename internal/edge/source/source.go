@@ -61,7 +61,7 @@ type Stages struct {
 	recorder *recorder.Recorder
 	encoding chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
 	// Each of these wakes one of the loops.
-	starting, recording, suspected, listed chan struct{}
+	starting, startingRecorded, recording, suspected, listed chan struct{}
 
 	fetch *mesh.Method[fetchRequest, series.Stretch]
 	pull  *mesh.Method[pullRequest, pullReply]
@@ -101,7 +101,7 @@ func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
 		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
-		encoding: signal(), starting: signal(), recording: signal(), suspected: signal(), listed: signal(),
+		encoding: signal(), starting: signal(), startingRecorded: signal(), recording: signal(), suspected: signal(), listed: signal(),
 	}
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
@@ -213,7 +213,7 @@ func (s *Stages) channels(test func(*channel) bool) (list []*channel) {
 func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	for _, run := range []func(context.Context){s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries} {
+	for _, run := range []func(context.Context){s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries} {
 		work.Go(func() { run(ctx) })
 	}
 	beats := chans.Every(ctx, mesh.Beat)
