@@ -47,7 +47,7 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 		had := e.keeper.Gather(ctx, log.Query{Turbine: turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: now - back, To: now + sample.Minute}, Arrived: true})
 		out.Away = append(out.Away, had.Away...)
 		for _, kind := range kinds {
-			out.Sensors = append(out.Sensors, hear(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}))...)
+			out.Sensors = append(out.Sensors, hear(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}), now)...)
 		}
 	}
 	slices.Sort(out.Away)
@@ -55,16 +55,20 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 	return out, ctx.Err()
 }
 
-// hear describes each sensor of a group that has a sample in some entries.
-func hear(entries []log.Entry, shape series.Shape) (heard []records.Heard) {
+// hear describes each sensor of a group that has a sample in some entries. A report-on-change
+// sensor's counts only if it has lately been known to hold, as it isn't after its gateway's death.
+func hear(entries []log.Entry, shape series.Shape, now sample.Time) (heard []records.Heard) {
 	latest := series.Latest(entries, shape)
 	var rates []float64
 	var arrivals []sample.Time
-	if !shape.OnChange {
+	var held []bool
+	if shape.OnChange {
+		held = heldLately(entries, shape, now)
+	} else {
 		rates, arrivals = ratesBefore(entries, shape, latest), arrivalsOf(entries, shape, latest)
 	}
 	for sensor, last := range latest {
-		if last.Time == 0 {
+		if last.Time == 0 || shape.OnChange && !held[sensor] {
 			continue
 		}
 		h := records.Heard{Kind: shape.Kind, Sensor: sensor, Time: last.Time, Value: last.Value, Quality: last.Quality}
@@ -74,6 +78,17 @@ func hear(entries []log.Entry, shape series.Shape) (heard []records.Heard) {
 		heard = append(heard, h)
 	}
 	return heard
+}
+
+// heldLately reports, for each report-on-change sensor, whether rules have lately had a value of it.
+func heldLately(entries []log.Entry, shape series.Shape, now sample.Time) []bool {
+	held := make([]bool, shape.Sensors)
+	for r := range sample.Runs(series.Read(entries, shape, sample.Span{From: now - lately(shape), To: now}, false).Runs) {
+		for sensor := r.First; sensor < min(shape.Sensors, r.First+r.Sensors); sensor++ {
+			held[sensor] = true
+		}
+	}
+	return held
 }
 
 // ratesBefore returns each sensor's samples a second, over the time that leads up to its last.

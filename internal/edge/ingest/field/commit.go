@@ -14,7 +14,10 @@ import (
 // commitPatience is how long a gateway waits for two disks before it is told to try elsewhere.
 const commitPatience = 8 * time.Second
 
-var errNotKept = errors.New("the samples did not reach two disks in time: send them again, to any edge machine")
+var (
+	errNotKept = errors.New("the samples did not reach two disks in time: send them again, to any edge machine")
+	errHungUp  = errors.New("the connection ended before the samples were on two disks, so they were not acknowledged")
+)
 
 // Commit returns when two disks have every sample that was not refused. It gives
 // the refusals by rising place, and their number. After an error, send it all again.
@@ -56,6 +59,9 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 		defer cancel()
 		if err == nil {
 			err = awaitAll(ctx, kept)
+		}
+		if errors.Is(err, context.Canceled) {
+			err = errHungUp
 		}
 		if err != nil {
 			w.in.Refused(w.protocol, w.who.Name, NotReady, 1, err.Error())
