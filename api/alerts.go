@@ -36,9 +36,11 @@ type Alert struct {
 	RuleName    string `json:"rule_name,omitempty"`
 	Message     string `json:"message,omitempty"` // The rule's instruction to the operator.
 	Test        bool   `json:"test,omitempty"`    // Raised by "windsnap doctor --test-alert".
-	Severity    string `json:"severity"`          // "warn", "alert" or "critical".
-	Value       Float  `json:"value"`
-	Unit        string `json:"unit,omitempty"`
+	// ByHand is set for a snapshot by hand. Only a search by_hand, or for its snapshot, lists one, and no feed does.
+	ByHand   *ByHand `json:"by_hand,omitempty"`
+	Severity string  `json:"severity"` // "warn", "alert" or "critical"; "none" with ByHand.
+	Value    Float   `json:"value"`
+	Unit     string  `json:"unit,omitempty"`
 	// ValueName says what Value is: "gear oil temp", or "gear oil temp, difference from farm".
 	ValueName string `json:"value_name,omitempty"`
 	Silent    bool   `json:"silent,omitempty"` // Value is how long the sensors had been silent.
@@ -59,7 +61,7 @@ type Alert struct {
 	Ack       *Ack    `json:"ack,omitempty"`        // The first.
 	Notes     []Note  `json:"notes,omitempty"`      // Oldest first.
 	Review    *Review `json:"review,omitempty"`     // Only at headquarters.
-	// WaitsForFarm says that an acknowledgement or clear, made at headquarters, has not reached the farm.
+	// WaitsForFarm says that an acknowledgement, a clear or a request for a snapshot, made at headquarters, has not reached the farm.
 	WaitsForFarm bool `json:"waits_for_farm,omitempty"`
 
 	Snapshot string `json:"snapshot,omitempty"` // Empty while State is Pending, and in a Partial record of a farm with no quorum.

@@ -53,6 +53,7 @@ type Farm struct {
 	BacklogBytes int64     `json:"backlog_bytes"`
 	Oldest       Time      `json:"oldest_unsent,omitempty"`
 	LinkBits     float64   `json:"link_bits_per_s"`
+	LogFrom      Time      `json:"log_from,omitempty"` // How far back a snapshot by hand can reach.
 	Edges        []Machine `json:"edges"`
 	// ReceivedBytes is the payload that the answering headquarters machine has had from
 	// the farm since it started.

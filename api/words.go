@@ -77,6 +77,19 @@ func Count[N int | int64](n N, noun string) string {
 	return digits + " " + noun + "s"
 }
 
+// Size writes a number of bytes: "1.3 MB".
+func Size(bytes int64) string {
+	switch n := float64(bytes); {
+	case n >= 1e9:
+		return fmt.Sprintf("%.1f GB", n/1e9)
+	case n >= 1e6:
+		return fmt.Sprintf("%.1f MB", n/1e6)
+	case n >= 1e3:
+		return fmt.Sprintf("%.0f kB", n/1e3)
+	}
+	return fmt.Sprintf("%d B", bytes)
+}
+
 // Numbered names rising numbers, with runs shortened: "turbine 4", "turbines 1-3, 7".
 func Numbered(noun string, numbers []int) string {
 	var parts []string

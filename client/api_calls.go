@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -167,10 +169,14 @@ type AlertSearch struct {
 	Since, Until           api.Time
 	State, Standing        string
 	Active, Acked, Shelved *bool
-	Limit                  int // Zero for all.
+	ByHand                 bool // Snapshots by hand, in place of alerts.
+	Limit                  int  // Zero for all.
 }
 
 func (s AlertSearch) search(more ...any) url.Values {
+	if s.ByHand {
+		more = append(more, "by_hand", true)
+	}
 	return s.query(append(more, "since", s.Since, "until", s.Until, "state", s.State, "standing", s.Standing,
 		"active", s.Active, "acked", s.Acked, "shelved", s.Shelved)...)
 }
@@ -191,6 +197,13 @@ func (a *API) Alerts(ctx context.Context, s AlertSearch) ([]api.Alert, error) {
 			return alerts, nil
 		}
 	}
+}
+
+// TakeSnapshot asks for a snapshot by hand. It gives a request with no Key one of its own, so that
+// moving on to another machine makes no second snapshot. Set Key to be able to repeat the call itself.
+func (a *API) TakeSnapshot(ctx context.Context, req api.SnapshotRequest) (api.SnapshotOrder, error) {
+	req.Key = cmp.Or(req.Key, rand.Text())
+	return apiSafe[api.SnapshotOrder](ctx, a, http.MethodPost, "/snapshots", req)
 }
 
 // Alert returns one alert.

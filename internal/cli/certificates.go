@@ -167,7 +167,7 @@ func (s *Session) checkUnsent(name string) error {
 		for _, m := range f.Edges {
 			if m.Name == name && f.BacklogBytes > 0 {
 				return fmt.Errorf("nothing was retired: the farm has %s of snapshots still to send, and %s may hold one of the two copies. "+
-					"Wait until \"windsnap fleet\" shows nothing to upload; --lose-data goes ahead", size(f.BacklogBytes), name)
+					"Wait until \"windsnap fleet\" shows nothing to upload; --lose-data goes ahead", api.Size(f.BacklogBytes), name)
 			}
 		}
 	}

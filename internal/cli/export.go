@@ -66,7 +66,7 @@ func exportAlerts() *cobra.Command {
 		defer body.Close()
 		written, err := s.save(path, body)
 		if err == nil {
-			s.note("Wrote %s to %s.", size(written), path)
+			s.note("Wrote %s to %s.", api.Size(written), path)
 		}
 		return err
 	})

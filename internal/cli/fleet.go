@@ -90,7 +90,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 				live, lag = live+1, max(lag, m.HorizonLag)
 			}
 		}
-		link, rules, upload := "up", "current", size(f.BacklogBytes)
+		link, rules, upload := "up", "current", api.Size(f.BacklogBytes)
 		switch {
 		case !f.LinkUp && f.LastContact != 0:
 			link = fmt.Sprint("DOWN for ", between(f.LastContact, fleet.Now))
@@ -110,8 +110,8 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")
 		columns(s, fleet.Farms[0].Edges, "", "EDGE|STATE|SENSORS SEEN|CLOCK|MEMORY|SAMPLE LOG|OUTBOX", func(m *api.Machine) []any {
-			return []any{m.Name, machineState(m), outOf(m.SensorsSeen, m.SensorsDue), fmt.Sprintf("%+.3f s", m.ClockOffset), size(m.MemoryBytes),
-				size(m.HoldBytes) + " of " + size(m.HoldBudget), size(m.OutboxBytes) + " of " + size(m.OutboxBudget)}
+			return []any{m.Name, machineState(m), outOf(m.SensorsSeen, m.SensorsDue), fmt.Sprintf("%+.3f s", m.ClockOffset), api.Size(m.MemoryBytes),
+				api.Size(m.HoldBytes) + " of " + api.Size(m.HoldBudget), api.Size(m.OutboxBytes) + " of " + api.Size(m.OutboxBudget)}
 		})
 	}
 	if problems != nil {

@@ -103,8 +103,9 @@ func (s *Session) newPassword() (string, error) {
 	return typed[0], nil
 }
 
-// parseLength reads "90s", "1h30m" or "7d".
+// parseLength reads "90s", "1h30m", "10 min" or "7d".
 func parseLength(text string) (time.Duration, bool) {
+	text = strings.NewReplacer(" ", "", "min", "m").Replace(text)
 	if days, ok := strings.CutSuffix(text, "d"); ok {
 		n, err := strconv.ParseFloat(days, 64)
 		return time.Duration(n * 24 * float64(time.Hour)), err == nil && n > 0 && n <= 36500
@@ -119,7 +120,7 @@ func parseTime(flag, text string, now time.Time, direction time.Duration) (api.T
 	if text = strings.TrimSpace(text); text == "" {
 		return 0, nil
 	}
-	if d, ok := parseLength(strings.ReplaceAll(text, " ", "")); ok {
+	if d, ok := parseLength(text); ok {
 		return api.At(now.Add(direction * d)), nil
 	}
 	for _, layout := range []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", "2006-01-02T15:04", "2006-01-02"} {

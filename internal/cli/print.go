@@ -99,16 +99,4 @@ func between(from, to api.Time) time.Duration {
 	return d.Round(time.Second)
 }
 
-func size(bytes int64) string {
-	switch n := float64(bytes); {
-	case n >= 1e9:
-		return fmt.Sprintf("%.1f GB", n/1e9)
-	case n >= 1e6:
-		return fmt.Sprintf("%.1f MB", n/1e6)
-	case n >= 1e3:
-		return fmt.Sprintf("%.0f kB", n/1e3)
-	}
-	return fmt.Sprintf("%d B", bytes)
-}
-
 func capital(text string) string { return strings.ToUpper(text[:1]) + text[1:] }

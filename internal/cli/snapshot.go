@@ -19,7 +19,8 @@ import (
 )
 
 func snapshotCommand() *cobra.Command {
-	cmd := group("snapshot", "Show, download and review what was saved with an alert", snapshotStatus(), snapshotDownload(), snapshotReview())
+	cmd := group("snapshot", "Take a snapshot by hand; show, download and review what was saved",
+		snapshotStatus(), snapshotDownload(), snapshotReview(), snapshotTake(), snapshotMore(), snapshotList())
 	cmd.Aliases = []string{"snapshots"}
 	return cmd
 }
@@ -38,9 +39,17 @@ func (s *Session) target(wait bool) (alert, snapshot string, err error) {
 		}
 		alert = newest[0].ID
 	}
-	for told := false; wait; told = true {
+	if wait {
+		err = s.awaitSaved(alert, snapshot)
+	}
+	return alert, snapshot, err
+}
+
+// awaitSaved waits until an alert has a record, or else all of a snapshot's have.
+func (s *Session) awaitSaved(alert, snapshot string) error {
+	for told := false; ; told = true {
 		if state, err := s.state(alert, snapshot, 0); state == api.Complete || state == api.Partial || err != nil {
-			return alert, snapshot, err
+			return err
 		}
 		if !told {
 			s.note("Waiting for headquarters to save it...")
@@ -48,10 +57,9 @@ func (s *Session) target(wait bool) (alert, snapshot string, err error) {
 		select {
 		case <-time.After(250 * time.Millisecond):
 		case <-s.Ctx.Done():
-			return "", "", s.Ctx.Err()
+			return s.Ctx.Err()
 		}
 	}
-	return alert, snapshot, nil
 }
 
 // state returns the state of an alert's record, or else of a whole snapshot.
@@ -104,6 +112,11 @@ func (s *Session) field(name, format string, args ...any) {
 func (s *Session) picture(p *api.Picture) {
 	a := &p.Alert
 	s.say("%s\n", p.Headline)
+	if a.ByHand != nil {
+		s.byHand(a)
+		s.contents(&p.Contents, p.Review, a.Time)
+		return
+	}
 	s.field("Alert", "%s, %s, at %s; %s", a.ID, a.Severity, exactly(a.Time), status(a))
 	if a.Message != "" {
 		s.field("Message", "%s", a.Message)
@@ -127,6 +140,11 @@ func (s *Session) picture(p *api.Picture) {
 }
 
 func (s *Session) snapshot(whole *api.Snapshot) {
+	if a := &whole.Members[0]; a.ByHand != nil {
+		s.byHand(a)
+		s.contents(&whole.Contents, whole.Review, a.Time)
+		return
+	}
 	var states []string
 	for _, state := range slices.Sorted(maps.Keys(whole.States)) {
 		states = append(states, api.Count(whole.States[state], "")+" "+state)
@@ -264,9 +282,9 @@ func snapshotDownload() *cobra.Command {
 func (s *Session) saveSamples(path string, from io.Reader, state, list string) error {
 	written, err := s.save(path, from)
 	if err == nil && state == api.Complete {
-		s.note("Wrote %s to %s. The snapshot is complete.", size(written), path)
+		s.note("Wrote %s to %s. The snapshot is complete.", api.Size(written), path)
 	} else if err == nil {
-		s.note("Wrote %s to %s. The snapshot is %s: %s lists what is missing.", size(written), path, state, list)
+		s.note("Wrote %s to %s. The snapshot is %s: %s lists what is missing.", api.Size(written), path, state, list)
 	}
 	return err
 }

@@ -51,6 +51,14 @@ func (b backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog
 	return rule, cat
 }
 
+func (b backend) Catalog(version int) (cat *catalog.Catalog, err error) {
+	b.Read(func(s *state.State) { cat = s.Catalogs[version] })
+	if cat == nil {
+		return nil, fmt.Errorf("%w: this farm does not have version %d of the catalogue: ask headquarters", web.ErrNotFound, version)
+	}
+	return cat, nil
+}
+
 func (b backend) Fleet(ctx context.Context) (web.Fleet, error) {
 	return web.Fleet{Farms: []web.Farm{b.survey(ctx)}}, nil
 }
@@ -176,6 +184,10 @@ func (b backend) commit(ctx context.Context, e entry) error {
 func (b backend) Act(ctx context.Context, _ int, actions []records.Action) error {
 	// An action on an alert that is still pending would find nothing to act on.
 	return b.commit(ctx, entry{Command: state.Command{Notices: b.replica.noticesOf(actions), Actions: actions}})
+}
+
+func (b backend) TakeSnapshot(ctx context.Context, asked records.Alert) error {
+	return b.commit(ctx, entry{Command: state.Command{ByHand: []records.Alert{asked}}})
 }
 
 func (b backend) Shelves() (shelves []records.Shelf) {

@@ -35,7 +35,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	usage, set := e.log.Usage(), e.opts.Settings
 	out := inspection{Rules: e.runner.Coverage(), Health: records.EdgeHealth{
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
-		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB),
+		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB), HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
 		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit,
 		Problems: e.sources.Problems(),

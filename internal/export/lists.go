@@ -12,6 +12,9 @@ import (
 
 func (m *Manifest) headline() string {
 	a := m.alert()
+	if asked := a.ByHand; asked != nil {
+		return strings.TrimSpace(fmt.Sprintf("Snapshot %s of farm %d at %s, asked for by %s. %s", a.Snapshot, a.Farm, a.Time, asked.By, asked.Note))
+	}
 	if m.Picture != nil {
 		return fmt.Sprintf("%s. Alert %s, at %s.", m.Picture.Headline, a.ID, a.Time)
 	}

@@ -106,13 +106,13 @@ func (e *Export) findStrangers(r *Report) {
 func (e *Export) checkScope(r *Report, cat *catalog.Catalog) (causes *causeCheck, err error) {
 	defer recovered(&err)
 	scope := &assemble.Scope{Catalog: cat}
-	if e.Picture != nil {
+	if e.Picture != nil && e.Picture.Alert.ByHand == nil {
 		if causes, err = newCauseCheck(r, e, cat); err != nil {
 			return nil, err
 		}
 		scope = causes.Scope
 	} else {
-		for _, p := range e.Snapshot.Raw {
+		for _, p := range e.contents().Raw {
 			part := plan.Part{Farm: p.Farm, Turbines: p.Turbines, Span: spanOf(p.Span)}
 			for _, kind := range p.Kinds {
 				part.Kinds = append(part.Kinds, sample.KindID(kind))

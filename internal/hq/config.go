@@ -69,27 +69,38 @@ func (h *HQ) rule(id, version int) (*records.Rule, *catalog.Catalog, error) {
 		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", web.ErrNotFound, version, id)
 	}
 	rule = &change.Value.Rule
+	if cat, err = h.Catalog(rule.Catalog); err != nil {
+		return nil, nil, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cat = c.catalogs[rule.Catalog]; cat == nil {
-		if cat, err = h.Catalog(rule.Catalog); err != nil {
-			return nil, nil, err
-		}
+	if c.rules == nil || len(c.rules) >= cachedRules {
+		c.rules = map[[2]int]*records.Rule{}
 	}
-	if c.rules == nil || len(c.rules) >= cachedRules || len(c.catalogs) >= cachedCatalogs {
-		c.rules, c.catalogs = map[[2]int]*records.Rule{}, map[int]*catalog.Catalog{}
-	}
-	c.rules[[2]int{id, version}], c.catalogs[rule.Catalog] = rule, cat
+	c.rules[[2]int{id, version}] = rule
 	return rule, cat, nil
 }
 
 // Catalog returns any version of the catalogue.
 func (h *HQ) Catalog(version int) (*catalog.Catalog, error) {
-	record, err := index.Get[catalog.Catalog](h.archive, index.Catalogs.Key(uint64(version)))
-	if err == nil && record.Value == nil {
-		err = fmt.Errorf("%w: headquarters has no version %d of the catalogue", web.ErrNotFound, version)
+	c := &h.rules
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cat := c.catalogs[version]; cat != nil {
+		return cat, nil
 	}
-	return record.Value, err
+	record, err := index.Get[catalog.Catalog](h.archive, index.Catalogs.Key(uint64(version)))
+	if err != nil {
+		return nil, err
+	}
+	if record.Value == nil {
+		return nil, fmt.Errorf("%w: headquarters has no version %d of the catalogue", web.ErrNotFound, version)
+	}
+	if c.catalogs == nil || len(c.catalogs) >= cachedCatalogs {
+		c.catalogs = map[int]*catalog.Catalog{}
+	}
+	c.catalogs[version] = record.Value
+	return record.Value, nil
 }
 
 // isUnknown tells an alert that makes no sense here from a failure of the archive.
@@ -97,6 +108,10 @@ func isUnknown(err error) bool { return errors.Is(err, web.ErrNotFound) }
 
 // ruleOf returns the rule and catalogue of an alert, once it is sure that they have its key.
 func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
+	if a.ByHand != nil {
+		cat, err := h.catalogByHand(a)
+		return &records.Rule{}, cat, err
+	}
 	rule, cat, err := h.rule(a.Rule, a.Version)
 	if err != nil {
 		return nil, nil, err

@@ -84,7 +84,8 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 		if a.Farm != s.farm {
 			return fmt.Errorf("farm %d sent an alert of farm %d", s.farm, a.Farm)
 		}
-		if a.Severity < plan.Warn || a.Severity > plan.Critical || a.Time <= 0 || a.Time >= sample.Forever {
+		hasSeverity := plan.Warn <= a.Severity && a.Severity <= plan.Critical
+		if !hasSeverity && (a.ByHand == nil || a.Severity != 0) || a.Time <= 0 || a.Time >= sample.Forever {
 			return fmt.Errorf("alert %s has an impossible severity or time", a.ID())
 		}
 		id := a.ID()
@@ -138,6 +139,9 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
 	}
 	row.Due, row.Open = max(began, s.opened)+recordWithin, true
+	if a.ByHand != nil {
+		row.Due = dueByHand(a.ByHand, now)
+	}
 	if a.Snapshot == "" {
 		return row, nil
 	}
@@ -154,6 +158,11 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 
 // revisedRow takes in what the farm has since learnt, or returns nil if that is nothing.
 func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, error) {
+	if old.Undelivered {
+		delivered := *old
+		delivered.Undelivered = false
+		return &delivered, nil
+	}
 	if !supersedes(a, &old.Alert) {
 		return nil, nil
 	}

@@ -195,7 +195,7 @@ func (h *HQ) announce(changes []index.Change) {
 			}
 			verdicts[farm].add(c.After)
 		}
-		if len(after.Actions) > 0 {
+		if after.WaitsForFarm() {
 			if s := h.session(farm); s != nil {
 				s.actionsChanged.Store(true)
 				chans.Signal(s.wake)

@@ -86,7 +86,11 @@ func (s *session) reopenDisputed(found disputes) error {
 	if err != nil {
 		return err
 	}
-	alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return a.Snapshot == "" || !s.needsAny(&a.Alert, found) })
+	byHand, err := s.Alerts(s.ctx, web.Query{ByHand: true, Since: hull.From - records.LongestByHand, Until: hull.To + nearby})
+	if err != nil {
+		return err
+	}
+	alerts = slices.DeleteFunc(append(alerts, byHand...), func(a web.Alert) bool { return a.Snapshot == "" || !s.needsAny(&a.Alert, found) })
 	for some := range slices.Chunk(alerts, rowsPerBatch) {
 		if err := s.update(s.ctx, func(b *archive.Batch) error { return s.reopen(b, some) }); err != nil {
 			return err

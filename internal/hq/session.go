@@ -212,7 +212,7 @@ func (s *session) handle(data []byte) error {
 
 // handleRest takes what only the farm's own link can bring.
 func (s *session) handleRest(up *records.Up) error {
-	if len(up.Pieces)+len(up.Shelves) == 0 && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
+	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry) == 0 && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
 		return nil
 	}
 	if err := s.awaitHello(); err != nil {
@@ -231,6 +231,9 @@ func (s *session) handleRest(up *records.Up) error {
 		if err := s.check(up.Check); err != nil {
 			return fmt.Errorf("check a span: %w", err)
 		}
+	}
+	if err := s.answerInquiry(up.Inquiry); err != nil {
+		return fmt.Errorf("answer an inquiry: %w", err)
 	}
 	if err := s.confirmShelves(up.Shelves); err != nil {
 		return fmt.Errorf("confirm shelves: %w", err)
@@ -267,12 +270,21 @@ func (s *session) tell(f func() error) error {
 // send never blocks. A connection that can take no more is ended.
 func (s *session) send(down *records.Down) {
 	class := satlink.Urgent
-	if down.Config != nil || down.Welcome != nil || down.Relay != nil || down.Pending != nil {
+	if down.Config != nil || down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil {
 		class = satlink.Tail
 	}
 	if err := s.conn.Send(records.Pack(down), class, 0); err != nil {
 		s.end(err)
 	}
+}
+
+// have returns what is stored of some spans, which a farm may have given in any order.
+func (s *session) have(spans sample.Spans) ([]records.Have, error) {
+	var wanted sample.Spans
+	for _, span := range spans {
+		wanted = wanted.Add(span)
+	}
+	return s.archive.Have(s.farm, wanted)
 }
 
 func (s *session) welcome(hello *records.Hello) error {
@@ -281,11 +293,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := s.tell(func() error { return s.greeted(hello) }); err != nil {
 		return err
 	}
-	var wanted sample.Spans
-	for _, span := range hello.Wanted {
-		wanted = wanted.Add(span)
-	}
-	have, err := s.archive.Have(s.farm, wanted)
+	have, err := s.have(hello.Wanted)
 	if err != nil {
 		return err
 	}

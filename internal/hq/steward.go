@@ -275,12 +275,15 @@ func (s *session) supplyActions(now sample.Time) error {
 	}
 	d.confirmed = true
 	return index.Each(s.archive, index.WithActions(s.farm), sample.Forever, func(rows []index.Record[index.Row]) error {
-		var actions []records.Action
+		var down records.Down
 		for _, row := range rows {
-			actions = append(actions, row.Value.Actions...)
+			down.Actions = append(down.Actions, row.Value.Actions...)
+			if row.Value.Undelivered {
+				down.ByHand = append(down.ByHand, row.Value.Alert)
+			}
 		}
 		d.confirmed = false
-		s.send(&records.Down{Actions: actions})
+		s.send(&down)
 		return nil
 	})
 }

@@ -67,6 +67,10 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	for _, action := range a.Notes() {
 		out.Notes = append(out.Notes, noteOf(action))
 	}
+	if a.ByHand != nil {
+		out.ByHand, out.Value, out.Cleared = byHandOf(a.ByHand), api.Float(math.NaN()), 0
+		return out
+	}
 	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule != nil {
 		out.RuleName, out.Message, out.Unit = rule.Name, rule.Plan.Message, rule.Plan.UnitAt(a.Severity)
@@ -181,6 +185,8 @@ func (p *params) search() Query {
 	q.Standing = records.Standing(p.choice("standing", api.Provisional, api.Confirmed, api.Withdrawn))
 	q.State = p.choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
 	q.Active, q.Acked, q.Shelved = p.flag("active"), p.flag("acked"), p.flag("shelved")
+	byHand := p.flag("by_hand")
+	q.ByHand = byHand != nil && *byHand
 	return q
 }
 
@@ -200,6 +206,9 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 	byFarm, count := map[int][]records.Action{}, 0
 	ack := records.Ack{By: c.who.Name, Note: strings.TrimSpace(req.Note), At: sample.Now()}
 	for _, a := range alerts {
+		if a.ByHand != nil {
+			return nil, conflict("%s is a snapshot by hand, so there is no alert to acknowledge or clear", a.Snapshot)
+		}
 		action := records.Action{Alert: a.ID(), Clear: clear, Ack: ack}
 		if a.Shows(action) {
 			continue

@@ -42,6 +42,8 @@ type Backend interface {
 	// Rule returns any version of a rule with the catalogue of its plan, or nils.
 	// It is called for every alert that is shown.
 	Rule(id, version int) (*records.Rule, *catalog.Catalog)
+	// Catalog returns a version of the catalogue, or ErrNotFound.
+	Catalog(version int) (*catalog.Catalog, error)
 	// Fleet returns the latest health and rule coverage.
 	Fleet(ctx context.Context) (Fleet, error)
 	// Reception returns what a farm that this machine knows has lately had from a turbine's gateways.
@@ -62,6 +64,8 @@ type Backend interface {
 	Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error)
 	// Act acknowledges or clears alerts of one farm, which exist.
 	Act(ctx context.Context, farm int, actions []records.Action) error
+	// TakeSnapshot stores a request for a snapshot by hand, unless one with its id is stored.
+	TakeSnapshot(ctx context.Context, asked records.Alert) error
 	// Shelves returns the shelves. It may include expired ones.
 	Shelves() []records.Shelf
 	// Shelve adds a shelf, or replaces the one with its ID.

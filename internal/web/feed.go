@@ -64,9 +64,12 @@ func (f *Feed) text(e *event, encode func(*event) []byte) []byte {
 func NewFeed() *Feed { return &Feed{name: rand.Text()[:10], counts: newAlertCounts()} }
 
 // Publish announces how an alert has changed; before is nil for a new one. A
-// change that no listener can see, such as a new seal, announces nothing. Publish
-// never blocks, and may be called with the node's locks held.
+// change that no listener can see, such as a new seal, announces nothing, and nor does a
+// snapshot by hand. Publish never blocks, and may be called with the node's locks held.
 func (f *Feed) Publish(before *Alert, after Alert) {
+	if after.ByHand != nil {
+		return
+	}
 	f.counts.count(before, &after)
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -71,7 +71,7 @@ func (s *Server) describeFleet(fleet Fleet) api.Fleet {
 			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
-			ReceivedBytes: f.ReceivedBytes, SensorsDue: sensorsOf(cat, &farm),
+			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(logFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
 		}
 		s.diagnose(&one)
 		out.Farms = append(out.Farms, one)

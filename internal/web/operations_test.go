@@ -27,7 +27,7 @@ const (
 
 const (
 	filters  = "farm turbine rule snapshot severity "
-	searches = filters + "since until standing state active acked shelved "
+	searches = filters + "since until standing state active acked shelved by_hand "
 	narrows  = "format stream farm turbine kind component only "
 )
 
@@ -69,6 +69,7 @@ var operations = []operation{
 	{id: "extremes", route: "GET /alerts/{alert}/extremes", summary: "The range of each of a turbine's streams", query: "revision farm turbine", gives: []api.Series{}, path: "/alerts/$alert/extremes?farm=1&turbine=1"},
 	{id: "alertSamples", route: "GET /alerts/{alert}/samples", summary: "An alert's raw and derived samples", query: narrows + "revision", media: downloads, path: "/alerts/$alert/samples?kind=0"},
 	{id: "exportAlert", route: "GET /alerts/{alert}/export", summary: "An alert's export", query: narrows + "revision decimal", media: "application/zip", path: "/alerts/$alert/export?kind=0"},
+	{id: "takeSnapshot", route: "POST /snapshots", summary: "Ask for a snapshot by hand, or for more of one", takes: api.SnapshotRequest{}, gives: api.SnapshotOrder{}, body: `{"turbines":[1],"sensors":"power","before_s":60}`},
 	{id: "showSnapshot", route: "GET /snapshots/{snapshot}", summary: "The status of all the alerts that share a snapshot", gives: api.Snapshot{}, path: "/snapshots/s1"},
 	{id: "snapshotSamples", route: "GET /snapshots/{snapshot}/samples", summary: "A snapshot's raw samples", query: narrows, media: downloads, path: "/snapshots/s1/samples?kind=0&format=binary"},
 	{id: "exportSnapshot", route: "GET /snapshots/{snapshot}/export", summary: "A snapshot's export", query: narrows + "decimal", media: "application/zip", path: "/snapshots/s1/export?kind=0"},
@@ -133,6 +134,7 @@ var parameters = map[string]parameter{
 	"rule":         {"integer", "A rule's id."},
 	"rule_version": {"integer", "A version of that rule."},
 	"severity":     {"string", "The lowest: warn, alert or critical."},
+	"by_hand":      {"boolean", "Snapshots by hand, in place of alerts."},
 	"shelved":      {"boolean", "A shelf covers it."},
 	"since":        {"string", "An instant, or a day in UTC."},
 	"snapshot":     {"string", "A snapshot's id."},
@@ -152,7 +154,7 @@ var (
 
 // choices has the fields that are one of a few words.
 var choices = map[string][]any{
-	"Alert.severity": severities,
+	"Alert.severity": append([]any{"none"}, severities...),
 	"Alert.standing": {api.Provisional, api.Confirmed, api.Withdrawn},
 	"Alert.state":    states,
 	"Check.outcome":  {api.OK, api.Ask, api.Stop},

@@ -38,16 +38,13 @@ func (p *params) offset(name string, otherwise sample.Time) sample.Time {
 func (s *Server) plot(c *call) (any, error) {
 	p := c.params()
 	revision, buckets := p.number("revision", math.MaxInt32), cmp.Or(p.number("buckets", maxBuckets), 1000)
-	from, to := p.offset("from", -plan.Before), p.offset("to", plan.After)
+	from, to := p.offset("from", -sample.Forever), p.offset("to", sample.Forever)
 	names := p.list("stream")
 	if err := p.done(); err != nil {
 		return nil, err
 	}
 	if len(names) == 0 || len(names) > maxPlotStreams {
 		return nil, badRequest("a plot has from 1 to %d streams", maxPlotStreams)
-	}
-	if from >= to {
-		return nil, badRequest("from must be less than to")
 	}
 	ids := make([]assemble.StreamID, len(names))
 	for i, name := range names {
@@ -61,8 +58,14 @@ func (s *Server) plot(c *call) (any, error) {
 		}
 	}
 	return s.series(c, revision, func(scope *assemble.Scope) ([]assemble.StreamID, view) {
-		at := scope.Alert.Time
-		return ids, view{at, sample.Span{From: at + from - 1, To: at + to}, buckets}
+		at, span := scope.Alert.Time, scope.Window
+		if from != -sample.Forever {
+			span.From = at + from - 1
+		}
+		if to != sample.Forever {
+			span.To = at + to
+		}
+		return ids, view{at, span, buckets}
 	})
 }
 
@@ -99,6 +102,9 @@ func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]ass
 		return nil, err
 	}
 	ids, v := pick(scope)
+	if v.span.Len() <= 1 {
+		return nil, badRequest("from must be less than to")
+	}
 	var pic *assemble.Picture
 	switch {
 	case s.hq != nil && (revision != 0 || hasRecord(&a)):

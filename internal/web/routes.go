@@ -66,6 +66,7 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.stream(s.alertSamples)},
 		s.v1("GET /alerts/{alert}/plot", api.Viewer, s.costly(s.plot)),
 		s.v1("GET /alerts/{alert}/extremes", api.Viewer, s.costly(s.extremes)),
+		s.v1("POST /snapshots", api.Operator, s.takeSnapshot),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.costly(s.showSnapshot)),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.stream(s.snapshotSamples)},
 		{"GET " + api.Prefix + "/alerts/{alert}/export", api.Viewer, s.stream(s.exportAlert)},

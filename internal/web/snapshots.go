@@ -27,6 +27,13 @@ func ruleOf(r *records.Rule) api.Rule {
 }
 
 func (s *Server) scope(a *Alert) (*assemble.Scope, error) {
+	if a.ByHand != nil {
+		cat, err := s.Backend.Catalog(a.ByHand.Catalog)
+		if err != nil {
+			return nil, err
+		}
+		return assemble.NewScope(&a.Alert, nil, cat), nil
+	}
 	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule == nil || cat == nil {
 		return nil, notFound("%s no longer has version %d of rule %d, which raised the alert: ask headquarters", s.Node.Name, a.Version, a.Rule)
@@ -177,13 +184,15 @@ func (s *Server) openSnapshot(c *call) (*api.Snapshot, *assemble.Picture, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	out := &api.Snapshot{ID: id, Farm: members[0].Farm, State: api.Complete, States: map[string]int{}, Members: s.alertsOf(members)}
+	out := &api.Snapshot{ID: id, Farm: members[0].Farm, State: api.Complete, States: map[string]int{}, Members: s.alertsOf(members), Rules: []api.Rule{}}
 	scopes := make([]*assemble.Scope, len(members))
 	for i, member := range out.Members {
 		if scopes[i], err = s.scope(&members[i]); err != nil {
 			return nil, nil, err
 		}
-		if rule := ruleOf(scopes[i].Rule); !slices.ContainsFunc(out.Rules, func(r api.Rule) bool { return r.ID == rule.ID && r.Version == rule.Version }) {
+		rule := ruleOf(scopes[i].Rule)
+		listed := slices.ContainsFunc(out.Rules, func(r api.Rule) bool { return r.ID == rule.ID && r.Version == rule.Version })
+		if !listed && member.ByHand == nil {
 			out.Rules = append(out.Rules, rule)
 		}
 		out.States[member.State]++

@@ -42,6 +42,9 @@ func valueName(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
 // headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling
 // mean 10s, was 96.2 °C (limit 95)".
 func headline(a *api.Alert, scope *assemble.Scope) string {
+	if a.ByHand != nil {
+		return fmt.Sprintf("Farm %d, %s: snapshot by hand", a.Farm, api.Numbered("turbine", a.ByHand.Turbines))
+	}
 	p := &scope.Rule.Plan
 	subject := subjectOf(a, p, scope.Catalog)
 	for i, step := range p.Steps {

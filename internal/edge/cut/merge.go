@@ -81,6 +81,8 @@ type Want struct {
 	Rule   int // That first wanted it; zero for another farm's.
 	// Cause says that alerts were raised from it.
 	Cause bool `cbor:",omitempty"`
+	// ByHand says that a person asked for it, so that it gives way to all that alerts want.
+	ByHand bool `cbor:",omitempty"`
 	// Edition, if set, is the ledger index at which late samples made the part wanted again.
 	// With Replaces, even what headquarters has of it is out of date.
 	Edition  uint64 `cbor:",omitempty"`

@@ -3,6 +3,7 @@ package log
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -31,6 +32,16 @@ func (a *about) lost(q Query) []Loss {
 		lost = append(lost, Loss{Kinds: q.Kinds, Span: span, Reason: records.DiskFailed})
 	}
 	return lost
+}
+
+// hasDropped reports whether a budget has ever cost an entry.
+func (a *about) hasDropped() bool {
+	for _, rows := range a.Lost {
+		if slices.ContainsFunc(rows, func(row lossRow) bool { return row.Reason == records.HoldFull || row.Reason == records.OutboxFull }) {
+			return true
+		}
+	}
+	return false
 }
 
 // loseUnnamed notes that the entries between two stamps can't be read.

@@ -214,6 +214,7 @@ func (l *Log) Stalled() bool {
 type Usage struct {
 	Memory, Kept, Pinned int64       // Bytes. Kept counts against Budget, and Pinned against PinBudget.
 	Oldest               sample.Time // When the oldest entry came, of those that no pin need keep. Zero if there is none.
+	Dropped              bool        // It has let go of entries that came before Oldest.
 	SyncTime             time.Duration
 	// Problems has DiskFailed while the disk fails or after damage was found, HoldFull while entries
 	// are dropped that are under an hour old, and OutboxFull while pinned ones are.
@@ -224,7 +225,7 @@ type Usage struct {
 func (l *Log) Usage() Usage {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	u := Usage{SyncTime: l.syncTime}
+	u := Usage{SyncTime: l.syncTime, Dropped: l.about.hasDropped()}
 	for _, s := range l.segments {
 		u.Memory += s.memory
 		if s.isRemnant() {

@@ -25,12 +25,12 @@ type Settled struct {
 	Left []cut.Want `cbor:",omitempty"`
 }
 
-// want adds one picture's parts to a cut. If the picture is of a rule of this farm, the first part is its causes.
-func (a *applier) want(id string, rule int, parts []plan.Part) *Past {
+// want adds one picture's parts to a cut, each in a copy of want. If the picture is of a rule of this farm, the first part is its causes.
+func (a *applier) want(id string, want cut.Want, parts []plan.Part) *Past {
 	c, past := a.change(id), a.pastOf(id)
-	weight := cut.Weigh(a.Catalog(), parts)
+	want.Weight = cut.Weigh(a.Catalog(), parts)
 	for i, part := range parts {
-		want := cut.Want{Part: part, Weight: weight, Rule: rule, Cause: i == 0 && rule != 0}
+		want.Part, want.Cause = part, i == 0 && want.Rule != 0
 		c.Wants = cut.AddWant(c.Wants, want)
 		past.Wants = cut.AddWant(past.Wants, want)
 		past.Span = past.Span.Hull(part.Span)
@@ -142,7 +142,7 @@ func (a *applier) relay(r *records.Relay) {
 	relayed := map[string]int{}
 	for _, c := range r.Cuts {
 		if rev, ok := a.Relayed[c.ID]; !ok || rev != c.Rev {
-			a.want(c.ID, 0, c.Parts)
+			a.want(c.ID, cut.Want{}, c.Parts)
 		}
 		relayed[c.ID] = c.Rev
 	}

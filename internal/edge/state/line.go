@@ -288,6 +288,11 @@ func (a *applier) forgetRules() {
 	for _, rule := range a.Rules {
 		catalogs[rule.Catalog] = true
 	}
+	for _, alert := range a.Alerts {
+		if alert.ByHand != nil && a.Cuts[alert.Snapshot] != nil {
+			catalogs[alert.ByHand.Catalog] = true
+		}
+	}
 	maps.DeleteFunc(a.Catalogs, func(version int, _ *catalog.Catalog) bool { return !catalogs[version] })
 }
 

@@ -29,20 +29,25 @@ func (p Pins) add(g sample.Group, span sample.Span) sample.Time {
 // Wanted returns all that the open cuts want.
 func (s *State) Wanted() Pins { return s.WantedWithin(1 << 62) }
 
-// WantedWithin is Wanted, up to about a number of samples. Alerts' causes come first, and then the
-// rules that want least. So a rule that fills the outbox loses its own related streams, and nobody else's.
+// WantedWithin is Wanted, up to about a number of samples. Alerts' causes come first, then the rules that want
+// least, and last the snapshots by hand. So a rule that fills the outbox loses its own related streams, and nobody else's.
 func (s *State) WantedWithin(samples int64) Pins {
 	var wants []*cut.Want
 	byRule := map[int]int64{}
 	for _, c := range s.CutList() {
 		for i := range c.Wants {
 			wants = append(wants, &c.Wants[i])
-			byRule[c.Wants[i].Rule] += c.Wants[i].Weight
+			if !c.Wants[i].ByHand {
+				byRule[c.Wants[i].Rule] += c.Wants[i].Weight
+			}
 		}
 	}
 	related := func(w *cut.Want) int {
-		if w.Cause {
+		switch {
+		case w.Cause:
 			return 0
+		case w.ByHand:
+			return 2
 		}
 		return 1
 	}

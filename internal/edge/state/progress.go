@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -194,7 +195,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	if onChange {
 		alert.Lead = plan.Lead
 	}
-	past := a.want(alert.Snapshot, rule.ID, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
+	past := a.want(alert.Snapshot, cut.Want{Rule: rule.ID}, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
 	if len(rule.Plan.Steps) > 0 {
 		past.Stepped = append(past.Stepped, id)
 		a.Unsealed[id] = 0

@@ -115,6 +115,7 @@ type Command struct {
 	Relay    *records.Relay    `cbor:",omitempty"`
 	Actions  []records.Action  `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
+	ByHand   []records.Alert   `cbor:",omitempty"`
 }
 
 // Changes tells what a command changed.
@@ -216,6 +217,9 @@ func (a *applier) hearFromHQ(c *Command) {
 	}
 	for _, shelf := range c.Shelves {
 		a.shelve(shelf)
+	}
+	for _, asked := range c.ByHand {
+		a.takeByHand(asked)
 	}
 }
 

@@ -42,6 +42,11 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 	sh.taken, sh.saved = sh.taken.Minus(spans), sh.saved.Minus(spans)
 	sh.open = sh.open.Minus(spans)
 	sh.doubt(spans)
+	sh.startOver(spans)
+}
+
+// startOver forgets the gaps that have been told of some spans, and the retries that were planned.
+func (sh *shipped) startOver(spans sample.Spans) {
 	sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return spans.Meets(gap.Span) })
 	for i := range sh.retries {
 		sh.retries[i].spans = sh.retries[i].spans.Minus(spans)

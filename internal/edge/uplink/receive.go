@@ -56,6 +56,11 @@ func (s *session) take(down *records.Down) {
 	defer s.mu.Unlock()
 	if down.Welcome != nil && s.scheduler == nil {
 		s.scheduler, s.newCuts = newScheduler(down.Welcome.Have, s.Farm.Rate), true
+		s.scheduler.known = s.greeted
+		chans.Signal(s.pump)
+	}
+	if down.Holdings != nil && s.scheduler != nil {
+		s.scheduler.learn(down.Holdings)
 		chans.Signal(s.pump)
 	}
 	if len(s.unsaved) >= maxUnsaved {
@@ -79,6 +84,7 @@ func (s *session) take(down *records.Down) {
 	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
 	learnt.Actions = append(learnt.Actions, down.Actions...)
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
+	learnt.ByHand = append(learnt.ByHand, down.ByHand...)
 	for i := range down.Pending {
 		learnt.Notices = append(learnt.Notices, state.NoticeOf(&down.Pending[i]))
 	}

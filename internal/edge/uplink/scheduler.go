@@ -19,6 +19,8 @@ const (
 	// causesFirst puts what made a rule fire ahead of all related streams, unless it is heavy itself.
 	// On a link that is too slow for everything, each record then still gets its trigger.
 	causesFirst = 48 * sample.Hour
+	// byHandLast puts what people ask for behind all that alerts want, whatever its age or size.
+	byHandLast = sample.Forever / 8
 	// pieceSamples bounds a piece, and with it the time that one encoding takes.
 	pieceSamples = 300_000
 	maxPulls     = 512
@@ -52,6 +54,8 @@ type scheduler struct {
 	// again is, by group, the open cuts' wants that late samples have made. Those up to edition have been taken in.
 	again   map[sample.Group][]*job
 	edition uint64
+	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
+	known, inquired sample.Spans
 }
 
 // shipment is one revision of a cut.
@@ -75,6 +79,7 @@ type job struct {
 type shipped struct {
 	taken  sample.Spans // Saved, or on its way. It is never asked for again.
 	saved  sample.Spans
+	byHand sample.Spans // The part of taken that is on its way for a snapshot by hand.
 	filled sample.Spans // The part of taken that has been sent with no gap.
 	// doubted was filled until samples came late. Headquarters is asked before any of it is sent again.
 	doubted sample.Spans
@@ -171,6 +176,9 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 		if j.Cause && causes[j.Rule] < cut.Heavy {
 			j.rank = int64(j.Span.To - causesFirst)
 		}
+		if j.ByHand {
+			j.rank += int64(byHandLast)
+		}
 		if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 {
 			j.wakeAt = now + stormPause
 		}
@@ -197,6 +205,9 @@ func (j *job) stops(now sample.Time) (stop, next sample.Time) {
 // class puts the end of a picture that is on time ahead of all bulk, with redundancy.
 func (j *job) class(now sample.Time) satlink.Class {
 	const near = 2 * sample.Second
+	if j.ByHand {
+		return satlink.Bulk
+	}
 	if j.Span.To-j.stop <= near && now-j.Span.To <= 2*near && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
 		return satlink.Tail
 	}
@@ -209,6 +220,9 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 	wakeAt = sample.Forever
 	full := false
 	for _, j := range s.jobs {
+		if s.awaitsHoldings(j) {
+			continue
+		}
 		if now >= j.wakeAt {
 			var next sample.Time
 			j.stop, next = j.stops(now)
@@ -237,6 +251,9 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
 		sh, due := s.group(g), sample.Span{From: j.Span.From, To: j.stop}
+		if !j.ByHand {
+			sh.reclaim(due)
+		}
 		if sh.release(now); sh.taken.Covers(due) {
 			continue
 		}
@@ -251,6 +268,9 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 				p.bytes = pieceOverhead + int(rate*p.span.Len().Seconds())
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
+				if j.ByHand {
+					sh.byHand = sh.byHand.Add(p.span)
+				}
 			}
 		}
 	}
@@ -318,6 +338,7 @@ func (s *scheduler) refused(p *pull, piece *records.Piece, edition uint64, now s
 func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	sh := s.group(piece.Group)
 	outdated := s.outdated(piece, edition)
+	sh.byHand = sh.byHand.Minus(sample.Spans{piece.Span})
 	sh.saved = sh.saved.Union(piece.Settled().Minus(outdated))
 	for _, gap := range piece.Gaps {
 		if gap.Open {
@@ -328,11 +349,12 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 
 // forget drops what is known of times that no cut, open or to come, can want.
 func (s *scheduler) forget(wanted sample.Spans) {
+	unwanted := wanted.Holes(sample.Span{To: sample.Forever})
+	s.known = s.known.Minus(unwanted)
 	for g, sh := range s.groups {
-		unwanted := wanted.Holes(sample.Span{To: sample.Forever})
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
-		sh.gapped = sh.gapped.Minus(unwanted)
+		sh.gapped, sh.byHand = sh.gapped.Minus(unwanted), sh.byHand.Minus(unwanted)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return !wanted.Meets(gap.Span) })
 		if len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.doubted) == 0 {

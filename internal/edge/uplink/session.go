@@ -43,6 +43,7 @@ type session struct {
 	mu        sync.Mutex
 	scheduler *scheduler // Nil until the Welcome.
 	newCuts   bool
+	greeted   sample.Spans // Hello.Wanted.
 	lastN     uint64
 	unsaved   map[uint64]unsaved
 	lastSaved time.Time
@@ -105,6 +106,7 @@ func (s *session) hello() error {
 			}
 		}
 	})
+	s.greeted = hello.Wanted
 	return s.conn.Send(records.Pack(records.Up{Hello: &hello}), satlink.Tail, 0)
 }
 
@@ -230,7 +232,13 @@ func (s *session) sendPieces(ctx context.Context) error {
 		now := sample.Now()
 		s.mu.Lock()
 		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
+		inquiry := s.scheduler.inquiry()
 		s.mu.Unlock()
+		if len(inquiry) > 0 {
+			if err := s.conn.Send(records.Pack(records.Up{Inquiry: inquiry}), satlink.Tail, 0); err != nil {
+				return err
+			}
+		}
 		for _, p := range pulls {
 			s.work.Go(func() error { return s.sendPiece(ctx, p) })
 		}

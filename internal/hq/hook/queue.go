@@ -85,7 +85,7 @@ func queue(b *archive.Batch, policy web.Policy, e event, rows []*index.Row) {
 		e.Alerts = nil
 		for _, row := range rows {
 			a := &row.Alert
-			if selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
+			if a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
 				e.Alerts = append(e.Alerts, a.ID())
 			}
 		}

@@ -32,11 +32,12 @@ var (
 	shelved     = Term{kind: 'h'}
 	provisional = Term{kind: 'v'}
 	withdrawn   = Term{kind: 'w'}
+	byHand      = Term{kind: 'm'}
 	severe      = Term{kind: '2'}
 	critical    = Term{kind: '3'}
 )
 
-// WithActions lists a farm's rows that have Actions.
+// WithActions lists a farm's rows that wait for it.
 func WithActions(farm int) Term { return Term{kind: 'x', a: farm} }
 
 func ofFarm(farm int) Term           { return Term{kind: 'f', a: farm} }
@@ -84,7 +85,8 @@ func terms(r *Row) []Term {
 	add(a.Standing == records.Withdrawn, withdrawn)
 	add(a.Severity >= plan.Alert, severe)
 	add(a.Severity >= plan.Critical, critical)
-	add(len(r.Actions) > 0, WithActions(a.Farm))
+	add(a.ByHand != nil, byHand)
+	add(r.WaitsForFarm(), WithActions(a.Farm))
 	return out
 }
 

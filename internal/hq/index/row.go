@@ -35,6 +35,8 @@ type Row struct {
 	Review    *listing.Review `cbor:"22,keyasint,omitempty"`
 	// Early says that webhooks don't wait for the alert's snapshot id. They do for one that 0.1.0 stored.
 	Early bool `cbor:"30,keyasint,omitempty"`
+	// Undelivered says that it is a snapshot by hand that was asked for here, and that the farm has not confirmed.
+	Undelivered bool `cbor:"40,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
@@ -64,6 +66,9 @@ func (r *Row) Announced() bool {
 	return r != nil && (r.Early || r.Committed()) && (!r.Alert.Shelved || r.ShelvedLate)
 }
 
+// WaitsForFarm reports whether the row has something that its farm must be told.
+func (r *Row) WaitsForFarm() bool { return len(r.Actions) > 0 || r.Undelivered }
+
 // Latest is the newest revision, or a zero one.
 func (r *Row) Latest() Revision {
 	if len(r.Revisions) == 0 {
@@ -79,7 +84,7 @@ func (r *Row) View() listing.Alert {
 	for _, action := range r.Actions {
 		a.Take(action)
 	}
-	a.WaitsForFarm = len(r.Actions) > 0
+	a.WaitsForFarm = r.WaitsForFarm()
 	if r.Review != nil {
 		a.Review = *r.Review
 	}

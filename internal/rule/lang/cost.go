@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	linkBitsPerSecond = 4e6
-	// linkBitsPerSample is what the codec needs for real recordings, and at most for the reference turbine.
-	linkBitsPerSample = 9
+	// LinkBitsPerSecond is the link that estimates assume.
+	LinkBitsPerSecond = 4e6
+	// LinkBitsPerSample is what the codec needs for real recordings, and at most for the reference turbine.
+	LinkBitsPerSample = 9
 	// mostLinkSeconds leaves half of the five minutes for a fade or a second alert.
 	mostLinkSeconds   = 150
 	rawBytesPerSample = 4
@@ -88,9 +89,9 @@ func (c *checker) cost() Cost {
 	}
 	for _, n := range samples {
 		cost.Samples += int64(n)
-		cost.LinkSeconds = max(cost.LinkSeconds, rounded(n*linkBitsPerSample/linkBitsPerSecond, 3))
+		cost.LinkSeconds = max(cost.LinkSeconds, rounded(n*LinkBitsPerSample/LinkBitsPerSecond, 3))
 	}
-	cost.Farms, cost.Bytes = len(samples), cost.Samples*linkBitsPerSample/8
+	cost.Farms, cost.Bytes = len(samples), cost.Samples*LinkBitsPerSample/8
 	return cost
 }
 

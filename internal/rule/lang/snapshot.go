@@ -32,10 +32,7 @@ func (s *step) snapshot() {
 	from := s.at
 	list := s.sensorList()
 	sv.namesAt = s.since(from)
-	for _, name := range s.names.kindNames(list) { // A tag of one model stands for the same sensors on all.
-		sv.Kinds = append(sv.Kinds, kindsOf(s.names.find(name).sensors)...)
-	}
-	sv.Kinds = sortedSet(sv.Kinds)
+	sv.Kinds = s.savedKinds(list)
 	if slices.ContainsFunc(list, func(one plan.Sensors) bool { return one.Only != nil }) {
 		s.note("A snapshot saves all the sensors of a numbered set.")
 	}
@@ -66,6 +63,14 @@ func (s *step) snapshot() {
 		order := []plan.Level{plan.Turbine, plan.Neighbours, plan.Feeder, plan.Farm, plan.Farms}
 		return cmp.Or(cmp.Compare(slices.Index(order, a.From), slices.Index(order, b.From)), cmp.Compare(a.place, b.place))
 	})
+}
+
+// savedKinds lists, rising, the kinds that are saved for some sensors. A tag of one model stands for the same sensors on all.
+func (c *checker) savedKinds(list []plan.Sensors) (kinds []sample.KindID) {
+	for _, name := range c.names.kindNames(list) {
+		kinds = append(kinds, kindsOf(c.names.find(name).sensors)...)
+	}
+	return sortedSet(kinds)
 }
 
 func (c *checker) savesOnly() bool {

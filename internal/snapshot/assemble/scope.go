@@ -18,8 +18,11 @@ type Scope struct {
 	Parts   []plan.Part // The causes, then the related streams.
 }
 
-// NewScope works out an alert's scope.
+// NewScope works out an alert's scope. A snapshot by hand needs no rule, and gets an empty one.
 func NewScope(alert *records.Alert, rule *records.Rule, cat *catalog.Catalog) *Scope {
+	if asked := alert.ByHand; asked != nil {
+		return &Scope{alert, &records.Rule{Catalog: cat.Version}, cat, asked.Window, asked.Parts}
+	}
 	window := plan.Window(alert.Time)
 	parts, _ := plan.ReachBack(cat, rule.Plan.Scope(cat, alert.Farm, alert.Key, window, alert.DataFrom), window, alert.Lead)
 	return &Scope{alert, rule, cat, window, parts}

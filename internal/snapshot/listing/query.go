@@ -22,7 +22,7 @@ type Alert struct {
 	Revision int
 	Saved    sample.Time
 	Received sample.Time // When headquarters first had the alert. Zero at a farm.
-	// WaitsForFarm says that it shows an action, taken at headquarters, that the farm has not confirmed.
+	// WaitsForFarm says that it shows an action or a request, made at headquarters, that the farm has not confirmed.
 	WaitsForFarm bool
 	Review       Review // Zero if it has none, and at a farm.
 }
@@ -44,6 +44,8 @@ type Query struct {
 	State                  string        // api.Pending, Collecting, Partial or Complete.
 	Standing               records.Standing
 	Active, Acked, Shelved *bool
+	// ByHand selects snapshots by hand, in place of alerts. A search for one snapshot finds either.
+	ByHand bool
 	// Before continues an earlier search: only alerts that sort below it are selected.
 	// Until is then no later than Before.Time.
 	Before Position
@@ -64,7 +66,8 @@ func (p Position) Compare(o Position) int {
 // Match reports whether the query selects an alert.
 func (q *Query) Match(a *Alert) bool {
 	is := func(want *bool, have bool) bool { return want == nil || *want == have }
-	return (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
+	rightSort := q.ByHand == (a.ByHand != nil) || q.Snapshot != "" && !q.ByHand
+	return rightSort && (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
 		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
 		(q.State == "" || q.State == a.ShownState()) && (q.Standing == "" || q.Standing == a.Stands()) &&

@@ -91,7 +91,7 @@ func (s *Shelf) Names(a *Alert) bool {
 	farm := s.Farm == 0 || s.Farm == a.Farm
 	turbine := s.Turbine == 0 || s.Turbine == a.Key.Turbine
 	rule := s.Rule == 0 || s.Rule == a.Rule
-	return farm && turbine && rule
+	return farm && turbine && rule && a.ByHand == nil
 }
 
 // Shelves is all the shelves that a machine knows of, ended ones included.

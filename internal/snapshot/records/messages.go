@@ -22,6 +22,8 @@ type Up struct {
 	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
 	Marks   []Mark  `cbor:"12,keyasint,omitempty"` // One for each of Pieces.
 	Check   *Check  `cbor:"13,keyasint,omitempty"`
+	// Inquiry asks for the Holdings of times that Hello.Wanted left out.
+	Inquiry sample.Spans `cbor:"20,keyasint,omitempty"`
 }
 
 // Check asks whether headquarters has a span already, with exactly some samples. If so, its message counts as saved.
@@ -82,6 +84,10 @@ type EdgeHealth struct {
 	SensorsSeen, SensorsDue   int      // On the shards of which it is primary.
 	Problems                  []string `cbor:",omitempty"` // Budgets reached and disk errors, in plain words.
 
+	// HoldFrom is since when its log has all that came. HoldDropped says that it once had more.
+	HoldFrom    sample.Time `cbor:",omitempty"`
+	HoldDropped bool        `cbor:",omitempty"`
+
 	// What the machine lets the process use, or zero if it has not said.
 	Cores       int   `cbor:",omitempty"`
 	MemoryLimit int64 `cbor:",omitempty"`
@@ -115,11 +121,20 @@ type Down struct {
 	Differs []uint64 `cbor:"12,keyasint,omitempty"`
 	// Pending hands back alerts that still have no snapshot id. The edges that raised them may be gone.
 	Pending []Alert `cbor:"13,keyasint,omitempty"`
+	// ByHand has the requests for snapshots that were made at headquarters, until the farm sends them back.
+	ByHand   []Alert   `cbor:"20,keyasint,omitempty"`
+	Holdings *Holdings `cbor:"21,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.
 type Welcome struct {
 	Have []Have // What is durable and has no gap, within Hello.Wanted.
+}
+
+// Holdings is a Welcome for other times.
+type Holdings struct {
+	Of   sample.Spans
+	Have []Have
 }
 
 // Have is the part of a group that headquarters holds.

@@ -52,6 +52,7 @@ type Alert struct {
 	DataFrom      sample.Time // For plan.Scope.
 	Lead          sample.Time `cbor:",omitempty"` // For plan.ReachBack: what its farm's cut asked for.
 	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
+	ByHand        *ByHand     `cbor:",omitempty"` // Set if it is no alert, but a request for a snapshot.
 	// Shelved is not the ledger's to decide. Each machine that shows the alert works it out, with Shelves.Cover.
 	Shelved bool `cbor:",omitempty"`
 	// Resent is set only on the link. It says that headquarters has acknowledged the alert before.
@@ -87,6 +88,9 @@ func (a *Alert) Stands() Standing { return cmp.Or(a.Standing, Confirmed) }
 
 // ID returns the alert's identity.
 func (a *Alert) ID() AlertID {
+	if a.ByHand != nil {
+		return AlertID(a.ByHand.Number)
+	}
 	var text []byte
 	for _, n := range [...]int{a.Farm, a.Rule, a.Key.Feeder, a.Key.Turbine, int(a.Key.Kind), a.Key.Sensor, int(a.Severity)} {
 		text = binary.AppendVarint(text, int64(n))

@@ -101,6 +101,15 @@ func (b *Backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalo
 	return rule, cat
 }
 
+func (b *Backend) Catalog(version int) (*catalog.Catalog, error) {
+	return read(b, func(s *State) *catalog.Catalog { return s.Catalogs[version] }), nil
+}
+
+func (b *Backend) TakeSnapshot(_ context.Context, asked records.Alert) error {
+	b.Put(web.Alert{Alert: asked})
+	return nil
+}
+
 func (b *Backend) Fleet(context.Context) (web.Fleet, error) {
 	return read(b, func(s *State) web.Fleet { return s.Fleet }), nil
 }
@@ -131,6 +140,9 @@ func (b *Backend) Picture(ctx context.Context, id records.AlertID, _ int) (*asse
 		return nil, err
 	}
 	rule, cat := b.Rule(a.Rule, a.Version)
+	if a.ByHand != nil {
+		cat = b.Config().Catalog
+	}
 	return b.Survey(ctx, assemble.NewScope(&a.Alert, rule, cat))
 }
 

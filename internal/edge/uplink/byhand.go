@@ -1,0 +1,43 @@
+package uplink
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// reclaim makes a span wanted again where only a snapshot by hand has taken it, and headquarters doesn't have it yet.
+// That piece waits behind all others, and an alert must not wait with it. About a second of the link can cross twice.
+func (sh *shipped) reclaim(span sample.Span) {
+	if !sh.byHand.Meets(span) {
+		return
+	}
+	spans := sh.byHand.Clip(span)
+	sh.taken, sh.byHand = sh.taken.Minus(spans), sh.byHand.Minus(spans)
+	sh.startOver(spans)
+}
+
+// awaitsHoldings reports whether a job is for a snapshot by hand, of a time so old that what headquarters has of it is not known.
+func (s *scheduler) awaitsHoldings(j *job) bool { return j.ByHand && !s.known.Covers(j.Span) }
+
+// inquiry returns the times about which headquarters must now be asked.
+func (s *scheduler) inquiry() (spans sample.Spans) {
+	for _, j := range s.jobs {
+		if s.awaitsHoldings(j) && !s.inquired.Covers(j.Span) {
+			spans, s.inquired = spans.Add(j.Span), s.inquired.Add(j.Span)
+		}
+	}
+	return spans
+}
+
+// learn takes in headquarters' answer to an inquiry. What late samples have made wanted again stays so.
+func (s *scheduler) learn(holdings *records.Holdings) {
+	for _, h := range holdings.Have {
+		spans := h.Spans.Minus(s.known)
+		for _, j := range s.again[h.Group] {
+			spans = spans.Minus(sample.Spans{j.Span})
+		}
+		sh := s.group(h.Group)
+		sh.taken, sh.saved, sh.filled = sh.taken.Union(spans), sh.saved.Union(spans), sh.filled.Union(spans)
+	}
+	s.known, s.inquired = s.known.Union(holdings.Of), s.inquired.Minus(holdings.Of)
+}

@@ -1,0 +1,32 @@
+package records
+
+import (
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// LongestByHand bounds the window of a snapshot by hand.
+const LongestByHand = sample.Hour
+
+// ByHand is a person's request for a snapshot. It travels in an Alert that has no rule and no severity, and
+// was never active. So it is committed, sent, judged, served and kept as an alert's snapshot is. It never changes.
+type ByHand struct {
+	// Number follows from the request, so that a repeat of it has the same ids wherever it is taken.
+	Number   uint64
+	By, Note string
+	MoreOf   string // The alert or snapshot that it adds to, if any.
+	Catalog  int    // The version that names its turbines and kinds.
+	Window   sample.Span
+	// Parts is its whole scope. The first stands for a rule's causes, and is empty.
+	Parts []plan.Part
+}
+
+// Alert returns the record of a request that was made at one time, about another.
+func (h *ByHand) Alert(farm, turbine int, asked, about sample.Time) Alert {
+	return Alert{
+		Farm: farm, Key: plan.Key{Turbine: turbine}, Time: about, Raised: asked, Cleared: about,
+		Snapshot: fmt.Sprintf("f%d-hand-%016x", farm, h.Number), ByHand: h,
+	}
+}
