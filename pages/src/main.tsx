@@ -2,6 +2,7 @@
 import { render, type VNode } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { AlertsPage } from "./alerts/page";
+import { ByHandPage } from "./byhand/list";
 import { FleetPage, troubles } from "./fleet";
 import { call, signedOut, useLoad } from "./lib/api";
 import { learnNames } from "./lib/names";
@@ -36,7 +37,7 @@ function Page({ section, id, search }: { section: string; id?: string; search: U
   if (section === "fleet") return <FleetPage />;
   if (section === "sensors") return <SensorsPage search={search} />;
   if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage />;
-  if (section === "snapshots") return <FirstAlert snapshot={id!} />;
+  if (section === "snapshots") return id ? <FirstAlert snapshot={id} /> : <ByHandPage />;
   return id ? <SnapshotPage key={id} id={id} search={search} /> : <AlertsPage search={search} />;
 }
 
@@ -73,7 +74,7 @@ function Frame({ node }: { node: Node }) {
       <div class="top" ref={measure}>
         <nav>
           <Brand />
-          {tab("alerts", "Alerts")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}
+          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
           {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}
           <span class="who">{node.you.name}</span>

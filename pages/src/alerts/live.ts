@@ -8,7 +8,7 @@ import { fold, type Row } from "./fold";
 /** The parameters of a search, as the API takes them. */
 export type Search = Record<string, string>;
 
-export const rank: Record<Severity, number> = { warn: 1, alert: 2, critical: 3 };
+export const rank: Record<Severity, number> = { none: 0, warn: 1, alert: 2, critical: 3 };
 
 const tests: Record<string, (a: Alert, want: string) => boolean> = {
   farm: (a, want) => a.farm === Number(want),

@@ -11,6 +11,7 @@ type Children = { children?: ComponentChildren };
 const shapes = { warn: "M6 1l5.5 10H.5z", alert: "M6 0l6 6-6 6-6-6z", critical: "M3.6.5h4.8l3.1 3.1v4.8l-3.1 3.1H3.6L.5 8.4V3.6z" };
 
 export function SeverityMark({ severity }: { severity: Severity }) {
+  if (severity === "none") return <Tag>By hand</Tag>;
   return (
     <span class={`severity ${severity}`}>
       <svg viewBox="0 0 12 12" aria-hidden="true"><path d={shapes[severity]} /></svg>

@@ -50,7 +50,7 @@ function scopesOf(p: Picture, shared: boolean): Scope[] {
   const singles = places.length > 1 ? places : [];
   return [
     ...singles.filter(isOwn).map(only),
-    { label: `This alert's ${count(p.progress!.streams + (p.unchecked ?? 0), "stream")}`, path, narrowed: { revision } },
+    { label: `This ${p.alert.by_hand ? "snapshot" : "alert"}'s ${count(p.progress!.streams + (p.unchecked ?? 0), "stream")}`, path, narrowed: { revision } },
     ...(shared ? [{ label: "All alerts of the snapshot", path: `/snapshots/${snapshot}`, narrowed: {} }] : []),
     ...singles.filter((at) => !isOwn(at)).map(only),
   ];

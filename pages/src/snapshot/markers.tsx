@@ -3,7 +3,7 @@ import type { VNode } from "preact";
 import { Card, Tag, useMore } from "../lib/parts";
 import type { Channel, Passage, Picture, Position, Seal, Time } from "../lib/types";
 import { between, capital, count, numbered, offset, place } from "../lib/words";
-import { kindOf, parse, sensorsOf, spanIn } from "./streams";
+import { kindOf, parse, sensorsOf, spanIn, zeroName } from "./streams";
 
 /** More than this many of a channel's positions or holes are counted, and not listed. */
 const few = 4;
@@ -71,7 +71,7 @@ export function Markers({ picture: p }: { picture: Picture }): VNode | null {
   const [related, moreRelated] = useMore(channels.filter((c) => !c.cause), 4, 50);
   if (!channels.length && !seals.length) return null;
   return (
-    <Card title="The markers' way" id="markers" aside="From the rule's inputs through its steps, then the related streams. Times are from the alert.">
+    <Card title="The markers' way" id="markers" aside={`${p.alert.by_hand ? "" : "From the rule's inputs through its steps, then the related streams. "}Times are from the ${zeroName(p)}.`}>
       <table>
         <thead>
           <tr><th>Stage</th><th>Machine</th><th class="num">Opened</th><th class="num">Closed</th><th>Recorded</th><th>Sequence numbers</th><th>Checksum</th></tr>

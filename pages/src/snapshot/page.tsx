@@ -4,6 +4,8 @@ import { Condition, Late, Notes, StandingReason } from "../alerts/condition";
 import { flood } from "../alerts/fold";
 import { Handling } from "../alerts/handling";
 import { ReviewForm } from "../alerts/review";
+import { AskButton } from "../byhand/ask";
+import { Asked } from "../byhand/list";
 import { query, useLoad } from "../lib/api";
 import { Card, Problem, SeverityMark, Tag } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
@@ -78,23 +80,25 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
             <span>{day(alert.time)}, {clock(alert.time, true)} UTC</span>
             <LocalTime alert={alert} />
             <span>Snapshot <code>{alert.snapshot ?? "not yet numbered"}</code></span>
-            <Condition alerts={[alert]} /><Late alert={alert} />
+            {alert.by_hand ? <Asked alert={alert} asked={alert.by_hand} /> : <><Condition alerts={[alert]} /><Late alert={alert} /></>}
             {alert.review?.verdict && <Tag tone="busy">{capital(alert.review.verdict)}</Tag>}
           </p>
           <div class="buttons">
-            {operates && <Handling alerts={[alert]} done={reload} />}
+            {operates && !alert.by_hand && <Handling alerts={[alert]} done={reload} />}
+            <AskButton of={picture} />
             <CopyLink />
             {!picture.at_hq && <a class="button" href="#export">Export</a>}
           </div>
         </div>
         {alert.message && <p class="instruction">{alert.message}</p>}
+        {alert.by_hand?.note && <p class="instruction">{alert.by_hand.note}</p>}
         <StandingReason alert={alert} />
         <Notes alerts={[alert]} />
       </header>
       <Status picture={picture} />
       {storm && sequence}
       {!picture.at_hq && <Plots picture={picture} choices={choices} choose={choose} />}
-      {!storm && sequence}
+      {!storm && !alert.by_hand && sequence}
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
       <Provenance picture={picture} />
       <Markers picture={picture} />

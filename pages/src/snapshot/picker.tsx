@@ -105,7 +105,7 @@ export function Picker(props: Choosing) {
           <thead><tr><th>Plot</th><th>Component</th><th>Tag</th><th>Unit</th><th class="num">Rate</th><th class="num">Minimum</th><th class="num">Maximum</th><th class="num">Samples</th><th /></tr></thead>
           {kinds.map((kind) => <KindRows key={kind.id} {...props} at={at} kind={kind} turbine={turbine} figures={figures} />)}
         </table>
-        {!kinds.length && <p class="empty">This snapshot has no such stream. A rule's <code>snapshot</code> step saves more.</p>}
+        {!kinds.length && <p class="empty">This snapshot has no such stream. <b>Get more</b> fetches others while the farm has them, and a rule's <code>snapshot</code> step saves them every time.</p>}
       </div>
     </Card>
   );

@@ -5,8 +5,9 @@ import type { Clock, Picture, Skip } from "../lib/types";
 import { between, capital, count, duration, number, numbered, place, sentence, turbinesAmong, turbinesOf, valueOf, when } from "../lib/words";
 import { clockOffset, kindOf, sensorsOf, spanIn } from "./streams";
 
-function causeCheck({ derived, missing = [], provenance }: Picture): string {
+function causeCheck({ alert, derived, missing = [], provenance }: Picture): string {
   const unproved = new Set(missing.filter((m) => m.stream.startsWith("step")).map((m) => m.stream)).size;
+  if (alert.by_hand) return "Nothing is calculated in a snapshot by hand.";
   if (!derived.length) return "The rule calculates nothing: it tests the samples as they were sent.";
   if (unproved) return `Part of ${unproved} of the ${count(derived.length, "calculated stream")} can't be proved from the samples here, and is left out.`;
   if (provenance.seals?.some((s) => s.rebuilt)) return "Every step was calculated from the samples here. After a failover the farm had no checksum for some, so those could not be compared.";
@@ -34,27 +35,37 @@ function Clocks({ picture: p }: { picture: Picture }): VNode {
   return <>{shown.map((c) => <p><b>{place(c)}: shifted by {clockOffset(c)}</b>{sensors(c)}, from {spanIn(p, c)}.</p>)}{more}</>;
 }
 
-export function Provenance({ picture: p }: { picture: Picture }) {
-  const { alert: a, provenance: { rule, skips, recomputed_value: recomputed }, progress } = p;
+/** The rule that fired, and how the alert stands. */
+function Firing({ picture: p }: { picture: Picture }): VNode {
+  const { alert: a, provenance: { rule, recomputed_value: recomputed } } = p;
   const differs = recomputed !== undefined && number(recomputed) !== number(a.value);
+  return (
+    <>
+      <dt>Rule</dt>
+      <dd><a href={`/rules/${rule.id}`}>{rule.name}</a> <span class="quiet">version {rule.version}, catalogue {rule.catalog}</span><pre>{rule.text}</pre></dd>
+      <dt>Timing</dt>
+      <dd>
+        The farm raised it {duration(between(a.time, a.raised))} after the sample
+        {a.received && `, and headquarters had it ${duration(between(a.raised, a.received))} later`}.
+      </dd>
+      <dt>Standing</dt>
+      <dd>
+        {capital(a.standing ?? "confirmed")}. {a.standing_reason && sentence(a.standing_reason)}
+        {differs && <p><b>The samples here give {valueOf({ ...a, value: recomputed })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
+        {a.without && <Skips picture={p} skips={a.without} lead="It was judged without" />}
+      </dd>
+    </>
+  );
+}
+
+export function Provenance({ picture: p }: { picture: Picture }) {
+  const { alert: a, provenance: { skips }, progress } = p;
   const ownNumbers = p.numbered_by_windsnap ?? [];
   const flawed = progress ? progress.streams - progress.whole : 0;
   return (
     <Card title="Provenance" id="provenance">
       <dl class="facts">
-        <dt>Rule</dt>
-        <dd><a href={`/rules/${rule.id}`}>{rule.name}</a> <span class="quiet">version {rule.version}, catalogue {rule.catalog}</span><pre>{rule.text}</pre></dd>
-        <dt>Timing</dt>
-        <dd>
-          The farm raised it {duration(between(a.time, a.raised))} after the sample
-          {a.received && `, and headquarters had it ${duration(between(a.raised, a.received))} later`}.
-        </dd>
-        <dt>Standing</dt>
-        <dd>
-          {capital(a.standing ?? "confirmed")}. {a.standing_reason && sentence(a.standing_reason)}
-          {differs && <p><b>The samples here give {valueOf({ ...a, value: recomputed })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
-          {a.without && <Skips picture={p} skips={a.without} lead="It was judged without" />}
-        </dd>
+        {!a.by_hand && <Firing picture={p} />}
         {progress && (
           <>
             <dt>Clocks</dt>
@@ -80,7 +91,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
             <dd>{p.revisions.map((r) => <p><a href={`/alerts/${a.id}?revision=${r.revision}`}>{r.revision}</a>: {r.state}, saved at {when(r.saved)} UTC</p>)}</dd>
           </>
         )}
-        <dt>Alert</dt>
+        <dt>{a.by_hand ? "Record" : "Alert"}</dt>
         <dd><code>{a.id}</code></dd>
       </dl>
     </Card>

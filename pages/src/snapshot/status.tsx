@@ -10,6 +10,7 @@ function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
   const saved = a.saved ? `Saved at headquarters at ${when(a.saved)} UTC.` : "Saved at headquarters.";
   const elsewhere = p.at_hq ? " The farm no longer holds the samples: open this page at headquarters' address." : "";
   if (a.state === "complete") return ["good", "Complete", `${saved} Nothing is missing.${elsewhere}`];
+  if (a.by_hand && a.waits_for_farm) return ["warn", "Not yet delivered", `Farm ${a.farm} has not confirmed this request. It is sent until it does.${a.saved ? " The record lists what is missing meanwhile." : ""}`];
   if (a.state === "partial") {
     const outlook = p.at_hq ? elsewhere : missing.some((m) => m.open) ? " More may still arrive." : " Nothing more will arrive.";
     return ["warn", "Partial", saved + outlook];
@@ -37,7 +38,7 @@ export function Status({ picture: p }: { picture: Picture }) {
           {newest && newest.revision !== p.alert.revision && <> <b>This is revision {p.alert.revision} of {newest.revision}.</b> <a href={`/alerts/${p.alert.id}`}>See the latest</a></>}
         </span>
         {p.progress && p.alert.state !== "complete" && <Meter share={p.progress.share} tone={tone} />}
-        {p.progress && <span class="nowrap">{count(p.progress.whole)} of {count(p.progress.streams, "stream")} whole</span>}
+        {!!p.progress?.streams && <span class="nowrap">{count(p.progress.whole)} of {count(p.progress.streams, "stream")} whole</span>}
       </div>
       {p.missing && <MissingList picture={p} missing={p.missing} />}
       {p.unchecked && !p.at_hq && <p class="reason quiet">Another {count(p.unchecked, "stream")} are not counted here. Headquarters checks them.</p>}

@@ -80,15 +80,18 @@ export function placesOf(p: Picture): Place[] {
   return p.models.flatMap((m) => m.turbines.map((turbine) => ({ farm: m.farm, turbine }))).sort((a, b) => a.farm - b.farm || a.turbine - b.turbine);
 }
 
-/** Asks for the catalogue as it was when the alert was raised. */
-export const catalogPath = ({ alert }: Picture): string => `/catalog${query({ rule: alert.rule, rule_version: alert.rule_version })}`;
+/** Asks for the catalogue as it was when the alert was raised or, for a snapshot by hand, as it is. */
+export const catalogPath = ({ alert }: Picture): string => `/catalog${alert.by_hand ? "" : query({ rule: alert.rule, rule_version: alert.rule_version })}`;
+
+/** What a picture's times are counted from. */
+export const zeroName = (p: Picture): string => (p.alert.by_hand ? "chosen time" : "alert");
 
 export function turbineIn(catalog: Catalog | undefined, at: Place): Turbine | undefined {
   return catalog?.farms.find((f) => f.id === at.farm)?.turbines.find((t) => t.id === at.turbine);
 }
 
 /** The turbine that the page opens on. */
-export const home = (p: Picture) => ({ farm: p.alert.farm, turbine: p.alert.turbine ?? p.raw[0].turbines[0] });
+export const home = (p: Picture) => ({ farm: p.alert.farm, turbine: p.alert.turbine ?? (p.alert.by_hand ?? p.raw[0]).turbines[0] });
 
 export const choiceOf = (at: Place, kind: Kind): Choice => ({ ...at, kind: kind.id, sensors: upTo(Math.min(kind.count, sensorsAtFirst)) });
 
@@ -119,6 +122,7 @@ export function plotOf(p: Picture, c: Choice): PlotSpec {
 
 /** The tested value against its limits, with the raw input in the same plot if it has the same scale, or else below. */
 export function triggerPlots(p: Picture): PlotSpec[] {
+  if (p.alert.by_hand) return [];
   const { inputs, tested, limits, hold_s: hold, same_scale } = p.trigger;
   const shown = sensorsAtFirst * 2;
   const label = (s: Stream) => [s.turbine && s.turbine !== p.alert.turbine && shortTurbine(s.farm, s.turbine), s.sensor && sensorName(kindOf(p, s.kind), s.sensor)].filter(Boolean).join(" ");

@@ -4,6 +4,7 @@ import { remember } from "../lib/router";
 import type { Picture } from "../lib/types";
 import { between, clock, instant, millis, offset } from "../lib/words";
 import { Chart, type Range } from "./chart";
+import { zeroName } from "./streams";
 
 const narrowest = 0.02;
 
@@ -85,13 +86,13 @@ export function ZoomBar({ timeline }: { timeline: Timeline }) {
         <span class="joined">
           <button onClick={() => zoom([-1, 1])}>±1 s</button>
           <button onClick={() => zoom([-5, 5])}>±5 s</button>
-          <button onClick={() => zoom()}>±{window[1]} s</button>
+          <button onClick={() => zoom()}>{window[0] === -window[1] ? `±${window[1]} s` : "All"}</button>
           {all[0] < window[0] && <button title="As far back as the rule's inputs were saved" onClick={() => zoom(all)}>Lead-up</button>}
         </span>
       </p>
       <div class="ruler">
-        <span class="quiet">Values at the {at === undefined ? "alert" : "cursor"}</span>
-        <Chart x={timeline.view} ticks height={22} label="Seconds from the alert" paint={nothing} zoom={zoom} />
+        <span class="quiet">Values at the {at === undefined ? zeroName(picture) : "cursor"}</span>
+        <Chart x={timeline.view} ticks height={22} label={`Seconds from the ${zeroName(picture)}`} paint={nothing} zoom={zoom} />
       </div>
     </div>
   );
