@@ -30,8 +30,12 @@ func cells(runs []byte) map[int][]cell {
 			for i := range r.Sensors {
 				var value [8]byte
 				copy(value[:], r.Values[(row*r.Sensors+i)*r.Width():][:r.Width()])
+				seq := r.Seq + uint64(row)
+				if r.Incarnation >= sample.Stepped {
+					seq = 0 // It means nothing.
+				}
 				out[r.First+i] = append(out[r.First+i],
-					cell{r.Kind, r.Time(row), r.Offset, r.Seq + uint64(row), le.Uint64(value[:]), r.Incarnation, r.Wide, r.QualityAt(row, i)})
+					cell{r.Kind, r.Time(row), r.Offset, seq, le.Uint64(value[:]), r.Incarnation, r.Wide, r.QualityAt(row, i)})
 			}
 		}
 	}

@@ -28,11 +28,16 @@ type stretch struct {
 	offset      sample.Time
 }
 
+// continuedBy ignores the numbers of samples that came with none. They start again in each stretch of a channel.
+func (s *stretch) continuedBy(r *sample.Run) bool {
+	follows := s.seq+uint64(s.rows) == r.Seq || r.Incarnation >= sample.Stepped
+	return follows && s.incarnation == r.Incarnation && s.offset == r.Offset
+}
+
 // add appends a run's rows, for the table's sensors.
 func (t *table) add(r *sample.Run) {
-	if n := len(t.stretch) - 1; n >= 0 && t.stretch[n].incarnation == r.Incarnation && t.stretch[n].offset == r.Offset &&
-		t.stretch[n].seq+uint64(t.stretch[n].rows) == r.Seq {
-		t.stretch[n].rows += r.Count
+	if last := len(t.stretch) - 1; last >= 0 && t.stretch[last].continuedBy(r) {
+		t.stretch[last].rows += r.Count
 	} else {
 		t.stretch = append(t.stretch, stretch{r.Count, r.Incarnation, r.Seq, r.Offset})
 	}
