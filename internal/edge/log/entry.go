@@ -79,14 +79,17 @@ func (e *Entry) Sections() iter.Seq2[sample.KindID, []byte] {
 	if e.Form == Batch {
 		return sample.ByKind(e.Data)
 	}
-	return func(yield func(sample.KindID, []byte) bool) {
-		for rest := e.Data; len(rest) > 0; {
-			end := sectionHeader + int(le.Uint32(rest[2:]))
-			if !yield(sample.KindID(le.Uint16(rest)), rest[:end]) {
-				return
-			}
-			rest = rest[end:]
+	return e.FieldSections
+}
+
+// FieldSections is Sections for a Field entry. Ranging over it allocates nothing.
+func (e *Entry) FieldSections(yield func(sample.KindID, []byte) bool) {
+	for rest := e.Data; len(rest) > 0; {
+		end := sectionHeader + int(le.Uint32(rest[2:]))
+		if !yield(sample.KindID(le.Uint16(rest)), rest[:end]) {
+			return
 		}
+		rest = rest[end:]
 	}
 }
 

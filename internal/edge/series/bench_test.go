@@ -47,7 +47,7 @@ func BenchmarkFeed(b *testing.B) {
 }
 
 func BenchmarkRead(b *testing.B) {
-	benchmarkForms(b, func(s *story) { Read(s.entries, s.shape, between(0, 10*sample.Minute), false) })
+	benchmarkForms(b, func(s *story) { Read(s.entries, s.shape, between(100*ms, 10*sample.Minute), false) })
 }
 
 // BenchmarkNews adds each entry of a backlog to the 8 s before it.

@@ -2,6 +2,7 @@ package series
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -59,16 +60,22 @@ func appendCarried(dst []byte, l logged) []byte {
 	return append(dst, body...)
 }
 
-func (g *group) addCarried(in cursor) {
-	for len(in) > 0 {
-		var l logged
-		l.arrived = sample.Time(in.uint64())
-		l.entry.Taker = in.uint64()
-		l.entry.Number = in.uint64()
-		l.place = int32(in.uvarint())
-		size := int(in.byte())
-		for l.Reading = range Readings(in.take(size)) {
-			g.addReading(l)
+// carried ranges over the readings of a Carry entry's section.
+func carried(body []byte) iter.Seq[logged] {
+	return func(yield func(logged) bool) {
+		for in := (cursor{data: body}); !in.done(); {
+			var l logged
+			l.arrived = sample.Time(in.uint64())
+			l.entry.Taker = in.uint64()
+			l.entry.Number = in.uint64()
+			l.place = int32(in.uvarint())
+			size := int(in.byte())
+			one := openBody(in.take(size))
+			one.next()
+			l.Reading = one.Reading
+			if !yield(l) {
+				return
+			}
 		}
 	}
 }

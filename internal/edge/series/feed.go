@@ -23,7 +23,10 @@ const (
 // Feed is the live end of one group. It gives each span once, as soon as it is whole.
 // It belongs to one goroutine.
 type Feed struct {
-	group   group
+	group  group
+	steady steady
+	// unread is steady entries that the group has not been given. It takes them only if it is needed.
+	unread  []log.Entry
 	through sample.Time
 	holed   sample.Time // The end of the last hole that it left.
 	spanned sample.Time // The latest end of a batch, or of a sign of life.
@@ -35,13 +38,22 @@ type Feed struct {
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
 func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
-	f := &Feed{group: group{shape: shape}, through: from, holed: from}
-	had = slices.Clone(had)
-	slices.SortStableFunc(had, func(a, b log.Entry) int { return cmp.Compare(a.Arrived, b.Arrived) })
-	for i := range had {
-		f.Add(&had[i])
+	f := &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, holed: from}
+	for _, e := range distinct(had, shape.Kind, func(*log.Entry) bool { return true }) {
+		f.Add(e)
 	}
 	return f
+}
+
+// AddMissed takes entries that went to other edges, and leaves out those that bear only on what it has passed.
+func (f *Feed) AddMissed(entries []log.Entry) {
+	shape := f.group.shape
+	bears := func(e *log.Entry) bool {
+		return shape.OnChange || e.Span.To >= f.through-shape.memory() || e.Arrived > f.through
+	}
+	for _, e := range distinct(entries, shape.Kind, bears) {
+		f.Add(e)
+	}
 }
 
 // Add takes an entry, and may keep its data. It reports whether the entry may bear on what lies
@@ -60,6 +72,14 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
 		f.spanned = e.Span.To
 	}
+	wasSteady := f.isSteady()
+	first, extends := f.steady.add(e)
+	if extends && first > f.steady.outside.end && (wasSteady || first <= f.through) {
+		f.unread = append(f.unread, *e)
+		f.samples.note(e.Arrived, first)
+		return first <= f.through
+	}
+	f.readUnread()
 	if e.Form == log.Batch {
 		g.add(e)
 		endsHole := e.Before != "" || f.nearHole() && e.Span.From > f.through
@@ -72,6 +92,20 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	closesGap := f.settle(e)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
+}
+
+// isSteady reports whether the frontier lies in a steady chain.
+func (f *Feed) isSteady() bool { return f.steady.covers(sample.Span{From: f.through, To: f.through}) }
+
+func (f *Feed) readUnread() {
+	if len(f.unread) == 0 {
+		return
+	}
+	for i := range f.unread {
+		f.group.add(&f.unread[i])
+	}
+	f.group.settle()
+	f.unread = nil
 }
 
 // nearHole reports whether the frontier lies in a hole, or has only just left one.
@@ -123,16 +157,7 @@ func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPa
 // Where the source's clock is a little fast, it goes by that.
 // Once nothing has arrived for longer than is usual, it no longer allows for the source's lag.
 func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
-	g := &f.group
-	g.settle()
-	to := g.batches.coveredFrom(f.through)
-	switch {
-	case g.sensors == nil:
-	case g.shape.OnChange:
-		to = max(to, f.changesWhole(now))
-	default:
-		to = max(to, f.periodicWhole(now))
-	}
+	to := f.whole(now)
 	if goOn {
 		patience := f.Patience()
 		stopped := now-f.pauses.last > leastPatience+f.pauses.lag
@@ -144,13 +169,49 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	if to <= f.through {
 		return Stretch{}, false
 	}
-	stretch := g.read(sample.Span{From: f.through, To: to}, true)
+	stretch := f.read(sample.Span{From: f.through, To: to})
 	f.through = to
 	if n := len(stretch.Holes); n > 0 {
 		f.holed = stretch.Holes[n-1].Span.To
 	}
-	g.forget(to)
+	f.forget()
 	return stretch, true
+}
+
+// whole returns how far from the frontier no sample is missing.
+func (f *Feed) whole(now sample.Time) sample.Time {
+	if f.isSteady() {
+		return f.steady.whole(now - trail)
+	}
+	f.readUnread()
+	g := &f.group
+	g.settle()
+	covered := g.batches.coveredFrom(f.through)
+	switch {
+	case g.sensors == nil:
+		return covered
+	case g.shape.OnChange:
+		return max(covered, f.changesWhole(now))
+	}
+	return max(covered, f.periodicWhole(now))
+}
+
+func (f *Feed) read(span sample.Span) Stretch {
+	if f.steady.covers(span) {
+		return f.steady.read(span, true)
+	}
+	f.readUnread()
+	return f.group.read(span, true)
+}
+
+// forget drops what no longer bears on the time after the frontier.
+func (f *Feed) forget() {
+	f.group.forget(f.through)
+	f.steady.forget(f.through)
+	old := f.through - f.group.shape.memory()
+	for len(f.unread) > 0 && f.unread[0].Span.To < old && f.unread[0].Arrived <= f.through {
+		f.unread = f.unread[1:]
+	}
 }
 
 // periodicWhole returns how far every sensor that has lately reported is unbroken.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/sample/column"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -15,6 +14,9 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
+	if stretch, ok := readSteady(entries, shape, span, heard); ok {
+		return stretch
+	}
 	return gather(entries, shape).read(span, heard)
 }
 
@@ -61,17 +63,31 @@ type group struct {
 	late [][]sample.Time
 
 	forgot  sample.Time // When forget last went through the sensors.
-	packer  column.Packer
 	columns [][]sample.Point
 }
 
 func gather(entries []log.Entry, shape Shape) *group {
 	g := &group{shape: shape}
-	for i := range entries {
-		g.add(&entries[i])
+	for _, e := range distinct(entries, shape.Kind, func(*log.Entry) bool { return true }) {
+		g.add(e)
 	}
 	g.settle()
 	return g
+}
+
+// distinct returns one copy of each entry of a kind that passes a test, in order of arrival.
+func distinct(entries []log.Entry, kind sample.KindID, test func(*log.Entry) bool) []*log.Entry {
+	list := make([]*log.Entry, 0, len(entries))
+	for i := range entries {
+		if e := &entries[i]; e.Kinds.Has(kind) && test(e) {
+			list = append(list, e)
+		}
+	}
+	slices.SortFunc(list, func(a, b *log.Entry) int { return byArrival(arrivalOf(a), arrivalOf(b)) })
+	return slices.CompactFunc(list, func(a, b *log.Entry) bool {
+		named := a.ID != log.ID{}
+		return named && a.ID == b.ID && a.Arrived == b.Arrived
+	})
 }
 
 // add takes an entry. Call settle before reading.
@@ -94,12 +110,14 @@ func (g *group) addField(e *log.Entry) sample.Time {
 		g.lives.of(0).addPeriodic(e)
 	}
 	var place int32
-	for kind, section := range e.Sections() {
+	for kind, section := range e.FieldSections {
 		if kind != g.shape.Kind {
 			continue
 		}
 		if e.Flags&log.Carry != 0 {
-			g.addCarried(log.SectionBody(section))
+			for l := range carried(log.SectionBody(section)) {
+				g.addReading(l)
+			}
 			continue
 		}
 		for r := range Readings(log.SectionBody(section)) {
@@ -187,16 +205,10 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	return out
 }
 
-// pack makes runs. It numbers the samples that have no numbers, only so that they share runs.
 func (g *group) pack(sensors [][]sample.Point) []byte {
-	for _, points := range sensors {
-		for i := range points {
-			if points[i].Incarnation >= sample.Stepped {
-				points[i].Seq = uint64(i)
-			}
-		}
-	}
-	return g.packer.Append(nil, g.shape.Kind, sensors)
+	room := rooms.Get().(*room)
+	defer rooms.Put(room)
+	return room.pack(g.shape.Kind, sensors)
 }
 
 // points returns each sensor's samples in a span, which are good until the next call, and the span's holes.

@@ -75,7 +75,7 @@ func (g *group) hearings(span sample.Span) [][]sample.Point {
 	heard := make([][]sample.Point, g.shape.Sensors)
 	hear := func(sensor int, t sample.Time) {
 		if sensor < len(heard) && span.Has(t) {
-			heard[sensor] = append(heard[sensor], sample.Point{Time: t, Incarnation: sample.Unnumbered})
+			heard[sensor] = append(heard[sensor], hearing(t))
 		}
 	}
 	for sensor, times := range g.late {
@@ -96,6 +96,15 @@ func (g *group) hearings(span sample.Span) [][]sample.Point {
 			hear(i, t)
 		}
 	}
+	return inOrder(heard)
+}
+
+func hearing(t sample.Time) sample.Point {
+	return sample.Point{Time: t, Incarnation: sample.Unnumbered}
+}
+
+// inOrder sorts each sensor's hearings, and keeps one for each time.
+func inOrder(heard [][]sample.Point) [][]sample.Point {
 	for i := range heard {
 		slices.SortFunc(heard[i], func(a, b sample.Point) int { return cmp.Compare(a.Time, b.Time) })
 		heard[i] = slices.Compact(heard[i])

@@ -1,8 +1,6 @@
 package series
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -27,7 +25,7 @@ type Names struct {
 func NamesIn(entries []log.Entry, kind sample.KindID, client uint32) Names {
 	names := Names{Times: map[uint32]sample.Time{}}
 	for i := range entries {
-		for _, r := range readingsOf(&entries[i], kind) {
+		for r := range readingsOf(&entries[i], kind) {
 			switch {
 			case r.Gateway != client:
 			case r.Mode == Named:
@@ -38,17 +36,4 @@ func NamesIn(entries []log.Entry, kind sample.KindID, client uint32) Names {
 		}
 	}
 	return names
-}
-
-// readingsOf returns what a field gateway said of a kind in an entry.
-func readingsOf(e *log.Entry, kind sample.KindID) (readings []Reading) {
-	if e.Form != log.Field || e.Flags&log.Carry != 0 {
-		return nil
-	}
-	for k, section := range e.Sections() {
-		if k == kind {
-			readings = slices.AppendSeq(readings, Readings(log.SectionBody(section)))
-		}
-	}
-	return readings
 }

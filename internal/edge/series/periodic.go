@@ -18,6 +18,9 @@ const (
 // reach is the longest gap between two samples that may be no loss.
 func (shape Shape) reach() sample.Time { return max(slowestPace, shape.Period) * 7 / 4 }
 
+// longestStep is the longest between two samples that shows no loss, whatever came before.
+func longestStep(period sample.Time) sample.Time { return period * 3 / 2 }
+
 // clearance is how far to each side of a sample no other is due.
 func clearance(step sample.Time) sample.Time { return step - min(step/2, 2*sample.Second) }
 
@@ -47,7 +50,7 @@ func (s *sensor) stepped(i int, period sample.Time) bool {
 		return false
 	}
 	before := s.earlierArrival(i, -1)
-	return before != nil && after.Farm()-before.Farm() <= period*3/2
+	return before != nil && after.Farm()-before.Farm() <= longestStep(period)
 }
 
 // earlierArrival looks in one direction for a near neighbour that arrived before a sample.
@@ -83,7 +86,7 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	if i < 0 {
 		return gap
 	}
-	if hasNext && s.kept[i+1].Farm()-s.kept[i].Farm() <= period*3/2 {
+	if hasNext && s.kept[i+1].Farm()-s.kept[i].Farm() <= longestStep(period) {
 		return sample.Span{}
 	}
 	var room [16]sample.Time
@@ -166,5 +169,10 @@ func (s *sensor) unbrokenFrom(t, limit, period sample.Time) sample.Time {
 	if last > 0 {
 		step = min(step, s.kept[last].Farm()-s.kept[last-1].Farm())
 	}
-	return max(s.kept[last].at(), min(limit, s.newest()+clearance(step)))
+	return max(s.kept[last].at(), quietThrough(s.newest(), step, limit))
+}
+
+// quietThrough returns how far from a sensor's last sample no other is due, but not past a limit.
+func quietThrough(last, step, limit sample.Time) sample.Time {
+	return max(last, min(limit, last+clearance(step)))
 }

@@ -23,6 +23,9 @@ func forStories(t *testing.T, check func(*testing.T, *drawer)) {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, draw(seed)) }) {
 			return
 		}
+		if seed%2 == 0 && !t.Run(fmt.Sprint("steady-", seed), func(t *testing.T) { check(t, drawSteady(seed)) }) {
+			return
+		}
 	}
 }
 
@@ -67,7 +70,7 @@ func TestEverySampleIsServedAtItsTime(t *testing.T) {
 			}
 			for r := range Readings(log.SectionBody(only.Data)) {
 				if r.IsSample() {
-					r.Mode, r.Gateway = Timed, 0
+					r.Mode, r.Gateway, r.Offset = Timed, 0, 0
 					sent[r] = true
 					if !served[r] {
 						t.Fatalf("%+v is lost", r)
@@ -164,7 +167,7 @@ func TestFeedEqualsRead(t *testing.T) {
 				if stretch.Span != (sample.Span{From: from, To: feed.Through()}) {
 					t.Fatalf("%v doesn't start at %d", stretch.Span, from)
 				}
-				expectSame(t, tell(d.shape, stretch), tell(d.shape, sofar.read(stretch.Span)))
+				expectSame(t, tell(d.shape, stretch), tell(d.shape, gather(found(sofar.entries, Around(d.shape, stretch.Span)), d.shape).read(stretch.Span, true)))
 			}
 			if goOn && feed.Through() < now-feed.Patience() {
 				t.Fatalf("it is %d behind", now-feed.Through())

@@ -25,6 +25,10 @@ type Reading struct {
 // Farm returns the reading's farm time.
 func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
 
+func (r *Reading) point() sample.Point {
+	return sample.Point{Time: r.Farm(), Offset: r.Offset, Value: r.Value, Quality: r.Quality, Incarnation: sample.Unnumbered}
+}
+
 // IsSample reports whether the reading has a value.
 func (r *Reading) IsSample() bool { return r.HasTime() || r.isUntimed() }
 
@@ -198,58 +202,79 @@ func decimal(digits int64, places byte) float64 { return float64(digits) / float
 // Readings ranges over a body that AppendReadings wrote.
 func Readings(body []byte) iter.Seq[Reading] {
 	return func(yield func(Reading) bool) {
-		in := cursor(body)
-		base := sample.Time(in.uint64())
-		unit := tens[in.byte()]
-		times := forecast{first: base, last: base}
-		var r Reading
-		for first := true; len(in) > 0; first = false {
-			tag, lastSensor := in.byte(), r.Sensor
-			if tag&tagNextSensor != 0 {
-				r.Sensor++
-			}
-			if tag&tagDetails != 0 {
-				r.Sensor = uint16(in.uvarint())
-				r.Offset = sample.Time(in.varint())
-				r.Gateway = uint32(in.uvarint())
-				r.Quality = sample.Quality(in.byte())
-				r.Mode = Mode(in.byte())
-			}
-			newSensor := first || r.Sensor != lastSensor
-			r.Time = times.guess(newSensor)
-			if tag&tagTime != 0 {
-				r.Time += sample.Time(in.varint()) * unit
-			}
-			times.learn(r.Time, newSensor)
-			r.Value = in.value(tag)
-			if !yield(r) {
-				return
-			}
+		in := openBody(body)
+		for in.next() && yield(in.Reading) {
 		}
 	}
 }
 
+// bodyReader goes through the readings of a body.
+type bodyReader struct {
+	cursor
+	Reading // The one that next has come to.
+	unit    sample.Time
+	times   forecast
+	begun   bool
+}
+
+func openBody(body []byte) bodyReader {
+	in := bodyReader{cursor: cursor{data: body}}
+	base := sample.Time(in.uint64())
+	in.unit, in.times = tens[in.byte()], forecast{first: base, last: base}
+	return in
+}
+
+func (in *bodyReader) next() bool {
+	if in.done() {
+		return false
+	}
+	tag, lastSensor := in.byte(), in.Sensor
+	if tag&tagNextSensor != 0 {
+		in.Sensor++
+	}
+	if tag&tagDetails != 0 {
+		in.Sensor = uint16(in.uvarint())
+		in.Offset = sample.Time(in.varint())
+		in.Gateway = uint32(in.uvarint())
+		in.Quality = sample.Quality(in.byte())
+		in.Mode = Mode(in.byte())
+	}
+	newSensor := !in.begun || in.Sensor != lastSensor
+	in.begun = true
+	in.Time = in.times.guess(newSensor)
+	if tag&tagTime != 0 {
+		in.Time += sample.Time(in.varint()) * in.unit
+	}
+	in.times.learn(in.Time, newSensor)
+	in.Value = in.value(tag)
+	return true
+}
+
 // cursor reads bytes that an edge wrote and the log has checked.
-type cursor []byte
+type cursor struct {
+	data []byte
+	at   int
+}
+
+func (c *cursor) done() bool { return c.at == len(c.data) }
 
 func (c *cursor) take(n int) []byte {
-	taken := (*c)[:n]
-	*c = (*c)[n:]
-	return taken
+	c.at += n
+	return c.data[c.at-n : c.at]
 }
 
 func (c *cursor) byte() byte     { return c.take(1)[0] }
 func (c *cursor) uint64() uint64 { return le.Uint64(c.take(8)) }
 
 func (c *cursor) uvarint() uint64 {
-	n, size := binary.Uvarint(*c)
-	c.take(size)
+	n, size := binary.Uvarint(c.data[c.at:])
+	c.at += size
 	return n
 }
 
 func (c *cursor) varint() int64 {
-	n, size := binary.Varint(*c)
-	c.take(size)
+	n, size := binary.Varint(c.data[c.at:])
+	c.at += size
 	return n
 }
 

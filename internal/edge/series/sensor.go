@@ -24,7 +24,8 @@ type logged struct {
 func (l *logged) at() sample.Time { return l.Farm() + sample.Time(l.nudge) }
 
 func (l *logged) point() sample.Point {
-	p := sample.Point{Time: l.at(), Offset: l.Offset, Value: l.Value, Quality: l.Quality, Incarnation: sample.Unnumbered}
+	p := l.Reading.point()
+	p.Time = l.at()
 	if !l.isUntimed() {
 		p.Offset += sample.Time(l.nudge)
 	}
@@ -84,22 +85,26 @@ func (s *sensor) addNotice(notice logged) {
 
 // settle sorts in the samples that were appended, and puts the resends aside.
 func (s *sensor) settle() {
-	earliest, rising := sample.Forever, true
+	added, rising := sample.Span{From: sample.Forever}, true
 	for i := s.settled; i < len(s.kept); i++ {
-		earliest = min(earliest, s.kept[i].Farm())
+		added.From, added.To = min(added.From, s.kept[i].Farm()-1), max(added.To, s.kept[i].Farm())
 		rising = rising && (i == 0 || s.kept[i].Farm() > s.kept[i-1].at())
 	}
 	if !rising {
-		s.resolveAfter(earliest - 1)
+		added.To += longestStep(s.period) + 2*nudgeRoom // No sample bears on one that is later than this.
+		s.resolve(added)
 	}
 	s.settled = len(s.kept)
 }
 
-// resolveAfter works out again which samples are kept after a time.
-func (s *sensor) resolveAfter(t sample.Time) {
-	stay, stayAside := countThrough(s.kept[:s.settled], t), countThrough(s.resends, t)
-	rest := slices.Concat(s.kept[stay:], s.resends[stayAside:])
-	s.kept, s.resends = s.kept[:stay], s.resends[:stayAside]
+// resolve works out again which samples are kept in a span, which has all that are not settled.
+func (s *sensor) resolve(span sample.Span) {
+	settled, added := s.kept[:s.settled], s.kept[s.settled:]
+	from, to := countThrough(settled, span.From), countThrough(settled, span.To)
+	asideFrom, asideTo := countThrough(s.resends, span.From), countThrough(s.resends, span.To)
+	rest := slices.Concat(settled[from:to], s.resends[asideFrom:asideTo], added)
+	later, laterAside := slices.Clone(settled[to:]), slices.Clone(s.resends[asideTo:])
+	s.kept, s.resends = s.kept[:from], s.resends[:asideFrom]
 	slices.SortFunc(rest, byTime)
 	rest = slices.CompactFunc(rest, func(a, b logged) bool { return byTime(a, b) == 0 })
 	for len(rest) > 0 {
@@ -110,6 +115,7 @@ func (s *sensor) resolveAfter(t sample.Time) {
 		s.take(rest[:n])
 		rest = rest[n:]
 	}
+	s.kept, s.resends = append(s.kept, later...), append(s.resends, laterAside...)
 }
 
 // take keeps what is new among the samples that one message gave for one time. They are a resend
