@@ -25,10 +25,11 @@ func (e *Edge) runCuts(ctx context.Context) {
 			return
 		case <-e.cutsMoved:
 			began := time.Now()
+			var cuts *state.State
 			var wanted state.Pins
-			var lateAt uint64
-			e.Read(func(s *state.State) { wanted, lateAt = s.Wanted(), s.LateAt })
-			e.sources.SetWanted(wanted, lateAt)
+			e.Read(func(s *state.State) { cuts = s.OnlyCuts() })
+			e.background.Do(func() { wanted = cuts.Wanted() })
+			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+4*time.Since(began))
 		case <-pins:
 			e.pin()
@@ -41,12 +42,19 @@ func (e *Edge) pin() {
 		return // Until the ledger has caught up, it may lack the cuts for what is on disk.
 	}
 	notices := e.replica.pendingNotices() // Taken first: one that is committed meanwhile then has its cut.
-	var pins state.Pins
+	var cuts *state.State
+	var disks int64
+	others := state.Pins{}
 	e.Read(func(s *state.State) {
-		disks := int64(len(s.View.Edges))
-		pins = s.WantedWithin(budget(e.opts.Settings.OutboxMB, defaultOutboxMB) * disks / min(2, max(1, disks)) / bytesPerSample)
-		s.PinInputs(pins)
-		s.PinNotices(pins, notices)
+		cuts, disks = s.OnlyCuts(), int64(len(s.View.Edges))
+		s.PinInputs(others)
+		s.PinNotices(others, notices)
 	})
+	samples := budget(e.opts.Settings.OutboxMB, defaultOutboxMB) * disks / min(2, max(1, disks)) / bytesPerSample
+	var pins state.Pins
+	e.background.Do(func() { pins = cuts.WantedWithin(samples) })
+	for g, spans := range others {
+		pins[g] = pins[g].Union(spans)
+	}
 	e.log.Pin(pins)
 }

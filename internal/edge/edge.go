@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
@@ -80,10 +81,11 @@ type Edge struct {
 	counters ingest.Counters
 	intake   intake
 
-	inspect  *mesh.Method[struct{}, inspection]
-	probe    *mesh.Method[records.Ask, []records.Probe]
-	refusals *mesh.Method[int, []records.Refusal]
-	asking   chan struct{} // Full while the logs are read for somebody's question.
+	inspect    *mesh.Method[struct{}, inspection]
+	probe      *mesh.Method[records.Ask, []records.Probe]
+	refusals   *mesh.Method[int, []records.Refusal]
+	background chans.Turns
+	asking     chan struct{} // Full while the logs are read for somebody's question.
 	control
 }
 
@@ -159,12 +161,13 @@ func Start(opts Options) (*Edge, error) {
 // wire makes the parts that samples and alerts pass through, in that order.
 func (e *Edge) wire(ctx context.Context) {
 	logger := e.opts.Log
+	e.background = make(chans.Turns, max(1, e.opts.Cores-1))
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
 	}, e.log)
-	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Unlisted: e.tellUnlisted})
+	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Unlisted: e.tellUnlisted, Background: e.background})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})
 	e.runner.SetPrefixes(e.prefixes)

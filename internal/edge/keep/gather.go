@@ -19,6 +19,17 @@ type Gathered struct {
 	// A retired edge counts as such a log.
 	Begun  []sample.Time
 	copies int
+	local  int // How many of the entries, from the first, are from this edge's log.
+}
+
+// OnlyElsewhere returns the entries that this edge's log lacks.
+func (g *Gathered) OnlyElsewhere() []log.Entry {
+	here := map[log.ID]bool{}
+	for i := range g.local {
+		here[g.Entries[i].ID] = true
+	}
+	delete(here, log.ID{}) // Entries from release 0.1.0 have no names.
+	return slices.DeleteFunc(slices.Clone(g.Entries[g.local:]), func(e log.Entry) bool { return here[e.ID] })
 }
 
 // Blind reports whether every copy of an entry may be on edges that are away.
@@ -44,7 +55,10 @@ type readReply struct {
 }
 
 // Local reads this edge's log alone.
-func (k *Keeper) Local(q log.Query) *Gathered { return &Gathered{Found: k.log.Read(q), copies: 2} }
+func (k *Keeper) Local(q log.Query) *Gathered {
+	found := k.log.Read(q)
+	return &Gathered{Found: found, copies: 2, local: len(found.Entries)}
+}
 
 // Gather reads the logs of all the edges in reach.
 func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {

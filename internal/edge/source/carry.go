@@ -48,21 +48,29 @@ func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
 	s.mu.Unlock()
 
 	span := sample.Span{From: min(since, at) - 1, To: at}
-	had := s.entries(ctx, c, span, false)
-	if had.Blind() {
-		return // It would hide the values that it lacks.
-	}
-	if section := series.Carry(had.Entries, c.shape, at); section != nil {
-		e := log.Entry{
-			Turbine: c.group.Turbine, Form: log.Field, Flags: log.Carry | log.Changes, Arrived: now, Span: span,
-			Kinds: sample.KindsOf(c.group.Kind), Data: section,
-		}
-		if s.Keeper.Keep(ctx, e, func() {}) != nil {
-			return
-		}
+	if !s.logCarry(ctx, c, span, now) {
+		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.carriedAt, c.carriedThrough, c.blind = now, max(c.carriedThrough, at), false
 	c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: now + 5*sample.Second})
+}
+
+// logCarry logs the values that are in force at a span's end, and reports whether it could.
+func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now sample.Time) bool {
+	had := s.entries(ctx, c, span, false)
+	if had.Blind() {
+		return false // It would hide the values that it lacks.
+	}
+	var section []byte
+	s.Background.Do(func() { section = series.Carry(had.Entries, c.shape, span.To) })
+	if section == nil {
+		return true
+	}
+	e := log.Entry{
+		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Carry | log.Changes, Arrived: now, Span: span,
+		Kinds: sample.KindsOf(c.group.Kind), Data: section,
+	}
+	return s.Keeper.Keep(ctx, e, func() {}) == nil
 }

@@ -25,6 +25,8 @@ const (
 	// without them. If that keeps happening, the frontiers go on after longestHold.
 	settling    = 2500 * time.Millisecond
 	longestHold = 8 * time.Second
+
+	beatsASecond = int(time.Second / mesh.Beat)
 )
 
 // channel is one group's source stage, for one tenure. The stages' mutex guards it.
@@ -46,6 +48,8 @@ type channel struct {
 	// Its last values were last carried at carriedAt, as they were at carriedThrough.
 	carriedAt, carriedThrough sample.Time
 	carrying                  chan struct{} // Full during a carry.
+	// changedThrough is how far changes that landed behind a frontier, of this stage or an earlier one, may bear. A carry may hide those.
+	changedThrough sample.Time
 	// heldFrom is from when this edge has had a copy of every entry, as the standby. The edges that are away can't add to that.
 	heldFrom sample.Time
 
@@ -67,6 +71,7 @@ func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
 		c.elsewhere[0].To = sample.Forever // Until its last values have been carried here.
 	}
 	c.wanted, c.heldFrom = s.wanted[g], sample.Forever
+	c.changedThrough = takeover
 	if stood := s.standingBy[g.Turbine]; stood.kinds.Has(g.Kind) {
 		c.heldFrom = stood.since
 	}
@@ -87,6 +92,17 @@ func (c *channel) frontier(now sample.Time) sample.Time {
 func (c *channel) needsFeed(now sample.Time) bool {
 	recent := sample.Span{From: now - habitFrom, To: sample.Forever}
 	return len(c.readers) > 0 || c.wanted.Meets(recent)
+}
+
+// isAwaited reports whether anybody waits for the channel's next stretch. One that only goes to the
+// recorder is otherwise moved on once a second, since a long stretch costs little more than a short one.
+func (c *channel) isAwaited() bool { return len(c.readers) > 0 || len(c.marks) > 0 || c.moved != nil }
+
+// hurry moves a channel on now, if somebody asks for more than it has brought.
+func (s *Stages) hurry(c *channel, through sample.Time) {
+	if c.feed != nil && c.feed.Through() < through {
+		s.advance(c, sample.Now(), false)
+	}
 }
 
 // Arrived takes an entry that this edge has logged.
@@ -116,11 +132,19 @@ func (s *Stages) Arrived(e *log.Entry) {
 		if c.feed.Add(&part) {
 			behind = append(behind, c.group.Kind)
 		}
-		s.advance(c, now, false)
+		if c.isAwaited() {
+			s.advance(c, now, false)
+		}
 	}
 	if len(behind) > 0 && e.Flags&log.Carry == 0 {
 		s.suspects = append(s.suspects, suspect{*e, sample.KindsOf(behind...)})
 		s.oweReport(e.Turbine)
+	}
+	if e.Flags&log.Changes != 0 && e.Flags&log.Carry == 0 {
+		for _, kind := range behind {
+			c := t.channel(kind)
+			c.changedThrough = max(c.changedThrough, series.Around(c.shape, e.Span).To)
+		}
 	}
 }
 
@@ -170,7 +194,7 @@ func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
 }
 
 // goOn moves on the frontiers whose sources have fallen behind.
-func (s *Stages) goOn() {
+func (s *Stages) goOn(beat int) {
 	steadySince, led := s.Mesh.Steady(), s.Ledger.Led()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -179,9 +203,12 @@ func (s *Stages) goOn() {
 	hears := led || now.Sub(s.arrived) < time.Second
 	allowed := s.allows(now, steadySince, led, hears)
 	s.endFaults()
-	for _, t := range s.turbines {
+	for id, t := range s.turbines {
+		hasTurn := (beat+id)%beatsASecond == 0
 		for _, c := range t.fed {
-			s.advance(c, sample.At(now), allowed && now.Sub(c.began) > settling)
+			if hasTurn || c.isAwaited() {
+				s.advance(c, sample.At(now), allowed && now.Sub(c.began) > settling)
+			}
 		}
 	}
 }
@@ -302,8 +329,11 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	}
 	began := sample.Now()
 	had := s.entries(ctx, c, sample.Span{From: began - habitFrom, To: sample.Forever}, true)
-	patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()
-	feed := series.NewFeed(c.shape, had.Entries, sample.Now()-patience)
+	var feed *series.Feed
+	s.Background.Do(func() {
+		patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()
+		feed = series.NewFeed(c.shape, had.Entries, sample.Now()-patience)
+	})
 	known := map[log.ID]bool{}
 	for i := range had.Entries {
 		known[had.Entries[i].ID] = true

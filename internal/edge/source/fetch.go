@@ -49,6 +49,7 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	c := s.channel(request.Group)
 	ready := c != nil && s.seen >= request.Seen && !s.stalled(c)
 	if ready {
+		s.hurry(c, span.To)
 		span.To = max(span.From, min(span.To, c.frontier(sample.Now())))
 		if c.feed == nil {
 			s.serve(c, span.To)
@@ -91,7 +92,8 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	if heard {
 		unheard = unhear(had, c.group.Kind, span)
 	}
-	stretch := series.Read(had.Entries, c.shape, span, heard)
+	var stretch series.Stretch
+	s.Background.Do(func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
 	if c.shape.OnChange {
 		forget(&stretch, staleSpans(had, c.group.Kind, span))
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// lately is how long ago a sensor may have sent, and still count as sending.
+const lately = 15 * sample.Second
+
 // Sensors counts the sensors whose source stages are on this edge, and those of them that are sending.
 func (s *Stages) Sensors() (seen, due int) {
 	s.mu.Lock()
@@ -22,15 +25,13 @@ func (s *Stages) Sensors() (seen, due int) {
 	}
 	s.mu.Unlock()
 	for turbine, list := range shapes {
-		// Most sensors show in the last moment, which is far less to read.
-		whole, rest := s.sending(turbine, list, func(series.Shape) sample.Time { return sample.Second / 2 })
-		seen += whole
-		more, rest := s.sending(turbine, slices.Collect(maps.Keys(rest)), func(shape series.Shape) sample.Time {
-			return max(15*sample.Second, 3*shape.Period)
-		})
-		seen += more
-		for _, some := range rest {
-			seen += some
+		byReach := map[sample.Time][]series.Shape{}
+		for _, shape := range list {
+			reach := max(lately, 3*shape.Period)
+			byReach[reach] = append(byReach[reach], shape)
+		}
+		for reach, alike := range byReach {
+			seen += s.sending(turbine, alike, reach)
 		}
 	}
 	return seen, due
@@ -41,34 +42,41 @@ func inCatalog(cat *catalog.Catalog, farm int, g sample.Group) bool {
 	return turbine != nil && cat.Has(turbine, g.Kind)
 }
 
-// sending counts the sensors of the groups that have all lately sent something, and for each other group those that have.
-func (s *Stages) sending(turbine int, shapes []series.Shape, lately func(series.Shape) sample.Time) (whole int, rest map[series.Shape]int) {
-	now := sample.Now()
-	byReach := map[sample.Time][]sample.KindID{}
+// sending counts the sensors that have a value, in the groups of which something has arrived within some time.
+func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time) (count int) {
+	censuses := map[sample.KindID]*series.Census{}
 	for _, shape := range shapes {
-		byReach[lately(shape)] = append(byReach[lately(shape)], shape.Kind)
+		censuses[shape.Kind] = series.NewCensus(shape)
 	}
-	entries := map[sample.KindID][]log.Entry{}
-	for reach, list := range byReach {
-		query := log.Query{Turbine: turbine, Kinds: sample.KindsOf(list...), Span: sample.Span{From: now - reach, To: sample.Forever}, Arrived: true}
-		maps.Copy(entries, byKind(s.Keeper.Local(query).Entries, query.Kinds))
-	}
-	rest = map[series.Shape]int{}
-	for _, shape := range shapes {
-		alive := slices.ContainsFunc(entries[shape.Kind], func(e log.Entry) bool { return e.Flags&log.Carry == 0 && now-e.Arrived < lately(shape) })
-		count := 0
-		for _, point := range series.Latest(entries[shape.Kind], shape) {
-			if alive && point.Time != 0 {
-				count++
+	since := sample.Now() - reach
+	kinds := sample.KindsOf(slices.Collect(maps.Keys(censuses))...)
+	query := log.Query{Turbine: turbine, Kinds: kinds, Span: sample.Span{From: since, To: sample.Forever}, Arrived: true}
+	var alive sample.Kinds
+	entries := s.Keeper.Local(query).Entries
+	for i := len(entries) - 1; i >= 0; i-- { // Most sensors show in the last entry.
+		e := &entries[i]
+		if e.Flags&log.Carry == 0 && e.Arrived > since && !e.Kinds.Within(alive) {
+			alive = alive.Or(e.Kinds)
+		}
+		if !e.Kinds.Meets(kinds) {
+			continue
+		}
+		for kind, section := range e.Sections() {
+			if !kinds.Has(kind) {
+				continue
+			}
+			censuses[kind].Add(e, section)
+			if censuses[kind].Full() {
+				kinds = kinds.Minus(sample.KindsOf(kind))
 			}
 		}
-		if count == shape.Sensors {
-			whole += count
-		} else {
-			rest[shape] = count
+	}
+	for kind, census := range censuses {
+		if alive.Has(kind) {
+			count += census.Count()
 		}
 	}
-	return whole, rest
+	return count
 }
 
 // Problems names, in plain words, the sources that are steadily late.

@@ -122,14 +122,19 @@ func (s *Stages) sift(late []state.Late) []state.Late {
 	suspects := s.suspects
 	s.suspects = nil
 	s.mu.Unlock()
-	began := time.Now()
-	for i := range suspects {
-		if i < mostSifted && time.Since(began) < siftFor {
-			late = s.siftOne(late, &suspects[i])
-		} else {
-			late = s.addUnsifted(late, &suspects[i])
-		}
+	if len(suspects) == 0 {
+		return late
 	}
+	s.Background.Do(func() {
+		began := time.Now()
+		for i := range suspects {
+			if i < mostSifted && time.Since(began) < siftFor {
+				late = s.siftOne(late, &suspects[i])
+			} else {
+				late = s.addUnsifted(late, &suspects[i])
+			}
+		}
+	})
 	return late
 }
 

@@ -4,10 +4,15 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
+
+// repairsTogether bounds the channels that take in late spans at once. Most of that is waiting for other edges and disks.
+const repairsTogether = 16
 
 // Listed tells the stages that the ledger lists more late spans.
 func (s *Stages) Listed() { chans.Signal(s.listed) }
@@ -29,11 +34,15 @@ func (s *Stages) takeListed(ctx context.Context) {
 	var index uint64
 	seen := s.Seen()
 	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(seen)), farm.LateAt })
-	for _, late := range listed {
-		for kind := range late.Kinds.All() {
-			s.takeLate(ctx, sample.Group{Turbine: late.Turbine, Kind: kind}, &late)
-		}
+	var work errgroup.Group
+	work.SetLimit(repairsTogether)
+	for _, r := range s.noteLate(listed) {
+		work.Go(func() error {
+			s.repair(ctx, r)
+			return nil
+		})
 	}
+	_ = work.Wait() // None fails.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen = index
@@ -55,32 +64,68 @@ func (s *Stages) Seen() uint64 {
 	return s.seen
 }
 
-func (s *Stages) takeLate(ctx context.Context, g sample.Group, late *state.Late) {
-	s.mu.Lock()
-	c := s.channel(g)
-	if c != nil && late.Stray {
-		c.elsewhere = c.elsewhere.Add(late.Span)
-	}
-	feedLacks := c != nil && late.Stray && c.feed != nil && late.Span.To > c.feed.Through()-unfedLag
-	s.mu.Unlock()
-	if c != nil && late.Lost {
-		s.Keeper.NoteLost(g, late.Span)
-	}
-	if c != nil && c.shape.OnChange {
-		s.carry(ctx, c, late.Span.From)
-	}
-	if !feedLacks {
-		return
-	}
-	recent := late.Span.Clip(sample.Span{From: sample.Now() - habitFrom, To: sample.Forever})
-	had := s.entries(ctx, c, recent, false)
+// repair is what some late spans call for in one channel.
+type repair struct {
+	*channel
+	lost      sample.Spans
+	carryFrom sample.Time // From when its carries may hide a change.
+	feedLacks sample.Span
+}
+
+// noteLate tells the channels of some late spans, and returns the work that is left.
+func (s *Stages) noteLate(listed []state.Late) (repairs []*repair) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.feed == nil || s.channel(g) != c {
+	byChannel := map[*channel]*repair{}
+	for i := range listed {
+		for kind := range listed[i].Kinds.All() {
+			c := s.channel(sample.Group{Turbine: listed[i].Turbine, Kind: kind})
+			if c == nil {
+				continue
+			}
+			if byChannel[c] == nil {
+				byChannel[c] = &repair{channel: c, carryFrom: sample.Forever}
+				repairs = append(repairs, byChannel[c])
+			}
+			byChannel[c].note(&listed[i])
+		}
+	}
+	return repairs
+}
+
+func (r *repair) note(late *state.Late) {
+	if late.Lost {
+		r.lost = r.lost.Add(late.Span)
+	}
+	if late.Stray {
+		r.elsewhere = r.elsewhere.Add(late.Span)
+	}
+	if late.Stray || late.Lost || late.Span.From < r.changedThrough {
+		r.carryFrom = min(r.carryFrom, late.Span.From)
+	}
+	if late.Stray && r.feed != nil && late.Span.To > r.feed.Through()-unfedLag {
+		r.feedLacks = r.feedLacks.Hull(late.Span)
+	}
+}
+
+func (s *Stages) repair(ctx context.Context, r *repair) {
+	c := r.channel
+	for _, span := range r.lost {
+		s.Keeper.NoteLost(c.group, span)
+	}
+	if c.shape.OnChange && r.carryFrom != sample.Forever {
+		s.carry(ctx, c, r.carryFrom)
+	}
+	if r.feedLacks.Empty() {
 		return
 	}
-	for _, e := range byKind(had.Entries, sample.KindsOf(g.Kind))[g.Kind] {
-		c.feed.Add(&e)
+	recent := r.feedLacks.Clip(sample.Span{From: sample.Now() - habitFrom, To: sample.Forever})
+	missed := s.entries(ctx, c, recent, false).OnlyElsewhere()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.feed == nil || s.channel(c.group) != c {
+		return
 	}
+	c.feed.AddMissed(missed)
 	s.advance(c, sample.Now(), false)
 }

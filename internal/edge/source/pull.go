@@ -17,6 +17,8 @@ const (
 	// Its caller would otherwise have given up before the work was done, and asked for the same again.
 	largePull    = 16_000
 	turnPatience = 3 * time.Second
+	// A piece of up to smallPiece bytes, such as the end of a window, is compressed without waiting for a turn.
+	smallPiece = 32 << 10
 	// noMarker is the reason for a span that no markers have enclosed.
 	noMarker records.Reason = "marker_not_arrived"
 )
@@ -67,8 +69,12 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 		return pullReply{}, err
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
-	if len(taken.Runs) > 0 {
-		piece.Data = codec.Encode(taken.Runs)
+	encode := func() { piece.Data = codec.Encode(taken.Runs) }
+	switch {
+	case len(taken.Runs) > smallPiece:
+		s.Background.Do(encode)
+	case len(taken.Runs) > 0:
+		encode()
 	}
 	return pullReply{Piece: piece, Mark: taken.Mark}, nil
 }
@@ -112,6 +118,7 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 	if c == nil {
 		return nil, nil
 	}
+	s.hurry(c, request.Span.To)
 	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
 	if brought && s.seen >= request.Edition && c.reading == 0 && !s.stalled(c) {
 		return c, nil

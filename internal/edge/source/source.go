@@ -52,6 +52,9 @@ type Options struct {
 	Ledger Ledger
 	// Unlisted is given what comes late while there is no leader to list it.
 	Unlisted func([]state.Late)
+	// Background is for work on the past: reading, sifting and compressing. With a turn fewer
+	// than the machine has processors, live samples always find one, however much of that waits.
+	Background chans.Turns
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.
@@ -223,9 +226,9 @@ func (s *Stages) Run(ctx context.Context) {
 			return
 		case <-beats:
 		}
-		s.goOn()
+		s.goOn(beat)
 		s.Mesh.SetHearing(s.Hears())
-		if beat%10 == 0 {
+		if beat%beatsASecond == 0 {
 			s.repeatMarkers()
 			s.recorder.Trim(sample.Now())
 			chans.Signal(s.starting)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -24,6 +25,11 @@ func (p Pins) add(g sample.Group, span sample.Span) sample.Time {
 	fresh := p[g].Holes(span).Len()
 	p[g] = p[g].Add(span)
 	return fresh
+}
+
+// OnlyCuts returns as much of the state as Wanted needs. It can be kept, so that the ledger need not wait for that.
+func (s *State) OnlyCuts() *State {
+	return &State{Farm: s.Farm, Config: s.Config, Catalogs: maps.Clone(s.Catalogs), Cuts: maps.Clone(s.Cuts), LateAt: s.LateAt}
 }
 
 // Wanted returns all that the open cuts want.
