@@ -67,6 +67,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if s.in == nil {
 		b, n, err := s.mover.fill()
 		if n == 0 {
+			if b != nil {
+				b.giveBack()
+			}
 			return 0, err
 		}
 		s.in, s.unread = b, b[:n]
