@@ -22,7 +22,7 @@ const Capacity = 32 << 30
 // Disk is a vfs.FS.
 type Disk struct {
 	vfs.FS
-	mem    *vfs.MemFS
+	mem    *appends
 	delay  atomic.Int64
 	free   atomic.Int64
 	broken atomic.Bool
@@ -32,8 +32,8 @@ type Disk struct {
 func New() *Disk { return wrap(vfs.NewCrashableMem()) }
 
 func wrap(mem *vfs.MemFS) *Disk {
-	d := &Disk{mem: mem}
-	d.FS = errorfs.Wrap(mem, errorfs.InjectorFunc(d.inject))
+	d := &Disk{mem: newAppends(mem)}
+	d.FS = errorfs.Wrap(d.mem, errorfs.InjectorFunc(d.inject))
 	d.free.Store(Capacity)
 	return d
 }
@@ -83,11 +83,11 @@ func (d *Disk) inject(op errorfs.Op) error {
 // was synced and, unless rng is nil, a random part of the rest.
 func (d *Disk) Crash(rng *rand.Rand) *Disk {
 	if rng == nil {
-		return wrap(d.mem.CrashClone(vfs.CrashCloneCfg{}))
+		return wrap(d.mem.crash(vfs.CrashCloneCfg{}))
 	}
 	percent := []int{0, 50, 100}[rng.IntN(3)]
 	// How many numbers a copy draws depends on timing, so it gets a source of its own.
-	return wrap(d.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))}))
+	return wrap(d.mem.crash(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))}))
 }
 
 // Files returns the paths of the files under a folder, in order, and their total size.
