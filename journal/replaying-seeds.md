@@ -47,14 +47,34 @@ So the collector runs whenever the heap has grown, and the run is made blind to 
 - A freed address loses its number, so the next object there gets a new one, as it would have at a new address.
 - No finalizer runs, and pools and weak pointers keep all that they have. Otherwise a library would build something again, and a new map draws a random number.
 
-| Collects when the heap passes twice what was live, plus | User, s | Kernel, s | Mean, MB | Most, MB |
-|---|---:|---:|---:|---:|
-| Never, with small pages, as before | 5.39 | 1.84 | 1,774 | 6,470 |
-| Never, with huge pages | 4.51 | 4.25 | 1,970 | 7,142 |
-| 512 MB, with huge pages: chosen | 4.74 | 0.44 | 646 | 1,012 |
-| 128 MB, with huge pages | 5.23 | 0.42 | 330 | 523 |
+| Collects when the heap passes twice what was live, plus | Pages | User, s | Kernel, s | Mean, MB | Most, MB |
+|---|---|---:|---:|---:|---:|
+| Never, as before | Small | 5.39 | 1.84 | 1,774 | 6,470 |
+| Never | Huge | 4.51 | 4.25 | 1,970 | 7,142 |
+| 512 MB, in two runs | Huge | 4.74, 3.87 | 0.44, 0.64 | 646 | 1,012 |
+| 256 MB | Huge | 3.99 | 0.68 | 446 | 728 |
+| 256 MB: chosen | Small | 4.20 | 0.44 | 438 | 725 |
+| 128 MB | Huge | 5.23 | 0.42 | 330 | 523 |
 
-The last three rows gave the same 18 digests. Huge pages alone were worse than nothing here; we didn't find out why.
+All rows but the first came from one program, and gave the same 18 digests. Times vary by a fifth with the machine's load.
+We expected most of the gain from huge pages, and had them for a while. They gained nothing, and once cost 1.6 s in the kernel at 512 MB.
+The likely cause is that this virtual machine hands its free huge pages back to its host.
+
+### The rest
+
+These are too small to see in the times, so they are shares of a profile of 30 seeds.
+
+| Change | Before | After |
+|---|---:|---:|
+| Pebble's disk in memory copies a whole file at each sync. `memdisk` puts the sync off until something could tell | 8.1% | 1.4% |
+| Goroutines start with 16 kB of stack | 2.8% | 0.7% |
+| The audit indexes a sensor's samples once, and not for each record | 2.7% | 1.6% |
+
+A socket also dropped its pooled 128 kB buffer at each failed read, which was 7% of all bytes allocated.
+
+With all of these, the 18 seeds take 4.4 s where they took 7.2, and 429 MB where they took 1,774. We had hoped for several times less time, and it isn't there.
+The checks are 6% of what is left, the gateways about 7%, the collector 4% and the kernel 11%. The rest is the product's work, and none of its functions has 2% to itself.
+Fewer sensors or shorter stories would be cheaper, and would play less.
 
 ## The race detector
 

@@ -61,8 +61,9 @@ var edits = []edit{
 	first("runtime/mheap.go", "internal_weak_runtime_registerWeakPointer", "replay.kept = append(replay.kept, p)"),
 	first("runtime/mgcscavenge.go", `\(s \*scavengerState\) wake`, "return"),
 
-	// The heap asks for huge pages, which saves most page faults.
-	{"runtime/mem.go", `(?m)^\tsysMapOS\(.*$`, "${0}; sysHugePage(v, n)"},
+	// Goroutines start with a stack that most never outgrow.
+	first("runtime/stack.go", "gcComputeStartingStackSize", "return"),
+	{"runtime/stack.go", `(var startingStackSize uint32 =).*`, "${1} 16 << 10"},
 
 	// The digest that ends a trace.
 	first("runtime/proc.go", "execute", "replayNote(gp)"),

@@ -20,6 +20,7 @@ type audit struct {
 	horizon    sample.Time
 	runs       map[ruleAt]*offline
 	reachedBy  map[*sensor][]sample.Time
+	stamped    map[*sensor]map[sample.Time][]*reading
 	violations []string
 	faulted    map[[2]string]bool      // By alert and promise.
 	unjudged   map[[2]int]sample.Spans // By farm and rule.
@@ -32,7 +33,7 @@ type ruleAt struct {
 
 func (r *run) newAudit() *audit {
 	a := &audit{run: r, horizon: sample.Now() - 5*second, runs: map[ruleAt]*offline{}, reachedBy: map[*sensor][]sample.Time{}, faulted: map[[2]string]bool{}}
-	a.unjudged = map[[2]int]sample.Spans{}
+	a.unjudged, a.stamped = map[[2]int]sample.Spans{}, map[*sensor]map[sample.Time][]*reading{}
 	for _, h := range r.habits() {
 		a.horizon = min(a.horizon, sample.Now()-5*second-h.every)
 	}

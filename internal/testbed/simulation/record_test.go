@@ -75,22 +75,26 @@ func (rec *record) streams() (all []api.Stream) {
 // identify finds each raw sample in the log, and checks it against what was sent (promise 6).
 func (a *audit) identify(rec *record) {
 	for _, stream := range rec.streams() {
-		from := a.sent.sensors[stream]
 		if stream.Step > 0 {
 			continue
 		}
-		stamped := map[sample.Time][]*reading{}
-		if from != nil {
-			for _, x := range from.readings {
-				stamped[x.stamp] = append(stamped[x.stamp], x)
-			}
-		}
-		seen := map[*reading]bool{}
+		stamped, seen := a.byStamp(a.sent.sensors[stream]), make(map[*reading]bool, len(rec.samples[stream]))
 		for _, s := range rec.samples[stream] {
 			x := a.identifyOne(rec, &s, stamped[sample.Time(s.Source)], seen)
 			rec.readings[stream] = append(rec.readings[stream], x)
 		}
 	}
+}
+
+func (a *audit) byStamp(s *sensor) map[sample.Time][]*reading {
+	if s != nil && a.stamped[s] == nil {
+		stamped := make(map[sample.Time][]*reading, len(s.readings))
+		for _, x := range s.readings {
+			stamped[x.stamp] = append(stamped[x.stamp], x)
+		}
+		a.stamped[s] = stamped
+	}
+	return a.stamped[s]
 }
 
 func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, seen map[*reading]bool) (found *reading) {
@@ -208,7 +212,7 @@ func (r *run) sensorsOf(parts ...api.Part) (sensors []*sensor) {
 }
 
 func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
-	listed, there := rec.listed(s.Stream), map[twin]bool{}
+	listed, there := rec.listed(s.Stream), make(map[twin]bool, len(rec.readings[s.Stream]))
 	lacking := listed.Minus(s.overlaps) // In an overlap, a listed span declares the step.
 	var taken sample.Span               // Of the first and last that it has. What lies between is due, whatever offset the farm chose.
 	for i, x := range rec.readings[s.Stream] {
