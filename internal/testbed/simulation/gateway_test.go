@@ -125,6 +125,7 @@ func (r *run) newGateway(farm, turbine, number int) *gateway {
 		var sensors []*sensor
 		for i := range kind.Count {
 			s := &sensor{Stream: api.Stream{Farm: farm, Key: api.Key{Turbine: turbine, Kind: int(id), Sensor: i + 1}}, kind: kind, gateway: g}
+			s.restatedThrough = map[uint32]sample.Time{}
 			sensors, r.sent.sensors[s.Stream] = append(sensors, s), s
 		}
 		g.kinds = append(g.kinds, sensors)

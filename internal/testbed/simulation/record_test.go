@@ -136,10 +136,11 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 	return found
 }
 
-// checkRestated wants a restated value to be the one that stood.
+// checkRestated wants a restated value to be the one that stood. Where a restart set the clock back, each run has its own.
 func (a *audit) checkRestated(rec *record, x *reading, at sample.Time) {
 	for _, later := range x.sensor.readings[slices.Index(x.sensor.readings, x)+1:] {
-		if later.kept() && later.latest() < at {
+		ofAnotherRun := later.boot != x.boot && at <= x.sensor.restatedThrough[x.boot]
+		if later.kept() && later.latest() < at && !ofAnotherRun {
 			a.failIn(rec, "promise 6, outdated", "restates %v at %s, after the change to %s", x.value, a.when(at), a.tell(later))
 			return
 		}

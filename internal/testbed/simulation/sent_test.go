@@ -30,6 +30,8 @@ type sensor struct {
 	readings []*reading // By farm time, and then in the order taken.
 	// overlaps is where a clock that stepped back, or a new start, gave it two runs of samples over the same times.
 	overlaps sample.Spans
+	// restatedThrough is, by start of a batch gateway, the farm time up to which that has vouched for a report-on-change value.
+	restatedThrough map[uint32]sample.Time
 	// corrected is, by offset, where records have put its samples from a clock that is ahead.
 	corrected map[sample.Time]sample.Span
 }
@@ -93,6 +95,9 @@ func (s *sensor) insert(x *reading) {
 	hasItsTime := i > 0 && s.readings[i-1].at == x.at
 	if hasItsTime || i < len(s.readings) && s.readings[i].at < x.at+beat {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - beat, To: x.at + beat})
+	}
+	if old := s.restatedThrough[x.boot-1]; x.at < old {
+		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - milli, To: old + milli})
 	}
 	if hasItsTime {
 		x.late, s.readings[i-1].late = max(x.late, apart), max(s.readings[i-1].late, apart)
@@ -169,6 +174,19 @@ func (l *sentLog) add(readings []*reading, offset sample.Time) {
 		}
 		x.sensor.insert(x)
 	})
+}
+
+// noteFlushed takes the farm time that a batch gateway has reached.
+func (l *sentLog) noteFlushed(g *gateway, through sample.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, sensors := range g.kinds {
+		for _, s := range sensors {
+			if s.kind.OnChange {
+				s.restatedThrough[g.boot] = through
+			}
+		}
+	}
 }
 
 // steppedOver reports whether some clock has stepped back into an alert's window. Nothing could have shown that

@@ -70,3 +70,14 @@ func TestValueFromBeforeTheWindow(t *testing.T) {
 		}
 	}
 }
+
+// The first run restates its value at times that the second run then has too.
+func TestSwitchOnAClockThatARebootSetsBack(t *testing.T) {
+	s := small(savesSwitch)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}}
+	s.befall(0, sim.Clock, -10*minute, 0, 1.9)
+	s.befall(0, sim.Reboot, 10*second, 200*milli, 0)
+	s.befall(0, sim.Clock, 10*second, 0, 0)
+	s.trip(savesSwitch, 1, 1, 20*second)
+	play(t, s, nil, standing(1))
+}
