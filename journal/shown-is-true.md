@@ -51,3 +51,24 @@ The price is a message that was still undelivered when headquarters was lost.
 
 A review belonged to a snapshot, which is only a matter of timing: unrelated alerts share one, and a flood can have two. It now lives in the alert's row, where retention's condition already guards it.
 Reviews that 0.1.0 stored are read as each member's until it gets its own. Copying them at start-up would have needed a write before the first read, on a disk that may be full.
+
+## When every gateway falls silent
+
+With the generator killed, headquarters showed an all-clear for 20 s, and the farm for 16 s. A sensor counts as sending for 15 s, so that a gateway that flushes every 10 s doesn't flap, and health crosses the link every 10 s.
+
+| Option | Why not, or why |
+|---|---|
+| A shorter window | Telegraf's default flush is 10 s, so such a site's bar would be red most of the time |
+| Each group's pace, from the entries of the window | One entry shows no pace, and a longer window reads more of the log for every report |
+| The feeds' own pace | Only groups that some rule reads have a feed |
+| Health every second | It counts every sensor on every edge |
+| Each edge learns the longest recent pause between any two entries | Chosen. It is a comparison for each entry, and one flag in the edges' heartbeats |
+
+An edge is deaf after 3 s, or twice its usual pause. A pause is forgotten after ten times its length, so an outage doesn't make the next one pass for usual for long.
+The leader sends health as soon as the flags change. The same steps then took 4.5 s at the farm and 5.9 s at headquarters, in one run with 600 ms on the link and the pages polling every 2 s.
+The price is one false "hears no sensor" when a slow gateway first pauses. One silent turbine among others still takes up to 25 s to show in the counts.
+
+## A last value is not a known value
+
+We ran Eclipse Tahu's node, killed it, and watched. Rules stopped using its state within seconds, but the Sensors page listed that state as sound a minute later.
+The page took each sensor's last sample, and a report-on-change value is carried forward in the log for ever, beside the notice that voids it. It now asks the reader that rules use.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,6 +51,14 @@ type turbineName struct {
 type named struct {
 	Sensor
 	spelling string
+}
+
+// TurbineLabel is how people are told of a turbine: "10", or "10 (HOT_T10)" if the site has a name for it.
+func (c *Catalog) TurbineLabel(farm, id int) string {
+	if t := c.Farm(farm).Turbine(id); t != nil && t.Name != "" {
+		return fmt.Sprintf("%d (%s)", id, t.Name)
+	}
+	return strconv.Itoa(id)
 }
 
 // Fold is the form in which names are compared: capitals and spacing don't count.

@@ -67,8 +67,8 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 func (e *Edge) unjudged() (problems []string) {
 	e.Read(func(s *state.State) {
 		if late := s.Unjudged; late != nil && s.Now-s.UnjudgedAt < state.LateLimit {
-			problems = append(problems, fmt.Sprintf("Samples of turbine %d from %s came too late for some rule to judge: by over a day, or from before alerts that the farm has forgotten.",
-				late.Turbine, late.Span.From.UTC().Format(time.RFC3339)))
+			problems = append(problems, fmt.Sprintf("Samples of turbine %s from %s came too late for some rule to judge: by over a day, or from before alerts that the farm has forgotten.",
+				s.Catalog().TurbineLabel(s.Farm, late.Turbine), late.Span.From.UTC().Format(time.RFC3339)))
 		}
 	})
 	return problems

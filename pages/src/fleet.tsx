@@ -83,6 +83,8 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
   const open = chosen ?? (fleet.farms.length <= 2 || machineTroubles(farm.edges).length > 0);
   const live = farm.edges.filter((m) => m.state === "live").length;
   const old = atHQ && !farm.link_up ? "old" : "";
+  // Without its link, a farm can't know what has been changed at headquarters.
+  const upToDate = atHQ || farm.link_up ? "Current" : <Tag tone="warn">As last heard</Tag>;
   return (
     <tbody>
       <tr>
@@ -99,7 +101,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
         <td class={`num ${old}`}>{farm.oldest_unsent ? duration(between(farm.oldest_unsent, fleet.now)) : "–"}</td>
         <td class={`num ${old}`}>{count(farm.open_cuts)}</td>
         <td class={`num ${old}`}><Lag seconds={lagOf(farm)} /></td>
-        <td>{farm.config >= fleet.config ? "Current" : <Tag tone="warn">Waiting for a change</Tag>}</td>
+        <td>{farm.config >= fleet.config ? upToDate : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
       {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
       {open && farm.edges.length > 0 && (

@@ -184,6 +184,10 @@ test("with the link down, no change looks delivered until it is", async () => {
       await see(words);
     }
   }
+  const farm = await newPage();
+  await signIn(farm, `${site.farm}/fleet`, "vic");
+  await see("As last heard", farm);
+  await farm.close();
   await bob.goto(`${site.hq}/fleet`);
   await shows(bob.locator(".figures"), /to be watching\s+0 of 1.*known live\s+0 of 3/s);
 

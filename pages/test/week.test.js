@@ -58,7 +58,7 @@ test("a flood's row has the value of its gravest alert, and names no first among
     const flood = list.alerts.filter((a) => a.rule === 3 && a.turbine < 3).sort((a, b) => a.turbine - b.turbine || a.id.localeCompare(b.id));
     const at = (ms) => new Date(start + ms).toISOString().replace("Z", "000000Z");
     flood.forEach((a, i) => Object.assign(a, { severity: "warn", value: 610, time: at(i && 500) }));
-    if (flood.length) Object.assign(flood.at(-1), { severity: "critical", value: 333, time: at(secondAfterMs) });
+    if (flood.length) Object.assign(flood.at(-1), { severity: "critical", value: 333, active: true, time: at(secondAfterMs) });
     list.alerts = flood;
   });
   // The feed would put the real alerts back.
@@ -67,7 +67,8 @@ test("a flood's row has the value of its gravest alert, and names no first among
     secondAfterMs = ms;
     await page.goto(site.hq);
     await shows(row("Flood"), words);
-    await shows(row("Flood"), /^\s*Critical.*333 V/s);
+    await shows(row("Flood"), /^\s*Critical.*333 V\s+1 active/s);
+    await shows(page.locator(".card .aside").first(), "1 alert");
   }
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

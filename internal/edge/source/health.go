@@ -94,7 +94,8 @@ func (s *Stages) Problems() (problems []string) {
 		}
 		if lag >= steadilyLate {
 			problems = append(problems, fmt.Sprintf(
-				"Turbine %d's %s keeps arriving %.0f s after its time, so its alerts are that late. Its gateway is behind, or its clock is slow.", id, kind, lag.Seconds()))
+				"Turbine %s: %s keeps arriving %.0f s after its time, so its alerts are that late. Its gateway is behind, or its clock is slow.",
+				s.table.Catalog.TurbineLabel(s.table.Farm, id), kind, lag.Seconds()))
 		}
 	}
 	return problems

@@ -202,8 +202,8 @@ func (c *checker) questionEveryFarm() {
 	if s == nil || slices.ContainsFunc(c.namesFarm, func(other *step) bool { return other != s }) {
 		return
 	}
-	c.ask(s.span(), noFix, "With no farm named, '%s' means those on every farm that has them. For one farm, put it first, as in '%s farm %d turbine %d'. Is it every farm's that you mean?",
-		c.typed(s.span()), s.head, c.cat.Farms[0].ID, c.cat.Farms[0].Turbines[0].ID)
+	c.ask(s.span(), noFix, "With no farm named, '%s' means those on every farm that has them. For one farm, put it first, as in '%s farm %d %s'. Is it every farm's that you mean?",
+		c.typed(s.span()), s.head, c.cat.Farms[0].ID, c.typed(s.tokens[1].to(s.span())))
 }
 
 func (s *step) turbineList(what string, farms []int) func(*catalog.Turbine) bool {

@@ -3,7 +3,7 @@ import { query, useLoad } from "../lib/api";
 import { Card, Problem, useMore } from "../lib/parts";
 import { useTitle } from "../lib/router";
 import { useSite, type Site } from "../lib/site";
-import type { Rule, Shelf } from "../lib/types";
+import type { Alert, Rule, Shelf } from "../lib/types";
 import { clock, count, instant, numbered, sentence } from "../lib/words";
 import { Filters } from "./filters";
 import type { Row } from "./fold";
@@ -12,9 +12,19 @@ import { AlertRow } from "./row";
 import { ShelveAny } from "./shelve";
 import { Shelves } from "./shelves";
 
-function List({ title, rows, empty, older, changed }: { title: string; rows: Row[]; empty: string; older?(): void; changed(): void }) {
+interface ListProps {
+  title: string;
+  rows: Row[];
+  /** Which of the rows' alerts the heading counts: a flood that is still active may have cleared in part. */
+  counts?(alert: Alert): boolean;
+  empty: string;
+  older?(): void;
+  changed(): void;
+}
+
+function List({ title, rows, counts = () => true, empty, older, changed }: ListProps) {
   const [shown, more] = useMore(rows, 200, 200);
-  const total = rows.reduce((sum, row) => sum + row.length, 0);
+  const total = rows.reduce((sum, row) => sum + row.filter(counts).length, 0);
   return (
     <Card title={title} aside={total > 0 && `${older ? "The latest " : ""}${count(total, "alert")}`}>
       {rows.length === 0 ? <p class="empty">{empty}</p> : (
@@ -44,7 +54,8 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const everyRule = useLoad<Rule[]>("/rules?removed=true", { every: 15_000 }).data;
   const rules = everyRule?.filter((r) => !r.removed);
   const shelves = useLoad<Shelf[]>("/shelves", { every: 5000 });
-  const ringing = (row: Row) => row.some((a) => a.active && !a.shelved);
+  const rings = (a: Alert): boolean => a.active && !a.shelved;
+  const ringing = (row: Row): boolean => row.some(rings);
   const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
@@ -67,7 +78,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
       <Problem error={error} />
       {rows && (
         <div class={deadSince ? "stale" : ""}>
-          <List title="Active" rows={rows.filter(ringing)} empty={calmWords(search, site, !!problem || !!deadSince)} changed={shelves.reload} />
+          <List title="Active" rows={rows.filter(ringing)} counts={rings} empty={calmWords(search, site, !!problem || !!deadSince)} changed={shelves.reload} />
           <Shelves shelves={shelves} rules={everyRule ?? []} />
           <List title="Cleared or shelved" rows={rows.filter((row) => !ringing(row))} empty={searching ? "No other alert matches." : "None yet."} older={older} changed={shelves.reload} />
         </div>

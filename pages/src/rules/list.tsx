@@ -77,7 +77,7 @@ export function RulesPage() {
   const [search, setSearch] = useState("");
   const words = search.toLowerCase().split(/\s+/);
   const found = (data ?? []).filter((r) => words.every((word) => `${r.name} ${r.text}`.toLowerCase().includes(word)));
-  const { data: activity, error: countError } = useLoad<Activity>(atHQ ? "/rules/activity" : undefined, { every: 15_000, version: data?.length });
+  const { data: activity, error: countError } = useLoad<Activity>(atHQ ? "/rules/activity" : undefined, { every: 5000, version: data?.length });
   const counts = new Map(activity?.rules.map((of) => [of.rule, of]));
   const [order, setOrder] = useState("");
   const rank = (rule: Rule): number => (order ? orders[order].rank(counts.get(rule.id)) : Number(blind(rule)));
