@@ -146,6 +146,10 @@ func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 				times = append(times, sample.Time(t))
 			}
 		}
+		// On a fast clock, an alert that was raised before the edit can be dated after it. The edit then counts from there.
+		if sample.Time(x.Raised) <= change.To && sample.Time(x.Time) > change.To {
+			times = append(times, sample.Time(x.Time))
+		}
 	}
 	var edited *offline
 	if change.text != "" {
