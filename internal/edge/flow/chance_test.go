@@ -5,122 +5,285 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/series"
-	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 var seeds = flag.Uint64("seeds", 100, "how many stories of chance to play")
 
-// episode is what must be the same of an alert, however its input came.
-type episode struct {
-	turbine         int
-	severity        plan.Severity
-	raised, cleared float64
-	standing        records.Standing
+var rulesOfChance = []string{
+	hot, average, hot + " for 8s", hot + " | clear manually", hot + " 2 times in 40s",
+	hot + " | clear below 30 for 30s",
+	"read nacelle temp | rolling mean 20s | warn if above 40 | critical if above 70",
+	"read nacelle temp | group by farm | alert if above 70",
+	"read nacelle temp | group by farm | take highest | alert if above 70",
+	"read nacelle temp | critical if above 70 | warn if silent for 15s",
 }
 
-func (f *farm) episodes() (list []episode) {
-	for _, alert := range f.alerts() {
-		if alert.Standing != withdrawn {
-			cleared := max(0, (alert.Cleared - f.t0).Seconds())
-			list = append(list, episode{alert.Key.Turbine, alert.Severity, (alert.Time - f.t0).Seconds(), cleared, alert.Standing})
-		}
-	}
-	slices.SortStableFunc(list, func(a, b episode) int { return a.turbine - b.turbine })
-	return list
+const (
+	operator = "ada"
+	// Things go wrong until eventful, and have all come right by settled. Both are in seconds.
+	eventful, settled = 200, 320
+)
+
+// chance is a story in which things go wrong, and come right, at random.
+type chance struct {
+	*farm
+	*rand.Rand
+	rule string
+	// unforeseen says that samples have come whose absence nothing had shown.
+	unforeseen bool
 }
 
-func (f *farm) heatByChance(seed uint64) {
-	random := rand.New(rand.NewPCG(seed, 1))
-	for range 14 {
-		from := random.Int64N(300)
-		f.heatUp(1+random.IntN(2), sample.Time(from), sample.Time(from+1+random.Int64N(40)))
-	}
-}
-
-// mishap has something go wrong, or come right, at some time.
-func (f *farm) mishap(random *rand.Rand, now sample.Time) {
-	turbine := 1 + random.IntN(2)
-	f.mu.Lock()
-	holes := f.holes[turbine]
-	f.mu.Unlock()
-	switch random.IntN(6) {
-	case 0, 1:
-		if len(holes) == 0 || holes[len(holes)-1].Span.To < f.at(now) {
-			span := f.span(now, now+1+sample.Time(random.IntN(50)))
-			f.lack(turbine, append(slices.Clone(holes), series.Hole{Span: span, Reason: records.SourceSilent, Open: true})...)
-			f.t.Logf("at %d s, turbine %d is cut off for %v s", now, turbine, span.Len().Seconds())
-		}
-	case 2:
-		if len(holes) > 0 {
-			i := random.IntN(len(holes))
-			from, to := (holes[i].Span.From-f.t0)/second, (holes[i].Span.To-f.t0)/second
-			f.lack(turbine, slices.Delete(slices.Clone(holes), i, i+1)...)
-			f.list(turbine, from, min(to, now))
-			f.t.Logf("at %d s, turbine %d replays %d to %d s", now, turbine, from, to)
-		}
-	case 3:
-		f.restart()
-		f.t.Logf("at %d s, the edge restarts", now)
-	default:
-		rare := func() bool { return random.IntN(4) == 0 }
-		faults := faults{noPushes: rare(), noFetches: rare(), oneDisk: rare(), noQuorum: rare()}
-		f.inject(faults)
-		f.t.Logf("at %d s, the faults are %+v", now, faults)
-	}
-}
-
-func TestWhateverGoesWrongTheAlertsEndAsInACalmRun(t *testing.T) {
-	rules := []string{
-		hot, average, hot + " for 8s", hot + " | clear manually",
-		"read nacelle temp | rolling mean 20s | warn if above 40 | critical if above 90",
-		"read nacelle temp | alert if above 70 | clear below 30 for 30s",
-	}
+// playByChance plays each seed with some of the mishaps that a function offers.
+func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), check func(*chance)) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rule := rules[seed%uint64(len(rules))]
-			var calm []episode
+			rule := rulesOfChance[seed%uint64(len(rulesOfChance))]
 			story(t, rule, func(f *farm) {
-				f.heatByChance(seed)
-				f.runUntil(400)
-				calm = f.episodes()
-			})
-			story(t, rule, func(f *farm) {
-				f.heatByChance(seed)
-				random := rand.New(rand.NewPCG(seed, 2))
-				for now := sample.Time(1); now < 300; now += 1 + sample.Time(random.IntN(12)) {
-					f.runUntil(now)
-					f.mishap(random, now)
-				}
-				f.runUntil(360)
-				f.inject(faults{})
-				for turbine := 1; turbine <= 2; turbine++ {
-					holes := f.holes[turbine]
-					f.lack(turbine)
-					for _, hole := range holes {
-						f.list(turbine, (hole.Span.From-f.t0)/second, (hole.Span.To-f.t0)/second)
-					}
-				}
-				f.runUntil(400)
-				if got := f.episodes(); !slices.Equal(got, calm) {
-					f.t.Errorf("%s\n got %v\nwant %v", rule, got, calm)
-				}
-				f.wantNoneWithdrawnWithoutCause()
+				c := &chance{farm: f, Rand: rand.New(rand.NewPCG(seed, 1)), rule: rule}
+				c.play(offer(c))
+				check(c)
 			})
 		})
 	}
 }
 
+func (c *chance) play(mishaps []func(now sample.Time)) {
+	c.t.Log(c.rule)
+	for range 14 {
+		from := c.upTo(eventful)
+		c.heatUp(c.turbine(), from, from+c.upTo(pick(c, sample.Time(3), 40)))
+	}
+	for range 2 + c.IntN(6) { // Each story has a mix of its own.
+		mishaps[c.IntN(len(mishaps))] = c.changeFaults
+		mishaps = append(mishaps, pick(c, mishaps...))
+	}
+	pace := pick(c, sample.Time(2), 6, 12)
+	for now := sample.Time(1); now < eventful; now += c.upTo(pace) {
+		c.runUntil(now)
+		time.Sleep(time.Duration(c.IntN(1000)) * time.Millisecond)
+		pick(c, mishaps...)(now)
+		c.catchUpLedger()
+	}
+	c.runUntil(eventful + 52)
+	c.inject(faults{})
+	for turbine := 1; turbine <= 2; turbine++ {
+		for c.fill(turbine, 0) {
+		}
+	}
+	c.catchUpLedger()
+	c.runUntil(settled)
+	for turbine, spans := range c.heat {
+		c.t.Logf("turbine %d was hot in %s", turbine, c.tell(spans...))
+	}
+}
+
+func pick[T any](c *chance, from ...T) T { return from[c.IntN(len(from))] }
+
+func (c *chance) turbine() int { return 1 + c.IntN(2) }
+
+func (c *chance) upTo(most sample.Time) sample.Time { return 1 + sample.Time(c.Int64N(int64(most))) }
+
+func (c *chance) note(format string, args ...any) {
+	c.t.Helper()
+	c.t.Logf("at %v s, %s", (sample.Now() - c.t0).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (c *chance) tell(spans ...sample.Span) (text string) {
+	for _, span := range spans {
+		text += fmt.Sprintf("(%v, %v]", (span.From - c.t0).Seconds(), (span.To - c.t0).Seconds())
+	}
+	return text
+}
+
+// mishaps lists those that cost no sample for good.
+func (c *chance) mishaps() []func(now sample.Time) {
+	return []func(sample.Time){
+		c.cutGatewayOff, c.cutGatewayOff, c.dropSamples, c.hideSamples, c.fillAHole, c.fillAHole, c.fillAHole, c.sendLateFault,
+		c.restartEdge, c.changeFaults, c.clearByHand, c.editLimit,
+	}
+}
+
+func (c *chance) holesOf(turbine int) []series.Hole {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.holes[turbine])
+}
+
+// addHole leaves the holes that are there as they are.
+func (c *chance) addHole(hole series.Hole) {
+	turbine := c.turbine()
+	holes := c.holesOf(turbine)
+	if slices.ContainsFunc(holes, func(h series.Hole) bool { return !h.Span.Clip(hole.Span).Empty() }) {
+		return
+	}
+	holes = append(holes, hole)
+	slices.SortFunc(holes, func(a, b series.Hole) int { return int(a.Span.From - b.Span.From) })
+	c.lack(turbine, holes...)
+	c.note("turbine %d lacks %s: %s, open %v", turbine, c.tell(hole.Span), hole.Reason, hole.Open)
+}
+
+func (c *chance) soon(now sample.Time) sample.Span { return c.span(now+1, now+1+c.upTo(50)) }
+
+func (c *chance) cutGatewayOff(now sample.Time) {
+	c.addHole(series.Hole{Span: c.soon(now), Reason: records.SourceSilent, Open: true})
+}
+
+func (c *chance) dropSamples(now sample.Time) {
+	c.addHole(series.Hole{Span: c.span(now+1, now+1+c.upTo(20)), Reason: records.SourceDropped})
+}
+
+// hideSamples puts a span on edges that are away. The front may have read it before they left.
+func (c *chance) hideSamples(now sample.Time) {
+	c.addHole(series.Hole{Span: c.soon(max(0, now-pick(c, 0, c.upTo(60)))), Reason: records.CopiesLost, Open: true})
+}
+
+func (c *chance) fillAHole(sample.Time) {
+	c.fill(c.turbine(), pick(c, 0, c.upTo(10)*second))
+}
+
+// fill brings the samples of an open hole, but for those of its first while. It reports whether there was one.
+func (c *chance) fill(turbine int, left sample.Time) bool {
+	holes := c.holesOf(turbine)
+	var open []int
+	for i, hole := range holes {
+		if hole.Open {
+			open = append(open, i)
+		}
+	}
+	if len(open) == 0 {
+		return false
+	}
+	i := pick(c, open...)
+	filled := holes[i]
+	filled.Span.From = min(filled.Span.From+left, filled.Span.To)
+	holes[i].Span.To = filled.Span.From
+	c.lack(turbine, slices.DeleteFunc(holes, func(h series.Hole) bool { return h.Span.Empty() })...)
+	c.note("turbine %d gets %s", turbine, c.tell(filled.Span))
+	if filled.Reason != records.CopiesLost {
+		c.report(turbine, filled.Span)
+		return true
+	}
+	// Those were in their logs in time, so nothing is listed. Their edges' return makes a new view.
+	var view *state.ViewChange
+	c.Read(func(s *state.State) { view = edgetest.NextView(s, "a", s.View.Edges["a"]) })
+	c.Apply(state.Command{View: view})
+	return true
+}
+
+func (c *chance) sendLateFault(now sample.Time) {
+	turbine, from := c.turbine(), max(0, now-c.upTo(80))
+	c.heatUp(turbine, from, from+1)
+	c.report(turbine, c.span(from, from+1))
+	c.unforeseen = true
+	c.note("turbine %d turns out to have been hot at %d s", turbine, from)
+}
+
+// report has a span listed as late, once there is a quorum.
+func (c *chance) report(turbine int, span sample.Span) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	span.To = min(span.To, c.through)
+	c.unlisted = append(c.unlisted, state.Late{Turbine: turbine, Kinds: sample.KindsOf(edgetest.NacelleTemp), Span: span})
+}
+
+// catchUpLedger commits what has waited for a quorum: some commands that timed out, late spans and notices.
+func (c *chance) catchUpLedger() {
+	if !c.Led() {
+		return
+	}
+	c.mu.Lock()
+	proposed, late, shown := c.proposed, c.unlisted, c.shown
+	c.proposed, c.shown = nil, nil
+	c.mu.Unlock()
+	for _, command := range proposed[:c.IntN(len(proposed)+1)] {
+		c.Apply(command)
+	}
+	c.Apply(state.Command{Report: &state.Report{Late: late}, Notices: shown})
+	c.mu.Lock()
+	c.unlisted = nil
+	c.mu.Unlock()
+}
+
+func (c *chance) restartEdge(sample.Time) {
+	c.stop()
+	c.mu.Lock()
+	c.proposed = nil // The ledger takes nothing from an edge's earlier process.
+	c.mu.Unlock()
+	c.start()
+	c.note("the edge restarts")
+}
+
+func (c *chance) changeFaults(sample.Time) {
+	rare := func() bool { return c.IntN(5) == 0 }
+	lag := pick(c, 0, 0, 30*time.Millisecond, 700*time.Millisecond)
+	c.inject(faults{noPushes: rare(), noFetches: rare(), oneDisk: rare(), noQuorum: rare(), lag: lag})
+	c.note("the faults are %+v", c.current())
+}
+
+func (c *chance) clearByHand(sample.Time) {
+	active := slices.DeleteFunc(c.alerts(), func(a *state.Alert) bool { return a.Cleared != 0 })
+	if len(active) == 0 || !c.Led() {
+		return
+	}
+	alert, ago := pick(c, active...), pick(c, 0, 0, c.upTo(10)*second)
+	c.Apply(state.Command{Actions: []records.Action{{Alert: alert.ID(), Clear: true, Ack: records.Ack{By: operator, At: sample.Now() - ago}}}})
+	c.note("the alert at %v s is cleared, as of %v s ago", (alert.Time - c.t0).Seconds(), ago.Seconds())
+}
+
+func (c *chance) editLimit(sample.Time) {
+	if !c.Led() || c.IntN(2) == 0 {
+		return
+	}
+	c.SetRule(strings.Replace(c.rule, "above 70", fmt.Sprint("above ", 70+c.IntN(3)), 1))
+	c.note("the rule is edited")
+}
+
+func TestWhateverGoesWrongTheAlertsEndAsInACalmRun(t *testing.T) {
+	playByChance(t, (*chance).mishaps, func(c *chance) {
+		if got, want := c.episodes(), c.calmEpisodes(); !slices.Equal(got, want) {
+			c.t.Errorf("\n got %v\nwant %v", got, want)
+		}
+		c.wantNoneWithdrawnWithoutCause()
+	})
+}
+
+// loseSamples has a budget run out for a span that has passed, and the farm judge some of it again.
+func (c *chance) loseSamples(now sample.Time) {
+	from := max(0, now-c.upTo(80))
+	lost := c.span(from, min(now, from+c.upTo(40)))
+	c.addHole(series.Hole{Span: lost, Reason: records.HoldFull})
+	c.report(c.turbine(), c.span(max(0, from-c.upTo(20)), from+1))
+}
+
+func TestWhateverIsLostEachAlertIsDecidedAndEnds(t *testing.T) {
+	offer := func(c *chance) []func(sample.Time) { return append(c.mishaps(), c.loseSamples, c.loseSamples) }
+	playByChance(t, offer, func(c *chance) {
+		for _, e := range c.episodes() {
+			if e.standing != confirmed || e.cleared == 0 && !strings.Contains(c.rule, "manually") {
+				c.t.Errorf("%v is left among %v", e, c.episodes())
+			}
+		}
+		c.wantNoneWithdrawnWithoutCause()
+	})
+}
+
 // wantNoneWithdrawnWithoutCause checks that a confirmed alert was withdrawn only if it had named missing input.
-func (f *farm) wantNoneWithdrawnWithoutCause() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, alert := range f.betrayed {
-		f.t.Errorf("the alert at %v s was confirmed with nothing missing, and then withdrawn", (alert.Time - f.t0).Seconds())
+func (c *chance) wantNoneWithdrawnWithoutCause() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, alert := range c.betrayed {
+		if !c.unforeseen {
+			c.t.Errorf("the alert at %v s was confirmed with nothing missing, and then withdrawn", (alert.Time - c.t0).Seconds())
+		}
 	}
 }

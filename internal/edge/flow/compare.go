@@ -14,7 +14,7 @@ const holdFor = 200 * sample.Millisecond
 type difference struct {
 	findings []state.Finding
 	unjudged []state.Unjudged
-	// heldUntil is when the first alert that is being held back is due, or zero.
+	// heldUntil is when the first alert or review that is being held back is due, or zero.
 	heldUntil sample.Time
 	// tentative says that an earlier difference may yet be applied, so that to agree now is not final.
 	tentative bool
@@ -31,9 +31,7 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			continue
 		}
 		if have == nil && t.holds(f, now) {
-			if diff.heldUntil == 0 || f.Found+holdFor < diff.heldUntil {
-				diff.heldUntil = f.Found + holdFor
-			}
+			diff.hold(f.Found + holdFor)
 			continue
 		}
 		want, final := t.wanted(f, have, now)
@@ -43,10 +41,6 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.findings = append(diff.findings, want)
 		case final:
 			diff.forget(front, id)
-			if f.absent && have.Standing != records.Withdrawn && have.Cleared == 0 && !diff.tentative {
-				// It stands on samples that the farm has lost. A run that starts at its time will see it end.
-				t.dirty = t.dirty.Add(sample.Span{From: f.Time, To: f.Time + 1})
-			}
 		}
 	}
 	front.unjudged = front.unjudged.Minus(farm.Lines[t.slot.Line].Unjudged)
@@ -54,6 +48,12 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 		diff.unjudged = append(diff.unjudged, state.Unjudged{Line: t.slot.Line, Span: span})
 	}
 	front.forgetHoles()
+}
+
+func (d *difference) hold(until sample.Time) {
+	if d.heldUntil == 0 || until < d.heldUntil {
+		d.heldUntil = until
+	}
 }
 
 func (d *difference) forget(front *run, id records.AlertID) {
@@ -90,11 +90,8 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 	switch {
 	case f.inherited && have != nil:
 		want = have.Finding()
-	case decided && (!sure || f.lost): // Without samples that it once had, the farm knows no better than it did.
+	case decided && (!sure || f.lost && !f.absent): // Without samples that it once had, the farm knows no better than it did.
 		want, final = have.Finding(), sure
-	case f.absent && sure && f.holes.lostIn(t.bearsOn(f.Time, f.Time)): // It was raised from samples that the farm has lost since.
-		want = have.Finding()
-		want.Standing, want.Without = records.Confirmed, f.Without
 	case f.absent && sure:
 		want.Standing = records.Withdrawn
 	case f.absent:
@@ -113,11 +110,9 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 	}
 	// An earlier run saw the episode end at another time.
 	unreached := have.Ended > t.front.done && f.Ended == 0
-	ending := t.bearsOn(have.Ended, have.Ended)
-	lost := t.front.holes.lostIn(ending)
-	if unreached || lost || t.outdated(ending) {
+	if unreached || t.outdated(t.bearsOn(have.Ended, have.Ended)) {
 		want.Ended, want.Unchecked = have.Ended, false
-		return want, final && lost && !unreached
+		return want, false
 	}
 	return want, final
 }

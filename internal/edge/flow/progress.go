@@ -141,6 +141,9 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		t.lookAgain(view.epoch, now)
 	}
 	r.startReview(t, farm)
+	if len(t.dirty) > 0 && now < t.reviewAt {
+		diff.hold(t.reviewAt)
+	}
 	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged) == 0 && t.reviewing.Empty() {
 		t.front = nil
 	}

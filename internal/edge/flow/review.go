@@ -1,10 +1,10 @@
 package flow
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// While late spans keep coming, the pause between a task's reviews doubles from firstPause to longestPause.
-	firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
+	// After a review a task rests for restFactor times as long as that took, within these limits.
+	// Late spans that keep coming then share reviews, the more so the busier the edge is.
+	restFactor                = 4
+	shortestRest, longestRest = 100 * sample.Millisecond, 2 * sample.Second
 	// closeEnough is how near the front a review must come to take its place.
 	closeEnough = sample.Second
 )
@@ -27,7 +29,7 @@ type review struct {
 	believedThrough sample.Time
 	// agrees says that it stopped short of the front, whose later findings it would only repeat.
 	agrees bool
-	took   time.Duration // Without its waits for a source stage.
+	took   sample.Time // With its waits for a turn, and without those for a source stage.
 }
 
 // believed lists the alerts that stand as far as this task knows, by rising time.
@@ -77,7 +79,7 @@ func (t *task) judgedThrough() sample.Time {
 func (r *Runner) startReview(t *task, farm *state.State) {
 	span := farm.Tasks[t.slot].Span
 	t.dirty = t.dirty.Clip(sample.Span{From: span.From - t.warmUp, To: span.To})
-	if len(t.dirty) == 0 || !t.reviewing.Empty() || time.Now().Before(t.reviewAt) {
+	if len(t.dirty) == 0 || !t.reviewing.Empty() || sample.Now() < t.reviewAt {
 		return
 	}
 	late := t.dirty[0]
@@ -135,7 +137,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 		t.mu.Lock()
 		target, stopped := t.judgedThrough(), t.stopped
 		t.mu.Unlock()
-		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes()
+		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear()
 		switch {
 		case stopped || r.ctx.Err() != nil:
 			return false
@@ -160,9 +162,9 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 
 // reviewStep works through some spans. Reviews take turns at that, so that they leave a core for live alerts.
 func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
+	began, before := sample.Now(), v.done
 	r.reviews <- struct{}{}
 	defer func() { <-r.reviews }()
-	began, before := time.Now(), v.done
 	fetched := r.fetch(r.fetcherOf(v.run), spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
@@ -172,23 +174,24 @@ func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
 	}
 	v.advance()
 	if v.done > before {
-		v.took += time.Since(began)
+		v.took += sample.Now() - began
 	}
 }
 
-// sameEpisodes reports whether the alerts that are active are those that were believed to be.
+// sameEpisodes reports whether the alerts that are active are those that were believed to be, and wait for the same members.
 func (v *review) sameEpisodes() bool {
 	stopped := map[records.AlertID]bool{}
-	active := map[records.AlertID]bool{}
+	active := map[records.AlertID]*finding{}
 	for _, f := range v.believed {
 		stopped[f.id] = f.stopped != 0 && f.stopped <= v.done
 		if f.activeAt(v.done) {
-			active[f.id] = true
+			active[f.id] = f
 		}
 	}
 	for _, alerts := range v.open {
 		for _, f := range alerts {
-			if !active[f.id] && !stopped[f.id] {
+			same := active[f.id] != nil && bytes.Equal(active[f.id].Missing, f.Missing)
+			if !same && !stopped[f.id] {
 				return false
 			}
 			delete(active, f.id)
@@ -219,12 +222,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	}
 	t.dirty = t.dirty.Add(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
 	t.reviewing, t.reviewed = sample.Span{}, nil
-
-	if time.Since(t.reviewAt) > 2*longestPause {
-		t.pause = 0
-	}
-	t.pause = min(max(2*t.pause, firstPause), longestPause)
-	t.reviewAt = time.Now().Add(t.pause + v.took)
+	t.reviewAt = sample.Now() + min(max(restFactor*v.took, shortestRest), longestRest)
 	r.unsecured.add(t)
 	r.news.add(t)
 	r.sealer.poke()

@@ -3,8 +3,11 @@ package flow
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -148,5 +151,34 @@ func TestACommitThatTimedOutAndIsAppliedLaterLeavesNoAlertProvisional(t *testing
 		f.inject(faults{})
 		f.runUntil(200)
 		f.want(life{confirmed}, life{provisional, withdrawn})
+	})
+}
+
+func TestATrickleOfOldLateSpansDelaysNoNewAlert(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 200, 300)
+		for now := sample.Time(200); now < 220; now++ {
+			f.runUntil(now)
+			f.list(1, 300-now, 301-now) // As gateways are asked for what a blackout has cost, newest first.
+		}
+		f.Apply(state.Command{Actions: []records.Action{{Alert: f.alerts()[0].ID(), Clear: true, Ack: records.Ack{By: operator, At: f.at(219)}}}})
+		f.runUntil(220)
+		f.want(life{confirmed}, life{confirmed})
+	})
+}
+
+func TestOfTheAlertsThatSplitEdgesShowedForOneLostEpisodeOnlyTheFirstStands(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.lack(1, series.Hole{Span: f.span(5, 60), Reason: records.HoldFull})
+		f.runUntil(100)
+		for _, at := range []sample.Time{18, 12, 15, 50} {
+			key := plan.Key{Turbine: 1, Kind: edgetest.NacelleTemp, Sensor: 1}
+			shown := state.Finding{Key: key, Severity: plan.Alert, Time: f.at(at), Value: 100}
+			f.Apply(state.Command{Notices: []state.Notice{{Finding: shown, Alert: shown.Alert(1, &records.Rule{ID: 1}, 0)}}})
+		}
+		f.runUntil(110)
+		// The episode could have ended before the last, which may be of a new one.
+		alerts := f.want(life{provisional, confirmed}, life{provisional, withdrawn}, life{provisional, withdrawn}, life{provisional, confirmed})
+		f.wantTime("the last cleared", alerts[3].Cleared, f.at(60)+period+clearsAfter)
 	})
 }

@@ -44,12 +44,17 @@ type farm struct {
 	holes    map[int][]series.Hole
 	faults   faults
 	proposed []state.Command // What was offered to the ledger while it had no quorum.
+	unlisted []state.Late    // What has come late since then.
 	shown    []state.Notice
 	history  map[records.AlertID][]records.Standing
 	betrayed []*state.Alert // Those that were withdrawn after being confirmed with nothing missing.
 }
 
-type faults struct{ noPushes, noFetches, oneDisk, noQuorum bool }
+type faults struct {
+	noPushes, noFetches, oneDisk, noQuorum bool
+	// lag is how long each call to the farm takes.
+	lag time.Duration
+}
 
 // story runs a rule on a farm, under a clock of its own.
 func story(t *testing.T, rule string, play func(f *farm)) {
@@ -134,7 +139,24 @@ func (f *farm) stretch(turbine int, span sample.Span) series.Stretch {
 	return stretch
 }
 
-func (f *farm) Fetch(_ context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+// dawdle is one way of a call's round trip.
+func (f *farm) dawdle(ctx context.Context) {
+	if lag := f.current().lag; lag > 0 {
+		chans.Sleep(ctx, lag/2)
+	}
+}
+
+func (f *farm) current() faults {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.faults
+}
+
+func (f *farm) Led() bool { return !f.current().noQuorum }
+
+func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+	f.dawdle(ctx)
+	defer f.dawdle(ctx)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.faults.noFetches {
@@ -144,12 +166,17 @@ func (f *farm) Fetch(_ context.Context, g sample.Group, span sample.Span, _ bool
 	return f.stretch(g.Turbine, span), nil
 }
 
-func (f *farm) Secure(context.Context, string, uint64, []int, bool) (lateAt uint64, err error) {
+func (f *farm) Secure(ctx context.Context, _ string, _ uint64, _ []int, _ bool) (lateAt uint64, err error) {
+	f.dawdle(ctx)
+	defer f.dawdle(ctx)
 	f.Read(func(s *state.State) { lateAt = s.LateAt })
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.faults.oneDisk {
 		return 0, errors.New("it has found no second disk")
+	}
+	if len(f.unlisted) > 0 {
+		return 0, errors.New("it has late samples to report first")
 	}
 	return lateAt, nil
 }
@@ -164,6 +191,8 @@ func (f *farm) Show(notices []state.Notice) {
 }
 
 func (f *farm) Commit(ctx context.Context, c state.Command) error {
+	f.dawdle(ctx)
+	defer f.dawdle(ctx)
 	f.mu.Lock()
 	noQuorum := f.faults.noQuorum
 	if noQuorum {

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/prefix"
@@ -28,10 +27,11 @@ type run struct {
 
 	open map[plan.Key][]*finding // The alerts of each episode, oldest first.
 	// changed has the alerts that the ledger may not have as the run finds them, or that are not yet sure.
-	changed  map[records.AlertID]*finding
-	believed []*finding // Those that stood when it began, and were raised after since.
-	clears   []*finding // Those that people have cleared after done, by that time.
-	events   []stage.Event
+	changed map[records.AlertID]*finding
+	// givens is what it has yet to pass of what is known besides its input, by rising time.
+	givens  []given
+	cleared map[records.AlertID]*clearing
+	events  []stage.Event
 
 	// pin is the start of the earliest window that an opening marker has announced, and kept that of the outputs.
 	pin, kept sample.Time
@@ -61,15 +61,9 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	for _, f := range believed {
 		if f.activeAt(since) {
 			r.takeOn(f)
-		} else if f.Time > since {
-			r.believed = append(r.believed, f)
 		}
 	}
-	r.clears = slices.DeleteFunc(clears, func(f *finding) bool { return f.stopped <= since })
-	for _, cleared := range r.clears {
-		cleared.absent = cleared.Time > since || cleared.Standing == records.Withdrawn // Until the run raises it.
-	}
-	slices.SortStableFunc(r.clears, func(a, b *finding) int { return cmp.Compare(a.stopped, b.stopped) })
+	r.give(believed, clears)
 
 	r.start = max(s.dataFrom, since-s.warmUp)
 	r.done, r.kept = r.start, -sample.Forever
@@ -79,39 +73,24 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.stages.InForceAt(s.inForce)
 	r.stages.HearApart()
 	var episodes []stage.Episode
-	for key, alerts := range r.open {
-		last := alerts[len(alerts)-1]
-		episodes = append(episodes, stage.Episode{
-			Key: key, Severity: last.Severity, Unchecked: last.Unchecked, Time: last.Time, Missing: stage.Members(last.Missing),
-		})
+	for _, alerts := range r.open {
+		episodes = append(episodes, alerts[len(alerts)-1].episode())
 	}
 	r.stages.Resume(since, episodes)
 	return r
 }
 
 // takeOn has the run follow the episode of an alert that it has not raised.
-func (r *run) takeOn(f *finding) *finding {
+func (r *run) takeOn(f *finding) {
 	own := *f
 	own.Ended = 0
 	r.open[f.Key] = append(r.open[f.Key], &own)
 	r.changed[f.id] = &own
-	return &own
 }
 
-// continues reports whether a new finding is only the rest of an episode that is believed in, whose start
-// the run could not see because the farm has since lost those samples. It takes that episode on.
-func (r *run) continues(f *finding) (does bool) {
-	for _, b := range r.believed {
-		own := r.changed[b.id]
-		unseen := b.Key == f.Key && b.Time < f.Time && b.activeAt(f.Time) && (own == nil || own.absent)
-		if unseen && r.holes.lostIn(r.bearsOn(b.Time, b.Time)) {
-			own = r.takeOn(b)
-			own.inherited = b.Standing != records.Provisional // Nothing else would decide a provisional one.
-			own.restless = b.Time
-			does = does || b.Severity >= f.Severity
-		}
-	}
-	return does
+// episode returns a key's state, if this is its last alert.
+func (f *finding) episode() stage.Episode {
+	return stage.Episode{Key: f.Key, Severity: f.Severity, Unchecked: f.Unchecked, Time: f.Time, Missing: stage.Members(f.Missing)}
 }
 
 func (f *finding) activeAt(t sample.Time) bool {
@@ -201,8 +180,8 @@ func (r *run) advance() (raised []*finding, changed bool) {
 	to := slices.Min(r.cursors)
 	for r.done < to {
 		next := to
-		if len(r.clears) > 0 {
-			next = min(to, r.clears[0].stopped)
+		if len(r.givens) > 0 {
+			next = min(to, r.givens[0].at)
 		}
 		keep := min(r.pin, r.done-stage.KeptOutputs)
 		r.stages.Keep(keep)
@@ -212,8 +191,8 @@ func (r *run) advance() (raised []*finding, changed bool) {
 		for i := range r.events {
 			raised = r.note(&r.events[i], raised)
 		}
-		changed = changed || len(r.events) > 0
-		r.applyClears()
+		passedSome := r.passGivens()
+		changed = changed || passedSome || len(r.events) > 0
 	}
 	return raised, changed
 }
@@ -240,39 +219,16 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
 	}}
-	for _, cleared := range r.clears {
-		cleared.absent = cleared.absent && cleared.id != f.id
-	}
-	if r.continues(f) {
-		return raised
-	}
-	r.assess(f)
-	r.open[e.Key] = append(r.open[e.Key], f)
-	r.changed[f.id] = f
+	r.raise(f)
 	return append(raised, f)
 }
 
-// applyClears ends the episodes whose last alerts people have cleared by now.
-func (r *run) applyClears() {
-	for len(r.clears) > 0 && r.clears[0].stopped <= r.done {
-		cleared := r.clears[0]
-		r.clears = r.clears[1:]
-		alerts := r.open[cleared.Key]
-		if len(alerts) == 0 {
-			continue
-		}
-		last := alerts[len(alerts)-1]
-		// Late input may have moved the alert that the person saw. Its episode is over all the same.
-		moved := cleared.absent && last.Severity <= cleared.Severity
-		if last.id != cleared.id && !moved {
-			continue
-		}
-		for _, f := range alerts {
-			if moved {
-				f.Ended, r.changed[f.id] = r.done, f
-			}
-		}
-		r.stages.End(cleared.Key, r.done)
-		delete(r.open, cleared.Key)
+// raise adds an alert to its key's episode.
+func (r *run) raise(f *finding) {
+	if cleared := r.cleared[f.id]; cleared != nil {
+		cleared.stands = true
 	}
+	r.assess(f)
+	r.open[f.Key] = append(r.open[f.Key], f)
+	r.changed[f.id] = f
 }

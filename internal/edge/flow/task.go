@@ -3,7 +3,6 @@ package flow
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -60,10 +59,8 @@ type task struct {
 	// dirty is the spans that await a review, and reviewing those of the one under way.
 	dirty     sample.Spans
 	reviewing sample.Span
-	reviewed  *review // It has finished, and its findings have not been taken in.
-	// The next review waits until reviewAt. pause grows while reviews follow one another.
-	reviewAt time.Time
-	pause    time.Duration
+	reviewed  *review     // It has finished, and its findings have not been taken in.
+	reviewAt  sample.Time // The next review waits until then.
 	// blind is the spans that were judged while their samples may have been out of reach.
 	blind sample.Spans
 	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
@@ -247,7 +244,7 @@ func (r *Runner) advance(t *task) {
 	if changed {
 		r.news.add(t)
 	}
-	reachedDoubt := len(t.dirty) > 0 && t.reviewing.Empty() && t.front.done > t.dirty[0].From && !time.Now().Before(t.reviewAt)
+	reachedDoubt := len(t.dirty) > 0 && t.reviewing.Empty() && t.front.done > t.dirty[0].From && sample.Now() >= t.reviewAt
 	if changed || reachedDoubt {
 		r.stirred.add(t)
 	}

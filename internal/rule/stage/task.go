@@ -337,6 +337,14 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 	d.watch = true
 }
 
+// Begin says that a key raised an alert at the time that Advance has just reached, though its input doesn't show it.
+func (t *Task) Begin(e Episode) {
+	d := t.detector
+	if i, ok := d.index[e.Key]; ok {
+		d.episodes[i], d.unchecked[i], d.watch = e, e.Unchecked, true
+	}
+}
+
 // End says that a person cleared a key's episode at the time that Advance has just
 // reached. There is no event for that, and a test that is still met raises a new alert.
 func (t *Task) End(key plan.Key, at sample.Time) {

@@ -1,0 +1,135 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// given is something that a run must take as it is, at some time: a person's clear, or an alert's start or end
+// whose samples the farm has lost since. Without those samples the run knows no better than the one that had them.
+type given struct {
+	at    sample.Time
+	alert *finding
+	pass  func(*run, *finding)
+}
+
+// clearing is an alert that a person has cleared.
+type clearing struct {
+	*finding
+	// believed says that it stood when the run began, and stands that it does as far as the run has come.
+	believed, stands bool
+}
+
+// give lists what happened after the run's start to the alerts that are believed to stand, and to those that people have cleared.
+func (r *run) give(believed, clears []*finding) {
+	r.cleared = map[records.AlertID]*clearing{}
+	for _, f := range clears {
+		r.cleared[f.id] = &clearing{finding: f}
+	}
+	for _, f := range believed {
+		r.givens = append(r.givens, given{f.Time, f, (*run).passStart}, given{f.Ended, f, (*run).passEnd})
+		if c := r.cleared[f.id]; c != nil {
+			c.believed, c.stands = true, f.Time <= r.since
+		}
+	}
+	for _, f := range clears {
+		r.givens = append(r.givens, given{f.stopped, f, (*run).passClear})
+	}
+	r.givens = slices.DeleteFunc(r.givens, func(g given) bool { return g.at <= r.since })
+	slices.SortStableFunc(r.givens, func(a, b given) int { return cmp.Compare(a.at, b.at) })
+}
+
+// passGivens takes in those that the run has reached, and reports whether there were any.
+func (r *run) passGivens() (some bool) {
+	for len(r.givens) > 0 && r.givens[0].at <= r.done {
+		next := r.givens[0]
+		r.givens = r.givens[1:]
+		next.pass(r, next.alert)
+		some = true
+	}
+	return some
+}
+
+// last returns the latest alert of a key's open episode, or nil.
+func (r *run) last(key plan.Key) *finding {
+	alerts := r.open[key]
+	if len(alerts) == 0 {
+		return nil
+	}
+	return alerts[len(alerts)-1]
+}
+
+// lacksCause reports whether the farm has lost input that bears on the time that the run has come to.
+func (r *run) lacksCause() bool { return r.holes.lostIn(r.bearsOn(r.done, r.done)) }
+
+// passStart raises an alert that the run can't find because its samples are lost.
+func (r *run) passStart(believed *finding) {
+	last := r.last(believed.Key)
+	found := last != nil && last.id == believed.id
+	if found || !r.lacksCause() || r.repeats(believed, last) {
+		return
+	}
+	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
+	f.Ended, f.Unchecked = 0, false
+	r.raise(f)
+	r.stages.Begin(f.episode())
+}
+
+// repeats reports whether a provisional alert can only be of an episode that is open, as when edges
+// that were cut off from each other have each raised their own.
+func (r *run) repeats(f, last *finding) bool {
+	mayBeNewCode := slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Match != nil })
+	if last == nil || f.Standing != records.Provisional || f.Severity > last.Severity || mayBeNewCode {
+		return false
+	}
+	between := sample.Span{From: last.Time, To: f.Time}
+	mayHaveEnded := !r.condition().Clear.Manual && between.Len() > r.condition().Clear.For && r.holes.lostIn(between)
+	return !mayHaveEnded
+}
+
+// passEnd ends an episode whose recovery the run can't see because those samples are lost.
+func (r *run) passEnd(believed *finding) {
+	last := r.last(believed.Key)
+	if last != nil && last.id == believed.id && r.lacksCause() {
+		r.end(believed.Key)
+	}
+}
+
+// passClear ends an episode whose last alert a person has cleared.
+func (r *run) passClear(cleared *finding) {
+	last := r.last(cleared.Key)
+	if last == nil {
+		return
+	}
+	// Late input may have moved the alert that the person saw. Its episode is over all the same.
+	moved := !r.cleared[cleared.id].stands && last.Severity <= cleared.Severity
+	if last.id == cleared.id || moved {
+		r.end(cleared.Key)
+	}
+}
+
+// end ends a key's episode where the run has come to.
+func (r *run) end(key plan.Key) {
+	for _, f := range r.open[key] {
+		if cleared := r.cleared[f.id]; cleared == nil || cleared.stopped > r.done {
+			f.Ended, r.changed[f.id] = r.done, f
+		}
+	}
+	r.stages.End(key, r.done)
+	delete(r.open, key)
+}
+
+// awaitsClear reports whether a clear lies ahead whose alert the run has judged otherwise than was believed.
+// It may then end another episode than it did.
+func (r *run) awaitsClear() bool {
+	for _, c := range r.cleared {
+		if c.Time <= r.done && r.done < c.stopped && c.stands != c.believed {
+			return true
+		}
+	}
+	return false
+}
