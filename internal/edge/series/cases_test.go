@@ -292,6 +292,26 @@ func TestAFeedLearnsHabits(t *testing.T) {
 	}
 }
 
+func TestAGapThatItsSourceHasGoneBeyondIsWaitedForOnlyBriefly(t *testing.T) {
+	s := story{shape: Shape{Kind: kind, Sensors: 1, Period: 100 * ms}}
+	feed := NewFeed(s.shape, nil, t0)
+	send := func(from, to sample.Time) {
+		var readings []Reading
+		for at := from + 100*ms; at <= to; at += 100 * ms {
+			readings = append(readings, says(at, 1))
+		}
+		feed.Add(s.send(to, readings...))
+		feed.Take(t0+to, true)
+	}
+	for at := sample.Time(0); at < 40*second; at += 10 * second { // Backlogs, which teach it patience.
+		send(at, at+10*second)
+	}
+	send(41*second, 42*second)
+	expect(t, since(feed.Through()).Truncate(time.Second), 40*time.Second)
+	feed.Take(t0+44*second, true)
+	expect(t, since(feed.Through()).Truncate(time.Second), 42*time.Second)
+}
+
 func TestAChangeNeverWaits(t *testing.T) {
 	s := story{shape: switches}
 	s.send(0, says(0, 0), Reading{Time: t0, Mode: Follow})

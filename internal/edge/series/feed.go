@@ -156,8 +156,13 @@ func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPa
 // the data is whole. With goOn it also goes up to Patience before now, and leaves open holes.
 // Where the source's clock is a little fast, it goes by that.
 // Once nothing has arrived for longer than is usual, it no longer allows for the source's lag.
+// Nor does it for a gap that the source has gone beyond.
 func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
-	to := f.whole(now)
+	var waited sample.Time
+	if goOn {
+		waited = now - leastPatience
+	}
+	to := f.whole(now, waited)
 	if goOn {
 		patience := f.Patience()
 		stopped := now-f.pauses.last > leastPatience+f.pauses.lag
@@ -178,8 +183,8 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	return stretch, true
 }
 
-// whole returns how far from the frontier no sample is missing.
-func (f *Feed) whole(now sample.Time) sample.Time {
+// whole returns how far from the frontier no sample is missing, except before one that had arrived by waited.
+func (f *Feed) whole(now, waited sample.Time) sample.Time {
 	if f.isSteady() {
 		return f.steady.whole(now - trail)
 	}
@@ -193,7 +198,7 @@ func (f *Feed) whole(now sample.Time) sample.Time {
 	case g.shape.OnChange:
 		return max(covered, f.changesWhole(now))
 	}
-	return max(covered, f.periodicWhole(now))
+	return max(covered, f.periodicWhole(now, waited))
 }
 
 func (f *Feed) read(span sample.Span) Stretch {
@@ -215,7 +220,7 @@ func (f *Feed) forget() {
 }
 
 // periodicWhole returns how far every sensor that has lately reported is unbroken.
-func (f *Feed) periodicWhole(now sample.Time) sample.Time {
+func (f *Feed) periodicWhole(now, waited sample.Time) sample.Time {
 	g := &f.group
 	var newest sample.Time
 	for i := range g.sensors {
@@ -228,7 +233,7 @@ func (f *Feed) periodicWhole(now sample.Time) sample.Time {
 	whole := sample.Forever
 	for i := range g.sensors {
 		if s := &g.sensors[i]; s.newest() > max(0, lately) {
-			whole = min(whole, s.unbrokenFrom(f.through, now+f.clock.ahead-trail, g.shape.Period))
+			whole = min(whole, s.unbrokenFrom(f.through, now+f.clock.ahead-trail, waited, g.shape.Period))
 		}
 	}
 	return whole

@@ -156,11 +156,11 @@ func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 }
 
 // unbrokenFrom returns how far from a time the sensor has no gap. It passes a gap that began before
-// that time. Beyond its last sample it goes as far as no other is due, but not past a limit.
-func (s *sensor) unbrokenFrom(t, limit, period sample.Time) sample.Time {
+// that time, or whose end had arrived by waited. Beyond its last sample it goes as far as no other is due, but not past a limit.
+func (s *sensor) unbrokenFrom(t, limit, waited, period sample.Time) sample.Time {
 	last := len(s.kept) - 1
 	for i := max(0, countThrough(s.kept, t)-1); i < last; i++ {
-		if gap := s.gapAfter(i, period); !gap.Empty() && gap.From >= t {
+		if gap := s.gapAfter(i, period); !gap.Empty() && gap.From >= t && s.kept[i+1].arrived > waited {
 			return gap.From
 		}
 	}
