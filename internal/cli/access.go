@@ -71,7 +71,8 @@ func tokensCommand() *cobra.Command {
 	add.Flags().StringVar(&expires, "expires", "", "a `time` in UTC, or a length such as 90d (default: never)")
 	add.Flags().StringVar((*string)(&req.Role), "role", string(api.Viewer), "viewer, operator, admin, or gateway to send samples")
 	add.Flags().IntVar(&req.Farm, "farm", 0, "a gateway's farm")
-	add.Flags().IntSliceVar(&req.Turbines, "turbines", nil, "a gateway's turbines (default: the whole farm)")
+	add.Flags().IntSliceVar(&req.Turbines, "turbines", nil, "a gateway's `turbines`, if not the whole farm")
+	acceptNames(add, "turbines")
 	return group("tokens", "Manage the tokens that scripts and gateways use", add, tokensSetup(),
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
 			tokens, err := s.Tokens(s.Ctx)

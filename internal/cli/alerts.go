@@ -40,7 +40,8 @@ type filterFlags struct {
 
 func (f *filterFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.Farm, "farm", 0, "only this farm's")
-	cmd.Flags().IntVar(&f.Turbine, "turbine", 0, "only this turbine's")
+	cmd.Flags().IntVar(&f.Turbine, "turbine", 0, "only this `turbine`")
+	acceptNames(cmd, "turbine")
 	cmd.Flags().StringVar(&f.rule, "rule", "", "only this `rule`'s, by number or name")
 	cmd.Flags().StringVar(&f.Snapshot, "snapshot", "", "only those with this snapshot `id`")
 	cmd.Flags().StringVar(&f.Severity, "severity", "", "only this `level` or higher: warn, alert or critical")
@@ -293,7 +294,8 @@ func alertsShelve() *cobra.Command {
 	})
 	cmd.Example = `  windsnap alerts shelve --farm 3 --turbine 41 --for 6h --reason "crew up the tower"`
 	cmd.Flags().IntVar(&shelf.Farm, "farm", 0, "the farm")
-	cmd.Flags().IntVar(&shelf.Turbine, "turbine", 0, "the turbine")
+	cmd.Flags().IntVar(&shelf.Turbine, "turbine", 0, "the `turbine`")
+	acceptNames(cmd, "turbine")
 	cmd.Flags().StringVar(&rule, "rule", "", "the `rule`, by number or name")
 	cmd.Flags().StringVar(&length, "for", "", "a `length` of time: 30m, 8h, 7d")
 	cmd.Flags().StringVar(&until, "until", "", "a `time` in UTC")

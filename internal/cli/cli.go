@@ -64,6 +64,9 @@ func Command(use, short string, args cobra.PositionalArgs, run func(*Session) er
 			cancel()
 		}
 		s.Ctx, s.Args = cmd.Context(), args
+		if err := s.findTurbines(); err != nil {
+			return explain(err)
+		}
 		return explain(run(s))
 	}
 	flags := s.cmd.Flags()

@@ -311,6 +311,7 @@ func rulesWhy() *cobra.Command {
 		})
 	})
 	cmd.Flags().IntVar(&farm, "farm", 0, "the turbine's farm, if there are several")
-	cmd.Flags().IntVar(&turbine, "turbine", 0, "the turbine")
+	cmd.Flags().IntVar(&turbine, "turbine", 0, "the `turbine`")
+	acceptNames(cmd, "turbine")
 	return cmd
 }
