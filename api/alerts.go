@@ -30,6 +30,7 @@ type Alert struct {
 	Farm int    `json:"farm"`
 	Key
 	TurbineName string `json:"turbine_name,omitempty"` // The site's own, if the layout gives one.
+	FarmName    string `json:"farm_name,omitempty"`
 	SensorName  string `json:"sensor_name,omitempty"`
 	Rule        int    `json:"rule"`
 	RuleVersion int    `json:"rule_version"`
@@ -43,7 +44,8 @@ type Alert struct {
 	Unit     string  `json:"unit,omitempty"`
 	// ValueName says what Value is: "gear oil temp", or "gear oil temp, difference from farm".
 	ValueName string `json:"value_name,omitempty"`
-	Silent    bool   `json:"silent,omitempty"` // Value is how long the sensors had been silent.
+	ValueWord string `json:"value_word,omitempty"` // The catalogue's word for Value, if that is a state or an alarm code.
+	Silent    bool   `json:"silent,omitempty"`     // Value is how long the sensors had been silent.
 
 	Time     Time `json:"time"`               // Of the sample that made the rule true.
 	Raised   Time `json:"raised"`             // When the farm's detector fired.

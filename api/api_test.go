@@ -52,6 +52,7 @@ func TestWords(t *testing.T) {
 		Float(float32(96.2)).String():            "96.2",
 		Time(1_800_000_000_000_000_100).String(): "2027-01-15T08:00:00.000000100Z",
 		Time(-1).String():                        "1969-12-31T23:59:59.999999999Z",
+		Float(123456789).String():                "123456789",
 		Float(2500000).String():                  "2500000",
 	} {
 		if got != want {

@@ -26,6 +26,9 @@ func (s Shelf) Subject() string {
 
 // Place says where an alert is: "farm 3, turbine 41", or "farm 3, turbine 41 (HOT_T41)".
 func (a *Alert) Place() string {
+	if a.ByHand != nil && len(a.ByHand.Turbines) > 1 {
+		return fmt.Sprintf("farm %d, %s", a.Farm, Numbered("turbine", a.ByHand.Turbines))
+	}
 	place := list([]string{"farm", "feeder", "turbine"}, a.Farm, a.Feeder, a.Turbine)
 	if a.TurbineName != "" {
 		place += " (" + a.TurbineName + ")"
@@ -33,10 +36,13 @@ func (a *Alert) Place() string {
 	return place
 }
 
-// String rounds to six digits, for a person to read.
+// String rounds to six digits, for a person to read. It rounds no whole digit: an alarm code or a counter must keep them all.
 func (f Float) String() string {
 	if math.IsNaN(float64(f)) {
 		return "unknown"
+	}
+	if size := math.Abs(float64(f)); size >= 1e5 && size <= 1<<53 {
+		return strconv.FormatFloat(float64(f), 'f', 0, 64)
 	}
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(float64(f), 'e', 5, 64), 64)
 	if size := math.Abs(rounded); size != 0 && (size < 1e-6 || size > 1e12) {
@@ -45,8 +51,11 @@ func (f Float) String() string {
 	return strconv.FormatFloat(rounded, 'f', -1, 64)
 }
 
-// Reading gives the alert's value with its unit: "96.2 °C".
+// Reading gives the alert's value with its unit or its word: "96.2 °C", "3130 (pitch fault)".
 func (a *Alert) Reading() string {
+	if a.ValueWord != "" {
+		return fmt.Sprintf("%s (%s)", a.Value, a.ValueWord)
+	}
 	if a.Unit == "" || math.IsNaN(float64(a.Value)) {
 		return a.Value.String()
 	}

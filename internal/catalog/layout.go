@@ -113,7 +113,7 @@ func (im *importer) turbineModel(s *sheet, named bool) int {
 	}
 	i := slices.IndexFunc(models, func(m Model) bool { return Fold(m.Name) == Fold(name) || name == "" && len(models) == 1 })
 	if i < 0 {
-		s.fault("model", "the model %.40q is not one that the sensor sheet names under 'models', such as %q", name, models[0].Name)
+		s.fault("model", "the model %.40q is not one that the sensor sheet names under 'models', such as %q: if it is spelt rightly, add it there to any sensor that it has", name, models[0].Name)
 	}
 	return max(0, i)
 }

@@ -42,7 +42,7 @@ func (s *Session) reception(got *api.Reception, all bool) {
 func sensorRow(sensor *api.SensorState) []any {
 	var value, rate, delay string
 	if sensor.Value != nil {
-		value = fmt.Sprintf("%.6g %s", float64(*sensor.Value), sensor.Unit)
+		value = fmt.Sprintf("%s %s", sensor.Value, sensor.Unit)
 	}
 	if sensor.Hz > 0 {
 		rate = fmt.Sprintf("%.3g Hz", sensor.Hz)

@@ -42,7 +42,7 @@ func (s *Session) tried(tried *api.Tried) {
 		switch {
 		case len(p.First) > 0:
 			a := p.First[0]
-			first = fmt.Sprintf("%s, %s: %s %.6g %s", when(a.Time), a.Severity, a.SensorName, float64(a.Value), a.Unit)
+			first = fmt.Sprintf("%s, %s: %s %s %s", when(a.Time), a.Severity, a.SensorName, a.Value, a.Unit)
 		case !p.Tested:
 			first = "it had nothing to judge"
 		}

@@ -74,7 +74,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	out, gaps := newArchive(w, m), indexGaps(m)
 
 	front := &bundle{}
-	front.text(readmeFile, func(w io.Writer) { writeReadme(w, m) })
+	front.text(readmeFile, func(w io.Writer) { writeReadme(w, m, j.Picture.Catalog) })
 	if len(m.contents().Missing) > 0 {
 		front.text(missingFile, func(w io.Writer) { writeMissing(w, m) })
 	}
@@ -96,7 +96,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	back := &bundle{}
-	back.text(streamsFile, func(w io.Writer) { writeStreams(w, m, gaps) })
+	back.text(streamsFile, func(w io.Writer) { writeStreams(w, m, j.Picture.Catalog, gaps) })
 	if err := out.add(back); err != nil {
 		return err
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -39,10 +41,10 @@ func (m *Manifest) Status() string {
 	return text
 }
 
-func writeReadme(w io.Writer, m *Manifest) {
+func writeReadme(w io.Writer, m *Manifest, cat *catalog.Catalog) {
 	say(w, "%s", m.headline())
 	say(w, "%s", m.Status())
-	for _, remark := range m.Remarks {
+	for _, remark := range slices.Concat(m.about(cat), m.Remarks) {
 		say(w, "%s", remark)
 	}
 	say(w, "")
@@ -54,16 +56,16 @@ func writeReadme(w io.Writer, m *Manifest) {
 		entry("comtrade/", "A record for each turbine and rate, and for each step of the rule. Its .hdr declares any resampling.")
 	}
 	entry("parquet/", "Every sample exactly, a row each, with its sequence number and quality.")
-	entry(streamsFile, "Each stream's name, unit and table.")
+	entry(streamsFile, "Each stream's name, unit and table, and the site's tag for it.")
 	entry(catalogFile, "The fleet and its sensors, as the rule knew them.")
 	entry(manifestFile, "The rule, the alerts, the streams, the gaps, and each file's SHA-256.")
 	say(w, "")
 	say(w, `Times are in UTC. "windsnap verify" checks this export, zipped or not, with no server.`)
 }
 
-func writeStreams(w io.Writer, m *Manifest, gaps gapIndex) {
+func writeStreams(w io.Writer, m *Manifest, cat *catalog.Catalog, gaps gapIndex) {
 	l := newLines(w, m.Options)
-	l.text("stream", "farm", "turbine", "step", "name", "unit", "table", "samples", "missing (s)")
+	l.text("stream", "farm", "turbine", "step", "name", "unit", "table", "samples", "missing (s)", "tag", "farm name", "turbine name")
 	l.end()
 	for _, table := range m.Tables {
 		for _, s := range table.Streams {
@@ -71,9 +73,23 @@ func writeStreams(w io.Writer, m *Manifest, gaps gapIndex) {
 			l.id(s.ID.Farm, s.ID.Turbine, s.ID.Step)
 			l.text(s.Name, s.Unit, table.Name, fmt.Sprint(s.Samples))
 			l.seconds(gaps.of(s.ID).Len())
+			tag, farm, turbine := siteNames(cat, s.ID)
+			l.text(tag, farm, turbine)
 			l.end()
 		}
 	}
+}
+
+// siteNames returns what the site calls a stream's sensor, farm and turbine. Any may be empty.
+func siteNames(cat *catalog.Catalog, id api.Stream) (tag, farmName, turbineName string) {
+	if id.Step == 0 && id.Sensor <= len(cat.Kinds[id.Kind].Tags) {
+		tag = cat.Kinds[id.Kind].Tags[id.Sensor-1]
+	}
+	farm := cat.Farm(id.Farm)
+	if turbine := farm.Turbine(id.Turbine); turbine != nil {
+		turbineName = turbine.Name
+	}
+	return tag, farm.Name, turbineName
 }
 
 func writeMissing(w io.Writer, m *Manifest) {
@@ -107,7 +123,7 @@ func NewAlertSheet(w io.Writer, o Options) AlertSheet {
 	l := newLines(w, o)
 	l.text(strings.Split("time (UTC),farm,feeder,turbine,sensor,severity,value,unit,rule,rule version,rule name,message,"+
 		"active,cleared (UTC),cleared by,shelved,acknowledged (UTC),acknowledged by,note,alert,snapshot,snapshot state,saved (UTC),"+
-		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name", ",")...)
+		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name,farm name,value word", ",")...)
 	l.end()
 	return AlertSheet{l}
 }
@@ -129,7 +145,7 @@ func (s AlertSheet) Add(alerts []api.Alert) error {
 		l.text(ack.By, ack.Note, a.ID, a.Snapshot, a.State)
 		l.time(a.Saved)
 		review := cmp.Or(a.Review, &api.Review{})
-		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold), a.TurbineName)
+		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold), a.TurbineName, a.FarmName, a.ValueWord)
 		l.end()
 	}
 	return s.l.err

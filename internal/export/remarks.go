@@ -7,10 +7,33 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 )
 
 // mostRemarked is how many offsets, and how many kinds for each, are put into words. The manifest lists all.
 const mostRemarked = 8
+
+// about says where the samples are from and why they were saved, for a reader who has no windsnap.
+func (m *Manifest) about(cat *catalog.Catalog) (lines []string) {
+	a := m.alert()
+	if name := cat.Farm(a.Farm).Name; name != "" {
+		lines = append(lines, fmt.Sprintf("Farm %d is %s.", a.Farm, name))
+	}
+	var rules []api.Rule
+	switch {
+	case a.ByHand != nil:
+	case m.Picture != nil:
+		rules = []api.Rule{m.Picture.Provenance.Rule}
+	default:
+		rules = m.Snapshot.Rules
+	}
+	for _, rule := range rules {
+		// A rule's line ends part its steps, so they stay.
+		text := strings.Join(strings.FieldsFunc(rule.Text, func(r rune) bool { return r == '\r' || r == '\n' }), "\r\n    ")
+		lines = append(lines, fmt.Sprintf("Rule %d, version %d: %s", rule.ID, rule.Version, text))
+	}
+	return lines
+}
 
 // remarks says what a reader of the samples must know, although nothing is missing.
 func (m *Manifest) remarks() []string {

@@ -36,16 +36,20 @@ func sensorName(cat *catalog.Catalog, k plan.Key) string {
 	return cat.Kinds[k.Kind].SensorName(k.Sensor - 1)
 }
 
-// turbineName is the name that the site now has for a turbine, if any.
-func (s *Server) turbineName(farm, id int) string {
+// siteNames returns what the catalogue in force calls a farm and one of its turbines.
+func (s *Server) siteNames(farmID, turbineID int) (farmName, turbineName string) {
 	config := s.Backend.Config()
 	if config == nil {
-		return ""
+		return "", ""
 	}
-	if turbine := config.Catalog.Farm(farm).Turbine(id); turbine != nil {
-		return turbine.Name
+	farm := config.Catalog.Farm(farmID)
+	if farm == nil {
+		return "", ""
 	}
-	return ""
+	if turbine := farm.Turbine(turbineID); turbine != nil {
+		turbineName = turbine.Name
+	}
+	return farm.Name, turbineName
 }
 
 func (s *Server) alertOf(a *Alert) api.Alert {
@@ -67,6 +71,7 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	for _, action := range a.Notes() {
 		out.Notes = append(out.Notes, noteOf(action))
 	}
+	out.FarmName, out.TurbineName = s.siteNames(a.Farm, a.Key.Turbine)
 	if a.ByHand != nil {
 		out.ByHand, out.Value, out.Cleared = byHandOf(a.ByHand), api.Float(math.NaN()), 0
 		return out
@@ -78,9 +83,9 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 	} else if config := s.Backend.Config(); config != nil {
 		cat = config.Catalog
 	}
-	out.SensorName, out.TurbineName = sensorName(cat, a.Key), s.turbineName(a.Farm, a.Key.Turbine)
+	out.SensorName = sensorName(cat, a.Key)
 	if rule != nil && cat != nil {
-		out.ValueName = valueName(&out, &rule.Plan, cat)
+		out.ValueName, out.ValueWord = valueName(&out, &rule.Plan, cat), valueWord(&out, &rule.Plan, cat)
 	}
 	return out
 }

@@ -44,18 +44,6 @@ func triggerOf(scope *assemble.Scope, derived []api.Derived) api.Trigger {
 	return out
 }
 
-// codeMeaning is the catalogue's word for the code that raised an alert, or else its test.
-func codeMeaning(test *plan.Test, scope *assemble.Scope) string {
-	if a := scope.Alert; a.Key.Sensor > 0 && test.Match.Mask == 0 {
-		for _, state := range scope.Catalog.Kinds[a.Key.Kind].StateNames() {
-			if float64(state.Value) == a.Value {
-				return state.Name
-			}
-		}
-	}
-	return test.Match.Text
-}
-
 // inputsOf lists the sensors that the rule's "read" gave to an alert's key.
 func inputsOf(scope *assemble.Scope) []api.Stream {
 	a := scope.Alert

@@ -39,11 +39,24 @@ func valueName(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
 	return strings.Join(words, ", ")
 }
 
+// valueWord returns the catalogue's word for an alert's value, if that is a sensor's own reading and has one.
+func valueWord(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
+	if a.SensorName == "" || a.Silent || len(p.Steps) > 0 {
+		return ""
+	}
+	for _, state := range cat.Kinds[a.Kind].StateNames() {
+		if api.Float(state.Value) == a.Value {
+			return state.Name
+		}
+	}
+	return ""
+}
+
 // headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling
 // mean 10s, was 96.2 °C (limit 95)".
 func headline(a *api.Alert, scope *assemble.Scope) string {
 	if a.ByHand != nil {
-		return fmt.Sprintf("Farm %d, %s: snapshot by hand", a.Farm, api.Numbered("turbine", a.ByHand.Turbines))
+		return fmt.Sprintf("F%s: snapshot by hand", a.Place()[1:])
 	}
 	p := &scope.Rule.Plan
 	subject := subjectOf(a, p, scope.Catalog)
@@ -67,7 +80,9 @@ func headline(a *api.Alert, scope *assemble.Scope) string {
 		case plan.Between:
 			event += fmt.Sprintf(" (between %s and %s)", api.Float(test.Low), api.Float(test.High))
 		case plan.Is, plan.Changes:
-			event += fmt.Sprintf(" (%s)", codeMeaning(&test, scope))
+			if a.ValueWord == "" {
+				event += fmt.Sprintf(" (%s)", test.Match.Text)
+			}
 		case plan.Stuck:
 			event = "was stuck at " + a.Reading()
 		case plan.Silent:

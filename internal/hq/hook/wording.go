@@ -36,16 +36,22 @@ func (c *Config) about(a *api.Alert) string {
 	return fmt.Sprintf("%s: %s (%s) at %s", place, a.NamedReading(), strings.Join(labels, ", "), clock(sample.Time(a.Time)))
 }
 
+// raisedOpenings puts the severity first, where a mail's subject or a phone shows it.
+var raisedOpenings = map[string]string{"warn": "Warning on", "alert": "Alert on", "critical": "Critical alert on"}
+
 func (c *Config) alertsText(m *api.Delivery) string {
 	first := &m.Alerts[0]
-	var one, many, more string
+	var one, many string
 	switch m.Event {
 	case api.HookAlertRaised:
-		one, many, more = "Alert on", "%d alerts", first.Message
+		one, many = raisedOpenings[first.Severity], "%d alerts"
+		if first.Severity == "critical" {
+			many = "Critical: %d alerts"
+		}
 	case api.HookAlertConfirmed:
-		one, many, more = "Confirmed on", "%d alerts confirmed", first.Message
+		one, many = "Confirmed on", "%d alerts confirmed"
 	case api.HookAlertWithdrawn:
-		one, many, more = "Withdrawn on", "%d alerts withdrawn", first.StandingReason
+		one, many = "Withdrawn on", "%d alerts withdrawn"
 	case api.HookAlertCleared:
 		one, many = "Cleared on", "%d alerts cleared"
 	default:
@@ -56,15 +62,39 @@ func (c *Config) alertsText(m *api.Delivery) string {
 	if m.Count > 1 {
 		opening = fmt.Sprintf(many, m.Count) + ", led by"
 	}
-	text := fmt.Sprintf("%s %s. %s", opening, c.about(first), more)
-	return strings.Join(strings.Fields(text), " ")
+	return oneLine(fmt.Sprintf("%s %s. %s", opening, c.about(first), detail(m.Event, first)))
 }
 
-// lines words a message for people: its text without the link, and then a line for each other alert.
+// detail is what a message says after an alert's time: what to do, or how it ended.
+func detail(event string, a *api.Alert) string {
+	switch event {
+	case api.HookAlertRaised, api.HookAlertConfirmed:
+		return a.Message
+	case api.HookAlertWithdrawn:
+		return a.StandingReason
+	case api.HookAlertCleared:
+		if a.Active {
+			return "Late samples have since shown that it still lasts."
+		}
+		return fmt.Sprintf("It ended at %s (%s).", clock(sample.Time(a.Cleared)), cmp.Or(a.ClearedBy, "the value recovered"))
+	}
+	return ""
+}
+
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+// lines words a message for people: its text without the link, and then a line for each other alert. No detail comes twice.
 func (c *Config) lines(m *api.Delivery) []string {
 	lines := []string{strings.TrimSuffix(m.Text, " "+m.Link)}
-	for i := 1; i < len(m.Alerts); i++ {
-		lines = append(lines, "Also "+c.about(&m.Alerts[i]))
+	said := map[string]bool{"": true}
+	for i := range m.Alerts {
+		line, more := "Also "+c.about(&m.Alerts[i]), detail(m.Event, &m.Alerts[i])
+		if !said[more] {
+			line, said[more] = line+". "+more, true
+		}
+		if i > 0 {
+			lines = append(lines, oneLine(line))
+		}
 	}
 	if rest := m.Count - len(m.Alerts); rest > 0 {
 		lines = append(lines, fmt.Sprintf("And %d more.", rest))

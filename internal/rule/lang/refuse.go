@@ -22,7 +22,7 @@ var refusals = []struct{ words, reason string }{
 		"A rule can't work out a spectrum. Use 'rolling rms' or 'rolling peak' for the level of vibration, and export a snapshot to study its frequencies."},
 	{"fleet fleet-wide", acrossFarms},
 	{"stop shutdown shut curtail derate trip restart feather set command halt", commands},
-	{"email e-mail sms text call phone page", "A rule doesn't choose who is told. Its alerts go to the alert list, and 'message' adds an instruction."},
+	{"email e-mail sms text call phone page", "A rule doesn't choose who is told. An admin can send its alerts to mail, Slack or Teams, with 'windsnap webhooks add'. 'message' adds an instruction."},
 	{"join let plus multiply multiplied divide divided ratio sqrt * + (",
 		"A rule has no formulas, brackets or joins. To relate two sensors, use 'minus', 'difference from' or 'compare with' a sensor 'in %'."},
 	{"predict forecast anomaly", "A rule can't predict or learn. Use 'rate of change over' a time to catch a trend early, or 'compare with farm' to find the odd one out."},

@@ -27,7 +27,7 @@ func (s *step) snapshot() {
 		s.stop(s.look(0).span, noFix, "Name the sensors to save before 'from'.")
 	}
 	if s.look(0).kind == number && s.timeUnit(1) != 0 && !s.seesName() {
-		s.stop(s.rest(), noFix, "A rule's snapshot holds %s before the alert and %s after it. A rule chooses its streams, but not its length.", lasting(plan.Before), lasting(plan.After))
+		s.stop(s.rest(), noFix, "A rule's snapshot holds %s before the alert and %s after it. A rule chooses its streams, but not its length. After an alert, 'Get more' on its page fetches a longer window.", lasting(plan.Before), lasting(plan.After))
 	}
 	from := s.at
 	list := s.sensorList()

@@ -100,4 +100,4 @@ export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;
 /** What an alert's value is of, such as a sensor's difference from the farm. */
 export const what = (a: Alert): string => a.value_name ?? a.sensor_name ?? ruleName(a);
 
-export const valueOf = (a: Alert): string => reading(a.value, a.unit);
+export const valueOf = (a: Alert): string => (a.value_word ? `${number(a.value)} (${a.value_word})` : reading(a.value, a.unit));

@@ -51,7 +51,7 @@ function Firing({ picture: p }: { picture: Picture }): VNode {
       <dt>Standing</dt>
       <dd>
         {capital(a.standing ?? "confirmed")}. {a.standing_reason && sentence(a.standing_reason)}
-        {differs && <p><b>The samples here give {valueOf({ ...a, value: recomputed })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
+        {differs && <p><b>The samples here give {valueOf({ ...a, value: recomputed, value_word: undefined })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
         {a.without && <Skips picture={p} skips={a.without} lead="It was judged without" />}
       </dd>
     </>
