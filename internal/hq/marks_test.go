@@ -216,6 +216,57 @@ func TestAFinalGapOpensAgain(t *testing.T) {
 	})
 }
 
+func TestTheFarmsLastWordOnAGapCounts(t *testing.T) {
+	type word struct {
+		reason  records.Reason
+		open    bool
+		edition uint64
+		// overtaken has it arrive after the next word. reconnects sends it on a new connection.
+		overtaken, reconnects bool
+	}
+	const stale, last = records.DiskFailed, records.SourceSilent
+	for name, words := range map[string][]word{
+		"a reason that comes back":     {{reason: last, open: true}, {reason: stale, open: true}, {reason: last, open: true}},
+		"in an earlier edition":        {{reason: stale, open: true, edition: 2}, {reason: last, open: true, edition: 1}},
+		"final, in an earlier edition": {{reason: stale, open: true, edition: 2}, {reason: last, edition: 1}},
+		"having overtaken another":     {{reason: stale, open: true, overtaken: true}, {reason: last, open: true}},
+		"having overtaken a final one": {{reason: stale, overtaken: true}, {reason: last, open: true}},
+		"on a new connection":          {{reason: stale, open: true, edition: 2}, {reason: last, open: true, reconnects: true}},
+		"another reason that is final": {{reason: stale}, {reason: last}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, 1, 1, func(r *rig) {
+				f := r.marking(1)
+				scope := f.judged(r.rule(oilRule), sample.Minute)
+				pieces := r.pieces(scope, 1, always)
+				f.ship(1, pieces[1:]...)
+				var held [][]byte
+				for _, w := range words {
+					if w.reconnects {
+						f = r.marking(1)
+					}
+					piece := records.Piece{Group: pieces[0].Group, Span: scope.Window, Gaps: []records.Gap{{Span: scope.Window, Reason: w.reason, Open: w.open}}}
+					f.sent++
+					up := records.Up{N: f.sent, Pieces: []records.Piece{piece}, Marks: []records.Mark{snapshottest.Marked(piece, w.edition).Mark}}
+					held = append(held, records.Pack(up))
+					if w.overtaken {
+						continue
+					}
+					for _, message := range slices.Backward(held) {
+						f.pipe.up <- message
+						f.wait(2 * time.Minute)
+					}
+					held = nil
+				}
+				revisions := must.Get(r.any().Revisions(r.Context(), scope.Alert.ID()))
+				if m := r.picture(r.any(), scope, len(revisions)).Missing; m[0].Reason != last || m[0].Open != words[len(words)-1].open {
+					r.Errorf("the record lacks %+v", m)
+				}
+			})
+		})
+	}
+}
+
 func TestLateSamplesAndTheirSealsComeInEitherOrder(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		rule, f := r.rule(meanRule), r.marking(1)

@@ -27,7 +27,9 @@ const (
 
 // storePieces decodes and checks each piece, and stores it with its summary.
 // It returns assemble.ErrDigest if all are stored, but some only as gaps for that reason.
-func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) error {
+func (s *session) storePieces(up *records.Up) error {
+	pieces, marks := up.Pieces, up.Marks
+	said := records.Turn{Connection: s.number.Load(), Message: up.N}
 	for i := range pieces {
 		p := &pieces[i]
 		if i < len(marks) && marks[i].Given() {
@@ -41,7 +43,7 @@ func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) erro
 	turns.SetLimit(turnsPerMessage)
 	var differs atomic.Bool
 	for _, few := range bySize(pieces, pieceBytesPerTurn) {
-		turns.Go(func() error { return s.storeFew(few, &differs) })
+		turns.Go(func() error { return s.storeFew(few, said, &differs) })
 	}
 	if err := turns.Wait(); err != nil || !differs.Load() {
 		return err
@@ -50,7 +52,7 @@ func (s *session) storePieces(pieces []records.Piece, marks []records.Mark) erro
 }
 
 // storeFew stores as many pieces as one turn decodes. It sets differs if one fails its digest.
-func (s *session) storeFew(few []records.Piece, differs *atomic.Bool) error {
+func (s *session) storeFew(few []records.Piece, said records.Turn, differs *atomic.Bool) error {
 	bytes := dataBytes(few)
 	turn := s.claimFor(bytes)
 	room := turn
@@ -71,6 +73,10 @@ func (s *session) storeFew(few []records.Piece, differs *atomic.Bool) error {
 			if errors.Is(err, assemble.ErrDigest) {
 				differs.Store(true)
 			}
+			for j := range few[i].Gaps {
+				few[i].Gaps[j].Said = said
+			}
+			summary.Gaps = few[i].Gaps
 			checked[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: summary.Encode()}
 		}
 		return nil

@@ -56,7 +56,8 @@ type session struct {
 	wake    chan struct{}
 	steward steward
 
-	heard          atomic.Int64 // The time of the last message.
+	number         atomic.Uint64 // Among its farm's connections, once it has claimed the farm.
+	heard          atomic.Int64  // The time of the last message.
 	actionsChanged atomic.Bool
 	piecesStored   atomic.Bool
 }
@@ -224,7 +225,7 @@ func (s *session) handleRest(up *records.Up) error {
 	if s.hello.Messenger {
 		return nil
 	}
-	if err := s.storePieces(up.Pieces, up.Marks); err != nil {
+	if err := s.storePieces(up); err != nil {
 		return fmt.Errorf("store pieces: %w", err)
 	}
 	if up.Check != nil {

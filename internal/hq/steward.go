@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,7 +32,7 @@ const (
 
 // farmRecord is the state of a farm's link, and its latest status.
 type farmRecord struct {
-	Session     uint64 // Tells one connection's record from another's.
+	Session     uint64 // Rises with each connection.
 	Up          bool
 	LastContact sample.Time
 	Config      int
@@ -121,7 +120,8 @@ func (s *session) claim() error {
 		if old.Value != nil {
 			t.record = *old.Value
 		}
-		t.record.Session, t.record.Up, t.record.LastContact = rand.Uint64(), true, s.opened
+		t.record.Session, t.record.Up, t.record.LastContact = t.record.Session+1, true, s.opened
+		s.number.Store(t.record.Session)
 		t.stored, t.storedAt = records.Marshal(t.record), s.opened
 		b.If, b.Set = []archive.Condition{old.Unchanged()}, []archive.Pair{{Key: old.Key, Value: t.stored}}
 		return err

@@ -47,7 +47,7 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 
 // startOver forgets the gaps that have been told of some spans, and the retries that were planned.
 func (sh *shipped) startOver(spans sample.Spans) {
-	sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return spans.Meets(gap.Span) })
+	sh.forgetTold(spans)
 	for i := range sh.retries {
 		sh.retries[i].spans = sh.retries[i].spans.Minus(spans)
 	}

@@ -298,15 +298,11 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 		s.retry(p, outdated, now)
 	}
 	news := len(settled) > 0
+	sh.forgetTold(settled)
 	for _, gap := range piece.Gaps {
-		if gap.Open && !slices.ContainsFunc(sh.told, func(told records.Gap) bool {
-			return told.Reason == gap.Reason && told.Detail == gap.Detail && told.Span.Clip(gap.Span) == gap.Span
-		}) {
-			// Headquarters keeps only the latest reason, so one that comes back is news again.
-			sh.told = slices.DeleteFunc(sh.told, func(told records.Gap) bool {
-				return (told.Reason != gap.Reason || told.Detail != gap.Detail) && !told.Span.Clip(gap.Span).Empty()
-			})
-			sh.told, news = append(sh.told, gap), true
+		if gap.Open && !sh.hasTold(gap) {
+			sh.tell(gap)
+			news = true
 		}
 	}
 	if open := settled.Holes(piece.Span); len(open) > 0 {
@@ -330,7 +326,7 @@ func (s *scheduler) refused(p *pull, piece *records.Piece, edition uint64, now s
 	s.saved(&stored, edition)
 	sh := s.group(p.group)
 	sh.filled = sh.filled.Minus(lost)
-	sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return lost.Meets(gap.Span) })
+	sh.forgetTold(lost)
 	s.retry(p, lost, askAgainAt(piece.Span, now))
 }
 
@@ -356,7 +352,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
 		sh.gapped, sh.byHand = sh.gapped.Minus(unwanted), sh.byHand.Minus(unwanted)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
-		sh.told = slices.DeleteFunc(sh.told, func(gap records.Gap) bool { return !wanted.Meets(gap.Span) })
+		sh.forgetTold(unwanted)
 		if len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.doubted) == 0 {
 			delete(s.groups, g)
 		}

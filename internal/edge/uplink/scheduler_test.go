@@ -116,3 +116,18 @@ func TestOpenGapIsSentOnlyWhenItChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenGapIsSentAgainAfterAFinalOneThatWasOutOfDate(t *testing.T) {
+	silent := records.Gap{Span: lateSpan, Reason: records.SourceSilent, Open: true}
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	d.run(sample.Millisecond, silent)
+	d.now += sample.Minute
+	p := d.ask()[0]
+	d.reopenAs(reopened(false))
+	final := records.Gap{Span: lateSpan, Reason: records.SourceDropped}
+	d.pulled(p, &records.Piece{Group: p.group, Span: p.span, Gaps: []records.Gap{final}}, lateEdition-1, d.now)
+	p = d.wantAsked(t, lateSpan)
+	if !d.pulled(p, &records.Piece{Group: p.group, Span: p.span, Gaps: []records.Gap{silent}}, lateEdition, d.now) {
+		t.Error("headquarters is left with the final gap")
+	}
+}

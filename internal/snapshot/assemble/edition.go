@@ -173,19 +173,24 @@ func Disputed(earlier []records.Piece, last *records.Piece) sample.Spans {
 		if overlap.Empty() {
 			continue
 		}
-		later := last.Mark.Edition > old.Mark.Edition
-		if later {
+		if last.Mark.Edition > old.Mark.Edition {
 			disputed = disputed.Union(own.Clip(overlap).Minus(held(old).Holes(overlap)))
 		}
 		for _, gap := range old.Gaps {
-			switch {
-			case gap.Open:
-			case later:
-				disputed = disputed.Add(gap.Span.Clip(overlap))
-			default:
-				disputed = disputed.Union(own.Clip(gap.Span))
+			if !gap.Open {
+				disputed = disputed.Union(finalGaps(last, gap.Reason).Holes(gap.Span.Clip(overlap)))
 			}
 		}
 	}
 	return disputed
+}
+
+// finalGaps returns where a piece has a final gap for some reason.
+func finalGaps(p *records.Piece, reason records.Reason) (spans sample.Spans) {
+	for _, gap := range p.Gaps {
+		if !gap.Open && gap.Reason == reason {
+			spans = spans.Add(gap.Span)
+		}
+	}
+	return spans
 }

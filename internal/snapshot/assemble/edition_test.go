@@ -106,13 +106,15 @@ func TestTheHighestEditionCountsAndRevisionsStay(t *testing.T) {
 	}
 }
 
-func TestALaterEditionHasTheLastWordOnAGap(t *testing.T) {
+func TestDamageHidesWhatWasSaidOfASpanBeforeItWasFilled(t *testing.T) {
 	l := newLone(t, false)
-	final, reopened := gapPiece(l, l.Window, records.SourceSilent, false, 1), gapPiece(l, l.Window, records.CopiesLost, true, 2)
-	for _, pieces := range [][]records.Piece{{final, reopened}, {reopened, final}} {
-		if p := assembled(t, l.Scope, store{l.place: pieces}); describe(p.Missing) != "copies_lost 1+6 -30000..30000" || !p.Missing[0].Open {
-			t.Errorf("missing %+v", p.Missing)
-		}
+	silent := gapPiece(l, l.Window, records.SourceSilent, true, 1)
+	silent.Gaps[0].Said = records.Turn{Connection: 1, Message: 1}
+	filled := l.piece(l.Window, regular(second, l.Window))
+	assemble.Void(&filled, assemble.Damaged)
+	s := store{l.place: {silent, filled}}
+	if got := describe(l.save(s).Missing); got != "damaged_at_hq 1+6 -30000..30000" {
+		t.Errorf("missing %q", got)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 type Track struct {
 	filled   sample.Spans
 	replaced []Replacement // Without their Place.
-	gaps     []gap         // They don't overlap one another or filled.
+	gaps     []records.Gap // They don't overlap one another or filled.
 	lanes    lanes
 	// lost is, by sensor, when the farm had lost its last value.
 	lost map[int]sample.Spans
@@ -24,19 +24,15 @@ type Track struct {
 	checked shape
 }
 
-// gap is what one edition said of a span that it lacks.
-type gap struct {
-	records.Gap
-	edition uint64
-}
-
-// outranks reports whether g stands when another is said of the same span. Messages overtake
-// one another, so within an edition a final gap is the later word.
-func (g *gap) outranks(other *gap) bool {
-	if g.edition != other.edition {
-		return g.edition > other.edition
+// outranks reports whether g stands when another is said of the same span.
+func outranks(g, other *records.Gap) bool {
+	switch {
+	case isDamage(*g) || isDamage(*other): // The span was filled, so nothing that the farm says of it counts.
+		return isDamage(*g)
+	case g.Said != other.Said:
+		return g.Said.Compare(other.Said) > 0
 	}
-	return other.Open && !g.Open
+	return other.Open && !g.Open // Release 0.1.0 stored no turns. Its farms never opened a final gap again.
 }
 
 // shape is what the catalogue expects of a group.
@@ -111,8 +107,7 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
-	for _, said := range s.Gaps {
-		g := gap{said, s.Mark.Edition}
+	for _, g := range s.Gaps {
 		if u := g.Unknown; u != nil {
 			if t.lost == nil {
 				t.lost = map[int]sample.Spans{}
@@ -122,7 +117,7 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 		}
 		spans := t.filled.Holes(g.Span.Clip(s.Span))
 		for _, old := range t.gaps {
-			if old.outranks(&g) {
+			if outranks(&old, &g) {
 				spans = spans.Minus(sample.Spans{old.Span})
 			}
 		}
@@ -137,8 +132,8 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	}
 }
 
-func cutGaps(gaps []gap, spans sample.Spans) []gap {
-	var out []gap
+func cutGaps(gaps []records.Gap, spans sample.Spans) []records.Gap {
+	var out []records.Gap
 	for _, g := range gaps {
 		for _, span := range spans.Holes(g.Span) {
 			g.Span = span
@@ -149,9 +144,9 @@ func cutGaps(gaps []gap, spans sample.Spans) []gap {
 }
 
 // addGap joins a gap to those that it touches and that say the same.
-func addGap(gaps []gap, g gap) []gap {
-	gaps = slices.DeleteFunc(gaps, func(old gap) bool {
-		same := old.edition == g.edition && old.Reason == g.Reason && old.Detail == g.Detail && old.Open == g.Open &&
+func addGap(gaps []records.Gap, g records.Gap) []records.Gap {
+	gaps = slices.DeleteFunc(gaps, func(old records.Gap) bool {
+		same := old.Said == g.Said && old.Reason == g.Reason && old.Detail == g.Detail && old.Open == g.Open &&
 			(old.Span.To == g.Span.From || old.Span.From == g.Span.To)
 		if same {
 			g.Span = g.Span.Hull(old.Span)
@@ -166,7 +161,7 @@ func (t *Track) Empty() bool { return len(t.filled)+len(t.gaps) == 0 }
 
 // Damaged reports whether the track has a gap for a piece that its source could not read.
 func (t *Track) Damaged() bool {
-	return slices.ContainsFunc(t.gaps, func(g gap) bool { return isDamage(g.Gap) })
+	return slices.ContainsFunc(t.gaps, isDamage)
 }
 
 // Fills reports whether the track has every sample of a span.
@@ -205,15 +200,16 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		missing := Missing{sensorID(place, 0), want.sensors, g.Span, g.Reason, g.Detail, g.Open}
 		sheet.Holes = append(sheet.Holes, Hole{missing, meets(g.Span), true})
 	}
-	var gaps []gap // A record doesn't tell their editions apart.
+	var gaps []records.Gap
 	for _, g := range t.gaps {
-		if g.Span = g.Span.Clip(span); !g.Span.Empty() {
-			gaps = addGap(gaps, gap{Gap: g.Gap})
+		g.Span, g.Said = g.Span.Clip(span), records.Turn{} // A record doesn't tell when each part was said.
+		if !g.Span.Empty() {
+			gaps = addGap(gaps, g)
 		}
 	}
-	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.Span.From, b.Span.From) })
+	slices.SortFunc(gaps, func(a, b records.Gap) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	for _, g := range gaps {
-		unfilled(g.Gap)
+		unfilled(g)
 	}
 	for _, s := range t.known().Holes(span) {
 		unfilled(records.Gap{Span: s, Reason: NotArrived, Open: true})

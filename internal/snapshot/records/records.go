@@ -166,6 +166,20 @@ type Gap struct {
 	Open bool `cbor:",omitempty"`
 	// Unknown, with an empty Span, gives the reason for one sensor's gap, in a piece that has the others' samples.
 	Unknown *Unknown `cbor:",omitempty"`
+	// Said is set by headquarters. Of two gaps in one span, the one that the farm said last counts.
+	Said Turn `cbor:",omitzero"`
+}
+
+// Turn is a message's place among all that a farm has sent. Messages overtake one another,
+// and a replaced connection may still deliver some, so their order of arrival doesn't give it.
+type Turn struct {
+	_                   struct{} `cbor:",toarray"`
+	Connection, Message uint64
+}
+
+// Compare is positive if t is the later.
+func (t Turn) Compare(other Turn) int {
+	return cmp.Or(cmp.Compare(t.Connection, other.Connection), cmp.Compare(t.Message, other.Message))
 }
 
 // Unknown is a span in which a report-on-change sensor may have no value.

@@ -1,0 +1,36 @@
+package uplink
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// An open gap is pulled again and again, and sent only when its reason changes.
+
+// hasTold reports whether an open gap says nothing but what was last sent of its span.
+func (sh *shipped) hasTold(gap records.Gap) bool {
+	var same sample.Spans
+	for _, told := range sh.told {
+		if told.Reason == gap.Reason && told.Detail == gap.Detail {
+			same = same.Add(told.Span)
+		}
+	}
+	return same.Covers(gap.Span)
+}
+
+// tell notes that an open gap is being sent. Headquarters keeps only the last word, so a reason that comes back is news again.
+func (sh *shipped) tell(gap records.Gap) {
+	sh.forgetTold(sample.Spans{gap.Span})
+	sh.told = append(sh.told, gap)
+}
+
+// forgetTold notes that what was sent of the open gaps in some spans no longer stands.
+func (sh *shipped) forgetTold(spans sample.Spans) {
+	var rest []records.Gap
+	for _, gap := range sh.told {
+		for _, gap.Span = range spans.Holes(gap.Span) {
+			rest = append(rest, gap)
+		}
+	}
+	sh.told = rest
+}
