@@ -267,6 +267,32 @@ func TestTheFarmsLastWordOnAGapCounts(t *testing.T) {
 	}
 }
 
+func TestChangesOfReasonDoNotHoldBackSamples(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		pieces := r.pieces(scope, 1, always)
+		f.ship(1, pieces[1:]...)
+		flap := func(i int) {
+			reason := []records.Reason{records.SourceSilent, records.EdgesAway}[i%2]
+			gaps := []records.Gap{{Span: scope.Window, Reason: reason, Open: true}}
+			f.ship(1, records.Piece{Group: pieces[0].Group, Span: scope.Window, Gaps: gaps})
+		}
+		for i := range 6 {
+			flap(i)
+			f.awaitVerdict(scope, records.Partial, i+1, 5*time.Minute)
+		}
+		flap(6)
+		f.stays(scope, 6)
+
+		half := sample.Span{From: scope.Window.From, To: scope.Alert.Time}
+		f.ship(1, snapshottest.Whole(r.cat, scope.Groups()[0].Place, half))
+		f.awaitVerdict(scope, records.Partial, 7, promptly)
+		flap(7)
+		f.awaitVerdict(scope, records.Partial, 8, 2*grace)
+	})
+}
+
 func TestLateSamplesAndTheirSealsComeInEitherOrder(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		rule, f := r.rule(meanRule), r.marking(1)

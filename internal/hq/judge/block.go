@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -47,6 +48,8 @@ type block struct {
 
 	// reads counts the times that tracks were read from the archive. Only then can a filled span's samples change.
 	reads int
+	// deliveries counts the pieces that have brought samples.
+	deliveries int
 
 	changed    bool
 	stirred    bool        // A piece has come since refresh last looked.
@@ -213,6 +216,9 @@ func (j *judge) add(b *block, a arrival, summary *assemble.Summary) {
 	}
 	if !b.tracks[i].Add(summary) && !slices.Contains(b.unread, i) {
 		b.unread = append(b.unread, i)
+	}
+	if piece := (records.Piece{Span: a.span, Gaps: summary.Gaps}); piece.Filled().Meets(b.part.Span) {
+		b.deliveries++
 	}
 	if len(b.unread) > 0 || !a.span.Clip(b.part.Span).Empty() {
 		b.changed, b.stirred, j.dirty[b] = true, true, struct{}{}

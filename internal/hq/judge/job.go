@@ -11,8 +11,6 @@ const (
 	// openGrace is how long gaps that may yet be filled delay a partial record. A
 	// blip then ends as one complete record.
 	openGrace = 10 * sample.Second
-	// While data trickles in, the time between two revisions doubles from firstPause to longestPause.
-	firstPause, longestPause = 15 * sample.Second, 30 * sample.Minute
 	// giveUp is how long after its last revision an alert stops waiting in memory.
 	giveUp = 30 * 24 * sample.Hour
 	// First records can all fall due at once, and take time to write. So they start
@@ -34,7 +32,8 @@ type job struct {
 
 	standing  standing    // As decide last found it.
 	gapsSince sample.Time // When nothing but gaps was first left.
-	saved     int         // The version at the last attempt that saved, or found nothing new.
+	pace      pace
+	saved     int // The version at the last attempt that saved, or found nothing new.
 	derived   *derived
 	// recordNext says that its steps were last recomputed because a record was due.
 	recordNext bool
@@ -108,6 +107,15 @@ func (job *job) version() int {
 	n := job.restated
 	for _, b := range job.blocks {
 		n += b.version
+	}
+	return n
+}
+
+// substance changes with what is more than a reason: samples, seals, and the alert's value and standing.
+func (job *job) substance() int {
+	n := job.restated
+	for _, b := range job.blocks {
+		n += b.deliveries
 	}
 	return n
 }
@@ -207,11 +215,11 @@ func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time 
 		return now
 	}
 	at := job.deadline(now, waiting)
-	if n := len(row.Revisions); row.Recorded() {
+	if row.Recorded() {
 		if job.saved == job.version() && job.standing > lost {
 			return row.Latest().Saved + giveUp
 		}
-		at = row.Latest().Saved + min(firstPause<<min(n-1, 16), longestPause)
+		at = row.Latest().Saved + job.pace.pause(job.substance())
 	}
 	if !sealed || job.standing == unheard {
 		job.gapsSince = 0

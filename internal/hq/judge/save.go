@@ -23,15 +23,17 @@ const (
 
 // record is one job's next revision, apart from the encoding of its sheets.
 type record struct {
-	job      *job
-	version  int
-	row      index.Record[index.Row]
-	revision index.Revision
-	scope    *assemble.Scope
-	sheets   []*sheet // Nil for an empty one.
-	basis    *index.Basis
-	derived  []byte // Unless it is stored already.
-	givenUp  bool
+	job       *job
+	version   int
+	substance int
+	row       index.Record[index.Row]
+	revision  index.Revision
+	scope     *assemble.Scope
+	sheets    []*sheet // Nil for an empty one.
+	basis     *index.Basis
+	derived   []byte // Unless it is stored already.
+	givenUp   bool
+	isNew     bool // It has made a revision.
 }
 
 // sheet is what a block found, with its encoding for all the records that share it.
@@ -49,7 +51,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 	size := 0
 	for i, job := range jobs {
 		job.busy = true
-		r := record{job: job, version: job.version(), row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
+		r := record{job: job, version: job.version(), substance: job.substance(), row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
 		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost, Pending: job.scope == nil}
 		r.givenUp = job.row.Value.Recorded() && now >= job.row.Value.Latest().Saved+giveUp
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
@@ -115,7 +117,7 @@ func (j *judge) write(due []record) {
 		blobs := map[string]index.Blob{}
 		for i := range due {
 			if row := due[i].addTo(&batch, blobs, j.Archive); row != nil {
-				revised = append(revised, row)
+				revised, due[i].isNew = append(revised, row), true
 			}
 		}
 		if len(batch.If) == 0 {
@@ -126,6 +128,9 @@ func (j *judge) write(due []record) {
 		return j.store(&batch, slices.Collect(maps.Values(blobs)))
 	}, func(err error) {
 		for _, r := range due {
+			if err == nil && r.isNew {
+				r.job.pace.note(r.substance, !r.row.Value.Recorded())
+			}
 			if err == nil {
 				r.job.saved, r.job.recordNext = r.version, false
 				if d := r.job.derived; d != nil {
