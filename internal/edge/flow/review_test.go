@@ -124,7 +124,7 @@ func TestALateSpanIsJudgedThoughItsTaskRestartsDuringTheReview(t *testing.T) {
 
 func TestASpanThatWasOutOfReachIsJudgedOnceItCanBeRead(t *testing.T) {
 	story(t, hot, func(f *farm) {
-		f.lack(1, series.Hole{Span: f.span(5, 20), Reason: records.CopiesLost, Open: true})
+		f.lack(1, series.Hole{Span: f.span(5, 20), Reason: records.EdgesAway, Open: true})
 		f.heatUp(1, 10, 15)
 		f.runUntil(100)
 		f.lack(1) // Its edges are back. Nothing is listed, as it reached their logs in time.

@@ -78,7 +78,7 @@ func (f *farm) change(do func()) {
 func (f *farm) raw(span sample.Span) series.Stretch {
 	stretch := series.Stretch{Span: span}
 	if lost := f.lost.Clip(span); !lost.Empty() {
-		stretch.Holes = []series.Hole{{Span: lost, Reason: records.CopiesLost, Open: true}}
+		stretch.Holes = []series.Hole{{Span: lost, Reason: records.EdgesAway, Open: true}}
 	}
 	temp := func(at sample.Time) float32 {
 		if f.heat.Meets(sample.Span{From: at - 1, To: at}) {

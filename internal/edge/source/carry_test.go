@@ -103,7 +103,7 @@ func TestAValueIsNotRestatedWhileItsChangesMayBeOnEdgesThatAreAway(t *testing.T)
 		f.route("c")
 		f.change(f.at(5), 1)
 		f.runUntil(40)
-		if got := f.fetch(f.span(10, 20)); len(got.Runs) > 0 || len(got.Holes) != 1 || got.Holes[0].Reason != records.CopiesLost {
+		if got := f.fetch(f.span(10, 20)); len(got.Runs) > 0 || len(got.Holes) != 1 || got.Holes[0].Reason != records.EdgesAway {
 			f.t.Errorf("it reads %+v", got)
 		}
 	})

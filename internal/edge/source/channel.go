@@ -234,7 +234,7 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 func outOfReach(holes []series.Hole) {
 	for i := range holes {
 		if holes[i].Open {
-			holes[i].Reason = records.CopiesLost
+			holes[i].Reason = records.EdgesAway
 		}
 	}
 }

@@ -146,7 +146,7 @@ func TestAHoleIsNotBlamedOnTheSourceWhileBothCopiesAreAway(t *testing.T) {
 		}
 		f.route("c")
 		f.runUntil(20)
-		if holes := f.fetch(f.span(2, 8)).Holes; len(holes) != 1 || holes[0].Reason != records.CopiesLost || !holes[0].Open {
+		if holes := f.fetch(f.span(2, 8)).Holes; len(holes) != 1 || holes[0].Reason != records.EdgesAway || !holes[0].Open {
 			f.t.Errorf("the holes are %+v", holes)
 		}
 	})

@@ -130,9 +130,17 @@ func unhear(had *keep.Gathered, kind sample.KindID, span sample.Span) (holes []s
 		}
 	}
 	for _, lost := range recalled.Minus(others).Clip(span) {
-		holes = append(holes, series.Hole{Span: lost, Reason: records.CopiesLost, Open: len(had.Away) > 0})
+		holes = append(holes, series.Hole{Span: lost, Reason: whyNoCopy(had), Open: len(had.Away) > 0})
 	}
 	return holes
+}
+
+// whyNoCopy is the reason for entries that no log in reach has. They aren't lost while an edge may return with them.
+func whyNoCopy(had *keep.Gathered) records.Reason {
+	if len(had.Away) > 0 {
+		return records.EdgesAway
+	}
+	return records.CopiesLost
 }
 
 // staleSpans returns where a report-on-change group may have changed in entries that could not be read.
@@ -177,7 +185,7 @@ func forget(stretch *series.Stretch, stale sample.Spans) {
 		}
 	}
 	for _, span := range stale {
-		holes = append(holes, series.Hole{Span: span, Reason: records.CopiesLost, Open: true})
+		holes = append(holes, series.Hole{Span: span, Reason: records.EdgesAway, Open: true})
 	}
 	slices.SortFunc(holes, byStart)
 	stretch.Runs, stretch.Holes = runs.Bytes(), holes
@@ -206,7 +214,7 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere
 				suspect = suspect.Minus(sample.Spans{e.Span})
 			}
 		}
-		blame(suspect.Minus(elsewhere.Holes(hole.Span)), records.CopiesLost, len(had.Away) > 0)
+		blame(suspect.Minus(elsewhere.Holes(hole.Span)), whyNoCopy(had), len(had.Away) > 0)
 	}
 	blame(left, hole.Reason, hole.Open)
 	slices.SortFunc(holes, byStart)

@@ -137,13 +137,13 @@ func clip(stretch *series.Stretch, span sample.Span) []byte {
 func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []records.Gap) {
 	for _, hole := range holes {
 		gap := records.Gap{Span: hole.Span.Clip(span), Reason: hole.Reason, Open: hole.Open}
-		away := hole.Open && hole.Reason == records.CopiesLost
+		away := hole.Reason == records.EdgesAway
 		if gap.Span.Empty() || hole.Some && !away {
 			continue
 		}
 		limit := silentLimit
 		if away {
-			limit, gap.Detail = awayLimit, "The edge machines that may hold the samples are down or out of reach."
+			limit = awayLimit
 		}
 		gap.Open = gap.Open && now-gap.Span.To < limit
 		gaps = append(gaps, gap)

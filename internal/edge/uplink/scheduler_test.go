@@ -109,7 +109,7 @@ func TestOpenGapStarvesNoOtherCut(t *testing.T) {
 func TestOpenGapIsSentOnlyWhenItChanges(t *testing.T) {
 	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
 	silent := records.Gap{Span: plan.Window(t0), Reason: records.SourceSilent, Open: true}
-	lost := records.Gap{Span: plan.Window(t0), Reason: records.CopiesLost, Open: true}
+	lost := records.Gap{Span: plan.Window(t0), Reason: records.EdgesAway, Open: true}
 	for i, gaps := range [][]records.Gap{{silent}, {lost}, {silent}, nil} {
 		if d.run(sample.Minute, gaps...); len(d.sent) != i+1 || !slices.Equal(d.sent[i].Gaps, gaps) {
 			t.Fatalf("after %d changes, headquarters has %+v", i+1, d.sent)

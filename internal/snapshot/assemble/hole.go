@@ -24,7 +24,8 @@ const (
 var words = map[records.Reason]string{
 	records.SourceSilent:   "The farm got nothing from the source.",
 	records.SourceDropped:  "The gateway's buffer overflowed before an edge machine took the samples.",
-	records.CopiesLost:     "Every edge machine that held the samples is down or has restarted.",
+	records.EdgesAway:      "Edge machines that may have the samples were down or out of reach when the farm last looked.",
+	records.CopiesLost:     "The farm has lost every copy of whatever the source sent.",
 	records.HoldFull:       "The samples left memory while the farm's hold was at its budget.",
 	records.OutboxFull:     "The samples left memory while the farm's outbox was at its budget.",
 	records.DiskFailed:     "An edge machine could not write the samples to disk or read them back.",
@@ -44,6 +45,17 @@ func Words(reason records.Reason) string {
 		return text
 	}
 	return "The farm gave the reason " + string(reason) + "."
+}
+
+// wordsOf explains a gap. While a silence is open, the farm can't know that it is the source's doing.
+func wordsOf(g records.Gap) string {
+	switch {
+	case g.Detail != "":
+		return g.Detail
+	case g.Open && g.Reason == records.SourceSilent:
+		return "The farm has found nothing from the source so far. Its gateway may be silent or cut off, or the samples may still be on their way."
+	}
+	return Words(g.Reason)
 }
 
 // Missing is a span that some streams lack, and why.

@@ -194,10 +194,7 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		return
 	}
 	unfilled := func(g records.Gap) {
-		if g.Detail == "" {
-			g.Detail = Words(g.Reason)
-		}
-		missing := Missing{sensorID(place, 0), want.sensors, g.Span, g.Reason, g.Detail, g.Open}
+		missing := Missing{sensorID(place, 0), want.sensors, g.Span, g.Reason, wordsOf(g), g.Open}
 		sheet.Holes = append(sheet.Holes, Hole{missing, meets(g.Span), true})
 	}
 	var gaps []records.Gap

@@ -149,7 +149,8 @@ type Reason string
 const (
 	SourceSilent   Reason = "source_silent"   // The source sent nothing for the span.
 	SourceDropped  Reason = "source_dropped"  // The gateway's buffer overflowed before an edge took it.
-	CopiesLost     Reason = "copies_lost"     // Every machine that held it is down or has restarted.
+	EdgesAway      Reason = "edges_away"      // Every machine that may have it is down or out of reach.
+	CopiesLost     Reason = "copies_lost"     // Every machine that would have had it has lost it.
 	HoldFull       Reason = "hold_full"       // It left memory while the hold was at its budget.
 	OutboxFull     Reason = "outbox_full"     // It left memory while the outbox was at its budget.
 	DiskFailed     Reason = "disk_failed"     // It could not be written or read back.

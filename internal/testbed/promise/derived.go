@@ -84,8 +84,9 @@ func (c *checker) checkValue(subject any, a *alert, p *api.Picture, outputs []or
 	same := func(v api.Float) bool { return float64(v) == given || math.IsNaN(float64(v)) && math.IsNaN(given) }
 	recomputed, isLast := p.Provenance.RecomputedValue, p.Alert.Revision == a.picture.Alert.Revision
 	showsBoth := recomputed != nil && same(*recomputed)
+	listsMismatch := slices.ContainsFunc(p.Missing, func(m api.Missing) bool { return m.Reason == "value_mismatch" })
 	switch {
-	case a.Standing == api.Withdrawn && showsBoth:
+	case showsBoth && (a.Standing == api.Withdrawn || listsMismatch):
 	case !same(p.Alert.Value):
 		c.broken(NoMissingCause, subject, "has the value %v, and its last step has %v then", float64(p.Alert.Value), given)
 	case isLast && !same(a.Value):

@@ -103,6 +103,11 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			f.fault(story.Blackout, 2, 20*second, 5*second)
 			f.blame("copies_lost")
 		}},
+		{"edges away with only one dead", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
+			f.fault(story.Kill, 1, 10*second, 0)
+			f.blame("edges_away")
+		}},
+		{"a value that differs for good", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("value_mismatch") }},
 		{"a full hold with no limit set", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("hold_full") }},
 		{"data that never crosses", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("not_arrived") }},
 		{"a loss blamed on the source", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {

@@ -28,6 +28,10 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	onItsWay := m.Open && (replaced || sofar.To < a.window().To+lastMoments) ||
 		c.twoDown(farm, stopsMachine).Meets(atEnd) || c.struck(farm, atEnd, disconnects)
 
+	if m.Reason == "value_mismatch" { // The farm was still judging late input.
+		given := p.Provenance.RecomputedValue
+		return replaced && given != nil && *given != p.Alert.Value
+	}
 	if m.Stream.Step > 0 {
 		causes := inputKinds(c.on(a.rule, a.Farm), a.Key)
 		switch m.Reason {
@@ -61,9 +65,10 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 		return explainedBy(c.scripted(g, sim.Gap, sim.Silence))
 	case "source_dropped":
 		return c.droppedBatches()
+	case "edges_away":
+		return m.Open && c.twoDown(farm, stopsMachine).Meets(sofar) && onItsWay
 	case "copies_lost":
-		twoWereAway := c.twoDown(farm, stopsMachine).Meets(sofar)
-		return bothCopiesLost || m.Open && twoWereAway && onItsWay || c.diedWithTheFarm(g, m)
+		return !m.Open && (bothCopiesLost || c.diedWithTheFarm(g, m))
 	case "hold_full", "history_expired":
 		return c.rec.Story.HoldMB != nil && slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
 			// The samples must have left memory while the alert or its cut was held up.

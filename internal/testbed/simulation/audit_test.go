@@ -93,7 +93,7 @@ func (r *run) audit(last bool) []string {
 	return a.violations
 }
 
-// fetchRecords downloads every partial record and up to 16 others, or else gets only what the partial ones lack.
+// fetchRecords downloads every record that is partial, revised or of a withdrawn alert, and up to 16 others. Or else it gets only what the partial ones lack.
 func (a *audit) fetchRecords(whole bool) (records []*record) {
 	stride := len(a.listed)/16 + 1
 	for i, alert := range a.listed {
@@ -102,7 +102,7 @@ func (a *audit) fetchRecords(whole bool) (records []*record) {
 		case alert.Revision == 0:
 			a.fail("promise 3, late: %s is still %s", a.describe(alert), alert.State)
 			continue
-		case whole && (i%stride == 0 || alert.State == api.Partial):
+		case whole && (i%stride == 0 || alert.State == api.Partial || alert.Revision > 1 || !stands(alert)):
 			fetch = a.fetchAll
 		case alert.State != api.Partial:
 			continue
@@ -126,6 +126,7 @@ func (a *audit) checkRecords(records []*record) {
 		if rec.samples != nil {
 			a.checkRaw(rec)
 			a.checkDerived(rec)
+			a.checkValue(rec)
 		}
 	}
 }

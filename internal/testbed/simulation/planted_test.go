@@ -30,6 +30,15 @@ func (f *forgery) list(span sample.Span, reason string) {
 	f.record.Missing = []api.Missing{{Stream: f.raw, Count: 1, Reason: reason, Span: api.Span{After: api.Time(span.From), Through: api.Time(span.To)}}}
 }
 
+// listEarlier gives the record an earlier revision, saved a minute after the window, that lacks a sample.
+func (f *forgery) listEarlier(reason string) {
+	at := f.record.samples[f.raw][400].Time
+	earlier := *f.record.Picture
+	earlier.Alert.State, earlier.Alert.Saved = api.Partial, api.Time(window(earlier.Alert).To+minute)
+	earlier.Missing = []api.Missing{{Stream: f.raw, Count: 1, Reason: reason, Open: true, Span: api.Span{After: at - 1, Through: at}}}
+	f.record.earlier = []api.Picture{earlier}
+}
+
 func (f *forgery) repeat(i int, later sample.Time, standing string) {
 	again := f.alerts[i]
 	again.Time, again.Standing = again.Time+api.Time(later), standing
@@ -59,6 +68,15 @@ var forgeries = []struct {
 	{"a sample blamed on a budget", "promise 4, reason", func(f *forgery) { f.list(f.drop(), "hold_full") }},
 	{"a gap between neighbours", "promise 4, reason", func(f *forgery) {
 		f.list(instant(sample.Time(f.record.samples[f.raw][100].Time)+milli), "sequence_gap")
+	}},
+	{"a source blamed for a while", "promise 4, earlier reason", func(f *forgery) { f.listEarlier("source_silent") }},
+	{"disks blamed for a while", "promise 4, earlier reason", func(f *forgery) { f.listEarlier("copies_lost") }},
+	{"edges blamed for a while", "promise 4, earlier reason", func(f *forgery) { f.listEarlier("edges_away") }},
+	{"the link blamed for a while", "promise 4, earlier reason", func(f *forgery) { f.listEarlier("farm_unreachable") }},
+	{"markers blamed for a while", "promise 4, earlier reason", func(f *forgery) { f.listEarlier("marker_not_arrived") }},
+	{"no value shown", "promise 5, trigger", func(f *forgery) { f.record.Alert.State, f.record.Missing = api.Complete, nil }},
+	{"a withdrawn alert's other value", "promise 5, trigger", func(f *forgery) {
+		f.record.Alert.Standing, f.record.Provenance.RecomputedValue = api.Withdrawn, new(f.record.Alert.Value+0.001)
 	}},
 	{"a sample's value", "promise 6, not sent", func(f *forgery) { f.record.samples[f.raw][100].Value += 0.001 }},
 	{"a sample's time", "promise 6, shifted", func(f *forgery) { f.record.samples[f.raw][100].Time += api.Time(milli) }},

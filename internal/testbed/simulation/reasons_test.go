@@ -26,7 +26,7 @@ func (a *audit) checkReasons(rec *record) {
 		}
 	}
 	for _, earlier := range rec.earlier {
-		a.checkEarlierReasons(rec, earlier)
+		a.checkEarlierReasons(rec, &earlier)
 		if earlier.Alert.State == api.Complete && !slices.ContainsFunc(a.sensorsOf(earlier.Raw...), (*sensor).canSurprise) {
 			a.failIn(rec, "promise 4, revised", "follows revision %d, which was complete", earlier.Alert.Revision)
 		}
@@ -69,7 +69,9 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	if from == nil { // A sensor that no gateway has.
 		return falseReason, unless(m.Reason == "source_silent", "nothing was ever sent of it")
 	}
-	if m.Reason == "copies_lost" && span.From < a.lostBefore(stream.Farm) {
+	// A farm can't know that the disk of an edge which never returns is lost.
+	isGone := m.Reason == "copies_lost" && !m.Open || m.Reason == "edges_away" && a.lacksAnEdge(stream.Farm)
+	if isGone && span.From < a.lostBefore(stream.Farm) {
 		return "", ""
 	}
 	if from.declaresStep(m) {
@@ -147,18 +149,9 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 	return ""
 }
 
-// checkEarlierReasons wants no revision to blame a source for samples that were acknowledged before the alert was raised.
-func (a *audit) checkEarlierReasons(rec *record, earlier api.Picture) {
-	for _, m := range earlier.Missing {
-		from := a.sent.sensors[m.Stream]
-		if from == nil || !slices.Contains(ofTheSource, m.Reason) || from.declaresStep(m) {
-			continue
-		}
-		if x := from.keptIn(spanOf(m.Span), sample.Time(earlier.Alert.Raised)-second); x != nil {
-			a.failIn(rec, "promise 4, reason", "lacked a span from %s as %s in revision %d, but the farm had %s",
-				a.relative(spanOf(m.Span)), m.Reason, earlier.Alert.Revision, a.tell(x))
-		}
-	}
+// lacksAnEdge reports whether one of a farm's edges has stopped for good.
+func (r *run) lacksAnEdge(farm int) bool {
+	return slices.ContainsFunc(r.faults, func(f fault) bool { return f.farm == farm && f.is(kill, powerOff, wipe, oldDisk) && f.length == never })
 }
 
 // lostBefore returns the last time at which a farm lost enough disks to lose both copies of a sample, or zero.

@@ -33,6 +33,17 @@ func (r *run) fetchPicture(alert api.Alert) (*record, error) {
 	return &record{Picture: &picture}, err
 }
 
+func (r *run) fetchEarlier(rec *record) error {
+	for revision := 1; revision < rec.Alert.Revision; revision++ {
+		picture, err := r.groups[0].api.Picture(r.ctx, rec.Alert.ID, revision)
+		if err != nil {
+			return err
+		}
+		rec.earlier = append(rec.earlier, picture)
+	}
+	return nil
+}
+
 func (r *run) fetchAll(alert api.Alert) (*record, error) {
 	hq := r.groups[0].api
 	d, err := hq.Download(r.ctx, client.SampleRequest{Alert: alert.ID})
@@ -45,12 +56,10 @@ func (r *run) fetchAll(alert api.Alert) (*record, error) {
 		rec.samples[s.Stream] = append(rec.samples[s.Stream], *s)
 		return nil
 	})
-	for revision := 1; err == nil && revision < rec.Alert.Revision; revision++ {
-		var picture api.Picture
-		picture, err = hq.Picture(r.ctx, alert.ID, revision)
-		rec.earlier = append(rec.earlier, picture)
+	if err != nil {
+		return nil, err
 	}
-	return rec, err
+	return rec, r.fetchEarlier(rec)
 }
 
 // listed returns the spans that a record says a stream lacks.
@@ -346,6 +355,38 @@ func (a *audit) checkOutputs(rec *record, stream api.Stream) {
 			a.failIn(rec, "promise 5, value", "has %v = %v at %s, and the samples kept give %v%s", stream, float64(s.Value), a.when(at), want[i].Value, a.skips(rec))
 		}
 	}
+}
+
+// checkValue wants a complete record to show what its samples give at the alert's time. That is
+// the alert's value, unless the alert was withdrawn. What a partial one shows must be right too (promise 5).
+func (a *audit) checkValue(rec *record) {
+	alert, shown := rec.Alert, rec.Provenance.RecomputedValue
+	rule := a.ruleOn(alert.Farm, rec.Provenance.Rule.Text)
+	isComplete := alert.State == api.Complete
+	if rule.SilentAt(severityOf(alert)) || !isComplete && shown == nil {
+		return
+	}
+	if shown == nil || isComplete && stands(alert) && *shown != alert.Value {
+		a.failIn(rec, "promise 5, trigger", "doesn't show that its samples give its value, %v", float64(alert.Value))
+		return
+	}
+	for _, stream := range rec.streams() {
+		isTested := stream.Step == len(rule.Steps) && (alert.Turbine == 0 || stream.Turbine == alert.Turbine)
+		given := valueAt(rec.samples[stream], alert.Time)
+		if isTested && (given == float64(*shown) || math.IsNaN(given) && math.IsNaN(float64(*shown))) {
+			return
+		}
+	}
+	a.failIn(rec, "promise 5, trigger", "says that its samples give %v, and none that its rule tests has that value then", float64(*shown))
+}
+
+// valueAt returns the latest of some samples at a time, as a rule sees it.
+func valueAt(samples []api.Sample, at api.Time) float64 {
+	n := sort.Search(len(samples), func(i int) bool { return samples[i].Time > at })
+	if n == 0 || samples[n-1].Quality&^api.Restated != 0 {
+		return math.NaN()
+	}
+	return float64(samples[n-1].Value)
 }
 
 // skips words the input that a record says its rule went without.

@@ -44,10 +44,10 @@ func TestLosingCopies(t *testing.T) {
 		s := twoDeaths(0)
 		s.events = append(s.events, sim.Event{Type: sim.Reboot, Farm: 1, At: 19 * second, For: second})
 		play(t, s, nil, func(r *run) {
-			partialFor("copies_lost", "source_silent", "source_restarted")(r)
+			partialFor("edges_away", "source_silent", "source_restarted")(r)
 			lost := map[[2]int]bool{}
 			for _, m := range r.picture(r.alerts[0]).Missing {
-				if m.Reason == "copies_lost" && spanOf(m.Span).Len() > 2*second {
+				if m.Reason == "edges_away" && spanOf(m.Span).Len() > 2*second {
 					lost[[2]int{m.Stream.Turbine, m.Stream.Kind}] = true
 				}
 			}

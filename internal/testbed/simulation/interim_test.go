@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Promise 4 for the revisions that a later one has replaced: each reason was true when it was saved,
+// or as shortly before that as word takes to get from the farm.
+
+func (a *audit) checkEarlierReasons(rec *record, earlier *api.Picture) {
+	for _, m := range earlier.Missing {
+		for _, stream := range streamsOf(m) {
+			if why := a.wasUntrue(earlier, m, stream); why != "" {
+				a.failIn(rec, "promise 4, earlier reason", "lacked %v from %s as %s (open %t) in revision %d, saved at %s, but %s",
+					stream, a.relative(spanOf(m.Span)), m.Reason, m.Open, earlier.Alert.Revision, a.when(sample.Time(earlier.Alert.Saved)), why)
+			}
+		}
+	}
+}
+
+// wasUntrue says why a reason in an earlier revision was false, or nothing if it was true.
+func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) string {
+	span, saved := spanOf(m.Span), sample.Time(p.Alert.Saved)
+	lately, faults := a.lately(stream.Farm, span, saved)
+	had := func(kinds ...faultKind) bool {
+		return slices.ContainsFunc(faults, func(f fault) bool { return f.farm == stream.Farm && f.is(kinds...) })
+	}
+	switch m.Reason {
+	case "source_silent", "source_dropped", "source_restarted", "sequence_gap":
+		return a.wasNotTheSource(m, stream, max(lately.From, sample.Time(p.Alert.Raised)-second))
+	case "edges_away", "no_quorum":
+		return unless(had(hurts...), "no edge had been in trouble since "+a.when(lately.From))
+	case "copies_lost":
+		return unless(!m.Open && span.From < a.lostBefore(stream.Farm), "no two disks were lost")
+	case "hold_full", "outbox_full", "cause_missing":
+		_, why := a.untrue(&record{Picture: p}, m, stream)
+		return why
+	case "not_arrived":
+		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways(), "nothing had held it up")
+	case "farm_unreachable":
+		return unless(slices.ContainsFunc(faults, fault.mayBreakALink), "its link was up")
+	case "marker_not_arrived", "digest_mismatch":
+		return unless(had(suppressMarkers) || stream.Step > 0 && len(faults) > 0, "nothing had held up a marker")
+	case "seal_mismatch":
+		return unless(m.Open && (len(faults) > 0 || a.hadLateInput(p)), "the rule had all its input on time")
+	case "value_mismatch":
+		given := p.Provenance.RecomputedValue
+		return unless(given != nil && *given != p.Alert.Value && (len(faults) > 0 || a.hadLateInput(p)), "it shows no other value that late input could give")
+	}
+	return "no story causes that"
+}
+
+// lately returns the time in which a farm may have said the last that headquarters knew of a span at some
+// moment, and the faults of that time. A farm looks less often as a gap ages, and faults hold up its word.
+func (r *run) lately(farm int, gap sample.Span, at sample.Time) (sample.Span, []fault) {
+	span := sample.Span{From: at - 10*second - max(0, at-gap.To)/10, To: at}
+	for {
+		faults := slices.DeleteFunc(slices.Clone(r.faults), func(f fault) bool {
+			isOnItsWay := f.farm == 0 || f.farm == farm
+			holdsUp := f.mayBreakALink() || f.is(stallRule, stallChannels, suppressMarkers)
+			return !isOnItsWay || !holdsUp || r.felt(f).Clip(span).Empty()
+		})
+		from := span.From
+		for _, f := range faults {
+			if f.length != never {
+				from = min(from, r.felt(f).From-10*second)
+			}
+		}
+		if from == span.From {
+			return span, faults
+		}
+		span.From = from
+	}
+}
+
+// felt is the time of a fault and of the recovery from it.
+func (r *run) felt(f fault) sample.Span {
+	return sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length + recovery}
+}
+
+func (f fault) mayBreakALink() bool {
+	return f.is(hurts...) || f.is(linkDown, linkDeaf, linkMute, linkFade, linkLoss)
+}
+
+// wasNotTheSource wants no source blamed for a sample that the farm had acknowledged by some time.
+func (a *audit) wasNotTheSource(m api.Missing, stream api.Stream, by sample.Time) string {
+	from := a.sent.sensors[stream]
+	if from == nil || from.declaresStep(m) {
+		return ""
+	}
+	if x := from.keptIn(spanOf(m.Span), by); x != nil {
+		return "the farm had " + a.tell(x)
+	}
+	return ""
+}
+
+// lagOfGateways is how long after a window's end a healthy farm may still be waiting for its gateways.
+func (r *run) lagOfGateways() (lag sample.Time) {
+	for _, h := range r.habits() {
+		lag = max(lag, h.every)
+	}
+	return lag + replay
+}
+
+// hadLateInput reports whether a sample that a record's rule reads was sent over a second after its time.
+func (a *audit) hadLateInput(p *api.Picture) bool {
+	causes := p.Raw[0]
+	return slices.ContainsFunc(a.sensorsOf(causes), func(s *sensor) bool {
+		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool { return x.sent > x.earliest()+second })
+	})
+}

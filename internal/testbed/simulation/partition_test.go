@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// earlierReasons lists those that the revisions before the last gave.
+func (r *run) earlierReasons() map[string]bool {
+	reasons := map[string]bool{}
+	for _, a := range r.alerts {
+		rec, err := r.fetchPicture(a)
+		r.check(err)
+		r.check(r.fetchEarlier(rec))
+		for _, p := range rec.earlier {
+			for _, m := range p.Missing {
+				reasons[m.Reason] = true
+			}
+		}
+	}
+	return reasons
+}
+
+func TestEdgesThatAreOutOfReachHaveLostNothing(t *testing.T) {
+	s := twoAway(0, 2*minute, 2)
+	s.faults[0].kind, s.faults[1].kind = pause, pause
+	s.events = append(s.events, sim.Event{Type: sim.Outage, Farm: 1, At: 19 * second, For: 90 * second})
+	play(t, s, nil, func(r *run) {
+		allComplete(r)
+		if reasons := r.earlierReasons(); !reasons["edges_away"] || reasons["copies_lost"] {
+			r.Errorf("the earlier revisions say %v", reasons)
+		}
+	})
+}
+
+// Each edge is parted from the others twice, while alerts come and gateways and headquarters reach them all.
+func TestReasonsInAPartition(t *testing.T) {
+	onEach(t, protocols, func(t *testing.T, s *script) {
+		s.rules = []rule{everything}
+		for at := 5 * second; at < 100*second; at += 12 * second {
+			s.trip(everything, 1, 1, at)
+		}
+		for machine := 1; machine <= s.edges; machine++ {
+			s.add(fault{kind: isolate, at: 30 * second, length: 25 * second, farm: 1, machine: machine})
+			s.add(fault{kind: isolate, at: 75 * second, length: 25 * second, farm: 1, machine: machine})
+		}
+		play(t, s, nil, allComplete)
+	})
+}
