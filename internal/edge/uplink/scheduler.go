@@ -16,9 +16,6 @@ const (
 	// four times what the sample takes on a 4 Mbps link. Short pictures go first, and
 	// a long one is overtaken only for a while.
 	rankPerSample = 9_000
-	// causesFirst puts what made a rule fire ahead of all related streams, unless it is heavy itself.
-	// On a link that is too slow for everything, each record then still gets its trigger.
-	causesFirst = 48 * sample.Hour
 	// byHandLast puts what people ask for behind all that alerts want, whatever its age or size.
 	byHandLast = sample.Forever / 8
 	// pieceSamples bounds a piece, and with it the time that one encoding takes.
@@ -69,10 +66,12 @@ type job struct {
 	cut.Want
 	groups []sample.Group
 	rank   int64
-	cursor int         // Into groups, for the pass under way.
-	stop   sample.Time // What that pass ships up to.
-	passed sample.Time // What the last whole pass shipped up to.
-	wakeAt sample.Time
+	// heavyCauses counts its samples, if they are causes that are too many to go first at once.
+	heavyCauses float64
+	cursor      int         // Into groups, for the pass under way.
+	stop        sample.Time // What that pass ships up to.
+	passed      sample.Time // What the last whole pass shipped up to.
+	wakeAt      sample.Time
 }
 
 // shipped is what has been done for one group, whatever the cut.
@@ -142,6 +141,10 @@ func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.
 		s.cuts[c.ID], s.jobs = sh, append(s.jobs, sh.jobs...)
 	}
 	s.reopen()
+	s.sortJobs()
+}
+
+func (s *scheduler) sortJobs() {
 	// Of one picture's parts, the causes come first in the cut and stay first.
 	slices.SortStableFunc(s.jobs, func(a, b *job) int { return cmp.Compare(a.rank, b.rank) })
 }
@@ -173,8 +176,8 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			j.Weight = max(j.Weight, int64(crowd[j.Rule]))
 		}
 		j.rank = int64(j.Span.To) + j.Weight*rankPerSample
-		if j.Cause && causes[j.Rule] < cut.Heavy {
-			j.rank = int64(j.Span.To - causesFirst)
+		if j.Cause {
+			s.rankCauses(j, causes[j.Rule])
 		}
 		if j.ByHand {
 			j.rank += int64(byHandLast)

@@ -231,6 +231,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 		}
 		now := sample.Now()
 		s.mu.Lock()
+		s.scheduler.hurryCauses(now, s.conn.Rate())
 		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
 		inquiry := s.scheduler.inquiry()
 		s.mu.Unlock()

@@ -132,6 +132,35 @@ func TestSuppressedMarkerSpoilsOnlyItsTurbinesStages(t *testing.T) {
 	}, allComplete)
 }
 
+// Two turbines' channels are held up from just after the alert. They start on different edges, so at least one leads to another machine.
+func TestMarkerWaitsBehindDataOnItsWayToAnotherMachine(t *testing.T) {
+	const stalledAt, stall = 10 * second, 45 * second
+	for turbine := 2; turbine <= 3; turbine++ {
+		t.Run(fmt.Sprint("turbine ", turbine), func(t *testing.T) {
+			s := spread(acrossTurbines)
+			s.trip(acrossTurbines, 1, 1, 5*second)
+			s.add(fault{kind: stallChannels, at: stalledAt, length: stall, farm: 1, turbine: turbine, component: "gearbox"})
+			play(t, s, nil, func(r *run) {
+				completeAlerts(1)(r)
+				p := r.picture(r.alerts[0])
+				merging := p.Provenance.Seals[1]
+				if closed := sample.Time(merging.Closed) - r.origin; closed < stalledAt+stall || p.Alert.Revision != 1 {
+					r.Errorf("the merging step had its closing markers at %.1f s, and revision %d is the last", closed.Seconds(), p.Alert.Revision)
+				}
+				sources := map[int]string{}
+				for _, c := range p.Provenance.Channels {
+					if c.Kind == p.Alert.Kind {
+						sources[c.Turbine] = c.Markers[0].By
+					}
+				}
+				if sources[2] == sources[3] {
+					r.Errorf("both turbines' channels start on %q", sources[2])
+				}
+			})
+		})
+	}
+}
+
 func TestSplitRuleTakesLateInput(t *testing.T) {
 	s := spread(longFirst, mergedFirst)
 	s.trip(longFirst, 1, 2, 20*second)

@@ -42,7 +42,9 @@ func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) stri
 		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways(), "nothing had held it up")
 	case "farm_unreachable":
 		return unless(slices.ContainsFunc(faults, fault.mayBreakALink), "its link was up")
-	case "marker_not_arrived", "digest_mismatch":
+	case "digest_mismatch":
+		return unless(had(suppressMarkers) || a.traffic.harm != nil, "nothing had harmed a piece or its markers")
+	case "marker_not_arrived":
 		return unless(had(suppressMarkers) || stream.Step > 0 && len(faults) > 0, "nothing had held up a marker")
 	case "seal_mismatch":
 		return unless(m.Open && (len(faults) > 0 || a.hadLateInput(p)), "the rule had all its input on time")

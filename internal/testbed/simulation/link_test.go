@@ -112,6 +112,34 @@ func TestBacklogOutlastsTheDeadline(t *testing.T) {
 	})
 }
 
+// The link has room for every alert's triggering stream, and for about half of the rest.
+func TestTriggeringStreamsGoFirst(t *testing.T) {
+	wholeTurbine := rule{"whole turbine", "read nacelle temp | alert if above 70 | snapshot everything", rawLimit.anomaly}
+	s := small(wholeTurbine)
+	s.hz, s.turbines = 100, 6
+	for turbine := 1; turbine <= s.turbines; turbine++ {
+		s.trip(wholeTurbine, 1, turbine, sample.Time(turbine)*second)
+	}
+	s.add(fault{kind: linkFade, at: second, length: 305 * second, farm: 1, value: 1.2e4})
+	play(t, s, nil, func(r *run) {
+		completeAlerts(s.turbines)(r)
+		var partial int
+		for _, a := range r.alerts {
+			first, err := r.groups[0].api.Picture(r.ctx, a.ID, 1)
+			r.check(err)
+			if first.Alert.State == api.Partial {
+				partial++
+			}
+			if slices.ContainsFunc(first.Missing, func(m api.Missing) bool { return m.Covers(api.Stream{Farm: 1, Key: a.Key}) }) {
+				r.Errorf("the first record of %s lacks the sensor that fired", r.describe(a))
+			}
+		}
+		if r.Logf("%d first records are partial", partial); partial < 2 {
+			r.Fail()
+		}
+	})
+}
+
 func TestHeadquartersRepairsItself(t *testing.T) {
 	for name, harm := range map[string]func(*run, *machine){
 		"an empty disk": func(r *run, m *machine) { r.stop(m, wipe)() },

@@ -5,6 +5,10 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -84,6 +88,55 @@ func TestRelatedStreamNeedsItsMarkers(t *testing.T) {
 			r.Errorf("%s should lack its window of power alone, and lacks %+v", r.describe(p.Alert), p.Missing)
 		}
 	})
+}
+
+// For a minute, every piece of the sensor that fired loses or alters one sample on the link.
+func TestSampleThatIsHarmedOnItsWayIsCaught(t *testing.T) {
+	for name, harm := range map[string]func(sample.Run, sample.Span) sample.Run{
+		"the window's first is removed": func(run sample.Run, window sample.Span) sample.Run {
+			return run.Clip(sample.Span{From: window.From + 100*milli, To: sample.Forever})
+		},
+		"the window's last is removed": func(run sample.Run, window sample.Span) sample.Run {
+			return run.Clip(sample.Span{To: window.To - 100*milli})
+		},
+		"one is altered": func(run sample.Run, _ sample.Span) sample.Run {
+			run.Values = slices.Clone(run.Values)
+			run.Values[0] ^= 1
+			return run
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			s.turbines = 1
+			s.trip(rawLimit, 1, 1, 5*second)
+			play(t, s, func(r *run) { r.harmPieces(harm) }, func(r *run) {
+				completeAlerts(1)(r)
+				if reasons := r.earlierReasons(); len(reasons) != 1 || !reasons["digest_mismatch"] {
+					r.Errorf("the earlier revisions say %v", reasons)
+				}
+			})
+		})
+	}
+}
+
+// harmPieces changes the runs of the first alert's triggering group, in the story's first minute.
+func (r *run) harmPieces(harm func(run sample.Run, window sample.Span) sample.Run) {
+	r.traffic.mu.Lock()
+	defer r.traffic.mu.Unlock()
+	r.traffic.harm = func(p *records.Piece) bool {
+		r.feeds.mu.Lock()
+		defer r.feeds.mu.Unlock()
+		if len(r.feeds.inOrder) == 0 || r.now() > minute || int(p.Group.Kind) != r.feeds.inOrder[0].first.Kind {
+			return false
+		}
+		var runs sample.Builder
+		for run := range sample.Runs(must.Get(codec.Decode(p.Data))) {
+			harmed := harm(*run, window(r.feeds.inOrder[0].first))
+			runs.Add(&harmed)
+		}
+		p.Data = codec.Encode(runs.Bytes())
+		return true
+	}
 }
 
 func (r *run) fleet() api.Farm {

@@ -125,6 +125,8 @@ type traffic struct {
 	mu     sync.Mutex
 	saved  map[place][]savedSpans
 	resent []string
+	// harm, if set, may change a piece on its way. It reports whether it did.
+	harm func(*records.Piece) bool
 }
 
 func (t *traffic) violations() []string {
@@ -204,6 +206,9 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 				}
 			}
 		}
+	}
+	if c.harm != nil && len(up.Pieces) > 0 && c.harm(&up.Pieces[0]) {
+		msg = records.Marshal(up)
 	}
 	c.mu.Unlock()
 	return c.Conn.Send(msg, class, rank)

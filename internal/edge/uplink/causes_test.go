@@ -1,0 +1,69 @@
+package uplink
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const causeKind, relatedKind = 0, 1
+
+// picture wants the causes of one rule on some turbines, and five times as much of related streams. A group has 60,000 samples.
+func picture(rule, turbines int, at sample.Time) *cut.Cut {
+	part := plan.Part{Span: plan.Window(t0 + at)}
+	for i := range turbines {
+		part.Turbines = append(part.Turbines, 10_000*rule+i)
+	}
+	causes := cut.Want{Part: part, Rule: rule, Cause: true, Weight: 360_000}
+	related := cut.Want{Part: part, Rule: rule, Weight: 360_000}
+	causes.Kinds, related.Kinds = []sample.KindID{causeKind}, []sample.KindID{relatedKind, 2, 3, 4, 5}
+	return &cut.Cut{ID: fmt.Sprint(rule), Rev: 1, Wants: []cut.Want{causes, related}}
+}
+
+// ship plays a link of some speed, at a byte a sample. It returns when the last piece of each rule's kinds left.
+func ship(bitsPerSecond float64, cuts ...*cut.Cut) map[[2]int]sample.Time {
+	s := newScheduler(nil, func(sample.Group) float64 { return 1000 })
+	s.setCuts(t0, cuts, func(p *plan.Part) (groups []sample.Group) {
+		for _, turbine := range p.Turbines {
+			for _, kind := range p.Kinds {
+				groups = append(groups, sample.Group{Turbine: turbine, Kind: kind})
+			}
+		}
+		return groups
+	})
+	left, queue := map[[2]int]sample.Time{}, 0
+	room := int(bitsPerSecond / 8)
+	for now := t0; now < t0+20*sample.Minute; now += second / 2 {
+		queue = max(0, queue-room/2)
+		s.hurryCauses(now, bitsPerSecond)
+		pulls, _ := s.next(now, room, func(satlink.Class, int64) int { return queue })
+		for _, p := range pulls {
+			s.pulled(p, &records.Piece{Group: p.group, Span: p.span}, 0, now)
+			queue += p.bytes
+			left[[2]int{p.job.Rule, int(p.group.Kind)}] = now - t0
+		}
+	}
+	return left
+}
+
+func TestAStormsCausesCrossByItsDeadline(t *testing.T) {
+	// Each storm's causes take 48 s of the link, and its related streams four minutes.
+	left := ship(5e5, picture(1, 50, 0), picture(2, 50, 20*second), picture(3, 50, 40*second))
+	for rule := 1; rule <= 3; rule++ {
+		if took := left[[2]int{rule, causeKind}] - sample.Time(rule-1)*20*second; took > 290*second {
+			t.Errorf("the causes of storm %d took %.0f s", rule, took.Seconds())
+		}
+	}
+}
+
+func TestAStormsCausesWaitForALoneAlertWhileThereIsTime(t *testing.T) {
+	left := ship(4e6, picture(1, 500, 0), picture(2, 1, 10*second))
+	if took := left[[2]int{2, relatedKind}] - 40*second; took > 2*second {
+		t.Errorf("the lone alert's picture left %.1f s after its window", took.Seconds())
+	}
+}
