@@ -87,9 +87,10 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		return ok
 	}
 	t.placeLanes(s, usable, works)
+	followsView := len(usable) == len(s.View.With(state.Live))
 	for slot, task := range s.Tasks {
 		owner := task.Owner
-		if !works(owner) || len(usable) != len(s.View.With(state.Live)) {
+		if !works(owner) || !followsView {
 			owner, _ = state.Pick(s.OrderOf(slot, task), works)
 		}
 		t.Owners[slot] = owner
