@@ -19,6 +19,7 @@ const (
 // runCuts tells the source stages of the ledger's cuts at once, and the log what it must keep for them.
 func (e *Edge) runCuts(ctx context.Context) {
 	pins := chans.Every(ctx, pinEvery)
+	var wanting state.Wanting
 	for {
 		select {
 		case <-ctx.Done():
@@ -28,7 +29,7 @@ func (e *Edge) runCuts(ctx context.Context) {
 			var cuts *state.State
 			var wanted state.Pins
 			e.Read(func(s *state.State) { cuts = s.OnlyCuts() })
-			e.background.Do(func() { wanted = cuts.Wanted() })
+			e.background.Do(func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+4*time.Since(began))
 		case <-pins:
@@ -53,8 +54,6 @@ func (e *Edge) pin() {
 	samples := budget(e.opts.Settings.OutboxMB, defaultOutboxMB) * disks / min(2, max(1, disks)) / bytesPerSample
 	var pins state.Pins
 	e.background.Do(func() { pins = cuts.WantedWithin(samples) })
-	for g, spans := range others {
-		pins[g] = pins[g].Union(spans)
-	}
+	pins.Join(others)
 	e.log.Pin(pins)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // History is how long a log keeps every sample, whatever its budget.
@@ -27,13 +28,58 @@ func (p Pins) add(g sample.Group, span sample.Span) sample.Time {
 	return fresh
 }
 
+// Join adds all of another set.
+func (p Pins) Join(other Pins) {
+	for g, spans := range other {
+		if p[g] != nil {
+			spans = p[g].Union(spans)
+		}
+		p[g] = spans
+	}
+}
+
 // OnlyCuts returns as much of the state as Wanted needs. It can be kept, so that the ledger need not wait for that.
 func (s *State) OnlyCuts() *State {
 	return &State{Farm: s.Farm, Config: s.Config, Catalogs: maps.Clone(s.Catalogs), Cuts: maps.Clone(s.Cuts), LateAt: s.LateAt}
 }
 
 // Wanted returns all that the open cuts want.
-func (s *State) Wanted() Pins { return s.WantedWithin(1 << 62) }
+func (s *State) Wanted() Pins { return new(Wanting).Of(s) }
+
+// Wanting remembers what each cut wants, so that a lone alert doesn't have a storm's cut worked out again.
+type Wanting struct {
+	config *records.Config
+	byCut  map[*cut.Cut]Pins
+}
+
+// Of is State.Wanted.
+func (w *Wanting) Of(s *State) Pins {
+	known := w.byCut
+	if s.Config != w.config {
+		known = nil
+	}
+	w.config, w.byCut = s.Config, map[*cut.Cut]Pins{}
+	all := Pins{}
+	for _, c := range s.CutList() {
+		pins, isKnown := known[c]
+		if !isKnown {
+			pins = s.wantedBy(c)
+		}
+		w.byCut[c] = pins
+		all.Join(pins)
+	}
+	return all
+}
+
+func (s *State) wantedBy(c *cut.Cut) Pins {
+	pins := Pins{}
+	for i := range c.Wants {
+		for _, g := range s.Groups(&c.Wants[i].Part) {
+			pins.add(g, c.Wants[i].Span)
+		}
+	}
+	return pins
+}
 
 // WantedWithin is Wanted, up to about a number of samples. Alerts' causes come first, then the rules that want
 // least, and last the snapshots by hand. So a rule that fills the outbox loses its own related streams, and nobody else's.
