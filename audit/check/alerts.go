@@ -65,7 +65,7 @@ func (j *judge) match(rule record.Rule, key api.Key, e episode, alerts []*alert)
 	j.result.Predicted++
 	var own []*alert
 	for _, a := range alerts {
-		isNear := a.time() >= e.time-rule.Window-rule.Hold && (e.end == 0 || a.time() <= e.end)
+		isNear := a.time() >= e.time-rule.Window-rule.Hold && (e.end == 0 || a.time() <= e.end) && (e.next == 0 || a.time() < e.next)
 		switch {
 		case a.time() == e.time:
 			own = slices.Insert(own, 0, a)

@@ -23,6 +23,8 @@ type point struct {
 type episode struct {
 	point
 	end record.Time // Zero if it never clears.
+	// next is when another alert was raised in the same episode, if one was.
+	next record.Time
 }
 
 // episodes runs a rule for one key over the samples kept.
@@ -32,13 +34,13 @@ func (j *judge) episodes(rule record.Rule, key api.Key) []episode {
 		members = append(members, j.keptPoints(rule, stream))
 	}
 	if rule.Window == 0 {
-		return test(rule, members[0], j.kinds[rule.Reads].OnChange)
+		return test(rule, members[0], nil, j.kinds[rule.Reads].OnChange)
 	}
 	var means []point
 	for t := j.Start; t < j.End; t += record.Tick {
 		means = append(means, rollingMean(members, t, rule.Window))
 	}
-	return test(rule, means, false)
+	return test(rule, means, members, false)
 }
 
 // keptPoints returns a stream's kept samples. Those behind a closed gate are unknown.
@@ -61,17 +63,28 @@ func (j *judge) gateIsOpen(rule record.Rule, turbine int, t record.Time) bool {
 }
 
 // test finds the episodes in a series. The last value of a report-on-change sensor stays in force.
-func test(rule record.Rule, points []point, onChange bool) []episode {
+// members are the streams that the series merges, if it does.
+func test(rule record.Rule, points []point, members [][]point, onChange bool) []episode {
 	var found []episode
 	var active bool
 	var previous, beyondSince, backSince record.Time
+	roll := newRollCall(members)
 	clearBy := func(t record.Time) {
-		if active && backSince != 0 && t-backSince >= rule.Clear {
-			active = false
-			found[len(found)-1].end = backSince + rule.Clear
+		if !active || backSince == 0 || t-backSince < rule.Clear {
+			return
+		}
+		end := max(backSince, roll.allThereSince()) + rule.Clear
+		if end > t {
+			roll.unchecked = true
+			return
+		}
+		active = false
+		for i := len(found) - 1; i >= 0 && found[i].end == 0; i-- {
+			found[i].end = end
 		}
 	}
 	for _, p := range points {
+		roll.call(p.time)
 		if onChange {
 			clearBy(p.time)
 		}
@@ -85,8 +98,12 @@ func test(rule record.Rule, points []point, onChange bool) []episode {
 		case isBeyond(rule, p.value):
 			backSince = 0
 			beyondSince = earliest(beyondSince, p.time)
-			if !active && p.time-beyondSince >= rule.Hold {
+			if (!active || roll.unchecked) && p.time-beyondSince >= rule.Hold {
+				if active {
+					found[len(found)-1].next = p.time
+				}
 				active = true
+				roll.noteRaise()
 				found = append(found, episode{point: p})
 			}
 		default:
