@@ -124,7 +124,11 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)
 	}
 	for _, edge := range record.Health.Edges {
-		if edge.State == "down" {
+		switch {
+		case edge.State != "down":
+		case edge.Since == 0: // The farm has no quorum, and so has not dated it.
+			fmt.Fprintf(&text, " Its edge machine %s is out of reach.", edge.Name)
+		default:
 			fmt.Fprintf(&text, " Its edge machine %s has been down since %s.", edge.Name, clock(edge.Since))
 		}
 	}
