@@ -67,6 +67,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
 		f.clock.note(e)
 	}
+	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
 		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
@@ -82,7 +83,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	f.readUnread()
 	if e.Form == log.Batch {
 		g.add(e)
-		endsHole := e.Before != "" || f.nearHole() && e.Span.From > f.through
+		endsHole := e.Before != "" || f.nearHole() && e.Span.From > f.through && !carriesOn
 		return e.Span.From < f.through || endsHole
 	}
 

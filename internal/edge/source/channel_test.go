@@ -69,6 +69,22 @@ func TestNeitherARuleNorAPullWaitsForAllTheFeedsOfALargeCut(t *testing.T) {
 	}
 }
 
+func TestNothingIsLateOnAChannelThatOnlyACutWants(t *testing.T) {
+	story(t, func(f *farm) {
+		f.SetRule("read wind speed | alert if above 30")
+		f.route(edges...)
+		f.stream(0, 10)
+		f.stages["a"].SetWanted(state.Pins{nacelle: {f.span(0, 60)}}, 0)
+		for at := f.at(10); at < f.at(20); at += edgetest.Period {
+			time.Sleep(time.Duration(at + edgetest.Period - sample.Now()))
+			f.keep("c", edgetest.Batch(1, sample.Span{From: at, To: at + edgetest.Period}))
+		}
+		if late, _ := f.late(); late.Meets(f.span(11, 20)) {
+			f.t.Errorf("%v is late", late)
+		}
+	})
+}
+
 func TestAResendIsNotLate(t *testing.T) {
 	story(t, func(f *farm) {
 		f.stream(0, 10)
