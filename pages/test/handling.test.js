@@ -122,13 +122,13 @@ test("a provisional or withdrawn alert says so, and why", async () => {
   await tab.close();
 });
 
-test("600 gaps in a stream are two lines, with its real and declared rates", async () => {
+for (const reason of ["sequence_gap", "source_silent"]) test(`600 gaps in a stream are two lines, with its real and declared rates (${reason})`, async () => {
   await amend(/\/snapshot\?/, (picture) => {
     const at = (seconds) => new Date(Date.parse(hot.time) + seconds * 1000).toISOString().replace("Z", "000000Z");
     const kind = picture.kinds.find((k) => k.id === (hot.kind ?? 0));
     picture.missing = Array.from({ length: 600 }, (_, i) => ({
       stream: picture.trigger.inputs[0], count: 1, name: kind.name, after: at(i / 100), through: at((i + 1) / 100),
-      reason: "sequence_gap", detail: `The sensor's sequence numbers jump from ${3 * i} to ${3 * i + 3}.`,
+      reason, detail: `The sensor's sequence numbers jump from ${3 * i} to ${3 * i + 3}.`,
     }));
   });
   await amend(/\/catalog\?/, (catalog) => catalog.farms[0].turbines.forEach((turbine) => (turbine.hz = 300)));

@@ -11,6 +11,8 @@ import { catalogPath, kindOf, parse, plotPath, spanIn, turbineIn } from "./strea
 const few = 3;
 /** A stream with this many gaps may be arriving more slowly than the catalogue says. */
 const ragged = 10;
+/** What a slow sensor's gaps are called, on a protocol with sequence numbers and on one without. */
+const sourceReasons = ["sequence_gap", "source_silent"];
 
 /** A stream may lack several spans, and an entry stands for several streams. */
 function countStreams(missing: Missing[]): number {
@@ -99,7 +101,7 @@ function Rate({ picture: p, gaps, catalog }: { picture: Picture; gaps: Missing[]
 /** One stream speaks for each kind, since a rate is declared for the kind. */
 function Rates({ picture, missing }: { picture: Picture; missing: Missing[] }): VNode {
   const suspects = useMemo(() => {
-    const streams = byStream(missing.filter((m) => m.reason === "sequence_gap")).filter((gaps) => gaps.length >= ragged);
+    const streams = byStream(missing.filter((m) => sourceReasons.includes(m.reason))).filter((gaps) => gaps.length >= ragged);
     return [...Map.groupBy(streams, (gaps) => gaps[0].name).values()].map(([first]) => first);
   }, [missing]);
   const catalog = useLoad<Catalog>(suspects.length ? catalogPath(picture) : undefined).data;
