@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/state"
 )
 
@@ -18,6 +19,7 @@ const (
 
 // runCuts tells the source stages of the ledger's cuts at once, and the log what it must keep for them.
 func (e *Edge) runCuts(ctx context.Context) {
+	ctx = turns.Patiently(ctx)
 	pins := chans.Every(ctx, pinEvery)
 	var wanting state.Wanting
 	for {
@@ -29,16 +31,16 @@ func (e *Edge) runCuts(ctx context.Context) {
 			var cuts *state.State
 			var wanted state.Pins
 			e.Read(func(s *state.State) { cuts = s.OnlyCuts() })
-			e.background.Do(func() { wanted = wanting.Of(cuts) })
+			e.background.Do(ctx, func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+4*time.Since(began))
 		case <-pins:
-			e.pin()
+			e.pin(ctx)
 		}
 	}
 }
 
-func (e *Edge) pin() {
+func (e *Edge) pin(ctx context.Context) {
 	if !e.ledger.Ready() || e.table.Load() == nil {
 		return // Until the ledger has caught up, it may lack the cuts for what is on disk.
 	}
@@ -53,7 +55,7 @@ func (e *Edge) pin() {
 	})
 	samples := budget(e.opts.Settings.OutboxMB, defaultOutboxMB) * disks / min(2, max(1, disks)) / bytesPerSample
 	var pins state.Pins
-	e.background.Do(func() { pins = cuts.WantedWithin(samples) })
+	e.background.Do(ctx, func() { pins = cuts.WantedWithin(samples) })
 	pins.Join(others)
 	e.log.Pin(pins)
 }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
@@ -84,7 +84,7 @@ type Edge struct {
 	inspect    *mesh.Method[struct{}, inspection]
 	probe      *mesh.Method[records.Ask, []records.Probe]
 	refusals   *mesh.Method[int, []records.Refusal]
-	background chans.Turns
+	background *turns.Turns
 	asking     chan struct{} // Full while the logs are read for somebody's question.
 	control
 }
@@ -161,7 +161,7 @@ func Start(opts Options) (*Edge, error) {
 // wire makes the parts that samples and alerts pass through, in that order.
 func (e *Edge) wire(ctx context.Context) {
 	logger := e.opts.Log
-	e.background = make(chans.Turns, max(1, e.opts.Cores-1))
+	e.background = turns.New(max(1, e.opts.Cores-1))
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },

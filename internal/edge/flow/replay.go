@@ -33,7 +33,8 @@ func (s *stride) after(fetched []*series.Stretch) {
 }
 
 // fetch gets a span of each of some inputs. A stretch is nil if its span is empty, or it could not be had.
-func (r *Runner) fetch(get fetcher, spans []sample.Span) []*series.Stretch {
+// room bounds the calls that are under way.
+func (r *Runner) fetch(get fetcher, room chan struct{}, spans []sample.Span) []*series.Stretch {
 	fetched := make([]*series.Stretch, len(spans))
 	seen := r.seen.Load()
 	var calls sync.WaitGroup
@@ -41,9 +42,9 @@ func (r *Runner) fetch(get fetcher, spans []sample.Span) []*series.Stretch {
 		if spans[i].Empty() {
 			continue
 		}
-		r.fetches <- struct{}{}
+		room <- struct{}{}
 		calls.Go(func() {
-			defer func() { <-r.fetches }()
+			defer func() { <-room }()
 			if stretch, err := get(r.ctx, i, spans[i], seen); err == nil {
 				fetched[i] = &stretch
 			}
@@ -91,7 +92,7 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	tenures, get := t.tenures, r.fetcherOf(front)
 	t.mu.Unlock()
 
-	fetched := r.fetch(get, spans)
+	fetched := r.fetch(get, r.fetches, spans)
 	step.after(fetched)
 
 	t.mu.Lock()

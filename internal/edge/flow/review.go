@@ -165,7 +165,7 @@ func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
 	began, before := sample.Now(), v.done
 	r.reviews <- struct{}{}
 	defer func() { <-r.reviews }()
-	fetched := r.fetch(r.fetcherOf(v.run), spans)
+	fetched := r.fetch(r.fetcherOf(v.run), r.fetches, spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
 		if stretch != nil {

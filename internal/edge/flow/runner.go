@@ -63,7 +63,7 @@ type Runner struct {
 	// Rules that read much have a queue of their own, so that they delay only one another.
 	light, heavy *queue
 	// Each of these bounds some work that is under way.
-	fetches, reviews chan struct{}
+	fetches, sealFetches, reviews chan struct{}
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -84,7 +84,8 @@ type placement struct {
 func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
-		fetches: make(chan struct{}, 16), reviews: make(chan struct{}, 2), stirred: newTaskSet(), unsecured: newTaskSet(),
+		fetches: make(chan struct{}, 16), sealFetches: make(chan struct{}, 8), reviews: make(chan struct{}, 2),
+		stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
 	r.sealer = newSealer(r)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -106,11 +107,11 @@ func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalo
 	}
 	runs = map[sample.Group][]byte{}
 	get := func(ctx context.Context, i int, part sample.Span, seen uint64) (series.Stretch, error) {
-		return r.farm.Fetch(ctx, groups[i], part, false, seen)
+		return r.farm.Fetch(turns.Patiently(ctx), groups[i], part, false, seen)
 	}
 	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
 		part := sample.Span{From: span.From, To: min(span.To, span.From+step)}
-		for i, stretch := range r.fetch(get, slices.Repeat([]sample.Span{part}, len(groups))) {
+		for i, stretch := range r.fetch(get, r.sealFetches, slices.Repeat([]sample.Span{part}, len(groups))) {
 			if stretch == nil || stretch.Span.To < part.To {
 				return nil, false, false
 			}

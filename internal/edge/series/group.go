@@ -17,7 +17,12 @@ func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretc
 	if stretch, ok := readSteady(entries, shape, span, heard); ok {
 		return stretch
 	}
-	return gather(entries, shape).read(span, heard)
+	room := rooms.Get().(*room)
+	defer rooms.Put(room)
+	g := &group{shape: shape, spare: room.kept, columns: room.emptyColumns(shape.Sensors)}
+	g.addAll(entries)
+	room.keep(g.sensors)
+	return g.read(span, heard)
 }
 
 // Around returns the span whose entries bear on a span.
@@ -64,15 +69,20 @@ type group struct {
 
 	forgot  sample.Time // When forget last went through the sensors.
 	columns [][]sample.Point
+	spare   [][]logged // Buffers for its sensors' samples.
 }
 
 func gather(entries []log.Entry, shape Shape) *group {
 	g := &group{shape: shape}
-	for _, e := range distinct(entries, shape.Kind, func(*log.Entry) bool { return true }) {
+	g.addAll(entries)
+	return g
+}
+
+func (g *group) addAll(entries []log.Entry) {
+	for _, e := range distinct(entries, g.shape.Kind, func(*log.Entry) bool { return true }) {
 		g.add(e)
 	}
 	g.settle()
-	return g
 }
 
 // distinct returns one copy of each entry of a kind that passes a test, in order of arrival.
@@ -166,6 +176,9 @@ func (g *group) addReading(l logged) {
 func (g *group) sensor(index uint16) *sensor {
 	if g.sensors == nil {
 		g.sensors = make([]sensor, g.shape.Sensors)
+		for i := range min(len(g.sensors), len(g.spare)) {
+			g.sensors[i].kept = g.spare[i][:0]
+		}
 	}
 	if !g.shape.OnChange {
 		g.sensors[index].period = g.shape.Period

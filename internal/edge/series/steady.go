@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // steady is a chain of field entries in which there is nothing to decide: in their order of arrival,
@@ -139,39 +137,6 @@ func (s *steady) forget(t sample.Time) {
 		old++
 	}
 	s.entries = slices.Delete(s.entries, 0, old)
-}
-
-// room is the buffers of one read. Thousands of groups take turns with a few, which stay in the processor's cache.
-type room struct {
-	columns [][]sample.Point
-	packer  column.Packer
-	runs    []byte
-}
-
-var rooms = sync.Pool{New: func() any { return new(room) }}
-
-// emptyColumns returns one for each sensor.
-func (r *room) emptyColumns(sensors int) [][]sample.Point {
-	for len(r.columns) < sensors {
-		r.columns = append(r.columns, nil)
-	}
-	for i := range sensors {
-		r.columns[i] = r.columns[i][:0]
-	}
-	return r.columns[:sensors]
-}
-
-// pack makes runs. It numbers the samples that have no numbers, only so that they share runs.
-func (r *room) pack(kind sample.KindID, sensors [][]sample.Point) []byte {
-	for _, points := range sensors {
-		for i := range points {
-			if points[i].Incarnation >= sample.Stepped {
-				points[i].Seq = uint64(i)
-			}
-		}
-	}
-	r.runs = r.packer.Append(r.runs[:0], kind, sensors)
-	return append([]byte(nil), r.runs...)
 }
 
 func (s *steady) read(span sample.Span, heard bool) Stretch {

@@ -64,7 +64,7 @@ func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now
 		return false // It would hide the values that it lacks.
 	}
 	var section []byte
-	s.Background.Do(func() { section = series.Carry(had.Entries, c.shape, span.To) })
+	s.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
 	if section == nil {
 		return true
 	}

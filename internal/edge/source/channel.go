@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -279,6 +280,7 @@ func (s *Stages) runFeeds(ctx context.Context) {
 // a time, which leaves a processor for alerts. Every few it looks again for those that the link is waiting for.
 func (s *Stages) runRecordedFeeds(ctx context.Context) {
 	const few = 8
+	ctx = turns.Patiently(ctx)
 	for {
 		select {
 		case <-ctx.Done():
@@ -330,7 +332,7 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	began := sample.Now()
 	had := s.entries(ctx, c, sample.Span{From: began - habitFrom, To: sample.Forever}, true)
 	var feed *series.Feed
-	s.Background.Do(func() {
+	s.Background.Do(ctx, func() {
 		patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()
 		feed = series.NewFeed(c.shape, had.Entries, sample.Now()-patience)
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -17,11 +18,12 @@ import (
 var ErrNotYet = errors.New("the source stage has not got that far")
 
 type fetchRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Group sample.Group
-	Span  sample.Span
-	Heard bool
-	Seen  uint64
+	_       struct{} `cbor:",toarray"`
+	Group   sample.Group
+	Span    sample.Span
+	Heard   bool
+	Seen    uint64
+	Patient bool // It is for a snapshot, and not for an alert.
 }
 
 // Fetch returns a span of a group's channel, or as much of its start as the channel has brought, which may be none.
@@ -31,7 +33,7 @@ func (s *Stages) Fetch(ctx context.Context, g sample.Group, span sample.Span, he
 	if primary == "" {
 		return series.Stretch{}, ErrNotYet
 	}
-	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen})
+	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen, Patient: turns.IsPatient(ctx)})
 }
 
 func (s *Stages) primary(g sample.Group) string {
@@ -44,6 +46,9 @@ func (s *Stages) primary(g sample.Group) string {
 }
 
 func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.Stretch, error) {
+	if request.Patient {
+		ctx = turns.Patiently(ctx)
+	}
 	span := request.Span
 	s.mu.Lock()
 	c := s.channel(request.Group)
@@ -93,7 +98,7 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 		unheard = unhear(had, c.group.Kind, span)
 	}
 	var stretch series.Stretch
-	s.Background.Do(func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
+	s.Background.Do(ctx, func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
 	if c.shape.OnChange {
 		forget(&stretch, staleSpans(had, c.group.Kind, span))
 	}

@@ -49,7 +49,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		table, number := s.table, s.reports
 		s.mu.Unlock()
 		if table == nil || !s.Ledger.Led() {
-			unlisted := s.sift(nil)
+			unlisted := s.sift(ctx, nil)
 			for _, one := range unlisted {
 				late = keep.AddLate(late, one)
 			}
@@ -62,7 +62,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		for _, stray := range strays {
 			late = keep.AddLate(late, stray)
 		}
-		late = s.sift(late)
+		late = s.sift(ctx, late)
 		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Audited: audited, PlacedAt: table.PlacedAt}
 		heard := s.Keeper.Heard()
 		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
@@ -117,7 +117,7 @@ func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64
 
 // sift adds to a list the suspects that really change what their channels have brought.
 // That only saves work, so those that it has no time for are listed whole.
-func (s *Stages) sift(late []state.Late) []state.Late {
+func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 	s.mu.Lock()
 	suspects := s.suspects
 	s.suspects = nil
@@ -125,7 +125,7 @@ func (s *Stages) sift(late []state.Late) []state.Late {
 	if len(suspects) == 0 {
 		return late
 	}
-	s.Background.Do(func() {
+	s.Background.Do(ctx, func() {
 		began := time.Now()
 		for i := range suspects {
 			if i < mostSifted && time.Since(began) < siftFor {

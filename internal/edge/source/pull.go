@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/codec"
@@ -47,6 +48,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 }
 
 func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
+	ctx = turns.Patiently(ctx)
 	c, err := s.awaitSpan(ctx, request)
 	if err != nil {
 		return pullReply{}, err
@@ -72,7 +74,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
 	case len(taken.Runs) > smallPiece:
-		s.Background.Do(encode)
+		s.Background.Do(ctx, encode)
 	case len(taken.Runs) > 0:
 		encode()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -153,6 +154,7 @@ func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []reco
 
 // runRecording records the part of each new window that its channel had brought before the cut.
 func (s *Stages) runRecording(ctx context.Context) {
+	ctx = turns.Patiently(ctx)
 	for {
 		select {
 		case <-ctx.Done():

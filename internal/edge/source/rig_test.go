@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -57,7 +57,7 @@ func story(t *testing.T, play func(f *farm)) {
 		f.world = memnet.New(1)
 		for _, edge := range edges {
 			m := edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
-			stages := source.New(source.Options{Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Ledger: f, Unlisted: func([]state.Late) {}, Background: make(chans.Turns, 1)})
+			stages := source.New(source.Options{Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1)})
 			stages.SetReader(f)
 			m.Arrived = stages.Arrived
 			f.machines[edge], f.stages[edge] = m, stages

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
@@ -54,7 +55,8 @@ type Options struct {
 	Unlisted func([]state.Late)
 	// Background is for work on the past: reading, sifting and compressing. With a turn fewer
 	// than the machine has processors, live samples always find one, however much of that waits.
-	Background chans.Turns
+	// What is only for snapshots waits patiently, behind what alerts need.
+	Background *turns.Turns
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.

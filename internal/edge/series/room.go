@@ -1,0 +1,52 @@
+package series
+
+import (
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
+)
+
+// room is the buffers of one read. Thousands of groups take turns with a few, which stay in the processor's cache.
+type room struct {
+	columns [][]sample.Point
+	kept    [][]logged
+	packer  column.Packer
+	runs    []byte
+}
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+// emptyColumns returns one for each sensor.
+func (r *room) emptyColumns(sensors int) [][]sample.Point {
+	for len(r.columns) < sensors {
+		r.columns = append(r.columns, nil)
+	}
+	for i := range sensors {
+		r.columns[i] = r.columns[i][:0]
+	}
+	return r.columns[:sensors]
+}
+
+// pack makes runs. It numbers the samples that have no numbers, only so that they share runs.
+func (r *room) pack(kind sample.KindID, sensors [][]sample.Point) []byte {
+	for _, points := range sensors {
+		for i := range points {
+			if points[i].Incarnation >= sample.Stepped {
+				points[i].Seq = uint64(i)
+			}
+		}
+	}
+	r.runs = r.packer.Append(r.runs[:0], kind, sensors)
+	return append([]byte(nil), r.runs...)
+}
+
+// keep takes some sensors' buffers for the next read.
+func (r *room) keep(sensors []sensor) {
+	for i := range sensors {
+		if i == len(r.kept) {
+			r.kept = append(r.kept, nil)
+		}
+		r.kept[i] = sensors[i].kept
+	}
+}
