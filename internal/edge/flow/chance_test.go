@@ -48,7 +48,7 @@ func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), che
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rule := rulesOfChance[seed%uint64(len(rulesOfChance))]
-			story(t, rule, func(f *farm) {
+			storyOn(t, []string{"a", "b"}, rule, func(f *farm) {
 				c := &chance{farm: f, Rand: rand.New(rand.NewPCG(seed, 1)), rule: rule}
 				c.play(offer(c))
 				check(c)
@@ -68,7 +68,7 @@ func (c *chance) play(mishaps []func(now sample.Time)) {
 		mishaps = append(mishaps, pick(c, mishaps...))
 	}
 	pace := pick(c, sample.Time(2), 6, 12)
-	for now := sample.Time(1); now < eventful; now += c.upTo(pace) {
+	for now := sample.Time(1); now < eventful; now = (sample.Now()-c.t0)/second + c.upTo(pace) {
 		c.runUntil(now)
 		time.Sleep(time.Duration(c.IntN(1000)) * time.Millisecond)
 		pick(c, mishaps...)(now)
@@ -109,7 +109,7 @@ func (c *chance) tell(spans ...sample.Span) (text string) {
 func (c *chance) mishaps() []func(now sample.Time) {
 	return []func(sample.Time){
 		c.cutGatewayOff, c.cutGatewayOff, c.dropSamples, c.hideSamples, c.fillAHole, c.fillAHole, c.fillAHole, c.sendLateFault,
-		c.restartEdge, c.changeFaults, c.clearByHand, c.editLimit,
+		c.restartEdges, c.cutPower, c.moveWork, c.changeFaults, c.clearByHand, c.editLimit, c.showFalseAlert,
 	}
 }
 
@@ -214,13 +214,61 @@ func (c *chance) catchUpLedger() {
 	c.mu.Unlock()
 }
 
-func (c *chance) restartEdge(sample.Time) {
+func (c *chance) restartEdges(sample.Time) {
 	c.stop()
+	c.note("the edges restart")
+	c.startAfresh()
+}
+
+func (c *chance) startAfresh() {
 	c.mu.Lock()
 	c.proposed = nil // The ledger takes nothing from an edge's earlier process.
 	c.mu.Unlock()
 	c.start()
-	c.note("the edge restarts")
+}
+
+// cutPower loses the samples that were not yet on two disks. They never were.
+func (c *chance) cutPower(now sample.Time) {
+	c.stop()
+	c.mu.Lock()
+	unsafe := sample.Span{From: max(c.secured, c.t0), To: c.through}
+	for turbine, heat := range c.heat {
+		c.heat[turbine] = heat.Minus(sample.Spans{unsafe})
+	}
+	c.mu.Unlock()
+	c.note("the power goes, and with it the heat in %s", c.tell(unsafe))
+	c.runUntil(min(eventful, now+pick(c, sample.Time(1), 10, 70)))
+	c.startAfresh()
+}
+
+// moveWork takes an edge out of the view, or brings the one that is out back.
+func (c *chance) moveWork(sample.Time) {
+	if !c.Led() {
+		return
+	}
+	var change *state.ViewChange
+	c.Read(func(s *state.State) {
+		change = edgetest.NextView(s, pick(c, c.edges...), state.Member{Role: state.Down})
+		for _, edge := range s.View.With(state.Down) {
+			back := edgetest.Live(edge)
+			back.Since = sample.Now()
+			change = edgetest.NextView(s, edge, back)
+		}
+	})
+	c.Apply(state.Command{View: change})
+	c.note("a is %s, and b is %s", change.Edges["a"].Role, change.Edges["b"].Role)
+}
+
+// showFalseAlert is the work of an edge that was cut off from the rest.
+func (c *chance) showFalseAlert(now sample.Time) {
+	alerts := c.alerts()
+	if len(alerts) == 0 {
+		return
+	}
+	found := pick(c, alerts...).Finding()
+	found.Time, found.Ended, found.Without = c.at(max(0, now-c.upTo(60)))+period, 0, nil
+	c.Show([]state.Notice{{Finding: found, Alert: found.Alert(1, &records.Rule{ID: 1}, 0)}})
+	c.note("an alert of turbine %d at %v s is shown", found.Key.Turbine, (found.Time - c.t0).Seconds())
 }
 
 func (c *chance) changeFaults(sample.Time) {

@@ -182,3 +182,18 @@ func TestOfTheAlertsThatSplitEdgesShowedForOneLostEpisodeOnlyTheFirstStands(t *t
 		f.wantTime("the last cleared", alerts[3].Cleared, f.at(60)+period+clearsAfter)
 	})
 }
+
+func TestAnEditedRuleStopsWaitingForOlderInputOnceThatCanBeRead(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.lack(1, series.Hole{Span: f.span(10, 15), Reason: records.CopiesLost, Open: true})
+		f.heatUp(1, 25, 100)
+		f.runUntil(20)
+		f.SetRule("read nacelle temp | alert if above 75")
+		f.runUntil(30)
+		f.lack(1)
+		f.runUntil(60)
+		if alert := f.want(life{provisional, confirmed})[0]; len(alert.Without) > 0 {
+			f.t.Errorf("it was judged without %v", alert.Without)
+		}
+	})
+}

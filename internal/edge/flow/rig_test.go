@@ -12,6 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -28,18 +29,20 @@ const (
 	average = "read nacelle temp | group by farm | take average | alert if above 70"
 )
 
-// farm is a Farm with one edge and two turbines, and plays their source stages. Its times are in
+// farm is the Farm of each of its edges. It has two turbines, and plays their source stages. Its times are in
 // seconds since the rule was saved. A nacelle is at 20 degrees, and at 100 while it is heated.
 type farm struct {
 	*edgetest.Ledger
 	t  *testing.T
 	t0 sample.Time
 
-	runner *Runner
+	edges  []string
+	runner *Runner // The first edge's.
 	stop   func()
 
 	mu       sync.Mutex
 	through  sample.Time          // How far the channels have come.
+	secured  sample.Time          // How far an edge has been told that they are on two disks.
 	heat     map[int]sample.Spans // By turbine.
 	holes    map[int][]series.Hole
 	faults   faults
@@ -56,11 +59,13 @@ type faults struct {
 	lag time.Duration
 }
 
-// story runs a rule on a farm, under a clock of its own.
-func story(t *testing.T, rule string, play func(f *farm)) {
+// story runs a rule on a farm of one edge, under a clock of its own.
+func story(t *testing.T, rule string, play func(f *farm)) { storyOn(t, []string{"a"}, rule, play) }
+
+func storyOn(t *testing.T, edges []string, rule string, play func(f *farm)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &farm{
-			Ledger: edgetest.NewLedger(2, "a"), t: t, t0: sample.Now(), through: sample.Now(),
+			Ledger: edgetest.NewLedger(2, edges...), edges: edges, t: t, t0: sample.Now(), through: sample.Now(),
 			heat: map[int]sample.Spans{}, holes: map[int][]series.Hole{}, history: map[records.AlertID][]records.Standing{},
 		}
 		f.Changed = f.noteStandings
@@ -73,43 +78,54 @@ func story(t *testing.T, rule string, play func(f *farm)) {
 
 func (f *farm) start() {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	runner := NewRunner(ctx, "a", f)
+	var runners []*Runner
 	var work sync.WaitGroup
-	work.Go(runner.Run)
+	for _, edge := range f.edges {
+		runner := NewRunner(ctx, edge, f)
+		runners = append(runners, runner)
+		work.Go(runner.Run)
+	}
 	work.Go(func() {
-		var routedAt uint64
+		routedAt := make([]uint64, len(runners))
 		for beat := true; beat; beat = chans.Sleep(ctx, time.Duration(period)) {
-			routedAt = f.follow(runner, routedAt)
-			f.push(runner)
+			for i, runner := range runners {
+				routedAt[i] = f.follow(runner, routedAt[i])
+			}
+			f.push(runners)
 		}
 	})
-	f.runner = runner
+	f.runner = runners[0]
 	f.stop = func() {
 		cancel()
 		work.Wait()
-		runner.Wait()
+		for _, runner := range runners {
+			runner.Wait()
+		}
 	}
 }
 
 // follow brings the runner up to date with the ledger, and returns the index of its routing.
 func (f *farm) follow(runner *Runner, routedAt uint64) uint64 {
-	table := f.Table("a")
 	f.Read(func(s *state.State) {
-		if table.RoutingAt != routedAt {
-			runner.Place(s, table)
+		if s.RoutingAt != routedAt {
+			runner.Place(s, route.New(s, runner.self, edgetest.Live(runner.self).Boot, nil))
 		}
 		runner.Follow(s)
+		routedAt = s.RoutingAt
 	})
-	return table.RoutingAt
+	return routedAt
 }
 
-func (f *farm) push(runner *Runner) {
+func (f *farm) push(runners []*Runner) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	span := sample.Span{From: f.through, To: sample.Now()}
 	f.through = span.To
 	for turbine := 1; turbine <= 2 && !f.faults.noPushes; turbine++ {
-		runner.Push("a", source.Push{Group: nacelle(turbine), Stretch: f.stretch(turbine, span)})
+		push := source.Push{Group: nacelle(turbine), Stretch: f.stretch(turbine, span)}
+		for _, runner := range runners {
+			runner.Push(runner.placed.Load().table.LaneOf(push.Group).Primary, push)
+		}
 	}
 }
 
@@ -178,6 +194,7 @@ func (f *farm) Secure(ctx context.Context, _ string, _ uint64, _ []int, _ bool) 
 	if len(f.unlisted) > 0 {
 		return 0, errors.New("it has late samples to report first")
 	}
+	f.secured = f.through
 	return lateAt, nil
 }
 

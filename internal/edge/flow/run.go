@@ -168,10 +168,14 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	if hole.Reason == records.HoldFull || hole.Reason == records.OutboxFull {
 		r.unjudged = r.unjudged.Add(sample.Span{From: max(hole.Span.From, r.since), To: hole.Span.To + r.warmUp})
 	}
-	if hole.Open {
-		// One in the warm-up bears only on what follows it.
-		r.blind = r.blind.Add(sample.Span{From: max(hole.Span.From, r.since), To: max(hole.Span.To, r.since+1)})
+	if !hole.Open {
+		return
 	}
+	blind := hole.Span
+	if r.since > r.inForce { // What lies before since is an earlier run's to judge.
+		blind = sample.Span{From: max(blind.From, r.since), To: max(blind.To, r.since+1)}
+	}
+	r.blind = r.blind.Add(blind)
 }
 
 // advance works through the input as far as all of it has come. It returns the alerts that it raised,
