@@ -189,7 +189,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	if r.Silent() || len(members) > 1 { // A member can go missing between samples.
 		nextTick = (r.Span.From/tick + 1) * tick
 	}
-	var episode plan.Severity
+	var episode, wasMet plan.Severity
 	var before sample.Time
 	var first int // The episode's first alert.
 	end := func(t sample.Time) {
@@ -234,6 +234,9 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if onTick {
 			nextTick += tick
 		}
+		// A test that was already met at an edit or a clear waits for the tick.
+		isDue := met > wasMet || t-before > longestGap || t%tick == 0
+		wasMet = met
 		restarts = slices.DeleteFunc(restarts, func(at sample.Time) bool { return at == t })
 		waits := episode > 0 && (roll.waits(t) || merged.waits(t) && opened(gate, t) <= t-tick)
 
@@ -243,7 +246,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 				end(c.At)
 			}
 		}
-		if (met > episode || met > 0 && waits || r.hasNewCode(members, met, t)) && t > r.Since {
+		if (met > episode && isDue || met > 0 && waits || r.hasNewCode(members, met, t)) && t > r.Since {
 			roll = callRoll(members, t)
 			merged.raise(t)
 			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})

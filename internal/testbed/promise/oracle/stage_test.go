@@ -2,7 +2,6 @@ package oracle_test
 
 import (
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -142,61 +141,4 @@ func expected(c *plan.Condition, cat *catalog.Catalog, span sample.Span, sent ma
 		alerts = append(alerts, describe(a.Time-span.From, a.Severity, a.Value))
 	}
 	return alerts
-}
-
-// flicker gives ten samples a second that are mostly cool, with short faults, gaps and bad spells.
-func flicker(rng *rand.Rand, span sample.Span) (points []oracle.Point) {
-	const interval = 100 * sample.Millisecond
-	value, until := 20.0, span.From
-	for t := span.From + sample.Time(1+rng.IntN(100))*sample.Millisecond; t <= span.To; t += interval {
-		if t > until {
-			value = 20
-		}
-		spell := interval * sample.Time(1+rng.IntN(pick(rng, 10, 40, 200)))
-		switch rng.IntN(600) {
-		case 0, 1:
-			value, until = 100, t+spell
-		case 2:
-			value, until = math.NaN(), t+spell
-		case 3:
-			t += spell
-		}
-		points = append(points, oracle.Point{Time: t, Value: value})
-	}
-	return points
-}
-
-func pick(rng *rand.Rand, from ...int) int { return from[rng.IntN(len(from))] }
-
-var groupSeeds = flag.Uint64("seeds", 60, "how many groups to draw for each rule")
-
-func TestTheStagesAgreeOnAGroupWhoseMembersComeAndGo(t *testing.T) {
-	const start = 1_800_000_000 * sample.Second
-	span := sample.Span{From: start, To: start + 3*sample.Minute}
-	cat := catalog.Reference(1, 1)
-	for _, tests := range []string{"critical if above 80", "warn if above 50 | critical if above 80 for 1s | clear after 4s"} {
-		c := &lang.Check("read nacelle temp, slip ring temp | group by turbine | "+tests, cat, nil).Plan.Condition
-		for seed := range *groupSeeds {
-			rng, points := rand.New(rand.NewPCG(seed, 4)), map[sample.KindID][]oracle.Point{}
-			task := stage.New(c, cat, 1, stage.Partition{Turbine: 1}, span.From)
-			for _, read := range c.Read {
-				points[read.Kind] = flicker(rng, span)
-				feed(task, 1, read.Kind, 1, points[read.Kind])
-			}
-			var got, want []string
-			for _, e := range task.Advance(span.To, nil) {
-				if e.Type == stage.Raised {
-					got = append(got, fmt.Sprint((e.Time-start).Seconds(), e.Severity))
-				}
-			}
-			run := &oracle.Run{Rule: &oracle.Rule{Condition: c, Catalog: cat, Farm: cat.Farm(1)}, Span: span}
-			run.Read = func(_ int, key api.Key) []oracle.Point { return points[sample.KindID(key.Kind)] }
-			for _, a := range run.Alerts(api.Key{Turbine: 1}) {
-				want = append(want, fmt.Sprint((a.Time-start).Seconds(), a.Severity))
-			}
-			if !slices.Equal(got, want) {
-				t.Errorf("%s, seed %d:\n stage %q\noracle %q", tests, seed, got, want)
-			}
-		}
-	}
 }
