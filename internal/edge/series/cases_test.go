@@ -308,7 +308,7 @@ func TestAGapThatItsSourceHasGoneBeyondIsWaitedForOnlyBriefly(t *testing.T) {
 	}
 	send(41*second, 42*second)
 	expect(t, since(feed.Through()).Truncate(time.Second), 40*time.Second)
-	feed.Take(t0+44*second, true)
+	feed.Take(t0+42*second+500*ms, true)
 	expect(t, since(feed.Through()).Truncate(time.Second), 42*time.Second)
 }
 

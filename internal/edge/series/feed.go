@@ -16,6 +16,8 @@ const (
 	trail = 250 * sample.Millisecond
 	// giveUpAfter is how long past its patience a Feed waits for one sensor, while others report.
 	giveUpAfter = 3 * sample.Second
+	// fillsWithin is how soon a source that has gone beyond a gap sends what lies before, if that is of the same flush.
+	fillsWithin = 500 * sample.Millisecond
 	// mostAhead is how fast a source's clock can be without getting an offset.
 	mostAhead = 2 * sample.Second
 )
@@ -161,7 +163,7 @@ func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPa
 func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	var waited sample.Time
 	if goOn {
-		waited = now - leastPatience
+		waited = now - fillsWithin
 	}
 	to := f.whole(now, waited)
 	if goOn {
