@@ -105,13 +105,9 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 		return want, final
 	}
 	want.Ended, want.Unchecked = f.Ended, f.Unchecked
-	if have == nil || have.Ended == 0 || have.Ended == f.Ended {
-		return want, final
-	}
-	// An earlier run saw the episode end at another time.
-	unreached := have.Ended > t.front.done && f.Ended == 0
-	if unreached || t.outdated(t.bearsOn(have.Ended, have.Ended)) {
-		want.Ended, want.Unchecked = have.Ended, false
+	reopens := have != nil && have.Ended != 0 && f.Ended == 0
+	if reopens && (have.Ended > t.front.done || t.outdated(t.bearsOn(have.Ended, have.Ended))) {
+		want.Ended, want.Unchecked = have.Ended, false // The run that saw it end may yet prove right.
 		return want, false
 	}
 	return want, final
@@ -119,7 +115,7 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 
 // waiver returns how far the ledger has a task's alerts, once it has the difference that compare found.
 func (t *task) waiver() state.Waiver {
-	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind)}
+	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind).Union(t.reread)}
 	if t.front == nil {
 		return w
 	}

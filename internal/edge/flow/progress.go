@@ -144,7 +144,7 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 	if len(t.dirty) > 0 && now < t.reviewAt {
 		diff.hold(t.reviewAt)
 	}
-	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged) == 0 && t.reviewing.Empty() {
+	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged)+len(t.reread) == 0 && t.reviewing.Empty() {
 		t.front = nil
 	}
 }

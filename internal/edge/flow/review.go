@@ -206,6 +206,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	for _, f := range v.changed {
 		f.after = t.securings
 	}
+	t.reread, t.rereadAt = t.reread.Add(t.reviewing), t.securings
 	spoken := sample.Span{From: v.since, To: v.done}
 	t.blind = t.blind.Minus(sample.Spans{spoken}).Union(v.blind)
 	v.blind = nil

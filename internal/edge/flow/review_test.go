@@ -2,6 +2,7 @@ package flow
 
 import (
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -195,5 +196,41 @@ func TestAnEditedRuleStopsWaitingForOlderInputOnceThatCanBeRead(t *testing.T) {
 		if alert := f.want(life{provisional, confirmed})[0]; len(alert.Without) > 0 {
 			f.t.Errorf("it was judged without %v", alert.Without)
 		}
+	})
+}
+
+func TestAnEndThatAReviewHasMovedSurvivesARestartBeforeTheNextReview(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.cutOff(1, 20, 100)
+		f.runUntil(120)
+		f.lack(1, series.Hole{Span: f.span(30, 100), Reason: records.SourceSilent, Open: true})
+		f.list(1, 20, 30)
+		f.list(1, 104, 105)
+		f.runUntil(120)
+		time.Sleep(time.Duration(period + shortestRest/2))
+		f.inject(faults{noFetches: true})
+		f.runUntil(125)
+		f.restart()
+		f.inject(faults{})
+		f.runUntil(130)
+		f.wantTime("it cleared", f.want(life{confirmed})[0].Cleared, f.at(15)+period+clearsAfter)
+	})
+}
+
+func TestLateInputThatNeverReachedASecondDiskLeavesNoTrace(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		f.inject(faults{oneDisk: true})
+		f.heatUp(1, 20, 22)
+		f.list(1, 20, 22)
+		f.runUntil(105)
+		f.stop()
+		f.heat[1] = sample.Spans{f.span(10, 15)}
+		f.inject(faults{})
+		f.start()
+		f.runUntil(110)
+		f.wantTime("it cleared", f.want(life{confirmed})[0].Cleared, f.at(15)+period+clearsAfter)
 	})
 }

@@ -22,6 +22,9 @@ type securing struct {
 	// has asked, and answered is the highest of those that has been answered.
 	secured             sample.Time
 	securings, answered int
+	// reread is the late spans that reviews have read, and that no answer to a question after rereadAt has covered.
+	reread   sample.Spans
+	rereadAt int
 }
 
 // sourceOf is where an input's source stage runs.
@@ -168,5 +171,8 @@ func (t *task) answer(q *question) bool {
 	}
 	t.secured = max(t.secured, min(q.through, t.front.done))
 	t.answered = max(t.answered, q.number)
+	if q.number > t.rereadAt {
+		t.reread = nil
+	}
 	return len(t.front.changed) > 0
 }

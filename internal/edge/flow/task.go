@@ -149,7 +149,7 @@ func (t *task) follow(farm *state.State, table *route.Table) bool {
 		return false
 	}
 	// What the old source stage gave, and did not get onto two disks, may be gone.
-	t.dirty = t.dirty.Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
+	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
 	for i := range t.channels {
 		t.channels[i].early = nil
 	}
