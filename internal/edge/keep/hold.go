@@ -148,6 +148,10 @@ func reach(e *log.Entry) sample.Span {
 func (k *Keeper) Synced(log.Stamp) {
 	k.mu.Lock()
 	answers := k.settle(nil)
+	if k.nextSync != nil {
+		close(k.nextSync)
+		k.nextSync = nil
+	}
 	k.mu.Unlock()
 	k.answer(answers)
 }

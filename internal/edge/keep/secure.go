@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 var (
@@ -104,4 +105,23 @@ func (k *Keeper) awaitDisks(ctx context.Context, request secureRequest) error {
 		return errUnkept
 	}
 	return nil
+}
+
+// HurrySync returns nil if this edge's disk has a group's entries in a span, or has stalled.
+// Otherwise it asks for a sync at once, and returns a channel that is closed after the next one.
+func (k *Keeper) HurrySync(g sample.Group, span sample.Span) <-chan struct{} {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	synced := k.log.Synced()
+	lacks := slices.ContainsFunc(k.unsafe, func(h *held) bool {
+		return h.stamp > synced && h.turbine == g.Turbine && h.kinds.Has(g.Kind) && !h.span.Clip(span).Empty()
+	})
+	if !lacks || k.log.Stalled() {
+		return nil
+	}
+	if k.nextSync == nil {
+		k.nextSync = make(chan struct{})
+	}
+	k.log.Hurry()
+	return k.nextSync
 }

@@ -104,6 +104,22 @@ func TestAMarkerWaitsBehindQueuedDataForLongerThanHistoryLasts(t *testing.T) {
 	})
 }
 
+func TestAPieceLeavesOnlyOnceItsSamplesAreOnDisk(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 40)
+		f.raise()
+		f.stream(40, 44)
+		for _, m := range f.machines {
+			m.SyncTakes.Store(int64(time.Second))
+		}
+		f.runUntil(45)
+		f.send(44, 45)
+		f.wantNotYet(f.span(10, 45))
+		f.runUntil(48)
+		f.wantPiece(f.span(10, 45), 0, f.span(10, 45))
+	})
+}
+
 func TestWithoutItsMarkersAWindowIsOnlyAGap(t *testing.T) {
 	story(t, func(f *farm) {
 		f.stages["a"].SuppressMarkers(1, "", time.Hour)

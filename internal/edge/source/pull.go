@@ -112,7 +112,7 @@ func (s *Stages) awaitSpan(ctx context.Context, request pullRequest) (*channel, 
 	}
 }
 
-// awaited returns a group's channel and, unless that has brought the span, something to wait on.
+// awaited returns a group's channel and, unless that has brought the span and the disk has it, something to wait on.
 func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,7 +123,8 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 	s.hurry(c, request.Span.To)
 	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
 	if brought && s.seen >= request.Edition && c.reading == 0 && !s.stalled(c) {
-		return c, nil
+		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
+		return c, s.Keeper.HurrySync(c.group, request.Span)
 	}
 	if c.moved == nil {
 		c.moved = make(chan struct{})
