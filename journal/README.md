@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [sample-log](sample-log.md) | How can an acknowledgement mean two disks, at this rate? |
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [markers](markers.md) | How do markers decide what is in a snapshot? |
+| [true-reasons](true-reasons.md) | Why did records give stale or false reasons, and how is each revision checked? |
 | [reading-field-protocols](reading-field-protocols.md) | How are MQTT and line protocol samples read from the log? |
 | [ledger](ledger.md) | How does Raft survive a disk that forgets? |
 | [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |

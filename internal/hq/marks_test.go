@@ -362,6 +362,21 @@ func TestTheValueMustFollowUnlessTheAlertIsWithdrawn(t *testing.T) {
 	})
 }
 
+func TestAValueThatTheFarmCannotJudgeAgainDiffersForGood(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(meanRule), sample.Minute)
+		scope.Alert.Value, scope.Alert.Seals[0].Rebuilt = 99, true
+		scope.Alert.Rev++
+		f.raise(scope)
+		f.ship(1, r.pieces(scope, 1, always)...)
+		f.awaitVerdict(scope, records.Partial, 1, promptly)
+		if p := r.picture(r.any(), scope, 1); reasons(p) != "value_mismatch" || p.Missing[0].Open {
+			r.Errorf("the record lacks %+v", p.Missing)
+		}
+	})
+}
+
 func TestAFarmWithNoQuorumGetsARecordByTheDeadline(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		scope := r.alert(r.rule(meanRule), 1, 1, sample.Now()/sample.Second*sample.Second)

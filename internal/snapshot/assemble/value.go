@@ -53,10 +53,16 @@ func (d *deriver) checkValue(tested []stage.Reading) {
 	if math.IsNaN(nearest.Value) {
 		given = "give no value"
 	}
+	// A farm that has lost some of the input can't judge the alert again, although that input may be here.
+	isFinal := slices.ContainsFunc(a.Seals, func(seal records.Seal) bool { return seal.Rebuilt })
+	why := "The farm may be judging late samples, or still sending them."
+	if isFinal {
+		why = "The farm no longer had all of the rule's input when it judged the alert."
+	}
 	d.out.Missing = append(d.out.Missing, Missing{
 		StreamID: StreamID{a.Farm, len(d.cond.Steps), nearest.Key}, Streams: 1,
-		Span: sample.Span{From: a.Time, To: a.Time}, Reason: ValueMismatch, Open: true,
-		Detail: fmt.Sprintf("The alert's value is %v, but at its time the saved samples %s. The farm may be judging late samples, or still sending them.", a.Value, given),
+		Span: sample.Span{From: a.Time, To: a.Time}, Reason: ValueMismatch, Open: !isFinal,
+		Detail: fmt.Sprintf("The alert's value is %v, but at its time the saved samples %s. %s", a.Value, given, why),
 	})
 }
 

@@ -49,8 +49,7 @@ func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) stri
 	case "seal_mismatch":
 		return unless(m.Open && (len(faults) > 0 || a.hadLateInput(p)), "the rule had all its input on time")
 	case "value_mismatch":
-		given := p.Provenance.RecomputedValue
-		return unless(given != nil && *given != p.Alert.Value && (len(faults) > 0 || a.hadLateInput(p)), "it shows no other value that late input could give")
+		return unless(showsAnotherValue(p) && (len(faults) > 0 || a.hadLateInput(p)), "it shows no other value that late input could give")
 	}
 	return "no story causes that"
 }

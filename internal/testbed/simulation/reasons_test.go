@@ -58,6 +58,9 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return falseReason, unless(isZero(a.outboxMB), "that budget has room")
 	case "no_quorum":
 		return falseReason, unless(!a.hasQuorum(rec.Alert.Farm), "most of its farm's edges are running")
+	case "value_mismatch":
+		isUnjudged := a.unjudged[[2]int{rec.Alert.Farm, rec.Alert.Rule}].Meets(instant(sample.Time(rec.Alert.Time)))
+		return falseReason, unless(isUnjudged && !m.Open && showsAnotherValue(rec.Picture), "the farm could have judged it again")
 	case "cause_missing":
 		lacksRaw := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.After < m.Through })
 		return falseReason, unless(lacksRaw && stream.Step > 0, "no raw sample is missing before it")
@@ -84,6 +87,11 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return falseReason, "no sample of that span was ever acknowledged"
 	}
 	return falseReason, a.untrueOfTheSource(m.Reason, from, span)
+}
+
+func showsAnotherValue(p *api.Picture) bool {
+	given := p.Provenance.RecomputedValue
+	return given != nil && *given != p.Alert.Value
 }
 
 // declaresStep reports whether a span is listed because the sensor has two runs of samples there. The record must still have both.
