@@ -50,6 +50,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	if problem := e.ledger.Problem(); problem != "" {
 		out.Health.Problems = append(out.Health.Problems, problem)
 	}
+	out.Health.Problems = append(out.Health.Problems, e.aloneProblems()...)
 	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)
 	if mesh.WrongClock(e.mesh.Statuses(), e.name) {
 		out.Health.Problems = append(out.Health.Problems, "Its clock is more than 5 s from the other machines', so it is given no work. Set its clock.")
