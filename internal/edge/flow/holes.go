@@ -92,7 +92,8 @@ func (r *run) weigh(f *finding, all holes) {
 		var spans sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
-			if span.Empty() || onlySilence && !lost {
+			mayHaveBeenHeard := lost || hole.Reason == series.Unaccounted
+			if span.Empty() || onlySilence && !mayHaveBeenHeard {
 				continue
 			}
 			spans = spans.Add(span)

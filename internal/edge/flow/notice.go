@@ -108,6 +108,9 @@ func (t *task) notices(farm *state.State, led bool) (notices []state.Notice, mor
 		if isOver || isNew && (f.absent || !entry.Span.Has(f.Time) || f.Found+showAfter > now) {
 			continue
 		}
+		if isNew && !led && t.mayHaveBeenHeardElsewhere(f) {
+			continue
+		}
 		ended := t.endOf(f, led)
 		if ended != 0 && !t.mayShowEnd(ended, now) {
 			ended, more = 0, true
@@ -121,6 +124,12 @@ func (t *task) notices(farm *state.State, led bool) (notices []state.Notice, mor
 		notices = append(notices, state.Notice{Finding: found, Alert: found.Alert(farm.Farm, farm.Rules[line.At(f.Time)], line.DataFrom)})
 	}
 	return notices, more
+}
+
+// mayHaveBeenHeardElsewhere reports whether a silence is only that of a gateway which has since brought its backlog.
+// With no leader, it has most likely come from an edge that is out of reach.
+func (t *task) mayHaveBeenHeardElsewhere(f *finding) bool {
+	return t.condition().SilentAt(f.Severity) && t.front.heardLate >= f.Time
 }
 
 // endOf returns when an alert's fault had passed, or zero. Only the ledger can withdraw one that

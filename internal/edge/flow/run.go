@@ -22,6 +22,7 @@ type run struct {
 	readings           []prefix.Reading // By input, for those that are derived.
 	holes              holes
 	blind              sample.Spans
+	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
 	// unjudged is where it lacked input because a budget had run out, unless the ledger has that.
 	unjudged sample.Spans
 
@@ -137,7 +138,7 @@ func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
 	}
 	heard := stretch.Runs
 	if stretch.HeardApart {
-		heard = stretch.Heard
+		heard, r.heardLate = stretch.Heard, max(r.heardLate, span.To)
 	}
 	eachRun(heard, span, g.Turbine, r.stages.Hear)
 	for _, part := range deaf.Clip(span) {

@@ -33,3 +33,6 @@ func (k *Keeper) Heard() (heard sample.Spans) {
 	}
 	return heard
 }
+
+// Started returns since when this edge could have.
+func (k *Keeper) Started() sample.Time { return k.started }

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -95,7 +96,8 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	had := s.entries(ctx, c, span, heard)
 	var unheard []series.Hole
 	if heard {
-		unheard = unhear(had, c.group.Kind, span)
+		unheard = append(unhear(had, c.group.Kind, span), s.unaccounted(span)...)
+		slices.SortFunc(unheard, byStart)
 	}
 	var stretch series.Stretch
 	s.Background.Do(ctx, func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
@@ -146,6 +148,16 @@ func whyNoCopy(had *keep.Gathered) records.Reason {
 		return records.EdgesAway
 	}
 	return records.CopiesLost
+}
+
+// unaccounted returns, as holes, the times in which an edge that is away may have heard what the others did not.
+func (s *Stages) unaccounted(span sample.Span) (holes []series.Hole) {
+	s.Ledger.Read(func(farm *state.State) {
+		for _, part := range farm.Unaccounted(span) {
+			holes = append(holes, series.Hole{Span: part, Reason: series.Unaccounted, Open: true})
+		}
+	})
+	return holes
 }
 
 // staleSpans returns where a report-on-change group may have changed in entries that could not be read.

@@ -63,7 +63,7 @@ func (s *Stages) runReports(ctx context.Context) {
 			late = keep.AddLate(late, stray)
 		}
 		late = s.sift(ctx, late)
-		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Audited: audited, PlacedAt: table.PlacedAt}
+		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Started: s.Keeper.Started(), Audited: audited, PlacedAt: table.PlacedAt}
 		heard := s.Keeper.Heard()
 		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
 		try, cancel := context.WithTimeout(ctx, reportPatience)

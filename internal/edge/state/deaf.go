@@ -1,9 +1,21 @@
 package state
 
-import "github.com/windsnap/windsnap/internal/sample"
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
 
 // Pause is how long the ledger, or a log, must stand still for the farm to seem down. Every edge commits once a second.
 const Pause = 4 * sample.Second
+
+// Standstill is a time without a quorum, and the edges that have yet to say what they heard in it.
+// Gateways that stayed with one of those seem silent to the rest.
+type Standstill struct {
+	Span  sample.Span
+	Edges []string
+}
 
 // noteTime takes for deaf the time since the last command, if that is long or no edge has run through it.
 // What the logs show was heard in it is then taken out again (noteHeard).
@@ -13,6 +25,7 @@ func (a *applier) noteTime(c *Command) {
 		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
 		deaf := sample.Span{From: a.Now, To: a.now}
 		a.Deaf = recent.Add(deaf)
+		a.Standstills = append(a.Standstills, Standstill{deaf, slices.Sorted(maps.Keys(a.View.Edges))})
 		a.list(Late{Span: deaf, Deaf: true})
 		a.Changes.Routing = true
 	}
@@ -39,10 +52,46 @@ func (s *State) SeemsDeaf(spans sample.Spans, now sample.Time) sample.Spans {
 }
 
 // noteHeard takes an edge's word that it heard gateways in some spans, as it can without a quorum.
-func (a *applier) noteHeard(heard sample.Spans) {
-	for _, span := range a.SeemsDeaf(heard, a.Now) {
+func (a *applier) noteHeard(r *Report) {
+	a.wasListening(a.SeemsDeaf(r.Heard, a.Now))
+	// What is left may be only the moment in which gateways went from one edge to another.
+	a.wasListening(slices.DeleteFunc(slices.Clone(a.Deaf), func(span sample.Span) bool { return span.Len() > Pause || span.From < r.Started }))
+	if a.View.Works(r.Edge, r.As) {
+		a.noteAccounted(r.Edge)
+	}
+}
+
+func (a *applier) wasListening(spans sample.Spans) {
+	for _, span := range spans {
 		a.Deaf = a.Deaf.Minus(sample.Spans{span})
 		a.list(Late{Span: span, Deaf: true})
 		a.Changes.Routing = true
 	}
+}
+
+// noteAccounted notes that an edge has reported, and that all the others can read its log. Silences are then judged again.
+func (a *applier) noteAccounted(edge string) {
+	var open []Standstill
+	for _, still := range a.Standstills {
+		owing := slices.DeleteFunc(slices.Clone(still.Edges), func(other string) bool {
+			_, isMember := a.View.Edges[other]
+			return !isMember || other == edge && a.now >= still.Span.To
+		})
+		switch {
+		case still.Span.To < a.now-LateLimit:
+		case len(owing) > 0:
+			open = append(open, Standstill{still.Span, owing})
+		default:
+			a.list(Late{Span: still.Span, Deaf: true})
+		}
+	}
+	a.Standstills = open
+}
+
+// Unaccounted returns the parts of a span in which an edge that is away may have been the only one to hear a gateway.
+func (s *State) Unaccounted(span sample.Span) (spans sample.Spans) {
+	for _, still := range s.Standstills {
+		spans = spans.Add(still.Span.Clip(span))
+	}
+	return spans
 }

@@ -35,6 +35,8 @@ type Report struct {
 	Late []Late `cbor:",omitempty"`
 	// Heard is when entries kept coming into its log, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
+	// Started is when its process did.
+	Started sample.Time
 	// Audited holds if no lane has moved since PlacedAt.
 	Audited  Audited
 	PlacedAt uint64
@@ -60,7 +62,7 @@ func (s *State) LateAfter(index uint64) []Late {
 }
 
 func (a *applier) report(r *Report) {
-	a.noteHeard(r.Heard)
+	a.noteHeard(r)
 	if a.Config == nil {
 		return
 	}

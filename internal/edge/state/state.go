@@ -37,7 +37,8 @@ type State struct {
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
 	// Deaf is when the farm heard no gateway, and its ledger stood still. That is nobody's silence.
-	Deaf sample.Spans
+	Deaf        sample.Spans
+	Standstills []Standstill `cbor:",omitempty"`
 
 	View   View
 	Joined map[string]sample.Time // When each edge was first in a view.

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -124,5 +126,62 @@ func TestAlertsSoonGoOnWhenEveryEdgeIsAlone(t *testing.T) {
 	play(t, s, nil, func(r *run) {
 		completeAlerts(30)(r)
 		r.wantShownWithin(3 * second)
+	})
+}
+
+func TestLoneSurvivorNamesTheTurbinesThatItDoesNotHear(t *testing.T) {
+	for p, named := range map[protocol]bool{batch: false, line: true} {
+		t.Run(string(p), func(t *testing.T) {
+			s := small(rawLimit)
+			s.gateways = []habit{{protocol: p, components: components}}
+			withoutQuorum["one survivor"](s, 25*second)
+			play(t, s, func(r *run) {
+				r.at(25*second, func() {
+					fleet, err := r.groups[1].machines[2].api.Fleet(r.ctx)
+					r.check(err)
+					problems := strings.Join(fleet.Farms[0].Edges[2].Problems, " ")
+					if !strings.Contains(problems, "acknowledges nothing") || strings.Contains(problems, ": 1, 2, 3.") != named {
+						r.Errorf("its problems are %q", problems)
+					}
+				})
+			}, nil)
+		})
+	}
+}
+
+// Each edge alone has heard some gateways on time. The others get those batches only when they are sent again.
+func TestWhatOnlyAnEdgeThatIsDownHasHeardIsNoSilence(t *testing.T) {
+	for _, pair := range []int{1, 3} { // In one of these, the first edge comes back to the leader before it does to the other.
+		t.Run(fmt.Sprint(pair), func(t *testing.T) {
+			s := small(silent)
+			s.turbines = 6
+			s.part(5*second, 15*second)
+			s.add(fault{kind: isolate, at: 5 * second, length: 20 * second, farm: 1, machine: 1})
+			s.add(fault{kind: cutPair, at: 5 * second, length: 30 * second, farm: 1, machine: pair})
+			play(t, s, nil, func(r *run) {
+				for _, a := range r.listed {
+					if stands(a) || r.feeds.alerts[a.ID].vouched {
+						r.Errorf("%s stands, or was once confirmed", r.describe(a))
+					}
+				}
+			})
+		})
+	}
+}
+
+// The gateways leave the survivor for an edge that has returned, which has no quorum either.
+func TestGatewaysThatChangeEdgesWithoutAQuorum(t *testing.T) {
+	s := small(silent)
+	s.part(5*second, 50*second)
+	s.add(fault{kind: powerOff, at: 5 * second, length: 10 * second, farm: 1, machine: 1}, fault{kind: powerOff, at: 5 * second, length: 50 * second, farm: 1, machine: 2})
+	s.add(fault{kind: powerOff, at: 35 * second, length: 20 * second, farm: 1, machine: 3})
+	s.events = []sim.Event{{Type: sim.Reboot, Farm: 1, Turbine: 1, At: 30 * second, For: 13 * second}}
+	play(t, s, nil, func(r *run) {
+		standing(1)(r)
+		for _, a := range r.listed {
+			if h := r.feeds.alerts[a.ID]; a.Turbine != 1 && h.atFarm < r.origin+55*second {
+				r.Errorf("an edge that could not know showed %s", r.describe(a))
+			}
+		}
 	})
 }
