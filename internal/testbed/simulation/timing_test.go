@@ -96,6 +96,7 @@ func (f fault) disconnects(farm int) bool {
 }
 
 // checkShownInTime wants an alert at its farm within a second of its input, or two if one of the farm's edges has a fault.
+// Worse faults can put that off.
 func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	at, rule := sample.Time(alert.Time), a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text)
 	due := a.inputSent(rule, alert) + second + 4*sample.Time(a.sync+a.jitter)
@@ -112,8 +113,11 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if len(met) > 0 && a.outlastsItsSource(rule, alert) {
 		due += findingAnEdge
 	}
-	hasLimit := len(met) == 0 || len(met) == 1 && met[0].is(ofOneEdge...) && a.edges >= 3
-	if hasLimit && (h.atFarm == 0 || h.atFarm > due) {
+	isSimple := len(met) == 0 || len(met) == 1 && met[0].is(ofOneEdge...) && a.edges >= 3
+	if !isSimple {
+		due = a.dueAfterFaults(rule, alert, due)
+	}
+	if h.atFarm == 0 && due < sample.Now() || h.atFarm > due {
 		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
 	}
 }

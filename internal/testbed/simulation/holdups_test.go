@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+)
+
+// Promise 7 under several faults, stalls or a blackout: each may hold an alert up for a stated time, and nothing else may.
+
+// regrouping is how long a farm gets after an edge goes or returns, after a stall, and after its power is back.
+const regrouping = 3 * second
+
+// dueAfterFaults puts an alert's time limit off to the end of the hold-ups that it runs into.
+func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Time) sample.Time {
+	at := sample.Time(alert.Time)
+	grace := regrouping + 8*sample.Time(a.sync+a.jitter) // An election, a view and the alert's commit each wait for disks.
+	var holdUps sample.Spans
+	for _, span := range a.holdUps(rule, alert) {
+		holdUps = holdUps.Add(sample.Span{From: span.From, To: span.To + grace})
+	}
+	for _, span := range holdUps {
+		if span.From < due && span.To > at {
+			due = max(due, span.To)
+		}
+	}
+	return due
+}
+
+// holdUps returns the moments at which a farm's edges change, and the spans in which it can't raise an alert.
+func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
+	spans := a.allAway(alert.Farm)
+	var changes sample.Spans
+	for _, f := range a.faults {
+		if !f.troubles(alert.Farm) {
+			continue
+		}
+		lasts := a.spanOfFault(f)
+		changes = changes.Add(instant(lasts.From)).Add(instant(lasts.To))
+		if f.is(stallRule, stallChannels, starve, stutter) {
+			spans = spans.Add(lasts)
+		}
+	}
+	// With two edges away, the rest may lack input from before the last change, and can't know what other gateways send.
+	at := sample.Time(alert.Time)
+	read := sample.Span{From: at - a.lookBack(rule, alert), To: at + second}
+	if rule.AcrossTurbines() || rule.Silent() || changes.Meets(read) {
+		spans = spans.Union(a.severalAway(alert.Farm))
+	}
+	return spans.Union(changes)
+}
+
+func (r *run) spanOfFault(f fault) sample.Span {
+	return sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
+}
+
+// lookBack returns how much of the past an alert is raised from.
+func (a *audit) lookBack(rule *oracle.Rule, alert api.Alert) sample.Time {
+	if slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool { return s.kind.OnChange }) {
+		return sample.Hour
+	}
+	isPlainLimit := len(rule.Steps) == 0 && !slices.ContainsFunc(rule.Tests, func(t plan.Test) bool { return t.For > 0 })
+	if isPlainLimit {
+		return beat
+	}
+	return rule.WarmUp()
+}
+
+// severalAway returns when two of a farm's edges have faults, or one of a farm that has no third.
+func (r *run) severalAway(farm int) (several sample.Spans) {
+	var some sample.Spans
+	for _, f := range r.faults {
+		if f.farm != farm || !f.is(ofOneEdge...) {
+			continue
+		}
+		lasts := sample.Spans{r.spanOfFault(f)}
+		if r.edges < 3 {
+			some = some.Union(lasts)
+		}
+		several = several.Union(lasts.Minus(lasts.Minus(some)))
+		some = some.Union(lasts)
+	}
+	return several
+}
