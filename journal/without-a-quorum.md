@@ -44,6 +44,7 @@ An end can't raise an alert's revision, which only the ledger counts. So headqua
 Edges commit their notices within 200 ms of having a leader. That is before the link is up, so headquarters doesn't see the end undone by a revision that lacks it.
 
 Reviews share a goroutine with commits, which waited 3 s for a leader that wasn't there. A commit now gives up within 200 ms while there is none.
+A slow ledger did the same harm: with syncs of 1.2 s, an alert waited 3 s between its review and the feed. Reviews and the sifting of late samples now go on during a commit.
 
 ## Silence
 
@@ -53,7 +54,7 @@ The ledger's standstill counts as deaf, less what the logs show was heard. Gatew
 |---|---|---|
 | A blackout of 2 s raised `silent for 1s` on every turbine | A standstill under 4 s was never deaf | It is, if no process has run through it |
 | A missed alert (seed 120045) | Gateways took 0.7 s to go from one lone edge to another. Neither log had that, so every count began again | A remnant under 4 s is dropped if some edge ran through it |
-| Three invented alerts stood, confirmed (120041) | The only edge that had heard the gateways reported so before the others could read its log, and nothing looked again | The ledger notes who has yet to account for a standstill. Until they have, as live edges, a silence in it is provisional. It is then judged again |
+| Three invented alerts stood, confirmed (120041) | The only edge that had heard the gateways reported so before the others could read its log, and nothing looked again | The ledger notes who has yet to account for a standstill. Until they have, as live edges, a silence in it is provisional. It is then judged again, and so is any read of that time with an edge away |
 | A lone edge showed silences for gateways that had just come to it | Their backlog counts as heard at its arrival | Such a silence waits for a leader |
 
 Two fixes for the third row were dropped on paper. Keeping the whole standstill deaf until every edge has reported would misdate true alerts whenever one edge never returns.

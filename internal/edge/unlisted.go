@@ -6,8 +6,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// tellUnlisted has the tasks in reach judge late samples while the farm has no leader, so that a backlog's alerts
-// don't wait for one. Nothing depends on this message: the ledger lists the same spans once it can.
+// tellUnlisted has the tasks in reach judge late samples while the ledger is slow or has no leader, so that a backlog's alerts
+// don't wait for it. Nothing depends on this message: the ledger lists the same spans once it can.
 func (e *Edge) tellUnlisted(late []state.Late) {
 	if len(late) == 0 {
 		return

@@ -53,3 +53,19 @@ func Drain(c <-chan struct{}) {
 	default:
 	}
 }
+
+// Meanwhile returns what slow does. Until then it calls other at each interval, on the caller's goroutine.
+func Meanwhile(slow func() error, interval time.Duration, other func()) error {
+	done := make(chan error, 1)
+	go func() { done <- slow() }()
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-ticker.C:
+			other()
+		}
+	}
+}

@@ -16,6 +16,7 @@ const (
 	maxFindings = 20_000
 	// commitPatience bounds one try. What is still to be said is then worked out afresh.
 	commitPatience = 3 * time.Second
+	slowCommit     = 100 * time.Millisecond
 	retryAfter     = 50 * sample.Millisecond
 	// usualLag is how far a task may trail the clock, and still share its edge's waiver.
 	usualLag = 4 * sample.Second
@@ -64,9 +65,7 @@ func (r *Runner) tell(tasks []*task, waive bool) (waiting []*task, again sample.
 	if len(progress.Findings)+len(progress.Seals) == 0 && progress.Usual == nil || progress.As.Role != state.Live {
 		return waiting, heldUntil
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, commitPatience)
-	defer cancel()
-	err := r.farm.Commit(ctx, state.Command{Progress: progress})
+	err := r.commit(progress)
 	r.unanswered = err != nil
 	if len(waiting) == 0 {
 		return nil, 0
@@ -75,6 +74,31 @@ func (r *Runner) tell(tasks []*task, waive bool) (waiting []*task, again sample.
 		return waiting, sample.Now()
 	}
 	return waiting, cmp.Or(heldUntil, sample.Now()+retryAfter)
+}
+
+// commit keeps reviews going while it waits, so that their alerts don't wait for the ledger's disks.
+func (r *Runner) commit(progress *state.Progress) error {
+	ctx, cancel := context.WithTimeout(r.ctx, commitPatience)
+	defer cancel()
+	commit := func() error { return r.farm.Commit(ctx, state.Command{Progress: progress}) }
+	return chans.Meanwhile(commit, slowCommit, func() {
+		stirred := r.stirred.take()
+		for _, t := range stirred {
+			r.withTask(t, func(farm *state.State, _ *state.Task) { r.keepReviewing(t, farm) })
+		}
+		r.stirred.add(stirred...) // The ledger has yet to be told of them.
+	})
+}
+
+// withTask calls f while holding a task's mutex, unless the ledger has since placed the task anew.
+func (r *Runner) withTask(t *task, f func(farm *state.State, entry *state.Task)) {
+	r.farm.Read(func(farm *state.State) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if entry := farm.Tasks[t.slot]; !t.stopped && entry != nil && entry.OwnedAt == t.ownedAt {
+			f(farm, entry)
+		}
+	})
 }
 
 // survey compares tasks with the ledger, and starts and ends their reviews. It also returns those that differ.
@@ -95,15 +119,13 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	waivers := map[state.Slot]state.Waiver{}
 	pins := r.sealer.pins(waive)
 	for _, t := range tasks {
-		r.farm.Read(func(farm *state.State) {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			entry := farm.Tasks[t.slot]
-			if t.stopped || entry == nil || entry.OwnedAt != t.ownedAt {
-				return
-			}
+		r.withTask(t, func(farm *state.State, entry *state.Task) {
 			if entry.Owner != r.self || !farm.View.Works(r.self, progress.As) {
-				r.lookAsStandIn(t, farm)
+				// It runs here only while the farm has no leader, and its alerts go out as notices.
+				r.keepReviewing(t, farm)
+				if t.front != nil {
+					t.front.forgetHoles()
+				}
 				return
 			}
 			before, held := len(diff.findings), diff.heldUntil
@@ -149,13 +171,10 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 	}
 }
 
-// lookAsStandIn is look for a task that runs here only while the farm has no leader. Its alerts go out as notices.
-func (r *Runner) lookAsStandIn(t *task, farm *state.State) {
+// keepReviewing is the part of look that needs no word with the ledger.
+func (r *Runner) keepReviewing(t *task, farm *state.State) {
 	if t.reviewed != nil {
 		r.takeReview(t, farm)
-	}
-	if t.front != nil {
-		t.front.forgetHoles()
 	}
 	r.startReview(t, farm)
 }

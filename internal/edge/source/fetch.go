@@ -96,7 +96,7 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	had := s.entries(ctx, c, span, heard)
 	var unheard []series.Hole
 	if heard {
-		unheard = append(unhear(had, c.group.Kind, span), s.unaccounted(span)...)
+		unheard = append(unhear(had, c.group.Kind, span), s.heardElsewhere(had, span)...)
 		slices.SortFunc(unheard, byStart)
 	}
 	var stretch series.Stretch
@@ -150,13 +150,19 @@ func whyNoCopy(had *keep.Gathered) records.Reason {
 	return records.CopiesLost
 }
 
-// unaccounted returns, as holes, the times in which an edge that is away may have heard what the others did not.
-func (s *Stages) unaccounted(span sample.Span) (holes []series.Hole) {
-	s.Ledger.Read(func(farm *state.State) {
-		for _, part := range farm.Unaccounted(span) {
-			holes = append(holes, series.Hole{Span: part, Reason: series.Unaccounted, Open: true})
-		}
-	})
+// heardElsewhere returns, as holes, the times without a quorum in which an edge that is away may have heard what the others did not.
+func (s *Stages) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []series.Hole) {
+	var unaccounted, accounted sample.Spans
+	s.Ledger.Read(func(farm *state.State) { unaccounted, accounted = farm.HeardSingly(span) })
+	for _, part := range unaccounted {
+		holes = append(holes, series.Hole{Span: part, Reason: series.Unaccounted, Open: true})
+	}
+	if len(had.Away) == 0 {
+		return holes
+	}
+	for _, part := range accounted {
+		holes = append(holes, series.Hole{Span: part, Reason: records.EdgesAway, Open: true})
+	}
 	return holes
 }
 

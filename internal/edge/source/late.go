@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -21,6 +22,7 @@ const (
 	reportPause = 50 * time.Millisecond
 	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
 	reportPatience = 5 * time.Second
+	slowReport     = 500 * time.Millisecond
 	// One report sifts at most mostSifted suspects, and for siftFor. Rules must not wait for that.
 	mostSifted = 64
 	siftFor    = 20 * time.Millisecond
@@ -49,11 +51,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		table, number := s.table, s.reports
 		s.mu.Unlock()
 		if table == nil || !s.Ledger.Led() {
-			unlisted := s.sift(ctx, nil)
-			for _, one := range unlisted {
-				late = keep.AddLate(late, one)
-			}
-			s.Unlisted(unlisted)
+			late = s.siftUnlisted(ctx, late)
 			continue
 		}
 		var reported map[string]state.Audited
@@ -66,15 +64,36 @@ func (s *Stages) runReports(ctx context.Context) {
 		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Started: s.Keeper.Started(), Audited: audited, PlacedAt: table.PlacedAt}
 		heard := s.Keeper.Heard()
 		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
-		try, cancel := context.WithTimeout(ctx, reportPatience)
-		if s.Ledger.Commit(try, state.Command{Report: report}) == nil {
-			late = nil
-			s.noteReported(number)
-		} else {
-			s.Unlisted(late)
-		}
-		cancel()
+		late = s.commitReport(ctx, report, number)
 	}
+}
+
+// commitReport returns what is still to be reported. If the ledger is slow, tasks are told without it.
+func (s *Stages) commitReport(ctx context.Context, report *state.Report, number int) (late []state.Late) {
+	try, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	tellTasks := sync.OnceFunc(func() { s.Unlisted(report.Late) })
+	commit := func() error { return s.Ledger.Commit(try, state.Command{Report: report}) }
+	err := chans.Meanwhile(commit, slowReport, func() {
+		tellTasks()
+		late = s.siftUnlisted(ctx, late)
+	})
+	if err != nil {
+		tellTasks()
+		return append(late, report.Late...)
+	}
+	s.noteReported(number)
+	return late
+}
+
+// siftUnlisted is sift for when the ledger can't list late spans in time.
+func (s *Stages) siftUnlisted(ctx context.Context, late []state.Late) []state.Late {
+	unlisted := s.sift(ctx, nil)
+	s.Unlisted(unlisted)
+	for _, one := range unlisted {
+		late = keep.AddLate(late, one)
+	}
+	return late
 }
 
 // oweReport has the next report made soon, for a turbine's sake. The caller holds s.mu.

@@ -51,7 +51,7 @@ type Options struct {
 	Mesh   *mesh.Mesh
 	Keeper *keep.Keeper
 	Ledger Ledger
-	// Unlisted is given what comes late while there is no leader to list it.
+	// Unlisted is given what comes late while the ledger is slow to list it, or has no leader.
 	Unlisted func([]state.Late)
 	// Background is for work on the past: reading, sifting and compressing. With a turn fewer
 	// than the machine has processors, live samples always find one, however much of that waits.

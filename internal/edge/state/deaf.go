@@ -71,27 +71,31 @@ func (a *applier) wasListening(spans sample.Spans) {
 
 // noteAccounted notes that an edge has reported, and that all the others can read its log. Silences are then judged again.
 func (a *applier) noteAccounted(edge string) {
-	var open []Standstill
-	for _, still := range a.Standstills {
-		owing := slices.DeleteFunc(slices.Clone(still.Edges), func(other string) bool {
+	a.Standstills = slices.DeleteFunc(a.Standstills, func(still Standstill) bool { return still.Span.To < a.now-LateLimit })
+	for i := range a.Standstills {
+		still := &a.Standstills[i]
+		if len(still.Edges) == 0 {
+			continue
+		}
+		still.Edges = slices.DeleteFunc(still.Edges, func(other string) bool {
 			_, isMember := a.View.Edges[other]
 			return !isMember || other == edge && a.now >= still.Span.To
 		})
-		switch {
-		case still.Span.To < a.now-LateLimit:
-		case len(owing) > 0:
-			open = append(open, Standstill{still.Span, owing})
-		default:
+		if len(still.Edges) == 0 {
 			a.list(Late{Span: still.Span, Deaf: true})
 		}
 	}
-	a.Standstills = open
 }
 
-// Unaccounted returns the parts of a span in which an edge that is away may have been the only one to hear a gateway.
-func (s *State) Unaccounted(span sample.Span) (spans sample.Spans) {
+// HeardSingly returns the parts of a span in which only one edge's log may show that a gateway was heard.
+// Some edge has yet to account for the first, and all have for the second.
+func (s *State) HeardSingly(span sample.Span) (unaccounted, accounted sample.Spans) {
 	for _, still := range s.Standstills {
-		spans = spans.Add(still.Span.Clip(span))
+		if len(still.Edges) > 0 {
+			unaccounted = unaccounted.Add(still.Span.Clip(span))
+		} else {
+			accounted = accounted.Add(still.Span.Clip(span))
+		}
 	}
-	return spans
+	return unaccounted, accounted.Minus(s.Deaf)
 }

@@ -18,6 +18,7 @@ const regrouping = 3 * second
 func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Time) sample.Time {
 	at := sample.Time(alert.Time)
 	grace := regrouping + 8*sample.Time(a.sync+a.jitter) // An election, a view and the alert's commit each wait for disks.
+	due += a.clearsCommit(alert)
 	var holdUps sample.Spans
 	for _, span := range a.holdUps(rule, alert) {
 		holdUps = holdUps.Add(sample.Span{From: span.From, To: span.To + grace})
@@ -28,6 +29,20 @@ func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Ti
 		}
 	}
 	return due
+}
+
+// clearsCommit returns how long slow disks may have held up the clear by hand after which an alert was raised again.
+func (a *audit) clearsCommit(alert api.Alert) (took sample.Time) {
+	justBefore := sample.Span{From: sample.Time(alert.Time) - 2*second, To: sample.Time(alert.Time)}
+	followsAClear := slices.ContainsFunc(a.listed, func(x api.Alert) bool {
+		return x.ClearedBy == operator && x.Rule == alert.Rule && x.Key == alert.Key && justBefore.Has(sample.Time(x.Cleared))
+	})
+	for _, f := range a.troubles(alert.Farm, justBefore) {
+		if followsAClear && f.kind == slowDisk {
+			took = max(took, 4*f.longest())
+		}
+	}
+	return took
 }
 
 // holdUps returns the moments at which a farm's edges change, and the spans in which it can't raise an alert.

@@ -185,3 +185,16 @@ func TestGatewaysThatChangeEdgesWithoutAQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogsAlertsDoNotWaitForSlowDisks(t *testing.T) {
+	s := small(rawLimit)
+	for machine := 1; machine <= s.edges; machine++ {
+		s.add(fault{kind: slowDisk, at: 5 * second, length: 30 * second, farm: 1, machine: machine, value: 1.2})
+	}
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, Turbine: 1, At: 10 * second, For: 10 * second}}
+	s.trip(rawLimit, 1, 1, 12*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(1)(r)
+		r.wantShownWithin(10500 * milli) // The outage ends 8 s after the sample, and the gateway takes up to 1 s to connect.
+	})
+}
