@@ -15,7 +15,7 @@ type hearing []sample.Span
 func (h *hearing) note(e *log.Entry, stamp log.Stamp) {
 	at, n := sample.Time(stamp), len(*h)
 	switch {
-	case e.Flags&log.Carry != 0:
+	case e.Flags&(log.Carry|log.Void) != 0:
 	case n > 0 && at-(*h)[n-1].To < state.Pause:
 		(*h)[n-1].To = at
 	default:

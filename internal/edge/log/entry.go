@@ -34,6 +34,8 @@ const (
 	Unsent
 	// Recalled is a Batch that its gateway was asked for again. It does not say when its samples first arrived.
 	Recalled
+	// Void has no samples. It names Field entries whose samples have been logged again, at other times.
+	Void
 )
 
 // ID names an entry on every edge that holds it.

@@ -65,7 +65,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	if !e.Kinds.Has(g.shape.Kind) {
 		return false
 	}
-	if e.Flags&(log.Carry|log.Unsent) == 0 {
+	if e.Flags&(log.Carry|log.Unsent|log.Void) == 0 {
 		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
 		f.clock.note(e)
 	}
@@ -83,6 +83,11 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		return first <= f.through
 	}
 	f.readUnread()
+	if e.Flags&log.Void != 0 {
+		g.add(e)
+		f.holed = f.through // It may have left one.
+		return true
+	}
 	if e.Form == log.Batch {
 		g.add(e)
 		endsHole := e.Before != "" || f.nearHole() && e.Span.From > f.through && !carriesOn

@@ -64,6 +64,8 @@ type group struct {
 	batches batches
 	sensors []sensor // Nil until there is a field reading.
 	lives   lives
+	voided  map[log.ID]bool
+	emptied sample.Spans // Of the Void entries.
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
 
@@ -104,6 +106,8 @@ func distinct(entries []log.Entry, kind sample.KindID, test func(*log.Entry) boo
 func (g *group) add(e *log.Entry) {
 	switch {
 	case !e.Kinds.Has(g.shape.Kind):
+	case e.Flags&log.Void != 0:
+		g.addVoid(e)
 	case e.Form == log.Batch:
 		b := batchOf(e, g.shape.Kind)
 		g.batches = append(g.batches, b)
@@ -165,6 +169,8 @@ func (g *group) addReading(l logged) {
 	case l.Mode == Replay:
 		g.lives.of(l.Gateway).replays.add(l.Farm())
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
+	case l.IsSample() && g.voided[l.entry]:
+		g.sensor(l.Sensor)
 	case l.IsSample():
 		s := g.sensor(l.Sensor)
 		s.kept = append(s.kept, l)
@@ -269,7 +275,7 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 		}
 		g.columns[i] = points
 	}
-	return g.columns, holesOf(gaps, g.shape.Sensors)
+	return g.columns, g.markEmptied(holesOf(gaps, g.shape.Sensors))
 }
 
 // dropRestatedByBatches ends a field value wherever a batch source speaks for the kind, and restates for itself.

@@ -65,7 +65,7 @@ func TestEverySampleIsServedAtItsTime(t *testing.T) {
 		sent := map[Reading]bool{}
 		for _, e := range d.entries {
 			only := e.Only(sample.KindsOf(kind))
-			if e.Form == log.Batch || len(only.Data) == 0 {
+			if e.Form == log.Batch || len(only.Data) == 0 || d.voided[e.ID] {
 				continue
 			}
 			for r := range Readings(log.SectionBody(only.Data)) {
@@ -123,6 +123,9 @@ func TestPartsEqualTheWhole(t *testing.T) {
 
 func TestACarryStandsInForWhatCameBefore(t *testing.T) {
 	forStories(t, func(t *testing.T, d *drawer) {
+		if d.voided != nil {
+			t.Skip("a void is late, which brings a new carry")
+		}
 		carried := story{shape: d.shape}
 		for _, e := range d.entries {
 			carried.entries = append(carried.entries, e)

@@ -72,6 +72,8 @@ const (
 	Released
 	// Lost is a Doubt for a message that is known to be lost. It is about the value in force at its time, whenever that arrived, and no Replay voids it.
 	Lost
+	// Void takes back the kind's samples in another entry, which a Correction has logged again. It is only in entries that are flagged so.
+	Void
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

@@ -38,5 +38,7 @@ type Hole struct {
 	Span   sample.Span
 	Reason records.Reason
 	Open   bool // They may yet come: the source has not said that it has none.
-	Some   bool // Other sensors of the group have samples in it.
+	// Some says that other sensors of the group have samples in it, or that samples have been moved out of it.
+	// Either way it is recorded as it is, in place of what was recorded before.
+	Some bool
 }

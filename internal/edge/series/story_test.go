@@ -101,7 +101,7 @@ func found(entries []log.Entry, span sample.Span) []log.Entry {
 	var out []log.Entry
 	for i, e := range entries {
 		superseded := i < carryAt && e.Span.To <= carry.Span.To
-		inForce := e.Flags != 0 && e.Span.To <= span.From && !superseded
+		inForce := e.Flags&(log.Changes|log.Carry) != 0 && e.Span.To <= span.From && !superseded
 		explains := next != nil && e.Form == log.Batch && e.Span.From == next.Span.From
 		if !e.Span.Clip(span).Empty() || span.Has(e.Arrived) || inForce || explains {
 			out = append(out, e)
@@ -188,6 +188,7 @@ const storyLength = 60 * second
 type drawer struct {
 	*rand.Rand
 	story
+	voided map[log.ID]bool
 }
 
 func pick[T any](d *drawer, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -226,8 +227,29 @@ func draw(seed uint64) *drawer {
 			d.add(e.Arrived-t0+d.upTo(12*second), e)
 		}
 	}
+	if seed%3 == 0 {
+		d.drawVoids()
+	}
 	slices.SortStableFunc(d.entries, func(a, b log.Entry) int { return int(a.Arrived - b.Arrived) })
 	return d
+}
+
+// drawVoids takes back some entries, a few of them before they arrive.
+func (d *drawer) drawVoids() {
+	d.voided = map[log.ID]bool{}
+	for _, e := range slices.Clone(d.entries) {
+		if e.Form != log.Field || !d.oneIn(20) {
+			continue
+		}
+		arrived := e.Arrived + d.upTo(10*second) - second
+		void := log.Entry{Form: log.Field, Flags: log.Void | e.Flags, Span: e.Span}
+		void.Data = log.AppendSection(nil, kind, AppendReadings(nil, []Reading{voidOf(e.ID)}))
+		if d.shape.OnChange {
+			void.Flags, void.Span.To = log.Void|log.Changes, max(e.Span.To, arrived+2*mostAhead)
+		}
+		d.add(arrived-t0, void)
+		d.voided[e.ID] = true
+	}
 }
 
 func (d *drawer) drawPeriodic() {

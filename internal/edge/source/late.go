@@ -147,7 +147,8 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 	s.Background.Do(ctx, func() {
 		began := time.Now()
 		for i := range suspects {
-			if i < mostSifted && time.Since(began) < siftFor {
+			voids := suspects[i].entry.Flags&log.Void != 0 // What it voids may be on other edges.
+			if !voids && i < mostSifted && time.Since(began) < siftFor {
 				late = s.siftOne(late, &suspects[i])
 			} else {
 				late = s.addUnsifted(late, &suspects[i])

@@ -46,6 +46,9 @@ func (s *Stages) takeListed(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen = index
+	for i := range listed {
+		s.suspectDates(&listed[i])
+	}
 	s.takeWanted()
 	for _, t := range s.turbines {
 		for _, c := range t.byKind {

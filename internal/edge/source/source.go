@@ -79,6 +79,7 @@ type Stages struct {
 	arrived  time.Time // When an entry last did.
 	hearing  hearing
 	suspects []suspect
+	misdated map[int]*misdated // By turbine.
 	// owed has the turbines of which the ledger may not list all that is late, and the number of the report that will.
 	// Turbine 0 stands for all. reports counts those begun. reported is closed when one after lastReported has been committed.
 	owed                  map[int]int
@@ -106,6 +107,7 @@ func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
 		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
+		misdated: map[int]*misdated{},
 		encoding: signal(), starting: signal(), startingRecorded: signal(), recording: signal(), suspected: signal(), listed: signal(),
 	}
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
@@ -218,7 +220,7 @@ func (s *Stages) channels(test func(*channel) bool) (list []*channel) {
 func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	for _, run := range []func(context.Context){s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries} {
+	for _, run := range []func(context.Context){s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating} {
 		work.Go(func() { run(ctx) })
 	}
 	beats := chans.Every(ctx, mesh.Beat)

@@ -68,6 +68,48 @@ func LastClock(clocks []Clock, sensor SensorID, t sample.Time) *Clock {
 	return nil
 }
 
+// IsFast reports whether the clock has been measured to be ahead.
+func (c *Clock) IsFast() bool { return !c.ForAll() && c.Offset < 0 }
+
+// FastKinds returns the kinds of the sensors whose clocks are fast now.
+func FastKinds(clocks []Clock) sample.Kinds {
+	var kinds []sample.KindID
+	fast := map[SensorID]bool{}
+	for _, c := range clocks {
+		if c.ForAll() {
+			clear(fast)
+		}
+		for _, sensor := range c.Sensors {
+			fast[sensor] = c.IsFast()
+		}
+	}
+	for sensor, isFast := range fast {
+		if kind, _ := sensor.Split(); isFast {
+			kinds = append(kinds, kind)
+		}
+	}
+	return sample.KindsOf(kinds...)
+}
+
+// FastSince returns from when a sensor's samples may have arrived from the fast clock that it has now, or sample.Forever.
+func FastSince(clocks []Clock, sensor SensorID) sample.Time {
+	const longestBacklog = sample.Hour // Of arrivals that show nothing.
+	// A backlog that comes out of order has samples that seem on time. The clock then seems right, but not for long.
+	const briefly = 10 * sample.Second
+	since, seen := sample.Forever, sample.Forever
+	for _, c := range slices.Backward(clocks) {
+		switch {
+		case !c.Has(sensor):
+		case c.IsFast():
+			since, seen = min(since, c.At-longestBacklog), c.At
+		case !c.ForAll() && seen-c.At < briefly:
+		default:
+			return max(since, c.At)
+		}
+	}
+	return since
+}
+
 // AddClock returns a turbine's clocks with one more, and doesn't change the list that it is given.
 // When two edges have measured one error, the first wins.
 func AddClock(clocks []Clock, c Clock) []Clock {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -232,4 +233,28 @@ func TestLateChangeAtAnotherFarm(t *testing.T) {
 			r.Errorf("the revisions are %+v", revisions)
 		}
 	})
+}
+
+// The clock steps while its gateway is cut off. Only the backlog's last samples show how far.
+func TestFastClockIsFirstSeenInABacklog(t *testing.T) {
+	for _, c := range []struct {
+		protocol
+		ahead float64
+		order
+	}{{line, 8, oldestFirst}, {mqttJSON, 3600, oldestFirst}, {sparkplug, 8, newestFirst}, {line, 3600, anyOrder}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := small(rawLimit)
+			s.turbines = 1
+			s.gateways = []habit{{protocol: c.protocol, components: slices.Clone(components), every: 500 * milli, backlog: c.order}}
+			s.befall(0, sim.Outage, 5*second, 100*second, 0)
+			s.befall(0, sim.Clock, 10*second, 0, c.ahead)
+			s.trip(rawLimit, 1, 1, 50*second)
+			play(t, s, nil, func(r *run) {
+				completeAlerts(1)(r)
+				if late := sample.Time(r.alerts[0].Time) - r.origin - 50*second; late > clockTolerance+beat {
+					r.Errorf("%s is dated %v s late", r.describe(r.alerts[0]), late.Seconds())
+				}
+			})
+		})
+	}
 }

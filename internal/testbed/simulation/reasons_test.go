@@ -34,9 +34,26 @@ func (a *audit) checkReasons(rec *record) {
 }
 
 // canSurprise reports whether a sensor may have a late sample whose absence nothing could have shown:
-// a change on a field protocol, or a second run over the same times.
+// a change on a field protocol, a second run over the same times, or the proof that a backlog's clock is fast.
 func (s *sensor) canSurprise() bool {
-	return s.kind.OnChange && s.gateway.protocol != batch || len(s.overlaps) > 0
+	return s.kind.OnChange && s.gateway.protocol != batch || len(s.overlaps) > 0 || len(s.misdated()) > 0
+}
+
+// misdated returns the farm times that its samples may have had, or have, if they came late from a fast clock that the farm had not yet measured.
+func (s *sensor) misdated() (spans sample.Spans) {
+	for _, x := range s.readings {
+		if x.early == 0 {
+			continue
+		}
+		if x.acked != 0 && x.acked <= x.taken+s.gateway.every+second && len(spans) == 0 {
+			return nil
+		}
+		if x.acked == 0 || x.acked <= x.taken+s.gateway.every+second {
+			continue
+		}
+		spans = spans.Add(sample.Span{From: x.earliest(), To: x.acked + clockTolerance})
+	}
+	return spans
 }
 
 func streamsOf(m api.Missing) (streams []api.Stream) {

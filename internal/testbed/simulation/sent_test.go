@@ -189,13 +189,13 @@ func (l *sentLog) noteFlushed(g *gateway, through sample.Time) {
 	}
 }
 
-// steppedOver reports whether some clock has stepped back into an alert's window. Nothing could have shown that
+// steppedOver reports whether some clock has stepped back into an alert's window, or an offset has. Nothing could have shown that
 // those samples were to come, and the revision that adds them declares the step, as a partial record.
 func (l *sentLog) steppedOver(alert api.Alert) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.sensors {
-		if s.overlaps.Meets(window(alert)) {
+		if s.overlaps.Union(s.misdated()).Meets(window(alert)) {
 			return true
 		}
 	}

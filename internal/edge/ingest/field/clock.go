@@ -128,6 +128,10 @@ func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Tim
 	if ahead.To <= arrived+tolerance && ahead.To >= arrived-tolerance {
 		c.Offset = 0 // An admin had corrected a slow clock, which has since been put right.
 	}
+	// In a backlog that comes newest first, older samples show less of an error that is known.
+	if last := records.LastClock(clocks, sensor, sample.Forever); last != nil && last.IsFast() && last.Offset < c.Offset && c.Offset < last.Offset/2 {
+		c.Offset = last.Offset
+	}
 	// Sensors that share a clock keep their order if they share an offset.
 	if i := slices.IndexFunc(clocks, func(other records.Clock) bool { return other.Agrees(c.Offset) }); i >= 0 && c.Offset != 0 {
 		c.Offset = clocks[i].Offset

@@ -128,10 +128,13 @@ func (l *Log) Entries(turbine int) []log.Entry {
 
 // Read returns what the farm would serve of a group in a span.
 func (l *Log) Read(turbine int, kind sample.KindID, span sample.Span) series.Stretch {
+	return series.Read(l.Entries(turbine), l.shape(turbine, kind), span, false)
+}
+
+func (l *Log) shape(turbine int, kind sample.KindID) series.Shape {
 	cat := l.Catalog()
 	hz := cat.Hz(cat.Farm(1).Turbine(turbine), kind)
-	shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: cat.Kinds[kind].OnChange, Period: sample.Time(float64(sample.Second) / hz)}
-	return series.Read(l.Entries(turbine), shape, span, false)
+	return series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: cat.Kinds[kind].OnChange, Period: sample.Time(float64(sample.Second) / hz)}
 }
 
 // Points returns one sensor's samples in rising time, as far as the entries' spans go.
@@ -164,4 +167,26 @@ func (l *Log) Await(turbine int, kind sample.KindID, sensor, n int) []sample.Poi
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
+}
+
+// Redate does what a source stage would for a turbine's misdated samples in a span, and returns how many entries it logged.
+func (l *Log) Redate(turbine int, span sample.Span) int {
+	clocks := l.Clocks(turbine)
+	correction := series.Correction{Within: span, Now: sample.Now(), FastSince: func(kind sample.KindID, index uint16) sample.Time {
+		return records.FastSince(clocks, records.SensorOf(kind, index))
+	}}
+	for _, onChange := range []bool{false, true} {
+		for kind := range records.FastKinds(clocks).All() {
+			if shape := l.shape(turbine, kind); shape.OnChange == onChange {
+				correction.Add(l.Entries(turbine), shape)
+			}
+		}
+	}
+	copies, voids := correction.Entries()
+	for _, e := range slices.Concat(copies, voids) {
+		if err := l.Add(l.t.Context(), "", e, func() {}); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	return len(copies) + len(voids)
 }

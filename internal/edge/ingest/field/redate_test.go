@@ -1,0 +1,144 @@
+package field_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// redate puts the turbine's times right, and checks that once is enough.
+func (s *site) redate() {
+	s.Helper()
+	always := sample.Span{To: sample.Forever}
+	s.farm.Redate(1, always)
+	if n := s.farm.Redate(1, always); n > 0 {
+		s.Errorf("a second look logged %d entries", n)
+	}
+}
+
+// expectNearTrueTimes wants so many samples, in the order in which they were taken, each within some seconds of that time.
+func (s *site) expectNearTrueTimes(kind sample.KindID, count int, within float64) {
+	s.Helper()
+	points := s.samples(kind)
+	if len(points) != count {
+		s.Errorf("%d samples, want %d", len(points), count)
+	}
+	for i, p := range points {
+		if got := (p.Time - s.start).Seconds(); math.Abs(got-p.Value) > within+0.001 || i > 0 && p.Value <= points[i-1].Value {
+			s.Fatalf("the sample of %v s is at %v s, with an offset of %v s", p.Value, got, p.Offset.Seconds())
+		}
+	}
+}
+
+// buffer returns a message for each second of some time in which the gateway is cut off.
+func (s *site) buffer(d time.Duration, ahead sample.Time) [][]reading {
+	var backlog []reading
+	s.every(d, func(now sample.Time, value float64) { backlog = append(backlog, at(oil, now+ahead, value)) })
+	return slices.Collect(slices.Chunk(backlog, 10))
+}
+
+func (s *site) drain(backlog [][]reading) {
+	for _, message := range backlog {
+		s.keep(message...)
+	}
+}
+
+func TestAFastClockThatIsFirstSeenInABacklog(t *testing.T) {
+	orders := map[string]func([][]reading){
+		"oldest first": func([][]reading) {},
+		"on time, just after the newest": func(list [][]reading) {
+			n := len(list)
+			list[0], list[1], list[n-1], list[n-8] = list[n-1], list[n-8], list[0], list[1]
+		},
+		"newest first": slices.Reverse[[][]reading],
+		"any order": func(list [][]reading) {
+			rand.New(rand.NewPCG(1, 2)).Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		},
+	}
+	for name, order := range orders {
+		for _, ahead := range []sample.Time{8 * second, sample.Hour} {
+			t.Run(fmt.Sprint(name, " ", time.Duration(ahead)), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.steady(20*time.Second, 0)
+					backlog := slices.Concat(s.buffer(20*time.Second, 0), s.buffer(30*time.Second, ahead))
+					time.Sleep(3 * time.Second) // It reads nothing.
+					backlog = append(backlog, s.buffer(200*time.Second, ahead)...)
+					order(backlog)
+					s.drain(backlog)
+					s.steady(2*time.Second, ahead)
+					s.redate()
+					s.expectNearTrueTimes(oil, 2720, 2)
+				})
+			})
+		}
+	}
+}
+
+func TestChangesAndSignsOfLifeMoveWithTheirBacklog(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(oil, s.start, 0))
+		backlog := s.buffer(time.Minute, sample.Hour)
+		for _, n := range []int{10, 40} {
+			backlog[n] = append(backlog[n], at(inlet, s.start+sample.Hour+sample.Time(n)*second, float64(n)))
+		}
+		s.drain(backlog)
+		s.steady(2*time.Second, sample.Hour)
+		s.redate()
+		s.expectNearTrueTimes(inlet, 2, 2)
+		s.expectHeld(inlet, "[10 10 40 40]", 15, 35, 45, 61)
+	})
+}
+
+func TestAResendCountsOnceThoughTwoEdgesMeasuredItsClock(t *testing.T) {
+	for _, ahead := range []sample.Time{8 * second, sample.Hour} {
+		for _, away := range []time.Duration{300 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint(time.Duration(ahead), away), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.farm.NoQuorum.Store(true)
+					s.steady(20*time.Second, ahead)
+					unanswered := []reading{at(oil, sample.Now()+ahead, 20)}
+					backlog := s.buffer(away, ahead)
+					s.edge = 1
+					s.keep(unanswered...)
+					s.drain(backlog)
+					s.steady(20*time.Second, ahead)
+					s.farm.NoQuorum.Store(false)
+					s.steady(6*time.Second, ahead)
+					s.redate()
+					s.expectNearTrueTimes(oil, 460+int(away/(100*time.Millisecond)), 2)
+				})
+			})
+		}
+	}
+}
+
+func TestWhatWasHeardLiveIsNotMoved(t *testing.T) {
+	for name, errors := range map[string][]sample.Time{
+		"steps":     {0, 8 * second, sample.Hour},
+		"put right": {8 * second, 0, 8 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				for _, ahead := range errors {
+					s.steady(20*time.Second, ahead)
+				}
+				s.redate()
+				s.expectTrueTimes(oil, 600)
+			})
+		})
+	}
+	t.Run("a drift", func(t *testing.T) {
+		withSite(t, func(s *site) {
+			s.steady(20*time.Second, 1900*ms)
+			s.steady(20*time.Second, 2100*ms)
+			if n := s.farm.Redate(1, sample.Span{To: sample.Forever}); n > 0 {
+				s.Errorf("it logged %d entries", n)
+			}
+		})
+	})
+}

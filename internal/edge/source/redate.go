@@ -1,0 +1,192 @@
+package source
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A taker dates samples by what it knows of their clock as they arrive. Where a clock is fast, the primary of the
+// turbine's first lane looks again around each new offset and each late span, and moves what was misdated.
+
+const (
+	// It looks when nothing more has come for redateAfter, so that a backlog moves once, but within redateWithin.
+	redateAfter, redateWithin = sample.Second, sample.Minute
+	// It looks redateAround to each side, and on back through a backlog, up to longestLook. What it moves is late, so it then looks further.
+	redateAround, longestLook = 30 * sample.Second, 10 * sample.Minute
+	// redateAgainFor is how long a span is remembered, to look again if edges come or go.
+	redateAgainFor = 15 * sample.Minute
+	// keepPatience bounds the wait for two disks.
+	keepPatience = 10 * time.Second
+)
+
+// misdated is where a turbine with a fast clock may have samples at wrong times.
+type misdated struct {
+	clocks        []records.Clock // As last seen.
+	fresh, recent sample.Spans
+	kinds         sample.Kinds // Of fresh.
+	first, last   sample.Time  // When fresh was added to.
+}
+
+func (m *misdated) add(span sample.Span, kinds sample.Kinds, now sample.Time) {
+	if len(m.fresh) == 0 {
+		m.first = now
+	}
+	span = sample.Span{From: span.From - redateAround, To: min(span.To, now) + redateAround}
+	m.fresh, m.recent, m.kinds, m.last = m.fresh.Add(span), m.recent.Add(span), m.kinds.Or(kinds), now
+}
+
+// suspectDates takes a late span. The caller holds s.mu.
+func (s *Stages) suspectDates(late *state.Late) {
+	if m := s.misdated[late.Turbine]; m != nil {
+		m.add(late.Span, late.Kinds, sample.Now())
+	}
+}
+
+func (s *Stages) runRedating(ctx context.Context) {
+	var placedAt uint64
+	looks := chans.Every(ctx, time.Second/2)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-looks:
+		}
+		var clocks map[int][]records.Clock
+		s.Ledger.Read(func(farm *state.State) { clocks = maps.Clone(farm.Clocks) })
+		s.mu.Lock()
+		table := s.table
+		s.mu.Unlock()
+		if table == nil || !s.Ledger.Led() {
+			continue
+		}
+		for _, turbine := range slices.Sorted(maps.Keys(clocks)) {
+			s.noteClocks(turbine, clocks[turbine], table.PlacedAt != placedAt)
+			s.redateIfDue(ctx, table, turbine)
+		}
+		placedAt = table.PlacedAt
+	}
+}
+
+// noteClocks suspects the samples around each clock that is new, or has more sensors.
+func (s *Stages) noteClocks(turbine int, clocks []records.Clock, lanesMoved bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, now := s.misdated[turbine], sample.Now()
+	if m == nil {
+		m = new(misdated)
+		s.misdated[turbine] = m
+	}
+	kinds := records.FastKinds(clocks)
+	for _, c := range clocks {
+		known := slices.ContainsFunc(m.clocks, func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) })
+		if !known && c.At > now-redateAgainFor {
+			m.add(sample.Span{From: c.At, To: now}, kinds, now)
+		}
+	}
+	m.clocks, m.recent = clocks, m.recent.Clip(sample.Span{From: now - redateAgainFor, To: sample.Forever})
+	if lanesMoved && len(m.recent) > 0 {
+		m.fresh, m.kinds, m.last = m.fresh.Union(m.recent), kinds, now
+	}
+}
+
+func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine int) {
+	s.mu.Lock()
+	m, now := s.misdated[turbine], sample.Now()
+	due := *m
+	isDue := now-m.last >= redateAfter || now-m.first >= redateWithin
+	if isDue {
+		m.fresh, m.kinds = nil, ""
+	}
+	s.mu.Unlock()
+	lanes := table.Lanes[turbine]
+	if !isDue || len(lanes) == 0 || lanes[0].Primary != s.Self {
+		return
+	}
+	for _, span := range due.fresh {
+		if s.redate(ctx, table, turbine, &due, span) {
+			continue
+		}
+		s.mu.Lock()
+		m.fresh, m.kinds = m.fresh.Add(span), m.kinds.Or(due.kinds)
+		s.mu.Unlock()
+	}
+}
+
+// redate moves the misdated samples of a span, and reports whether that is on two disks.
+func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) bool {
+	correction := s.correct(ctx, table, turbine, m, span)
+	for correction.MoreBefore && span.Len() < longestLook {
+		span.From -= span.Len()
+		correction = s.correct(ctx, table, turbine, m, span)
+	}
+	copies, voids := correction.Entries()
+	return s.keepAll(ctx, copies) && s.keepAll(ctx, voids)
+}
+
+func (s *Stages) correct(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) *series.Correction {
+	fastSince := map[records.SensorID]sample.Time{}
+	correction := &series.Correction{Within: span, Now: sample.Now(), FastSince: func(kind sample.KindID, index uint16) sample.Time {
+		sensor := records.SensorOf(kind, index)
+		if _, ok := fastSince[sensor]; !ok {
+			fastSince[sensor] = records.FastSince(m.clocks, sensor)
+		}
+		return fastSince[sensor]
+	}}
+	var onChange sample.Kinds
+	for _, kind := range table.Catalog.Kinds {
+		if kind.OnChange {
+			onChange = onChange.Or(sample.KindsOf(kind.ID))
+		}
+	}
+	add := func(kinds, others sample.Kinds) {
+		for kind := range kinds.All() {
+			query := log.Query{Turbine: turbine, Kinds: others.Or(sample.KindsOf(kind)), Span: correction.Reach()}
+			entries, shape := s.Keeper.Gather(ctx, query).Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind})
+			s.Background.Do(ctx, func() { correction.Add(entries, shape) })
+		}
+	}
+	fast := records.FastKinds(m.clocks)
+	add(fast.And(m.kinds).Minus(onChange), onChange)
+	add(fast.And(onChange), "")
+	return correction
+}
+
+// keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.
+func (s *Stages) keepAll(ctx context.Context, entries []log.Entry) bool {
+	const together = 32
+	for some := range slices.Chunk(entries, together) {
+		if !s.keepTogether(ctx, some) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Stages) keepTogether(ctx context.Context, entries []log.Entry) bool {
+	ctx, cancel := context.WithTimeout(ctx, keepPatience)
+	defer cancel()
+	kept := make(chan struct{}, len(entries))
+	for _, e := range entries {
+		if s.Keeper.Keep(ctx, e, func() { kept <- struct{}{} }) != nil {
+			return false
+		}
+	}
+	for range entries {
+		select {
+		case <-kept:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
