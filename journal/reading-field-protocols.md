@@ -20,7 +20,7 @@ Such a sensor now has gaps until its rate is declared. Letting the taker write t
 
 | Question | Rule | What else we tried or weighed |
 |---|---|---|
-| Is it a resend? | Yes, as far as a message's samples for one time repeat the latest at that time | Comparing single samples turns "on, off" sent twice into two pulses. Comparing with any earlier sample drops the last of good, bad, good |
+| Is it a resend? | Yes, as far as a message's samples for one time repeat the latest at that time, and [in one more case](#resends-losses-and-slow-sensors) | Comparing single samples turns "on, off" sent twice into two pulses. Comparing with any earlier sample drops the last of good, bad, good |
 | Is a sample missing? | Yes, after a gap of over 1.75 steps. From 1.5, only if the samples before agree | A single limit can't work: jitter of 30% gives gaps of 1.6 steps, and a loss may give 1.4 |
 | Where is the hole? | From half a step after the last sample, but no more than 2 s before the next was due | From the last sample on, every window between two 10-minute samples would be partial |
 | Does a value still hold? | While its gateway's periodic samples have no pause of over 3 s | See below |
@@ -52,11 +52,48 @@ Ending an offset is the hard half. When a clock was 8 s ahead, a timely sample i
 Ending on the first timely sample would log such a resend twice. So it takes a timely sample too soon after a fast one to be a delay, or 2 s of timely samples with a steady lag. A report-on-change sensor has only its one sample, and that counts.
 A wrong decision here puts a few seconds of samples at the wrong time, with their offset declared. It loses none.
 
-**The worst case that is left is a fast clock that is first seen in a backlog.** Each message proves only a lower bound, so the offset grows in steps, and the samples already stored lie too late, by up to the backlog's length.
-Drawn stories found it, since a gateway buffers until its farm is up. We tried leaving such samples unmarked, as their offsets are declared anyway. Records then said complete over two interleaved runs, so they are marked as stepped.
-Putting them right needs an entry that voids another, and would withdraw confirmed alerts without an admin's word. We did not build it.
+An edge whose own clock is over 2 s slow can still give a wrong one.
 
-Other ways to get a wrong one: a backlog sent beside live data from a fast clock, and an edge whose own clock is over 2 s slow.
+### Putting dates right afterwards
+
+Each message proves only a lower bound of its clock's error. So a backlog from a clock that was an hour fast was piled up at its arrival, and one from a clock 8 s fast stayed 8 s late but for its last seconds.
+A resend to an edge that had measured the clock for itself got a second offset, and counted twice. We first left this, and marked such samples as stepped. But it was 4 of the 14 failures in 1,500 new seeds.
+The first design had said that offsets are applied on reading. They never were: the taker writes them into the entry, because the log is indexed by farm time.
+
+| Option | Why not, or why |
+|---|---|
+| Apply the ledger's clocks on reading | Every reader would need the ledger at an agreed index, and each query a second span: feeds, audits, pins, carries and signs of life. The ledger would have to keep every clock as long as the log keeps its samples. And somebody must still read the log, to find where the clock stepped |
+| Hold samples back until the error stops growing | No alert would move. But nothing shows at first whether a message is live, so every step would delay alerts, and the part of a backlog that is dated before its arrival shows nothing to hold it for |
+| Round offsets, so that edges agree | Fails at each boundary, and for any resend that is delayed by more than the unit |
+| Log the samples again, and void the first copies | **Chosen.** Both are ordinary entries, so late spans, reviews, editions and audits work as they are. Reading stays a function of the entries alone |
+
+A void names an entry, and is logged only when the new copy is on two disks. We first meant to void a time and an offset. Then two primaries that disagreed could each have voided the other's copy, and lost the sample.
+
+The rule is that a clock's error changes only by a step, which leaves a jump in its times, so a run between two jumps has one offset. A drift has no jump, and would have had a day of history moved for crossing 2 s.
+So an offset stays where its run kept pace with the clock under it: two arrivals, 10 s apart, with the same lag. "Was on time" won't do for that, since a draining backlog passes through being on time.
+
+Wrong guesses:
+
+- That keeping pace could be judged over the whole look. The live samples before an outage then protected the backlog after a step. It is judged in each run.
+- That a clock which was put right ends an era. A backlog that comes newest first looks just like that, half a second after it showed the clock fast. An era now needs 10 s.
+- That looking 30 s back was enough, since what moves is late and brings another look. Each round took 4 s and could raise an alert at the seam. The look now doubles until it finds the step, and only then logs.
+- That a hole needs no more care than any other. Headquarters never lets a gap replace samples, so it would have kept the pile. A hole that a void leaves is sent as a filled span with nothing in it.
+
+The price is that a confirmed alert can be withdrawn by the sample that proves its clock fast. We take that for a sample whose absence nothing could have shown.
+Only a clock that is still fast is looked at, so a backlog stays as it was dated if its clock is put right within a second or two of its end.
+
+## Resends, losses and slow sensors
+
+| Wrong answer | Cause | What we did, and what else we weighed |
+|---|---|---|
+| A sample twice after a step back (2000248, 3000187) | A time then has a sample of each run, and a resend of the first is not the latest there. We had suspected Sparkplug's births and the failovers. It needs neither, and failed in all three orders that we tried | A periodic sample is a resend if it repeats the last at its time *with its value*. That keeps good, bad, good. Times that are rounded to seconds keep the old rule, since 1, 2, 1 is ordinary there |
+| An untimed QoS 2 message twice | Packet ids died with their connection | Its name and its release are logged beside its samples, and a resend is given its first time. Matching on reading reaches only 8 s back, and a reconnection may take minutes. Without the release, a reused id with the same payload would be acknowledged and dropped. Taking a message only at its PUBREL loses it if the connection ends before that |
+| The same, from an edge that wakes | It reads the first copy after the resend was logged, with no DUP flag | After any pause of 2 s, a connection looks for what other connections logged meanwhile |
+| A trickle that filled a window was complete | Headquarters believed a sensor's own pace unless it had seen the declared one | Records go by the declared rate alone. A notice that a sensor once kept its rate would have to be carried for ever, and misses a trickle from the start. The price is partial records until a wrong rate is put right, and the record says so. Rules still learn the pace, or they would wait 2 s for every sample |
+| A value was restated over a gap in Sparkplug's `seq` | The doubt began when the gap showed, and any backlog nearby voided it | It begins at the message before, by that one's own times if it was history |
+| Alerts up to 2 s late on a clock under 2 s fast | Changes waited for the edge's clock, and so did going on without a source | A feed adds the lead of the source's newest entry to the clock. Hearing such samples at their arrival was dropped on paper: that lies behind a frontier that follows their times, so they would never be heard |
+
+We also believed that late samples at another farm were not relayed once its cut had settled. A story showed that they are: a relayed cut leaves a `Past` like any other.
 
 ## Attempts to break it
 

@@ -42,7 +42,7 @@ That made an old race likely: "the same sample as the last that was kept" could 
 ## Sessions
 
 We keep none. QoS 2's ids could be remembered across connections to one edge, but a client that finishes those exchanges at another edge and comes back reuses the ids, and we would acknowledge and drop new samples.
-A repeat of an untimed sample is the lesser fault.
+A repeat of an untimed sample was the lesser fault. The ids and their release have since gone [into the log](reading-field-protocols.md#resends-losses-and-slow-sensors), where every edge can find them.
 
 A will has the same trouble. Edge 1 may notice a dead connection long after the client has said "up" to edge 2, and "down" would then stand. So a will that follows a timeout is dated when the client was last heard.
 Sparkplug's doubt was dated at the last *Sparkplug* message, which made a quiet node's whole last hour unknown when it hung up. A ping proves as much, since TCP keeps order.
