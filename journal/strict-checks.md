@@ -144,6 +144,19 @@ One answer could be 256 kB, which on the story's 60 kbit/s path held live batche
 
 Seed 10 found that recalled pieces of 1 s moved a confirmed `silent` alert by 0.3 s, since each counts as arriving at its end. They are now 250 ms long.
 
+## Samples without times, and switches on Sparkplug
+
+We had left both out, as having no one right answer. Each has one in a narrower story.
+
+An untimed sample's time is its arrival. The log could have given it a range, from its sending to its acknowledgement, but then only plain limits can be checked.
+On a path with no jitter, the arrival is exactly 100 µs after the write, so the log takes that, and every check stays exact. A resend is a second sample.
+We first allowed such a sensor pauses of 2 s with no gap listed, as the edge does. Headquarters lists them anyway unless a bunch follows, so the allowance went.
+
+A Sparkplug switch passed six faults when its node also had periodic sensors. Alone on a node that sent no pings, it showed a conflict between two promises.
+The edge doubts the value from the last packet that it heard. So a reboot at 40 s withdrew a confirmed alert of 20 s, which the switch had gated, and which the samples kept do cause.
+Doubting only from when the loss is noticed would keep the alert, and would restate a dead node's value for 1.5 keep-alives. That is not decided.
+The stories' node pings twice a second, and `docs/gateways.md` states the limit.
+
 ## Cost
 
 A passing seed takes 2.3 s of processor time under the `seeds` command, on a loaded machine. In a profile of 20 seeds, the checks took 5% and the gateways 8%.
@@ -152,5 +165,5 @@ A failing seed takes about twice as long, since it waits out promise 3's five mi
 ## Not checked
 
 - How late an alert is on a starved farm, or after a blackout. Release 0.1.0's checks had limits for some of those.
-- Samples without times, report-on-change on Sparkplug, and good, bad, good with one value and time. The promises don't give one right alert for these.
+- Good, bad, good with one value and time. The promises don't give one right alert for that.
 - The oracle's roll call covers only a `group by` with no merging step.

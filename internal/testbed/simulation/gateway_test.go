@@ -48,12 +48,14 @@ type habit struct {
 	most    int         // Samples in a message, which may split a moment. Zero is 1,000.
 	backlog order
 	roams   bool // Each message goes to the next edge.
+	untimed bool // It sends no times, by line protocol or JSON.
 }
 
 func (h habit) String() string {
 	text := fmt.Sprintf("%s for %v; own timestamps %t", h.protocol, h.components, h.ownStamps)
 	if h.protocol != batch {
-		text += fmt.Sprintf("; every %v s; %d samples at most; backlog %q; roams %t", cmp.Or(h.every, 100*milli).Seconds(), cmp.Or(h.most, 1000), h.backlog, h.roams)
+		text += fmt.Sprintf("; every %v s; %d samples at most; backlog %q; roams %t; untimed %t",
+			cmp.Or(h.every, 100*milli).Seconds(), cmp.Or(h.most, 1000), h.backlog, h.roams, h.untimed)
 	}
 	return text
 }

@@ -28,6 +28,8 @@ const (
 	setUp = 15 * second
 	// deadline is promise 3's.
 	deadline = 5 * minute
+	// gatewayDelay is how long a gateway's message takes, without jitter.
+	gatewayDelay = 100 * time.Microsecond
 )
 
 // run is one playing of a script.
@@ -145,7 +147,7 @@ func (r *run) startGateways() {
 	for _, g := range r.sent.gateways {
 		r.at(0, func() {
 			for _, edge := range g.edges {
-				r.net.Set(g.addr, edge, memnet.Conditions{Delay: 100 * time.Microsecond, Jitter: r.jitter, Bits: r.gatewayBits})
+				r.net.Set(g.addr, edge, memnet.Conditions{Delay: gatewayDelay, Jitter: r.jitter, Bits: r.gatewayBits})
 			}
 		})
 		r.work.Go(func() {

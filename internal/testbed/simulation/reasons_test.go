@@ -139,6 +139,9 @@ func (s *sensor) keptIn(span sample.Span, by sample.Time) *reading {
 func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) string {
 	g := s.gateway
 	if s.kind.OnChange {
+		if g.wasInDoubt(span) {
+			return ""
+		}
 		stopped := g.during(sim.Reboot, sim.Silence, sim.Death)
 		if g.protocol != batch { // It has no heartbeat, so a gap in all its periodic samples is all that a stop would show.
 			stopped = stopped.Union(g.during(sim.Gap))

@@ -284,7 +284,7 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		}
 	}
 	isOffset := func(c api.Clock) bool { return c.Farm == s.Farm && c.Turbine == s.Turbine }
-	for _, overlap := range s.overlaps.Clip(span) {
+	for _, overlap := range s.keptOverlaps().Clip(span) {
 		if overlap.Len() > 3*beat && !listed.Meets(overlap) && !slices.ContainsFunc(rec.Clocks, isOffset) {
 			a.failIn(rec, "promise 6, contiguous", "doesn't declare that %v has two runs of samples from %s", s, a.relative(overlap))
 		}

@@ -42,7 +42,8 @@ type fieldSender struct {
 	done   chan struct{}
 
 	mu    sync.Mutex
-	queue []*reading // Oldest first.
+	queue []*reading  // Oldest first.
+	wrote sample.Time // When it last wrote to an edge.
 }
 
 func (g *gateway) startField() *fieldSender {
@@ -61,6 +62,10 @@ func (g *gateway) startField() *fieldSender {
 }
 
 func (f *fieldSender) send(_ sample.Span, readings []*reading) error {
+	if f.untimed {
+		f.replace(readings)
+		return nil
+	}
 	f.run.sent.add(readings, 0)
 	f.enqueue(readings)
 	return nil
@@ -109,6 +114,9 @@ func (f *fieldSender) work(ctx context.Context, w wire) {
 	for ctx.Err() == nil {
 		message, more := f.dequeue()
 		for !f.try(ctx, w, f.edges[edge%len(f.edges)], message) && ctx.Err() == nil {
+			if f.untimed {
+				message = f.again(message)
+			}
 			f.enqueue(w.hangUp())
 			edge++
 			chans.Sleep(ctx, 100*time.Millisecond)
@@ -129,7 +137,11 @@ func (f *fieldSender) try(ctx context.Context, w wire, addr string, message []*r
 	}
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	began := sample.Now()
 	acked, err := w.post(attempt, addr, message)
+	if f.untimed {
+		f.noteArrival(message, began)
+	}
 	f.run.sent.markAcked(acked)
 	if errors.Is(err, errRefused) {
 		f.run.sent.markAbandoned(message)
@@ -148,7 +160,12 @@ func (f *fieldSender) connect(ctx context.Context, addr, service string) (net.Co
 	if err != nil {
 		return nil, err
 	}
-	return tls.Client(conn, f.config), nil
+	secure := tls.Client(conn, f.config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return timedConn{secure, f}, nil
 }
 
 // moments splits a message where the time or the quality changes.

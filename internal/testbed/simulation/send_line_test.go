@@ -55,7 +55,10 @@ func (w *lineWire) lines(message []*reading) (out []byte) {
 		for _, x := range moment {
 			out = fmt.Appendf(out, ",%s=%v", strings.ReplaceAll(x.name(), " ", "_"), float64(x.value))
 		}
-		out = fmt.Appendf(out, " %d\n", moment[0].stamp)
+		if !w.untimed {
+			out = fmt.Appendf(out, " %d", moment[0].stamp)
+		}
+		out = append(out, '\n')
 	}
 	return out
 }

@@ -86,7 +86,7 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 		return nil, nil
 	}
 	type record struct {
-		Time    int64              `json:"time"`
+		Time    int64              `json:"time,omitempty"`
 		Quality string             `json:"quality"`
 		Values  map[string]float64 `json:"values"`
 	}
@@ -96,7 +96,11 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 		for _, x := range moment {
 			values[x.name()] = float64(x.value)
 		}
-		records = append(records, record{int64(moment[0].stamp / milli), qualityWords[moment[0].quality], values})
+		r := record{Quality: qualityWords[moment[0].quality], Values: values}
+		if !w.untimed {
+			r.Time = int64(moment[0].stamp / milli)
+		}
+		records = append(records, r)
 	}
 	payload, err := json.Marshal(records)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // sparkplugWire is a Sparkplug B node that stores and forwards. Its data has no acknowledgement,
@@ -29,7 +30,8 @@ type arrival struct {
 }
 
 func (w *sparkplugWire) post(ctx context.Context, addr string, message []*reading) (acked []*reading, err error) {
-	if len(message) == 0 && len(w.arrived) == 0 {
+	keepsAlive := slices.Contains(w.components, tapComponent) // Its pings show that the switch has not changed.
+	if len(message) == 0 && len(w.arrived) == 0 && !keepsAlive {
 		return nil, nil
 	}
 	isNew, err := w.open(ctx, addr)
@@ -61,6 +63,14 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 		w.arrived = append(w.arrived, arrival{sample.Now(), message})
 	}
 	return acked, nil
+}
+
+// wasInDoubt reports whether a span lies between a Sparkplug node's last message before an outage and its first after it.
+// The farm can't know that it has all the changes of that time.
+func (g *gateway) wasInDoubt(span sample.Span) bool {
+	return g.protocol == sparkplug && slices.ContainsFunc(g.during(sim.Outage), func(outage sample.Span) bool {
+		return outage.From-g.every <= span.From && span.To <= outage.To+g.every
+	})
 }
 
 func (w *sparkplugWire) topic(typ string) string {

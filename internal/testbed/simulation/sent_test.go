@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -80,6 +81,9 @@ func (x *reading) good() float64 {
 
 // follows reports whether it carries straight on from another: no loss, restart or step of the clock lies between.
 func (x *reading) follows(before *reading) bool {
+	if g := x.sensor.gateway; g.untimed && x.taken-before.taken > 3*g.model.Step(x.sensor.kind.ID)/2 { // It was held up, and so has a later time.
+		return false
+	}
 	return x.boot == before.boot && x.seq == before.seq+1 && x.stamp-x.taken == before.stamp-before.taken
 }
 
@@ -103,6 +107,20 @@ func (s *sensor) insert(x *reading) {
 		x.late, s.readings[i-1].late = max(x.late, apart), max(s.readings[i-1].late, apart)
 	}
 	s.readings = slices.Insert(s.readings, i, x)
+}
+
+// keptOverlaps is the overlaps of which the farm has both runs. The second may have gone with its gateway's power.
+func (s *sensor) keptOverlaps() sample.Spans {
+	if len(s.overlaps) == 0 {
+		return nil
+	}
+	var kept sensor
+	for _, x := range slices.SortedStableFunc(slices.Values(s.readings), func(a, b *reading) int { return cmp.Compare(a.taken, b.taken) }) {
+		if x.kept() {
+			kept.insert(new(*x))
+		}
+	}
+	return kept.overlaps
 }
 
 // noteCorrected takes the time and offset that a record gives a sample from a clock that is ahead. The farm learns of

@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// The switch opens the gate, shuts it while the story's fault lasts, goes high, and opens it again.
+func TestSwitchOnSparkplug(t *testing.T) {
+	for name, story := range map[string]func(*script){
+		"no fault":            func(*script) {},
+		"an edge is killed":   func(s *script) { s.add(losing(kill, 10*second, 1)...) },
+		"an edge loses power": func(s *script) { s.add(losing(powerOff, never, 2)...) },
+		"an edge is paused":   func(s *script) { s.add(losing(pause, 10*second, 3)...) },
+		"a blackout":          func(s *script) { s.add(losing(powerOff, 10*second, 1, 2, 3)...) },
+		"an outage":           func(s *script) { s.befall(0, sim.Outage, 38*second, 12*second, 0) },
+		"a reboot":            func(s *script) { s.befall(0, sim.Reboot, 40*second, 3*second, 0) },
+	} {
+		for node, isAlone := range map[string]bool{"with periodic sensors": false, "on its own node": true} {
+			t.Run(name+", "+node, func(t *testing.T) {
+				s := small(whileTapped, tapIsHigh)
+				s.gateways = []habit{{protocol: sparkplug, components: append([]string{tapComponent}, components...), every: 500 * milli}}
+				if isAlone {
+					s.split(tapComponent)
+				}
+				s.taps = []tap{{-minute, 1}, {41 * second, 0}, {62 * second, 3}, {64 * second, 1}}
+				for _, at := range []sample.Time{20 * second, 46 * second, 58 * second, 66 * second} {
+					s.trip(whileTapped, 1, 0, at)
+				}
+				story(s)
+				play(t, s, nil, standing(3*s.turbines))
+			})
+		}
+	}
+}
