@@ -64,6 +64,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [crowds](crowds.md) | How do crowds of readers and large imports delay nobody else? |
 | [pages](pages.md) | How does a huge snapshot open as fast as a small one? |
 | [shown-is-true](shown-is-true.md) | How does what is shown stay true? |
+| [snapshots-by-hand](snapshots-by-hand.md) | How can a person ask for a cut, with the link down, and hold up no alert? |
 | [exports](exports.md) | How can an export be checked, whatever its format? |
 | [joining](joining.md) | How do machines join, renew and get revoked? |
 | [manual](manual.md) | How are the API's description and the settings page kept true? |

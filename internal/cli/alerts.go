@@ -90,6 +90,9 @@ func (r *row) what() string {
 }
 
 func (r *row) describe() string {
+	if r.ByHand != nil {
+		return "a snapshot by hand, and no alert"
+	}
 	return fmt.Sprintf("%s (%s)", r.NamedReading(), cmp.Or(r.RuleName, fmt.Sprint("rule ", r.Rule)))
 }
 

@@ -66,7 +66,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
     <Card title="Provenance" id="provenance">
       <dl class="facts">
         {!a.by_hand && <Firing picture={p} />}
-        {progress && (
+        {!!progress?.streams && (
           <>
             <dt>Clocks</dt>
             <dd>

@@ -37,7 +37,7 @@ export function Status({ picture: p }: { picture: Picture }) {
           {words}
           {newest && newest.revision !== p.alert.revision && <> <b>This is revision {p.alert.revision} of {newest.revision}.</b> <a href={`/alerts/${p.alert.id}`}>See the latest</a></>}
         </span>
-        {p.progress && p.alert.state !== "complete" && <Meter share={p.progress.share} tone={tone} />}
+        {!!p.progress?.streams && p.alert.state !== "complete" && <Meter share={p.progress.share} tone={tone} />}
         {!!p.progress?.streams && <span class="nowrap">{count(p.progress.whole)} of {count(p.progress.streams, "stream")} whole</span>}
       </div>
       {p.missing && <MissingList picture={p} missing={p.missing} />}
