@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
 )
 
 // byHand returns the scope of a request for the streams that an alert has.
@@ -52,6 +53,35 @@ func TestAnInquiryGetsWhatIsStoredOfItsTimes(t *testing.T) {
 		got := f.awaitDown("the holdings", func(d *records.Down) bool { return d.Holdings != nil }).Holdings
 		if !got.Of.Covers(old.Window) || len(got.Have) != len(old.Groups()) || !got.Have[0].Spans.Covers(old.Window) {
 			r.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestRetentionSparesWhatIsAskedForWhileItDeletes(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f, old := r.connected(1), r.alert(r.rule(oilRule), 1, 1, sample.Now()-sample.Minute)
+		old.Alert.Cleared = sample.Now()
+		f.raise(old)
+		f.send(records.Up{Pieces: r.pieces(old, 1, always)})
+		f.awaitVerdict(old, records.Complete, 1, promptly)
+		count := r.served(r.picture(r.any(), old, 1))
+		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 1}))
+		r.powerOff(r.machines...)
+		time.Sleep(48 * time.Hour)
+		r.boot(r.machines[0])
+		r.settle()
+
+		// The request comes while the old alert's deletion is being synced, so after the sweep has listed what to keep.
+		r.any().disk.Slow(400 * time.Millisecond)
+		time.Sleep(time.Minute + 200*time.Millisecond)
+		asked := byHand(1, old)
+		r.check(r.any().TakeSnapshot(r.Context(), *asked.Alert))
+		time.Sleep(time.Minute)
+		if _, err := r.any().Alert(r.Context(), old.Alert.ID()); err == nil {
+			r.Error("the old alert is kept")
+		}
+		if p := r.picture(r.any(), asked, 0); !p.Complete() || r.served(p) != count {
+			r.Errorf("it has %d samples of %d, and lacks %+v", r.served(p), count, p.Missing)
 		}
 	})
 }

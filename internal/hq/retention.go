@@ -76,21 +76,39 @@ func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
 	}); err != nil {
 		return err
 	}
+	for {
+		if err := s.dropSamples(ctx); !errors.Is(err, archive.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// dropSamples deletes what only the deleted alerts needed. Somebody may ask for that very time by hand
+// meanwhile, and get a record of it. Each deletion then fails with a conflict, and must be worked out again.
+func (s *sweep) dropSamples(ctx context.Context) error {
+	last, err := index.Get[[]byte](s.archive, index.LastByHand.Key())
+	if err != nil {
+		return err
+	}
+	noneSince := []archive.Condition{last.Unchanged()}
+	if err := index.Each(s.archive, index.ByHand, s.cutoff+nearby, s.keepByHand); err != nil {
+		return err
+	}
 	var sheetsKept sample.Spans
 	for _, spans := range s.kept {
 		for _, span := range spans {
 			sheetsKept = sheetsKept.Add(sample.Span{From: span.From - sheetSlack, To: span.To + sheetSlack})
 		}
 	}
-	var b archive.Batch
+	b := archive.Batch{If: noneSince}
 	for farm, deleted := range s.deleted {
 		// Later samples may be a backlog whose alerts are only now arriving.
-		old := sample.Span{To: min(cutoff, deleted[len(deleted)-1].To+sheetSlack)}
+		old := sample.Span{To: min(s.cutoff, deleted[len(deleted)-1].To+sheetSlack)}
 		for _, free := range s.kept[farm].Holes(old) {
 			if !deleted.Meets(free) {
 				continue
 			}
-			if err := s.dropPieces(ctx, farm, free); err != nil {
+			if err := s.dropPieces(ctx, farm, free, noneSince); err != nil {
 				return err
 			}
 			for _, span := range sheetsKept.Holes(free) {
@@ -98,7 +116,14 @@ func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
 			}
 		}
 	}
-	return h.write(ctx, &b)
+	return s.write(ctx, &b)
+}
+
+func (s *sweep) keepByHand(rows []index.Record[index.Row]) error {
+	for _, row := range rows {
+		addSpans(s.kept, &assemble.Scope{Parts: row.Value.Alert.ByHand.Parts})
+	}
+	return nil
 }
 
 func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
@@ -144,13 +169,13 @@ func addSpans(byFarm map[int]sample.Spans, scope *assemble.Scope) {
 	}
 }
 
-func (s *sweep) dropPieces(ctx context.Context, farm int, span sample.Span) error {
+func (s *sweep) dropPieces(ctx context.Context, farm int, span sample.Span, conditions []archive.Condition) error {
 	groups, err := s.archive.Groups(farm)
 	if err != nil {
 		return err
 	}
 	for some := range slices.Chunk(groups, dropsPerBatch) {
-		var b archive.Batch
+		b := archive.Batch{If: conditions}
 		for _, g := range some {
 			b.Drop = append(b.Drop, archive.Drop{Farm: farm, Group: g, Span: span})
 		}

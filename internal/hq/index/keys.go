@@ -18,13 +18,14 @@ type Table byte
 
 // The tables, and what follows in their keys. They are stored, so never renumber one.
 const (
-	Alerts   Table = 'a' // id: Row.
-	Lists    Table = 'l' // term, time, id: the facts that never change.
-	Sheets   Table = 's' // end of its span, digest: a Blob of a picture.Sheet.
-	Deriveds Table = 'd' // alert id, digest: a Blob of a picture.Derived.
-	Reviews  Table = 'v' // snapshot: listing.Review. Only 0.1.0 wrote these; now each Row has its own.
-	Cuts     Table = 'x' // farm, cut id: report.Cut.
-	Shelves  Table = 'h' // shelf id: report.Shelf.
+	Alerts     Table = 'a' // id: Row.
+	Lists      Table = 'l' // term, time, id: the facts that never change.
+	Sheets     Table = 's' // end of its span, digest: a Blob of a picture.Sheet.
+	Deriveds   Table = 'd' // alert id, digest: a Blob of a picture.Derived.
+	Reviews    Table = 'v' // snapshot: listing.Review. Only 0.1.0 wrote these; now each Row has its own.
+	Cuts       Table = 'x' // farm, cut id: report.Cut.
+	LastByHand Table = 'y' // The key of the newest snapshot by hand. It is a condition for deleting samples.
+	Shelves    Table = 'h' // shelf id: report.Shelf.
 
 	ConfigVersion Table = 'n' // The version of the next three together.
 	Access        Table = 'u' // report.Config.Access.

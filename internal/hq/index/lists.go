@@ -24,6 +24,8 @@ var (
 	Active = Term{kind: 'a'}
 	// Open lists the rows that are Open, which includes all that have no record yet.
 	Open = Term{kind: 'o'}
+	// ByHand lists the snapshots by hand.
+	ByHand = Term{kind: 'm'}
 	// Pending lists the alerts that have no snapshot id.
 	Pending     = ofSnapshot("")
 	partial     = Term{kind: 'p'}
@@ -32,7 +34,6 @@ var (
 	shelved     = Term{kind: 'h'}
 	provisional = Term{kind: 'v'}
 	withdrawn   = Term{kind: 'w'}
-	byHand      = Term{kind: 'm'}
 	severe      = Term{kind: '2'}
 	critical    = Term{kind: '3'}
 )
@@ -85,7 +86,7 @@ func terms(r *Row) []Term {
 	add(a.Standing == records.Withdrawn, withdrawn)
 	add(a.Severity >= plan.Alert, severe)
 	add(a.Severity >= plan.Critical, critical)
-	add(a.ByHand != nil, byHand)
+	add(a.ByHand != nil, ByHand)
 	add(r.WaitsForFarm(), WithActions(a.Farm))
 	return out
 }

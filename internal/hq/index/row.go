@@ -126,6 +126,9 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 		b.Delete = append(b.Delete, before.Key)
 		b.Clear = append(b.Clear, Deriveds.Range(Number(before.Key)))
 	}
+	if before.Value == nil && row.Alert.ByHand != nil {
+		b.Set = append(b.Set, archive.Pair{Key: LastByHand.Key(), Value: records.Marshal(before.Key)})
+	}
 	at := listing.Position{Time: row.Alert.Time, ID: records.AlertID(Number(before.Key))}
 	was, is := terms(before.Value), terms(after)
 	for _, t := range was {

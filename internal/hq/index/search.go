@@ -132,7 +132,7 @@ func listsFor(q *listing.Query) []Term {
 	}
 	is := func(have *bool, want bool) bool { return have != nil && *have == want }
 	add(q.Snapshot != "" || q.State == api.Pending, ofSnapshot(q.Snapshot))
-	add(q.ByHand, byHand)
+	add(q.ByHand, ByHand)
 	add(q.State == api.Collecting, Open)
 	add(q.State == api.Partial, partial)
 	add(is(q.Active, true), Active)
