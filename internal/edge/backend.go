@@ -36,7 +36,7 @@ func (b backend) Ready() error {
 		return errors.New("this machine is out of touch with most of its farm")
 	case table == nil:
 		return errors.New("the farm has not yet had its catalogue from headquarters")
-	case table.Member.Role != state.Live:
+	case table.Member.Role != state.Live, !b.currency.holds():
 		return errors.New("this machine is still catching up with its farm")
 	}
 	return nil

@@ -41,6 +41,7 @@ type control struct {
 	manySilent       time.Time // Since when the leader has missed several edges.
 	lastLed          time.Time
 	claims           claims
+	currency         currency
 }
 
 func newControl() control {
@@ -73,6 +74,8 @@ func (e *Edge) changed(c state.Changes) {
 		e.uplink.Changed()
 	}
 }
+
+func (e *Edge) runCurrency(ctx context.Context) { e.currency.keep(ctx, e.Led, e.ledger.Barrier) }
 
 // runControl keeps the routing, the tasks and the markers in step with the ledger.
 func (e *Edge) runControl(ctx context.Context) {

@@ -140,7 +140,7 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
 	e.work.Go(e.prefixes.Run)
 	e.work.Go(e.runner.Run)
-	for _, run := range []func(context.Context){e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.runControl, e.runCuts} {
+	for _, run := range []func(context.Context){e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.runControl, e.runCurrency, e.runCuts} {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {
