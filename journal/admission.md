@@ -26,18 +26,24 @@ The first choice was a quarter of the memory. The `rules` scenario is estimated 
 
 A change that asks no more of a farm always passes. Otherwise a farm that had lost a machine could not have its rules narrowed.
 
-## What the estimate misses
+## What real processes take
 
-One run on real processes tried nearly the largest rule that is admitted: five rolling steps and a comparison, on all sensors of 27 turbines. The machine was shared, with a load average of about 40 on 32 cores.
+The first estimate was tried on real processes with nearly the largest rule that it admitted: five rolling steps and a comparison, on all sensors of 27 turbines.
+It said 0.12 cores, and the three edges grew by 1.84. The guess was the channel that each group needs, which all rules share and which the estimate left out.
+In a second run, 300 small rules grew the edges by 8 GB, while the machine's load reached 300.
 
-| | Estimated | The three edges grew by |
-|---|---|---|
-| Memory | 818 MiB | 1,928 MiB resident |
-| Cores | 0.12 | 1.84 |
+Both were measured again, on the engine with prefix stages. Rules were added in this order to one farm of 27 turbines and three edges, and each figure is of 12 s, once.
+The machine was shared, with a load of 60 to 95 on 18 cores.
 
-Unrelated alerts took at most 0.37 s at the farm while it started, and 0.21 s afterwards.
-So **the estimate of processor time is far too low for a rule that reads many groups.** The likely cause is the channel that each group needs, which all rules share and which the estimate leaves out. No profile was taken.
-It should be charged once for each group that any rule reads.
+| Added | Cores | Resident MiB | First estimate, cores | Now |
+|---|---:|---:|---:|---:|
+| A limit on all sensors | 0.11 | 260 | 0.02 | 0.13 |
+| Three more | 0.19 | 10 | 0.06 | 0.20 |
+| That large rule | 0.15 | 1,200 | 0.12 | 0.17 |
+| 300 rolling means, each of one to three sensors on every turbine | 0.40 | 400 | 0.21 | 0.4 |
 
-A second run added 300 small rules on those turbines, estimated at 0.27 cores and 570 MiB. The machine's load reached 300 meanwhile, the edges fell behind, and they grew by 8 GB.
-That run says nothing about the estimate, and was not repeated.
+So the guess was a third of the answer. A channel takes about 4 µs a tick, and is now charged once for each group that any rule reads.
+The rest was a task's own work for each input and each sensor, which the benchmark of the stages alone had hidden in a warm cache. The constants were fitted to these rows, so the last column is no test of them.
+
+**The 8 GB were not the rules'.** The same sequence at a load of 150 grew the edges to 4 GB before the small rules were even added. In a heap profile, 1.5 of 2.4 GB were entries
+in the mesh's frames and queues, on edges that got too little processor time to keep up. Tasks held 0.3 GB. Admission can't prevent that, since it can't know what else a machine runs.

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -71,10 +72,38 @@ type demand struct {
 	// The rules that take most of each.
 	hungriest, busiest *records.Rule
 	most               stage.Load
+	// read has the kinds that any rule reads, by turbine.
+	read map[int]sample.Kinds
 }
 
-func (d *demand) add(rule *records.Rule, load stage.Load) {
-	d.total = d.total.Plus(load)
+// ruleLoad is what one rule takes of one farm by itself, and what it reads there.
+type ruleLoad struct {
+	stage.Load
+	turbines []int
+	kinds    sample.Kinds
+}
+
+// channels returns what the groups take that some rule reads.
+func (d *demand) channels(cat *catalog.Catalog, farm *catalog.Farm) stage.Load {
+	groups := 0
+	for id, kinds := range d.read {
+		turbine := farm.Turbine(id)
+		for kind := range kinds.All() {
+			if cat.Has(turbine, kind) {
+				groups++
+			}
+		}
+	}
+	return stage.Channels(groups)
+}
+
+func (d *demand) add(rule *records.Rule, load *ruleLoad) {
+	d.total = d.total.Plus(load.Load)
+	for _, id := range load.turbines {
+		if read := d.read[id]; !load.kinds.Within(read) {
+			d.read[id] = read.Or(load.kinds)
+		}
+	}
 	if rule.Plan.AcrossTurbines() {
 		d.whole = stage.Load{Cores: max(d.whole.Cores, load.Cores), Bytes: max(d.whole.Bytes, load.Bytes)}
 	}
@@ -89,15 +118,15 @@ func (d *demand) add(rule *records.Rule, load stage.Load) {
 // estimates has what rules take on each farm of one catalogue, by their text.
 type estimates struct {
 	cat    *catalog.Catalog
-	byText map[string][]stage.Load
+	byText map[string][]ruleLoad
 }
 
-func newEstimates(cat *catalog.Catalog) *estimates { return &estimates{cat, map[string][]stage.Load{}} }
+func newEstimates(cat *catalog.Catalog) *estimates { return &estimates{cat, map[string][]ruleLoad{}} }
 
-func loadsOf(p *plan.Plan, cat *catalog.Catalog) []stage.Load {
-	loads := make([]stage.Load, len(cat.Farms))
-	for i := range cat.Farms {
-		loads[i] = stage.Estimate(&p.Condition, cat, cat.Farms[i].ID)
+func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
+	loads, kinds := make([]ruleLoad, len(cat.Farms)), sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
+	for i, farm := range cat.Farms {
+		loads[i] = ruleLoad{stage.Estimate(&p.Condition, cat, farm.ID), p.Watched(cat, farm.ID), kinds}
 	}
 	return loads
 }
@@ -105,18 +134,23 @@ func loadsOf(p *plan.Plan, cat *catalog.Catalog) []stage.Load {
 // demands adds up some rules, by farm.
 func (e *estimates) demands(rules []records.Rule) map[int]demand {
 	all := make([]demand, len(e.cat.Farms))
+	for i := range all {
+		all[i].read = map[int]sample.Kinds{}
+	}
 	for i := range rules {
 		rule := &rules[i]
 		if e.byText[rule.Text] == nil {
 			e.byText[rule.Text] = loadsOf(&rule.Plan, e.cat)
 		}
 		for farm, load := range e.byText[rule.Text] {
-			all[farm].add(rule, load)
+			all[farm].add(rule, &load)
 		}
 	}
 	byFarm := map[int]demand{}
 	for i, d := range all {
-		byFarm[e.cat.Farms[i].ID] = d
+		farm := &e.cat.Farms[i]
+		d.total = d.total.Plus(d.channels(e.cat, farm))
+		byFarm[farm.ID] = d
 	}
 	return byFarm
 }

@@ -58,14 +58,15 @@ func TestRulesAreAddedUpAgainstTheFarmsMemory(t *testing.T) {
 
 func TestRulesAreAddedUpAgainstTheFarmsProcessors(t *testing.T) {
 	backend, site := headquarters(t)
-	equip(backend, 2, 1, 1<<40)
+	equip(backend, 3, 1, 1<<40)
 	var err error
 	added := 0
 	for ; err == nil && added < 100; added++ {
 		_, err = site.AddRule(t.Context(), confirmed("read all sensors | warn if above %d", 1e6+added))
 	}
 	refused(t, err, api.CodeConflict, "processor cores")
-	equal(t, "several fit", added > 3, true)
+	// Of the one core, each rule takes 0.22, and the channels that they share 0.2.
+	equal(t, "rules that fit", added-1, 3)
 }
 
 func TestARuleAcrossTurbinesMustFitOneEdge(t *testing.T) {

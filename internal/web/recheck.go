@@ -10,7 +10,6 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/lang"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -81,7 +80,7 @@ func (s *Server) draftCatalog(c *call, build func(old *catalog.Catalog) (*catalo
 type rechecked struct {
 	text string
 	lang.Result
-	loads []stage.Load
+	loads []ruleLoad
 }
 
 func (d *draft) recheck(rule records.Rule) (rechecked, error) {

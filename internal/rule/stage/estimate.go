@@ -24,11 +24,16 @@ const (
 	// slack allows for the allocator's rounding.
 	slack = 1.15
 
-	nsPerAdvance = 2000 // A task's, every tick, with the edge's own work for it.
-	nsPerRun     = 500  // For each input, every tick.
+	nsPerAdvance = 3000 // A task's, every tick, with the edge's own work for it.
+	nsPerRun     = 1500 // For each input, every tick.
+	nsPerSensor  = 100  // For each of its sensors, every tick.
 	nsPerSample  = 8
 	nsPerValue   = 40  // For each value that a step reads at each of its outputs.
 	nsPerPeer    = 200 // Instead, in a comparison with other turbines.
+
+	// A group that any rule reads has a channel, which all rules share.
+	bytesPerChannel = 64 << 10
+	nsPerPush       = 4000 // Every tick.
 )
 
 // Load is what running something takes of a farm's edges.
@@ -36,6 +41,11 @@ type Load struct{ Cores, Bytes float64 }
 
 // Plus adds two loads.
 func (l Load) Plus(o Load) Load { return Load{l.Cores + o.Cores, l.Bytes + o.Bytes} }
+
+// Channels returns about what it takes to bring so many groups' samples to the rules that read them.
+func Channels(groups int) Load {
+	return Load{Cores: float64(groups) * nsPerPush / plan.Tick.Seconds() / 1e9, Bytes: float64(groups) * bytesPerChannel}
+}
 
 // census counts what a rule reads on a farm.
 type census struct {
@@ -54,7 +64,7 @@ func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 		return Load{}
 	}
 	bytes := n.tasks*bytesPerTask + n.inputs*bytesPerInput + (n.sensors+n.others)*bytesPerSensor
-	ns := (n.tasks*nsPerAdvance+n.inputs*nsPerRun)/plan.Tick.Seconds() + n.rate*nsPerSample
+	ns := (n.tasks*nsPerAdvance+n.inputs*nsPerRun+(n.sensors+n.others)*nsPerSensor)/plan.Tick.Seconds() + n.rate*nsPerSample
 	in, period, copies := n.sensors, firstPeriod(c, n.fastest), 1.0
 	members := 0.0 // What a turnover follows of the last total or count.
 	for i := range c.Steps {
