@@ -45,6 +45,9 @@ It doubled with each revision, so a reason that flapped five times held back the
 Not counting such revisions at all would allow one every 15 s for a day. They now have a count of their own, which samples reset.
 Both counts are in the judge's memory. A new judge starts at 15 s again, which costs a few revisions and needs no stored field.
 
+The check of earlier revisions then found one that had stood for a millisecond (seed 4002587). A backlog came just before its seals, and the 10 s of grace had been spent on the first record.
+Each revision now has its own.
+
 ## HQ had samples that the farm had lost
 
 Seed 4000049 cut the power 44 ms after a piece had left, and before the log's next sync. The gateways died too. The steps were then sealed without those samples, and the record said `seal_mismatch` for good.

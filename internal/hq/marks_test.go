@@ -287,9 +287,9 @@ func TestChangesOfReasonDoNotHoldBackSamples(t *testing.T) {
 
 		half := sample.Span{From: scope.Window.From, To: scope.Alert.Time}
 		f.ship(1, snapshottest.Whole(r.cat, scope.Groups()[0].Place, half))
-		f.awaitVerdict(scope, records.Partial, 7, promptly)
+		f.awaitVerdict(scope, records.Partial, 7, 2*grace)
 		flap(7)
-		f.awaitVerdict(scope, records.Partial, 8, 2*grace)
+		f.awaitVerdict(scope, records.Partial, 8, 4*grace)
 	})
 }
 
@@ -322,6 +322,25 @@ func TestLateSamplesAndTheirSealsComeInEitherOrder(t *testing.T) {
 			f.raise(scope)
 			f.stays(scope, 2)
 		}
+	})
+}
+
+func TestABacklogAndItsSealsMakeOneRevision(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(meanRule), sample.Minute)
+		pieces := r.pieces(scope, 1, always)
+		f.ship(1, pieces[1:]...)
+		gaps := []records.Gap{{Span: pieces[0].Span, Reason: records.SourceSilent, Open: true}}
+		f.ship(1, records.Piece{Group: pieces[0].Group, Span: pieces[0].Span, Gaps: gaps})
+		f.stays(scope, 1)
+
+		backlog, run := r.causes(scope, scope.Alert.Time-sample.Second)
+		f.ship(2, backlog)
+		f.wait(grace / 2)
+		r.judge(scope, 2, run)
+		f.raise(scope)
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
 	})
 }
 

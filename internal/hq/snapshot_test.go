@@ -124,7 +124,7 @@ func TestAPartialRecordIsOnTimeAndLaterCompleted(t *testing.T) {
 		f.wait(time.Hour)
 		f.awaitVerdict(scope, records.Partial, 1, 0)
 		f.send(records.Up{Pieces: r.pieces(scope, 1, sample.Span{From: at, To: at + 10*sample.Second})})
-		f.awaitVerdict(scope, records.Partial, 2, promptly)
+		f.awaitVerdict(scope, records.Partial, 2, grace+time.Second)
 		f.send(records.Up{Pieces: r.pieces(scope, 1, after(at+10*sample.Second))})
 		f.awaitVerdict(scope, records.Complete, 3, promptly)
 

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"cmp"
+
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -32,6 +34,7 @@ type job struct {
 
 	standing  standing    // As decide last found it.
 	gapsSince sample.Time // When nothing but gaps was first left.
+	newsSince sample.Time // When something first changed that no revision has.
 	pace      pace
 	saved     int // The version at the last attempt that saved, or found nothing new.
 	derived   *derived
@@ -214,22 +217,25 @@ func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time 
 	if sealed && job.standing <= lost {
 		return now
 	}
-	at := job.deadline(now, waiting)
 	if row.Recorded() {
-		if job.saved == job.version() && job.standing > lost {
-			return row.Latest().Saved + giveUp
-		}
-		at = row.Latest().Saved + job.pace.pause(job.substance())
+		return job.revisionAt(now)
 	}
+	at := job.deadline(now, waiting)
 	if !sealed || job.standing == unheard {
 		job.gapsSince = 0
 		return at
 	}
-	if job.gapsSince == 0 {
-		job.gapsSince = now
-	}
-	if row.Recorded() {
-		return max(at, job.gapsSince+openGrace)
-	}
+	job.gapsSince = cmp.Or(job.gapsSince, now)
 	return min(at, job.gapsSince+openGrace)
+}
+
+// revisionAt is recordAt for a record that still waits for something. Late samples and their
+// seals come apart, so it gives the rest time to follow the first news.
+func (job *job) revisionAt(now sample.Time) sample.Time {
+	last := job.row.Value.Latest().Saved
+	if job.saved == job.version() && job.standing > lost {
+		return last + giveUp
+	}
+	job.newsSince = cmp.Or(job.newsSince, now)
+	return max(last+job.pace.pause(job.substance()), job.newsSince+openGrace)
 }

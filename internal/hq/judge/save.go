@@ -132,7 +132,7 @@ func (j *judge) write(due []record) {
 				r.job.pace.note(r.substance, !r.row.Value.Recorded())
 			}
 			if err == nil {
-				r.job.saved, r.job.recordNext = r.version, false
+				r.job.saved, r.job.recordNext, r.job.newsSince = r.version, false, 0
 				if d := r.job.derived; d != nil {
 					d.Value, d.causes = nil, nil
 				}

@@ -79,8 +79,8 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		isUnjudged := a.unjudged[[2]int{rec.Alert.Farm, rec.Alert.Rule}].Meets(instant(sample.Time(rec.Alert.Time)))
 		return falseReason, unless(isUnjudged && !m.Open && showsAnotherValue(rec.Picture), "the farm could have judged it again")
 	case "cause_missing":
-		lacksRaw := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.After < m.Through })
-		return falseReason, unless(lacksRaw && stream.Step > 0, "no raw sample is missing before it")
+		lacksCause := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step < stream.Step && o.After < m.Through })
+		return falseReason, unless(lacksCause, "no raw sample or earlier step is missing before it")
 	}
 	if stream.Step > 0 {
 		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.Reason == m.Reason })
