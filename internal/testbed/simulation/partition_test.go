@@ -23,11 +23,11 @@ func (r *run) earlierReasons() map[string]bool {
 }
 
 func TestEdgesThatAreOutOfReachHaveLostNothing(t *testing.T) {
-	s := twoAway(0, 2*minute, 2)
+	s := twoAway(0, minute, 2)
 	s.faults[0].kind, s.faults[1].kind = pause, pause
-	s.events = append(s.events, sim.Event{Type: sim.Outage, Farm: 1, At: 19 * second, For: 90 * second})
+	s.events = append(s.events, sim.Event{Type: sim.Reboot, Farm: 1, At: 19 * second, For: second}) // They can resend nothing.
 	play(t, s, nil, func(r *run) {
-		allComplete(r)
+		partialFor("source_silent", "source_restarted")(r)
 		if reasons := r.earlierReasons(); !reasons["edges_away"] || reasons["copies_lost"] {
 			r.Errorf("the earlier revisions say %v", reasons)
 		}
