@@ -136,11 +136,10 @@ func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
 	if !r.testsSilence {
 		return
 	}
-	heard := stretch.Runs
 	if stretch.HeardApart {
-		heard, r.heardLate = stretch.Heard, max(r.heardLate, span.To)
+		r.heardLate = max(r.heardLate, span.To)
 	}
-	eachRun(heard, span, g.Turbine, r.stages.Hear)
+	eachRun(stretch.Hearings(), span, g.Turbine, r.stages.Hear)
 	for _, part := range deaf.Clip(span) {
 		r.stages.Deaf(g, part)
 	}

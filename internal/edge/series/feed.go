@@ -36,6 +36,7 @@ type Feed struct {
 	spans, samples habit
 	pauses         habit // Between arrivals.
 	clock          clock
+	confined       sample.Span
 }
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
@@ -62,6 +63,7 @@ func (f *Feed) AddMissed(entries []log.Entry) {
 // behind the frontier, which is not given again: News can tell.
 func (f *Feed) Add(e *log.Entry) (behind bool) {
 	g := &f.group
+	f.confined = sample.Span{}
 	if !e.Kinds.Has(g.shape.Kind) {
 		return false
 	}
@@ -71,12 +73,18 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	}
 	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
+	if sign && e.Span.To > f.spanned {
+		f.confined = sample.Span{From: e.Span.From - AliveGap - 1, To: e.Span.To + AliveGap}
+	}
 	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
 		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
 		f.spanned = e.Span.To
 	}
-	wasSteady := f.isSteady()
+	wasSteady, known := f.isSteady(), f.steady.known
 	first, extends := f.steady.add(e)
+	if extends && !known.Empty() {
+		f.confined = sample.Span{From: e.Span.From - g.shape.margin(), To: e.Span.To + g.shape.longestClearance()}
+	}
 	if extends && first > f.steady.outside.end && (wasSteady || first <= f.through) {
 		f.unread = append(f.unread, *e)
 		f.samples.note(e.Arrived, first)
@@ -101,6 +109,10 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
 }
+
+// Confined returns a span outside which the last entry has changed nothing, if that is plain to see: as when
+// a backlog comes in order. Otherwise it is empty, and only News can tell.
+func (f *Feed) Confined() sample.Span { return f.confined }
 
 // isSteady reports whether the frontier lies in a steady chain.
 func (f *Feed) isSteady() bool { return f.steady.covers(sample.Span{From: f.through, To: f.through}) }

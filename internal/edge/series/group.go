@@ -14,9 +14,19 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
-	if stretch, ok := readSteady(entries, shape, span, heard); ok {
-		return stretch
+	start := readSteady(entries, shape, span, heard)
+	switch {
+	case start.Span.Empty():
+		return readAny(entries, shape, span, heard)
+	case start.Span.To == span.To:
+		return start
 	}
+	rest := sample.Span{From: start.Span.To, To: span.To}
+	return start.followedBy(readAny(bearingAfter(entries, shape, start.Span), shape, rest, heard))
+}
+
+// readAny is Read, with no short cut.
+func readAny(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
 	room := rooms.Get().(*room)
 	defer rooms.Put(room)
 	g := &group{shape: shape, spare: room.kept, columns: room.emptyColumns(shape.Sensors)}

@@ -9,8 +9,9 @@ import (
 const (
 	// slowestPace is the longest step that a sensor is believed to have, if its declared one is shorter.
 	slowestPace = 2 * sample.Second
-	// paceMemory is how far back from a sample its sensor's pace is judged.
+	// A sensor's pace at a sample is judged from its last paceSteps, within paceMemory.
 	paceMemory = 4500 * sample.Millisecond
+	paceSteps  = 16
 	// untimedJitter is how unevenly samples may arrive, where arrival gives them their times.
 	untimedJitter = 2 * sample.Second
 )
@@ -23,6 +24,9 @@ func longestStep(period sample.Time) sample.Time { return period * 3 / 2 }
 
 // clearance is how far to each side of a sample no other is due.
 func clearance(step sample.Time) sample.Time { return step - min(step/2, 2*sample.Second) }
+
+// longestClearance is the most that clearance gives for any pace of a sensor.
+func (shape Shape) longestClearance() sample.Time { return clearance(max(slowestPace, shape.Period)) }
 
 // appendPeriodic appends the samples in a span.
 func (s *sensor) appendPeriodic(points []sample.Point, span sample.Span, period sample.Time) []sample.Point {
@@ -89,7 +93,7 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	if hasNext && s.kept[i+1].Farm()-s.kept[i].Farm() <= longestStep(period) {
 		return sample.Span{}
 	}
-	var room [16]sample.Time
+	var room [paceSteps]sample.Time
 	steps := s.recentSteps(room[:0], i, period)
 	step := pace(steps, period)
 	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) {
@@ -127,7 +131,7 @@ func pace(steps []sample.Time, period sample.Time) sample.Time {
 	if len(steps) < 2 || slices.Min(steps) <= period*5/4 {
 		return period
 	}
-	var room [16]sample.Time
+	var room [paceSteps]sample.Time
 	sorted := append(room[:0], steps...)
 	slices.Sort(sorted)
 	return min(sorted[(len(sorted)-1)/2], max(period, slowestPace))

@@ -7,6 +7,8 @@
 package series
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -31,6 +33,23 @@ type Stretch struct {
 	HeardApart bool
 	// Derived is set if the stretch is of a derived channel. Its holes are then there.
 	Derived *Derivation `cbor:",omitempty"`
+}
+
+// followedBy joins a stretch and the next.
+func (s *Stretch) followedBy(next Stretch) Stretch {
+	both := Stretch{Span: s.Span.Hull(next.Span), Runs: slices.Concat(s.Runs, next.Runs), Holes: slices.Concat(s.Holes, next.Holes)}
+	if s.HeardApart || next.HeardApart {
+		both.Heard, both.HeardApart = slices.Concat(s.Hearings(), next.Hearings()), true
+	}
+	return both
+}
+
+// Hearings returns the runs that tests of silence go by.
+func (s *Stretch) Hearings() []byte {
+	if s.HeardApart {
+		return s.Heard
+	}
+	return s.Runs
 }
 
 // Hole is a span in which samples were due, and are missing.

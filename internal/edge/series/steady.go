@@ -16,7 +16,9 @@ type steady struct {
 	shape   Shape
 	entries []log.Entry
 	sensors []progress
-	latest  logged // The arrival of the last entry.
+	// latest is the arrival of the last entry, and earliest its first time.
+	latest   logged
+	earliest sample.Time
 	// end and arrived are the latest sample and the latest arrival of all entries. outside is the same for those before the chain.
 	all, outside struct{ end, arrived sample.Time }
 	// known is the span in which the chain has every sample that is due.
@@ -29,23 +31,37 @@ type progress struct{ first, last, step sample.Time }
 // margin is how far from a chain's span another entry must lie to have no bearing on it.
 func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + nudgeRoom }
 
-// readSteady is Read, if the entries at a span make a chain.
-func readSteady(entries []log.Entry, shape Shape, span sample.Span, heard bool) (Stretch, bool) {
+// readSteady is Read for as much of a span's start as lies in a chain, which may be none.
+func readSteady(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
 	margin := shape.margin()
 	near := distinct(entries, shape.Kind, func(e *log.Entry) bool {
 		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
 		return touches || heard && span.Has(e.Arrived)
 	})
 	chain := steady{shape: shape}
+	for len(near) > 0 && chain.extend(near[0]) {
+		near = near[1:]
+	}
+	span.To = min(span.To, chain.known.To)
 	for _, e := range near {
-		if _, extends := chain.add(e); !extends {
-			return Stretch{}, false
+		span.To = min(span.To, e.Span.From-margin)
+		if heard && e.Arrived > span.From {
+			span.To = min(span.To, e.Arrived-1)
 		}
 	}
-	if !chain.covers(span) {
-		return Stretch{}, false
+	if span.Empty() || !chain.covers(span) {
+		return Stretch{Span: sample.Span{From: span.From, To: span.From}}
 	}
-	return chain.read(span, heard), true
+	return chain.read(span, heard)
+}
+
+// bearingAfter returns the entries that can bear on the time after a span that lies in a chain.
+func bearingAfter(entries []log.Entry, shape Shape, steady sample.Span) []log.Entry {
+	from := steady.To - (paceSteps+2)*shape.margin()
+	if from < steady.From {
+		from = steady.To - shape.memory()
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool { return e.Span.To < from && e.Arrived <= steady.To })
 }
 
 func arrivalOf(e *log.Entry) *logged { return &logged{arrived: e.Arrived, entry: e.ID} }
@@ -54,11 +70,18 @@ func arrivalOf(e *log.Entry) *logged { return &logged{arrived: e.Arrived, entry:
 func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
 	s.all.end = max(s.all.end, e.Span.To)
 	s.all.arrived = max(s.all.arrived, e.Arrived)
-	earliest, extends = s.follow(e)
-	if !extends {
+	if !s.extend(e) {
 		clear(s.sensors)
 		s.entries, s.latest, s.known, s.outside = nil, logged{}, sample.Span{}, s.all
 		return 0, false
+	}
+	return s.earliest, true
+}
+
+// extend adds an entry to the chain if it is steady. Otherwise the chain can still be read, but not extended.
+func (s *steady) extend(e *log.Entry) bool {
+	if !s.follow(e) {
+		return false
 	}
 	s.entries, s.latest = append(s.entries, *e), *arrivalOf(e)
 	s.known = sample.Span{From: max(s.outside.end+s.shape.margin(), s.outside.arrived), To: sample.Forever}
@@ -66,34 +89,34 @@ func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
 		s.known.From = max(s.known.From, cmp.Or(p.first, sample.Forever))
 		s.known.To = min(s.known.To, p.last+clearance(s.shape.Period))
 	}
-	return earliest, true
+	return true
 }
 
 // follow moves each sensor's progress through an entry, as long as that is steady.
-func (s *steady) follow(e *log.Entry) (earliest sample.Time, ok bool) {
+func (s *steady) follow(e *log.Entry) bool {
 	plain := e.Form == log.Field && e.Flags == 0 && !s.shape.OnChange
 	if !plain || byArrival(arrivalOf(e), &s.latest) <= 0 {
-		return 0, false
+		return false
 	}
 	if s.sensors == nil {
 		s.sensors = make([]progress, s.shape.Sensors)
 	}
-	earliest, longest := sample.Forever, longestStep(s.shape.Period)
+	s.earliest = sample.Forever
 	for r := range readingsOf(e, s.shape.Kind) {
 		if r.Mode != Timed || int(r.Sensor) >= len(s.sensors) {
-			return 0, false
+			return false
 		}
 		p, at := &s.sensors[r.Sensor], r.Farm()
 		if p.first == 0 {
 			p.first, p.last = at, at-s.shape.Period
 		}
 		p.step, p.last = at-p.last, at
-		if p.step <= 0 || p.step > longest {
-			return 0, false
+		if p.step <= 0 || p.step > longestStep(s.shape.Period) {
+			return false
 		}
-		earliest = min(earliest, at)
+		s.earliest = min(s.earliest, at)
 	}
-	return earliest, earliest != sample.Forever
+	return s.earliest != sample.Forever
 }
 
 // readingsOf ranges over what a field gateway said of a kind in an entry. Each is good until the next.

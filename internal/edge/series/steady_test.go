@@ -61,14 +61,30 @@ func TestAChainGivesWhatAGroupWould(t *testing.T) {
 				span, heard := between(from, from+1+d.upTo(pick(d, 200*ms, 8*second))), d.oneIn(2)
 				had := found(d.entries, Around(d.shape, span))
 				tried++
-				if got, ok := readSteady(had, d.shape, span, heard); ok {
+				if !readSteady(had, d.shape, span, heard).Span.Empty() {
 					chained++
-					expectSame(t, tell(d.shape, got), tell(d.shape, gather(had, d.shape).read(span, heard)))
 				}
+				expectSame(t, tell(d.shape, Read(had, d.shape, span, heard)), tell(d.shape, readAny(had, d.shape, span, heard)))
 			}
 		})
 	}
 	if chained < tried/4 {
-		t.Errorf("only %d of %d spans lay in a chain", chained, tried)
+		t.Errorf("only %d of %d spans began in a chain", chained, tried)
 	}
+}
+
+func TestAnEntryChangesNothingOutsideWhereItIsConfined(t *testing.T) {
+	forStories(t, func(t *testing.T, d *drawer) {
+		feed := NewFeed(d.shape, nil, t0)
+		for i := range d.entries {
+			feed.Add(&d.entries[i])
+			feed.Take(d.entries[i].Arrived, true)
+			if feed.Confined().Empty() || !d.oneIn(1+len(d.entries)/30) {
+				continue
+			}
+			for _, same := range (sample.Spans{feed.Confined()}).Holes(all) {
+				expectSame(t, samplesAndHoles(d.entries[:i+1], d.shape, same), samplesAndHoles(d.entries[:i], d.shape, same))
+			}
+		}
+	})
 }

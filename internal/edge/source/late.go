@@ -139,7 +139,10 @@ func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64
 func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 	s.mu.Lock()
 	suspects := s.suspects
-	s.suspects = nil
+	for _, plain := range s.plainlyLate {
+		late = keep.AddLate(late, plain)
+	}
+	s.suspects, s.plainlyLate = nil, nil
 	s.mu.Unlock()
 	if len(suspects) == 0 {
 		return late
@@ -165,7 +168,7 @@ func (s *Stages) addUnsifted(late []state.Late, one *suspect) []state.Late {
 	var hull sample.Span
 	for i, shape := range shapes {
 		span := series.Around(shape, e.Span)
-		if shape.OnChange && e.Form == log.Field {
+		if shape.OnChange && e.Form == log.Field && e.Flags != 0 {
 			span.To = sample.Forever
 		}
 		span.To = min(span.To, read[i])

@@ -75,11 +75,12 @@ type Stages struct {
 	table    *route.Table
 	turbines map[int]*turbine
 	// seen is the ledger index up to which all that it lists as late can be read here.
-	seen     uint64
-	arrived  time.Time // When an entry last did.
-	hearing  hearing
-	suspects []suspect
-	misdated map[int]*misdated // By turbine.
+	seen        uint64
+	arrived     time.Time // When an entry last did.
+	hearing     hearing
+	suspects    []suspect
+	plainlyLate []state.Late      // It needs no sifting.
+	misdated    map[int]*misdated // By turbine.
 	// owed has the turbines of which the ledger may not list all that is late, and the number of the report that will.
 	// Turbine 0 stands for all. reports counts those begun. reported is closed when one after lastReported has been committed.
 	owed                  map[int]int
