@@ -133,6 +133,8 @@ func (t *task) openAlerts() [][]*finding {
 func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 	step := strideOf(t.rate)
 	spans := make([]sample.Span, len(t.inputs))
+	turn := reviewTurn{of: r.reviews}
+	defer turn.leave()
 	for reached := false; ; {
 		t.mu.Lock()
 		target, stopped := t.judgedThrough(), t.stopped
@@ -152,19 +154,43 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
 		before := v.done
-		r.reviewStep(v, spans, &step)
+		r.reviewStep(v, spans, &step, &turn)
 		reached = v.done >= target
 		if v.done == before {
+			turn.leave()
 			chans.Sleep(r.ctx, fetchRetry)
 		}
 	}
 }
 
-// reviewStep works through some spans. Reviews take turns at that, so that they leave a core for live alerts.
-func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride) {
+// reviewTurn is a review's place among those few that may work at once, which leaves a core for live alerts.
+// It lasts for several steps, since nothing that a review finds is told until it has finished.
+type reviewTurn struct {
+	of    chan struct{}
+	began sample.Time // Zero while it has none.
+}
+
+func (turn *reviewTurn) take() {
+	const length = 250 * sample.Millisecond
+	if sample.Now()-turn.began < length {
+		return
+	}
+	turn.leave()
+	turn.of <- struct{}{}
+	turn.began = sample.Now()
+}
+
+func (turn *reviewTurn) leave() {
+	if turn.began != 0 {
+		<-turn.of
+		turn.began = 0
+	}
+}
+
+// reviewStep works through some spans.
+func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride, turn *reviewTurn) {
 	began, before := sample.Now(), v.done
-	r.reviews <- struct{}{}
-	defer func() { <-r.reviews }()
+	turn.take()
 	fetched := r.fetch(r.fetcherOf(v.run), r.fetches, spans)
 	step.after(fetched)
 	for i, stretch := range fetched {

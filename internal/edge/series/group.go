@@ -14,15 +14,25 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
-	start := readSteady(entries, shape, span, heard)
-	switch {
-	case start.Span.Empty():
+	chains := chainsIn(entries, shape, span, heard)
+	if len(chains) == 0 {
 		return readAny(entries, shape, span, heard)
-	case start.Span.To == span.To:
-		return start
 	}
-	rest := sample.Span{From: start.Span.To, To: span.To}
-	return start.followedBy(readAny(bearingAfter(entries, shape, start.Span), shape, rest, heard))
+	var parts []Stretch
+	rest, context := span, sample.Span{From: -sample.Forever}
+	for i := range chains {
+		known := chains[i].known
+		if before := (sample.Span{From: rest.From, To: known.From}); !before.Empty() {
+			context.To = known.From + shape.margin()
+			parts = append(parts, readBetween(entries, shape, before, context, heard))
+		}
+		parts = append(parts, chains[i].read(known, heard))
+		rest.From, context = known.To, sample.Span{From: known.To - shape.paceShown(), To: sample.Forever}
+	}
+	if !rest.Empty() {
+		parts = append(parts, readBetween(entries, shape, rest, context, heard))
+	}
+	return joined(parts)
 }
 
 // readAny is Read, with no short cut.

@@ -35,13 +35,23 @@ type Stretch struct {
 	Derived *Derivation `cbor:",omitempty"`
 }
 
-// followedBy joins a stretch and the next.
-func (s *Stretch) followedBy(next Stretch) Stretch {
-	both := Stretch{Span: s.Span.Hull(next.Span), Runs: slices.Concat(s.Runs, next.Runs), Holes: slices.Concat(s.Holes, next.Holes)}
-	if s.HeardApart || next.HeardApart {
-		both.Heard, both.HeardApart = slices.Concat(s.Hearings(), next.Hearings()), true
+// joined makes one of some stretches that follow each other.
+func joined(parts []Stretch) Stretch {
+	if len(parts) == 1 {
+		return parts[0]
 	}
-	return both
+	var all Stretch
+	var runs, hearings [][]byte
+	for _, part := range parts {
+		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
+		all.HeardApart = all.HeardApart || part.HeardApart
+		runs, hearings = append(runs, part.Runs), append(hearings, part.Hearings())
+	}
+	all.Runs = slices.Concat(runs...)
+	if all.HeardApart {
+		all.Heard = slices.Concat(hearings...)
+	}
+	return all
 }
 
 // Hearings returns the runs that tests of silence go by.

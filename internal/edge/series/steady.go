@@ -31,37 +31,52 @@ type progress struct{ first, last, step sample.Time }
 // margin is how far from a chain's span another entry must lie to have no bearing on it.
 func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + nudgeRoom }
 
-// readSteady is Read for as much of a span's start as lies in a chain, which may be none.
-func readSteady(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
+// chainsIn returns the chains that lie in a span, by rising time, each with known cut down to what no other entry bears on.
+// Unless one has all of the span, it leaves out those that are too short to show their sensors' pace.
+func chainsIn(entries []log.Entry, shape Shape, span sample.Span, heard bool) (chains []steady) {
 	margin := shape.margin()
 	near := distinct(entries, shape.Kind, func(e *log.Entry) bool {
 		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
 		return touches || heard && span.Has(e.Arrived)
 	})
-	chain := steady{shape: shape}
-	for len(near) > 0 && chain.extend(near[0]) {
-		near = near[1:]
-	}
-	span.To = min(span.To, chain.known.To)
+	current := steady{shape: shape}
 	for _, e := range near {
-		span.To = min(span.To, e.Span.From-margin)
-		if heard && e.Arrived > span.From {
-			span.To = min(span.To, e.Arrived-1)
+		before := current
+		if _, extends := current.add(e); !extends && !before.known.Empty() {
+			chains = append(chains, before)
+		}
+		if !heard {
+			current.outside.arrived = 0
+		}
+		for i := range chains {
+			chains[i].endBefore(e, heard)
 		}
 	}
-	if span.Empty() || !chain.covers(span) {
-		return Stretch{Span: sample.Span{From: span.From, To: span.From}}
+	chains = append(chains, current)
+	for i := range chains {
+		chains[i].known = chains[i].known.Clip(span)
 	}
-	return chain.read(span, heard)
+	return slices.DeleteFunc(chains, func(c steady) bool { return c.known != span && c.known.Len() < shape.paceShown() })
 }
 
-// bearingAfter returns the entries that can bear on the time after a span that lies in a chain.
-func bearingAfter(entries []log.Entry, shape Shape, steady sample.Span) []log.Entry {
-	from := steady.To - (paceSteps+2)*shape.margin()
-	if from < steady.From {
-		from = steady.To - shape.memory()
+// paceShown is a time within which a chain has all the steps that its sensors' pace is judged from.
+func (shape Shape) paceShown() sample.Time { return (paceSteps + 2) * shape.margin() }
+
+// endBefore keeps a chain that has ended clear of a later entry.
+func (s *steady) endBefore(e *log.Entry, heard bool) {
+	s.known.To = min(s.known.To, e.Span.From-s.shape.margin())
+	if heard {
+		s.known.To = min(s.known.To, e.Arrived-1)
 	}
-	return slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool { return e.Span.To < from && e.Arrived <= steady.To })
+}
+
+// readBetween is Read for a span whose samples outside context are in chains, or have no bearing on it.
+func readBetween(entries []log.Entry, shape Shape, span, context sample.Span, heard bool) Stretch {
+	bearing := slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool {
+		plain := e.Form == log.Field && e.Flags == 0
+		return plain && e.Span.Clip(context).Empty() && !span.Has(e.Arrived)
+	})
+	return readAny(bearing, shape, span, heard)
 }
 
 func arrivalOf(e *log.Entry) *logged { return &logged{arrived: e.Arrived, entry: e.ID} }
@@ -70,18 +85,10 @@ func arrivalOf(e *log.Entry) *logged { return &logged{arrived: e.Arrived, entry:
 func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
 	s.all.end = max(s.all.end, e.Span.To)
 	s.all.arrived = max(s.all.arrived, e.Arrived)
-	if !s.extend(e) {
+	if !s.follow(e) {
 		clear(s.sensors)
 		s.entries, s.latest, s.known, s.outside = nil, logged{}, sample.Span{}, s.all
 		return 0, false
-	}
-	return s.earliest, true
-}
-
-// extend adds an entry to the chain if it is steady. Otherwise the chain can still be read, but not extended.
-func (s *steady) extend(e *log.Entry) bool {
-	if !s.follow(e) {
-		return false
 	}
 	s.entries, s.latest = append(s.entries, *e), *arrivalOf(e)
 	s.known = sample.Span{From: max(s.outside.end+s.shape.margin(), s.outside.arrived), To: sample.Forever}
@@ -89,7 +96,7 @@ func (s *steady) extend(e *log.Entry) bool {
 		s.known.From = max(s.known.From, cmp.Or(p.first, sample.Forever))
 		s.known.To = min(s.known.To, p.last+clearance(s.shape.Period))
 	}
-	return true
+	return s.earliest, true
 }
 
 // follow moves each sensor's progress through an entry, as long as that is steady.
@@ -163,9 +170,9 @@ func (s *steady) forget(t sample.Time) {
 }
 
 func (s *steady) read(span sample.Span, heard bool) Stretch {
-	room := rooms.Get().(*room)
-	defer rooms.Put(room)
-	columns := room.emptyColumns(s.shape.Sensors)
+	own := rooms.Get().(*room)
+	defer rooms.Put(own)
+	columns := own.emptyColumns(s.shape.Sensors)
 	anyLate := false
 	for i := range s.entries {
 		e := &s.entries[i]
@@ -179,9 +186,16 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 			}
 		}
 	}
-	out := Stretch{Span: span, Runs: room.pack(s.shape.Kind, columns)}
-	if heard && anyLate {
-		out.Heard, out.HeardApart = room.pack(s.shape.Kind, s.hearings(span, room)), true
+	out := Stretch{Span: span, Runs: own.pack(s.shape.Kind, columns)}
+	if !heard || !anyLate {
+		return out
+	}
+	other := rooms.Get().(*room)
+	defer rooms.Put(other)
+	hearings := s.hearings(span, other)
+	out.HeardApart = !slices.EqualFunc(columns, hearings, sameTimes)
+	if out.HeardApart {
+		out.Heard = other.pack(s.shape.Kind, hearings)
 	}
 	return out
 }

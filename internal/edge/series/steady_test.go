@@ -58,10 +58,10 @@ func TestAChainGivesWhatAGroupWould(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			for range 100 {
 				from := d.upTo(storyLength)
-				span, heard := between(from, from+1+d.upTo(pick(d, 200*ms, 8*second))), d.oneIn(2)
+				span, heard := between(from, from+1+d.upTo(pick(d, 200*ms, 8*second, 40*second))), d.oneIn(2)
 				had := found(d.entries, Around(d.shape, span))
 				tried++
-				if !readSteady(had, d.shape, span, heard).Span.Empty() {
+				if len(chainsIn(had, d.shape, span, heard)) > 0 {
 					chained++
 				}
 				expectSame(t, tell(d.shape, Read(had, d.shape, span, heard)), tell(d.shape, readAny(had, d.shape, span, heard)))
@@ -69,7 +69,7 @@ func TestAChainGivesWhatAGroupWould(t *testing.T) {
 		})
 	}
 	if chained < tried/4 {
-		t.Errorf("only %d of %d spans began in a chain", chained, tried)
+		t.Errorf("only %d of %d spans had a chain", chained, tried)
 	}
 }
 
