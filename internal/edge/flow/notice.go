@@ -108,7 +108,9 @@ func (t *task) notices(farm *state.State, led bool) (notices []state.Notice, mor
 		if isOver || isNew && (f.absent || !entry.Span.Has(f.Time) || f.Found+showAfter > now) {
 			continue
 		}
-		if isNew && !led && t.mayHaveBeenHeardElsewhere(f) {
+		// The ledger's verdict on that time had input which is now out of reach.
+		knowsLess := f.lost && f.Time <= farm.WaiverOf(t.slot).Through
+		if isNew && !led && (knowsLess || t.mayHaveBeenHeardElsewhere(f)) {
 			continue
 		}
 		ended := t.endOf(f, led)

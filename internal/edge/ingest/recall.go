@@ -167,7 +167,7 @@ func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted samp
 				chans.Signal(kept)
 			}
 		}
-		if err := g.sink.Add(ctx, g.name, e, onKept); err != nil {
+		if err := g.sink.Add(g.window.untilLapse(ctx), g.name, e, onKept); err != nil {
 			return err
 		}
 		if last {

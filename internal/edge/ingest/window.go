@@ -56,9 +56,6 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 		w.forget()
 		w.keeping, w.waiting, w.bytes, w.lapsed = nil, nil, 0, true
 	}
-	if w.keeping == nil {
-		w.keeping, w.forget = context.WithCancel(connection)
-	}
 	if len(w.waiting) == 0 {
 		w.moved = time.Now()
 	}
@@ -67,7 +64,7 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 	}
 	batch := &unacked{end: span.To, bytes: bytes}
 	w.waiting, w.bytes = append(w.waiting, batch), w.bytes+bytes
-	return w.keeping, func() {
+	return w.keepingFor(connection), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		batch.kept, w.keepsAgain = true, w.lapsed
@@ -85,6 +82,20 @@ func (w *window) state() (acked, bytes int, moved time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.acked, w.bytes, w.moved
+}
+
+// untilLapse returns for how long to try to keep an entry that the gateway expects no answer to.
+func (w *window) untilLapse(connection context.Context) context.Context {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.keepingFor(connection)
+}
+
+func (w *window) keepingFor(connection context.Context) context.Context {
+	if w.keeping == nil {
+		w.keeping, w.forget = context.WithCancel(connection)
+	}
+	return w.keeping
 }
 
 // needsResend reports whether the edge could now keep the batches that it has forgotten.

@@ -340,8 +340,14 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 // Begin says that a key raised an alert at the time that Advance has just reached, though its input doesn't show it.
 func (t *Task) Begin(e Episode) {
 	d := t.detector
-	if i, ok := d.index[e.Key]; ok {
-		d.episodes[i], d.unchecked[i], d.watch = e, e.Unchecked, true
+	i, ok := d.index[e.Key]
+	if !ok {
+		return
+	}
+	d.episodes[i], d.unchecked[i], d.watch = e, e.Unchecked, true
+	for _, column := range d.members[i] { // The calm before the alert is no recovery from it.
+		m := &d.instances[column]
+		m.verdict, m.recovered, m.resting = m.verdict&^recovered, hold{}, false
 	}
 }
 
