@@ -66,7 +66,13 @@ The old check could not see that row: a sample may have arrived at any time up t
 
 Each start or end of a fault may hold an alert up for 3 s, plus eight syncs. So may the end of a blackout or a stall.
 With two edges away, an alert waits for one of them if it looks back to before they went, or works across turbines or on silence.
-The survivors could recall that past from batch gateways, as they do with a quorum. But two minutes of a whole farm would then land on one machine, just as it takes on all the rules.
+Survivors recall that past only from batch gateways that have had to move, and without acknowledgements that takes over a minute.
+
+Judging that trickle had a cost that no seed showed, since the checks allow a provisional alert that is later withdrawn. On real processes, an episode that had cleared a minute before rang twice more.
+A review took the ledger's alert as given where its samples were missing, but the detector still had the calm from before it, and cleared it at once. It now forgets that.
+An edge with no leader also shows nothing new from incomplete input in a time that the ledger has judged.
+
+The limit also found that an edge which restarts with no quorum kept its feed waiting for 10 s, in case a leader appeared. It now waits 1.5 s unless it can reach most edges.
 
 ## Wrong guesses
 

@@ -20,7 +20,7 @@ import (
 const (
 	// commitPatience is how long a person waits for a farm that has no quorum.
 	commitPatience = 5 * time.Second
-	// startPatience is how long a machine that has started waits to hear that there is none.
+	// startPatience is how long a machine that has started waits to hear that there is none, if it can reach most edges.
 	startPatience = 10 * time.Second
 )
 
@@ -81,12 +81,18 @@ func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]record
 // awaitLedger keeps a machine that has restarted from showing an alert in an older state
 // than it has shown before. Only a farm with no quorum answers from its disk alone.
 func (b backend) awaitLedger(ctx context.Context) error {
-	for !b.replica.current.Load() && (time.Since(b.started) < startPatience || b.ledger.Leader() != "" && !b.ledger.Stalled()) {
+	for !b.replica.current.Load() && b.maySoonCatchUp() {
 		if !chans.Sleep(ctx, mesh.Beat/4) {
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+func (b backend) maySoonCatchUp() bool {
+	running, reachesMost := time.Since(b.started), 2*len(b.mesh.Statuses()) > len(b.ledger.Members())
+	hasLeader := b.ledger.Leader() != "" && !b.ledger.Stalled()
+	return hasLeader || running < stranded*mesh.Beat || running < startPatience && reachesMost
 }
 
 func (b backend) Alert(ctx context.Context, id records.AlertID) (web.Alert, error) {

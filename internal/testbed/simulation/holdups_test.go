@@ -14,10 +14,16 @@ import (
 // regrouping is how long a farm gets after an edge goes or returns, after a stall, and after its power is back.
 const regrouping = 3 * second
 
+// settling is how long after that the farm leaves gateways to find their way, before it goes on without one.
+const settling = 2500 * milli
+
 // dueAfterFaults puts an alert's time limit off to the end of the hold-ups that it runs into.
 func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Time) sample.Time {
 	at := sample.Time(alert.Time)
 	grace := regrouping + 8*sample.Time(a.sync+a.jitter) // An election, a view and the alert's commit each wait for disks.
+	if rule.AcrossTurbines() || rule.Silent() || a.outlastsItsSource(rule, alert) {
+		grace += settling
+	}
 	due += a.clearsCommit(alert)
 	var holdUps sample.Spans
 	for _, span := range a.holdUps(rule, alert) {

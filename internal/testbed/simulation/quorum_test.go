@@ -198,3 +198,30 @@ func TestBacklogsAlertsDoNotWaitForSlowDisks(t *testing.T) {
 		r.wantShownWithin(10500 * milli) // The outage ends 8 s after the sample, and the gateway takes up to 1 s to connect.
 	})
 }
+
+// Gateways that move to the survivor are asked for their past, which comes in pieces, the newest first.
+func TestSurvivorDoesNotRaiseOldEpisodesAgain(t *testing.T) {
+	highest := rule{"highest", "read gearbox temps | group by turbine | take highest | alert if above 95", rolling.anomaly}
+	s := small(highest, rolling)
+	s.turbines = 1
+	s.trip(highest, 1, 1, 8*second)
+	s.add(fault{kind: kill, at: minute, length: minute, farm: 1, machine: 1}, fault{kind: kill, at: minute, length: minute, farm: 1, machine: 2})
+	play(t, s, nil, func(r *run) {
+		for _, a := range r.listed {
+			if !stands(a) {
+				r.Errorf("it showed %s", r.describe(a))
+			}
+		}
+	})
+}
+
+func TestEdgeThatReturnsAloneShowsAlertsSoon(t *testing.T) {
+	s := small(rawLimit)
+	s.add(fault{kind: blackout, at: 5 * second, length: 10 * second, farm: 1})
+	withoutQuorum["one survivor"](s, 30*second)
+	s.trip(rawLimit, 1, 0, 17*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(3)(r)
+		r.wantShownWithin(second)
+	})
+}
