@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -20,18 +21,25 @@ func list(names []string, numbers ...int) string {
 }
 
 // Subject says what a shelf covers: "farm 3, turbine 41, rule 7".
-func (s Shelf) Subject() string {
-	return list([]string{"farm", "turbine", "rule"}, s.Farm, s.Turbine, s.Rule)
+func (s Shelf) Subject() string { return s.SubjectIn(nil) }
+
+// SubjectIn is Subject with a catalogue's name for the turbine.
+func (s Shelf) SubjectIn(cat *Catalog) string {
+	place := (&Alert{Farm: s.Farm, Key: Key{Turbine: s.Turbine}}).PlaceIn(cat)
+	return strings.Trim(place+", "+list([]string{"rule"}, s.Rule), ", ")
 }
 
 // Place says where an alert is: "farm 3, turbine 41", or "farm 3, turbine 41 (HOT_T41)".
-func (a *Alert) Place() string {
+func (a *Alert) Place() string { return a.PlaceIn(nil) }
+
+// PlaceIn is Place with a catalogue's names, where the alert doesn't carry them.
+func (a *Alert) PlaceIn(cat *Catalog) string {
 	if a.ByHand != nil && len(a.ByHand.Turbines) > 1 {
-		return fmt.Sprintf("farm %d, %s", a.Farm, Numbered("turbine", a.ByHand.Turbines))
+		return fmt.Sprintf("farm %d, %s", a.Farm, Turbines(cat, a.Farm, a.ByHand.Turbines...))
 	}
 	place := list([]string{"farm", "feeder", "turbine"}, a.Farm, a.Feeder, a.Turbine)
-	if a.TurbineName != "" {
-		place += " (" + a.TurbineName + ")"
+	if name := cmp.Or(a.TurbineName, cat.TurbineName(a.Farm, a.Turbine)); name != "" {
+		place += " (" + name + ")"
 	}
 	return place
 }
@@ -101,15 +109,30 @@ func Size(bytes int64) string {
 
 // Numbered names rising numbers, with runs shortened: "turbine 4", "turbines 1-3, 7".
 func Numbered(noun string, numbers []int) string {
+	return runs(noun, numbers, func(int) string { return "" })
+}
+
+// Turbines is Numbered with the names in a catalogue, which may be nil: "turbines 1-3 (A1 to A3), 7 (B1)".
+func Turbines(cat *Catalog, farm int, ids ...int) string {
+	return runs("turbine", ids, func(id int) string { return cat.TurbineName(farm, id) })
+}
+
+// runs follows each run of numbers with the names of its ends, if they have any.
+func runs(noun string, numbers []int, nameOf func(int) string) string {
 	var parts []string
 	for i := 0; i < len(numbers); {
 		last := i
 		for last+1 < len(numbers) && numbers[last+1] == numbers[last]+1 {
 			last++
 		}
-		part := strconv.Itoa(numbers[i])
-		if last > i {
-			part += "-" + strconv.Itoa(numbers[last])
+		var ends, names []string
+		for _, end := range slices.Compact([]int{numbers[i], numbers[last]}) {
+			ends = append(ends, strconv.Itoa(end))
+			names = append(names, cmp.Or(nameOf(end), strconv.Itoa(end)))
+		}
+		part := strings.Join(ends, "-")
+		if !slices.Equal(names, ends) {
+			part += " (" + strings.Join(names, " to ") + ")"
 		}
 		parts, i = append(parts, part), last+1
 	}

@@ -53,10 +53,18 @@ type named struct {
 	spelling string
 }
 
+// TurbineName returns the site's name for a turbine, or "". The catalogue may be nil.
+func (c *Catalog) TurbineName(farm, id int) string {
+	if c == nil || c.Farm(farm).Turbine(id) == nil {
+		return ""
+	}
+	return c.Farm(farm).Turbine(id).Name
+}
+
 // TurbineLabel is how people are told of a turbine: "10", or "10 (HOT_T10)" if the site has a name for it.
 func (c *Catalog) TurbineLabel(farm, id int) string {
-	if t := c.Farm(farm).Turbine(id); t != nil && t.Name != "" {
-		return fmt.Sprintf("%d (%s)", id, t.Name)
+	if name := c.TurbineName(farm, id); name != "" {
+		return fmt.Sprintf("%d (%s)", id, name)
 	}
 	return strconv.Itoa(id)
 }
@@ -127,12 +135,43 @@ func (n *Names) Turbine(farm int, name string) *Turbine {
 	return nil
 }
 
+// Typed is Turbine for what a person typed. "WTG-03" is not taken for number 3 where it may be meant as a name:
+// if another farm has a turbine of that name, or if turbine 3's own name ends in another number.
+func (n *Names) Typed(farm int, name string) *Turbine {
+	t, folded := n.Turbine(farm, name), Fold(name)
+	isPlain := strings.Trim(strings.TrimPrefix(folded, "turbine"), " 0123456789") == ""
+	if t == nil || isPlain || Fold(t.Name) == folded {
+		return t
+	}
+	_, own, isNumbered := splitNumber(t.Name)
+	if len(n.FarmsWith(name)) > 0 || isNumbered && own != t.ID {
+		return nil
+	}
+	return t
+}
+
+// FarmsWith lists the farms on which a turbine has a name.
+func (n *Names) FarmsWith(name string) (farms []int) {
+	for _, f := range n.cat.Farms {
+		if n.turbines[turbineName{f.ID, Fold(name)}] != nil {
+			farms = append(farms, f.ID)
+		}
+	}
+	return farms
+}
+
+// splitNumber parts a name from the number that it ends in, if it does.
+func splitNumber(name string) (stem string, number int, ok bool) {
+	stem = strings.TrimRight(name, "0123456789")
+	number, err := strconv.Atoi(name[len(stem):])
+	return stem, number, err == nil
+}
+
 // TurbineNumber reads a name such as "17", "T17" or "WTG-017". It refuses other
 // prefixes, since "A1" and "B1" would be different turbines.
 func TurbineNumber(name string) (int, bool) {
-	stem := strings.TrimRight(name, "0123456789")
-	n, err := strconv.Atoi(name[len(stem):])
-	return n, err == nil && slices.Contains([]string{"", "t", "wt", "wtg", "turbine"}, strings.ToLower(strings.TrimRight(stem, " _-")))
+	stem, n, ok := splitNumber(name)
+	return n, ok && slices.Contains([]string{"", "t", "wt", "wtg", "turbine"}, strings.ToLower(strings.TrimRight(stem, " _-")))
 }
 
 // Find returns what a name or tag stands for, in any model. A kind's name or alias
@@ -142,10 +181,8 @@ func (n *Names) Find(name string) []Sensor {
 	if found := n.spelled(name); found != nil {
 		return found
 	}
-	name = strings.TrimSpace(name)
-	stem := strings.TrimRight(name, "0123456789")
-	number, err := strconv.Atoi(name[len(stem):])
-	if err != nil {
+	stem, number, ok := splitNumber(strings.TrimSpace(name))
+	if !ok {
 		return nil
 	}
 	var out []Sensor

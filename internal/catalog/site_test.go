@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -149,5 +150,22 @@ Generator state,,1,state,7=Producing; -1: no contact; 0=stopped
 	}
 	if reference := Reference(1, 1); reference.Notes(reference) != nil {
 		t.Error(reference.Notes(reference))
+	}
+}
+
+func TestATypedNameIsNeverTakenForAnotherTurbine(t *testing.T) {
+	c := Reference(2, 4)
+	c.Farms[1].Turbines[0].Name, c.Farms[1].Turbines[1].Name, c.Farms[1].Turbines[2].Name = "WTG-03", "BAY_T02", "WTG-01"
+	for _, one := range []struct {
+		farm int
+		name string
+		want int
+	}{
+		{2, "wtg-03", 1}, {2, "3", 3}, {2, "Turbine 3", 3}, {2, "T2", 2}, {2, "T4", 4}, {1, "T3", 3},
+		{2, "WTG-3", 0}, {2, "T3", 0}, {1, "WTG-03", 0},
+	} {
+		if got := cmp.Or(c.Names().Typed(one.farm, one.name), &Turbine{}); got.ID != one.want {
+			t.Errorf("%+v: got turbine %d", one, got.ID)
+		}
 	}
 }

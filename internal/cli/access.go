@@ -83,7 +83,7 @@ func tokensCommand() *cobra.Command {
 						role += fmt.Sprint(" of farm ", t.Farm)
 					}
 					if t.Turbines != nil {
-						role += ", " + api.Numbered("turbine", t.Turbines)
+						role += ", " + api.Turbines(s.forNames(), t.Farm, t.Turbines...)
 					}
 					return []any{t.Name, role, cmp.Or(when(t.Expires), "never"), when(t.Created), t.By}
 				})

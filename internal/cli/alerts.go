@@ -291,7 +291,7 @@ func alertsShelve() *cobra.Command {
 		}
 		made, err := s.Shelve(s.Ctx, shelf)
 		return s.show(made, err, func() {
-			s.say("Shelved %s until %s. \"windsnap alerts unshelve %s\" ends that sooner.", made.Subject(), when(made.Until), made.ID)
+			s.say("Shelved %s until %s. \"windsnap alerts unshelve %s\" ends that sooner.", made.SubjectIn(s.forNames()), when(made.Until), made.ID)
 			s.noteUnlinked(made.Farm, notDelivered)
 		})
 	})
@@ -316,7 +316,7 @@ func listShelves(s *Session) error {
 			} else if h.WaitingFarms != nil {
 				until += "; not yet at " + api.Numbered("farm", h.WaitingFarms)
 			}
-			return []any{h.ID, h.Subject(), until, h.By, h.Reason}
+			return []any{h.ID, h.SubjectIn(s.forNames()), until, h.By, h.Reason}
 		})
 	})
 }

@@ -164,7 +164,7 @@ func snapshotList() *cobra.Command {
 		return s.show(found, err, func() {
 			columns(s, found, "There is no snapshot by hand.", "TIME|SNAPSHOT|WHERE|LENGTH|STATE|BY|NOTE", func(a *api.Alert) []any {
 				asked := a.ByHand
-				return []any{when(a.Time), a.Snapshot, a.Place(), between(asked.Window.After, asked.Window.Through), stateByHand(a), asked.By, cmp.Or(asked.Note, asked.MoreOf)}
+				return []any{when(a.Time), a.Snapshot, a.PlaceIn(s.forNames()), between(asked.Window.After, asked.Window.Through), stateByHand(a), asked.By, cmp.Or(asked.Note, asked.MoreOf)}
 			})
 		})
 	})

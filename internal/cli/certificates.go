@@ -79,7 +79,7 @@ func certificatesCommand() *cobra.Command {
 						scope, state = "all turbines", "ends "+when(c.Expires)
 					}
 					if c.Turbines != nil {
-						scope = api.Numbered("turbine", c.Turbines)
+						scope = api.Turbines(s.forNames(), c.Farm, c.Turbines...)
 					}
 					if c.Revoked {
 						state = "revoked"

@@ -38,6 +38,9 @@ type Session struct {
 
 	cmd    *cobra.Command
 	asJSON bool
+
+	askedNames sync.Once
+	names      *api.Catalog
 }
 
 // Command makes a command that calls the API, with the flags that say where it is.

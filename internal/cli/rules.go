@@ -216,7 +216,7 @@ func (s *Session) coverage(c *api.Coverage) {
 	s.say("%s.", capital(c.Summary))
 	for _, farm := range c.Farms {
 		for _, blind := range farm.Blind {
-			s.say("  Not farm %d, %s: %s", farm.Farm, api.Numbered("turbine", blind.Turbines), blind.Reason)
+			s.say("  Not farm %d, %s: %s", farm.Farm, api.Turbines(s.forNames(), farm.Farm, blind.Turbines...), blind.Reason)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func sensorsCommand() *cobra.Command {
 
 func (s *Session) reception(got *api.Reception, all bool) {
 	troubled := slices.DeleteFunc(slices.Clone(got.Sensors), func(sensor api.SensorState) bool { return len(sensor.Problems) == 0 })
-	s.say("Farm %d, turbine %d: %s sensors have a problem.\n", got.Farm, got.Turbine, outOf(len(troubled), len(got.Sensors)))
+	s.say("Farm %d, %s: %s sensors have a problem.\n", got.Farm, api.Turbines(s.forNames(), got.Farm, got.Turbine), outOf(len(troubled), len(got.Sensors)))
 	if got.Problem != "" {
 		s.say("%s.\n", got.Problem)
 	}

@@ -167,7 +167,7 @@ func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) 
 	}
 	s.field("Streams", "%s of %s whole; %d%% of their time", api.Count(c.Progress.Whole, ""), api.Count(c.Progress.Streams, ""), int(100*c.Progress.Share))
 	for _, clock := range c.Clocks {
-		s.field("Clock", "farm %d, turbine %d: its times were moved by %s", clock.Farm, clock.Turbine, time.Duration(clock.Offset))
+		s.field("Clock", "farm %d, %s: its times were moved by %s", clock.Farm, api.Turbines(s.forNames(), clock.Farm, clock.Turbine), time.Duration(clock.Offset))
 	}
 	if review != nil {
 		s.field("Review", "%s", reviewWords(review))
@@ -201,7 +201,7 @@ func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) 
 			} else if m.Stream.Step == 0 && slices.ContainsFunc(c.Kinds, func(k api.Kind) bool { return int(k.ID) == m.Stream.Kind && k.Count > 1 }) {
 				name += fmt.Sprint(" ", m.Stream.Sensor)
 			}
-			place := (&api.Alert{Farm: m.Stream.Farm, Key: m.Stream.Key}).Place()
+			place := (&api.Alert{Farm: m.Stream.Farm, Key: m.Stream.Key}).PlaceIn(s.forNames())
 			s.say("  %s, %s: %+.3f s to %+.3f s", place, name, time.Duration(m.After-alert).Seconds(), time.Duration(m.Through-alert).Seconds())
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Session) tried(tried *api.Tried) {
 	columns(s, tried.Places, "It watches none of that farm's turbines.", "WHERE|TRIED ON|INPUT|ALERTS|THE FIRST", func(p *api.TriedPlace) []any {
 		where, first := "the farm", ""
 		if p.Turbine != 0 {
-			where = fmt.Sprint("turbine ", p.Turbine)
+			where = api.Turbines(s.forNames(), tried.Farm, p.Turbine)
 		}
 		switch {
 		case len(p.First) > 0:

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/windsnap/windsnap/api"
 )
 
 // turbineFlag lets a flag of turbines' numbers take their names too. It holds those back until the catalogue can be asked.
@@ -64,7 +66,7 @@ func (s *Session) number(f *turbineFlag) error {
 		var id int
 		for _, farm := range cat.Farms {
 			isMeant := !farmFlag.Changed || slices.Contains(strings.Split(given, ","), strconv.Itoa(farm.ID))
-			if turbine := known.Turbine(farm.ID, name); turbine != nil && isMeant {
+			if turbine := known.Typed(farm.ID, name); turbine != nil && isMeant {
 				farms, id = append(farms, farm.ID), turbine.ID
 			}
 		}
@@ -83,4 +85,10 @@ func (s *Session) number(f *turbineFlag) error {
 		}
 	}
 	return nil
+}
+
+// forNames returns the catalogue, to name turbines by. If it can't be had, it is nil, and their numbers must do.
+func (s *Session) forNames() *api.Catalog {
+	s.askedNames.Do(func() { s.names, _ = s.Catalog(s.Ctx) })
+	return s.names
 }

@@ -36,7 +36,7 @@ func webhooksAdd() *cobra.Command {
 		}
 		hook, err := s.AddWebhook(s.Ctx, req)
 		return s.show(hook, err, func() {
-			s.say("Added webhook %s for %s.", hook.ID, strings.Join(hook.Events, " and "))
+			s.say("Added webhook %s for %s.", hook.ID, strings.Join(hook.Events, ", "))
 			if hook.Secret != "" {
 				s.say("Its deliveries are signed with this secret, which is not shown again: %s", hook.Secret)
 			}

@@ -106,7 +106,7 @@ func (s *Server) resolve(c *call, req *api.SnapshotRequest, number uint64) (reco
 	if err != nil {
 		return records.Alert{}, err
 	}
-	farm, err := s.findFarm(config, cmp.Or(req.Farm, from.farm))
+	farm, err := s.findFarm(config, cmp.Or(req.Farm, from.farm, s.farmOfNames(cat, req.TurbineNames...)))
 	if err != nil {
 		return records.Alert{}, err
 	}
@@ -198,32 +198,38 @@ func (s *Server) streamsOf(req *api.SnapshotRequest, from origin, cat *catalog.C
 			return nil, badRequest("%s", err)
 		}
 	}
-	if len(parts) > 0 && len(named.Turbines)+len(named.Kinds) == 0 {
-		return parts, nil
+	if len(parts) > 0 {
+		return added(parts, named, from, farm), nil
 	}
 	switch {
 	case len(named.Kinds) > 0:
-	case len(parts) > 0:
-		for _, part := range parts {
-			named.Kinds = append(named.Kinds, part.Kinds...)
-		}
 	case len(named.Turbines) > 0:
 		named.Kinds = cat.InUse()
 	default:
 		named.Kinds = cat.Related()
 	}
-	switch {
-	case len(named.Turbines) > 0:
-	case len(parts) > 0 && from.turbine != 0 && from.farm == farm:
-		named.Turbines = []int{from.turbine}
-	case len(parts) > 0:
-		named.Turbines = turbinesOf(parts)
-	default:
+	if len(named.Turbines) == 0 {
 		for _, turbine := range cat.Farm(farm).Turbines {
 			named.Turbines = append(named.Turbines, turbine.ID)
 		}
 	}
-	return append(parts, named), nil
+	return []plan.Part{named}, nil
+}
+
+// added gives a snapshot's own turbine the kinds that are named, and the turbines that are named both those and
+// the snapshot's kinds. If it is about no one turbine and none is named, all of its turbines get them.
+func added(parts []plan.Part, named plan.Part, from origin, farm int) []plan.Part {
+	own := plan.Part{Kinds: slices.Clone(named.Kinds)}
+	switch {
+	case from.turbine != 0 && from.farm == farm:
+		own.Turbines = []int{from.turbine}
+	case len(named.Turbines) == 0:
+		own.Turbines = turbinesOf(parts)
+	}
+	for _, part := range parts {
+		named.Kinds = append(named.Kinds, part.Kinds...)
+	}
+	return append(parts, own, named)
 }
 
 // namedTurbines returns the turbines that a request gives by number or by name.
@@ -236,9 +242,9 @@ func namedTurbines(req *api.SnapshotRequest, cat *catalog.Catalog, farm int) (id
 	}
 	names := cat.Names()
 	for _, name := range req.TurbineNames {
-		turbine := names.Turbine(farm, strings.TrimSpace(name))
-		if turbine == nil {
-			return nil, notFound("farm %d has no turbine %.40q", farm, name)
+		turbine, err := typedTurbine(names, farm, name)
+		if err != nil {
+			return nil, err
 		}
 		ids = append(ids, turbine.ID)
 	}

@@ -70,6 +70,7 @@ func TestMoreOfASnapshotKeepsWhatItHad(t *testing.T) {
 		"Farm 2, turbine 4: 1 sensor (power), from":     {BeforeSeconds: new(120.0)},
 		"Farm 2, turbine 4: 2 sensors (":                {Sensors: "nacelle temp"},
 		"Farm 2, turbines 4-5: 2 sensors (power), from": {Turbines: []int{5}},
+		"Farm 2, turbines 4-5: 4 sensors (":             {Turbines: []int{5}, Sensors: "nacelle temp"},
 		"Farm 1, turbines 1-90: 90 sensors (power), f":  {Farm: 1, Sensors: "power"},
 	} {
 		req.MoreOf = first.Snapshot

@@ -28,10 +28,9 @@ func (s *Server) turbineClocks(c *call) (turbineClocks, error) {
 	if err != nil {
 		return turbineClocks{}, err
 	}
-	name := c.PathValue("turbine")
-	turbine := config.Catalog.Names().Turbine(s.Farm, name)
-	if turbine == nil {
-		return turbineClocks{}, notFound("farm %d has no turbine %.40q", s.Farm, name)
+	turbine, err := typedTurbine(config.Catalog.Names(), s.Farm, c.PathValue("turbine"))
+	if err != nil {
+		return turbineClocks{}, err
 	}
 	return turbineClocks{keeper, config.Catalog, turbine.ID}, nil
 }

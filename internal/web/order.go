@@ -69,7 +69,7 @@ func (s *Server) orderOf(c *call, asked *Alert) (api.SnapshotOrder, error) {
 	}
 	farm, window := fleet.farm(asked.Farm), scope.Window
 	order := api.SnapshotOrder{Farm: farm.ID, Window: spanOf(window), Cost: costOf(scope.Catalog, scope.Parts), LogFrom: api.Time(logFrom(&farm.Health))}
-	order.ReadBack = fmt.Sprintf("Farm %d, %s: %s, from %s for %s. That is about %s.", farm.ID, api.Numbered("turbine", turbinesOf(scope.Parts)),
+	order.ReadBack = fmt.Sprintf("Farm %d, %s: %s, from %s for %s. That is about %s.", farm.ID, api.Turbines(scope.Catalog, farm.ID, turbinesOf(scope.Parts)...),
 		sensorsIn(scope, order.Cost.Sensors), utc(window.From+1), roughly(window.Len()-1), api.Size(order.Cost.Bytes))
 	if hasRecord(asked) {
 		return order, nil

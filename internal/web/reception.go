@@ -30,13 +30,13 @@ func (s *Server) showReception(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if farm, err = s.findFarm(config, farm); err != nil {
+	name := c.PathValue("turbine")
+	if farm, err = s.findFarm(config, cmp.Or(farm, s.farmOfNames(config.Catalog, name))); err != nil {
 		return nil, err
 	}
-	name := c.PathValue("turbine")
-	turbine := config.Catalog.Names().Turbine(farm, name)
-	if turbine == nil {
-		return nil, notFound("farm %d has no turbine %.40q", farm, name)
+	turbine, err := typedTurbine(config.Catalog.Names(), farm, name)
+	if err != nil {
+		return nil, err
 	}
 	got, err := s.Backend.Reception(c.Context(), farm, turbine.ID)
 	if err != nil {

@@ -56,7 +56,7 @@ func valueWord(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
 // mean 10s, was 96.2 °C (limit 95)".
 func headline(a *api.Alert, scope *assemble.Scope) string {
 	if a.ByHand != nil {
-		return fmt.Sprintf("F%s: snapshot by hand", a.Place()[1:])
+		return fmt.Sprintf("F%s: snapshot by hand", a.PlaceIn(scope.Catalog)[1:])
 	}
 	p := &scope.Rule.Plan
 	subject := subjectOf(a, p, scope.Catalog)

@@ -149,6 +149,8 @@ func (s *step) part(farms []int, mayFollow bool) (places, []int) {
 		what = "turbines"
 	} else if _, n := s.modelAhead(); n > 0 && !s.sees(placeWords) {
 		what = "models"
+	} else if !s.sees(placeWords) && s.looksLikeTurbine() {
+		what = "turbines"
 	} else {
 		what = s.need(placeWords)
 	}

@@ -156,3 +156,21 @@ func FuzzCheckOnASite(f *testing.F) {
 	cat := site(f)
 	f.Fuzz(func(t *testing.T, text string) { checked(t, text, cat) })
 }
+
+func TestANameNeverStandsForAnotherTurbine(t *testing.T) {
+	cat := catalog.Reference(2, 4)
+	for i, name := range []string{"WTG-04", "WTG-03", "WTG-02", "WTG-01"} {
+		cat.Farms[1].Turbines[i].Name = name
+	}
+	for typed, want := range map[string]string{
+		"only farm 1 turbine WTG-03":        "'WTG-03' is on farm 2, and not on farm 1.",
+		"only farm 1 turbines T1 to WTG-03": "'WTG-03' is on farm 2, and not on farm 1.",
+		"only farm 2 turbine WTG-3":         "No turbine here is called 'WTG-3'.",
+		"except WTG-17":                     "No turbine here is called 'WTG-17'.",
+		"only WTG-04 to 3":                  "Write both turbines by name, or both by number.",
+	} {
+		if r := checked(t, "read power | "+typed+" | alert if below 0", cat); r.Outcome != Stop || !strings.Contains(r.Message, want) {
+			t.Errorf("%s: got %s: %s", typed, r.Outcome, r.Message)
+		}
+	}
+}

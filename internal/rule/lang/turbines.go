@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 )
@@ -18,7 +19,7 @@ func (s *step) turbineAhead(farms []int) (byFarm map[int]int, length int) {
 	for n := min(longestPhrase, len(s.tokens)-s.at); n > 0 && s.look(0).kind != number; n-- {
 		name, named, numbered := s.nameText(n), map[int]int{}, map[int]int{}
 		for _, farm := range farms {
-			switch t := s.names.exact.Turbine(farm, name); {
+			switch t := s.names.exact.Typed(farm, name); {
 			case t == nil:
 			case catalog.Fold(t.Name) == catalog.Fold(name):
 				named[farm] = t.ID
@@ -68,12 +69,46 @@ func (s *step) namedTurbines(farms []int, anyFarm bool) places {
 func (s *step) namedTurbine(farms []int) map[int]int {
 	byFarm, n := s.turbineAhead(farms)
 	if n == 0 {
-		example := s.cat.Farm(farms[0])
-		s.stop(s.look(0).span, noFix, "No turbine here is called '%s'. Write its number or its name, as in '%s'.",
-			s.typed(s.look(0).span), turbinesText(example, []int{example.Turbines[0].ID}))
+		s.refuseTurbine(farms)
 	}
 	s.at += n
 	return byFarm
+}
+
+// refuseTurbine stops at what stands here, which is no turbine of some farms.
+func (s *step) refuseTurbine(farms []int) {
+	for n := min(longestPhrase, len(s.tokens)-s.at); n > 0; n-- {
+		if elsewhere := s.names.exact.FarmsWith(s.nameText(n)); len(elsewhere) > 0 {
+			at := s.look(0).to(s.look(n - 1).span)
+			s.stop(at, noFix, "'%s' is on %s, and not on %s.", s.typed(at), numbered("farm", elsewhere), numbered("farm", farms))
+		}
+	}
+	at := s.nameAhead()
+	if s.look(0).kind == number {
+		s.stop(at, noFix, "'%s' is a number, and follows a name. Write both turbines by name, or both by number.", s.typed(at))
+	}
+	example := s.cat.Farm(farms[0])
+	s.stop(at, noFix, "No turbine here is called '%s'. Write its number or its name, as in '%s'.",
+		s.typed(at), turbinesText(example, []int{example.Turbines[0].ID}))
+}
+
+// nameAhead returns the place of all that stands here without a space or a comma, such as "WTG-07".
+func (s *step) nameAhead() span {
+	at := s.look(0).span
+	for n := 1; s.at+n < len(s.tokens) && s.look(n).text != ","; n++ {
+		longer := at.to(s.look(n).span)
+		if strings.ContainsFunc(s.typed(longer), unicode.IsSpace) {
+			break
+		}
+		at = longer
+	}
+	return at
+}
+
+// looksLikeTurbine reports whether a word with a digit stands here, on a site that names its turbines.
+func (s *step) looksLikeTurbine() bool {
+	named := s.where(s.farmIDs(), func(t *catalog.Turbine) bool { return t.Name != "" })
+	return len(named) > 0 && plainName.MatchString(s.typed(s.nameAhead()))
 }
 
 // modelAhead finds the longest model's name that stands here.
