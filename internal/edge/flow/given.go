@@ -76,7 +76,7 @@ func (r *run) passStart(believed *finding) {
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
 	f.Ended, f.Unchecked = 0, false
 	r.raise(f)
-	r.stages.Begin(f.episode())
+	r.stages.Begin(f.episode(), max(r.done, r.holes.lostThrough(r.bearsOn(r.done, r.done))))
 }
 
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges

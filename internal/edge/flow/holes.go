@@ -147,15 +147,18 @@ func (r *run) givesUp(hole series.Hole) sample.Time {
 }
 
 // lostIn reports whether the farm has lost some input in a span.
-func (h holes) lostIn(span sample.Span) bool {
+func (h holes) lostIn(span sample.Span) bool { return h.lostThrough(span) != 0 }
+
+// lostThrough returns the end of the last hole of the farm's own that reaches into a span, or zero.
+func (h holes) lostThrough(span sample.Span) (end sample.Time) {
 	for _, list := range h {
 		for _, hole := range list {
 			if series.LostByFarm(hole.Reason) && !hole.Span.Clip(span).Empty() {
-				return true
+				end = max(end, hole.Span.To)
 			}
 		}
 	}
-	return false
+	return end
 }
 
 // replace takes another run's holes for those in a span.

@@ -45,6 +45,8 @@ type Episode struct {
 	Missing   Members // As in its last event. The episode may end without these.
 	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
 	Ends sample.Time
+	// lasts is the time before which it can't end by itself.
+	lasts sample.Time
 }
 
 // detector turns verdicts into episodes. It looks at a key when the verdict of one
@@ -179,7 +181,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	}
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
 	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || some&moving != 0 && every&recovered != 0)
-	mayEnd := settled && !d.leftAtFault(key, t)
+	mayEnd := settled && t >= e.lasts && !d.leftAtFault(key, t)
 	d.restless[key] = min(d.restless[key], t)
 	if mayEnd {
 		d.restless[key] = sample.Forever
@@ -261,7 +263,7 @@ func (d *detector) stirs(t sample.Time) (last, next sample.Time) {
 		last, next = max(last, d.silence.edge), d.silence.nextEdge(t)
 	}
 	for i := range d.episodes {
-		for _, at := range [...]sample.Time{d.episodes[i].Time, cmp.Or(d.episodes[i].Ends, never)} {
+		for _, at := range [...]sample.Time{d.episodes[i].Time, cmp.Or(d.episodes[i].Ends, never), cmp.Or(d.episodes[i].lasts, never)} {
 			if at > t {
 				next = min(next, at)
 			} else {

@@ -337,8 +337,10 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 	d.watch = true
 }
 
-// Begin says that a key raised an alert at the time that Advance has just reached, though its input doesn't show it.
-func (t *Task) Begin(e Episode) {
+// Begin says that a key raised an alert at the time that Advance has just reached, from input that is lost.
+// The value may have been beyond its limit until faultUntil, so the episode lasts for the clear time after that.
+func (t *Task) Begin(e Episode, faultUntil sample.Time) {
+	e.lasts = faultUntil + t.cond.Clear.For
 	d := t.detector
 	i, ok := d.index[e.Key]
 	if !ok {

@@ -28,3 +28,18 @@ func TestStandingFaultIsActiveAfterAClearByHand(t *testing.T) {
 		})
 	}
 }
+
+// The gateways send again, piece by piece, what the dead edges had. The alert's own sample comes last.
+func TestALoneEdgeRingsNoOldEpisodeAgain(t *testing.T) {
+	highest := rule{"highest", "read gearbox temps | group by turbine | take highest | alert if above 95", sim.Event{Type: sim.Overheat, For: 12 * second}}
+	s := small(highest)
+	s.trip(highest, 1, 0, 5*second)
+	for machine := 1; machine < s.edges; machine++ {
+		s.add(fault{kind: kill, at: 70 * second, length: 90 * second, farm: 1, machine: machine})
+	}
+	play(t, s, nil, func(r *run) {
+		if len(r.listed) != s.turbines {
+			r.Errorf("%d alerts were shown for %d episodes", len(r.listed), s.turbines)
+		}
+	})
+}
