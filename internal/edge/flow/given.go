@@ -70,10 +70,12 @@ func (r *run) lacksCause() bool { return r.holes.lostIn(r.bearsOn(r.done, r.done
 func (r *run) passStart(believed *finding) {
 	last := r.last(believed.Key)
 	found := last != nil && last.id == believed.id
-	if found || !r.lacksCause() || r.repeats(believed, last) {
+	// An alert that nothing bears out must not displace one that was confirmed on whole input.
+	displaced := last != nil && last.unproven && believed.Standing == records.Confirmed && len(believed.Without) == 0
+	if found || !r.lacksCause() && !displaced || r.repeats(believed, last) {
 		return
 	}
-	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
+	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, unproven: true}
 	f.Ended, f.Unchecked = 0, false
 	r.raise(f)
 	r.stages.Begin(f.episode(), max(r.done, r.holes.lostThrough(r.bearsOn(r.done, r.done))))

@@ -255,13 +255,16 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	r.sealer.poke()
 }
 
-// mendHoles gives the front, and the alerts that wait for their holes, those that a review has found in their place.
+// mendHoles gives the front, and its alerts that are not final, those that a review has found in their place.
 // The late span may begin before the task's own time, in its warm-up.
 func (t *task) mendHoles(v *review) {
 	read := sample.Span{From: max(v.start, min(t.reviewing.From, v.since)), To: v.done}
+	if read.From <= t.front.start { // The front has started at the present, and read none of that.
+		read.From = v.start
+	}
 	t.front.holes.replace(read, v.holes)
 	for _, f := range t.front.changed {
-		if len(f.holes) > 0 {
+		if f.assessed {
 			f.holes.replace(read, v.holes)
 			t.front.weigh(f, f.holes)
 		}

@@ -234,3 +234,16 @@ func TestLateInputThatNeverReachedASecondDiskLeavesNoTrace(t *testing.T) {
 		f.wantTime("it cleared", f.want(life{confirmed})[0].Cleared, f.at(15)+period+clearsAfter)
 	})
 }
+
+func TestAShownAlertThatCannotBeJudgedDisplacesNoConfirmedOne(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.heatUp(1, 80, 300)
+		f.runUntil(100)
+		f.lack(1, series.Hole{Span: f.span(5, 20), Reason: records.HoldFull})
+		shown := f.alerts()[0].Finding()
+		shown.Time = f.at(10)
+		f.Apply(state.Command{Notices: []state.Notice{{Finding: shown, Alert: shown.Alert(1, &records.Rule{ID: 1}, 0)}}})
+		f.runUntil(110)
+		f.want(life{provisional, confirmed}, life{confirmed})
+	})
+}

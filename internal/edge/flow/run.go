@@ -49,6 +49,8 @@ type finding struct {
 	absent bool
 	// inherited says that it was raised before the run's time. The run can only say how it ends.
 	inherited bool
+	// unproven says that the run has taken it as given.
+	unproven bool
 	// after is the task's count of securings from before it was found by a review.
 	after int
 	// final says that it was the task's last word, when last compared with the ledger.

@@ -206,3 +206,18 @@ func TestARemovedRuleJudgesItsLateInput(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskThatWasLongDownNamesTheHolesFromBefore(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.cutOff(1, 7, 9)
+		f.heatUp(1, 195, 300)
+		f.runUntil(15)
+		f.stop()
+		f.runUntil(200)
+		f.start()
+		f.runUntil(205)
+		if alert := f.alerts()[0]; alert.Standing != confirmed || !slices.Equal(alert.Without, []records.Skip{{Group: nacelle(1), Span: f.span(7, 9)}}) {
+			f.t.Errorf("it is %s, and was judged without %v", alert.Standing, alert.Without)
+		}
+	})
+}
