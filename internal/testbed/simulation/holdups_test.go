@@ -17,6 +17,10 @@ const regrouping = 3 * second
 // settling is how long after that the farm leaves gateways to find their way, before it goes on without one.
 const settling = 2500 * milli
 
+// Two delays are the test's own. A feed's client takes watcherNotices to give up a machine that has lost its power.
+// A stall begins only once its request is in the audit log, or has waited auditWaits for a troubled ledger.
+const watcherNotices, auditWaits = 4 * second, 5 * second
+
 // dueAfterFaults puts an alert's time limit off to the end of the hold-ups that it runs into.
 func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Time) sample.Time {
 	at := sample.Time(alert.Time)
@@ -53,7 +57,10 @@ func (a *audit) clearsCommit(alert api.Alert) (took sample.Time) {
 
 // holdUps returns the moments at which a farm's edges change, and the spans in which it can't raise an alert.
 func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
-	spans := a.allAway(alert.Farm)
+	var spans sample.Spans
+	for _, away := range a.allAway(alert.Farm) {
+		spans = spans.Add(away.Hull(instant(away.From + watcherNotices - regrouping + second)))
+	}
 	var changes sample.Spans
 	for _, f := range a.faults {
 		if !f.troubles(alert.Farm) {
@@ -61,6 +68,9 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 		}
 		lasts := a.spanOfFault(f)
 		changes = changes.Add(instant(lasts.From)).Add(instant(lasts.To))
+		if f.is(stallRule, stallChannels) && len(a.troubles(f.farm, instant(lasts.From+1))) > 1 {
+			lasts.To += auditWaits
+		}
 		if f.is(stallRule, stallChannels, starve, stutter) {
 			spans = spans.Add(lasts)
 		}
