@@ -25,6 +25,8 @@ var rulesOfChance = []string{
 	"read nacelle temp | group by farm | alert if above 70",
 	"read nacelle temp | group by farm | take highest | alert if above 70",
 	"read nacelle temp | critical if above 70 | warn if silent for 15s",
+	"read nacelle temp | rolling mean 8s | group by farm | take average | alert if above 70",
+	"read nacelle temp | rolling max 25s | group by farm | alert if above 70",
 }
 
 const (

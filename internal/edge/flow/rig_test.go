@@ -3,6 +3,7 @@ package flow
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -12,12 +13,16 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 const (
@@ -37,6 +42,7 @@ type farm struct {
 	t0 sample.Time
 
 	edges  []string
+	splits bool    // Its rule has a prefix.
 	runner *Runner // The first edge's.
 	stop   func()
 
@@ -70,6 +76,7 @@ func storyOn(t *testing.T, edges []string, rule string, play func(f *farm)) {
 		}
 		f.Changed = f.noteStandings
 		f.SetRule(rule)
+		f.splits = len(f.Table("a").Stages) > 0
 		f.start()
 		defer func() { f.stop() }()
 		play(f)
@@ -80,10 +87,9 @@ func (f *farm) start() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var runners []*Runner
 	var work sync.WaitGroup
+	world := memnet.New(1)
 	for _, edge := range f.edges {
-		runner := NewRunner(ctx, edge, f)
-		runners = append(runners, runner)
-		work.Go(runner.Run)
+		runners = append(runners, f.startEdge(ctx, &work, world, edge))
 	}
 	work.Go(func() {
 		routedAt := make([]uint64, len(runners))
@@ -104,12 +110,33 @@ func (f *farm) start() {
 	}
 }
 
-// follow brings the runner up to date with the ledger, and returns the index of its routing.
+// startEdge starts an edge's runner, and its prefix stages. Only those talk to other edges.
+func (f *farm) startEdge(ctx context.Context, work *sync.WaitGroup, world *memnet.World, edge string) *Runner {
+	host := world.Host(edge, trust.Identity{Role: trust.Edge, Farm: 1, Name: edge})
+	peers := mesh.New(edge, edgetest.Live(edge).Boot, host, slog.New(slog.DiscardHandler))
+	runner := NewRunner(ctx, edge, f)
+	runner.SetPrefixes(prefix.New(ctx, prefix.Options{Self: edge, Mesh: peers, Farm: f, Tasks: runner}))
+	work.Go(runner.Run)
+	work.Go(runner.prefixes.Run)
+	if f.splits {
+		addresses := map[string]string{"a": "a", "b": "b"}
+		work.Go(func() {
+			defer host.Close()
+			peers.Run(ctx, func() map[string]string { return addresses })
+		})
+	}
+	return runner
+}
+
+// follow brings an edge up to date with the ledger, and returns the index of its routing.
 func (f *farm) follow(runner *Runner, routedAt uint64) uint64 {
 	f.Read(func(s *state.State) {
 		if s.RoutingAt != routedAt {
-			runner.Place(s, route.New(s, runner.self, edgetest.Live(runner.self).Boot, nil))
+			table := route.New(s, runner.self, edgetest.Live(runner.self).Boot, nil)
+			runner.prefixes.Place(s, table)
+			runner.Place(s, table)
 		}
+		runner.prefixes.Follow(s)
 		runner.Follow(s)
 		routedAt = s.RoutingAt
 	})
@@ -124,7 +151,7 @@ func (f *farm) push(runners []*Runner) {
 	for turbine := 1; turbine <= 2 && !f.faults.noPushes; turbine++ {
 		push := source.Push{Group: nacelle(turbine), Stretch: f.stretch(turbine, span)}
 		for _, runner := range runners {
-			runner.Push(runner.placed.Load().table.LaneOf(push.Group).Primary, push)
+			runner.prefixes.Push(runner.placed.Load().table.LaneOf(push.Group).Primary, push)
 		}
 	}
 }
