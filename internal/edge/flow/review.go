@@ -99,7 +99,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	}
 	for _, alerts := range t.openAlerts() {
 		if last := farm.Alerts[alerts[len(alerts)-1].id]; last != nil && last.Stopped != 0 {
-			v.believedThrough = min(v.believedThrough, last.Stopped) // The front has not heard of that clear.
+			v.believedThrough = min(v.believedThrough, last.Stopped-1) // The front goes on with that episode.
 		}
 	}
 	for _, f := range v.believed {

@@ -247,3 +247,20 @@ func TestAShownAlertThatCannotBeJudgedDisplacesNoConfirmedOne(t *testing.T) {
 		f.want(life{provisional, confirmed}, life{confirmed})
 	})
 }
+
+func TestAnAlertIsWithdrawnThoughTheFrontFollowsItBeyondItsRulesEnd(t *testing.T) {
+	story(t, hot+" | clear after 60s", func(f *farm) {
+		f.inject(faults{oneDisk: true})
+		f.heatUp(1, 10, 60)
+		f.runUntil(90)
+		f.SetRule("read nacelle temp | alert if above 110")
+		f.mu.Lock()
+		f.heat[1] = nil // As when an admin has corrected a clock.
+		f.mu.Unlock()
+		f.list(1, 9, 11)
+		f.runUntil(130)
+		f.inject(faults{})
+		f.runUntil(135)
+		f.want(life{provisional, withdrawn})
+	})
+}
