@@ -133,6 +133,7 @@ That was the third patch to a roll call that lagged its samples by a tick. Where
 | A review agreed on which alerts were open, but not on which members they waited for | It compares those too |
 | An end that a review had moved was held back while other spans were in doubt, and a restart forgot it | Only the reopening of an alert is held back |
 | A review's late input was lost with its one disk, and the end that it had moved stayed moved | The span stays in the waiver's doubts until it is on two disks |
+| At a rule's end every alert counts as stopped, so a review agreed there with a front that went on, and that put a withdrawn alert back | It can't agree from the stop on |
 | A task that started at the present never learnt of the holes before its first review, and an edited rule never learnt that one before the edit was filled | Both take them from the review |
 
 ### Alerts whose samples are lost
@@ -155,7 +156,7 @@ It now lasts for the clear time after the loss.
 
 | Seed | Sort |
 |---|---|
-| TODO | |
+| 4001893, 4001973, 4002175 | A field gateway's clock is far ahead, its backlog is dated again, and an alert then has another sample's value |
 
 ## The two engines, measured
 
