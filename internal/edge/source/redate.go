@@ -19,8 +19,9 @@ import (
 // turbine's first lane looks again around each new offset and each late span, and moves what was misdated.
 
 const (
-	// It looks when nothing more has come for redateAfter, so that a backlog moves once, but within redateWithin.
-	redateAfter, redateWithin = sample.Second, sample.Minute
+	// It looks when no offset has changed for leastRest, so that a backlog moves once. Each look that
+	// moves nothing doubles the rest before the next, since some gateways are always late. None waits over mostRest.
+	leastRest, mostRest = sample.Second, sample.Minute
 	// It looks redateAround to each side, and on back through a backlog, up to longestLook. What it moves is late, so it then looks further.
 	redateAround, longestLook = 30 * sample.Second, 10 * sample.Minute
 	// redateAgainFor is how long a span is remembered, to look again if edges come or go.
@@ -34,15 +35,16 @@ type misdated struct {
 	clocks        []records.Clock // As last seen.
 	fresh, recent sample.Spans
 	kinds         sample.Kinds // Of fresh.
-	first, last   sample.Time  // When fresh was added to.
+	// It has had fresh spans from since on, and looks no sooner than next.
+	since, next, rest sample.Time
 }
 
 func (m *misdated) add(span sample.Span, kinds sample.Kinds, now sample.Time) {
 	if len(m.fresh) == 0 {
-		m.first = now
+		m.since = now
 	}
 	span = sample.Span{From: span.From - redateAround, To: min(span.To, now) + redateAround}
-	m.fresh, m.recent, m.kinds, m.last = m.fresh.Add(span), m.recent.Add(span), m.kinds.Or(kinds), now
+	m.fresh, m.recent, m.kinds = m.fresh.Add(span), m.recent.Add(span), m.kinds.Or(kinds)
 }
 
 // suspectDates takes a late span. The caller holds s.mu.
@@ -91,11 +93,12 @@ func (s *Stages) noteClocks(turbine int, clocks []records.Clock, lanesMoved bool
 		known := slices.ContainsFunc(m.clocks, func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) })
 		if !known && c.At > now-redateAgainFor {
 			m.add(sample.Span{From: c.At, To: now}, kinds, now)
+			m.next, m.rest = now+leastRest, leastRest
 		}
 	}
 	m.clocks, m.recent = clocks, m.recent.Clip(sample.Span{From: now - redateAgainFor, To: sample.Forever})
 	if lanesMoved && len(m.recent) > 0 {
-		m.fresh, m.kinds, m.last = m.fresh.Union(m.recent), kinds, now
+		m.fresh, m.kinds = m.fresh.Union(m.recent), kinds
 	}
 }
 
@@ -103,7 +106,7 @@ func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine in
 	s.mu.Lock()
 	m, now := s.misdated[turbine], sample.Now()
 	due := *m
-	isDue := now-m.last >= redateAfter || now-m.first >= redateWithin
+	isDue := len(m.fresh) > 0 && now >= min(m.next, m.since+mostRest)
 	if isDue {
 		m.fresh, m.kinds = nil, ""
 	}
@@ -112,25 +115,33 @@ func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine in
 	if !isDue || len(lanes) == 0 || lanes[0].Primary != s.Self {
 		return
 	}
+	rest := min(max(leastRest, 2*due.rest), mostRest)
+	var undone sample.Spans
 	for _, span := range due.fresh {
-		if s.redate(ctx, table, turbine, &due, span) {
-			continue
+		copies, voids := s.correctFromStep(ctx, table, turbine, &due, span).Entries()
+		if len(copies) > 0 {
+			rest = leastRest
 		}
-		s.mu.Lock()
-		m.fresh, m.kinds = m.fresh.Add(span), m.kinds.Or(due.kinds)
-		s.mu.Unlock()
+		if !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) {
+			undone = undone.Add(span)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m.next, m.rest = sample.Now()+rest, rest
+	if len(undone) > 0 {
+		m.fresh, m.kinds = m.fresh.Union(undone), m.kinds.Or(due.kinds)
 	}
 }
 
-// redate moves the misdated samples of a span, and reports whether that is on two disks.
-func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) bool {
+// correctFromStep works out how to move the misdated samples of a span, and those before it in the same backlog.
+func (s *Stages) correctFromStep(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) *series.Correction {
 	correction := s.correct(ctx, table, turbine, m, span)
 	for correction.MoreBefore && span.Len() < longestLook {
 		span.From -= span.Len()
 		correction = s.correct(ctx, table, turbine, m, span)
 	}
-	copies, voids := correction.Entries()
-	return s.keepAll(ctx, copies) && s.keepAll(ctx, voids)
+	return correction
 }
 
 func (s *Stages) correct(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) *series.Correction {
