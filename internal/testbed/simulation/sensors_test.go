@@ -71,8 +71,10 @@ func (g *gateway) eventFor(typ sim.Type, x *reading) *sim.Event {
 // readSwitch reports the switch's changes. After a start or a silence, it first reports the value that stands.
 func (g *gateway) readSwitch(readings []*reading, s *sensor, span sample.Span) []*reading {
 	var seq uint64
-	if n := len(s.readings); n > 0 && s.readings[n-1].boot == g.boot {
-		seq = s.readings[n-1].seq + 1
+	for _, x := range s.readings { // They are in order of farm time, and an earlier start's may come last.
+		if x.boot == g.boot {
+			seq = max(seq, x.seq+1)
+		}
 	}
 	report := func(at sample.Time, value float64) {
 		readings = append(readings, &reading{sensor: s, taken: at, value: float32(value), seq: seq})

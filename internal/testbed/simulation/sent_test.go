@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -31,10 +30,9 @@ type sensor struct {
 	readings []*reading // By farm time, and then in the order taken.
 	// overlaps is where a clock that stepped back, or a new start, gave it two runs of samples over the same times.
 	overlaps sample.Spans
+	lateness sample.Time // What leastLateness has found.
 	// restatedThrough is, by start of a batch gateway, the farm time up to which that has vouched for a report-on-change value.
 	restatedThrough map[uint32]sample.Time
-	// corrected is, by offset, where records have put its samples from a clock that is ahead.
-	corrected map[sample.Time]sample.Span
 }
 
 // reading is one sample.
@@ -123,20 +121,17 @@ func (s *sensor) keptOverlaps() sample.Spans {
 	return kept.overlaps
 }
 
-// noteCorrected takes the time and offset that a record gives a sample from a clock that is ahead. The farm learns of
-// that only as samples outrun their arrival, so in a backlog each new offset steps back over the samples before it.
-func (s *sensor) noteCorrected(at, offset sample.Time) {
-	offset = sample.Time(time.Duration(offset).Round(time.Millisecond))
-	if s.corrected == nil {
-		s.corrected = map[sample.Time]sample.Span{}
-	}
-	own := s.corrected[offset].Hull(sample.Span{From: at - beat, To: at + beat})
-	s.corrected[offset] = own
-	for other, span := range s.corrected {
-		if other != offset {
-			s.overlaps = s.overlaps.Add(own.Clip(span))
+// leastLateness is the shortest time that a sample from its fast clock took to be acknowledged. By that much, nothing proves the clock fast.
+func (s *sensor) leastLateness() sample.Time {
+	if s.lateness == 0 {
+		s.lateness = never
+		for _, x := range s.readings {
+			if x.early > 0 && x.acked != 0 {
+				s.lateness = min(s.lateness, x.acked-x.taken)
+			}
 		}
 	}
+	return s.lateness
 }
 
 // twin is what a record can tell of a sample on any protocol. Of two that are alike, the second is a resend.

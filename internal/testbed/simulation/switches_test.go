@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -80,4 +81,31 @@ func TestSwitchOnAClockThatARebootSetsBack(t *testing.T) {
 	s.befall(0, sim.Clock, 10*second, 0, 0)
 	s.trip(savesSwitch, 1, 1, 20*second)
 	play(t, s, nil, standing(1))
+}
+
+func TestSlightlyFastClockDelaysNoSwitchOrGate(t *testing.T) {
+	onEach(t, []kind{kind(line), kind(mqttJSON)}, func(t *testing.T, s *script) {
+		s.rules, s.turbines, s.taps = []rule{tapIsHigh, whileTapped}, 1, []tap{{-minute, 1}, {10 * second, 3}, {12 * second, 1}}
+		s.gateways[0].components, s.gateways[0].every = append(s.gateways[0].components, tapComponent), 0
+		s.befall(0, sim.Clock, -10*minute, 0, 1.9)
+		s.trip(whileTapped, 1, 1, 20*second)
+		play(t, s, nil, func(r *run) {
+			completeAlerts(2)(r)
+			for _, a := range r.alerts {
+				if taken := sample.Time(a.Time) - 1900*milli; sample.Time(a.Raised) > taken+second {
+					r.Errorf("%s is late", r.describe(a))
+				}
+			}
+		})
+	})
+}
+
+func TestSwitchInTheBacklogOfAFastClock(t *testing.T) {
+	s := small(tapIsHigh, savesSwitch)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}, {30 * second, 3}, {45 * second, 1}}
+	s.gateways = []habit{{protocol: line, components: append(slices.Clone(components), tapComponent)}}
+	s.befall(0, sim.Outage, 5*second, 70*second, 0)
+	s.befall(0, sim.Clock, 10*second, 0, 3600)
+	s.trip(savesSwitch, 1, 1, 50*second)
+	play(t, s, nil, completeAlerts(2))
 }

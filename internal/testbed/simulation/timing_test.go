@@ -103,6 +103,11 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if change := a.changeOf(alert.Farm, alert.Rule); change != nil && change.Has(at-restartSlack) {
 		due = max(due, change.To+second)
 	}
+	for _, s := range a.inputs(rule, alert.Key) {
+		if misdated := s.misdated(); misdated.Meets(instant(at)) { // Only the end of its backlog shows its time.
+			due = max(due, misdated[len(misdated)-1].To)
+		}
+	}
 	if a.hadBacklog(rule, alert) {
 		due += replay
 	}
