@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Promise 8: the alerts that stand are exactly those of an offline run over the samples kept.
@@ -202,7 +203,10 @@ func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong
 		wrong = append(wrong, fmt.Sprintf("promise 8, value: %s has the value %v, and the samples kept give %v%s", a.describe(got), float64(got.Value), want.Value, want.why))
 	}
 	hasEnded := want.Until < a.horizon-5*second
-	if hasEnded && got.Active && !got.Unchecked {
+	// If its end was never judged, only later values can show that the fault has passed.
+	hasDied := func(s *sensor) bool { return len(s.gateway.during(sim.Death)) > 0 }
+	isUnknowable := !a.isJudged(got.Farm, got.Rule, want.Until) && slices.ContainsFunc(a.inputs(o.Rule, got.Key), hasDied)
+	if hasEnded && got.Active && !got.Unchecked && !isUnknowable {
 		wrong = append(wrong, fmt.Sprintf("promise 8, episode: %s is active, and its episode ended at %s", a.describe(got), a.when(want.Until)))
 	}
 	endedEarly := !got.Active && got.ClearedBy == "" && sample.Time(got.Cleared) < min(want.Until, a.horizon)-second
