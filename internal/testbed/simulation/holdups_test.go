@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Promise 7 under several faults, stalls or a blackout: each may hold an alert up for a stated time, and nothing else may.
@@ -60,6 +61,9 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 	var spans sample.Spans
 	for _, away := range a.allAway(alert.Farm) {
 		spans = spans.Add(away.Hull(instant(away.From + watcherNotices - regrouping + second)))
+	}
+	for _, s := range a.inputs(rule, alert.Key) { // What a fault has kept waiting, its gateway may then be unable to send.
+		spans = spans.Union(s.gateway.during(sim.Outage))
 	}
 	var changes sample.Spans
 	for _, f := range a.faults {
