@@ -18,6 +18,7 @@ type episode struct {
 	// cleared is zero while it is active, and -1 if a person did that.
 	raised, cleared float64
 	standing        records.Standing
+	unchecked       bool
 }
 
 func compareEpisodes(a, b episode) int {
@@ -25,9 +26,9 @@ func compareEpisodes(a, b episode) int {
 }
 
 func (f *farm) episodeOf(alert *state.Alert) episode {
-	e := episode{alert.Key.Turbine, alert.Severity, (alert.Time - f.t0).Seconds(), max(0, (alert.Cleared - f.t0).Seconds()), alert.Standing}
+	e := episode{alert.Key.Turbine, alert.Severity, (alert.Time - f.t0).Seconds(), max(0, (alert.Cleared - f.t0).Seconds()), alert.Standing, alert.Unchecked}
 	if alert.ClearedBy == operator {
-		e.cleared = -1
+		e.cleared, e.unchecked = -1, false
 	}
 	return e
 }
@@ -104,6 +105,9 @@ func (f *farm) fedStages(s *state.State, slot state.Slot) *stage.Task {
 
 func (r *calmRun) advance(to sample.Time) {
 	for _, e := range r.Advance(to, nil) {
+		for _, alert := range r.alerts[r.open:] {
+			alert.Unchecked = e.Type == stage.Unchecked
+		}
 		switch e.Type {
 		case stage.Raised:
 			r.alerts = append(r.alerts, &state.Alert{Alert: records.Alert{Key: e.Key, Severity: e.Severity, Time: e.Time, Standing: confirmed}})
@@ -115,7 +119,7 @@ func (r *calmRun) advance(to sample.Time) {
 
 func (r *calmRun) end(at sample.Time) {
 	for _, alert := range r.alerts[r.open:] {
-		alert.Cleared = at
+		alert.Cleared, alert.Unchecked = at, false
 	}
 	r.open = len(r.alerts)
 }

@@ -27,6 +27,10 @@ var rulesOfChance = []string{
 	"read nacelle temp | critical if above 70 | warn if silent for 15s",
 	"read nacelle temp | rolling mean 8s | group by farm | take average | alert if above 70",
 	"read nacelle temp | rolling max 25s | group by farm | alert if above 70",
+	"read nacelle temp | only while nacelle temp above 50 | alert if above 70",
+	"read nacelle temp | group by farm | take total | change over 5s | alert if above 70",
+	"read nacelle temp | group by farm | warn if above 50 | critical if above 70 for 8s",
+	"read nacelle temp | critical if above 70 | warn if stuck for 25s",
 }
 
 const (
@@ -318,8 +322,9 @@ func (c *chance) loseSamples(now sample.Time) {
 func TestWhateverIsLostEachAlertIsDecidedAndEnds(t *testing.T) {
 	offer := func(c *chance) []func(sample.Time) { return append(c.mishaps(), c.loseSamples, c.loseSamples) }
 	playByChance(t, offer, func(c *chance) {
+		mayLast := strings.Contains(c.rule, "manually") || strings.Contains(c.rule, "stuck")
 		for _, e := range c.episodes() {
-			if e.standing != confirmed || e.cleared == 0 && !strings.Contains(c.rule, "manually") {
+			if e.standing != confirmed || e.cleared == 0 && !e.unchecked && !mayLast {
 				c.t.Errorf("%v is left among %v", e, c.episodes())
 			}
 		}
