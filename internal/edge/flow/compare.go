@@ -117,6 +117,9 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 func (t *task) waiver() state.Waiver {
 	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind).Union(t.reread)}
 	if t.front == nil {
+		if len(w.Doubts) > 0 { // Otherwise it has nothing more to raise, and can share its edge's waiver.
+			w.Holes = t.knownHoles()
+		}
 		return w
 	}
 	w.Through = min(t.secured, t.until)

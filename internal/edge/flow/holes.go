@@ -113,7 +113,7 @@ func (r *run) weigh(f *finding, all holes) {
 // knownHoles lists, one span a group, the holes that could still bear on an alert, but that a new run would not read.
 func (t *task) knownHoles() (known []records.Skip) {
 	if t.front == nil {
-		return nil
+		return t.recalled
 	}
 	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
 		list := t.front.holes[g]

@@ -156,11 +156,13 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		r.takeReview(t, farm)
 	}
 	if t.front != nil {
-		t.compare(farm, now, diff)
 		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
 	}
-	if view.led {
+	if view.led { // This comes first, so that no alert is confirmed while input that has come into reach is unjudged.
 		t.lookAgain(view.epoch, now)
+	}
+	if t.front != nil {
+		t.compare(farm, now, diff)
 	}
 	r.startReview(t, farm)
 	if len(t.dirty) > 0 && now < t.reviewAt {

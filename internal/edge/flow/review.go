@@ -234,13 +234,17 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	}
 	t.reread, t.rereadAt = t.reread.Add(t.reviewing), t.securings
 	spoken := sample.Span{From: v.since, To: v.done}
-	t.blind = t.blind.Minus(sample.Spans{spoken}).Union(v.blind)
-	v.blind = nil
+	settled := spoken // What it has read, and followed to its last effect.
+	if v.agrees {
+		settled.To -= t.warmUp
+	}
 	if t.front != nil {
+		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
 		v.unjudged = v.unjudged.Union(t.front.unjudged)
 		t.front.unjudged = v.unjudged
 		t.mendHoles(v)
 	}
+	t.blind, v.blind = t.blind.Minus(sample.Spans{}.Add(settled)).Union(v.blind), nil
 	if v.agrees {
 		t.amend(v, farm, spoken)
 	} else {
@@ -294,7 +298,6 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 		}
 		front.changed[id] = f
 	}
-	front.blind = front.blind.Minus(sample.Spans{spoken})
 	t.staleThrough = max(t.staleThrough, t.reviewing.To)
 }
 
@@ -328,7 +331,6 @@ func (t *task) replaceFront(v *review, farm *state.State) {
 				v.changed[id] = f
 			}
 		}
-		t.blind = t.blind.Union(old.blind.Clip(sample.Span{To: v.since}))
 		v.pin = old.pin
 	}
 	t.front, t.staleThrough = v.run, 0

@@ -264,3 +264,19 @@ func TestAnAlertIsWithdrawnThoughTheFrontFollowsItBeyondItsRulesEnd(t *testing.T
 		f.want(life{provisional, withdrawn})
 	})
 }
+
+func TestASpanThatWasOutOfReachIsJudgedThoughAnotherReviewHasReadIt(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.lack(1, series.Hole{Span: f.span(20, 25), Reason: records.CopiesLost, Open: true})
+		f.heatUp(1, 1, 2)
+		f.runUntil(100)
+		shown := f.alerts()[0].Finding()
+		shown.Time, shown.Ended = f.at(40), 0
+		f.Apply(state.Command{Notices: []state.Notice{{Finding: shown, Alert: shown.Alert(1, &records.Rule{ID: 1}, 0)}}})
+		f.runUntil(300)
+		f.lack(1)
+		f.list(1, 15, 16) // Its review passes that span, and stops short of the alert.
+		f.runUntil(700)
+		f.want(life{confirmed}, life{provisional, confirmed, withdrawn})
+	})
+}

@@ -66,6 +66,8 @@ type task struct {
 	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
 	lookedIn            uint64
 	lookedAt, lookPause sample.Time
+	// recalled is the holes that it was handed with its waiver.
+	recalled []records.Skip
 	// staleThrough is the end of the last late span that the front's outputs lack.
 	staleThrough sample.Time
 	// shown has the front's alerts of which it has given notice, and says whether that had their end.
@@ -93,7 +95,7 @@ func newTask(farm *state.State, slot state.Slot) *task {
 
 	waiver := farm.WaiverOf(slot)
 	since := max(waiver.Through, entry.Span.From)
-	t.dirty = waiver.Doubts
+	t.dirty, t.recalled = waiver.Doubts, waiver.Holes
 	t.doubt(farm.LateAfter(waiver.Seen))
 	if recent := min(sample.Now(), t.until) - farBehind; since < recent {
 		t.dirty = t.dirty.Add(sample.Span{From: since, To: recent + farBehind/2})
