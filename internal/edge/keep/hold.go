@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -138,6 +139,7 @@ func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
 // reach is the span in which an entry can change what a rule sees.
 func reach(e *log.Entry) sample.Span {
 	span := e.Span
+	span.To += series.NudgeRoom // Its last sample is served a little later if another has the same time.
 	if e.Flags&log.Changes != 0 {
 		span.To = max(span.To, e.Arrived)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
@@ -105,8 +106,10 @@ func (f *farm) audit(edges ...string) (strays []state.Late) {
 
 func (f *farm) wantStray(s *sent, strays []state.Late) {
 	f.t.Helper()
-	if len(strays) != 1 || !strays[0].Stray || strays[0].Turbine != s.Turbine || strays[0].Span != s.Span {
-		f.t.Errorf("the strays are %+v, want %v", strays, s.Span)
+	// Its last sample may share its time with another, and then be served just after the entry's end.
+	want := sample.Span{From: s.Span.From, To: s.Span.To + series.NudgeRoom}
+	if len(strays) != 1 || !strays[0].Stray || strays[0].Turbine != s.Turbine || strays[0].Span != want {
+		f.t.Errorf("the strays are %+v, want %v", strays, want)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// nudgeRoom is more than samples with one time are ever moved apart.
-const nudgeRoom = sample.Millisecond
+// NudgeRoom is more than samples with one time are ever moved apart.
+const NudgeRoom = sample.Millisecond
 
 // batch is a group's part of a Batch entry.
 type batch struct {
@@ -58,7 +58,7 @@ func (list batches) settled() batches {
 
 // near reports whether a batch can have samples in a span, once they are nudged.
 func (b *batch) near(span sample.Span) bool {
-	return b.span.From < span.To && b.span.To > span.From-nudgeRoom
+	return b.span.From < span.To && b.span.To > span.From-NudgeRoom
 }
 
 // overlap reports whether a span has batches with samples that may share their times.

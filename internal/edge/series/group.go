@@ -52,7 +52,7 @@ func Around(shape Shape, span sample.Span) sample.Span {
 }
 
 // memory is how long after its time a periodic sample, or a sign of life, can make a difference.
-func (shape Shape) memory() sample.Time { return shape.reach() + paceMemory + nudgeRoom }
+func (shape Shape) memory() sample.Time { return shape.reach() + paceMemory + NudgeRoom }
 
 // Latest returns each sensor's last sample, with a zero time if it has none.
 func Latest(had []log.Entry, shape Shape) []sample.Point {
@@ -175,7 +175,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 				g.hearLate(int(r.Sensor), e.Arrived)
 			}
 			if g.shape.OnChange {
-				g.lives.of(r.Gateway).addSign(e, sample.Span{From: r.Farm() - 1, To: r.Farm() + nudgeRoom})
+				g.lives.of(r.Gateway).addSign(e, sample.Span{From: r.Farm() - 1, To: r.Farm() + NudgeRoom})
 			}
 		}
 	}
@@ -255,7 +255,7 @@ func (g *group) points(span sample.Span) ([][]sample.Point, []Hole) {
 	if len(g.batches) == 0 {
 		return g.fieldPoints(span)
 	}
-	wider := sample.Span{From: span.From - nudgeRoom, To: span.To}
+	wider := sample.Span{From: span.From - NudgeRoom, To: span.To}
 	points, fieldHoles := g.fieldPoints(wider)
 	for i, numbered := range g.batches.points(wider, g.shape.Sensors) {
 		merged := merge(append(numbered, points[i]...))
@@ -338,7 +338,7 @@ func holesOf(gaps sample.Spans, sensors int) []Hole {
 
 // forget drops what no longer bears on the time after t.
 func (g *group) forget(t sample.Time) {
-	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= t-nudgeRoom })
+	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= t-NudgeRoom })
 	for i := range g.late {
 		g.late[i] = slices.DeleteFunc(g.late[i], func(arrived sample.Time) bool { return arrived <= t })
 	}

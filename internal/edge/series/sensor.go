@@ -91,7 +91,7 @@ func (s *sensor) settle() {
 		rising = rising && (i == 0 || s.kept[i].Farm() > s.kept[i-1].at())
 	}
 	if !rising {
-		added.To += longestStep(s.period) + 2*nudgeRoom // No sample bears on one that is later than this.
+		added.To += longestStep(s.period) + 2*NudgeRoom // No sample bears on one that is later than this.
 		s.resolve(added)
 	}
 	s.settled = len(s.kept)

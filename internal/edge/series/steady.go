@@ -29,7 +29,7 @@ type steady struct {
 type progress struct{ first, last, step sample.Time }
 
 // margin is how far from a chain's span another entry must lie to have no bearing on it.
-func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + nudgeRoom }
+func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + NudgeRoom }
 
 // chainsIn returns the chains that lie in a span, by rising time, each with known cut down to what no other entry bears on.
 // Unless one has all of the span, it leaves out those that are too short to show their sensors' pace.
