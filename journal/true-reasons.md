@@ -48,6 +48,21 @@ Both counts are in the judge's memory. A new judge starts at 15 s again, which c
 The check of earlier revisions then found one that had stood for a millisecond (seed 4002587). A backlog came just before its seals, and the 10 s of grace had been spent on the first record.
 Each revision now has its own.
 
+A clock that stepped back gave one record 15 revisions, most a second apart, since each seemed final (seed 4003032). Two final partial revisions are now 15 s apart.
+
+## Late pieces queued for their alerts
+
+Seed 4002891 blamed a source for a sample that the farm had acknowledged 14 s before. The farm had sent it at once. A print at HQ showed messages taking up to 150 s.
+Each piece that overtakes a final record changes its alerts' rows, on condition that they are unchanged. So of a backlog's hundreds of pieces, one won with each 200 ms sync, and the rest used up the connection's budget.
+A storm would have had all its rows written for every piece.
+
+Skipping rows that are open already is wrong: a record that closes the row may be on its way, made without the piece. So a connection's pieces now share rounds, and a round rests as long as it took, which leaves the judge its turn.
+
+## A sample one nanosecond outside its late span
+
+The audit listed a stray entry by its own span. If its last sample shares a time with another, it is served 1 ns later, and so outside that span.
+The steps were sealed again with it, and HQ never got it (seed 4003032). A stray's span now has the room for that.
+
 ## HQ had samples that the farm had lost
 
 Seed 4000049 cut the power 44 ms after a piece had left, and before the log's next sync. The gateways died too. The steps were then sealed without those samples, and the record said `seal_mismatch` for good.

@@ -153,6 +153,58 @@ func TestALaterEditionRevisesOnlyWhatItChanges(t *testing.T) {
 	})
 }
 
+// lateSeconds is the first seconds of an alert's causes, each as a piece with one sample changed.
+func (r *rig) lateSeconds(scope *assemble.Scope, count int) (pieces []records.Piece) {
+	for i := range sample.Time(count) {
+		span := sample.Span{From: scope.Window.From + i*sample.Second, To: scope.Window.From + (i+1)*sample.Second}
+		piece, run := r.causes(scope, span.To)
+		pieces = append(pieces, snapshottest.Piece(piece.Group, span, run.Clip(span)))
+	}
+	return pieces
+}
+
+func TestABacklogsPiecesDoNotQueueForTheirAlert(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		f.ship(1, r.pieces(scope, 1, always)...)
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
+
+		r.any().disk.Slow(200 * time.Millisecond)
+		defer r.any().disk.Slow(0)
+		var posted []uint64
+		for _, piece := range r.lateSeconds(scope, 25) {
+			posted = append(posted, f.post(records.Up{Pieces: []records.Piece{piece}, Marks: []records.Mark{snapshottest.Marked(piece, 2).Mark}}))
+		}
+		r.await("the acknowledgements", 3*time.Second, func() bool {
+			return !slices.ContainsFunc(posted, func(n uint64) bool { return !f.isSaved(n) })
+		})
+		f.wait(time.Minute)
+		if changed := r.badSamples(scope, f.verdict(scope).Revision); changed != len(posted) {
+			r.Errorf("the last revision has %d of %d late samples", changed, len(posted))
+		}
+	})
+}
+
+func TestAFinalRecordIsNotRevisedWithEveryLateMessage(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		pieces := r.pieces(scope, 1, always)
+		pieces[1].Data, pieces[1].Gaps = nil, []records.Gap{{Span: pieces[1].Span, Reason: records.SourceDropped}}
+		f.ship(1, pieces...)
+		f.awaitVerdict(scope, records.Partial, 1, promptly)
+		for _, piece := range r.lateSeconds(scope, 20) {
+			f.ship(2, piece)
+			time.Sleep(time.Second)
+		}
+		f.stays(scope, 3)
+		if changed := r.badSamples(scope, 3); changed != 20 {
+			r.Errorf("the last revision has %d of 20 late samples", changed)
+		}
+	})
+}
+
 func TestACheckSaysWhetherASpanMustComeAgain(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		f := r.marking(1)

@@ -73,10 +73,7 @@ func overlap(heads []archive.Head) bool {
 	return false
 }
 
-func (s *session) reopenDisputed(found disputes) error {
-	if len(found) == 0 {
-		return nil
-	}
+func (s *session) reopenAlerts(found disputes) error {
 	var hull sample.Span
 	for _, spans := range found {
 		hull = hull.Hull(spans[0]).Hull(spans[len(spans)-1])

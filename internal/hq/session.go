@@ -56,6 +56,8 @@ type session struct {
 	wake    chan struct{}
 	steward steward
 
+	reopener reopener
+
 	number         atomic.Uint64 // Among its farm's connections, once it has claimed the farm.
 	heard          atomic.Int64  // The time of the last message.
 	actionsChanged atomic.Bool
@@ -88,7 +90,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 	s := &session{
 		HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
 		told: make(chan func() error), wake: make(chan struct{}, 1),
-		introduced: make(chan struct{}),
+		introduced: make(chan struct{}), reopener: reopener{turn: make(chan struct{}, 1)},
 	}
 	s.ctx, s.end = context.WithCancelCause(h.ctx)
 	s.heard.Store(int64(s.opened))

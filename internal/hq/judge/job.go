@@ -215,7 +215,7 @@ func (job *job) deadline(now sample.Time, waiting int) sample.Time {
 func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time {
 	row := job.row.Value
 	if sealed && job.standing <= lost {
-		return now
+		return job.finalAt(now)
 	}
 	if row.Recorded() {
 		return job.revisionAt(now)
@@ -227,6 +227,16 @@ func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time 
 	}
 	job.gapsSince = cmp.Or(job.gapsSince, now)
 	return min(at, job.gapsSince+openGrace)
+}
+
+// finalAt is recordAt for a record that waits for nothing. That is at once, unless it only follows another final
+// partial one: a clock that has stepped back changes such a record with every message, for up to a minute.
+func (job *job) finalAt(now sample.Time) sample.Time {
+	last := job.row.Value.Latest()
+	if job.standing == lost && last.State == records.Partial && !last.Awaits {
+		return max(now, last.Saved+firstPause)
+	}
+	return now
 }
 
 // revisionAt is recordAt for a record that still waits for something. Late samples and their
