@@ -35,6 +35,9 @@ A request had queued a piece that the alert needed too. The scheduler counted it
 Raising the piece's rank would need the transport to find a message again. So the alert sends the span itself, and what was queued, about a second of the link, may cross twice.
 At 20 kbit/s the alert itself reached HQ in 1.5 s in place of 0.4 s, either way. One packet takes half a second there.
 
+Taking a span back means that two pulls can have it, which the scheduler had never allowed for. We added four requests to each of 40 seeds, and three seeds sent samples again after their acknowledgement.
+In one the second pull's retry came after the span was saved. In two the span had been waiting for a check of its digest, and the alert sent it outright.
+
 On real processes (12 turbines, 3 edges, 4 Mbps, a heavily loaded machine) a request for 53 M samples took 82 s, against an estimate of 122 s.
 Six alerts during it reached HQ in 0.37 to 0.48 s, and their records came 0.36 to 0.47 s after their windows. Three before it took 0.32 to 0.38 s, and 0.35 to 0.41 s.
 Another request, for 32 MB by the estimate, was complete in 65 s although the ledger's leader was killed 8 s in.

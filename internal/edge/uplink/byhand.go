@@ -5,6 +5,18 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
+// lend notes a pull for a snapshot by hand, which an alert may reclaim.
+func (sh *shipped) lend(p *pull) {
+	sh.byHand = sh.byHand.Add(p.span)
+	if p.doubted {
+		sh.byHandDoubted = sh.byHandDoubted.Add(p.span)
+	}
+}
+
+func (sh *shipped) forgetByHand(spans sample.Spans) {
+	sh.byHand, sh.byHandDoubted = sh.byHand.Minus(spans), sh.byHandDoubted.Minus(spans)
+}
+
 // reclaim makes a span wanted again where only a snapshot by hand has taken it, and headquarters doesn't have it yet.
 // That piece waits behind all others, and an alert must not wait with it. About a second of the link can cross twice.
 func (sh *shipped) reclaim(span sample.Span) {
@@ -12,7 +24,9 @@ func (sh *shipped) reclaim(span sample.Span) {
 		return
 	}
 	spans := sh.byHand.Clip(span)
-	sh.taken, sh.byHand = sh.taken.Minus(spans), sh.byHand.Minus(spans)
+	sh.taken = sh.taken.Minus(spans)
+	sh.doubt(sh.byHandDoubted.Clip(span))
+	sh.forgetByHand(spans)
 	sh.startOver(spans)
 }
 

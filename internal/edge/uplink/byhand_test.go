@@ -43,3 +43,33 @@ func TestAlertDoesNotWaitForAPieceThatWasQueuedByHand(t *testing.T) {
 		t.Errorf("want the alert's whole window, ahead of what is queued; got %+v", pulls)
 	}
 }
+
+func TestASpanThatTwoPullsHadIsNotSentAfterItIsSaved(t *testing.T) {
+	asked := cutOf("hand", 1, 0, 1)
+	asked.Wants[0].ByHand = true
+	d := drive(40*second, nil, asked)
+	d.known = sample.Spans{{To: sample.Forever}}
+	slow, _ := d.next(d.now, 1<<20, func(satlink.Class, int64) int { return 0 })
+	d.setCuts(d.now, []*cut.Cut{asked, cutOf("alert", 1, 0, 1)}, func(*plan.Part) []sample.Group { return []sample.Group{{Turbine: 1}} })
+	d.run(second)
+	d.failed(slow[0], d.now)
+	d.run(5 * second)
+	if _, total := d.covered(); total != plan.Window(t0).Len() {
+		t.Errorf("sent %v", d.sent)
+	}
+}
+
+func TestAReclaimedSpanStaysDoubted(t *testing.T) {
+	asked, g := cutOf("hand", 1, 0, 1), sample.Group{Turbine: 1}
+	asked.Wants[0].ByHand, asked.Wants[0].Edition, asked.Wants[0].Replaces = true, 5, true
+	d := drive(40*second, []records.Have{{Group: g, Spans: sample.Spans{plan.Window(t0)}}}, asked)
+	d.known = sample.Spans{{To: sample.Forever}}
+	idle := func(satlink.Class, int64) int { return 0 }
+	queued, _ := d.next(d.now, 1<<20, idle)
+	d.pulled(queued[0], &records.Piece{Group: g, Span: queued[0].span}, 5, d.now)
+
+	d.setCuts(d.now, []*cut.Cut{asked, cutOf("alert", 1, 0, 1)}, func(*plan.Part) []sample.Group { return []sample.Group{g} })
+	if pulls, _ := d.next(d.now, 1<<20, idle); len(pulls) != 1 || !pulls[0].doubted {
+		t.Errorf("headquarters must be asked first; got %+v", pulls)
+	}
+}

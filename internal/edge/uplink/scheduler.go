@@ -76,10 +76,11 @@ type job struct {
 
 // shipped is what has been done for one group, whatever the cut.
 type shipped struct {
-	taken  sample.Spans // Saved, or on its way. It is never asked for again.
-	saved  sample.Spans
-	byHand sample.Spans // The part of taken that is on its way for a snapshot by hand.
-	filled sample.Spans // The part of taken that has been sent with no gap.
+	taken sample.Spans // Saved, or on its way. It is never asked for again.
+	saved sample.Spans
+	// byHand is the part of taken that is on its way for a snapshot by hand, and byHandDoubted what was doubted of that.
+	byHand, byHandDoubted sample.Spans
+	filled                sample.Spans // The part of taken that has been sent with no gap.
 	// doubted was filled until samples came late. Headquarters is asked before any of it is sent again.
 	doubted sample.Spans
 	gapped  sample.Spans  // Where a piece of those last had gaps.
@@ -93,11 +94,11 @@ type retry struct {
 	at    sample.Time
 }
 
-// release makes the spans whose retries are due wanted again.
+// release makes the spans whose retries are due wanted again, unless a second pull has had them saved meanwhile.
 func (sh *shipped) release(now sample.Time) {
 	sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool {
 		if now >= r.at {
-			sh.taken = sh.taken.Minus(r.spans)
+			sh.taken = sh.taken.Minus(r.spans.Minus(sh.saved))
 		}
 		return now >= r.at
 	})
@@ -272,7 +273,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
 				if j.ByHand {
-					sh.byHand = sh.byHand.Add(p.span)
+					sh.lend(p)
 				}
 			}
 		}
@@ -337,8 +338,9 @@ func (s *scheduler) refused(p *pull, piece *records.Piece, edition uint64, now s
 func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	sh := s.group(piece.Group)
 	outdated := s.outdated(piece, edition)
-	sh.byHand = sh.byHand.Minus(sample.Spans{piece.Span})
-	sh.saved = sh.saved.Union(piece.Settled().Minus(outdated))
+	sh.forgetByHand(sample.Spans{piece.Span})
+	settled := piece.Settled().Minus(outdated)
+	sh.taken, sh.saved = sh.taken.Union(settled), sh.saved.Union(settled) // An alert may have reclaimed it, and not yet pulled it.
 	for _, gap := range piece.Gaps {
 		if gap.Open {
 			sh.open = sh.open.Union(outdated.Holes(gap.Span))
@@ -353,7 +355,8 @@ func (s *scheduler) forget(wanted sample.Spans) {
 	for g, sh := range s.groups {
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
-		sh.gapped, sh.byHand = sh.gapped.Minus(unwanted), sh.byHand.Minus(unwanted)
+		sh.gapped = sh.gapped.Minus(unwanted)
+		sh.forgetByHand(unwanted)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.forgetTold(unwanted)
 		if len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.doubted) == 0 {

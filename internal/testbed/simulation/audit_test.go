@@ -200,7 +200,8 @@ func (a *audit) checkGateways(last bool) {
 
 // checkMachines checks that every machine that runs has recovered, and that farms owe nothing.
 func (a *audit) checkMachines() {
-	whole := !slices.ContainsFunc(a.listed, func(alert api.Alert) bool { return alert.State != api.Complete })
+	byHand, _ := a.groups[0].api.Alerts(a.ctx, client.AlertSearch{ByHand: true}) // Without them, the check is only stricter.
+	whole := !slices.ContainsFunc(slices.Concat(a.listed, byHand), func(alert api.Alert) bool { return alert.State != api.Complete })
 	for _, g := range a.groups {
 		for _, m := range g.machines {
 			if m.process == nil || m.retiring || g.farm != 0 && !a.hasQuorum(g.farm) {

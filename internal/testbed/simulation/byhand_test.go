@@ -26,10 +26,11 @@ func (r *run) byHand(count int) []api.Alert {
 	return found
 }
 
-// wantByHand holds a record against what the gateways sent. It must be of a number of sensors, and lack only what reasons explain.
+// wantByHand checks a record. It must be of a number of sensors, and lack only what reasons explain.
 func (r *run) wantByHand(asked api.Alert, sensors int, reasons ...string) *record {
-	rec, err := r.fetchAll(asked)
-	r.check(err)
+	a := r.newAudit()
+	rec := a.checkByHand(asked)
+	r.violated(a.violations)
 	var given []string
 	for _, m := range rec.Missing {
 		given = append(given, m.Reason)
@@ -42,15 +43,22 @@ func (r *run) wantByHand(asked api.Alert, sensors int, reasons ...string) *recor
 	if isComplete := rec.Alert.State == api.Complete; isComplete != (len(reasons) == 0) {
 		r.Errorf("%s is %s", asked.Snapshot, rec.Alert.State)
 	}
-	a := r.newAudit()
-	r.sent.mu.Lock()
-	defer r.sent.mu.Unlock()
+	return rec
+}
+
+// checkByHand holds a record against what the gateways sent.
+func (a *audit) checkByHand(asked api.Alert) *record {
+	rec, err := a.fetchAll(asked)
+	a.check(err)
+	a.sent.mu.Lock()
+	defer a.sent.mu.Unlock()
 	a.identify(rec)
-	for _, s := range a.sensorsOf(rec.Raw...) {
-		a.checkKept(rec, s, spanOf(rec.Window))
-		a.checkHoles(rec, s, spanOf(rec.Window))
+	for _, part := range rec.Raw {
+		for _, s := range a.sensorsOf(part) {
+			a.checkKept(rec, s, spanOf(part.Span))
+			a.checkHoles(rec, s, spanOf(part.Span))
+		}
 	}
-	r.violated(a.violations)
 	return rec
 }
 

@@ -26,7 +26,12 @@ func spanOf(s api.Span) sample.Span {
 	return sample.Span{From: sample.Time(s.After), To: sample.Time(s.Through)}
 }
 
-func window(a api.Alert) sample.Span { return plan.Window(sample.Time(a.Time)) }
+func window(a api.Alert) sample.Span {
+	if a.ByHand != nil {
+		return spanOf(a.ByHand.Window)
+	}
+	return plan.Window(sample.Time(a.Time))
+}
 
 func (r *run) fetchPicture(alert api.Alert) (*record, error) {
 	picture, err := r.groups[0].api.Picture(r.ctx, alert.ID, 0)
