@@ -134,6 +134,7 @@ That was the third patch to a roll call that lagged its samples by a tick. Where
 | An end that a review had moved was held back while other spans were in doubt, and a restart forgot it | Only the reopening of an alert is held back |
 | A review's late input was lost with its one disk, and the end that it had moved stayed moved | The span stays in the waiver's doubts until it is on two disks |
 | At a rule's end every alert counts as stopped, so a review agreed there with a front that went on, and that put a withdrawn alert back | It can't agree from the stop on |
+| A review of a neighbouring span read one that had been out of reach, took it off the list, and stopped before its last effect | Only what a review has gone a warm-up beyond comes off |
 | A task that started at the present never learnt of the holes before its first review, and an edited rule never learnt that one before the edit was filled | Both take them from the review |
 
 ### Alerts whose samples are lost

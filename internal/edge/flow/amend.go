@@ -1,0 +1,120 @@
+package flow
+
+import (
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// This file has what a task does with a review that has finished.
+
+// takeReview puts a finished review's findings in place of the front's. The caller holds t.mu.
+func (r *Runner) takeReview(t *task, farm *state.State) {
+	v := t.reviewed
+	for _, f := range v.changed {
+		f.after = t.securings
+	}
+	t.reread, t.rereadAt = t.reread.Add(t.reviewing), t.securings
+	spoken := sample.Span{From: v.since, To: v.done}
+	settled := spoken // What it has read, and followed to its last effect.
+	if v.agrees {
+		settled.To -= t.warmUp
+	}
+	if t.front != nil {
+		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
+		v.unjudged = v.unjudged.Union(t.front.unjudged)
+		t.front.unjudged = v.unjudged
+		t.mendHoles(v)
+	}
+	t.blind, v.blind = t.blind.Minus(sample.Spans{}.Add(settled)).Union(v.blind), nil
+	if v.agrees {
+		t.amend(v, farm, spoken)
+	} else {
+		t.replaceFront(v, farm)
+		r.catchUp(t)
+	}
+	t.dirty = t.dirty.Add(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
+	t.reviewing, t.reviewed = sample.Span{}, nil
+	t.reviewAt = sample.Now() + min(max(restFactor*v.took, shortestRest), longestRest)
+	r.unsecured.add(t)
+	r.news.add(t)
+	r.sealer.poke()
+}
+
+// mendHoles gives the front, and its alerts that are not final, those that a review has found in their place.
+// The late span may begin before the task's own time, in its warm-up.
+func (t *task) mendHoles(v *review) {
+	read := sample.Span{From: max(v.start, min(t.reviewing.From, v.since)), To: v.done}
+	if read.From <= t.front.start { // The front has started at the present, and read none of that.
+		read.From = v.start
+	}
+	t.front.holes.replace(read, v.holes)
+	for _, f := range t.front.changed {
+		if f.assessed {
+			f.holes.replace(read, v.holes)
+			t.front.weigh(f, f.holes)
+		}
+	}
+}
+
+// amend takes in a review that stopped short of the front.
+func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
+	front := t.front
+	v.expect(farm, spoken)
+	v.expectUncommitted(front.changed, spoken)
+	for _, alerts := range v.open {
+		for _, f := range alerts {
+			// How it ends is for the front to say, which has gone further.
+			if own := front.find(f); own != nil {
+				f.Ended, f.Unchecked = own.Ended, own.Unchecked
+				*own = *f
+				v.changed[f.id] = own
+			} else if alert := farm.Alerts[f.id]; alert != nil {
+				f.Ended, f.Unchecked = alert.Ended, alert.Unchecked
+			}
+		}
+	}
+	for id, f := range v.changed {
+		if f.absent {
+			v.assess(f)
+		}
+		front.changed[id] = f
+	}
+	t.staleThrough = max(t.staleThrough, t.reviewing.To)
+}
+
+// find returns the run's own finding of an alert, if it still has one.
+func (r *run) find(f *finding) *finding {
+	for _, own := range r.open[f.Key] {
+		if own.id == f.id {
+			return own
+		}
+	}
+	return r.changed[f.id]
+}
+
+// expectUncommitted is expect for another run's alerts, which may be on their way to the ledger.
+func (r *run) expectUncommitted(others map[records.AlertID]*finding, span sample.Span) {
+	for id, f := range others {
+		if span.Has(f.Time) && r.changed[id] == nil {
+			r.changed[id] = &finding{Finding: f.Finding, id: id, absent: true}
+		}
+	}
+}
+
+// replaceFront makes a review the front.
+func (t *task) replaceFront(v *review, farm *state.State) {
+	onward := sample.Span{From: v.since, To: sample.Forever}
+	v.expect(farm, onward)
+	if old := t.front; old != nil {
+		v.expectUncommitted(old.changed, onward)
+		for id, f := range old.changed {
+			if f.Time <= v.since && v.changed[id] == nil {
+				v.changed[id] = f
+			}
+		}
+		v.pin = old.pin
+	}
+	t.front, t.staleThrough = v.run, 0
+	t.secured = min(t.secured, max(v.done, v.since))
+}
