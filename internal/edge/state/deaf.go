@@ -92,10 +92,12 @@ func (a *applier) noteAccounted(edge string) {
 func (s *State) HeardSingly(span sample.Span) (unaccounted, accounted sample.Spans) {
 	for _, still := range s.Standstills {
 		if len(still.Edges) > 0 {
-			unaccounted = unaccounted.Add(still.Span.Clip(span))
+			unaccounted = unaccounted.Add(still.Span)
 		} else {
-			accounted = accounted.Add(still.Span.Clip(span))
+			accounted = accounted.Add(still.Span)
 		}
 	}
-	return unaccounted, accounted.Minus(s.Deaf)
+	// What came in the moments before and after a blackout was soon copied.
+	isMoment := func(part sample.Span) bool { return part.Len() <= Pause }
+	return unaccounted.Clip(span), slices.DeleteFunc(accounted.Minus(s.Deaf), isMoment).Clip(span)
 }

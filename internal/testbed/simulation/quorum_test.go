@@ -225,3 +225,16 @@ func TestEdgeThatReturnsAloneShowsAlertsSoon(t *testing.T) {
 		r.wantShownWithin(second)
 	})
 }
+
+// The rule is stalled, so it first reads the blackout when an edge is away.
+func TestEdgeThatIsAwayMovesNoSilenceAfterABlackout(t *testing.T) {
+	s := small(brieflySilent)
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, Turbine: 1, At: 7 * second, For: 23 * second}}
+	s.add(fault{kind: blackout, at: 10 * second, length: 4 * second, farm: 1}, fault{kind: stallRule, at: 17 * second, length: 20 * second, farm: 1})
+	s.add(fault{kind: pause, at: 33 * second, length: 20 * second, farm: 1, machine: 2})
+	play(t, s, nil, func(r *run) {
+		if len(r.listed) != 1 {
+			r.Errorf("got %+v", r.listed)
+		}
+	})
+}
