@@ -157,6 +157,18 @@ The edge doubts the value from the last packet that it heard. So a reboot at 40 
 Doubting only from when the loss is noticed would keep the alert, and would restate a dead node's value for 1.5 keep-alives. That is not decided.
 The stories' node pings twice a second, and `docs/gateways.md` states the limit.
 
+We also drew both into 130 seeds, by hand. Three of the 60 untimed ones failed, on what is listed around uneven arrivals, so no seed draws them yet.
+One of the 70 on Sparkplug found a loss that any field protocol had. A switch's changes were on an edge that was out of reach, and on a disk that then went back to an old copy.
+A hole shows that for a periodic sensor. For a switch, reads were wary only with two edges away, so the farm withdrew a true alert, and called records complete.
+
+| Option | Outcome |
+|---|---|
+| Be wary for 25 s after a disk is lost, if an edge is away | Not built. An edge that stays away for longer leaves the wrong value for good |
+| Be wary whenever a disk was once lost and an edge is away | Not built. Each later outage would blind the switches that move |
+| Leave out what arrived before the loss, while the new disk still waits to copy from an edge that is away | Chosen. It ends when that edge returns or is retired, or the sensor reports |
+
+The price is that the switch is also unknown when the edge that is away never held it. The first version still restated an old value for a second, which a new feed had read again from its own log.
+
 ## Cost
 
 A passing seed takes 2.3 s of processor time under the `seeds` command, on a loaded machine. In a profile of 20 seeds, the checks took 5% and the gateways 8%.

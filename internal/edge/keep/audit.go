@@ -32,8 +32,8 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 		last := log.Stamp(reported[k.Self].All)
 		replaced := k.log.Born() > max(table.Since[k.Self], sample.Now()-copyingTakes)
 		k.wentBack.Store(last > k.openedAt)
-		k.checked.Store(true)
 		k.lacking.Store(last > k.openedAt || replaced) // Then this is an old or an empty disk.
+		k.checked.Store(true)
 		strays = k.straysBeforeRestart(last)
 	}
 	k.arriving.Lock()

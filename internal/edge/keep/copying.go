@@ -53,6 +53,7 @@ func (k *Keeper) runCopying(ctx context.Context) {
 		before := gone
 		gone = goneEdges(table)
 		another := slices.ContainsFunc(gone, func(edge string) bool { return !slices.Contains(before, edge) })
+		checked := k.checked.Load() // Until then, lacking is not set.
 		lacking, last := k.lacking.Swap(false), slices.Max(append(slices.Clip(table.Retired), retired))
 		if lacking || last > retired {
 			jobs, retired = k.copyJobs(table, func(route.Lane) bool { return true }), last
@@ -62,6 +63,7 @@ func (k *Keeper) runCopying(ctx context.Context) {
 		jobs = k.copySome(ctx, table.View, jobs)
 		if len(jobs) == 0 && k.log.Synced() >= k.adopted {
 			k.copied.Store(int64(retired))
+			k.refilled.Store(checked)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -17,9 +18,12 @@ type Gathered struct {
 	Away []string // The edges that could not be asked, or are not yet sure of their disks.
 	// Begun is when each log was begun that has replaced an earlier one. It lacks what came before, but for what it has copied.
 	// A retired edge counts as such a log.
-	Begun  []sample.Time
-	copies int
-	local  int // How many of the entries, from the first, are from this edge's log.
+	Begun []sample.Time
+	// Unfilled is when a log was begun that is still waiting to copy from an edge that is away, or zero.
+	// An entry from before then may be on that edge alone.
+	Unfilled sample.Time
+	copies   int
+	local    int // How many of the entries, from the first, are from this edge's log.
 }
 
 // OnlyElsewhere returns the entries that this edge's log lacks.
@@ -30,6 +34,15 @@ func (g *Gathered) OnlyElsewhere() []log.Entry {
 	}
 	delete(here, log.ID{}) // Entries from release 0.1.0 have no names.
 	return slices.DeleteFunc(slices.Clone(g.Entries[g.local:]), func(e log.Entry) bool { return here[e.ID] })
+}
+
+// DropFieldBefore takes out the field entries that arrived before a time.
+func (g *Gathered) DropFieldBefore(t sample.Time) {
+	isOlder := func(e log.Entry) bool { return e.Form == log.Field && e.Arrived < t }
+	others := slices.DeleteFunc(slices.Clone(g.Entries[g.local:]), isOlder)
+	g.Entries = slices.DeleteFunc(g.Entries[:g.local], isOlder)
+	g.local = len(g.Entries)
+	g.Entries = append(g.Entries, others...)
 }
 
 // Blind reports whether every copy of an entry may be on edges that are away.
@@ -48,10 +61,11 @@ func (g *Gathered) MayHaveLostThrough() sample.Time {
 }
 
 type readReply struct {
-	Entries []byte
-	Lost    []log.Loss
-	Born    sample.Time
-	Checked bool // The edge knows whether its disk is an old one.
+	Entries  []byte
+	Lost     []log.Loss
+	Born     sample.Time
+	Checked  bool // The edge knows whether its disk is an old one.
+	Refilled bool
 }
 
 // Local reads this edge's log alone.
@@ -83,18 +97,39 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 			continue
 		}
 		if edges[i] == k.Self {
-			reply.Born, reply.Checked = k.wholeFrom(), k.checked.Load()
+			reply = k.aboutItself()
 		}
 		if !reply.Checked && table.View.Edges[edges[i]].Role == state.Down {
 			g.Away = append(g.Away, edges[i])
 		}
 		if reply.Born > table.Since[edges[i]] {
 			g.Begun = append(g.Begun, reply.Born)
+			if !reply.Refilled && awaitsAnother(table, errs, reply.Born) {
+				g.Unfilled = max(g.Unfilled, reply.Born)
+			}
 		}
 		g.Entries = append(g.Entries, parseAll(reply.Entries)...)
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
 	return g
+}
+
+// awaitsAnother reports whether an edge that did not answer may have had the only other copy of what a disk lost at some time.
+// What an edge held that had long been down by then had been copied again.
+func awaitsAnother(table *route.Table, errs []error, lost sample.Time) bool {
+	for i, edge := range table.Edges() {
+		member := table.View.Edges[edge]
+		wasLongGone := member.Role == state.Down && member.Since < lost-2*goneAfter
+		if errs[i] != nil && !wasLongGone {
+			return true
+		}
+	}
+	return false
+}
+
+// aboutItself is a reply with no entries.
+func (k *Keeper) aboutItself() readReply {
+	return readReply{Checked: k.checked.Load(), Refilled: k.refilled.Load(), Born: k.wholeFrom()}
 }
 
 // wholeFrom returns the time before which this edge's log may lack what it once had.
@@ -107,7 +142,8 @@ func (k *Keeper) wholeFrom() sample.Time {
 
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
 	found := k.log.Read(q)
-	reply := readReply{Lost: found.Lost, Checked: k.checked.Load(), Born: k.wholeFrom()}
+	reply := k.aboutItself()
+	reply.Lost = found.Lost
 	for i := range found.Entries {
 		part := found.Entries[i].Only(q.Kinds)
 		reply.Entries = part.Append(reply.Entries)

@@ -54,6 +54,7 @@ type Keeper struct {
 	// started is when this process did. Once its disk has been checked, wentBack says whether that is an old one.
 	started           sample.Time
 	checked, wentBack atomic.Bool
+	refilled          atomic.Bool  // It has copied again all that an earlier disk had.
 	adopted           log.Stamp    // Of the last entry that runCopying has logged.
 	copied            atomic.Int64 // state.Audited.Copied.
 

@@ -60,7 +60,7 @@ func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
 // logCarry logs the values that are in force at a span's end, and reports whether it could.
 func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now sample.Time) bool {
 	had := s.entries(ctx, c, span, false)
-	if had.Blind() {
+	if had.Blind() || c.lacksChanges(had) {
 		return false // It would hide the values that it lacks.
 	}
 	var section []byte

@@ -279,13 +279,17 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.
 	since := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: began - unfedLag, To: sample.Forever}, Arrived: true}
-	for _, e := range s.Keeper.Local(since).Entries {
+	meanwhile := s.Keeper.Local(since)
+	if c.lacksChanges(had) {
+		meanwhile.DropFieldBefore(had.Unfilled)
+	}
+	for _, e := range meanwhile.Entries {
 		if !known[e.ID] || e.ID == (log.ID{}) {
 			feed.Add(&e)
 		}
 	}
 	c.feed = feed
-	c.blind = c.shape.OnChange && had.Blind()
+	c.blind = c.shape.OnChange && had.Blind() || c.lacksChanges(had)
 	t := s.turbines[c.group.Turbine]
 	t.fed = append(t.fed, c)
 	s.advance(c, sample.Now(), false)

@@ -86,10 +86,17 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 		needsFrom -= carryEvery + 5*sample.Second
 	}
 	if needsFrom >= c.heldFrom {
-		had.Away, had.Begun = nil, nil
+		had.Away, had.Begun, had.Unfilled = nil, nil, 0
+	}
+	if c.lacksChanges(had) {
+		had.DropFieldBefore(had.Unfilled)
 	}
 	return had
 }
+
+// lacksChanges reports whether a report-on-change group's only copy of a change may be on an edge that is away.
+// Nothing would show that, so its values are known only from their next reports on.
+func (c *channel) lacksChanges(had *keep.Gathered) bool { return c.shape.OnChange && had.Unfilled != 0 }
 
 // read returns a span of a channel, with the true reason for each hole.
 func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
@@ -115,7 +122,7 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	for _, hole := range stretch.Holes {
 		holes = append(holes, explain(hole, c.group.Kind, had, elsewhere)...)
 	}
-	if !s.Ledger.Led() {
+	if !s.Ledger.Led() || c.lacksChanges(had) {
 		outOfReach(holes)
 	}
 	stretch.Holes = append(holes, unheard...)

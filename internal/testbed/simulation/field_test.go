@@ -159,3 +159,27 @@ func TestRollingStepOutlastsBothHolders(t *testing.T) {
 		})
 	}
 }
+
+// A switch has a gateway of its own, so nothing shows that its changes are missing. Edges 1 and 2 hold them.
+// One comes back without them while another edge is out of reach.
+func TestSwitchOnALostDiskWhileAnEdgeIsAway(t *testing.T) {
+	for _, c := range []struct {
+		loss       faultKind
+		lost, away int
+	}{{oldDisk, 1, 2}, {wipe, 2, 1}, {oldDisk, 1, 5}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := small(tapIsHigh, savesSwitch)
+			s.edges, s.turbines = 5, 1
+			s.gateways = []habit{{protocol: batch, components: components}, {protocol: line, components: []string{tapComponent}, roams: true}}
+			s.taps = []tap{{-minute, 1}}
+			for i := range s.edges { // Each edge takes one, so one has no spare copy.
+				s.taps = append(s.taps, tap{10*second + sample.Time(i)*100*milli, float64(3 + i)})
+			}
+			s.taps = append(s.taps, tap{12 * second, 2})
+			s.add(fault{kind: mute, at: 13 * second, length: 20 * second, farm: 1, machine: c.away})
+			s.add(fault{kind: c.loss, at: 16 * second, length: second, farm: 1, machine: c.lost})
+			s.trip(savesSwitch, 1, 1, 22*second)
+			play(t, s, nil, completeAlerts(2))
+		})
+	}
+}
