@@ -113,3 +113,17 @@ func TestAPieceThatFailedItsDigestIsPulledAgain(t *testing.T) {
 		t.Errorf("later, it pulls %v", pulls)
 	}
 }
+
+func TestAnOpenGapThatWasOutOfDateIsFilledOnlyOnce(t *testing.T) {
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	p := d.ask()[0]
+	d.reopenAs(reopened(false))
+	gap := records.Gap{Span: lateSpan, Reason: records.EdgesAway, Open: true}
+	d.pulled(p, &records.Piece{Group: p.group, Span: p.span, Gaps: []records.Gap{gap}}, lateEdition-1, d.now)
+	p = d.wantAsked(t, lateSpan)
+	d.pulled(p, &records.Piece{Group: p.group, Span: p.span}, lateEdition, d.now)
+	d.run(sample.Minute)
+	if len(d.sent) > 0 {
+		t.Errorf("it sends again %+v", d.sent)
+	}
+}

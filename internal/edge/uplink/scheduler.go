@@ -297,7 +297,8 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	delete(s.pulls, p)
 	sh, settled := s.group(p.group), piece.Settled()
 	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled())
-	if outdated := s.outdated(piece, edition); len(outdated) > 0 {
+	outdated := s.outdated(piece, edition)
+	if len(outdated) > 0 {
 		sh.doubt(outdated)
 		s.retry(p, outdated, now)
 	}
@@ -309,7 +310,8 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 			news = true
 		}
 	}
-	if open := settled.Holes(piece.Span); len(open) > 0 {
+	// A span gets one retry. A second would send again what the first had filled.
+	if open := settled.Holes(piece.Span).Minus(outdated); len(open) > 0 {
 		s.retry(p, open, askAgainAt(piece.Span, now))
 	}
 	return news
