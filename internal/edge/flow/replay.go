@@ -1,11 +1,13 @@
 package flow
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -32,9 +34,17 @@ func (s *stride) after(fetched []*series.Stretch) {
 	s.next = min(2*s.next, 8*s.usual)
 }
 
+// rank is a run's place in the queues for work on the past. Those with least left to read before some time go first,
+// so a limit doesn't wait for an hour's mean. A long one is overtaken only for a while.
+func (r *run) rank(target sample.Time) int64 {
+	const longest = 5 * sample.Minute
+	left := max(0, target-r.done) * sample.Time(len(r.inputs))
+	return int64(sample.Now() + min(left/4, longest))
+}
+
 // fetch gets a span of each of some inputs. A stretch is nil if its span is empty, or it could not be had.
-// room bounds the calls that are under way.
-func (r *Runner) fetch(get fetcher, room chan struct{}, spans []sample.Span) []*series.Stretch {
+// room bounds the calls that are under way. No more are begun once ctx has ended.
+func (r *Runner) fetch(ctx context.Context, get fetcher, room *turns.Ranked, rank int64, spans []sample.Span) []*series.Stretch {
 	fetched := make([]*series.Stretch, len(spans))
 	seen := r.seen.Load()
 	var calls sync.WaitGroup
@@ -42,9 +52,11 @@ func (r *Runner) fetch(get fetcher, room chan struct{}, spans []sample.Span) []*
 		if spans[i].Empty() {
 			continue
 		}
-		room <- struct{}{}
+		if !room.Take(ctx, rank) {
+			break
+		}
 		calls.Go(func() {
-			defer func() { <-room }()
+			defer room.Leave()
 			if stretch, err := get(r.ctx, i, spans[i], seen); err == nil {
 				fetched[i] = &stretch
 			}
@@ -89,10 +101,10 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	for i := range spans {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
-	tenures, get := t.tenures, r.fetcherOf(front)
+	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))
 	t.mu.Unlock()
 
-	fetched := r.fetch(get, r.fetches, spans)
+	fetched := r.fetch(t.ctx, get, r.fetches, rank, spans)
 	step.after(fetched)
 
 	t.mu.Lock()

@@ -3,10 +3,12 @@ package flow
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -146,15 +148,16 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 		case v.agrees || v.done >= target || reached && target-v.done < closeEnough:
 			return true
 		}
-		to := min(target, v.done+step.next)
+		goal := target
 		if v.done < agreesFrom {
-			to = min(to, agreesFrom)
+			goal = min(goal, agreesFrom)
 		}
+		to := min(goal, v.done+step.next)
 		for i := range spans {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
 		before := v.done
-		r.reviewStep(v, spans, &step, &turn)
+		r.reviewStep(t.ctx, v, spans, v.rank(goal), &step, &turn)
 		reached = v.done >= target
 		if v.done == before {
 			turn.leave()
@@ -166,32 +169,38 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 // reviewTurn is a review's place among those few that may work at once, which leaves a core for live alerts.
 // It lasts for several steps, since nothing that a review finds is told until it has finished.
 type reviewTurn struct {
-	of    chan struct{}
+	of    *turns.Ranked
 	began sample.Time // Zero while it has none.
 }
 
-func (turn *reviewTurn) take() {
+// take reports false if ctx ends first.
+func (turn *reviewTurn) take(ctx context.Context, rank int64) bool {
 	const length = 250 * sample.Millisecond
 	if sample.Now()-turn.began < length {
-		return
+		return true
 	}
 	turn.leave()
-	turn.of <- struct{}{}
+	if !turn.of.Take(ctx, rank) {
+		return false
+	}
 	turn.began = sample.Now()
+	return true
 }
 
 func (turn *reviewTurn) leave() {
 	if turn.began != 0 {
-		<-turn.of
+		turn.of.Leave()
 		turn.began = 0
 	}
 }
 
 // reviewStep works through some spans.
-func (r *Runner) reviewStep(v *review, spans []sample.Span, step *stride, turn *reviewTurn) {
+func (r *Runner) reviewStep(ctx context.Context, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
 	began, before := sample.Now(), v.done
-	turn.take()
-	fetched := r.fetch(r.fetcherOf(v.run), r.fetches, spans)
+	if !turn.take(ctx, rank) {
+		return
+	}
+	fetched := r.fetch(ctx, r.fetcherOf(v.run), r.fetches, rank, spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
 		if stretch != nil {

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -63,7 +64,7 @@ type Runner struct {
 	// Rules that read much have a queue of their own, so that they delay only one another.
 	light, heavy *queue
 	// Each of these bounds some work that is under way.
-	fetches, sealFetches, reviews chan struct{}
+	fetches, sealFetches, reviews *turns.Ranked
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -84,7 +85,7 @@ type placement struct {
 func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
-		fetches: make(chan struct{}, 16), sealFetches: make(chan struct{}, 8), reviews: make(chan struct{}, 2),
+		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2),
 		stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
@@ -120,7 +121,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 		}
 		t := old.tasks[slot]
 		if t == nil || !t.suits(farm) {
-			t = newTask(farm, slot)
+			t = newTask(r.ctx, farm, slot)
 			started = append(started, t)
 		}
 		if t.follow(farm, table) {

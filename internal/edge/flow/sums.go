@@ -111,7 +111,7 @@ func (r *Runner) fetchWhole(groups []sample.Group, span sample.Span, cat *catalo
 	}
 	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
 		part := sample.Span{From: span.From, To: min(span.To, span.From+step)}
-		for i, stretch := range r.fetch(get, r.sealFetches, slices.Repeat([]sample.Span{part}, len(groups))) {
+		for i, stretch := range r.fetch(r.ctx, get, r.sealFetches, 0, slices.Repeat([]sample.Span{part}, len(groups))) {
 			if stretch == nil || stretch.Span.To < part.To {
 				return nil, false, false
 			}

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -45,6 +46,9 @@ type spec struct {
 // task is one slot at work.
 type task struct {
 	spec
+	// ctx ends when the task stops, and with it the task's waits for a turn.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	mu      sync.Mutex
 	version int         // Of the rule.
@@ -83,7 +87,7 @@ type input struct {
 	early  []series.Stretch // The latest pushes, if they start beyond the front's cursor.
 }
 
-func newTask(farm *state.State, slot state.Slot) *task {
+func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	entry, line := farm.Tasks[slot], farm.Lines[slot.Line]
 	rule, cat := farm.RuleOf(entry.Watch)
 	condition := &rule.Plan.Condition
@@ -91,6 +95,7 @@ func newTask(farm *state.State, slot state.Slot) *task {
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
 		warmUp: condition.WarmUp(),
 	}}
+	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.findInputs()
 
 	waiver := farm.WaiverOf(slot)
@@ -162,6 +167,7 @@ func (t *task) stop() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.stopped = true
+	t.cancel()
 }
 
 // liveInputs returns the groups whose pushes the task needs.

@@ -1,0 +1,78 @@
+package turns
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+)
+
+// Ranked is turns that go to the lowest rank first, and among equals in the order of asking.
+// It is safe for concurrent use.
+type Ranked struct {
+	mu      sync.Mutex
+	free    int
+	waiting []*waiter // By rising rank.
+}
+
+type waiter struct {
+	rank int64
+	turn chan struct{}
+}
+
+// NewRanked returns turns of which some number can be taken at once.
+func NewRanked(atOnce int) *Ranked { return &Ranked{free: atOnce} }
+
+// Take waits for a turn, which the caller must Leave. It reports false, with no turn, if ctx ends first.
+func (r *Ranked) Take(ctx context.Context, rank int64) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	w := r.ask(rank)
+	select {
+	case <-w.turn:
+		return true
+	case <-ctx.Done():
+		if !r.withdraw(w) {
+			r.Leave()
+		}
+		return false
+	}
+}
+
+func (r *Ranked) ask(rank int64) *waiter {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := &waiter{rank, make(chan struct{})}
+	if r.free > 0 {
+		r.free--
+		close(w.turn)
+		return w
+	}
+	place := sort.Search(len(r.waiting), func(i int) bool { return r.waiting[i].rank > rank })
+	r.waiting = slices.Insert(r.waiting, place, w)
+	return w
+}
+
+// withdraw reports false if the waiter has been given its turn meanwhile.
+func (r *Ranked) withdraw(w *waiter) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	place := slices.Index(r.waiting, w)
+	if place >= 0 {
+		r.waiting = slices.Delete(r.waiting, place, place+1)
+	}
+	return place >= 0
+}
+
+// Leave passes a turn on.
+func (r *Ranked) Leave() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.waiting) == 0 {
+		r.free++
+		return
+	}
+	close(r.waiting[0].turn)
+	r.waiting = slices.Delete(r.waiting, 0, 1)
+}
