@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
 // history is how long an edge keeps samples in memory.
@@ -66,7 +67,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "source_dropped":
 		return c.droppedBatches()
 	case "edges_away":
-		return m.Open && c.twoDown(farm, stopsMachine).Meets(sofar) && onItsWay
+		return m.Open && (c.twoDown(farm, stopsMachine).Meets(sofar) || c.awayAfterWipe(farm, span, sofar)) && onItsWay
 	case "copies_lost":
 		return !m.Open && (bothCopiesLost || c.diedWithTheFarm(g, m))
 	case "hold_full", "history_expired":
@@ -82,6 +83,15 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	}
 	// No scenario damages a disk or fills an outbox.
 	return false
+}
+
+// awayAfterWipe reports whether one copy of a span may have gone with a disk, and another edge was then away.
+func (c *checker) awayAfterWipe(farm int, span, sofar sample.Span) bool {
+	return slices.ContainsFunc(c.rec.Faults, func(wipe record.Fault) bool {
+		since := sample.Span{From: lasted(wipe).From, To: sofar.To}
+		isOther := func(f record.Fault) bool { return stopsMachine(f) && !slices.Equal(f.Nodes, wipe.Nodes) }
+		return wipe.Type == story.Wipe && wipe.Farm == farm && span.From < since.From && c.struck(farm, since, isOther)
+	})
 }
 
 // diedWithTheFarm reports whether some samples were on their way, or not yet taken, when a blackout stopped their gateway too.
