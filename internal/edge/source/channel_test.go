@@ -153,6 +153,24 @@ func TestAStrayIsFoundOnTheEdgesThatHaveIt(t *testing.T) {
 	})
 }
 
+func TestAChannelThatHasStoodStillForLongGetsAllItsStrays(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 30)
+		// With no leader, b and c keep the batches between them. The channel on a hears nothing, and waits.
+		f.unled.Store(true)
+		other := edgetest.NewLedger(1, edges...)
+		other.Evict("a")
+		for _, edge := range []string{"b", "c"} {
+			f.machines[edge].Keeper.SetTable(other.Table(edge))
+		}
+		f.stream(30, 80)
+		f.route("b", "c")
+		f.unled.Store(false)
+		f.stream(80, 90)
+		f.wantSamples(f.pushed(30).Runs, f.span(30, 90))
+	})
+}
+
 func TestAHoleIsNotBlamedOnTheSourceWhileBothCopiesAreAway(t *testing.T) {
 	story(t, func(f *farm) {
 		f.stream(0, 10)

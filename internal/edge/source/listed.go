@@ -107,7 +107,9 @@ func (r *repair) note(late *state.Late) {
 		r.carryFrom = min(r.carryFrom, late.Span.From)
 	}
 	if late.Stray && r.feed != nil && late.Span.To > r.feed.Through()-unfedLag {
-		r.feedLacks = r.feedLacks.Hull(late.Span)
+		// A feed that has heard nothing may be far behind the clock.
+		needed := sample.Span{From: r.feed.Through() - habitFrom, To: sample.Forever}
+		r.feedLacks = r.feedLacks.Hull(late.Span.Clip(needed))
 	}
 }
 
@@ -122,8 +124,7 @@ func (s *Stages) repair(ctx context.Context, r *repair) {
 	if r.feedLacks.Empty() {
 		return
 	}
-	recent := r.feedLacks.Clip(sample.Span{From: sample.Now() - habitFrom, To: sample.Forever})
-	missed := s.entries(ctx, c, recent, false).OnlyElsewhere()
+	missed := s.entries(ctx, c, r.feedLacks, false).OnlyElsewhere()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c.feed == nil || s.channel(c.group) != c {

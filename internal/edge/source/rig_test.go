@@ -3,6 +3,7 @@ package source_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,8 @@ type farm struct {
 	world    *memnet.World
 	machines map[string]*edgetest.Machine
 	stages   map[string]*source.Stages
+
+	unled atomic.Bool // The ledger has no leader.
 
 	mu     sync.Mutex
 	pushes []series.Stretch
@@ -70,6 +73,8 @@ func story(t *testing.T, play func(f *farm)) {
 		play(f)
 	})
 }
+
+func (f *farm) Led() bool { return !f.unled.Load() }
 
 func (f *farm) route(edges ...string) {
 	for _, edge := range edges {
