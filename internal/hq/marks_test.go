@@ -153,6 +153,28 @@ func TestALaterEditionRevisesOnlyWhatItChanges(t *testing.T) {
 	})
 }
 
+// The sample after the window shows whether the numbers jump at its end.
+func TestALaterEditionBesideAWindowCanReviseIt(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		pieces, end := r.pieces(scope, 1, always), scope.Window.To
+		g, after := scope.Groups()[0], sample.Span{From: end, To: end + sample.Second}
+		run := snapshottest.Run(r.cat, g.Place, g.Span.Hull(after))
+		inside, beyond := run.Clip(sample.Span{To: end - sample.Second}), run.Clip(after)
+		pieces[0] = snapshottest.Piece(g.Group, g.Span.Hull(after), inside, beyond)
+		f.ship(1, pieces...)
+		f.awaitVerdict(scope, records.Partial, 1, time.Minute)
+
+		beyond.Seq = inside.Seq + uint64(inside.Count)
+		f.ship(2, snapshottest.Piece(g.Group, after, beyond))
+		f.awaitVerdict(scope, records.Partial, 2, time.Minute)
+		if m := r.picture(r.any(), scope, 2).Missing; m[0].Reason != records.SourceSilent {
+			r.Errorf("it lacks %+v", m)
+		}
+	})
+}
+
 // lateSeconds is the first seconds of an alert's causes, each as a piece with one sample changed.
 func (r *rig) lateSeconds(scope *assemble.Scope, count int) (pieces []records.Piece) {
 	for i := range sample.Time(count) {

@@ -12,6 +12,9 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
+// besideWindow is how far outside a window a sample can decide whether one is missing at its end.
+const besideWindow = sample.Second
+
 // disputes is, by group, the spans in which pieces may change records that await nothing more.
 // The judge has forgotten those alerts.
 type disputes map[sample.Group]sample.Spans
@@ -56,7 +59,9 @@ func (s *session) findDisputes(found disputes, g sample.Group, span sample.Span)
 			return err
 		}
 		if disputed := assemble.Disputed(pieces[:i], &pieces[i]).Clip(span); len(disputed) > 0 {
-			found[g] = found[g].Union(disputed)
+			for _, span := range disputed {
+				found[g] = found[g].Add(sample.Span{From: span.From - besideWindow, To: span.To + besideWindow})
+			}
 		}
 	}
 	return nil
