@@ -59,6 +59,20 @@ func (sh *shipped) doubt(spans sample.Spans) {
 	sh.filled, sh.doubted = rest, sh.doubted.Union(sh.filled.Minus(rest))
 }
 
+// answerPause is how long a doubted span waits at a time, for the answer to an earlier piece of it.
+const answerPause = 200 * sample.Millisecond
+
+// sentPiece is a piece that is on its way.
+type sentPiece struct {
+	span    sample.Span
+	edition uint64
+}
+
+// awaitsEarlier reports whether some of a pull's span is on its way in an earlier edition.
+func (sh *shipped) awaitsEarlier(p *pull) bool {
+	return slices.ContainsFunc(sh.unanswered, func(sent sentPiece) bool { return sent.edition < p.edition && !sent.span.Clip(p.span).Empty() })
+}
+
 // splitDoubted has a doubted span taken again in parts, if its piece has both samples and gaps.
 // Only a part without gaps can be checked. It reports whether it did.
 func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time) bool {

@@ -87,6 +87,20 @@ func TestAPieceThatWasOnItsWayDoesNotStandForALaterEdition(t *testing.T) {
 	}
 }
 
+// Samples can be moved away again, so a span may be back at what headquarters has when it checks.
+func TestASpanIsNotCheckedWhileAnEarlierPieceIsOnItsWay(t *testing.T) {
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	p := d.ask()[0]
+	piece := records.Piece{Group: p.group, Span: p.span}
+	d.pulled(p, &piece, lateEdition-1, d.now)
+	d.reopenAs(reopened(true))
+	if pulls := d.ask(); len(pulls) > 0 {
+		t.Fatalf("it pulls %v", pulls)
+	}
+	d.saved(&piece, lateEdition-1)
+	d.wantAsked(t, lateSpan)
+}
+
 func TestAPieceThatAlreadyHasTheLateSamplesIsNotSentTwice(t *testing.T) {
 	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
 	p := d.ask()[0]

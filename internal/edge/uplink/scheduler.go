@@ -76,8 +76,9 @@ type job struct {
 
 // shipped is what has been done for one group, whatever the cut.
 type shipped struct {
-	taken sample.Spans // Saved, or on its way. It is never asked for again.
-	saved sample.Spans
+	unanswered []sentPiece
+	taken      sample.Spans // Saved, or on its way. It is never asked for again.
+	saved      sample.Spans
 	// byHand is the part of taken that is on its way for a snapshot by hand, and byHandDoubted what was doubted of that.
 	byHand, byHandDoubted sample.Spans
 	filled                sample.Spans // The part of taken that has been sent with no gap.
@@ -269,6 +270,12 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 				}
 				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class}
 				p.edition, p.doubted = s.editionOf(g, p.span), sh.doubted.Covers(p.span)
+				if p.doubted && sh.awaitsEarlier(p) {
+					// Headquarters may have these very samples now, and yet replace them by the piece that is on its way.
+					hole.From, sh.taken = p.span.To, sh.taken.Add(p.span)
+					s.retry(p, sample.Spans{p.span}, now+answerPause)
+					continue
+				}
 				p.bytes = pieceOverhead + int(rate*p.span.Len().Seconds())
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
@@ -314,6 +321,9 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	if open := settled.Holes(piece.Span).Minus(outdated); len(open) > 0 {
 		s.retry(p, open, askAgainAt(piece.Span, now))
 	}
+	if news {
+		sh.unanswered = append(sh.unanswered, sentPiece{piece.Span, edition})
+	}
 	return news
 }
 
@@ -339,6 +349,9 @@ func (s *scheduler) refused(p *pull, piece *records.Piece, edition uint64, now s
 // saved notes headquarters' acknowledgement of a piece.
 func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	sh := s.group(piece.Group)
+	if i := slices.Index(sh.unanswered, sentPiece{piece.Span, edition}); i >= 0 {
+		sh.unanswered = slices.Delete(sh.unanswered, i, i+1)
+	}
 	outdated := s.outdated(piece, edition)
 	sh.forgetByHand(sample.Spans{piece.Span})
 	settled := piece.Settled().Minus(outdated)
