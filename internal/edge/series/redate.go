@@ -18,8 +18,8 @@ const (
 	longestJump = sample.Minute
 	// oneBacklog is the longest that its two sides may arrive apart, if they are in one backlog.
 	oneBacklog = 5 * sample.Second
-	// alike is how far apart two measurements of one error may be.
-	alike = sample.Second
+	// leastJump is how much longer than its period a sensor's pause must be, to hide a step.
+	leastJump = sample.Second
 )
 
 // dating is a sample's time, and the offset that it has and should have.
@@ -45,7 +45,8 @@ func redateSensor(all []dating, shape Shape) {
 		for i := range run {
 			run[i].live = live[run[i].Offset]
 			// A clock that drifts needs no jump, and what was heard live before that was dated rightly.
-			drifted := run[i].live && distance(run[i].Offset, offset) > alike
+			// Its offset then grew by mostAhead or more. Offsets that are nearer are two edges' measurements.
+			drifted := run[i].live && distance(run[i].Offset, offset) >= mostAhead
 			if offset < 0 && !drifted {
 				run[i].right = offset
 			}
@@ -66,7 +67,7 @@ func distance(a, b sample.Time) sample.Time { return max(a-b, b-a) }
 
 // runsOf splits a sensor's samples wherever its clock may have stepped.
 func runsOf(all []dating, shape Shape) (runs [][]dating) {
-	longest := shape.Period*3/2 + alike
+	longest := shape.Period*3/2 + leastJump
 	if shape.OnChange {
 		longest = 0
 	}

@@ -133,7 +133,9 @@ func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Tim
 		c.Offset = last.Offset
 	}
 	// Sensors that share a clock keep their order if they share an offset.
-	if i := slices.IndexFunc(clocks, func(other records.Clock) bool { return other.Agrees(c.Offset) }); i >= 0 && c.Offset != 0 {
+	before := offsetAt(clocks, sensor, ahead.To)
+	isShared := func(other records.Clock) bool { return other.Agrees(c.Offset) && other.Offset <= before-tolerance }
+	if i := slices.IndexFunc(clocks, isShared); i >= 0 && c.Offset != 0 {
 		c.Offset = clocks[i].Offset
 	}
 	return c, true

@@ -96,7 +96,7 @@ func TestChangesAndSignsOfLifeMoveWithTheirBacklog(t *testing.T) {
 
 func TestAResendCountsOnceThoughTwoEdgesMeasuredItsClock(t *testing.T) {
 	for _, ahead := range []sample.Time{8 * second, sample.Hour} {
-		for _, away := range []time.Duration{300 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		for _, away := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
 			t.Run(fmt.Sprint(time.Duration(ahead), away), func(t *testing.T) {
 				withSite(t, func(s *site) {
 					s.farm.NoQuorum.Store(true)
@@ -115,6 +115,20 @@ func TestAResendCountsOnceThoughTwoEdgesMeasuredItsClock(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTwoEdgesThatEachKeptPaceEndUpWithOneOffset(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.farm.NoQuorum.Store(true)
+		s.every(20*time.Second, func(now sample.Time, value float64) { s.keep(at(oil, now+6500*ms, value-1.5)) }) // They are held up.
+		s.edge = 1
+		s.keep(at(oil, sample.Now()+8*second, 20))
+		s.steady(20*time.Second, 8*second)
+		s.farm.NoQuorum.Store(false)
+		s.steady(6*time.Second, 8*second)
+		s.redate()
+		s.expectNearTrueTimes(oil, 461, 0)
+	})
 }
 
 func TestWhatWasHeardLiveIsNotMoved(t *testing.T) {
