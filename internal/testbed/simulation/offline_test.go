@@ -68,7 +68,8 @@ func (o *offline) read(step int, key api.Key) []oracle.Point {
 }
 
 func (o *offline) points(s *sensor) (points []oracle.Point) {
-	var last *reading
+	var last, inForce *reading
+	var holding []float64 // After each point.
 	byArrival := slices.Clone(s.readings[:s.through(o.horizon)])
 	slices.SortStableFunc(byArrival, func(a, b *reading) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.sent, b.sent)) })
 	for _, x := range byArrival {
@@ -81,15 +82,20 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 			at = max(at, points[len(points)-1].Time+1)
 		}
 		points, last = append(points, oracle.Point{Time: at, Value: x.good()}), x
+		// A batch gateway restates for itself, so an earlier start's change has no force after a later one's, even if it is dated so.
+		if inForce == nil || s.gateway.protocol != batch || x.boot >= inForce.boot {
+			inForce = x
+		}
+		holding = append(holding, inForce.good())
 	}
 	if s.kind.OnChange {
-		return restated(points, s.gateway.during(sim.Reboot, sim.Silence, sim.Death), o.horizon)
+		return restated(points, holding, s.gateway.during(sim.Reboot, sim.Silence, sim.Death), o.horizon)
 	}
 	return points
 }
 
-// restated repeats a report-on-change sensor's value each second, until the next or until its gateway stops.
-func restated(changes []oracle.Point, stopped sample.Spans, end sample.Time) (points []oracle.Point) {
+// restated repeats each second the value that holds after a change, until the next or until its gateway stops.
+func restated(changes []oracle.Point, holding []float64, stopped sample.Spans, end sample.Time) (points []oracle.Point) {
 	for i, p := range changes {
 		until := end
 		if i+1 < len(changes) {
@@ -97,7 +103,7 @@ func restated(changes []oracle.Point, stopped sample.Spans, end sample.Time) (po
 		}
 		points = append(points, p)
 		for t := p.Time + second; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
-			points = append(points, oracle.Point{Time: t, Value: p.Value})
+			points = append(points, oracle.Point{Time: t, Value: holding[i]})
 		}
 	}
 	return points

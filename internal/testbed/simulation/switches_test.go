@@ -109,3 +109,18 @@ func TestSwitchInTheBacklogOfAFastClock(t *testing.T) {
 	s.trip(savesSwitch, 1, 1, 50*second)
 	play(t, s, nil, completeAlerts(2))
 }
+
+// The old run's last change is dated after the new run's, whose value must hold all the same.
+func TestSwitchOnAFastClockThatARebootPutsRight(t *testing.T) {
+	s := small(tapIsHigh)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}, {3800 * milli, 3}, {5500 * milli, 1}}
+	s.gateways = []habit{{protocol: batch, components: append([]string{tapComponent}, components...)}}
+	s.befall(1, sim.Clock, -10*minute, 0, 1.9)
+	s.befall(1, sim.Reboot, 4700*milli, 500*milli, 0)
+	s.befall(1, sim.Clock, 4700*milli, 0, 0)
+	play(t, s, nil, func(r *run) {
+		if len(r.alerts) != 1 || r.alerts[0].Active {
+			r.Errorf("want one alert, which has ended: %+v", r.alerts)
+		}
+	})
+}
