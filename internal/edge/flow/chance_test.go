@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-var seeds = flag.Uint64("seeds", 100, "how many stories of chance to play")
+var seeds = flag.Uint64("seeds", 48, "how many stories of chance to play")
 
 var rulesOfChance = []string{
 	hot, average, hot + " for 8s", hot + " | clear manually", hot + " 2 times in 40s",

@@ -234,6 +234,12 @@ func (f *farm) Show(notices []state.Notice) {
 	f.shown = append(f.shown, notices...)
 }
 
+func (f *farm) notices() []state.Notice {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.shown)
+}
+
 func (f *farm) Commit(ctx context.Context, c state.Command) error {
 	f.dawdle(ctx)
 	defer f.dawdle(ctx)

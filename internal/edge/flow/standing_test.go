@@ -21,8 +21,8 @@ func TestAnAlertFromWholeInputIsConfirmedFromTheStart(t *testing.T) {
 		alert := f.want(life{confirmed})[0]
 		f.wantTime("it was raised", alert.Time, f.at(10)+period)
 		f.wantTime("it cleared", alert.Cleared, f.at(15)+period+clearsAfter)
-		if w := f.waiver(1); w.Through < f.at(37) || len(w.Doubts)+len(f.shown)+len(alert.Without) > 0 {
-			f.t.Errorf("the waiver is %+v, the notices are %+v, and it lacked %v", w, f.shown, alert.Without)
+		if w := f.waiver(1); w.Through < f.at(37) || len(w.Doubts)+len(f.notices())+len(alert.Without) > 0 {
+			f.t.Errorf("the waiver is %+v, the notices are %+v, and it lacked %v", w, f.notices(), alert.Without)
 		}
 	})
 }
@@ -87,14 +87,14 @@ func TestAnAlertThatTheLedgerCannotCommitIsShownAndCommittedLater(t *testing.T) 
 		f.inject(faults{noQuorum: true})
 		f.runUntil(11)
 		f.want()
-		if len(f.shown) != 1 || f.shown[0].Alert.Standing != provisional {
-			f.t.Fatalf("the notices are %+v", f.shown)
+		if len(f.notices()) != 1 || f.notices()[0].Alert.Standing != provisional {
+			f.t.Fatalf("the notices are %+v", f.notices())
 		}
 		f.runUntil(40)
 		f.inject(faults{})
 		f.runUntil(45)
-		if alert := f.want(life{confirmed})[0]; alert.ID() != f.shown[0].Alert.ID() || alert.Cleared == 0 {
-			f.t.Errorf("it was shown as %+v, and committed as %+v", f.shown[0].Alert, alert)
+		if alert := f.want(life{confirmed})[0]; alert.ID() != f.notices()[0].Alert.ID() || alert.Cleared == 0 {
+			f.t.Errorf("it was shown as %+v, and committed as %+v", f.notices()[0].Alert, alert)
 		}
 	})
 }
