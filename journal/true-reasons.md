@@ -63,6 +63,14 @@ Skipping rows that are open already is wrong: a record that closes the row may b
 The audit listed a stray entry by its own span. If its last sample shares a time with another, it is served 1 ns later, and so outside that span.
 The steps were sealed again with it, and HQ never got it (seed 4003032). A stray's span now has the room for that.
 
+## A feed that had stood still
+
+A feed that hears neither a leader nor a gateway waits. When the quorum returned it was given the strays of the last 30 s by the clock, though it stood 50 s back.
+It then went on over the older ones, under an edition that claimed to have them. In seed 4003411 that reached a piece, and in 4003750 a prefix's seal. It now gets all that lie ahead of it.
+
+The second had been passing the checks. While any cause has an open silence, HQ words a seal that differs as `cause_missing`, and the check took the silence for the missing cause. It no longer does in a last revision.
+Two guesses at it were wrong: the window's end, since a neighbour's shorter window matched, and a clock's offset. Printing both sides' outputs showed 3 s in the middle.
+
 ## HQ had samples that the farm had lost
 
 Seed 4000049 cut the power 44 ms after a piece had left, and before the log's next sync. The gateways died too. The steps were then sealed without those samples, and the record said `seal_mismatch` for good.

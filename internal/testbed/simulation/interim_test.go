@@ -35,7 +35,9 @@ func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) stri
 		return unless(had(hurts...), "no edge had been in trouble since "+a.when(lately.From))
 	case "copies_lost":
 		return unless(!m.Open && span.From < a.lostBefore(stream.Farm), "no two disks were lost")
-	case "hold_full", "outbox_full", "cause_missing":
+	case "cause_missing":
+		return unless(lacksCause(p, m, true), "no cause was missing")
+	case "hold_full", "outbox_full":
 		_, why := a.untrue(&record{Picture: p}, m, stream)
 		return why
 	case "not_arrived":

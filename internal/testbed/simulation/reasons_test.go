@@ -79,8 +79,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		isUnjudged := a.unjudged[[2]int{rec.Alert.Farm, rec.Alert.Rule}].Meets(instant(sample.Time(rec.Alert.Time)))
 		return falseReason, unless(isUnjudged && !m.Open && showsAnotherValue(rec.Picture), "the farm could have judged it again")
 	case "cause_missing":
-		lacksCause := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step < stream.Step && o.After < m.Through })
-		return falseReason, unless(lacksCause, "no raw sample or earlier step is missing before it")
+		return falseReason, unless(lacksCause(rec.Picture, m, false), "nothing that the rule had is missing before it")
 	}
 	if stream.Step > 0 {
 		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.Reason == m.Reason })
@@ -104,6 +103,15 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return falseReason, "no sample of that span was ever acknowledged"
 	}
 	return falseReason, a.untrueOfTheSource(m.Reason, from, span)
+}
+
+// lacksCause reports whether a record lists a raw sample or an earlier step that some outputs may need. A source's silence
+// or restart is no missing cause, since the rule saw the same. It counts only if its samples may be on their way.
+func lacksCause(p *api.Picture, outputs api.Missing, mayBeOnTheirWay bool) bool {
+	return slices.ContainsFunc(p.Missing, func(m api.Missing) bool {
+		ruleSawIt := (m.Reason == "source_silent" || m.Reason == "source_restarted") && (!m.Open || !mayBeOnTheirWay)
+		return m.Stream.Step < outputs.Stream.Step && m.After < outputs.Through && !ruleSawIt
+	})
 }
 
 func showsAnotherValue(p *api.Picture) bool {
