@@ -164,6 +164,11 @@ func (a *audit) inputSent(rule *oracle.Rule, alert api.Alert) sample.Time {
 		if !isSteady {
 			ready = max(ready, at+wait+s.gateway.every)
 		}
+		for _, away := range s.gateway.during(sim.Outage) {
+			if s.kind.OnChange && away.Has(at) { // Only its gateway's return shows that the value had not changed.
+				ready = max(ready, away.To+s.gateway.every)
+			}
+		}
 		through := at
 		if len(next) > 0 { // With a wrong clock, which sample has the alert's time depends on the offset.
 			through = next[0].at + next[0].early
