@@ -118,7 +118,7 @@ func (t *task) waiver() state.Waiver {
 	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind).Union(t.reread)}
 	if t.front == nil {
 		if len(w.Doubts) > 0 { // Otherwise it has nothing more to raise, and can share its edge's waiver.
-			w.Holes = t.knownHoles()
+			w.Holes = t.knownHoles(w.Through)
 		}
 		return w
 	}
@@ -131,6 +131,6 @@ func (t *task) waiver() state.Waiver {
 			unsure = unsure.Hull(sample.Span{From: f.Time - 1, To: f.Time})
 		}
 	}
-	w.Doubts, w.Holes = w.Doubts.Add(unsure), t.knownHoles()
+	w.Doubts, w.Holes = w.Doubts.Add(unsure), t.knownHoles(w.Through)
 	return w
 }

@@ -110,14 +110,14 @@ func (r *run) weigh(f *finding, all holes) {
 	}
 }
 
-// knownHoles lists, one span a group, the holes that could still bear on an alert, but that a new run would not read.
-func (t *task) knownHoles() (known []records.Skip) {
+// knownHoles lists, one span a group, the holes that could still bear on an alert, but that a run from since would not read.
+func (t *task) knownHoles(since sample.Time) (known []records.Skip) {
 	if t.front == nil {
 		return t.recalled
 	}
 	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
 		list := t.front.holes[g]
-		if list[0].Span.To < t.front.done-t.warmUp {
+		if list[0].Span.To <= since-t.warmUp {
 			known = append(known, records.Skip{Group: g, Span: list[0].Span.Hull(list[len(list)-1].Span)})
 		}
 	}

@@ -221,3 +221,20 @@ func TestATaskThatWasLongDownNamesTheHolesFromBefore(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskThatRestartsTwiceStillNamesAnOldHole(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.cutOff(1, 5, 8)
+		f.heatUp(1, 100, 300)
+		f.runUntil(20)
+		f.inject(faults{noFetches: true})
+		f.restart()
+		f.runUntil(25)
+		f.inject(faults{})
+		f.restart()
+		f.runUntil(105)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) == 0 {
+			f.t.Error("it claims that its input was whole")
+		}
+	})
+}
