@@ -48,7 +48,8 @@ Both counts are in the judge's memory. A new judge starts at 15 s again, which c
 The check of earlier revisions then found one that had stood for a millisecond (seed 4002587). A backlog came just before its seals, and the 10 s of grace had been spent on the first record.
 Each revision now has its own.
 
-A clock that stepped back gave one record 15 revisions, most a second apart, since each seemed final (seed 4003032). Two final partial revisions are now 15 s apart.
+A clock that stepped back gave one record 15 revisions, most a second apart, since each seemed final (seed 4003032). From the second on, final partial revisions are now 15 s apart.
+That at once broke the same seed in another way: the story ended during the pause. It now waits that out.
 
 ## Late pieces queued for their alerts
 

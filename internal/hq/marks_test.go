@@ -220,8 +220,8 @@ func TestAFinalRecordIsNotRevisedWithEveryLateMessage(t *testing.T) {
 			f.ship(2, piece)
 			time.Sleep(time.Second)
 		}
-		f.stays(scope, 3)
-		if changed := r.badSamples(scope, 3); changed != 20 {
+		f.stays(scope, 4)
+		if changed := r.badSamples(scope, 4); changed != 20 {
 			r.Errorf("the last revision has %d of 20 late samples", changed)
 		}
 	})

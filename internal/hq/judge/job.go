@@ -229,11 +229,11 @@ func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time 
 	return min(at, job.gapsSince+openGrace)
 }
 
-// finalAt is recordAt for a record that waits for nothing. That is at once, unless it only follows another final
-// partial one: a clock that has stepped back changes such a record with every message, for up to a minute.
+// finalAt is recordAt for a record that waits for nothing. That is at once, unless it follows a final partial
+// revision: a clock that has stepped back changes such a record with every message, for up to a minute.
 func (job *job) finalAt(now sample.Time) sample.Time {
-	last := job.row.Value.Latest()
-	if job.standing == lost && last.State == records.Partial && !last.Awaits {
+	last, wasRevised := job.row.Value.Latest(), len(job.row.Value.Revisions) > 1
+	if job.standing == lost && wasRevised && last.State == records.Partial && !last.Awaits {
 		return max(now, last.Saved+firstPause)
 	}
 	return now

@@ -73,6 +73,9 @@ func (r *run) audit(last bool) []string {
 	a := r.newAudit()
 	a.checkFeeds()
 	a.checkMachines()
+	if !last {
+		a.awaitRevisions()
+	}
 	if !last && len(a.violations) > 0 {
 		return a.violations
 	}
@@ -91,6 +94,17 @@ func (r *run) audit(last bool) []string {
 		a.violations = append(a.violations, r.traffic.violations()...)
 	}
 	return a.violations
+}
+
+// awaitRevisions keeps a story from ending in the pause after a revision, in which the next may be waiting.
+// Only a download would show that it lacks a second run of samples.
+func (a *audit) awaitRevisions() {
+	const pause = 17 * second
+	for _, alert := range a.listed {
+		if alert.State == api.Partial && alert.Revision > 1 && sample.Now() < sample.Time(alert.Saved)+pause {
+			a.fail("recovery, revising: %s has only just been revised", a.describe(alert))
+		}
+	}
 }
 
 // fetchRecords downloads every record that is partial, revised or of a withdrawn alert, and up to 16 others. Or else it gets only what the partial ones lack.

@@ -300,10 +300,22 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		ends = []sample.Span{{From: span.From, To: sample.Time(samples[0].Time)}, {From: sample.Time(samples[len(samples)-1].Time), To: span.To}}
 	}
 	for _, end := range ends {
-		if end.Len() > margin && !listed.Meets(end) {
+		if end.Len() > margin && !listed.Meets(end) && !s.offsetLeaps(end) {
 			a.failIn(rec, "promise 4, unlisted", "has nothing of %v from %s, and doesn't say so", s, a.relative(end))
 		}
 	}
+}
+
+// offsetLeaps reports whether a span lies between two samples that were taken in a row, and
+// that the Go client has dated with different offsets. Nothing is missing there.
+func (s *sensor) offsetLeaps(span sample.Span) bool {
+	i := s.through(span.From)
+	if s.gateway.protocol != batch || i == 0 || i == len(s.readings) {
+		return false
+	}
+	before, after := s.readings[i-1], s.readings[i]
+	inARow := before.kept() && after.kept() && after.boot == before.boot && after.seq == before.seq+1
+	return inARow && after.at >= span.To && after.at-after.stamp != before.at-before.stamp
 }
 
 // checkDerived wants each derived sample's causes, and the value that the samples kept give (promise 5).
