@@ -62,6 +62,12 @@ Holding a report back until its edge has joined would leave the alert confirmed 
 
 The old check could not see that row: a sample may have arrived at any time up to its acknowledgement, so an unacknowledged minute allows any silence. The new time limit caught it, as an alert that came 6 s late.
 
+## An old disk that forgot what it was
+
+An edge knew its disk for an old copy by the ledger's note of its last stamp, and kept that in memory. A power cut a second later (seed 120377) made the log look whole:
+its newest stamp was now past the note. With the other copy away, reads blamed the source, and reviews withdrew confirmed alerts.
+The log now lists the spans in which it was stopped. A noted stamp in one of those gives it a new date of birth, on disk, and from there it is treated like an empty disk.
+
 ## The limits in the check
 
 Each start or end of a fault may hold an alert up for 3 s, plus eight syncs. So may the end of a blackout or a stall.

@@ -30,9 +30,9 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 	if !k.audit.begun {
 		k.audit.begun = true
 		last := log.Stamp(reported[k.Self].All)
+		_ = k.log.OnceHad(last) // If the disk fails, the log goes on trying.
 		replaced := k.log.Born() > max(table.Since[k.Self], sample.Now()-copyingTakes)
-		k.wentBack.Store(last > k.openedAt)
-		k.lacking.Store(last > k.openedAt || replaced) // Then this is an old or an empty disk.
+		k.lacking.Store(replaced) // By an old or an empty disk.
 		k.checked.Store(true)
 		strays = k.straysBeforeRestart(last)
 	}

@@ -129,15 +129,7 @@ func awaitsAnother(table *route.Table, errs []error, lost sample.Time) bool {
 
 // aboutItself is a reply with no entries.
 func (k *Keeper) aboutItself() readReply {
-	return readReply{Checked: k.checked.Load(), Refilled: k.refilled.Load(), Born: k.wholeFrom()}
-}
-
-// wholeFrom returns the time before which this edge's log may lack what it once had.
-func (k *Keeper) wholeFrom() sample.Time {
-	if k.wentBack.Load() {
-		return k.started
-	}
-	return k.log.Born()
+	return readReply{Checked: k.checked.Load(), Refilled: k.refilled.Load(), Born: k.log.Born()}
 }
 
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {

@@ -51,12 +51,12 @@ type Keeper struct {
 	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
 	openedAt log.Stamp
 	lacking  atomic.Bool
-	// started is when this process did. Once its disk has been checked, wentBack says whether that is an old one.
-	started           sample.Time
-	checked, wentBack atomic.Bool
-	refilled          atomic.Bool  // It has copied again all that an earlier disk had.
-	adopted           log.Stamp    // Of the last entry that runCopying has logged.
-	copied            atomic.Int64 // state.Audited.Copied.
+	// started is when this process did. checked says that it knows whether its disk is an old one.
+	started  sample.Time
+	checked  atomic.Bool
+	refilled atomic.Bool  // It has copied again all that an earlier disk had.
+	adopted  log.Stamp    // Of the last entry that runCopying has logged.
+	copied   atomic.Int64 // state.Audited.Copied.
 
 	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]

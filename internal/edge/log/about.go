@@ -24,6 +24,43 @@ type about struct {
 	Lost    map[int]lossRows // By turbine. The map is replaced, never changed.
 	// Unnamed are the times at which entries arrived that are too damaged to tell what they were.
 	Unnamed sample.Spans
+	// Stops is the latest spans from the log's last stamp to its next opening. It has no stamp in those.
+	Stops sample.Spans `cbor:",omitempty"`
+}
+
+// keptStops is how many restarts may pass before the farm can tell a log which stamps it once had.
+const keptStops = 64
+
+// noteOpened has the tidying save the stop, so that a start waits for no more syncs.
+func (l *Log) noteOpened() {
+	stops := l.about.Stops.Add(sample.Span{From: sample.Time(l.last), To: sample.Now()})
+	l.about.Stops, l.aboutUnsaved = stops[max(0, len(stops)-keptStops):], true
+	l.openedAt = l.last
+}
+
+// OnceHad takes the farm's word that this log had synced a stamp before it was opened. If it has no such stamp,
+// its disk is an old copy, and it counts as born when that was put in. An error says only that a restart may forget this.
+func (l *Log) OnceHad(stamp Stamp) error {
+	l.tidying <- struct{}{}
+	defer func() { <-l.tidying }()
+	next := l.about
+	if stamp > l.openedAt {
+		next.Born = sample.Now()
+	}
+	for _, stop := range next.Stops {
+		if stop.Has(sample.Time(stamp)) {
+			next.Born = max(l.about.Born, stop.To)
+		}
+	}
+	if next.Born == l.about.Born {
+		return nil
+	}
+	l.mu.Lock()
+	l.about = next
+	l.mu.Unlock()
+	err := l.saveAbout(next)
+	l.aboutUnsaved = err != nil
+	return err
 }
 
 func (a *about) lost(q Query) []Loss {

@@ -70,6 +70,7 @@ type Log struct {
 	// tidying is held while blocks or the about file are worked on. Changing about needs mu as well.
 	tidying      chan struct{}
 	aboutUnsaved bool
+	openedAt     Stamp // The last stamp from before Open.
 	hasReserve   bool
 
 	mu           sync.Mutex
@@ -184,7 +185,7 @@ func (l *Log) Last() Stamp {
 	return l.last
 }
 
-// Born returns when the log's folder was begun. It knows nothing of what came before.
+// Born returns when the log's folder was begun, or put back from an old copy. It may lack what came before.
 func (l *Log) Born() sample.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()

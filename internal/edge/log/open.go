@@ -84,6 +84,7 @@ func (l *Log) recover() error {
 	if !l.aboutUnsaved && len(needless) > 0 && durable.SyncDir(l.opts.FS, l.opts.Dir) == nil {
 		l.remove(needless...)
 	}
+	l.noteOpened()
 	return nil
 }
 

@@ -238,3 +238,14 @@ func TestEdgeThatIsAwayMovesNoSilenceAfterABlackout(t *testing.T) {
 		}
 	})
 }
+
+// The edge finds that its disk is an old one, and restarts before it can copy what that lacks.
+func TestOldDiskIsStillKnownAfterARestart(t *testing.T) {
+	s := small(rawLimit)
+	s.edges = 5
+	s.trip(rawLimit, 1, 1, 10*second)
+	s.events = append(s.events, sim.Event{Type: sim.Death, Farm: 1, Turbine: 1, At: 12 * second})
+	s.add(fault{kind: linkDown, at: 5 * second, length: 20 * second, farm: 1}, fault{kind: powerOff, at: 13 * second, length: 40 * second, farm: 1, machine: 2})
+	s.add(fault{kind: oldDisk, at: 15 * second, length: second, farm: 1, machine: 1}, fault{kind: kill, at: 19 * second, length: second, farm: 1, machine: 1})
+	play(t, s, nil, standing(1))
+}
