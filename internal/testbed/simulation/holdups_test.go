@@ -85,7 +85,24 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 	if rule.AcrossTurbines() || rule.Silent() || changes.Meets(read) {
 		spans = spans.Union(a.severalAway(alert.Farm))
 	}
+	if rule.Silent() && a.mayLackQuorum(alert.Farm).Meets(sample.Span{From: at - a.longestSilence(), To: at}) {
+		spans = spans.Union(a.lasting(alert.Farm, ofOneEdge...)) // Each edge then knows alone what it heard.
+	}
 	return spans.Union(changes)
+}
+
+func (r *run) mayLackQuorum(farm int) sample.Spans {
+	return r.severalAway(farm).Union(r.lasting(farm, starve, stutter))
+}
+
+// lasting returns when a farm has some kinds of fault.
+func (r *run) lasting(farm int, kinds ...faultKind) (spans sample.Spans) {
+	for _, f := range r.faults {
+		if f.farm == farm && f.is(kinds...) {
+			spans = spans.Add(r.spanOfFault(f))
+		}
+	}
+	return spans
 }
 
 func (r *run) spanOfFault(f fault) sample.Span {
@@ -112,6 +129,11 @@ func (r *run) severalAway(farm int) (several sample.Spans) {
 			continue
 		}
 		lasts := sample.Spans{r.spanOfFault(f)}
+		for _, trouble := range r.lasting(farm, ofOneEdge...) {
+			if f.is(wipe, oldDisk) && lasts.Meets(trouble) { // A lost disk can't be filled again until the others are back.
+				lasts[0].To = trouble.To
+			}
+		}
 		if r.edges < 3 {
 			some = some.Union(lasts)
 		}
