@@ -169,6 +169,10 @@ A hole shows that for a periodic sensor. For a switch, reads were wary only with
 
 The price is that the switch is also unknown when the edge that is away never held it. The first version still restated an old value for a second, which a new feed had read again from its own log.
 
+Reading that code showed a second way. With two edges away, a live feed restates whatever value its own log last had, and that went straight into records, which ended complete and wrong.
+Such a feed's spans are now read when they are pulled, and so are open gaps. Rules still go by the old value, since a lone edge would otherwise raise no gated alert.
+In the story, that gives a false provisional alert, which is withdrawn when the holders return.
+
 ## Cost
 
 A passing seed takes 2.3 s of processor time under the `seeds` command, on a loaded machine. In a profile of 20 seeds, the checks took 5% and the gateways 8%.

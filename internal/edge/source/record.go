@@ -61,7 +61,8 @@ func (s *Stages) takeWanted() {
 // recordLive sends what is wanted of a stretch on to the recorder. The first part follows an opening
 // marker, and the part that ends a window is followed by a closing one.
 func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
-	if len(c.wanted) == 0 {
+	// A blind feed goes by the last values that it has, which may be old. Its spans are read when they are pulled.
+	if len(c.wanted) == 0 || c.blind {
 		s.closeTape(c)
 		return
 	}

@@ -183,3 +183,24 @@ func TestSwitchOnALostDiskWhileAnEdgeIsAway(t *testing.T) {
 		})
 	}
 }
+
+// Edge 3 has stood in for a while, and so has the gate's old value. Both holders of the new one then go away.
+func TestStandInRecordsNoOldValue(t *testing.T) {
+	for name, followed := range map[string]bool{"on a gateway of its own": false, "with periodic sensors": true} {
+		t.Run(name, func(t *testing.T) {
+			s := small(whileTapped, savesSwitch)
+			s.edges, s.turbines, s.taps = 5, 1, []tap{{-minute, 1}, {30 * second, 0}}
+			s.gateways = []habit{{protocol: line, components: append([]string{tapComponent}, components...)}}
+			if !followed {
+				s.split(tapComponent)
+			}
+			s.add(fault{kind: kill, at: 5 * second, length: 10 * second, farm: 1, machine: 1})
+			for _, holder := range []int{1, 2} {
+				s.add(fault{kind: kill, at: 80 * second, length: 90 * second, farm: 1, machine: holder})
+			}
+			s.trip(whileTapped, 1, 1, 120*second)
+			s.trip(savesSwitch, 1, 1, 125*second)
+			play(t, s, nil, completeAlerts(1))
+		})
+	}
+}
