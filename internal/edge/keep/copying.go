@@ -106,7 +106,7 @@ func (k *Keeper) copySome(ctx context.Context, view state.View, jobs []copyJob) 
 		reply, err := k.export.Call(ctx, job.from, job.exportRequest)
 		if err == nil {
 			fetched += len(reply.Entries)
-			err = k.adopt(job.Kinds, parseAll(reply.Entries))
+			err = k.adopt(job.Kinds, appendParsed(nil, reply.Entries))
 		}
 		if err == nil {
 			job.Before = reply.Next

@@ -61,6 +61,7 @@ func (g *Gathered) MayHaveLostThrough() sample.Time {
 }
 
 type readReply struct {
+	Count    int // Of Entries.
 	Entries  []byte
 	Lost     []log.Loss
 	Born     sample.Time
@@ -91,6 +92,11 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 	g := k.Local(q)
 	g.copies = min(2, len(edges)+len(table.Retired))
 	g.Begun = slices.Clone(table.Retired)
+	count := 0
+	for i := range replies {
+		count += replies[i].Count
+	}
+	g.Entries = slices.Grow(g.Entries, count)
 	for i, reply := range replies {
 		if errs[i] != nil {
 			g.Away = append(g.Away, edges[i])
@@ -108,7 +114,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 				g.Unfilled = max(g.Unfilled, reply.Born)
 			}
 		}
-		g.Entries = append(g.Entries, parseAll(reply.Entries)...)
+		g.Entries = appendParsed(g.Entries, reply.Entries)
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
 	return g
@@ -136,14 +142,19 @@ func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
 	found := k.log.Read(q)
 	reply := k.aboutItself()
 	reply.Lost = found.Lost
+	size := 0
 	for i := range found.Entries {
-		part := found.Entries[i].Only(q.Kinds)
-		reply.Entries = part.Append(reply.Entries)
+		found.Entries[i] = found.Entries[i].Only(q.Kinds)
+		size += found.Entries[i].Size()
+	}
+	reply.Count, reply.Entries = len(found.Entries), make([]byte, 0, size)
+	for i := range found.Entries {
+		reply.Entries = found.Entries[i].Append(reply.Entries)
 	}
 	return reply, nil
 }
 
-func parseAll(encoded []byte) (entries []log.Entry) {
+func appendParsed(entries []log.Entry, encoded []byte) []log.Entry {
 	for len(encoded) > 0 {
 		e, rest, err := log.Parse(encoded)
 		if err != nil {

@@ -140,6 +140,9 @@ func (e *Entry) Append(dst []byte) []byte {
 	return append(dst, e.Data...)
 }
 
+// Size returns how many bytes Append adds.
+func (e *Entry) Size() int { return entryHeader + len(e.Kinds) + len(e.Data) }
+
 // Parse reads the first entry in some bytes, and returns the rest. The entry's data is a part of them.
 func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 	if len(encoded) < entryHeader || int(encoded[46]) >= len(beforeCodes) {

@@ -33,6 +33,7 @@ func (l *Log) Read(q Query) Found {
 	for {
 		r := l.beginRead(q)
 		if r.readSpan() == nil && r.readNextBatches() == nil {
+			r.found.Entries = r.entries()
 			r.found.Lost = append(r.found.Lost, r.damage.rows().within(q)...)
 			return r.found
 		}
@@ -50,6 +51,7 @@ type reading struct {
 	later  []laterPart
 
 	found   Found
+	loaded  [][]*record // By view.
 	damage  lossDraft
 	covered sample.Kinds // Those that have a batch at the span's end.
 }
@@ -130,15 +132,22 @@ func (r *reading) readSpan() error {
 
 func (r *reading) take(v *view, wanted []sample.Kinds) {
 	loaded, damaged := r.log.load(v, wanted)
-	kinds := slices.Collect(r.Kinds.All())
-	for _, e := range loaded {
+	r.loaded = append(r.loaded, loaded)
+	r.damage.addDamage(v, wanted, damaged, r.carries)
+}
+
+// entries returns those that have been loaded. There can be thousands, so their list is made once.
+func (r *reading) entries() (entries []Entry) {
+	records, kinds := slices.Concat(r.loaded...), slices.Collect(r.Kinds.All())
+	entries = slices.Grow(entries, len(records))
+	for _, e := range records {
 		if len(kinds) == 1 {
-			r.found.Entries = append(r.found.Entries, e.only(kinds[0], r.Kinds))
+			entries = append(entries, e.only(kinds[0], r.Kinds))
 		} else {
-			r.found.Entries = append(r.found.Entries, e.Entry)
+			entries = append(entries, e.Entry)
 		}
 	}
-	r.damage.addDamage(v, wanted, damaged, r.carries)
+	return entries
 }
 
 // nextBatch is the earliest batch of a kind that has been found after the span.

@@ -101,7 +101,11 @@ func gather(entries []log.Entry, shape Shape) *group {
 }
 
 func (g *group) addAll(entries []log.Entry) {
-	for _, e := range distinct(entries, g.shape.Kind, func(*log.Entry) bool { return true }) {
+	all := distinct(entries, g.shape.Kind, func(*log.Entry) bool { return true })
+	if len(all) > 0 && all[0].Form == log.Batch {
+		g.batches = slices.Grow(g.batches, len(all))
+	}
+	for _, e := range all {
 		g.add(e)
 	}
 	g.settle()
