@@ -52,3 +52,27 @@ The stages passed at the first try: 31 rules that use every step gave 75 alerts 
   existed. That is now excused, only after a blackout and only past what the gateway's log shows as acknowledged.
 - It expected a `silent` alert 30 s after a turbine's death, with a blackout between. The docs restart that count after lost data, because the farm can't know
   what was sent. The alert came 22.6 s later.
+
+## When checking took longer than the story
+
+After `storm` the check took minutes on a busy machine. The guess was headquarters' downloads. A profile showed its *records* instead: each of 6,030 lists 256 channels,
+and each channel read and decoded its pieces' summaries again. That was 77% of headquarters' time.
+
+| Option | Verdict |
+|---|---|
+| Ask for most records without their channels | Rejected: promise 11 would be checked on fewer alerts |
+| Remember each group's summaries | Not built. It needs to know when a piece is added, and saves only four fifths |
+| **Remember each saved channel, by group, span and choice of pieces** | Chosen. A saved record never changes, and the storm had only 232 windows. The checker asks for the alerts of one moment in turn, since 16 parallel requests all missed together |
+
+A record of the whole farm also spelt out its 90,000 raw streams to find its few derived ones, which was 39% of what was left.
+The check of one `peak-failure` (6,710 records, 225 M samples) then took 124 CPU-seconds in the checker, nearly half of them for the rules' arithmetic, and 115 at the headquarters machine that had the storm.
+
+## Excuses that went
+
+The list of what the checker can't see had entries that excused what a promise forbids. Rules across turbines are now evaluated with a cut-off gateway's backlog, to the exact time.
+Such an alert may wait for the backlog only if an evaluation without it doesn't give that alert. `copies_lost` needs two disks that are gone, or a gateway that died with the farm.
+
+The arithmetic also lacked the roll call and the jumps of a step that merges. They were written with the engine's detector in view, so they are less independent than the rest.
+A test holds the two against each other on members that come and go.
+
+Two allowances were added, each after a run whose answer was true: 60 kB of handshakes for each fault that makes a farm dial again, and `edges_away` when one disk was wiped and another edge is away.
