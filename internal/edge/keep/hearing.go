@@ -31,7 +31,7 @@ func (k *Keeper) Heard() (heard sample.Spans) {
 	for _, span := range slices.Concat(k.audit.heardBefore, k.audit.heard) {
 		heard = heard.Add(span)
 	}
-	return heard
+	return heard.Minus(k.log.Stops())
 }
 
 // Started returns since when this edge could have.

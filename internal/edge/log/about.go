@@ -38,6 +38,13 @@ func (l *Log) noteOpened() {
 	l.openedAt = l.last
 }
 
+// Stops returns the latest times in which the log was closed.
+func (l *Log) Stops() sample.Spans {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.about.Stops
+}
+
 // OnceHad takes the farm's word that this log had synced a stamp before it was opened. If it has no such stamp,
 // its disk is an old copy, and it counts as born when that was put in. An error says only that a restart may forget this.
 func (l *Log) OnceHad(stamp Stamp) error {

@@ -249,3 +249,10 @@ func TestOldDiskIsStillKnownAfterARestart(t *testing.T) {
 	s.add(fault{kind: oldDisk, at: 15 * second, length: second, farm: 1, machine: 1}, fault{kind: kill, at: 19 * second, length: second, farm: 1, machine: 1})
 	play(t, s, nil, standing(1))
 }
+
+// When the edge starts for the second time, its log has entries from just before and just after the blackout.
+func TestShortBlackoutStaysNobodysSilenceAfterAnotherRestart(t *testing.T) {
+	s := small(rule{name: "hardly silent", text: "read wind speed | group by turbine | alert if silent for 2s"})
+	s.add(fault{kind: blackout, at: 10 * second, length: 2500 * milli, farm: 1}, fault{kind: kill, at: 14300 * milli, length: 5 * second, farm: 1, machine: 1})
+	play(t, s, nil, standing(0))
+}
