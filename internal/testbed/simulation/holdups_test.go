@@ -26,7 +26,7 @@ const watcherNotices, auditWaits = 4 * second, 5 * second
 func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Time) sample.Time {
 	at := sample.Time(alert.Time)
 	grace := regrouping + 8*sample.Time(a.sync+a.jitter) // An election, a view and the alert's commit each wait for disks.
-	if rule.AcrossTurbines() || rule.Silent() || a.outlastsItsSource(rule, alert) {
+	if rule.AcrossTurbines() || rule.Silent() || a.outlastsItsSource(rule, alert) || a.readsASwitch(rule, alert) {
 		grace += settling
 	}
 	due += a.clearsCommit(alert)
@@ -71,6 +71,11 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 			continue
 		}
 		lasts := a.spanOfFault(f)
+		for _, still := range a.allAway(f.farm).Union(a.severalAway(f.farm)) {
+			if f.is(addEdge, retire) && still.Has(lasts.From) && still.Len() < never { // It takes effect once the farm has regrouped.
+				changes = changes.Add(sample.Span{From: still.To, To: still.To + regrouping})
+			}
+		}
 		changes = changes.Add(instant(lasts.From)).Add(instant(lasts.To))
 		if f.is(stallRule, stallChannels) && len(a.troubles(f.farm, instant(lasts.From+1))) > 1 {
 			lasts.To += auditWaits
@@ -109,9 +114,13 @@ func (r *run) spanOfFault(f fault) sample.Span {
 	return sample.Span{From: r.origin + f.at, To: r.origin + f.at + f.length}
 }
 
+func (a *audit) readsASwitch(rule *oracle.Rule, alert api.Alert) bool {
+	return slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool { return s.kind.OnChange })
+}
+
 // lookBack returns how much of the past an alert is raised from.
 func (a *audit) lookBack(rule *oracle.Rule, alert api.Alert) sample.Time {
-	if slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool { return s.kind.OnChange }) {
+	if a.readsASwitch(rule, alert) {
 		return sample.Hour
 	}
 	isPlainLimit := len(rule.Steps) == 0 && !slices.ContainsFunc(rule.Tests, func(t plan.Test) bool { return t.For > 0 })
