@@ -15,9 +15,8 @@ import (
 
 const (
 	// A jump of over longestJump is a step of the clock, and never a pause in a backlog.
+	// Nor do the two sides of a pause arrive further apart.
 	longestJump = sample.Minute
-	// oneBacklog is the longest that its two sides may arrive apart, if they are in one backlog.
-	oneBacklog = 5 * sample.Second
 	// leastJump is how much longer than its period a sensor's pause must be, to hide a step.
 	leastJump = sample.Second
 )
@@ -96,7 +95,7 @@ func carriesOn(last *dating, offset sample.Time, next *dating) bool {
 		return false
 	}
 	tooShortForStep := last.Time+offset > next.Time+next.right+mostAhead
-	cameTogether := offset < 0 && distance(last.arrived, next.arrived) <= oneBacklog
+	cameTogether := offset < 0 && distance(last.arrived, next.arrived) <= longestJump
 	return tooShortForStep || cameTogether
 }
 

@@ -130,6 +130,10 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 		a.checkRestated(rec, found, at)
 		return found
 	}
+	isFarLate := found.early > 0 && at > found.taken+clockTolerance+second
+	if found.early > 0 {
+		found.sensor.noteCorrected(found, at, sample.Time(s.Offset))
+	}
 	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
 	isDeclared := func(c api.Clock) bool {
 		nudge := s.Offset - c.Offset // Keeps it apart from samples with the same time.
@@ -140,7 +144,7 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 		a.failIn(rec, "promise 6, twice", "has a sample twice: %s", a.tell(found))
 	case at < found.earliest() || at > found.latest() || found.acked != 0 && at > found.acked+fromTheFuture:
 		a.failIn(rec, "promise 6, shifted", "dates a sample %s, by an offset of %v s: %s", a.when(at), sample.Time(s.Offset).Seconds(), a.tell(found))
-	case found.early > 0 && at > found.taken+found.sensor.leastLateness()+clockTolerance+second:
+	case isFarLate && at > found.taken+found.sensor.leastLateness(found)+clockTolerance+second:
 		a.failIn(rec, "promise 6, misdated", "dates a sample %s, though others prove its clock faster: %s", a.when(at), a.tell(found))
 	case max(s.Offset, -s.Offset) >= int64(milli) && !slices.ContainsFunc(rec.Clocks, isDeclared):
 		a.failIn(rec, "promise 6, shifted", "doesn't declare the offset of %v s: %s", sample.Time(s.Offset).Seconds(), a.tell(found))
@@ -240,13 +244,21 @@ func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
 			there[x.twin()] = true
 		}
 	}
+	// Where the record declares that an offset stepped back, farm time is not in the order of taking.
+	offsetStepsBack := slices.ContainsFunc(listed, s.overlaps.Meets)
+	mayLieOutside := func(x *reading) bool {
+		return slices.ContainsFunc(rec.Clocks, func(c api.Clock) bool {
+			at := x.stamp + sample.Time(c.Offset)
+			return c.Farm == s.Farm && c.Turbine == s.Turbine && x.earliest() <= at && at <= x.latest() && !span.Has(at)
+		})
+	}
 	start := window(rec.Alert).From
 	var standing *reading // A report-on-change sensor's value at the window's start.
 	for _, x := range s.readings {
 		if s.kind.OnChange && x.kept() && x.latest() <= start {
 			standing = x
 		}
-		liesBetween := x.early > 0 && taken.Has(x.taken)
+		liesBetween := x.early > 0 && taken.Has(x.taken) && (!offsetStepsBack || !mayLieOutside(x))
 		isDue := x.kept() && (x.within(span) || liesBetween)
 		isListed := lacking.Meets(sample.Span{From: x.earliest() - 1, To: x.latest()}) // Then its reason is checked.
 		if isDue && !there[x.twin()] && !isListed {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -29,8 +30,8 @@ type sensor struct {
 	gateway  *gateway
 	readings []*reading // By farm time, and then in the order taken.
 	// overlaps is where a clock that stepped back, or a new start, gave it two runs of samples over the same times.
-	overlaps sample.Spans
-	lateness sample.Time // What leastLateness has found.
+	overlaps  sample.Spans
+	corrected map[sample.Time]correction // By offset.
 	// restatedThrough is, by start of a batch gateway, the farm time up to which that has vouched for a report-on-change value.
 	restatedThrough map[uint32]sample.Time
 }
@@ -121,18 +122,42 @@ func (s *sensor) keptOverlaps() sample.Spans {
 	return kept.overlaps
 }
 
-// leastLateness is the shortest time that a sample from its fast clock took to be acknowledged. By that much, nothing proves the clock fast.
-func (s *sensor) leastLateness() sample.Time {
-	if s.lateness == 0 {
-		s.lateness = never
-		for _, x := range s.readings {
-			if x.early > 0 && x.acked != 0 {
-				s.lateness = min(s.lateness, x.acked-x.taken)
-			}
+// leastLateness is the shortest time that a sample from its fast clock took to be acknowledged, of those that came before one
+// or just after it. By that much, nothing proves the clock fast: a delay that shrinks later looks like a clock that drifts.
+func (s *sensor) leastLateness(of *reading) sample.Time {
+	least := never
+	for _, x := range s.readings {
+		if x.early > 0 && x.acked != 0 && x.acked <= of.sent+second {
+			least = min(least, x.acked-x.taken)
 		}
 	}
-	return s.lateness
+	return least
 }
+
+// noteCorrected takes the time and offset that a record gives a sample from a clock that is ahead. An offset that
+// has been in use for some time stays, and a greater one then steps back over its last samples.
+func (s *sensor) noteCorrected(x *reading, at, offset sample.Time) {
+	const inUse = 5 * second
+	offset = sample.Time(time.Duration(offset).Round(time.Millisecond))
+	if s.corrected == nil {
+		s.corrected = map[sample.Time]correction{}
+	}
+	own := s.corrected[offset]
+	own = correction{own.dated.Hull(sample.Span{From: at - beat, To: at + beat}), own.sent.Hull(instant(x.sent))}
+	s.corrected[offset] = own
+	for otherOffset, other := range s.corrected {
+		earlier := own
+		if otherOffset > offset {
+			earlier = other
+		}
+		if max(otherOffset-offset, offset-otherOffset) >= clockTolerance && earlier.sent.Len() >= inUse {
+			s.overlaps = s.overlaps.Add(own.dated.Clip(other.dated))
+		}
+	}
+}
+
+// correction is where records have put the samples with one offset, and when those were sent.
+type correction struct{ dated, sent sample.Span }
 
 // twin is what a record can tell of a sample on any protocol. Of two that are alike, the second is a resend.
 type twin struct {

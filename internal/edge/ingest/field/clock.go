@@ -2,10 +2,12 @@ package field
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -182,7 +184,11 @@ func (t *turbine) saveClocks(ctx context.Context, now sample.Time) {
 	unsaved := t.clocks.unsaved
 	t.mu.Unlock()
 	for _, c := range unsaved {
-		if err := t.sink.SetClock(ctx, c); err != nil {
+		err := t.sink.SetClock(ctx, c)
+		if errors.Is(err, ingest.ErrNotReady) {
+			return // That cost no time, so the next message may try again.
+		}
+		if err != nil {
 			t.mu.Lock()
 			t.clocks.failed = now
 			t.mu.Unlock()

@@ -23,7 +23,7 @@ func TestAClockThatIsAheadGetsAnOffsetAndLosesIt(t *testing.T) {
 					s.expectTrueTimes(oil, 600)
 					s.expectTrueTimes(pressure, 600)
 					s.farm.NoQuorum.Store(false)
-					s.steady(6*time.Second, 0)
+					s.steady(100*time.Millisecond, 0)
 					if clocks := s.farm.Clocks(1); len(clocks) != 4 {
 						s.Errorf("the ledger has %+v", clocks)
 					}

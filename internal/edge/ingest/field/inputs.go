@@ -30,7 +30,7 @@ type Sink interface {
 	Lane(turbine int, kind sample.KindID) sample.Kinds
 	// Clocks gives the offsets that the ledger has for a turbine.
 	Clocks(turbine int) []records.Clock
-	// SetClock commits an offset, and fails at once if there is no quorum.
+	// SetClock commits an offset, and fails at once with ingest.ErrNotReady if there is no quorum.
 	SetClock(ctx context.Context, clock records.Clock) error
 }
 

@@ -79,6 +79,19 @@ func TestAFastClockThatIsFirstSeenInABacklog(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatFollowsAPauseShowsAllOfABacklogsError(t *testing.T) {
+	withSite(t, func(s *site) {
+		backlog := s.buffer(30*time.Second, sample.Hour)
+		time.Sleep(5 * time.Second)
+		s.drain(backlog)
+		s.redate()
+		time.Sleep(10 * time.Second)
+		s.steady(time.Second, sample.Hour)
+		s.redate()
+		s.expectTrueTimes(oil, 310)
+	})
+}
+
 func TestChangesAndSignsOfLifeMoveWithTheirBacklog(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.keep(at(oil, s.start, 0))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -111,7 +112,7 @@ func (l *Log) Clocks(turbine int) []records.Clock {
 // SetClock implements field.Sink.
 func (l *Log) SetClock(_ context.Context, clock records.Clock) error {
 	if l.NoQuorum.Load() {
-		return errors.New("there is no quorum")
+		return ingest.ErrNotReady
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
