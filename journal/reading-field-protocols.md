@@ -78,6 +78,11 @@ Wrong guesses:
 - That a clock which was put right ends an era. A backlog that comes newest first looks just like that, half a second after it showed the clock fast. An era now needs 10 s.
 - That looking 30 s back was enough, since what moves is late and brings another look. Each round took 4 s and could raise an alert at the seam. The look now doubles until it finds the step, and only then logs.
 - That a hole needs no more care than any other. Headquarters never lets a gap replace samples, so it would have kept the pile. A hole that a void leaves is sent as a filled span with nothing in it.
+- That late spans should put the look off until all was quiet. After a blackout they keep coming. Only a change of offset does now, and looks that move nothing get rarer.
+- That a check of a span's digest is always safe. Samples had only ever been added. Now a span could go back to what headquarters had, pass its check, and then be replaced by the piece in between. The uplink now waits for that piece's answer.
+- That no offset need ever step back in a last revision. A delay that shrinks by 2 s under an offset in steady use looks just like a drift. Moving that would withdraw up to an hour of confirmed alerts, so the overlap is declared.
+
+We tried it on 400 seeds that all had fast field clocks and backlogs, and found the last three there.
 
 The price is that a confirmed alert can be withdrawn by the sample that proves its clock fast. We take that for a sample whose absence nothing could have shown.
 Only a clock that is still fast is looked at, so a backlog stays as it was dated if its clock is put right within a second or two of its end.
