@@ -61,13 +61,11 @@ func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.Rule
 	return found.Health, found.Rules
 }
 
-func (f uplinkFarm) Hears() bool {
+func (f uplinkFarm) Hearing() (groups int) {
 	for _, status := range f.mesh.Statuses() {
-		if status.Hearing {
-			return true
-		}
+		groups += status.Hearing
 	}
-	return false
+	return groups
 }
 
 func (f uplinkFarm) Reception(ctx context.Context, turbine int) (*records.Reception, error) {

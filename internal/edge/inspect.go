@@ -41,9 +41,6 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		Problems: e.sources.Problems(),
 	}}
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
-	if !e.sources.Hears() { // That shows sooner than each sensor's silence does.
-		out.Health.SensorsSeen = 0
-	}
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
 	}

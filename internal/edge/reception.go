@@ -63,7 +63,7 @@ func hear(entries []log.Entry, shape series.Shape, now sample.Time) (heard []rec
 	var arrivals []sample.Time
 	var held []bool
 	if shape.OnChange {
-		held = heldLately(entries, shape, now)
+		held = series.Held(entries, shape, sample.Span{From: now - lately(shape), To: now})
 	} else {
 		rates, arrivals = ratesBefore(entries, shape, latest), arrivalsOf(entries, shape, latest)
 	}
@@ -78,17 +78,6 @@ func hear(entries []log.Entry, shape series.Shape, now sample.Time) (heard []rec
 		heard = append(heard, h)
 	}
 	return heard
-}
-
-// heldLately reports, for each report-on-change sensor, whether rules have lately had a value of it.
-func heldLately(entries []log.Entry, shape series.Shape, now sample.Time) []bool {
-	held := make([]bool, shape.Sensors)
-	for r := range sample.Runs(series.Read(entries, shape, sample.Span{From: now - lately(shape), To: now}, false).Runs) {
-		for sensor := r.First; sensor < min(shape.Sensors, r.First+r.Sensors); sensor++ {
-			held[sensor] = true
-		}
-	}
-	return held
 }
 
 // ratesBefore returns each sensor's samples a second, over the time that leads up to its last.

@@ -88,8 +88,8 @@ type Status struct {
 	Filled sample.Time
 	// Stalled says that it can't follow the ledger, and so should be given no work.
 	Stalled bool
-	// Hearing says that samples are reaching its source stages as often as they usually do.
-	Hearing bool
+	// Hearing counts the groups that reach its source stages as often as they usually do.
+	Hearing int
 }
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -353,7 +353,7 @@ func (m *Mesh) SetStalled(stalled bool) {
 }
 
 // SetHearing sets that part of this edge's status.
-func (m *Mesh) SetHearing(hearing bool) {
+func (m *Mesh) SetHearing(hearing int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Hearing = hearing

@@ -24,25 +24,28 @@ func (c *Census) Full() bool { return c.count == len(c.seen) }
 func (c *Census) Add(e *log.Entry, section []byte) {
 	switch {
 	case e.Form == log.Batch:
-		for r := range sample.Runs(section) {
-			for sensor := range r.Sensors {
-				c.see(r.First + sensor)
-			}
-		}
-	case e.Flags&log.Carry != 0:
-		for l := range carried(log.SectionBody(section)) {
-			c.seeReading(&l.Reading)
-		}
-	default:
+		c.seeRuns(section)
+	case e.Flags&log.Carry == 0:
 		for r := range Readings(log.SectionBody(section)) {
-			c.seeReading(&r)
+			if r.IsSample() {
+				c.see(int(r.Sensor))
+			}
 		}
 	}
 }
 
-func (c *Census) seeReading(r *Reading) {
-	if r.IsSample() {
-		c.see(int(r.Sensor))
+// Held reports, for each of a report-on-change group's sensors, whether it has a value at some time in a span.
+func Held(entries []log.Entry, shape Shape, span sample.Span) []bool {
+	c := NewCensus(shape)
+	c.seeRuns(Read(entries, shape, span, false).Runs)
+	return c.seen
+}
+
+func (c *Census) seeRuns(runs []byte) {
+	for r := range sample.Runs(runs) {
+		for sensor := range r.Sensors {
+			c.see(r.First + sensor)
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 		}
 	}
 	if e.Flags&log.Carry == 0 {
-		s.hearing.heard(s.arrived)
+		s.noteHeard(t, e)
 		s.noteLanding(t, e, &behind)
 	}
 }

@@ -37,6 +37,7 @@ type channel struct {
 	tenure  route.Tenure
 	began   time.Time
 	readers []string
+	hearing hearing
 
 	// feed is nil unless a task or a cut reads the group as it happens.
 	feed *series.Feed

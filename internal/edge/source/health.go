@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -14,27 +15,65 @@ import (
 // lately is how long ago a sensor may have sent, and still count as sending.
 const lately = 15 * sample.Second
 
+// alike is some of a turbine's groups that are counted in one way.
+type alike struct {
+	turbine  int
+	reach    sample.Time
+	onChange bool
+}
+
 // Sensors counts the sensors whose source stages are on this edge, and those of them that are sending.
+// A report-on-change sensor counts while its value holds, unless periodic sensors show that all has fallen silent.
 func (s *Stages) Sensors() (seen, due int) {
 	s.mu.Lock()
-	table := s.table
-	shapes := map[int][]series.Shape{}
+	table, now := s.table, time.Now()
+	shapes, hasPeriodic := map[alike][]series.Shape{}, false
 	for _, c := range s.channels(func(c *channel) bool { return inCatalog(table.Catalog, table.Farm, c.group) }) {
-		shapes[c.group.Turbine] = append(shapes[c.group.Turbine], c.shape)
 		due += c.shape.Sensors
-	}
-	s.mu.Unlock()
-	for turbine, list := range shapes {
-		byReach := map[sample.Time][]series.Shape{}
-		for _, shape := range list {
-			reach := max(lately, 3*shape.Period)
-			byReach[reach] = append(byReach[reach], shape)
+		hasPeriodic = hasPeriodic || !c.shape.OnChange
+		key := alike{c.group.Turbine, lately, c.shape.OnChange}
+		if !c.shape.OnChange {
+			key.reach = max(lately, missedSamples*c.shape.Period)
 		}
-		for reach, alike := range byReach {
-			seen += s.sending(turbine, alike, reach)
+		if c.shape.OnChange || !c.hasStopped(now) {
+			shapes[key] = append(shapes[key], c.shape)
+		}
+	}
+	allSilent := hasPeriodic && !s.hearing.hears(now)
+	s.mu.Unlock()
+	if allSilent {
+		return 0, due
+	}
+	for key, list := range shapes {
+		if key.onChange {
+			seen += s.holding(key.turbine, list)
+		} else {
+			seen += s.sending(key.turbine, list, key.reach)
 		}
 	}
 	return seen, due
+}
+
+func kindsOf(shapes []series.Shape) (kinds sample.Kinds) {
+	for _, shape := range shapes {
+		kinds = kinds.Or(sample.KindsOf(shape.Kind))
+	}
+	return kinds
+}
+
+// holding counts the report-on-change sensors of which rules have lately had a value.
+func (s *Stages) holding(turbine int, shapes []series.Shape) (count int) {
+	now := sample.Now()
+	span := sample.Span{From: now - lately, To: now}
+	entries := s.Keeper.Local(log.Query{Turbine: turbine, Kinds: kindsOf(shapes), Span: span}).Entries
+	for _, shape := range shapes {
+		for _, held := range series.Held(entries, shape, span) {
+			if held {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func inCatalog(cat *catalog.Catalog, farm int, g sample.Group) bool {
@@ -42,20 +81,20 @@ func inCatalog(cat *catalog.Catalog, farm int, g sample.Group) bool {
 	return turbine != nil && cat.Has(turbine, g.Kind)
 }
 
-// sending counts the sensors that have a value, in the groups of which something has arrived within some time.
+// sending counts the periodic sensors that have a value, in the groups of which something has arrived within some time.
 func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time) (count int) {
 	censuses := map[sample.KindID]*series.Census{}
 	for _, shape := range shapes {
 		censuses[shape.Kind] = series.NewCensus(shape)
 	}
 	since := sample.Now() - reach
-	kinds := sample.KindsOf(slices.Collect(maps.Keys(censuses))...)
+	kinds := kindsOf(shapes)
 	query := log.Query{Turbine: turbine, Kinds: kinds, Span: sample.Span{From: since, To: sample.Forever}, Arrived: true}
 	var alive sample.Kinds
 	entries := s.Keeper.Local(query).Entries
 	for i := len(entries) - 1; i >= 0; i-- { // Most sensors show in the last entry.
 		e := &entries[i]
-		if e.Flags&log.Carry == 0 && e.Arrived > since && !e.Kinds.Within(alive) {
+		if e.Arrived > since && !e.Kinds.Within(alive) {
 			alive = alive.Or(e.Kinds)
 		}
 		if !e.Kinds.Meets(kinds) {

@@ -1,15 +1,21 @@
 package source
 
-import "time"
+import (
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+)
 
 const (
 	// shortestSilence is over the time that gateways take to find another edge.
 	shortestSilence = 3 * time.Second
 	// pauseMemory is how long a pause counts as usual, in lengths of itself.
 	pauseMemory = 10
+	// missedSamples is how many of its intervals a sensor may be quiet for, however promptly it has come before.
+	missedSamples = 3
 )
 
-// hearing tells when all of an edge's gateways have fallen silent. It learns how long they
+// hearing tells when a group's gateways, or all of an edge's, have fallen silent. It learns how long they
 // usually pause, since some send ten times a second and others once a minute.
 type hearing struct {
 	last     time.Time // When a gateway was last heard.
@@ -29,9 +35,36 @@ func (h *hearing) hears(now time.Time) bool {
 	return now.Sub(h.last) < max(shortestSilence, 2*h.pause)
 }
 
-// Hears reports whether samples are arriving as often as they usually do.
-func (s *Stages) Hears() bool {
+// hasStopped reports whether a periodic group was heard here, and is now overdue.
+func (c *channel) hasStopped(now time.Time) bool {
+	last := c.hearing.last
+	return !last.IsZero() && !c.hearing.hears(now) && now.Sub(last) > time.Duration(missedSamples*c.shape.Period)
+}
+
+// noteHeard takes an entry from a gateway. The caller holds s.mu.
+func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
+	s.hearing.heard(s.arrived)
+	for kind := range e.Kinds.All() {
+		if c := t.channel(kind); c != nil {
+			c.hearing.heard(s.arrived)
+		}
+	}
+}
+
+// Hearing counts the periodic groups that have not stopped arriving. It is far quicker than Sensors, and changes when that does.
+func (s *Stages) Hearing() (groups int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.hearing.hears(time.Now())
+	now := time.Now()
+	if !s.hearing.hears(now) {
+		return 0
+	}
+	for _, t := range s.turbines {
+		for _, c := range t.byKind {
+			if c != nil && !c.shape.OnChange && !c.hasStopped(now) {
+				groups++
+			}
+		}
+	}
+	return groups
 }

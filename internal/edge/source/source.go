@@ -232,7 +232,7 @@ func (s *Stages) Run(ctx context.Context) {
 		case <-beats:
 		}
 		s.goOn(beat)
-		s.Mesh.SetHearing(s.Hears())
+		s.Mesh.SetHearing(s.Hearing())
 		if beat%beatsASecond == 0 {
 			s.repeatMarkers()
 			s.recorder.Trim(sample.Now())

@@ -39,7 +39,7 @@ type rig struct {
 	hellos  []string // The machines that got one, in turn.
 	dials   int
 	healths []sample.Time // When each report of health arrived.
-	deaf    atomic.Bool   // The farm hears no gateway.
+	hearing atomic.Int64  // How many groups the farm hears.
 	mute    atomic.Bool   // The machines answer nothing, as when the farm has no news.
 }
 
@@ -156,7 +156,7 @@ func (r *rig) greeted() []string {
 
 func (r *rig) Leader() string { return "edge" }
 
-func (r *rig) Hears() bool { return !r.deaf.Load() }
+func (r *rig) Hearing() int { return int(r.hearing.Load()) }
 
 func (r *rig) Stranded() bool { return false }
 

@@ -15,6 +15,8 @@ import (
 const (
 	statusEvery = time.Second
 	healthEvery = 10 // Statuses.
+	// healthAgain follows a change in what the farm hears, since rules wait a little for data before they go without.
+	healthAgain = 3
 )
 
 // sendStatus does the session's work of each second: the farm's status, and the end
@@ -22,19 +24,25 @@ const (
 func (s *session) sendStatus(ctx context.Context) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
-	told, toldConfig, toldHears := map[int]records.RuleStatus{}, 0, false
+	told, toldConfig, toldHearing, healthDue := map[int]records.RuleStatus{}, 0, 0, 1
 	for count := 0; ; count++ {
 		if leader := s.Farm.Leader(); leader != "" && leader != s.Self {
 			return errDeposed
 		}
 		var status records.Status
 		s.Farm.Read(func(state *state.State) { status.Config = state.ConfigVersion() })
-		hears := s.Farm.Hears()
-		if count%healthEvery == 1 || status.Config != toldConfig || hears != toldHears {
+		hearing := s.Farm.Hearing()
+		if count == healthDue || status.Config != toldConfig || hearing != toldHearing {
+			switch {
+			case hearing != toldHearing:
+				healthDue = count + healthAgain
+			case count == healthDue:
+				healthDue = count + healthEvery
+			}
 			inspectCtx, cancel := context.WithTimeout(ctx, statusEvery)
 			health, rules := s.Farm.Inspect(inspectCtx)
 			cancel()
-			status.Health, toldConfig, toldHears = &health, status.Config, hears
+			status.Health, toldConfig, toldHearing = &health, status.Config, hearing
 			for _, rule := range rules {
 				if !reflect.DeepEqual(told[rule.Rule], rule) {
 					told[rule.Rule], status.Rules = rule, append(status.Rules, rule)

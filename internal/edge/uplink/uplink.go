@@ -36,8 +36,8 @@ type Farm interface {
 	Rate(g sample.Group) float64
 	// Inspect returns the state of the farm's machines and rules.
 	Inspect(ctx context.Context) (records.Health, []records.RuleStatus)
-	// Hears reports whether any edge in reach hears its gateways. It is far quicker than Inspect.
-	Hears() bool
+	// Hearing counts the groups of sensors that the edges in reach hear. It is far quicker than Inspect.
+	Hearing() int
 	Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error)
 	// Reception returns what the farm has lately had from a turbine's gateways.
 	Reception(ctx context.Context, turbine int) (*records.Reception, error)

@@ -109,18 +109,20 @@ func TestAnOutageOnAQuietLinkIsDatedFromItsStart(t *testing.T) {
 	})
 }
 
-func TestHeadquartersIsToldAtOnceWhenTheFarmStopsHearing(t *testing.T) {
+func TestHeadquartersIsToldAtOnceAndSoonAgainWhenTheFarmHearsLess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 1, 1, 0)
-		for range healthEvery {
-			changed := sample.Now()
-			r.deaf.Store(!r.deaf.Load())
-			time.Sleep(2 * statusEvery)
-			r.mu.Lock()
-			if last := r.healths[len(r.healths)-1]; last < changed {
-				t.Errorf("the last health is from %.1f s before the change", (changed - last).Seconds())
+		for left := healthEvery; left >= 0; left-- {
+			r.hearing.Store(int64(left))
+			for _, wait := range []time.Duration{2 * statusEvery, healthAgain * statusEvery} {
+				since := sample.Now()
+				time.Sleep(wait)
+				r.mu.Lock()
+				if last := r.healths[len(r.healths)-1]; last < since {
+					t.Errorf("with %d groups left, no health came in %s", left, wait)
+				}
+				r.mu.Unlock()
 			}
-			r.mu.Unlock()
 		}
 	})
 }
