@@ -113,7 +113,7 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d has never connected to headquarters.", farm)
 	}
 	if !record.linkUp(sample.Now()) {
-		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s.", farm, clock(record.LastContact))
+		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s, or half or more of its edge machines have.", farm, clock(record.LastContact))
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "The samples have not come from farm %d yet.", farm)

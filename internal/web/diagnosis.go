@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/windsnap/windsnap/api"
@@ -31,7 +32,7 @@ func (s *Server) diagnose(f *api.Farm) {
 	f.Alerting = api.AlertingUnknown
 	switch {
 	case s.hq != nil && !f.LinkUp:
-		problem("There is no link to the farm. Nothing is known of its machines or alerts now, and changes made here wait.")
+		problem("There is no link to the farm: either that is down, or half or more of its edge machines are. It may have alerts that are not shown, and changes made here wait.")
 	case len(f.Edges) == 0:
 		problem("The farm has not yet reported on its machines.")
 	case 2*live <= len(f.Edges):
@@ -45,4 +46,23 @@ func (s *Server) diagnose(f *api.Farm) {
 	if s.hq == nil && !f.LinkUp {
 		problem("There is no link to headquarters. Snapshots wait here.")
 	}
+}
+
+// noteMessengers tells a lost quorum from a lost link, where an edge has sent an alert by itself since the farm's last contact.
+func (s *Server) noteMessengers(ctx context.Context, farms []api.Farm) error {
+	for i := range farms {
+		f := &farms[i]
+		if s.hq == nil || f.LinkUp {
+			continue
+		}
+		newest, err := s.Backend.Alerts(ctx, Query{Farm: f.ID, Limit: 1})
+		if err != nil {
+			return err
+		}
+		if len(newest) > 0 && newest[0].Snapshot == "" && api.Time(newest[0].Received) > f.LastContact {
+			f.Problems = []string{fmt.Sprintf("Half or more of the farm's edge machines seem to be down, and not its link: one of them sent an alert by itself at %s. "+
+				"Such alerts don't count as contact, and changes made here wait.", utc(newest[0].Received))}
+		}
+	}
+	return nil
 }

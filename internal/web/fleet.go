@@ -44,7 +44,14 @@ func (s *Server) fleet(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.costly(func(*call) (any, error) { return s.describeFleet(fleet), nil })(c)
+	return s.costly(func(*call) (any, error) {
+		out := s.describeFleet(fleet)
+		if out.Problem != "" { // This machine's alerts may be old.
+			return out, nil
+		}
+		err := s.noteMessengers(c.Context(), out.Farms)
+		return out, err
+	})(c)
 }
 
 func (s *Server) describeFleet(fleet Fleet) api.Fleet {

@@ -155,6 +155,22 @@ func TestAFarmIsHealthyOnlyOnEvidence(t *testing.T) {
 	}
 }
 
+func TestALostQuorumIsNotBlamedOnTheLink(t *testing.T) {
+	backend, site := headquarters(t)
+	alert := stormAt(t, site, 1)[0]
+	alert.Snapshot, alert.Received = "", sample.Now()
+	backend.Put(alert)
+	for want, lastContact := range map[string]sample.Time{
+		"Half or more of the farm's edge machines seem to be down": alert.Received - 1,
+		"There is no link to the farm: either":                     alert.Received + 1,
+	} {
+		backend.With(func(s *webtest.State) { s.Fleet.Farms = []web.Farm{{ID: alert.Farm, LastContact: lastContact}} })
+		if got := must.Get(site.Fleet(t.Context())).Farms[alert.Farm-1].Problems; len(got) != 1 || !strings.HasPrefix(got[0], want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestADayWithoutATimeIsTheWholeDay(t *testing.T) {
 	backend, site := headquarters(t)
 	storm, midnight := stormAt(t, site, 4), sample.Time(api.At(time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)))

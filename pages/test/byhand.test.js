@@ -68,6 +68,15 @@ test("with the link down it waits at headquarters, and the farm's own is shown t
   await until("the farm's own to be saved", async () => (await alerts("by_hand=true&state=complete")).length === 4);
 });
 
+test("on a phone the list fits, and the tabs share a line", async () => {
+  await page.setViewportSize({ width: 360, height: 800 });
+  await page.goto(`${site.hq}/snapshots`);
+  await see("<b>hot</b> smell");
+  assert.ok(await page.locator("main .card").evaluate((card) => card.scrollWidth <= card.clientWidth), "the list scrolls sideways");
+  const tops = await page.locator("nav > a").evaluateAll((tabs) => tabs.map((tab) => tab.offsetTop));
+  assert.equal(new Set(tops).size, 1);
+});
+
 test("a viewer sees them, and can't ask", async () => {
   const viewer = await newPage();
   await signIn(viewer, `${site.hq}/snapshots`, "vic");

@@ -73,6 +73,28 @@ test("a flood's row has the value of its gravest alert, and names no first among
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
+test("a flood that shares a row keeps its own place, value and instruction", async () => {
+  await amend(/\/api\/v1\/alerts\?/, (list) => {
+    list.alerts = list.alerts.filter((a) => a.rule === 3);
+    const last = list.alerts.filter((a) => a.turbine === 2).sort((a, b) => a.time.localeCompare(b.time)).slice(-11);
+    for (const a of last) Object.assign(a, { rule: 9, rule_name: "bearings", message: "Stop it", value: 96, unit: "°C" });
+  });
+  await page.route(/\/feed/, (route) => route.continue({ url: `${site.hq}/api/v1/feed?rule=1` }));
+  await page.goto(site.hq);
+  await shows(row("bearings"), /bearings Farm 1, turbine 2 \(HOT_T20\): 96 °C, 0 of 11 active\s+Stop it/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a rule that is shelved says where it doesn't ring", async () => {
+  await site.api("POST", "/shelves", { rule: 1, reason: "new probes", until: new Date(Date.now() + 3_600_000) });
+  await page.goto(`${site.hq}/rules`);
+  await shows(page.locator(".rules tr", { hasText: "never" }), /Shelved on every farm/);
+  assert.equal(await page.getByText("Shelved on").count(), 1);
+  await page.goto(`${site.hq}/rules/1`);
+  await see(/This rule is quiet on every farm until .*new probes/);
+  await see(/Every rule is quiet on farm 1, turbine 3 \(HOT_T30\) until .*crew up the tower/);
+});
+
 test("the rules are listed by how noisy they were", async () => {
   await page.goto(`${site.hq}/rules`);
   for (const [order, first] of [["Noisiest first", "dip"], ["Longest active first", "hot"], ["Quietest first", "never"]]) {
@@ -86,4 +108,15 @@ test("an alert whose rule was removed says so", async () => {
   await site.api("DELETE", "/rules/2");
   await page.goto(`${site.hq}/alerts?rule=2`);
   await see("Cleared because the rule was changed or removed");
+});
+
+test("with two of three edges dead, headquarters doesn't blame the link", async () => {
+  await watching((await site.api("POST", "/rules", { name: "oil", text: "read gearbox oil temp | alert if above 95" })).id);
+  await site.command("kill f1-edge-2");
+  await site.command("kill f1-edge-3");
+  await see("either that is down, or half or more of its edge machines are");
+  await site.command("overheat 1 1");
+  await shows(page.locator(".top .banner"), /edge machines seem to be down, and not its link/);
+  await page.goto(`${site.hq}/alerts/${(await alerts("turbine=1"))[0].id}`);
+  await see("Waiting for the farm's machines");
 });

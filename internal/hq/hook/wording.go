@@ -21,7 +21,7 @@ func clock(t sample.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UT
 
 func (c *Config) linkText(e event) string {
 	if e.Type == api.HookLinkLost {
-		return fmt.Sprintf("No link to %s since %s. Its alerts will not be sent here until the link is back.", c.farm(e.Farm), clock(e.Since))
+		return fmt.Sprintf("No link to %s since %s. Either that is down, or half or more of its edge machines are. Its alerts may not be sent here until it is back.", c.farm(e.Farm), clock(e.Since))
 	}
 	return fmt.Sprintf("The link to %s is back. It had been down since %s.", c.farm(e.Farm), clock(e.Since))
 }

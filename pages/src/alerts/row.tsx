@@ -1,4 +1,5 @@
 // One row of the Alerts page: an alert, or a flood.
+import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
 import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
@@ -61,14 +62,38 @@ function floodPlace(row: Row): string {
   return `Farm ${row[0].farm}${turbines.size ? `, ${turbines.size > 2 ? count(turbines.size, "turbine") : turbinesOf(row[0].farm, turbines)}` : ""}`;
 }
 
+const gravest = (alerts: Alert[]): Alert => alerts.reduce((a, b) => (rank[b.severity] > rank[a.severity] ? b : a));
+
+/** Gives each rule of a shared row a line, so that none of them, and no instruction, is lost behind the first. */
+function RulesOfFlood({ byRule }: { byRule: Row[] }): VNode {
+  const stands = (some: Row): number => Number(some.some((a) => a.active));
+  const [shown, more] = useMore(byRule.toSorted((a, b) => stands(b) - stands(a) || rank[gravest(b).severity] - rank[gravest(a).severity]), 5);
+  return (
+    <>
+      {shown.map((some) => {
+        const worst = gravest(some), active = some.filter((a) => a.active).length;
+        return (
+          <div key={worst.rule}>
+            <SeverityMark severity={worst.severity} /> <a href={`/alerts/${worst.id}`}>{ruleName(worst)}</a>{" "}
+            <span class="quiet">{floodPlace(some)}: {valueOf(worst)}, {count(active)} of {count(some.length)} active</span>
+            {worst.message && <p class="instruction">{worst.message}</p>}
+          </div>
+        );
+      })}
+      {more}
+    </>
+  );
+}
+
 export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
   const { operates } = useSite();
   const [open, setOpen] = useState(false);
   const { busy, error, run } = useAction();
   const first = row[0], flood = row.length > 1;
-  const worst = row.reduce((a: Alert, b) => (rank[b.severity] > rank[a.severity] ? b : a));
+  const worst = gravest(row);
   const unacked = row.filter((a) => !a.ack);
-  const rules = [...new Set(row.map(ruleName))].join(", ");
+  const byRule = [...Map.groupBy(row, (a) => a.rule).values()];
+  const rules = byRule.map((some) => ruleName(some[0])).join(", ");
   const subject = first.value_name ?? first.sensor_name;
   const lastNote = notesOf(row).findLast((n) => n.note);
   return (
@@ -83,7 +108,7 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
             ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {row.some((a) => tied(first, a, between(first.time, a.time))) ? "Tied for first" : "First"}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}
           {!flood && <StandingReason alert={first} />}
-          {first.message && <p class="instruction">{first.message}</p>}
+          {byRule.length > 1 ? <RulesOfFlood byRule={byRule} /> : first.message && <p class="instruction">{first.message}</p>}
           {lastNote && !open && <p><span class="quiet">{lastNote.by}: </span><q>{lastNote.note}</q></p>}
           <Problem error={error} />
         </td>

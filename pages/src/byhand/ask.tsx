@@ -65,7 +65,7 @@ function AskDialog({ of }: { of?: Picture }): VNode {
   const usualSensors = fields.turbines.trim() ? "Everything" : "What an alert saves by default";
   return (
     <FormDialog title={of ? "More of this snapshot" : "Take a snapshot"} verb="Take it" act={take} disabled={!current || !order}>
-      {of && <p class="quiet">This makes a new snapshot, with all of this one's sensors and whatever you add. This one stays as it is.</p>}
+      {of && <p class="quiet">This makes a new snapshot, with all of this one's sensors and those that you add, on its turbine and on those that you add. This one stays as it is.</p>}
       {!of && farms.length > 1 && (
         <Field label="Farm"><select {...bound("farm")}>{farms.map((f) => <option key={f.id} value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>
       )}

@@ -41,7 +41,7 @@ export function ByHandPage(): VNode {
       {data && (
         <Card title="Taken by hand" aside="An alert's snapshot opens from the alert.">
           {data.alerts.length === 0 ? <p class="empty">None yet.</p> : (
-            <table>
+            <table class="by-hand">
               <thead><tr><th>Time (UTC)</th><th>Where</th><th class="num">Length</th><th>State</th><th>Who</th><th>Note</th></tr></thead>
               <tbody>{data.alerts.map((alert) => <Row key={alert.id} alert={alert} asked={alert.by_hand!} />)}</tbody>
             </table>

@@ -31,6 +31,7 @@ export function duration(seconds: number): string {
   if (size < 1) return `${Math.round(seconds * 1000)} ms`;
   if (size < 10) return `${number(seconds, 2)} s`;
   if (size < 120) return `${Math.round(seconds)} s`;
+  if (size < 600) return `${number(seconds / 60, 2)} min`;
   if (size < 7200) return `${Math.round(seconds / 60)} min`;
   if (size < 172_800) return `${number(seconds / 3600, 2)} h`;
   return `${Math.round(seconds / 86_400)} days`;

@@ -6,16 +6,17 @@ import { useDrafts } from "../lib/drafts";
 import { Card, Meter, Problem, Tag, useMore, Waiting } from "../lib/parts";
 import { useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
-import type { Activity, Rule } from "../lib/types";
+import type { Activity, Rule, Shelf } from "../lib/types";
 import { count, numbered } from "../lib/words";
 import { AlertCounts, countedOver, orders } from "./activity";
 import type { RuleDraft } from "./form";
+import { ShelvedTag, useShelves } from "./shelved";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
 
 const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p>;
 
-function RuleRow({ rule, counts }: { rule: Rule; counts: VNode }) {
+function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; counts: VNode }) {
   const { watched, turbines, would_fire = 0, farms } = rule.coverage!;
   const unheard = farms.filter((f) => f.stale).map((f) => f.farm);
   return (
@@ -23,6 +24,7 @@ function RuleRow({ rule, counts }: { rule: Rule; counts: VNode }) {
       <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><OneLine text={rule.text} /></td>
       <td class="nowrap">
         {rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">would have raised {count(would_fire)}</p></> : "Running"}
+        <p><ShelvedTag rule={rule} shelves={shelves} /></p>
         <p><Waiting farms={rule.waiting_farms} words={`Version ${rule.version} not yet on`} /></p>
       </td>
       <td class="nowrap">
@@ -79,6 +81,7 @@ export function RulesPage() {
   const found = (data ?? []).filter((r) => words.every((word) => `${r.name} ${r.text}`.toLowerCase().includes(word)));
   const { data: activity, error: countError } = useLoad<Activity>(atHQ ? "/rules/activity" : undefined, { every: 5000, version: data?.length });
   const counts = new Map(activity?.rules.map((of) => [of.rule, of]));
+  const shelves = useShelves();
   const [order, setOrder] = useState("");
   const rank = (rule: Rule): number => (order ? orders[order].rank(counts.get(rule.id)) : Number(blind(rule)));
   const [shown, more] = useMore(found.sort((a, b) => rank(b) - rank(a)), 100);
@@ -105,7 +108,7 @@ export function RulesPage() {
           {found.length === 0 ? <p class="empty">{data.length ? "No rule matches." : "There are no rules yet, so nothing is being watched."}</p> : (
             <table class="rules">
               <thead><tr><th>Rule</th><th>State</th><th>Watching</th><th class="num">Version</th><th class="nowrap">{activity && `In the last ${countedOver(activity)}`}</th></tr></thead>
-              <tbody>{shown.map((rule) => <RuleRow key={rule.id} rule={rule} counts={<AlertCounts rule={rule} of={counts.get(rule.id)} since={activity?.since} />} />)}</tbody>
+              <tbody>{shown.map((rule) => <RuleRow key={rule.id} rule={rule} shelves={shelves} counts={<AlertCounts rule={rule} of={counts.get(rule.id)} since={activity?.since} />} />)}</tbody>
             </table>
           )}
           {more}

@@ -5,12 +5,15 @@ import { Card, fieldsOf, Problem, Tag, useMore } from "../lib/parts";
 import { placeFrom, TurbineSelect, type Place } from "../lib/turbines";
 import type { Probe, Rule } from "../lib/types";
 import { capital, count, number, sentence, turbinesOf, within } from "../lib/words";
+import { ShelvedLines, useShelves } from "./shelved";
 
 export function Coverage({ rule }: { rule: Rule }) {
   const { summary, farms } = rule.coverage!;
+  const shelves = useShelves();
   return (
     <Card title="Coverage" aside={<a href={`/alerts?rule=${rule.id}`}>Its alerts</a>}>
       <p class="lead">{sentence(summary)}</p>
+      <ShelvedLines rule={rule} shelves={shelves} />
       <table>
         <tbody>
           {farms.map((f) => (

@@ -16,6 +16,8 @@ function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
     return ["warn", "Partial", saved + outlook];
   }
   const farm = fleet?.farms.find((f) => f.id === a.farm);
+  const sentByOneEdge = atHQ && !a.snapshot && !!a.received && a.received > (farm?.last_contact ?? "");
+  if (farm && !farm.link_up && sentByOneEdge) return ["warn", "Waiting for the farm's machines", "Not saved yet: that needs more than half of the farm's edge machines."];
   if (farm && !farm.link_up) {
     const since = farm.last_contact ? ` since ${when(farm.last_contact)} UTC` : "";
     return ["warn", "Waiting for the link", `Not saved yet: the link has been down${since}.${atHQ ? "" : " This is the farm's own copy."}`];
