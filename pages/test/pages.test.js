@@ -294,7 +294,7 @@ test("with the link down the farm's pages work, and headquarters shows the alert
   await drawn(farm);
   await until("a value at the alert", async () => Number(await farm.locator(".legend .strong b").innerText()) > 95);
   await site.command("kill f1-sim-1");
-  await see("The farm got nothing from the source.", farm);
+  await see("The farm has found nothing from the source so far.", farm);
   assert.equal(await farm.getByRole("button", { name: /Acknowledge|Shelve/ }).count(), 0, "a viewer is offered changes");
   await farm.getByRole("link", { name: "Fleet", exact: true }).click();
   await see("0 of 1", farm);
@@ -311,7 +311,7 @@ test("a partial snapshot says what is missing and why, and shows no value in the
   await page.goto(site.hq);
   await page.getByRole("link", { name: "Farm 1, turbine 3" }).click();
   await page.locator(".status strong", { hasText: "Partial" }).waitFor();
-  const reason = page.locator(".reason", { hasText: "The farm got nothing from the source." }).first();
+  const reason = page.locator(".reason", { hasText: "The farm has found nothing from the source so far." }).first();
   await reason.locator("summary").click();
   await shows(reason, /gearbox oil temp\s+Farm 1, turbines? [\d–, ]+\s+\+[\d.]+ s to \+30 s/);
   await drawn();

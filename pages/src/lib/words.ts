@@ -102,3 +102,11 @@ export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;
 export const what = (a: Alert): string => a.value_name ?? a.sensor_name ?? ruleName(a);
 
 export const valueOf = (a: Alert): string => (a.value_word ? `${number(a.value)} (${a.value_word})` : reading(a.value, a.unit));
+
+/** Writes an axis's values in 7 characters each, which is all the room that it has. A label is exact, or its lost start is marked. */
+export function axisLabels(values: number[]): string[] {
+  const room = 7, plain = values.map((v) => number(v, 10));
+  const powers = plain.map((text) => (Number(text) ? Number(text).toExponential().replace("+", "") : text));
+  const fitting = [plain, powers].find((labels) => labels.every((label) => label.length <= room));
+  return fitting ?? plain.map((label) => (label.length > room ? `…${label.slice(2 - room)}` : label));
+}

@@ -1,7 +1,7 @@
 // Axes, a cursor and drag to zoom, around whatever paint draws.
 import { useLayoutEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
-import { number, offset } from "../lib/words";
+import { axisLabels, offset } from "../lib/words";
 
 export type Range = [number, number];
 
@@ -62,7 +62,7 @@ function options(props: { current: Props }, width: number): uPlot.Options {
       { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (ticks ? tick(t) : "")) },
       {
         ...axis, size: 54, gap: 6, space: Math.min(28, height / 5.3), grid: y ? axis.grid : { show: false },
-        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => all.map((v) => (y ? number(v, 7) : "")),
+        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => (y ? axisLabels(all) : all.map(() => "")),
       },
     ],
     cursor: { y: false, points: { show: false }, drag: { setScale: false, dist: 4 }, sync: hover && { key: "plots" } },
