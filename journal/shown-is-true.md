@@ -66,7 +66,25 @@ With the generator killed, headquarters showed an all-clear for 20 s, and the fa
 
 An edge is deaf after 3 s, or twice its usual pause. A pause is forgotten after ten times its length, so an outage doesn't make the next one pass for usual for long.
 The leader sends health as soon as the flags change. The same steps then took 4.5 s at the farm and 5.9 s at headquarters, in one run with 600 ms on the link and the pages polling every 2 s.
-The price is one false "hears no sensor" when a slow gateway first pauses. One silent turbine among others still takes up to 25 s to show in the counts.
+The price is one false "hears no sensor" when a slow gateway first pauses.
+
+That left a silent gateway among others. With half a farm's turbines stopped, coverage stayed whole for 11 s and the count of sensors for 20 s.
+Each periodic group now learns its own pause in the same way, from arrivals and not from the log, and the flag became a count of groups.
+Rules go without a sensor a few seconds after its edge does, so health is sent again 3 s after a change: without that, coverage waited for the next regular report.
+The same steps then took 4.2 s for the count and 7.1 s for coverage, in one run. We kept the edge's own pause too, or one 10-minute sensor would hold off "hears no sensor" for half an hour.
+We put no silent turbine in the bar: a large fleet always has one, and a bar that is always yellow is not read.
+
+A farm with only steady report-on-change sensors said that it heard none. Those now count while rules have their value, which is for ever on a protocol that can't show a death.
+
+## A lost quorum looked like a lost link
+
+Only a farm's leader holds its link, so with two of three edges dead, headquarters said "no link" above alerts that had just crossed it. It can't tell the two apart until an edge sends an alert by itself.
+It now names both causes, and the quorum alone once it has such an alert. A messenger that stays connected with nothing to say would tell sooner, but any edge that is merely cut off would then speak for its farm.
+
+## A name that reads as a number
+
+`WTG-03` is number 3 where turbines have no names. In a trial whose names and numbers differed, it silently chose turbine 3 for a rule, a shelf and a snapshot, though it was the name of another farm's turbine 4.
+What people type is now refused where the two readings could differ. Gateways keep the plain reading: they belong to one farm, and a refusal there loses samples.
 
 ## A last value is not a known value
 
