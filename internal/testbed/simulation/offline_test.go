@@ -89,24 +89,46 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 		holding = append(holding, inForce.good())
 	}
 	if s.kind.OnChange {
-		return restated(points, holding, s.gateway.during(sim.Reboot, sim.Silence, sim.Death), o.horizon)
+		return s.gateway.restated(points, holding, o.horizon)
 	}
 	return points
 }
 
 // restated repeats each second the value that holds after a change, until the next or until its gateway stops.
-func restated(changes []oracle.Point, holding []float64, stopped sample.Spans, end sample.Time) (points []oracle.Point) {
+// The farm does that for a field gateway, on whole seconds.
+func (g *gateway) restated(changes []oracle.Point, holding []float64, end sample.Time) (points []oracle.Point) {
+	stopped := g.seenToStop()
 	for i, p := range changes {
 		until := end
 		if i+1 < len(changes) {
 			until = changes[i+1].Time
 		}
 		points = append(points, p)
-		for t := p.Time + second; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
+		first := p.Time + second
+		if g.protocol != batch {
+			first -= p.Time % second
+		}
+		for t := first; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
 			points = append(points, oracle.Point{Time: t, Value: holding[i]})
 		}
 	}
 	return points
+}
+
+// seenToStop returns when a gateway is stopped. For a field gateway, that is from the last periodic sample that the farm has.
+func (g *gateway) seenToStop() (seen sample.Spans) {
+	for _, stop := range g.during(sim.Reboot, sim.Silence, sim.Death) {
+		var last sample.Time
+		for _, s := range slices.Concat(g.kinds...) {
+			for _, x := range s.readings {
+				if g.protocol != batch && !s.kind.OnChange && x.taken <= stop.From && x.kept() {
+					last = max(last, x.taken)
+				}
+			}
+		}
+		seen = seen.Add(sample.Span{From: cmp.Or(last, stop.From), To: stop.To})
+	}
+	return seen
 }
 
 // inputs lists the sensors on which a key's alerts depend.
