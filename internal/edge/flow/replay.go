@@ -37,9 +37,12 @@ func (s *stride) after(fetched []*series.Stretch) {
 // rank is a run's place in the queues for work on the past. Those with least left to read before some time go first,
 // so a limit doesn't wait for an hour's mean. A long one is overtaken only for a while.
 func (r *run) rank(target sample.Time) int64 {
-	const longest = 5 * sample.Minute
-	left := max(0, target-r.done) * sample.Time(len(r.inputs))
-	return int64(sample.Now() + min(left/4, longest))
+	// A rule across turbines has many inputs, and stands for as many tasks.
+	const mostInputs = 4
+	// With less, long ones that have waited a while hold up a gateway's backlog of two minutes.
+	const patience, longest = 4, 30 * sample.Minute
+	left := max(0, target-r.done) * sample.Time(min(len(r.inputs), mostInputs))
+	return int64(sample.Now() + patience*min(left, longest/patience))
 }
 
 // fetch gets a span of each of some inputs. A stretch is nil if its span is empty, or it could not be had.
