@@ -85,7 +85,9 @@ func (c *checker) checkValue(subject any, a *alert, p *api.Picture, outputs []or
 	recomputed, isLast := p.Provenance.RecomputedValue, p.Alert.Revision == a.picture.Alert.Revision
 	showsBoth := recomputed != nil && same(*recomputed)
 	listsMismatch := slices.ContainsFunc(p.Missing, func(m api.Missing) bool { return m.Reason == "value_mismatch" })
+	awaitsCause := slices.ContainsFunc(p.Missing, func(m api.Missing) bool { return m.Open && m.Stream.Step == 0 })
 	switch {
+	case awaitsCause && !isLast: // Only some of the late input had reached headquarters, or been judged.
 	case showsBoth && (a.Standing == api.Withdrawn || listsMismatch):
 	case !same(p.Alert.Value):
 		c.broken(NoMissingCause, subject, "has the value %v, and its last step has %v then", float64(p.Alert.Value), given)
