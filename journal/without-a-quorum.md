@@ -79,6 +79,8 @@ A review took the ledger's alert as given where its samples were missing, but th
 An edge with no leader also shows nothing new from incomplete input in a time that the ledger has judged.
 
 The limit also found that an edge which restarts with no quorum kept its feed waiting for 10 s, in case a leader appeared. It now waits 1.5 s unless it can reach most edges.
+And a task that fetched before its channel's feed had started got only as far as 30 s ago, and was left to wait for a push. With the gateways still off that took 2.5 s, and behind a slow clock 14 s (seed 4004753). A feed now announces where it starts.
+I first took one such case for the frontier's usual wait, and widened the check. That was taken back.
 
 ## Wrong guesses
 

@@ -117,6 +117,7 @@ func (s *Stages) workThrough(ctx context.Context, in *instance, p *pass, span sa
 	p.busy, p.wantedAt = false, sample.Now()
 	if err == nil && (isRecent || short) && len(in.placed.Readers) > 0 {
 		p.live, p.wanted = true, sample.Forever
+		s.catchUp(in, p) // A channel that was short may have come further since.
 	}
 	return err
 }

@@ -26,7 +26,7 @@ const watcherNotices, auditWaits = 4 * second, 5 * second
 func (a *audit) dueAfterFaults(rule *oracle.Rule, alert api.Alert, due sample.Time) sample.Time {
 	at := sample.Time(alert.Time)
 	grace := regrouping + 8*sample.Time(a.sync+a.jitter) // An election, a view and the alert's commit each wait for disks.
-	if rule.AcrossTurbines() || rule.Silent() || a.outlastsItsSource(rule, alert) || a.readsASwitch(rule, alert) {
+	if rule.AcrossTurbines() || rule.Silent() || a.outlastsItsSource(rule, alert) {
 		grace += settling
 	}
 	due += a.clearsCommit(alert)

@@ -256,3 +256,21 @@ func TestShortBlackoutStaysNobodysSilenceAfterAnotherRestart(t *testing.T) {
 	s.add(fault{kind: blackout, at: 10 * second, length: 2500 * milli, farm: 1}, fault{kind: kill, at: 14300 * milli, length: 5 * second, farm: 1, machine: 1})
 	play(t, s, nil, standing(0))
 }
+
+// The gateways are still off, so no channel moves by itself for a while.
+func TestWhatWasKeptIsJudgedAsSoonAsThePowerIsBack(t *testing.T) {
+	s := small(rawLimit, acrossTurbines)
+	s.turbines = 6
+	s.trip(rawLimit, 1, 0, 7*second)
+	s.trip(acrossTurbines, 1, 1, 6*second)
+	s.events = append(s.events, sim.Event{Type: sim.Reboot, Farm: 1, At: 10 * second, For: 20 * second})
+	s.add(fault{kind: stallRule, at: 5 * second, length: 6 * second, farm: 1}, fault{kind: blackout, at: 10 * second, length: 5 * second, farm: 1})
+	play(t, s, nil, func(r *run) {
+		standing(7)(r)
+		for _, a := range r.alerts {
+			if shown := r.feeds.alerts[a.ID].atFarm; shown > r.origin+17500*milli {
+				r.Errorf("%s was shown at %s", r.describe(a), r.when(shown))
+			}
+		}
+	})
+}
