@@ -109,7 +109,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 			v.believedThrough = min(v.believedThrough, f.Time) // The front is not following that episode.
 		}
 	}
-	clears, known := t.clears(farm), t.knownHoles(since)
+	clears, known := t.clears(farm), t.knownHoles(sample.Forever)
 	r.work.Go(func() {
 		v.run = newRun(&t.spec, since, v.believed, clears)
 		v.recall(known)

@@ -280,3 +280,17 @@ func TestASpanThatWasOutOfReachIsJudgedThoughAnotherReviewHasReadIt(t *testing.T
 		f.want(life{confirmed}, life{provisional, confirmed, withdrawn})
 	})
 }
+
+func TestAReviewAfterARestartStillNamesAnOldHole(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.lack(1, series.Hole{Span: f.span(5, 8), Reason: records.SourceDropped}, series.Hole{Span: f.span(60, 70), Reason: records.SourceDropped})
+		f.heatUp(1, 40, 45)
+		f.runUntil(100)
+		f.restart()
+		f.list(1, 39, 41)
+		f.runUntil(105)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) == 0 {
+			f.t.Error("it claims that its input was whole")
+		}
+	})
+}
