@@ -135,6 +135,7 @@ That was the third patch to a roll call that lagged its samples by a tick. Where
 | A review's late input was lost with its one disk, and the end that it had moved stayed moved | The span stays in the waiver's doubts until it is on two disks |
 | At a rule's end every alert counts as stopped, so a review agreed there with a front that went on, and that put a withdrawn alert back | It can't agree from the stop on |
 | A review of a neighbouring span read one that had been out of reach, took it off the list, and stopped before its last effect | Only what a review has gone a warm-up beyond comes off |
+| Old holes were handed on by how far the front had come, and a review was given only those that had ended before it. An alert then claimed whole input | The waiver decides for a successor, and a review gets them all |
 | A task that started at the present never learnt of the holes before its first review, and an edited rule never learnt that one before the edit was filled | Both take them from the review |
 
 ### Alerts whose samples are lost
@@ -155,9 +156,13 @@ It now lasts for the clear time after the loss.
 
 ## Not mended
 
-| Seed | Sort |
+The other seeds that had been left were mended too: see [the reasons](true-reasons.md) and [the field protocols](reading-field-protocols.md). These remain.
+
+| Where | Sort |
 |---|---|
-| 4001893, 4001973, 4002175 | A field gateway's clock is far ahead, its backlog is dated again, and an alert then has another sample's value |
+| Seed 4005637 | A `silent` alert is missed. An edge was frozen for 9 s, and read on waking a request that its gateway had long given up and sent elsewhere. From the trace, that copy counted as heard then, and cut a silence of 13 s to under 10. Not to count a resend as heard would mend it, but a live feed forgets old samples, and can't always tell one |
+| Seed 1000066, in four orders of six | Alerts on a report-on-change sensor's backlog wait for the quorum. Without one, a read of the past drops that sensor's real changes along with its restatements |
+| The fuzz of tasks, 2 of 4,000 stories with lost samples | An alert that was confirmed on whole input is withdrawn, because an earlier one whose samples are lost for good now takes it into its episode |
 
 ## The two engines, measured
 
