@@ -96,7 +96,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	if from.declaresStep(m) {
 		return "", ""
 	}
-	if x := from.keptIn(span, sample.Forever); x != nil {
+	if x := from.keptIn(m, sample.Forever); x != nil {
 		return "promise 10, lost", "a disk that took it survives: " + a.tell(x)
 	}
 	if !slices.Contains(ofTheSource, m.Reason) {
@@ -133,10 +133,13 @@ func unless(isTrue bool, otherwise string) string {
 
 func isZero(budget *int64) bool { return budget != nil && *budget == 0 }
 
-// keptIn returns a sample of a span that the farm had by some time, or nil.
-func (s *sensor) keptIn(span sample.Span, by sample.Time) *reading {
+// keptIn returns a sample of a listed span that the farm had by some time, or nil.
+// One run's gap in its numbers may lie over another run's samples. The record must have those, which checkKept sees to.
+func (s *sensor) keptIn(m api.Missing, by sample.Time) *reading {
+	span := spanOf(m.Span)
 	for _, x := range s.in(span) {
-		if x.within(span) && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
+		isOfAnotherRun := m.Reason == "sequence_gap" && s.overlaps.Meets(instant(x.at))
+		if x.within(span) && !isOfAnotherRun && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
 			return x
 		}
 	}
