@@ -72,11 +72,12 @@ func inOrder(table *route.Table, h *held) bool {
 
 func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
 	var heard hearing
+	stops := k.log.Stops()
 	for stamp, e := range k.log.Since(reported - log.Stamp(state.Pause)) {
 		if stamp > k.openedAt {
 			break
 		}
-		heard.note(&e, stamp)
+		heard.note(&e, stamp, stops)
 		if stamp <= reported {
 			continue
 		}

@@ -132,7 +132,7 @@ func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
 	k.unsafe, k.holding[h.from] = append(k.unsafe, h), true
 	k.repeats.add(h.content, stamp)
 	k.audit.open = append(k.audit.open, h)
-	k.audit.heard.note(e, stamp)
+	k.audit.heard.note(e, stamp, nil)
 	return true
 }
 
