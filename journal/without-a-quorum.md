@@ -55,6 +55,7 @@ The ledger's standstill counts as deaf, less what the logs show was heard. Gatew
 | A blackout of 2 s raised `silent for 1s` on every turbine | A standstill under 4 s was never deaf | It is, if no process has run through it |
 | A missed alert (seed 120045) | Gateways took 0.7 s to go from one lone edge to another. Neither log had that, so every count began again | A remnant under 4 s is dropped if some edge ran through it |
 | Three invented alerts stood, confirmed (120041) | The only edge that had heard the gateways reported so before the others could read its log, and nothing looked again | The ledger notes who has yet to account for a standstill. Until they have, as live edges, a silence in it is provisional. It is then judged again, and so is any read of that time with an edge away |
+| An alert inside a short blackout, or one that moved when an edge returned (4004756) | After a second restart, the edge read its entries from both sides of the dark as unbroken hearing | A stop of the log breaks it |
 | A lone edge showed silences for gateways that had just come to it | Their backlog counts as heard at its arrival | Such a silence waits for a leader |
 
 Two fixes for the third row were dropped on paper. Keeping the whole standstill deaf until every edge has reported would misdate true alerts whenever one edge never returns.
@@ -71,7 +72,7 @@ The log now lists the spans in which it was stopped. A noted stamp in one of tho
 ## The limits in the check
 
 Each start or end of a fault may hold an alert up for 3 s, plus eight syncs. So may the end of a blackout or a stall.
-With two edges away, an alert waits for one of them if it looks back to before they went, or works across turbines or on silence.
+With two edges away, an alert waits for one of them if it looks back to before they went, or works across turbines or on silence. A disk that was lost in the last 15 s counts as away.
 Survivors recall that past only from batch gateways that have had to move, and without acknowledgements that takes over a minute.
 
 Judging that trickle had a cost that no seed showed, since the checks allow a provisional alert that is later withdrawn. On real processes, an episode that had cleared a minute before rang twice more.
@@ -81,6 +82,7 @@ An edge with no leader also shows nothing new from incomplete input in a time th
 The limit also found that an edge which restarts with no quorum kept its feed waiting for 10 s, in case a leader appeared. It now waits 1.5 s unless it can reach most edges.
 And a task that fetched before its channel's feed had started got only as far as 30 s ago, and was left to wait for a push. With the gateways still off that took 2.5 s, and behind a slow clock 14 s (seed 4004753). A feed now announces where it starts.
 I first took one such case for the frontier's usual wait, and widened the check. That was taken back.
+An edge with a full disk went on sending its gateways' samples to a dead primary, though a sound edge was in reach (60203). It now places the work on the others.
 
 ## Wrong guesses
 

@@ -160,7 +160,8 @@ func (e *Edge) withinReach(handingBack bool) map[string]uint64 {
 		}
 	})
 	_, works := usable[e.name]
-	if maps.Equal(usable, live) || !works || len(usable) < 2 && (!long || handingBack) {
+	mayPlace := works || long && len(usable) > 0 // One whose disk fails must still pass on what its gateways send.
+	if maps.Equal(usable, live) || !mayPlace || len(usable) < 2 && (!long || handingBack) {
 		return nil
 	}
 	return usable

@@ -139,8 +139,9 @@ func (r *run) severalAway(farm int) (several sample.Spans) {
 		}
 		lasts := sample.Spans{r.spanOfFault(f)}
 		for _, trouble := range r.lasting(farm, ofOneEdge...) {
-			if f.is(wipe, oldDisk) && lasts.Meets(trouble) { // A lost disk can't be filled again until the others are back.
-				lasts[0].To = trouble.To
+			// A lost disk takes a while to fill again, and can't be until the others are back.
+			if f.is(wipe, oldDisk) && trouble.From < r.spanOfFault(f).To+recovery {
+				lasts[0].To = max(lasts[0].To, trouble.To)
 			}
 		}
 		if r.edges < 3 {

@@ -274,3 +274,15 @@ func TestWhatWasKeptIsJudgedAsSoonAsThePowerIsBack(t *testing.T) {
 		}
 	})
 }
+
+// The gateways stay with the edge whose disk is full, and the view still has the dead one.
+func TestEdgeWithAFullDiskPassesSamplesOnWithoutAQuorum(t *testing.T) {
+	s := small(rawLimit)
+	s.add(fault{kind: pause, at: 2 * second, length: 10 * second, farm: 1, machine: 3}, fault{kind: powerOff, at: 8 * second, length: 30 * second, farm: 1, machine: 2})
+	s.add(fault{kind: fullDisk, at: 10 * second, length: 25 * second, farm: 1, machine: 1})
+	s.trip(rawLimit, 1, 0, 20*second)
+	play(t, s, nil, func(r *run) {
+		standing(3)(r)
+		r.wantShownWithin(second)
+	})
+}
