@@ -18,7 +18,7 @@ const (
 	// longestStall is how late a sample may be, on a sensor whose times are those of its arrivals.
 	longestStall = 2 * sample.Second
 
-	silentWords  = "The sensor sent nothing."
+	silentWords  = "The farm got nothing from this sensor."
 	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
 	restartWords = "The source restarted and began its sequence numbers again."
 )
