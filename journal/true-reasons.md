@@ -49,7 +49,7 @@ The check of earlier revisions then found one that had stood for a millisecond (
 Each revision now has its own.
 
 A clock that stepped back gave one record 15 revisions, most a second apart, since each seemed final (seed 4003032). From the second on, final partial revisions are now 15 s apart.
-That at once broke the same seed in another way: the story ended during the pause. It now waits that out.
+That at once broke the same seed in another way: the story ended during the pause. Waiting a fixed time failed in seed 4005526, so a story now downloads such records until they have both runs.
 
 ## Late pieces queued for their alerts
 
@@ -77,6 +77,7 @@ Two guesses at it were wrong: the window's end, since a neighbour's shorter wind
 Seed 4000049 cut the power 44 ms after a piece had left, and before the log's next sync. The gateways died too. The steps were then sealed without those samples, and the record said `seal_mismatch` for good.
 
 A pull now waits for its own edge's sync, and asks for that at once. Waiting for the second disk as well would put a slow standby on the path of every picture.
+That leaves a primary's disk that is lost, with its gateway, before the copy has left. 22 runs that were aimed at that moment all passed, so it is not known to be reachable.
 The first version also held back closing markers, for the opposite case. That case could not be made to fail, probably because a restarted edge's audit lists its last seconds as late, which has the steps sealed again. So that half was dropped, and its story kept.
 
 The story first passed without the fix. At 10 Hz a batch's one sample is at its very end, so the batch that straddles a piece's end gives the piece nothing.

@@ -61,7 +61,7 @@ func (r *run) describe(a api.Alert) string {
 }
 
 // audit returns what is wrong now. Unless it is the last, it checks only what waiting could
-// put right, and downloads no samples.
+// put right, and downloads few samples.
 func (r *run) audit(last bool) []string {
 	alerts, err := r.groups[0].api.Alerts(r.ctx, client.AlertSearch{})
 	if err != nil {
@@ -73,9 +73,6 @@ func (r *run) audit(last bool) []string {
 	a := r.newAudit()
 	a.checkFeeds()
 	a.checkMachines()
-	if !last {
-		a.awaitRevisions()
-	}
 	if !last && len(a.violations) > 0 {
 		return a.violations
 	}
@@ -96,17 +93,6 @@ func (r *run) audit(last bool) []string {
 	return a.violations
 }
 
-// awaitRevisions keeps a story from ending in the pause after a revision, in which the next may be waiting.
-// Only a download would show that it lacks a second run of samples.
-func (a *audit) awaitRevisions() {
-	const pause = 17 * second
-	for _, alert := range a.listed {
-		if alert.State == api.Partial && alert.Revision > 1 && sample.Now() < sample.Time(alert.Saved)+pause {
-			a.fail("recovery, revising: %s has only just been revised", a.describe(alert))
-		}
-	}
-}
-
 // fetchRecords downloads every record that is partial, revised or of a withdrawn alert, and up to 16 others. Or else it gets only what the partial ones lack.
 func (a *audit) fetchRecords(whole bool) (records []*record) {
 	stride := len(a.listed)/16 + 1
@@ -120,6 +106,8 @@ func (a *audit) fetchRecords(whole bool) (records []*record) {
 			fetch = a.fetchAll
 		case alert.State != api.Partial:
 			continue
+		case a.sent.steppedOver(alert): // Only its samples show whether a revision with the second run is still to come.
+			fetch = a.fetchAll
 		}
 		rec, err := fetch(alert)
 		if err != nil {
