@@ -77,7 +77,14 @@ func (k *Keeper) Local(q log.Query) *Gathered {
 
 // Gather reads the logs of all the edges in reach.
 func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
+	select {
+	case <-k.placed: // Source stages are given their routing just before the keeper is.
+	case <-ctx.Done():
+	}
 	table := k.table.Load()
+	if table == nil {
+		return &Gathered{Away: []string{k.Self}, copies: 1}
+	}
 	edges := table.Edges()
 	replies, errs := make([]readReply, len(edges)), make([]error, len(edges))
 	var calls sync.WaitGroup

@@ -48,6 +48,7 @@ type Keeper struct {
 	table  atomic.Pointer[route.Table]
 	number atomic.Uint64 // Of the last entry that it made.
 	moved  chan struct{}
+	placed chan struct{} // Closed once it has a table.
 	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
 	openedAt log.Stamp
 	lacking  atomic.Bool
@@ -82,7 +83,7 @@ type Keeper struct {
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{
 		Options: opts, log: l, started: sample.Now(),
-		moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
+		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
 	k.unkept, k.repeats = map[int]time.Time{}, repeats{}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
@@ -101,7 +102,9 @@ func New(opts Options, l *log.Log) *Keeper {
 
 // SetTable changes the routing.
 func (k *Keeper) SetTable(t *route.Table) {
-	k.table.Store(t)
+	if k.table.Swap(t) == nil {
+		close(k.placed)
+	}
 	chans.Signal(k.moved)
 }
 

@@ -298,3 +298,17 @@ func TestWhatAnEdgeHeldIsCopiedOnceItHasBeenGoneAWhile(t *testing.T) {
 		f.want(s, 1, "b", "c")
 	})
 }
+
+func TestAReadThatComesBeforeTheRoutingWaitsForIt(t *testing.T) {
+	story(t, func(f *farm) {
+		disk := f.powerOff("a")
+		f.machines["a"] = edgetest.NewMachine(f.t, f.world, "a", disk)
+		f.machines["a"].Start(f.t, edges)
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, func() { f.route("a") })
+		query := log.Query{Turbine: 1, Kinds: sample.KindsOf(edgetest.NacelleTemp), Span: sample.Span{To: sample.Forever}}
+		if had := f.machines["a"].Keeper.Gather(f.t.Context(), query); had.Blind() {
+			t.Errorf("it could not ask %v", had.Away)
+		}
+	})
+}
