@@ -139,27 +139,38 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 
 // allEnded reports whether each alert is settled, and complete or partial with nothing more to come.
 func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
-	partial := map[string]bool{}
+	partial := map[string]string{} // One alert of each snapshot.
 	for _, a := range alerts {
 		if a.AtHQ.IsZero() || a.Standing == api.Provisional || a.State != api.Complete && a.State != api.Partial {
 			return false
 		}
 		if a.State == api.Partial {
-			partial[a.Snapshot] = true
+			partial[a.Snapshot] = a.ID
 		}
 	}
 	// Data that only a machine which is gone for good could have had stays open for ever.
 	if slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool { return f.For == 0 }) {
 		return true
 	}
-	for id := range partial {
-		snapshot, err := r.HQ.Snapshot(ctx, id)
-		if err != nil || slices.ContainsFunc(snapshot.Missing, func(m api.Missing) bool { return m.Open && !r.neverComes(m) }) {
+	for snapshot, alert := range partial {
+		if !r.awaitsNothing(ctx, snapshot, alert) {
 			_ = sleepUntil(ctx, time.Now().Add(3*time.Second)) // A storm's status is costly, so it is asked for less often.
 			return false
 		}
 	}
 	return true
+}
+
+// awaitsNothing reports whether a snapshot has all that can come, and one of its alerts' records does too.
+// That follows the snapshot by the pause between two revisions.
+func (r *Run) awaitsNothing(ctx context.Context, snapshotID, alertID string) bool {
+	mayCome := func(m api.Missing) bool { return m.Open && !r.neverComes(m) }
+	snapshot, err := r.HQ.Snapshot(ctx, snapshotID)
+	if err != nil || slices.ContainsFunc(snapshot.Missing, mayCome) {
+		return false
+	}
+	picture, err := r.HQ.Picture(ctx, alertID, 0)
+	return err == nil && !slices.ContainsFunc(picture.Missing, func(m api.Missing) bool { return m.Reason == "not_arrived" })
 }
 
 // neverComes reports whether a missing span waits for a source that the story has switched off.
