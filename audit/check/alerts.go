@@ -87,6 +87,7 @@ func (j *judge) match(rule record.Rule, key api.Key, e episode, alerts []*alert)
 	isRight := a.time() == e.time && isClose(float64(a.Value), e.value) && a.Severity == rule.Severity
 	if isRight {
 		j.checkDelay(rule, a)
+		j.checkClearsMeanwhile(rule, a, e)
 	} else {
 		j.blame(8, "wrong", a, "it is %q with the value %v, and should be %q with %v at %s%s",
 			a.Severity, a.Value, rule.Severity, e.value, j.clock(e.time), j.trigger(key.Turbine, e.time))

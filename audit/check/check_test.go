@@ -80,6 +80,25 @@ func (f farm) suffer(fault record.Fault, from, to int) {
 	f.Faults = append(f.Faults, fault)
 }
 
+// listForAWhile gives the silence's record a first revision with an open gap.
+func (f farm) listForAWhile(reason string) {
+	first := *f.download("silent")
+	first.Picture.Missing = slices.Clone(first.Picture.Missing)
+	first.Picture.Missing[0].Reason, first.Picture.Missing[0].Open = reason, true
+	f.download("silent").Revision = 2
+	f.changeListed("silent", func(a *record.Alert) { a.Revision = 2 })
+	f.Downloads = append(f.Downloads, &first)
+}
+
+// withdrawWith adds a withdrawn alert of the oil's limit, whose record has the usual value of 60 at its time.
+func (f farm) withdrawWith(recomputed *api.Float) {
+	f.invent(600)
+	f.change("extra", withdraw("Late input."))
+	d := download(f.Rules[0], f.Lists[0].Alerts[len(f.Lists[0].Alerts)-1], 600)
+	d.Picture.Provenance.RecomputedValue = recomputed
+	f.Downloads = append(f.Downloads, d)
+}
+
 var plants = []plant{
 	{"an id changes", "1 two-ids", func(f farm) { f.sightings("limit")[0].Alert.Snapshot = "other" }},
 	{"an id changes in the crash", "1 two-ids", func(f farm) { f.AfterCrash[0].Alerts[0].Snapshot = "other" }},
@@ -110,6 +129,19 @@ var plants = []plant{
 		f.list("limit", 200, 210, "source_silent")
 	}},
 	{"a silence is called a loss", "4 false-reason", func(f farm) { f.download("silent").Picture.Missing[0].Reason = "copies_lost" }},
+	{"disks are blamed for a while", "4 false-reason", func(f farm) { f.listForAWhile("copies_lost") }},
+	{"edges are blamed while one is away", "4 false-reason", func(f farm) {
+		f.listForAWhile("edges_away")
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 520, 900)
+	}},
+	{"edges are blamed while two are away", "", func(f farm) {
+		f.listForAWhile("edges_away")
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2)}, 520, 900)
+	}},
+	{"edges are blamed after their return", "4 false-reason", func(f farm) {
+		f.download("silent").Picture.Missing[0].Reason, f.download("silent").Picture.Missing[0].Open = "edges_away", true
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2)}, 520, 900)
+	}},
 	{"a gap has no words", "4 no-reason", func(f farm) { f.download("silent").Picture.Missing[0].Detail = "" }},
 	{"a gap is too wide", "4 listed-but-present, 4 source-blamed", func(f farm) { f.download("silent").Picture.Missing[0].Through++ }},
 	{"a gap holds no sample", "4 needless-partial", func(f farm) { f.list("limit", 200, 200, "source_silent") }},
@@ -121,7 +153,10 @@ var plants = []plant{
 	{"a mean is off", "5 not-recomputable", func(f farm) { f.download("mean").Streams[2].Samples[9].Value += 0.001 }},
 	{"a look-back is left out", "5 cause-absent", func(f farm) { f.drop("mean", 0, 150) }},
 	{"a record disagrees with its alert", "5 trigger-differs", func(f farm) { f.download("mean").Picture.Alert.Value = 98 }},
+	{"a withdrawn alert's record shows one value", "5 trigger-differs", func(f farm) { f.withdrawWith(nil) }},
+	{"a withdrawn alert's record shows both", "", func(f farm) { f.withdrawWith(new(api.Float(60))) }},
 
+	{"the farm's numbers pass for the source's", "6 whose-numbers", func(f farm) { f.download("silent").Picture.Numbered = nil }},
 	{"a value changes", "6 changed-value", func(f farm) { f.download("limit").Streams[0].Samples[99].Value += 1e-12 }},
 	{"a quality changes", "6 changed-value", func(f farm) { f.download("limit").Streams[0].Samples[99].Quality = record.Bad }},
 	{"a sample is made up", "6 not-sent", func(f farm) { f.download("limit").Streams[0].Samples[0].Source++ }},
@@ -149,6 +184,18 @@ var plants = []plant{
 	{"an alert waits for a dead edge's return", "7 late-at-farm", func(f farm) {
 		f.delay("limit", 50)
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 399, 450)
+	}},
+	{"an alert waits for three dead edges' return", "7 late-at-farm", func(f farm) {
+		f.delay("limit", 50)
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3)}, 350, 450)
+	}},
+	{"an alert looks back to before three edges died", "", func(f farm) {
+		f.delay("hold", 50)
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3)}, 450, 500)
+	}},
+	{"an alert is late before an edge dies", "7 late-at-farm", func(f farm) {
+		f.delay("limit", 50)
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 440, 480)
 	}},
 	{"an alert is slow to cross", "7 late-at-hq", func(f farm) {
 		f.delay("limit", 10)
@@ -215,7 +262,14 @@ var plants = []plant{
 	{"a record is complete with no markers", "11 complete-without-markers", func(f farm) {
 		f.suffer(record.Fault{Type: record.NoMarkers, Machines: edges(1), Turbine: 1, Component: "gearbox"}, 390, 900)
 	}},
+	{"a complete record's markers stop short", "11 not-enclosed", func(f farm) { f.download("limit").Picture.Provenance.Channels[0].Markers[0].Through-- }},
 
+	{"an alert clears only with the quorum", "12 active-while-away", func(f farm) {
+		for i := range 3 {
+			f.sightings("limit")[i].Alert.Active = true
+		}
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3)}, 300, 700)
+	}},
 	{"a feed is behind, and doesn't say so", "12 false-all-clear", func(f farm) { f.sightings("limit")[2].At = at(950) }},
 	{"a feed is behind, and says so", "", func(f farm) {
 		f.sightings("limit")[2].At = at(950)

@@ -3,7 +3,9 @@ package check
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/audit/record"
+	"github.com/windsnap/windsnap/audit/story"
 )
 
 // Promise 7 allows a second. The rest are from docs/promises.md, "What each fault costs".
@@ -12,13 +14,18 @@ const (
 
 	linkDelay      = 300 * record.Millisecond
 	afterOneEdge   = 2 * record.Second
-	afterSeveral   = 16 * record.Second
+	afterSeveral   = 3 * record.Second
+	afterSettling  = 2500 * record.Millisecond
 	afterReplay    = 11 * record.Second
 	afterUplink    = 11300 * record.Millisecond
 	waitForLaggard = 2 * record.Second
 )
 
 func isOfEdges(f record.Fault) bool { return len(f.Machines) > 0 && !record.IsHQ(f.Machines[0]) }
+
+func isOutage(f record.Fault) bool {
+	return slices.Contains([]string{record.Kill, record.Wipe, record.Pause, record.CutOff}, f.Type)
+}
 
 // checkDelay checks how soon the farm, and then headquarters, showed an alert (promise 7).
 func (j *judge) checkDelay(rule record.Rule, a *alert) {
@@ -28,7 +35,7 @@ func (j *judge) checkDelay(rule record.Rule, a *alert) {
 		return
 	}
 	sent := j.inputSent(rule, a)
-	due := j.extend(sent, farm.At, func(f record.Fault) record.Time { return farmResumes(f, a) })
+	due := j.extend(sent, farm.At, func(f record.Fault) record.Time { return j.farmResumes(f, a, sent) })
 	if rule.Group == record.ByFarm {
 		due += waitForLaggard
 	}
@@ -51,8 +58,13 @@ func (j *judge) inputSent(rule record.Rule, a *alert) record.Time {
 	if rule.Window != 0 {
 		through += record.Tick
 	}
+	return j.lastSent(rule, a.Key, through)
+}
+
+// lastSent is when a key's messages up to a time had all been sent for the last time.
+func (j *judge) lastSent(rule record.Rule, key api.Key, through record.Time) record.Time {
 	var sent record.Time
-	for _, stream := range j.members(rule, a.Key) {
+	for _, stream := range j.members(rule, key) {
 		for _, m := range j.gateways[stream.Turbine].Messages {
 			if m.Time <= through && len(m.Sends) > 0 {
 				sent = max(sent, m.Sends[len(m.Sends)-1].At)
@@ -62,10 +74,10 @@ func (j *judge) inputSent(rule record.Rule, a *alert) record.Time {
 	return sent
 }
 
-// extend moves a due time past each fault that began before the alert was shown.
+// extend moves a due time past each fault that began before the alert was shown, and before it was already late.
 func (j *judge) extend(due, shown record.Time, resumes func(record.Fault) record.Time) record.Time {
 	for _, f := range j.Faults {
-		if f.From < shown {
+		if f.From < min(shown, due+allowed) {
 			due = max(due, resumes(f))
 		}
 	}
@@ -74,7 +86,7 @@ func (j *judge) extend(due, shown record.Time, resumes func(record.Fault) record
 
 // farmResumes is when a fault stops delaying an alert at the farm. Those of headquarters, the
 // link, disks and markers never do.
-func farmResumes(f record.Fault, a *alert) record.Time {
+func (j *judge) farmResumes(f record.Fault, a *alert, sent record.Time) record.Time {
 	isOwnGateway := f.Turbine == a.Turbine || a.Turbine == 0
 	switch {
 	case f.Type == record.GatewayCut && isOwnGateway:
@@ -86,17 +98,45 @@ func farmResumes(f record.Fault, a *alert) record.Time {
 	case len(f.Machines) == 1:
 		return f.From + afterOneEdge
 	}
-	return f.To + afterSeveral
+	rule := j.rules[a.Rule]
+	mayWaitForASource := rule.Group == record.ByFarm || rule.Gate != "" || j.kinds[rule.Reads].OnChange
+	looksBack := a.time()-rule.Window-rule.Hold-record.Second < f.From
+	meetsTheReturn := max(sent, f.From+afterSeveral)+allowed > f.To
+	switch {
+	case mayWaitForASource:
+		return f.To + afterSeveral + afterSettling
+	case looksBack || meetsTheReturn || len(f.Machines) == story.Edges:
+		return f.To + afterSeveral
+	}
+	return f.From + afterSeveral
+}
+
+// checkClearsMeanwhile wants a plain limit's alert shown cleared while edges are still away, if
+// its whole episode lay well inside their absence. A farm needs no quorum for that (promise 12).
+func (j *judge) checkClearsMeanwhile(rule record.Rule, a *alert, e episode) {
+	const margin = 5 * record.Second
+	isPlainLimit := rule.Window == 0 && rule.Gate == "" && !j.kinds[rule.Reads].OnChange
+	cleared, wasCleared := a.first(func(s record.Sighting) bool { return !s.Alert.Active })
+	if !isPlainLimit || e.end == 0 || !wasCleared {
+		return
+	}
+	due := max(e.end, j.lastSent(rule, a.Key, e.end)) + margin
+	for _, f := range j.Faults {
+		leavesAnEdge := isOfEdges(f) && isOutage(f) && len(f.Machines) < story.Edges
+		isInside := f.From+margin < e.time-rule.Hold && due < f.To
+		if leavesAnEdge && isInside && cleared.At > f.To {
+			j.blame(12, "active-while-away", a, "its episode ended at %s, and it was shown as active until %s, after edges returned at %s",
+				j.clock(e.end), j.clock(cleared.At), j.clock(f.To))
+		}
+	}
 }
 
 // uplinkResumes is when a fault stops delaying alerts on their way to headquarters.
 func uplinkResumes(f record.Fault) record.Time {
-	outages := []string{record.Kill, record.Wipe, record.Pause, record.CutOff}
-	isOutage := slices.Contains(outages, f.Type)
 	switch {
-	case isOutage && len(f.Machines) == 1:
+	case isOutage(f) && len(f.Machines) == 1:
 		return f.From + afterUplink
-	case isOutage || f.Type == record.LinkDown || f.Type == record.Starve:
+	case isOutage(f) || f.Type == record.LinkDown || f.Type == record.Starve:
 		return f.To + afterUplink
 	}
 	return 0

@@ -96,18 +96,24 @@ func (n numbered) has(want api.Range) bool {
 	})
 }
 
-// checkTrigger wants a complete record to show the alert's value at the alert's time (promise 5).
+// checkTrigger wants a complete record to show the alert's value at the alert's time. That of a
+// withdrawn alert may have another value there, and must then say which (promise 5).
 func (j *judge) checkTrigger(r *revision) {
 	shown := r.Picture.Alert
-	if !r.isComplete() || !r.alert.stands() || j.rules[r.alert.Rule].Silent != 0 {
+	if !r.isComplete() || j.rules[r.alert.Rule].Silent != 0 {
 		return
+	}
+	want := shown.Value
+	if recomputed := r.Picture.Provenance.RecomputedValue; recomputed != nil && !r.alert.stands() {
+		want = *recomputed
 	}
 	output := j.output(r.alert)
 	i := slices.IndexFunc(r.streams[output], func(s record.Sample) bool { return s.Time() == record.Time(shown.Time) })
 	switch {
+	case !r.alert.stands() && (i < 0 || r.streams[output][i].Quality != 0):
 	case i < 0:
 		j.fault(5, "trigger-differs", r, "%s has no sample at the alert's time", j.streamName(output))
-	case !isClose(float64(r.streams[output][i].Value), float64(shown.Value)):
-		j.fault(5, "trigger-differs", r, "the alert's value is %v, and %s has %v", shown.Value, j.streamName(output), r.streams[output][i].Value)
+	case !isClose(float64(r.streams[output][i].Value), float64(want)):
+		j.fault(5, "trigger-differs", r, "it shows the value %v, and %s has %v", want, j.streamName(output), r.streams[output][i].Value)
 	}
 }

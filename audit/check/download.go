@@ -81,7 +81,7 @@ func (j *judge) dueStreams(a *alert) []api.Stream {
 	return streams
 }
 
-// checkDownloads checks every revision of every record (promises 4, 5 and 6).
+// checkDownloads checks every revision of every record (promises 4, 5, 6 and 11).
 func (j *judge) checkDownloads() {
 	for _, a := range j.alerts {
 		for _, r := range a.revisions() {
@@ -91,11 +91,13 @@ func (j *judge) checkDownloads() {
 				j.checkNumbers(r, s)
 				if s.Name.Step == 0 {
 					j.checkValues(r, s)
+					j.checkWhoseNumbers(r, s.Name)
 				}
 			}
 			j.checkMissing(r)
 			j.checkDerived(r)
 			j.checkTrigger(r)
+			j.checkEnclosed(r)
 		}
 	}
 }

@@ -158,7 +158,9 @@ func download(rule record.Rule, a record.Alert, tick int) *record.Download {
 		for sensor := 1; sensor <= kind(s.kind).Count; sensor++ {
 			d.Streams = append(d.Streams, record.Stream{Name: stream(s.turbine, s.kind, sensor), Samples: s.samples(tick-351, tick+300)})
 		}
+		p.Provenance.Channels = append(p.Provenance.Channels, api.Channel{Turbine: s.turbine, Kind: kind(s.kind).ID, Markers: []api.Markers{{Span: p.Window}}})
 		if s.turbine == 2 {
+			p.Numbered = append(p.Numbered, api.TurbineKinds{Turbine: 2, Kinds: []int{kind(s.kind).ID}})
 			p.Alert.State = api.Partial
 			p.Missing = append(p.Missing, missing(stream(2, s.kind, 1), silentFrom, silentTo, "source_silent"))
 		}

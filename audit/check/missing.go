@@ -6,11 +6,15 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/audit/record"
+	"github.com/windsnap/windsnap/audit/story"
 )
 
 // sourceReasons say that the samples never reached an edge. In these stories, no other
 // reason can be true for good.
 var sourceReasons = []string{"source_silent", "source_dropped", "source_restarted", "sequence_gap"}
+
+// lossReasons say that the farm has lost samples. In these stories, that is never true.
+var lossReasons = []string{"copies_lost", "hold_full", "outbox_full", "disk_failed", "history_expired"}
 
 // checkMissing wants a record to list exactly what it lacks, with true reasons (promise 4).
 func (j *judge) checkMissing(r *revision) {
@@ -87,8 +91,7 @@ func (j *judge) dueSamples(r *revision, stream api.Stream) []*sentSample {
 	return within(sent, after, r.through)
 }
 
-// checkEntry checks one span that a record lists. An open one in an earlier revision is only
-// what the farm knew so far, so its reason is judged in the last.
+// checkEntry checks one span that a record lists.
 func (j *judge) checkEntry(r *revision, m *api.Missing) {
 	after, through := record.Time(m.After), record.Time(m.Through)
 	if m.Detail == "" {
@@ -101,6 +104,7 @@ func (j *judge) checkEntry(r *revision, m *api.Missing) {
 		}
 	}
 	if m.Open && !r.isLast {
+		j.checkOpenReason(r, m)
 		return
 	}
 	sent := within(j.sentOn(m.Stream), after, through)
@@ -115,6 +119,24 @@ func (j *judge) checkEntry(r *revision, m *api.Missing) {
 		j.fault(4, "source-blamed", r, "it lists %s, but %s", j.entry(m), j.journey(sent[taken].message))
 	case r.isLast && !j.sourceHadHole(m.Stream.Turbine, after, through):
 		j.fault(4, "needless-partial", r, "it lists %s, and the source sent all that was due then", j.entry(m))
+	}
+}
+
+// checkOpenReason checks a span that a later revision may fill. Its reason is only what the farm
+// knew so far, but must not speak of a fault that had not happened.
+func (j *judge) checkOpenReason(r *revision, m *api.Missing) {
+	var mostAway int
+	for _, f := range j.Faults {
+		isMeanwhile := f.From < record.Time(r.Picture.Alert.Saved) && (f.To == 0 || record.Time(m.After) < f.To+afterSeveral)
+		if isMeanwhile && isOfEdges(f) && (isOutage(f) || f.Type == record.Starve) {
+			mostAway = max(mostAway, len(f.Machines))
+		}
+	}
+	switch {
+	case slices.Contains(lossReasons, m.Reason):
+		j.fault(4, "false-reason", r, "it lists %s, though a copy survived and no budget ran out", j.entry(m))
+	case m.Reason == "edges_away" && mostAway < 2, m.Reason == "no_quorum" && 2*mostAway < story.Edges:
+		j.fault(4, "false-reason", r, "it lists %s, and at most %d edges had been away at once", j.entry(m), mostAway)
 	}
 }
 

@@ -85,7 +85,7 @@ func (j *judge) pastBlackouts(from, count record.Time) record.Time {
 	for _, f := range j.Faults {
 		isBlackout := f.Type == record.Kill && len(f.Machines) == story.Edges
 		if isBlackout && f.From <= from+count+2*record.Tick {
-			from = max(from, j.upAgain(f)+afterOneEdge)
+			from = max(from, j.upAgain(f))
 		}
 	}
 	return from
@@ -93,7 +93,7 @@ func (j *judge) pastBlackouts(from, count record.Time) record.Time {
 
 // upAgain is when a farm first acknowledged anything after a blackout. Until then it was still starting.
 func (j *judge) upAgain(blackout record.Fault) record.Time {
-	first := blackout.To + afterSeveral
+	first := j.End
 	for _, g := range j.Gateways {
 		for _, m := range g.Messages {
 			if m.Taken >= blackout.To {
