@@ -69,7 +69,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "edges_away":
 		return m.Open && (c.twoDown(farm, stopsMachine).Meets(sofar) || c.awayAfterWipe(farm, span, sofar)) && onItsWay
 	case "copies_lost":
-		return !m.Open && (bothCopiesLost || c.diedWithTheFarm(g, m))
+		return !m.Open && bothCopiesLost
 	case "hold_full", "history_expired":
 		return c.rec.Story.HoldMB != nil && slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
 			// The samples must have left memory while the alert or its cut was held up.
@@ -92,12 +92,6 @@ func (c *checker) awayAfterWipe(farm int, span, sofar sample.Span) bool {
 		isOther := func(f record.Fault) bool { return stopsMachine(f) && !slices.Equal(f.Nodes, wipe.Nodes) }
 		return wipe.Type == story.Wipe && wipe.Farm == farm && span.From < since.From && c.struck(farm, since, isOther)
 	})
-}
-
-// diedWithTheFarm reports whether some samples were on their way, or not yet taken, when a blackout stopped their gateway too.
-func (c *checker) diedWithTheFarm(g group, m *api.Missing) bool {
-	lost, span := c.undelivered(g), spanOf(m.Span)
-	return lost.Meets(span) && c.explains(lost.Union(c.scripted(g, sim.Reboot, sim.Death)), m.Stream, m.Count, span)
 }
 
 // silences returns the times for which a source sent no batch: for good, or else perhaps only so far.
