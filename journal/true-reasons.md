@@ -59,6 +59,9 @@ A storm would have had all its rows written for every piece.
 
 Skipping rows that are open already is wrong: a record that closes the row may be on its way, made without the piece. So a connection's pieces now share rounds, and a round rests as long as it took, which leaves the judge its turn.
 
+A track also sorted all its stretches again for each piece that it added. Doing that once, before the check, took `BenchmarkManySmallPieces` (3,000 pieces) from 129 to 33 ms, in one run each on a busy machine.
+The judge still decodes all of a group's pieces again whenever one overlaps another.
+
 ## A sample one nanosecond outside its late span
 
 The audit listed a stray entry by its own span. If its last sample shares a time with another, it is served 1 ns later, and so outside that span.

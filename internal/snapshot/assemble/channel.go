@@ -132,9 +132,10 @@ func positionsOf(pieces []*Summary, kind sample.KindID) []Position {
 	var lanes lanes
 	for _, piece := range pieces {
 		for _, l := range piece.Lanes {
-			lanes.add(l, func(list []stretch) []stretch { return list })
+			lanes.add(l)
 		}
 	}
+	lanes.join(func(list []stretch) []stretch { return list })
 	var all []Position
 	for _, l := range lanes {
 		for _, life := range byIncarnation(l.Stretches) {

@@ -30,6 +30,7 @@ const RestateWithin = 2 * plan.Stale
 // check finds every flaw within the track's filled spans.
 func (t *Track) check(place Place, want shape) {
 	t.checked, t.flaws = want, nil
+	t.lanes.join(joinNumbered)
 	t.lanes.split(want.sensors)
 	for sensor := range t.lost {
 		if 0 <= sensor && sensor < want.sensors {

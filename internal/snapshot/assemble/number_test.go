@@ -236,3 +236,17 @@ func TestAnOffsetNamesItsSensors(t *testing.T) {
 		t.Errorf("clocks %+v, missing %q", c, describe(p.Missing))
 	}
 }
+
+// BenchmarkManySmallPieces checks a window that came as a backlog, one sample to a piece.
+func BenchmarkManySmallPieces(b *testing.B) {
+	l := newLone(b, false)
+	s := store{}
+	for from := l.Window.From; from < l.Window.To; from += 20 * ms {
+		span := sample.Span{From: from, To: min(from+20*ms, l.Window.To)}
+		run := sample.Run{Kind: l.place.Kind, Sensors: 6, Count: 1, Incarnation: sample.Unnumbered, Start: span.To, Values: make([]byte, 6*4)}
+		s.add(l.place, snapshottest.Piece(l.place.Group, span, run))
+	}
+	for b.Loop() {
+		l.save(s)
+	}
+}

@@ -82,11 +82,19 @@ func (list *lanes) split(sensor int) int {
 	return i
 }
 
-// add gives a lane's stretches to all that it covers, and joins each incarnation's.
-func (list *lanes) add(l lane, join func([]stretch) []stretch) {
+// add gives a lane's stretches to all that it covers. They are out of order until join is called.
+func (list *lanes) add(l lane) {
 	for i, end := list.split(l.First), list.split(l.First+l.Sensors); i < end; i++ {
 		own := &(*list)[i]
-		own.Stretches = joinEach(append(own.Stretches, l.Stretches...), join)
+		own.Stretches = append(own.Stretches, l.Stretches...)
+	}
+}
+
+// join sorts each lane's stretches, and joins each incarnation's.
+func (list *lanes) join(how func([]stretch) []stretch) {
+	for i := range *list {
+		own := &(*list)[i]
+		own.Stretches = joinEach(own.Stretches, how)
 	}
 }
 

@@ -128,7 +128,7 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 		}
 	}
 	for _, l := range s.Lanes {
-		t.lanes.add(l, joinNumbered)
+		t.lanes.add(l)
 	}
 }
 
