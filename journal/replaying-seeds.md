@@ -76,6 +76,9 @@ With all of these, the 18 seeds take 4.4 s where they took 7.2, and 429 MB where
 The checks are 6% of what is left, the gateways about 7%, the collector 4% and the kernel 11%. The rest is the product's work, and none of its functions has 2% to itself.
 Fewer sensors or shorter stories would be cheaper, and would play less.
 
+In the running sweep, the mean of new seeds went from 5.9 s and 1,314 MB (534 seeds) to 3.5 s and 404 MB (533). The product changed meanwhile too, so not all of that is from here.
+The 84 seeds that once failed take 443 s of processor time, and the largest 1.1 GB. Afterwards, 50 new seeds each gave the same trace twice.
+
 ## The race detector
 
 Replay hides data races, since goroutines switch only where they wait. So CI also runs `-race` on the ordinary runtime. On four busy cores `web` took 226 s under it, `hq` 93 s, `satlink` 64 s, and no other package over 35 s.
