@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-var seeds = flag.Uint64("seeds", 48, "how many stories of chance to play")
+var seeds = flag.Uint64("seeds", 112, "how many stories of chance to play")
 
 var rulesOfChance = []string{
 	hot, average, hot + " for 8s", hot + " | clear manually", hot + " 2 times in 40s",
@@ -40,8 +40,8 @@ type chance struct {
 	*farm
 	*rand.Rand
 	rule string
-	// unforeseen says that samples have come whose absence nothing had shown.
-	unforeseen bool
+	// unforeseen is, by turbine, the earliest sample that has come though nothing had shown its absence. Zero stands for the farm.
+	unforeseen [3]sample.Time
 }
 
 // playByChance plays each seed with some of the mishaps that a function offers.
@@ -52,6 +52,7 @@ func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), che
 			rule := rulesOfChance[seed%uint64(len(rulesOfChance))]
 			storyOn(t, []string{"a", "b"}, rule, func(f *farm) {
 				c := &chance{farm: f, Rand: rand.New(rand.NewPCG(seed, 1)), rule: rule}
+				c.unforeseen = [3]sample.Time{sample.Forever, sample.Forever, sample.Forever}
 				c.play(offer(c))
 				check(c)
 			})
@@ -129,12 +130,13 @@ func TestWhateverIsLostEachAlertIsDecidedAndEnds(t *testing.T) {
 	})
 }
 
-// wantNoneWithdrawnWithoutCause checks that a confirmed alert was withdrawn only if it had named missing input.
+// wantNoneWithdrawnWithoutCause checks that a confirmed alert was withdrawn only if it had named missing input,
+// or an earlier sample of its own turbines came unforeseen.
 func (c *chance) wantNoneWithdrawnWithoutCause() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, alert := range c.betrayed {
-		if !c.unforeseen {
+		if alert.Time < c.unforeseen[alert.Key.Turbine] {
 			c.t.Errorf("the alert at %v s was confirmed with nothing missing, and then withdrawn", (alert.Time - c.t0).Seconds())
 		}
 	}

@@ -92,7 +92,9 @@ func (c *chance) sendLateFault(now sample.Time) {
 	turbine, from := c.turbine(), max(0, now-c.upTo(80))
 	c.heatUp(turbine, from, from+1)
 	c.report(turbine, c.span(from, from+1))
-	c.unforeseen = true
+	for _, key := range []int{0, turbine} {
+		c.unforeseen[key] = min(c.unforeseen[key], c.at(from))
+	}
 	c.note("turbine %d turns out to have been hot at %d s", turbine, from)
 }
 
