@@ -161,6 +161,7 @@ The other seeds that had been left were mended too: see [the reasons](true-reaso
 | Where | Sort |
 |---|---|
 | Seed 4005637 | A `silent` alert is missed. An edge was frozen for 9 s, and read on waking a request that its gateway had long given up and sent elsewhere. That copy counted as heard then, and cut a silence of 13 s to under 10. Not to count a resend as heard would mend it, but a live feed forgets old samples, and can't always tell one |
+| Seed 4006477 | Three `silent` alerts are missed while every gateway is cut off and all edges are starved. Not diagnosed. With no quorum and no gateway heard, the farm may have counted itself as down |
 | Seed 4005983 | A `silent` alert is 1 s over its limit when one edge is paused for 2 s. Probably because frontiers wait 2.5 s when the edge goes, and again when it returns |
 | Seed 1000066, in four orders of six | Alerts on a report-on-change sensor's backlog wait for the quorum. Without one, a read of the past drops that sensor's real changes along with its restatements |
 | The fuzz of tasks, 2 of 4,000 stories with lost samples | An alert that was confirmed on whole input is withdrawn, because an earlier one whose samples are lost for good now takes it into its episode |
