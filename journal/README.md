@@ -80,5 +80,6 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
 | [baseline](baseline.md) | What are the figures compared with? |
 | [scale](scale.md) | What happened on a fleet of real machines? |
+| [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
