@@ -23,6 +23,7 @@ So run 6's storm at 5 to 6 s fits the lone edge's wait, and its lone alerts at 3
 No design can help those gateways: an answer would break promise 10, and a refusal brings the same message again. A lone edge's health now names their turbines.
 
 The wait is now 2 s. By then the Go client has left an edge that is only cut off from a sound farm, so that edge has little to raise wrongly.
+An alert in the fault's first moments still took 3.7 s (seed 4006243). A leader that was left alone went on believing itself one for 1 s, a stand-in's next review waited for the full second, and its notice gave 500 ms to a ledger that it could not reach. All three are gone.
 
 **The Go client was heard only for a while.** It doesn't wait, but the edge kept every unacknowledged batch, logged it again every 40 s or so, and closed the connection at 64 MiB.
 The client then began again from its last acknowledgement, reached 64 MiB, and never sent a live sample again. At 100 kB/s that is 11 minutes into an outage. It was found by reading, since no story is that long.

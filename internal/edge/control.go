@@ -118,10 +118,12 @@ func (e *Edge) runControl(ctx context.Context) {
 // leader, if this edge and it hear each other.
 func (e *Edge) checkStanding() (leader string) {
 	leader, stalled, statuses := e.ledger.Leader(), e.stalled(), e.mesh.Statuses()
-	if _, reachable := statuses[leader]; !reachable {
+	_, reachesLeader := statuses[leader]
+	reachesMost := 2*len(statuses) > len(e.ledger.Members())
+	if !reachesLeader || leader == e.name && len(statuses) == 1 && !reachesMost { // The ledger takes longer to find itself alone.
 		leader = ""
 	}
-	sound := e.ledger.Ready() && !stalled && 2*len(statuses) > len(e.ledger.Members())
+	sound := e.ledger.Ready() && !stalled && reachesMost
 	// In an election, it is as good a home for gateways as any that hears no more than it does.
 	// One that goes on is no election: the farm may have gone on with members that it doesn't know.
 	if leader != "" {

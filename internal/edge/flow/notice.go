@@ -13,7 +13,8 @@ import (
 )
 
 // showAfter is how long an alert, or its end, waits for the ledger before it is announced anyway.
-const showAfter = 500 * sample.Millisecond
+// An edge that is alone has no ledger to wait for.
+const showAfter, showAloneAfter = 500 * sample.Millisecond, 100 * sample.Millisecond
 
 // news is the tasks whose alerts have lately changed, oldest first.
 type news struct {
@@ -39,16 +40,16 @@ func (n *news) add(t *task) {
 }
 
 // due takes the changes that have waited long enough, and returns when the next will have.
-func (n *news) due(now sample.Time) (due []change, next sample.Time) {
+func (n *news) due(now, wait sample.Time) (due []change, next sample.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	count := slices.IndexFunc(n.list, func(c change) bool { return c.at+showAfter > now })
+	count := slices.IndexFunc(n.list, func(c change) bool { return c.at+wait > now })
 	if count < 0 {
 		due, n.list = n.list, nil
 		return due, 0
 	}
 	due, n.list = n.list[:count], n.list[count:]
-	return due, n.list[0].at + showAfter
+	return due, n.list[0].at + wait
 }
 
 // runNotices announces what the ledger has not committed in time.
@@ -61,8 +62,12 @@ func (r *Runner) runNotices() {
 		case <-r.news.wake:
 		}
 		for {
-			due, next := r.news.due(sample.Now())
-			if notices := r.uncommitted(due); len(notices) > 0 {
+			wait := showAfter
+			if table := r.placed.Load().table; table != nil && table.Alone {
+				wait = showAloneAfter
+			}
+			due, next := r.news.due(sample.Now(), wait)
+			if notices := r.uncommitted(due, wait); len(notices) > 0 {
 				r.farm.Show(notices)
 			}
 			if next == 0 || !chans.Sleep(r.ctx, time.Duration(max(next-sample.Now(), together))) {
@@ -72,7 +77,7 @@ func (r *Runner) runNotices() {
 	}
 }
 
-func (r *Runner) uncommitted(due []change) (notices []state.Notice) {
+func (r *Runner) uncommitted(due []change, wait sample.Time) (notices []state.Notice) {
 	looked, led := map[*task]bool{}, r.farm.Led()
 	for _, c := range due {
 		if looked[c.task] {
@@ -80,7 +85,7 @@ func (r *Runner) uncommitted(due []change) (notices []state.Notice) {
 		}
 		looked[c.task] = true
 		r.farm.Read(func(farm *state.State) {
-			some, more := c.task.notices(farm, led)
+			some, more := c.task.notices(farm, led, wait)
 			notices = append(notices, some...)
 			if more {
 				r.news.add(c.task)
@@ -91,7 +96,7 @@ func (r *Runner) uncommitted(due []change) (notices []state.Notice) {
 }
 
 // notices returns the alerts and ends that are due to be shown, and reports whether an end may yet become so.
-func (t *task) notices(farm *state.State, led bool) (notices []state.Notice, more bool) {
+func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices []state.Notice, more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	entry, now := farm.Tasks[t.slot], sample.Now()
@@ -105,7 +110,7 @@ func (t *task) notices(farm *state.State, led bool) (notices []state.Notice, mor
 		shownEnded, shown := t.shown[id]
 		isOver := shownEnded || have != nil && have.Cleared != 0
 		isNew := have == nil && !shown
-		if isOver || isNew && (f.absent || !entry.Span.Has(f.Time) || f.Found+showAfter > now) {
+		if isOver || isNew && (f.absent || !entry.Span.Has(f.Time) || f.Found+wait > now) {
 			continue
 		}
 		// The ledger's verdict on that time had input which is now out of reach.

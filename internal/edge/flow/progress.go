@@ -126,6 +126,10 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 				if t.front != nil {
 					t.front.forgetHoles()
 				}
+				if len(t.dirty) > 0 && now < t.reviewAt {
+					diff.hold(t.reviewAt)
+					differing = append(differing, t)
+				}
 				return
 			}
 			before, held := len(diff.findings), diff.heldUntil

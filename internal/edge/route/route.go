@@ -23,6 +23,7 @@ type Table struct {
 	Self    string
 	Member  state.Member // This process's own standing.
 	View    state.View
+	Alone   bool // The farm has other edges, and this one can give none of them work.
 	Farm    int
 	Catalog *catalog.Catalog
 	// Since is, by edge, from when it may have held samples.
@@ -86,6 +87,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		_, ok := usable[edge]
 		return ok
 	}
+	t.Alone = len(usable) == 1 && works(self) && len(s.View.Edges) > 1
 	t.placeLanes(s, usable, works)
 	followsView := len(usable) == len(s.View.With(state.Live))
 	for slot, task := range s.Tasks {

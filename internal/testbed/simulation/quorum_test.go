@@ -286,3 +286,20 @@ func TestEdgeWithAFullDiskPassesSamplesOnWithoutAQuorum(t *testing.T) {
 		r.wantShownWithin(second)
 	})
 }
+
+// One of the three is the leader, which its ledger goes on calling so for a second.
+func TestAnySurvivorTakesOverAsSoon(t *testing.T) {
+	for survivor := 1; survivor <= 3; survivor++ {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			s := small(rawLimit)
+			for _, machine := range []int{survivor%3 + 1, (survivor+1)%3 + 1} {
+				s.add(fault{kind: kill, at: 5 * second, length: 10 * second, farm: 1, machine: machine})
+			}
+			s.trip(rawLimit, 1, 0, 5100*milli)
+			play(t, s, nil, func(r *run) {
+				completeAlerts(3)(r)
+				r.wantShownWithin(2900 * milli)
+			})
+		})
+	}
+}
