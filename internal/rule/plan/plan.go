@@ -218,6 +218,15 @@ type Clear struct {
 	For sample.Time `cbor:",omitempty"`
 }
 
+// ChatterGap is the least time between the starts of two excursions that are not one episode.
+const ChatterGap = 400 * sample.Millisecond
+
+// TooSoon reports whether a value that began an excursion so long ago doesn't yet count as back.
+// A clearing time that is longer does that job itself.
+func (c *Clear) TooSoon(sinceStart sample.Time) bool {
+	return c.For < ChatterGap && sinceStart < ChatterGap
+}
+
 // Related is a set of streams to save with an alert.
 type Related struct {
 	Kinds []sample.KindID `cbor:",omitempty"` // Rising.

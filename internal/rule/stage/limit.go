@@ -39,6 +39,8 @@ type instance struct {
 	at        sample.Time
 	changed   sample.Time // Since when the value has been the same.
 	stirred   sample.Time // Its last sample that was not back.
+	left      sample.Time // The start of its last excursion.
+	away      hold
 	recovered hold
 	moving    hold
 }
@@ -83,7 +85,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	}
 	holds := j.holds[column*len(tests):][:len(tests)]
 	if m.verdict == 0 || t-m.at > j.in.staleAfter(column) || opened > m.at {
-		*m, j.tested = instance{value: unknown, stirred: m.stirred}, true
+		*m, j.tested = instance{value: unknown, stirred: m.stirred, left: never}, true
 		clear(holds)
 	}
 	if v != m.value {
@@ -138,6 +140,10 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	if ending.Check != "" {
 		inside = ending.Check == plan.Above && low > ending.Limit || ending.Check == plan.Below && high < ending.Limit
 	}
+	if m.away.lasted(!inside, t, 0) {
+		m.left = m.away.since
+	}
+	inside = inside && !ending.TooSoon(t-m.left)
 	if !inside {
 		m.stirred = t
 	}

@@ -92,7 +92,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 			into[i] = into[i] || outside[i] || maybe[i] || test.Times > 0 && enough[i]
 		}
 	}
-	isBack := func(i int) bool {
+	isInside := func(i int) bool {
 		switch r.c.Clear.Check {
 		case plan.Above:
 			return low[i] > r.c.Clear.Limit
@@ -100,6 +100,18 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 			return high[i] < r.c.Clear.Limit
 		}
 		return !beyond[i]
+	}
+	isBack := func(i int) bool {
+		for j := i; r.c.Clear.For < 400*sample.Millisecond && list[i].Time-list[j].Time < 400*sample.Millisecond && list[j].known; j-- {
+			isFirst := j == 0 || !joined[j] || !list[j-1].known
+			if !isInside(j) && (isFirst || isInside(j-1)) {
+				return false
+			}
+			if isFirst {
+				break
+			}
+		}
+		return isInside(i)
 	}
 	recovered := lastedFor(list, joined, r.c.Clear.For, isBack)
 	var stirred sample.Time

@@ -80,6 +80,7 @@ func (d *detector) noteTimers(s *stillness) {
 		m := &d.instances[column]
 		s.note(m.recovered.since + clearing)
 		s.note(m.stirred + clearing)
+		s.note(m.left + plan.ChatterGap)
 		s.note(m.moving.since + clearing)
 		for i := range tests {
 			timer := column*len(tests) + i

@@ -64,6 +64,8 @@ type member struct {
 	low, high float64     // The least and the most that last could be.
 	steady    sample.Time // Since when there has been no break.
 	stirred   sample.Time // Its last sample that was not back.
+	left      sample.Time // The start of its last excursion, since the last break.
+	away      bool
 	calmed    sample.Time // The one after that.
 	equal     sample.Time // Since when the value has not changed.
 	tests     []excursions
@@ -94,7 +96,7 @@ func (m *member) see(r *Rule) {
 	tests := r.Tests
 	p, opening := m.points[0], opened(m.gate, m.points[0].Time)
 	if !known(m.last.Value) || p.Time-m.last.Time > m.stale || opening > m.last.Time {
-		m.steady = p.Time
+		m.steady, m.left, m.away = p.Time, 0, false
 	}
 	if m.steady == p.Time || p.Value != m.last.Value {
 		m.equal = p.Time
@@ -133,6 +135,22 @@ func (m *member) see(r *Rule) {
 	}
 	if slices.ContainsFunc(tests, func(t plan.Test) bool { return t.Match != nil }) {
 		m.noteCodes(r)
+	}
+	m.noteExcursion(r)
+}
+
+// noteExcursion notes when the member's value last stopped being back.
+func (m *member) noteExcursion(r *Rule) {
+	wasAway := m.away
+	m.away = false
+	for i := range r.Tests {
+		if test := &r.Tests[i]; test.Check != plan.Silent && test.Check != plan.Stuck {
+			_, back := m.judge(test, &m.tests[i], r.Clear)
+			m.away = m.away || !back
+		}
+	}
+	if m.away && !wasAway {
+		m.left = m.last.Time
 	}
 }
 
@@ -301,6 +319,7 @@ func (r *Run) judge(members []*member, merged *merge, t, quiet sample.Time, onTi
 				if doubt := merged.doubt(test, t); doubt > 0 && isMet {
 					isMet, _ = beyond(test.Check, test.Low, test.High, m.last.Value-doubt, m.last.Value+doubt)
 				}
+				isBack = isBack && (test.Check == plan.Stuck || !r.Clear.TooSoon(m.last.Time-m.left))
 				if judged++; isMet {
 					met++
 				}
