@@ -75,7 +75,7 @@ So an offset stays where its run kept pace with the clock under it: two arrivals
 Wrong guesses:
 
 - That keeping pace could be judged over the whole look. The live samples before an outage then protected the backlog after a step. It is judged in each run.
-- That a clock which was put right ends an era. A backlog that comes newest first looks just like that, half a second after it showed the clock fast. An era now needs 10 s.
+- That a clock which was put right ends an era. A backlog that comes newest first looks just like that, half a second after it showed the clock fast. An era now needs 35 s, and the clock gets its old offset back.
 - That looking 30 s back was enough, since what moves is late and brings another look. Each round took 4 s and could raise an alert at the seam. The look now doubles until it finds the step, and only then logs.
 - That a hole needs no more care than any other. Headquarters never lets a gap replace samples, so it would have kept the pile. A hole that a void leaves is sent as a filled span with nothing in it.
 - That late spans should put the look off until all was quiet. After a blackout they keep coming. Only a change of offset does now, and looks that move nothing get rarer.
@@ -85,6 +85,7 @@ Wrong guesses:
 We tried it on 400 seeds that all had fast field clocks and backlogs, and found the last three there.
 
 The price is that a confirmed alert can be withdrawn by the sample that proves its clock fast. We take that for a sample whose absence nothing could have shown.
+A record can be saved between the pieces of a move, and then has some samples at both times until its next revision. It lists the seam where both sides have an offset. Where one has none, that looks like a clock put right.
 Only a clock that is still fast is looked at, so a backlog stays as it was dated if its clock is put right within a second or two of its end.
 
 ## Resends, losses and slow sensors

@@ -104,8 +104,15 @@ func liveOffsets(all []dating) map[sample.Time]bool {
 	const slotLength, steadyWithin = 5 * sample.Second, 500 * sample.Millisecond
 	type slot struct{ offset, number sample.Time }
 	lags := map[slot]sample.Time{} // The least.
+	greatest := map[sample.Time]sample.Time{} // The error that was known in each slot.
+	for _, d := range all {
+		greatest[d.arrived/slotLength] = min(greatest[d.arrived/slotLength], d.Offset)
+	}
 	for _, d := range all {
 		in, lag := slot{d.Offset, d.arrived / slotLength}, d.arrived-d.Time
+		if greatest[in.number] <= d.Offset-mostAhead {
+			continue // It came beside samples that prove its offset too small.
+		}
 		if least, ok := lags[in]; !ok || lag < least {
 			lags[in] = lag
 		}

@@ -20,6 +20,7 @@ const (
 
 	silentWords  = "The farm got nothing from this sensor."
 	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
+	redatedWords = "The source's times go back here. Its clock has stepped, or the farm is still moving its samples to their right times."
 	restartWords = "The source restarted and began its sequence numbers again."
 )
 
@@ -209,6 +210,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 	switch {
 	case last != nil && next != nil && !last.followedBy(next):
 		return c.broken(last, next, h), true
+	case last != nil && next != nil && unnumbered(last.Incarnation) && !c.onChange && stillFast(last, next):
+		h.Reason, h.Detail, h.Test = SourceRestarted, redatedWords, meets(span)
+		return h, true
 	case c.onChange:
 		h.Test.After, h.Test.Before = span.From+RestateWithin, span.To-RestateWithin
 		h.Detail = "The sensor's value is not known: it was neither reported nor restated."
@@ -227,6 +231,12 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 		return h, span.Len() >= c.due(nil)
 	}
 	return h, h.Test.After < h.Test.Before
+}
+
+// stillFast reports whether a fast clock's offset shrinks between two stretches, and doesn't end.
+// Their source times then overlap, as they do while only some of a backlog has come again at its right times.
+func stillFast(last, next *stretch) bool {
+	return next.Offset < -sample.Second && next.Offset > last.Offset+sample.Second
 }
 
 // pause is the time between two stretches. A corrected clock loses nothing.

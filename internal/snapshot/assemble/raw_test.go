@@ -262,6 +262,18 @@ func TestATrickleIsNoChangeOfRate(t *testing.T) {
 	}
 }
 
+func TestABacklogThatIsHalfMovedIsNotWhole(t *testing.T) {
+	l := newLone(t, false)
+	for later, want := range map[sample.Time]string{-5 * second: "source_restarted 1+6 0..100", 0: ""} {
+		rows := changed(regular(100*ms, l.Window), -sample.Hour, func(r *row) { r.incarnation, r.offset = sample.Unnumbered, -8*second })
+		rows = changed(rows, 0, func(r *row) { r.offset = later })
+		p := assembled(t, l.Scope, l.chopped(rand.New(rand.NewPCG(1, 0)), l.Window, rows))
+		if got := describe(p.Missing); got != want {
+			t.Errorf("missing %q, want %q", got, want)
+		}
+	}
+}
+
 func TestEverySingleLossIsCaught(t *testing.T) {
 	l := newLone(t, false)
 	rows := regular(100*ms, l.Window)

@@ -91,11 +91,30 @@ func FastKinds(clocks []Clock) sample.Kinds {
 	return sample.KindsOf(kinds...)
 }
 
+// A backlog that comes out of order has samples that seem on time. Its clock then seems right, but only
+// briefly: until the gateway next sends.
+const briefly = 35 * sample.Second
+
+// JustEnded returns a sensor's last fast clock, if that was ended so lately that it may have been a mistake, or else nil.
+func JustEnded(clocks []Clock, sensor SensorID, now sample.Time) *Clock {
+	ended := false
+	for i := len(clocks) - 1; i >= 0; i-- {
+		switch c := &clocks[i]; {
+		case !c.Has(sensor):
+		case c.IsFast() && ended:
+			return c
+		case c.IsFast(), c.ForAll(), now-c.At >= briefly:
+			return nil
+		default:
+			ended = true
+		}
+	}
+	return nil
+}
+
 // FastSince returns from when a sensor's samples may have arrived from the fast clock that it has now, or sample.Forever.
 func FastSince(clocks []Clock, sensor SensorID) sample.Time {
 	const longestBacklog = sample.Hour // Of arrivals that show nothing.
-	// A backlog that comes out of order has samples that seem on time. The clock then seems right, but not for long.
-	const briefly = 10 * sample.Second
 	since, seen := sample.Forever, sample.Forever
 	for _, c := range slices.Backward(clocks) {
 		switch {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -41,17 +42,21 @@ func (s *sensor) canSurprise() bool {
 
 // misdated returns the farm times that its samples may have had, or have, if they came late from a fast clock that the farm had not yet measured.
 func (s *sensor) misdated() (spans sample.Spans) {
+	var first *reading // From the fast clock.
 	for _, x := range s.readings {
-		if x.early == 0 {
+		if x.early == 0 || x.acked == 0 {
 			continue
 		}
-		if x.acked != 0 && x.acked <= x.taken+s.gateway.every+second && len(spans) == 0 {
+		first = cmp.Or(first, x)
+		usual := s.gateway.every + second
+		if x.taken <= first.taken+s.gateway.every { // Its first flush is a backlog too.
+			usual = clockTolerance
+		}
+		if x.acked > x.taken+usual {
+			spans = spans.Add(sample.Span{From: x.earliest(), To: x.acked + clockTolerance})
+		} else if len(spans) == 0 {
 			return nil
 		}
-		if x.acked == 0 || x.acked <= x.taken+s.gateway.every+second {
-			continue
-		}
-		spans = spans.Add(sample.Span{From: x.earliest(), To: x.acked + clockTolerance})
 	}
 	return spans
 }

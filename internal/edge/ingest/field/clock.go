@@ -130,6 +130,10 @@ func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Tim
 	if ahead.To <= arrived+tolerance && ahead.To >= arrived-tolerance {
 		c.Offset = 0 // An admin had corrected a slow clock, which has since been put right.
 	}
+	if ended := records.JustEnded(clocks, sensor, arrived); ended != nil && ended.Offset <= c.Offset+tolerance {
+		c.Offset = ended.Offset
+		return c, true
+	}
 	// In a backlog that comes newest first, older samples show less of an error that is known.
 	if last := records.LastClock(clocks, sensor, sample.Forever); last != nil && last.IsFast() && last.Offset < c.Offset && c.Offset < last.Offset/2 {
 		c.Offset = last.Offset

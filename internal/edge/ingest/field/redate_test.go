@@ -92,6 +92,35 @@ func TestOnlyWhatFollowsAPauseShowsAllOfABacklogsError(t *testing.T) {
 	})
 }
 
+func TestABacklogThatStallsTwiceAtOneLagIsNotLive(t *testing.T) {
+	withSite(t, func(s *site) {
+		for range 3 {
+			backlog := s.buffer(10*time.Second, 8*second)
+			slices.Reverse(backlog)
+			for _, message := range backlog {
+				s.edge = (s.edge + 1) % 3
+				s.keep(message...)
+			}
+		}
+		s.steady(time.Second, 8*second)
+		s.redate()
+		s.expectTrueTimes(oil, 310)
+	})
+}
+
+func TestAClockThatOnlySeemedRightKeepsItsOffset(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(20*time.Second, 8*second)
+		backlog := s.buffer(10*time.Second, 8*second)
+		time.Sleep(400 * time.Millisecond)
+		for _, i := range []int{8, 1, 4, 7, 9, 0, 2, 3, 5, 6} {
+			s.keep(backlog[i]...)
+		}
+		s.redate()
+		s.expectTrueTimes(oil, 300)
+	})
+}
+
 func TestChangesAndSignsOfLifeMoveWithTheirBacklog(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.keep(at(oil, s.start, 0))
