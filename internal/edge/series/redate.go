@@ -103,7 +103,7 @@ func carriesOn(last *dating, offset sample.Time, next *dating) bool {
 func liveOffsets(all []dating) map[sample.Time]bool {
 	const slotLength, steadyWithin = 5 * sample.Second, 500 * sample.Millisecond
 	type slot struct{ offset, number sample.Time }
-	lags := map[slot]sample.Time{} // The least.
+	lags := map[slot]sample.Time{}            // The least.
 	greatest := map[sample.Time]sample.Time{} // The error that was known in each slot.
 	for _, d := range all {
 		greatest[d.arrived/slotLength] = min(greatest[d.arrived/slotLength], d.Offset)
