@@ -152,3 +152,21 @@ func (r *run) severalAway(farm int) (several sample.Spans) {
 	}
 	return several
 }
+
+// untilQuorum returns the time from a fault's end in which half of the farm's other edges are away, if they are then.
+func (r *run) untilQuorum(f fault) sample.Span {
+	back := r.spanOfFault(f).To
+	for end := back; ; {
+		away, next := map[int]bool{}, sample.Forever
+		for _, other := range r.faults {
+			lasts := r.spanOfFault(other)
+			if other.farm == f.farm && other.machine != f.machine && other.hidesAnEdge() && lasts.Has(end+1) {
+				away[other.machine], next = true, min(next, lasts.To)
+			}
+		}
+		if 2*len(away) < r.edges-1 || len(away) == 0 {
+			return sample.Span{From: back, To: end}
+		}
+		end = next
+	}
+}

@@ -56,6 +56,9 @@ func (r *run) allAway(farm int) sample.Spans {
 			if f.farm == farm && isAway {
 				away = away.Add(sample.Span{From: r.origin + f.at - 1, To: r.origin + f.at + f.length})
 			}
+			if f.farm == farm && f.kind == wipe && f.machine == machine { // It has no catalogue or rules until it meets a quorum.
+				away = away.Add(r.untilQuorum(f))
+			}
 		}
 		all = all.Minus(all.Minus(away))
 	}
