@@ -80,9 +80,10 @@ Wrong guesses:
 - That a hole needs no more care than any other. Headquarters never lets a gap replace samples, so it would have kept the pile. A hole that a void leaves is sent as a filled span with nothing in it.
 - That late spans should put the look off until all was quiet. After a blackout they keep coming. Only a change of offset does now, and looks that move nothing get rarer.
 - That a check of a span's digest is always safe. Samples had only ever been added. Now a span could go back to what headquarters had, pass its check, and then be replaced by the piece in between. The uplink now waits for that piece's answer.
+- That a sample which was twice in a last revision had to come from the move. A cut that shrank to its open gaps forgot its editions, so a recorder could fill a gap with what it had recorded before the late samples came. That could befall any late input.
 - That no offset need ever step back in a last revision. A delay that shrinks by 2 s under an offset in steady use looks just like a drift. Moving that would withdraw up to an hour of confirmed alerts, so the overlap is declared.
 
-We tried it on 400 seeds that all had fast field clocks and backlogs, and found the last three there.
+We tried it on 800 seeds that all had fast field clocks and backlogs, and found the last four there.
 
 The price is that a confirmed alert can be withdrawn by the sample that proves its clock fast. We take that for a sample whose absence nothing could have shown.
 A record can be saved between the pieces of a move, and then has some samples at both times until its next revision. It lists the seam where both sides have an offset. Where one has none, that looks like a clock put right.

@@ -101,6 +101,26 @@ func TestASpanIsNotCheckedWhileAnEarlierPieceIsOnItsWay(t *testing.T) {
 	d.wantAsked(t, lateSpan)
 }
 
+func TestWhatIsLeftOfACutKeepsItsEdition(t *testing.T) {
+	c := reopened(true)
+	c.Wants[0].Turbines = []int{1, 2}
+	d := drive(sample.Minute, nil)
+	d.known = sample.Spans{{To: sample.Forever}}
+	d.setCuts(d.now, []*cut.Cut{c}, func(*plan.Part) []sample.Group { return []sample.Group{{Turbine: 1}, {Turbine: 2}} })
+	for _, p := range d.ask() {
+		piece := records.Piece{Group: p.group, Span: p.span}
+		if p.group.Turbine == 2 {
+			piece.Gaps = []records.Gap{{Span: p.span, Reason: records.SourceSilent, Open: true}}
+		}
+		d.pulled(p, &piece, lateEdition, d.now)
+		d.saved(&piece, lateEdition)
+	}
+	settled := d.settle(d.now, nil)
+	if len(settled) != 1 || len(settled[0].Left) != 1 || settled[0].Left[0].Edition != lateEdition {
+		t.Errorf("it settles %+v", settled)
+	}
+}
+
 func TestAPieceThatAlreadyHasTheLateSamplesIsNotSentTwice(t *testing.T) {
 	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
 	p := d.ask()[0]

@@ -52,7 +52,10 @@ func (s *scheduler) left(sh *shipment, now sample.Time) (left []cut.Want, groups
 				return nil, 0, false
 			}
 			if len(left) == first || left[len(left)-1].Turbines[0] != g.Turbine {
-				left = append(left, cut.Want{Part: plan.Part{Farm: j.Farm, Turbines: []int{g.Turbine}}, Weight: j.Weight, Rule: j.Rule, Cause: j.Cause, ByHand: j.ByHand})
+				left = append(left, cut.Want{
+					Part: plan.Part{Farm: j.Farm, Turbines: []int{g.Turbine}}, Weight: j.Weight, Rule: j.Rule, Cause: j.Cause, ByHand: j.ByHand,
+					Edition: j.Edition, Replaces: j.Replaces, // A recorder may still have an earlier edition.
+				})
 			}
 			want := &left[len(left)-1]
 			want.Kinds, want.Span = append(want.Kinds, g.Kind), want.Span.Hull(holes[0].Hull(holes[len(holes)-1]))
