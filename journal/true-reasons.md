@@ -102,3 +102,10 @@ Always putting them first would hold a lone alert's picture behind a storm's cau
 A reason is the farm's word from a little before the revision, so the check needs a bound on "a little". It allows 10 s and a tenth of the gap's age, and reaches back over any fault on the way.
 Within that time, something must make the reason true: an edge in trouble for `edges_away`, and no acknowledged sample for a source's reasons.
 It also wants each record's `recomputed_value` to be the value of a sample in that record, for every withdrawn alert too.
+
+## Not mended
+
+Seed 4006673, at `8557fd6`, ends with a seal that differs for good. A blackout left a batch that was never acknowledged, probably on one edge's disk alone, and that edge was starved when it returned.
+It listed the batch as late. The lane's primary pulled the span again, and gave a final `source_silent`. The steps were later sealed on the starved edge, with another sum than the primary's.
+The likely cause is that a read takes one silent edge for no loss, which holds only for entries on two disks. That was read from prints of pulls and seals, and not proved by a change.
+To try: have a stray copied to the primary before it is listed, or let a read of a stray's span wait for the edge that listed it.
