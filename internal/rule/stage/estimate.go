@@ -17,7 +17,7 @@ const KeptOutputs = plan.Before + 10*sample.Second
 const (
 	bytesPerTask   = 8 << 10
 	bytesPerInput  = 1 << 10 // For each group that a task reads.
-	bytesPerSensor = 450     // Its place in a reader and in the detector.
+	bytesPerSensor = 500     // Its place in a reader and in the detector.
 	bytesPerKey    = 150     // At each step, besides its window and outputs.
 	bytesPerPane   = 25
 	bytesPerValue  = 8

@@ -35,12 +35,12 @@ type judge struct {
 type instance struct {
 	verdict   verdict
 	resting   bool // It is calm and inside every limit, so another such sample changes nothing.
+	away      bool // It is on an excursion.
 	value     float64
 	at        sample.Time
 	changed   sample.Time // Since when the value has been the same.
 	stirred   sample.Time // Its last sample that was not back.
 	left      sample.Time // The start of its last excursion.
-	away      hold
 	recovered hold
 	moving    hold
 }
@@ -140,9 +140,10 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	if ending.Check != "" {
 		inside = ending.Check == plan.Above && low > ending.Limit || ending.Check == plan.Below && high < ending.Limit
 	}
-	if m.away.lasted(!inside, t, 0) {
-		m.left = m.away.since
+	if !inside && !m.away {
+		m.left = t
 	}
+	m.away = !inside
 	inside = inside && !ending.TooSoon(t-m.left)
 	if !inside {
 		m.stirred = t
