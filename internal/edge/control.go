@@ -93,6 +93,9 @@ func (e *Edge) runControl(ctx context.Context) {
 			e.unled.Add(1)
 			led++
 		}
+		if e.mesh.HearsAPeer() {
+			e.keeper.NoteCompany()
+		}
 		leader := e.checkStanding()
 		if leader != "" {
 			e.unled.Store(0)

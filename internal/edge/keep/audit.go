@@ -21,6 +21,7 @@ type audit struct {
 	open  []*held // By rising stamp.
 	// heardBefore is of the entries from before this process that the ledger was not told of.
 	heard, heardBefore hearing
+	company            hearing // Of other edges.
 }
 
 // Audit returns the strays that have come to light, and how far the log has no others. That holds as long as

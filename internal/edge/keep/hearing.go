@@ -8,27 +8,42 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// hearing is the times in which gateways' entries kept coming into the log.
+// hearing is the times in which something kept coming: gateways' entries into the log, or word from other edges.
 type hearing []sample.Span
 
 // note takes the next entry, and the times in which the log was closed.
 func (h *hearing) note(e *log.Entry, stamp log.Stamp, stops sample.Spans) {
-	at, n := sample.Time(stamp), len(*h)
-	switch {
-	case e.Flags&(log.Carry|log.Void) != 0:
-	case n > 0 && at-(*h)[n-1].To < state.Pause && !stops.Meets(sample.Span{From: (*h)[n-1].To, To: at}):
-		(*h)[n-1].To = at
-	default:
-		*h = slices.DeleteFunc(*h, func(old sample.Span) bool { return old.To < at-state.LateLimit })
-		*h = append(*h, sample.Span{From: at, To: at})
+	if e.Flags&(log.Carry|log.Void) == 0 {
+		h.hear(sample.Time(stamp), stops)
 	}
 }
 
-// Heard returns when this edge is known to have heard gateways.
+func (h *hearing) hear(at sample.Time, stops sample.Spans) {
+	n := len(*h)
+	if n > 0 && at-(*h)[n-1].To < state.Pause && !stops.Meets(sample.Span{From: (*h)[n-1].To, To: at}) {
+		(*h)[n-1].To = at
+		return
+	}
+	*h = slices.DeleteFunc(*h, func(old sample.Span) bool { return old.To < at-state.LateLimit })
+	*h = append(*h, sample.Span{From: at, To: at})
+}
+
+// NoteCompany says that this edge hears another. So its network works, and a gateway that sent would be heard too.
+func (k *Keeper) NoteCompany() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.audit.company.hear(sample.Now(), nil)
+}
+
+// Heard returns when this edge is known to have heard gateways, or would have if any had sent.
 func (k *Keeper) Heard() (heard sample.Spans) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, span := range slices.Concat(k.audit.heardBefore, k.audit.heard) {
+		heard = heard.Add(span)
+	}
+	for _, span := range k.audit.company {
+		span.From += state.Pause // Gateways take longer than edges to find a network that is back.
 		heard = heard.Add(span)
 	}
 	return heard

@@ -269,6 +269,16 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 	return m.status
 }
 
+// HearsAPeer reports whether some other edge has just been heard, whether or not that hears this one.
+func (m *Mesh) HearsAPeer() bool {
+	for _, p := range *m.peers.Load() {
+		if p.name != m.self && p.missed.Load() <= deafAfter {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *peer) reset() {
 	for _, l := range p.lanes {
 		l.drop(nil)

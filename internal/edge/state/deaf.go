@@ -51,7 +51,7 @@ func (s *State) SeemsDeaf(spans sample.Spans, now sample.Time) sample.Spans {
 	return spans.Minus(spans.Minus(deaf))
 }
 
-// noteHeard takes an edge's word that it heard gateways in some spans, as it can without a quorum.
+// noteHeard takes an edge's word that it was listening in some spans, as it can without a quorum.
 func (a *applier) noteHeard(r *Report) {
 	a.wasListening(a.SeemsDeaf(r.Heard, a.Now))
 	// What is left may be only the moment in which gateways went from one edge to another.

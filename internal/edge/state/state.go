@@ -36,7 +36,7 @@ type State struct {
 	Now   sample.Time
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
-	// Deaf is when the farm heard no gateway, and its ledger stood still. That is nobody's silence.
+	// Deaf is when no edge heard a gateway or another edge, and the ledger stood still. That is nobody's silence.
 	Deaf        sample.Spans
 	Standstills []Standstill `cbor:",omitempty"`
 

@@ -47,3 +47,14 @@ func TestSlowReplayIsNoSilence(t *testing.T) {
 		})
 	}
 }
+
+// Two edges that hear each other would have heard a gateway too, so the silence is the gateways' own.
+func TestSilenceOfEveryGatewayWithoutAQuorum(t *testing.T) {
+	s := small(silent)
+	s.edges = 4
+	for machine := 1; machine <= 2; machine++ {
+		s.add(fault{kind: kill, at: 5 * second, length: 40 * second, farm: 1, machine: machine})
+	}
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 15 * second, For: 25 * second}}
+	play(t, s, nil, standing(s.turbines))
+}
