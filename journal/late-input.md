@@ -154,6 +154,20 @@ Two things went wrong with it. At first a loss counted from the open episode's f
 And a given alert ended at the next tick, since the last samples that the detector had seen were fine. On real processes a lone edge so rang twice for an episode of two minutes before.
 It now lasts for the clear time after the loss.
 
+## A doubt is no sample
+
+A Sparkplug node that only reports on change may send nothing for minutes. When its connection is lost, its values are unknown from its last packet on.
+That span went through the ledger as late, the review found a gate with no value, and it withdrew a true alert that had been confirmed 20 s before. The stories hid this, because their node pinged.
+
+| Option | Why not, or why |
+|---|---|
+| Date the doubt from when the loss was noticed | Records would vouch for a value that may have changed |
+| Confirm only once the node has been heard again | With a long keep-alive, every gated alert would be provisional for minutes |
+| Take any new hole under a confirmed alert as lost input | Moving a fast clock's samples leaves such holes too, and must withdraw |
+| Mark the holes that a doubt makes, and take a confirmed alert that lies in one as given | **Chosen.** It is what a run already does for lost samples. Records don't change |
+
+The doubt must be in force at the alert's own time. A change that the node reports afterwards, dated before the alert, ends the doubt there, and so can still withdraw it.
+
 ## Not mended
 
 The other seeds that had been left were mended too: see [the reasons](true-reasons.md) and [the field protocols](reading-field-protocols.md). These remain.
@@ -161,7 +175,6 @@ The other seeds that had been left were mended too: see [the reasons](true-reaso
 | Where | Sort |
 |---|---|
 | Seed 4005637 | A `silent` alert is missed. An edge was frozen for 9 s, and read on waking a request that its gateway had long given up and sent elsewhere. That copy counted as heard then, and cut a silence of 13 s to under 10. Not to count a resend as heard would mend it, but a live feed forgets old samples, and can't always tell one |
-| Seed 4006477 | Three `silent` alerts are missed while every gateway is cut off and all edges are starved. Not diagnosed. With no quorum and no gateway heard, the farm may have counted itself as down |
 | Seed 4005983 | A `silent` alert is 1 s over its limit when one edge is paused for 2 s. Probably because frontiers wait 2.5 s when the edge goes, and again when it returns |
 | Seed 1000066, in four orders of six | Alerts on a report-on-change sensor's backlog wait for the quorum. Without one, a read of the past drops that sensor's real changes along with its restatements |
 | The fuzz of tasks, 2 of 4,000 stories with lost samples | An alert that was confirmed on whole input is withdrawn, because an earlier one whose samples are lost for good now takes it into its episode |

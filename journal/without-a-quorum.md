@@ -58,6 +58,7 @@ The ledger's standstill counts as deaf, less what the logs show was heard. Gatew
 | Three invented alerts stood, confirmed (120041) | The only edge that had heard the gateways reported so before the others could read its log, and nothing looked again | The ledger notes who has yet to account for a standstill. Until they have, as live edges, a silence in it is provisional. It is then judged again, and so is any read of that time with an edge away |
 | An alert inside a short blackout, or one that moved when an edge returned (4004756) | After a second restart, the edge read its entries from both sides of the dark as unbroken hearing | A stop of the log breaks it |
 | A lone edge showed silences for gateways that had just come to it | Their backlog counts as heard at its arrival | Such a silence waits for a leader |
+| Three missed alerts, with every gateway cut off and 25 elections (4006477) | Only gateways' entries showed that the farm was listening. With none, each standstill of over 4 s began every count again | An edge that has heard another edge for 4 s is listening. The 4 s let gateways reconnect after a blackout. An edge that hears nobody still can't tell their silence from its own |
 
 Two fixes for the third row were dropped on paper. Keeping the whole standstill deaf until every edge has reported would misdate true alerts whenever one edge never returns.
 Holding a report back until its edge has joined would leave the alert confirmed meanwhile.

@@ -10,7 +10,7 @@ import (
 )
 
 // given is something that a run must take as it is, at some time: a person's clear, or an alert's start or end
-// whose samples the farm has lost since. Without those samples the run knows no better than the one that had them.
+// whose samples the farm has lost or called into doubt since. Without those samples the run knows no better than the one that had them.
 type given struct {
 	at    sample.Time
 	alert *finding
@@ -63,8 +63,15 @@ func (r *run) last(key plan.Key) *finding {
 	return alerts[len(alerts)-1]
 }
 
-// lacksCause reports whether the farm has lost input that bears on the time that the run has come to.
-func (r *run) lacksCause() bool { return r.holes.lostIn(r.bearsOn(r.done, r.done)) }
+// lacksCauseThrough returns the end of the input that the run lacks to judge an alert at the time that it has come to, or zero.
+// That is what the farm has lost, and for a confirmed alert a value that is now in doubt: a doubt is no sample, and disproves nothing.
+func (r *run) lacksCauseThrough(believed *finding) sample.Time {
+	lost := r.holes.lostThrough(r.bearsOn(r.done, r.done))
+	if !believed.confirmed {
+		return lost
+	}
+	return max(lost, r.holes.doubtedThrough(r.done))
+}
 
 // passStart raises an alert that the run can't find because its samples are lost.
 func (r *run) passStart(believed *finding) {
@@ -72,13 +79,14 @@ func (r *run) passStart(believed *finding) {
 	found := last != nil && last.id == believed.id
 	// An alert that nothing bears out must not displace one that was confirmed on whole input.
 	displaced := last != nil && last.unproven && believed.Standing == records.Confirmed && len(believed.Without) == 0
-	if found || !r.lacksCause() && !displaced || r.repeats(believed, last) {
+	lacking := r.lacksCauseThrough(believed)
+	if found || lacking == 0 && !displaced || r.repeats(believed, last) {
 		return
 	}
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, unproven: true}
 	f.Ended, f.Unchecked = 0, false
 	r.raise(f)
-	r.stages.Begin(f.episode(), max(r.done, r.holes.lostThrough(r.bearsOn(r.done, r.done))))
+	r.stages.Begin(f.episode(), max(r.done, lacking))
 }
 
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
@@ -96,7 +104,7 @@ func (r *run) repeats(f, last *finding) bool {
 // passEnd ends an episode whose recovery the run can't see because those samples are lost.
 func (r *run) passEnd(believed *finding) {
 	last := r.last(believed.Key)
-	if last != nil && last.id == believed.id && r.lacksCause() {
+	if last != nil && last.id == believed.id && r.lacksCauseThrough(believed) != 0 {
 		r.end(believed.Key)
 	}
 }

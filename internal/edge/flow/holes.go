@@ -44,7 +44,7 @@ func (h *holes) add(g sample.Group, hole series.Hole) {
 	if n := len(list); n > 0 {
 		last := &list[n-1]
 		touches := last.Span.To >= hole.Span.From && hole.Span.To >= last.Span.From
-		if touches && last.Reason == hole.Reason && last.Open == hole.Open && last.Some == hole.Some {
+		if touches && last.Alike(hole) {
 			last.Span = last.Span.Hull(hole.Span)
 			return
 		}
@@ -150,10 +150,19 @@ func (r *run) givesUp(hole series.Hole) sample.Time {
 func (h holes) lostIn(span sample.Span) bool { return h.lostThrough(span) != 0 }
 
 // lostThrough returns the end of the last hole of the farm's own that reaches into a span, or zero.
-func (h holes) lostThrough(span sample.Span) (end sample.Time) {
+func (h holes) lostThrough(span sample.Span) sample.Time {
+	return h.through(span, func(hole series.Hole) bool { return series.LostByFarm(hole.Reason) })
+}
+
+// doubtedThrough returns the end of the last doubt that is in force at a time, or zero.
+func (h holes) doubtedThrough(at sample.Time) sample.Time {
+	return h.through(sample.Span{From: at - 1, To: at}, func(hole series.Hole) bool { return hole.Doubted })
+}
+
+func (h holes) through(span sample.Span, counts func(series.Hole) bool) (end sample.Time) {
 	for _, list := range h {
 		for _, hole := range list {
-			if series.LostByFarm(hole.Reason) && !hole.Span.Clip(span).Empty() {
+			if counts(hole) && !hole.Span.Clip(span).Empty() {
 				end = max(end, hole.Span.To)
 			}
 		}

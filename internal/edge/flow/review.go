@@ -55,6 +55,10 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 			list = append(list, &own)
 		}
 	}
+	for _, f := range list {
+		alert := farm.Alerts[f.id]
+		f.confirmed = alert != nil && alert.Standing == records.Confirmed
+	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
 	return list
 }

@@ -107,6 +107,30 @@ func TestAnAlertStandsWhenTheFarmHasLostItsSamplesSince(t *testing.T) {
 	})
 }
 
+func TestADoubtWithdrawsNoConfirmedAlertButASampleDoes(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 30, 35)
+		f.runUntil(100)
+		ended := f.want(life{confirmed})[0].Ended
+		doubt := series.Hole{Span: f.span(20, 90), Reason: records.SourceSilent, Open: true, Doubted: true}
+		f.lack(1, doubt)
+		for _, until := range []sample.Time{150, 200} {
+			f.list(1, 20, 90)
+			f.runUntil(until)
+			f.wantTime("its end", f.want(life{confirmed})[0].Ended, ended)
+		}
+
+		f.mu.Lock()
+		f.heat[1] = nil
+		f.mu.Unlock()
+		doubt.Span = f.span(20, 29)
+		f.lack(1, doubt)
+		f.list(1, 29, 90)
+		f.runUntil(250)
+		f.want(life{confirmed, withdrawn})
+	})
+}
+
 func TestALateSpanIsJudgedThoughItsTaskRestartsDuringTheReview(t *testing.T) {
 	story(t, hot, func(f *farm) {
 		f.cutOff(1, 5, 20)

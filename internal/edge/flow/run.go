@@ -49,6 +49,8 @@ type finding struct {
 	absent bool
 	// inherited says that it was raised before the run's time. The run can only say how it ends.
 	inherited bool
+	// confirmed says that the ledger had it as confirmed when the run began.
+	confirmed bool
 	// unproven says that the run has taken it as given.
 	unproven bool
 	// after is the task's count of securings from before it was found by a review.

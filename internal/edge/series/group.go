@@ -269,7 +269,7 @@ func (g *group) points(span sample.Span) ([][]sample.Point, []Hole) {
 	for _, uncovered := range g.batches.holes(span) {
 		for _, missing := range fieldHoles {
 			hole := uncovered
-			hole.Span, hole.Some = hole.Span.Clip(missing.Span), missing.Some
+			hole.Span, hole.Some, hole.Doubted = hole.Span.Clip(missing.Span), missing.Some, missing.Doubted
 			if !hole.Span.Empty() {
 				holes = append(holes, hole)
 			}
@@ -282,24 +282,25 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 	if g.columns == nil {
 		g.columns = make([][]sample.Point, g.shape.Sensors)
 	}
-	var gaps sample.Spans
+	var gaps, doubts sample.Spans
 	for i := range g.columns {
 		points := g.columns[i][:0]
 		switch {
 		case g.sensors == nil:
 			gaps = append(gaps, span)
 		case g.shape.OnChange:
-			var unknown sample.Spans
-			points, unknown = g.sensors[i].appendChanges(points, span, &g.lives, false)
+			var unknown, doubted sample.Spans
+			points, unknown, doubted = g.sensors[i].appendChanges(points, span, &g.lives, false)
 			points = g.dropRestatedByBatches(points)
-			gaps = append(gaps, unknown...)
+			gaps, doubts = append(gaps, unknown...), doubts.Union(doubted)
 		default:
 			points = g.sensors[i].appendPeriodic(points, span, g.shape.Period)
 			gaps = g.sensors[i].appendGaps(gaps, span, g.shape.Period)
 		}
 		g.columns[i] = points
 	}
-	return g.columns, g.markEmptied(holesOf(gaps, g.shape.Sensors))
+	holes := g.markEmptied(holesOf(gaps, g.shape.Sensors))
+	return g.columns, mark(holes, doubts, func(h *Hole) { h.Doubted = true })
 }
 
 // dropRestatedByBatches ends a field value wherever a batch source speaks for the kind, and restates for itself.

@@ -124,7 +124,7 @@ func (g *group) fieldHearings(s *sensor, span sample.Span) []sample.Time {
 	if !g.shape.OnChange {
 		return times
 	}
-	points, _ := s.appendChanges(nil, span, &g.lives, true)
+	points, _, _ := s.appendChanges(nil, span, &g.lives, true)
 	for _, p := range g.dropRestatedByBatches(points) {
 		if p.Quality&sample.Restated != 0 {
 			times = append(times, p.Time)

@@ -86,7 +86,7 @@ func holesDiffer(a, b []Hole) sample.Span {
 			var alike sample.Spans
 			for _, other := range lists[1] {
 				meets := !other.Span.Clip(hole.Span).Empty()
-				if meets && other.Reason == hole.Reason && other.Open == hole.Open && other.Some == hole.Some {
+				if meets && other.Alike(hole) {
 					alike = append(alike, other.Span)
 				}
 			}

@@ -51,11 +51,10 @@ func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) samp
 }
 
 // appendChanges appends a report-on-change sensor's samples in a span, with its value restated on each
-// whole second at which it is known. It also returns the parts of the span in which it is not.
+// whole second at which it is known. It also returns the parts of the span in which it is not, and those of them that are in doubt.
 // With asHeard, a gateway is alive when the farm heard it, and not at the times of its samples.
-func (s *sensor) appendChanges(points []sample.Point, span sample.Span, gateways *lives, asHeard bool) ([]sample.Point, sample.Spans) {
+func (s *sensor) appendChanges(points []sample.Point, span sample.Span, gateways *lives, asHeard bool) (_ []sample.Point, unknown, doubted sample.Spans) {
 	lo, hi := s.within(span)
-	var unknown sample.Spans
 	for i := lo - 1; i < hi; i++ {
 		held := span
 		if i+1 < hi {
@@ -76,7 +75,8 @@ func (s *sensor) appendChanges(points []sample.Point, span sample.Span, gateways
 			signs = l.heard
 		}
 		followed := held.Clip(sample.Span{From: l.followedFrom(change), To: sample.Forever})
-		gaps := signs.alive().Holes(followed).Union(s.doubted(change, held, gateways))
+		doubts := s.doubted(change, held, gateways)
+		gaps := signs.alive().Holes(followed).Union(doubts)
 		for _, known := range gaps.Holes(held) {
 			const every = column.RestateEvery
 			for t := known.From - known.From%every + every; t <= known.To; t += every {
@@ -84,6 +84,7 @@ func (s *sensor) appendChanges(points []sample.Point, span sample.Span, gateways
 			}
 		}
 		unknown = append(unknown, gaps...)
+		doubted = append(doubted, doubts...)
 	}
-	return points, unknown
+	return points, unknown, doubted
 }

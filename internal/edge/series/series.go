@@ -7,6 +7,7 @@
 package series
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -70,4 +71,32 @@ type Hole struct {
 	// Some says that other sensors of the group have samples in it, or that samples have been moved out of it.
 	// Either way it is recorded as it is, in place of what was recorded before.
 	Some bool
+	// Doubted says that a report-on-change value was called into doubt here, perhaps after rules had gone by it.
+	Doubted bool `cbor:",omitempty"`
+}
+
+// Alike reports whether two holes differ in nothing but their spans.
+func (h Hole) Alike(other Hole) bool {
+	h.Span = other.Span
+	return h == other
+}
+
+// mark changes the parts of some holes that lie in some spans.
+func mark(holes []Hole, spans sample.Spans, change func(*Hole)) []Hole {
+	if len(spans) == 0 {
+		return holes
+	}
+	var marked []Hole
+	for _, hole := range holes {
+		whole := hole.Span
+		for _, hole.Span = range spans.Holes(whole) {
+			marked = append(marked, hole)
+		}
+		change(&hole)
+		for _, hole.Span = range spans.Clip(whole) {
+			marked = append(marked, hole)
+		}
+	}
+	slices.SortFunc(marked, func(a, b Hole) int { return cmp.Compare(a.Span.From, b.Span.From) })
+	return marked
 }

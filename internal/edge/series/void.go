@@ -1,7 +1,6 @@
 package series
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -35,20 +34,5 @@ func (g *group) addVoid(e *log.Entry) {
 
 // markEmptied sets Some in the parts of holes where samples may have been before they were voided.
 func (g *group) markEmptied(holes []Hole) []Hole {
-	if len(g.emptied) == 0 {
-		return holes
-	}
-	var marked []Hole
-	for _, hole := range holes {
-		whole := hole.Span
-		for _, hole.Span = range g.emptied.Holes(whole) {
-			marked = append(marked, hole)
-		}
-		hole.Some = true
-		for _, hole.Span = range g.emptied.Clip(whole) {
-			marked = append(marked, hole)
-		}
-	}
-	slices.SortFunc(marked, func(a, b Hole) int { return cmp.Compare(a.Span.From, b.Span.From) })
-	return marked
+	return mark(holes, g.emptied, func(h *Hole) { h.Some = true })
 }

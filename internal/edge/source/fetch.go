@@ -228,7 +228,7 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere
 	left := sample.Spans{hole.Span}
 	blame := func(spans sample.Spans, reason records.Reason, open bool) {
 		for _, span := range spans {
-			holes = append(holes, series.Hole{Span: span, Reason: reason, Open: open, Some: hole.Some})
+			holes = append(holes, series.Hole{Span: span, Reason: reason, Open: open, Some: hole.Some, Doubted: hole.Doubted})
 		}
 		left = left.Minus(spans)
 	}

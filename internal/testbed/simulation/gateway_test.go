@@ -47,6 +47,7 @@ type habit struct {
 	every   sample.Time // Between messages. Zero is 100 ms.
 	most    int         // Samples in a message, which may split a moment. Zero is 1,000.
 	backlog order
+	quiet   bool // A Sparkplug node that has nothing to send sends no pings either.
 	roams   bool // Each message goes to the next edge.
 	untimed bool // It sends no times, by line protocol or JSON.
 }

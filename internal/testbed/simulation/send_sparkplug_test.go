@@ -30,7 +30,7 @@ type arrival struct {
 }
 
 func (w *sparkplugWire) post(ctx context.Context, addr string, message []*reading) (acked []*reading, err error) {
-	keepsAlive := slices.Contains(w.components, tapComponent) // Its pings show that the switch has not changed.
+	keepsAlive := slices.Contains(w.components, tapComponent) && !w.quiet // Its pings show that the switch has not changed.
 	if len(message) == 0 && len(w.arrived) == 0 && !keepsAlive {
 		return nil, nil
 	}

@@ -35,3 +35,16 @@ func TestSwitchOnSparkplug(t *testing.T) {
 		}
 	}
 }
+
+// The node's last packet is long before the alert, so the loss of its connection puts the gate at that time in doubt.
+func TestDoubtWithdrawsNoConfirmedAlert(t *testing.T) {
+	s := small(whileTapped)
+	s.gateways = []habit{{protocol: sparkplug, components: append([]string{tapComponent}, components...), every: 500 * milli}}
+	s.split(tapComponent).quiet = true
+	s.taps = []tap{{-minute, 1}, {41 * second, 0}, {62 * second, 3}, {64 * second, 1}}
+	for _, at := range []sample.Time{20 * second, 46 * second, 66 * second} {
+		s.trip(whileTapped, 1, 0, at)
+	}
+	s.befall(0, sim.Reboot, 40*second, 3*second, 0)
+	play(t, s, nil, standing(2*s.turbines))
+}
