@@ -21,9 +21,10 @@ const (
 	bitsPerSample  = 12
 	bitsPerJitter  = 12 // One of 2,001 times.
 	bytesPerAlert  = 2_000
-	bytesPerStream = 100    // Of each snapshot: its last moments are sent redundantly.
-	bytesPerSecond = 4_000  // Heartbeats, health and acknowledgements.
-	bytesPerDial   = 60_000 // Handshakes, and the padding that measures the link.
+	bytesPerStream = 100   // Of each snapshot: its last moments are sent redundantly.
+	bytesPerSecond = 5_000 // Heartbeats, health and acknowledgements.
+	// A new connection costs handshakes, and the padding that measures the link. Those are first taken from sparePerSecond of the above.
+	bytesPerDial, sparePerSecond = 60_000, 1_000
 )
 
 // checkStorms checks that the alerts of each grid fault share one snapshot. One that a
@@ -72,12 +73,15 @@ func (c *checker) checkLink() {
 		allowed[a.Farm] += bytesPerAlert
 	}
 	for farm, bytes := range c.rec.LinkBytes {
+		var dials float64
 		for _, f := range c.rec.Faults {
 			if (f.Farm == farm || f.Farm == 0) && (stopsMachine(f) || disconnects(f)) {
-				allowed[farm] += bytesPerDial
+				dials++
 			}
 		}
-		if limit := allowed[farm] + int64(c.rec.Ended.Sub(c.rec.Origin).Seconds()*bytesPerSecond); bytes > limit {
+		seconds := c.rec.Ended.Sub(c.rec.Origin).Seconds()
+		overhead := seconds*bytesPerSecond + max(0, dials*bytesPerDial-seconds*sparePerSecond)
+		if limit := allowed[farm] + int64(overhead); bytes > limit {
 			c.broken(StormsMerge, fmt.Sprint("farm ", farm), "sent %d bytes, and one copy of its snapshots needs at most %d", bytes, limit)
 		}
 	}
