@@ -168,13 +168,26 @@ That span went through the ledger as late, the review found a gate with no value
 
 The doubt must be in force at the alert's own time. A change that the node reports afterwards, dated before the alert, ends the doubt there, and so can still withdraw it.
 
+## When a frozen edge's input arrived
+
+In seed 4005637 an edge was frozen for 9 s, and read on waking a request that its gateway had given up and sent elsewhere. That copy counted as heard then, and cut a silence of 13 s to under 10.
+
+| Option | Why not, or why |
+|---|---|
+| Don't count a resend as heard | A gateway that gets no answer from a lone edge sends nothing else, and is not silent. A live feed also forgets old samples, and can't always tell a resend |
+| Date what is read on waking at the start of the pause | The edge knows only that it came during the pause. Too early a time invents silences, and makes a true clock look fast |
+| Drop a request whose sender has hung up | The edge may read the request before it sees the close, and it may be the only copy |
+| A sample arrives when an edge reads it | **Chosen.** A network that held the request for as long would give the same input, and the same answer |
+
+So the check was wrong to assume that nothing of a sample can arrive after its acknowledgement. It now allows one more instant, the waking, for just those samples that were sent to the frozen edge and given up.
+The engine is unchanged, and a person who counts from the gateway's last send still sees no alert there. That stays among the limits.
+
 ## Not mended
 
 The other seeds that had been left were mended too: see [the reasons](true-reasons.md) and [the field protocols](reading-field-protocols.md). These remain.
 
 | Where | Sort |
 |---|---|
-| Seed 4005637 | A `silent` alert is missed. An edge was frozen for 9 s, and read on waking a request that its gateway had long given up and sent elsewhere. That copy counted as heard then, and cut a silence of 13 s to under 10. Not to count a resend as heard would mend it, but a live feed forgets old samples, and can't always tell one |
 | Seed 4005983 | A `silent` alert is 1 s over its limit when one edge is paused for 2 s. Probably because frontiers wait 2.5 s when the edge goes, and again when it returns |
 | Seed 1000066, in four orders of six | Alerts on a report-on-change sensor's backlog wait for the quorum. Without one, a read of the past drops that sensor's real changes along with its restatements |
 | The fuzz of tasks, 2 of 4,000 stories with lost samples | An alert that was confirmed on whole input is withdrawn, because an earlier one whose samples are lost for good now takes it into its episode |

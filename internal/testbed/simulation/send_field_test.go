@@ -151,8 +151,20 @@ func (f *fieldSender) try(ctx context.Context, w wire, addr string, message []*r
 	}
 	if err != nil && ctx.Err() == nil {
 		f.run.log.of(f.addr).Info("moving on", "from", addr, "error", err)
+		f.noteLeftUnread(addr, message, began)
 	}
 	return err == nil
+}
+
+// noteLeftUnread takes a message that is given up. If its edge is frozen, that will read it all the same.
+func (f *fieldSender) noteLeftUnread(addr string, message []*reading, began sample.Time) {
+	machine := slices.Index(f.edges, addr) + 1
+	for _, p := range f.run.faults {
+		frozen := sample.Span{From: f.run.origin + p.at, To: f.run.origin + p.at + p.length}
+		if p.kind == pause && p.farm == f.farm && p.machine == machine && frozen.Has(sample.Now()) {
+			f.run.sent.markLeftUnread(message, began, frozen.To)
+		}
+	}
 }
 
 func (f *fieldSender) connect(ctx context.Context, addr, service string) (net.Conn, error) {

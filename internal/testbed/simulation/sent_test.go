@@ -55,6 +55,9 @@ type reading struct {
 	sent, acked sample.Time
 	// abandoned is when its gateway forgot it, or was refused, with no acknowledgement.
 	abandoned sample.Time
+	// lastSent is of its latest copy. readOnWaking is when edges woke that were frozen with a copy unread.
+	lastSent     sample.Time
+	readOnWaking []sample.Time
 }
 
 func (x *reading) kept() bool { return x.acked != 0 || x.shown }
@@ -244,6 +247,16 @@ func (l *sentLog) markSent(readings []*reading, at sample.Time) {
 	l.note(readings, func(x *reading) {
 		if x.sent == 0 {
 			x.sent = at
+		}
+		x.lastSent = at
+	})
+}
+
+// markLeftUnread notes that the copies sent since some time lie with an edge that is frozen until it wakes.
+func (l *sentLog) markLeftUnread(readings []*reading, since, wakes sample.Time) {
+	l.note(readings, func(x *reading) {
+		if x.lastSent >= since {
+			x.readOnWaking = append(x.readOnWaking, wakes)
 		}
 	})
 }

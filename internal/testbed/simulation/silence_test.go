@@ -58,3 +58,16 @@ func TestSilenceOfEveryGatewayWithoutAQuorum(t *testing.T) {
 	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 15 * second, For: 25 * second}}
 	play(t, s, nil, standing(s.turbines))
 }
+
+// The gateway gives its request up and sends it elsewhere. The frozen edge still reads it on waking, and that is an arrival like any other.
+func TestSilenceCountsFromARequestThatAWokenEdgeReads(t *testing.T) {
+	for gap, alerts := range map[sample.Time]int{15 * second: 0, 19 * second: 1} {
+		t.Run(fmt.Sprint(gap.Seconds()), func(t *testing.T) {
+			s := small(silent)
+			s.turbines, s.gateways = 1, []habit{{protocol: line, components: components, every: 500 * milli, roams: true}}
+			s.add(fault{kind: pause, at: 10 * second, length: 9 * second, farm: 1, machine: 1})
+			s.events = []sim.Event{{Type: sim.Gap, Kind: "wind speed", Farm: 1, Turbine: 1, At: 12 * second, For: gap}}
+			play(t, s, nil, standing(alerts))
+		})
+	}
+}

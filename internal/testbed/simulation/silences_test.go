@@ -11,6 +11,7 @@ import (
 
 // Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
 // its sending to its acknowledgement, and one that came within 250 ms, or before its own time, may count as heard at its own time.
+// A copy that was left with a frozen edge may arrive again, at the instant when that wakes.
 // So an alert must lie in a silence that there may have been, and each silence that there certainly was must have one.
 
 // beat allows for the 100 ms of a batch, of a tick, and of a gateway's look for acknowledgements.
@@ -69,6 +70,9 @@ func (s *silences) hear(from *sensor) {
 			way = way.Hull(instant(x.at))
 		}
 		s.heard = append(s.heard, arrived{way, x.acked != 0})
+		for _, woke := range x.readOnWaking {
+			s.heard = append(s.heard, arrived{Span: instant(woke)})
+		}
 	}
 }
 
