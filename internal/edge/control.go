@@ -27,6 +27,8 @@ const (
 	stranded        = 15
 	manyPatience    = 700 * time.Millisecond
 	longestElection = 4 * time.Second
+	// aloneAfter is how long an edge must have heard no other before its alerts wait for no ledger.
+	aloneAfter = 500 * time.Millisecond
 )
 
 // control is what the edge's own loops share. routing and sealing say that the ledger has
@@ -196,6 +198,8 @@ func (e *Edge) route(s *state.State, usable map[string]uint64) {
 	if table == nil {
 		return
 	}
+	// Connections break once more as a network heals. The ledger is then about to be in reach, and knows better.
+	table.Alone = table.Alone && time.Since(e.mesh.Steady()) > aloneAfter
 	// Until the ledger moves again, it can't say that the farm has been down.
 	untilStart := sample.Spans{{To: sample.At(e.started)}}
 	table.Deaf = table.Deaf.Union(s.SeemsDeaf(untilStart, sample.Now()))
