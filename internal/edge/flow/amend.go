@@ -13,6 +13,10 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	v := t.reviewed
 	for _, f := range v.changed {
 		f.after = t.securings
+		// Otherwise reviews that follow one another would keep it too young to be shown.
+		if t.front != nil && t.front.changed[f.id] != nil && t.front.changed[f.id].Found != 0 {
+			f.Found = min(f.Found, t.front.changed[f.id].Found)
+		}
 	}
 	t.reread, t.rereadAt = t.reread.Add(t.reviewing), t.securings
 	spoken := sample.Span{From: v.since, To: v.done}

@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -235,6 +236,24 @@ func TestATaskThatRestartsTwiceStillNamesAnOldHole(t *testing.T) {
 		f.runUntil(105)
 		if alert := f.want(life{confirmed})[0]; len(alert.Without) == 0 {
 			f.t.Error("it claims that its input was whole")
+		}
+	})
+}
+
+func TestAnAlertIsShownThoughReviewsKeepFindingItAgain(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.cutOff(1, 5, 20)
+		f.heatUp(1, 10, 100)
+		f.runUntil(15)
+		f.inject(faults{noQuorum: true})
+		f.runUntil(25)
+		f.replay(1, 5, 20)
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			f.list(1, 5, 6)
+		}
+		if !slices.ContainsFunc(f.notices(), func(n state.Notice) bool { return n.Alert.Time < f.at(15) }) {
+			f.t.Errorf("2 s after its samples came, the notices are %+v", f.notices())
 		}
 	})
 }
