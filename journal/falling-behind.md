@@ -65,3 +65,22 @@ Not tried: holding a frontier while its gateway is visibly catching up. That wou
 With snapshot work in the same queue, alerts that were due as the power returned took 3.8 to 17.7 s, with a median of 8.9. With it behind, they took 4.5 to 14.9, with a median of 6.5.
 The goal is 3 s. Catching up costs about 6 s of processor time an edge: each task fetches its own 15 s of warm-up, and each fetch asks all ten logs.
 Reading each group once for all its tasks, and each lane once from its standby, is the next thing to try.
+
+## A flood of one's own making
+
+In `flood`, 2,340 vibration sensors cross a limit every 60 ms, under `clear below` with no time. Each crossing was an alert, which is 39,000 a second, and the edges lost each other.
+The small scenario has a period of 400 ms and six turbines, so it had passed.
+
+| | Idea | Why not, or why |
+|---|---|---|
+| A | No episode ends until its value has been back for 250 ms | Built first, in one line. But a value is judged at its samples, so a sensor with ten-minute data would have cleared ten minutes later |
+| B | An episode lasts 400 ms at least | A chattering key still rings 2.5 times a second |
+| C | A value is not back until 400 ms after it last left | **Chosen.** It changes nothing for a fault that lasts, or for a slow sensor |
+
+With C, that rule gave 2,374 alerts in one run, and all 62,604 of the run ended complete. It still breaks promise 7: the storm of 60,030 took up to 14.8 s at the farm, and lone alerts beside it 2.3 s, on 18 busy cores.
+Sensors that all repeat just under 2.5 times a second would still swamp a farm.
+
+## Two faults that shortcuts for lateness made
+
+- A lone edge was made to show its alerts after 100 ms, and not 500. But connections break once more as a network heals, so a deaf edge took itself for alone just before the ledger reached it, and rang again for an old episode: in 27 of 60 orders. It must now have been alone for 500 ms.
+- Reviews were made to rest for less. With no quorum, each one then found the same alert anew before it was old enough to be shown (seed 144060). An alert now keeps the time at which it was first found.
