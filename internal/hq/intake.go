@@ -139,6 +139,9 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
 	}
 	row.Due, row.Open = max(began, s.opened)+recordWithin, true
+	if pending != nil && !pending.Recorded() {
+		row.Due = min(row.Due, pending.Due) // The quorum's return brings a new connection, but earns no more time.
+	}
 	if a.ByHand != nil {
 		row.Due = dueByHand(a.ByHand, now)
 	}

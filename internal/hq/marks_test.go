@@ -470,6 +470,24 @@ func TestAValueThatTheFarmCannotJudgeAgainDiffersForGood(t *testing.T) {
 	})
 }
 
+func TestTheQuorumsReturnEarnsAnAlertNoMoreTime(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope := r.alert(r.rule(oilRule), 1, 1, sample.Now())
+		pending := *scope.Alert
+		pending.Snapshot, pending.Standing = "", records.Provisional
+		messenger := r.farm(1)
+		messenger.dial(r.any())
+		messenger.send(records.Up{Hello: &records.Hello{Messenger: true}})
+		messenger.send(records.Up{Alerts: []records.Alert{pending}})
+		time.Sleep(4 * time.Minute)
+		r.connected(1).raise(scope)
+		time.Sleep(time.Minute)
+		if a := must.Get(r.any().Alert(r.Context(), pending.ID())); a.ShownState() != api.Partial {
+			r.Errorf("five minutes on, the alert is %s", a.ShownState())
+		}
+	})
+}
+
 func TestAFarmWithNoQuorumGetsARecordByTheDeadline(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		scope := r.alert(r.rule(meanRule), 1, 1, sample.Now()/sample.Second*sample.Second)
