@@ -103,9 +103,25 @@ A reason is the farm's word from a little before the revision, so the check need
 Within that time, something must make the reason true: an edge in trouble for `edges_away`, and no acknowledged sample for a source's reasons.
 It also wants each record's `recomputed_value` to be the value of a sample in that record, for every withdrawn alert too.
 
+## A stray that was listed before it could be read
+
+Seed 551770 failed in one order of five, with a final `value_mismatch`. We took it for samples that HQ had and the farm had lost. Prints of pulls, fetches and late spans showed that HQ was the stale side.
+
+A deaf edge alone had 1.7 s of a gateway that then rebooted. When it could hear again, it listed them at 112.003 s, while the view still had it down and the primary could not read from it.
+One edge away counts as no loss, so the pull in the new edition gave a final `source_silent`. At 112.9 s the edge was live, a review read the samples and changed the alert's value, and nothing made HQ ask again.
+
+| Option | Verdict |
+|---|---|
+| A read of a stray's span is blind while the edge that listed it is away | Most strays are on two disks, and their spans are wide. A dead edge would turn true gaps into `edges_away`. Not tried |
+| Copy such entries to the primary before listing them | The whole cure, but it needs a second way of copying, from the log. Not tried |
+| **An edge lists the entries that found no second disk again whenever it has become live** | Chosen. In the same order of goroutines, the span is pulled again at 112.96 s with its samples, and the seed passes |
+
+It remembers them for 300 audits as a live edge, and not across a restart. A read that misses an edge which stays in the view is not covered.
+
 ## Not mended
 
 Seed 4006673, at `8557fd6`, ends with a seal that differs for good. A blackout left a batch that was never acknowledged, probably on one edge's disk alone, and that edge was starved when it returned.
 It listed the batch as late. The lane's primary pulled the span again, and gave a final `source_silent`. The steps were later sealed on the starved edge, with another sum than the primary's.
 The likely cause is that a read takes one silent edge for no loss, which holds only for entries on two disks. That was read from prints of pulls and seals, and not proved by a change.
+Listing again, as above, leaves out the strays that a restart finds, which this one probably was.
 To try: have a stray copied to the primary before it is listed, or let a read of a stray's span wait for the edge that listed it.

@@ -22,6 +22,7 @@ type audit struct {
 	// heardBefore is of the entries from before this process that the ledger was not told of.
 	heard, heardBefore hearing
 	company            hearing // Of other edges.
+	lone               loneStrays
 }
 
 // Audit returns the strays that have come to light, and how far the log has no others. That holds as long as
@@ -43,11 +44,12 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 	defer k.mu.Unlock()
 	audited.Own = int64(k.log.Synced())
 	audited.All, audited.Copied = audited.Own, sample.Time(k.copied.Load())
+	strays = k.audit.lone.listAgain(strays, table.Member)
 	k.audit.open = slices.DeleteFunc(k.audit.open, func(h *held) bool {
 		own, before := h.origin.edge == k.Self, int64(h.stamp)-1
 		switch {
 		case h.abandoned || !inOrder(table, h):
-			strays = AddLate(strays, state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: true, Stray: true})
+			strays = AddLate(strays, h.asStray())
 			return true
 		case reported[h.origin.edge].Own >= int64(h.origin.stamp):
 			return true
@@ -59,6 +61,10 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 		return false
 	})
 	return strays, audited
+}
+
+func (h *held) asStray() state.Late {
+	return state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: true, Stray: true}
 }
 
 // inOrder reports whether an entry was first logged by an edge that has been its rightful primary ever since.

@@ -1,6 +1,7 @@
 package keep_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -209,6 +210,44 @@ func TestAnEntryThatWentToAReplacedPrimaryIsKeptAndReported(t *testing.T) {
 		time.Sleep(time.Second)
 		f.want(s, 1, "a", "b")
 		f.wantStray(s, f.audit("a"))
+	})
+}
+
+func TestAnEntryOnOneDiskIsListedAgainOnceOthersCanReadIt(t *testing.T) {
+	story(t, func(f *farm) {
+		isRead := func(s *sent) bool { return s.isIn(f.machines["b"].Keeper.Gather(f.t.Context(), s.query()).Entries) }
+		f.audit(edges...)
+		f.world.Partition([]string{"a"}, []string{"b", "c"})
+		gateway, reboot := context.WithCancel(f.t.Context())
+		s := &sent{Entry: edgetest.Batch(1, sample.Span{From: sample.Now() - edgetest.Period, To: sample.Now()})}
+		if err := f.machines["a"].Keeper.Keep(gateway, s.Entry, func() { s.acks.Add(1) }); err != nil {
+			t.Fatal(err)
+		}
+		reboot()
+		f.Evict("a")
+		f.route("b", "c")
+		time.Sleep(time.Minute)
+		f.want(s, 0, "a")
+		f.wantStray(s, f.audit("a")) // It reaches the ledger first.
+		if isRead(s) {
+			t.Fatal("the new primary could read it already")
+		}
+
+		f.world.Heal()
+		time.Sleep(15 * time.Second)
+		var change *state.ViewChange
+		returned := edgetest.Live("a")
+		returned.Since = sample.Now()
+		f.Read(func(farm *state.State) { change = edgetest.NextView(farm, "a", returned) })
+		f.Apply(state.Command{View: change})
+		f.route(edges...)
+		f.wantStray(s, f.audit("a"))
+		if !isRead(s) {
+			t.Error("it still can't be read")
+		}
+		if strays := f.audit("a"); len(strays) > 0 {
+			t.Errorf("it goes on listing %+v", strays)
+		}
 	})
 }
 

@@ -49,6 +49,9 @@ func (k *Keeper) givesUp(t *ticket) bool {
 		return t.ctx.Err() != nil
 	}
 	t.held.abandoned = time.Since(t.made) > copyPatience
+	if t.held.abandoned {
+		k.audit.lone.add(t.held.asStray())
+	}
 	return t.held.abandoned
 }
 
