@@ -116,7 +116,10 @@ One edge away counts as no loss, so the pull in the new edition gave a final `so
 | Copy such entries to the primary before listing them | The whole cure, but it needs a second way of copying, from the log. Not tried |
 | **An edge lists the entries that found no second disk again whenever it has become live** | Chosen. In the same order of goroutines, the span is pulled again at 112.96 s with its samples, and the seed passes |
 
-It remembers them for 300 audits as a live edge, and not across a restart. A read that misses an edge which stays in the view is not covered.
+Two orders of 13 then failed in another way: the story ended at 119 s, while the revision with those samples waited out its 15 s. Only the last audit saw them in another record.
+A story now goes on through that pause if the record lists a sample that was sent and never acknowledged.
+
+An edge remembers such entries for 300 audits as a live edge, and not across a restart. A read that misses an edge which stays in the view is not covered.
 
 ## Not mended
 

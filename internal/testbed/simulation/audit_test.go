@@ -82,6 +82,9 @@ func (r *run) audit(last bool) []string {
 	r.sent.mu.Lock()
 	defer r.sent.mu.Unlock()
 	a.checkRecords(records)
+	if !last {
+		a.awaitPausedRevisions(records)
+	}
 	if last || len(a.violations) == 0 {
 		a.checkAlerts()
 		a.checkGateways(last)
@@ -131,6 +134,23 @@ func (a *audit) checkRecords(records []*record) {
 			a.checkValue(rec)
 		}
 	}
+}
+
+// awaitPausedRevisions keeps a story going while a record's next revision may be waiting out its pause, with a sample that was
+// never acknowledged. Only the last audit downloads other records' samples, and so finds that the farm has that one.
+func (a *audit) awaitPausedRevisions(records []*record) {
+	const pause = 17 * second // The 15 s of docs/snapshots.md, and time to write it.
+	for _, rec := range records {
+		isPaused := rec.Alert.Revision > 1 && sample.Now() < sample.Time(rec.Alert.Saved)+pause
+		if isPaused && slices.ContainsFunc(rec.Missing, a.hasSampleInDoubt) {
+			a.fail("promise 4, revised: %s may have another revision to come", a.describe(rec.Alert))
+		}
+	}
+}
+
+func (a *audit) hasSampleInDoubt(m api.Missing) bool {
+	from := a.sent.sensors[m.Stream]
+	return from != nil && slices.ContainsFunc(from.in(spanOf(m.Span)), (*reading).inDoubt)
 }
 
 // checkFeeds compares all that any machine has shown with what headquarters has.
