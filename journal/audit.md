@@ -566,4 +566,64 @@ At a load of 167, calm runs had thousands of late alerts, so those runs say noth
 - Seed 115's `missed` is of a farm-wide mean whose members had been silent in turn since its last alert. By [stages.md](../docs/stages.md#missing-members), that episode could not yet have ended.
   The audit's offline run has no such roll call, and should get one. This was worked out by hand.
 
-The audit still doesn't read a record's markers or `numbered_by_windsnap`. It takes 20 s of still feeds for the end, which was too soon in seed 10.
+The audit takes 20 s of still feeds for the end, which was too soon in seed 10.
+
+## The second review, and a stricter audit
+
+Every change to a check since `86e31fb` was read again by someone who had made none of them. Most were stricter, or mended a check that was wrong about what had been sent. These were not:
+
+| Change | What was wrong | Afterwards |
+|---|---|---|
+| A re-dated backlog may withdraw a confirmed alert, and revise a complete record | The proof is an ordinary sample that the farm still awaited, so promise 8's exception doesn't cover it. Two of the story's four cases showed an alert as confirmed with no `without`, and withdrew it | **Open**, and listed as a known breach |
+| The stories' Sparkplug node pings twice a second | That avoided a true, confirmed alert's withdrawal | Mended in the product, `ce31384` |
+| `copies_lost` for samples that died with their gateway in a blackout | No disk was lost | The excuse is gone |
+| The stories of chance in `flow` went from 100 to 48, and one late sample excused every withdrawal | Only 19 stories still checked that | 112 stories. Only later alerts of that turbine are excused |
+| An earlier revision's value is not compared while any raw gap is open. `edges_away` is accepted at any time after a wipe | No promise forbids either, but both are wider than their reasons | Left |
+
+The audit had two loose places of its own. It allowed 16 s after several edges' return, where the docs now give 3 s. And a fault excused an alert that was late before the fault began.
+Seed 304 had no finding until both were tightened. It now also checks the reasons of open gaps, clears without a quorum, both values of a withdrawn alert, `numbered_by_windsnap` and a record's markers.
+No clock in it is over 2 s off, so it shows only that nothing is re-dated wrongly. Only the simulation checks the re-dating itself.
+
+### The runs
+
+All were judged by the stricter audit. Those at `b63ac68` shared 18 cores with other work, and the rest ran two at a time on 14. No finished run is left out. Seed 323 was stopped at its start, to make room for the last row.
+
+| Commit | Seed and story | Load | Late alerts | Other findings, by promise and sort |
+|---|---|---:|---:|---|
+| `b63ac68` | 304 `most` | 74 | 3 | None |
+| `b63ac68` | 303 `two` | 106 | 3 | None |
+| `b63ac68` | 305 `blackout` | 124 | 2,028 | None |
+| `b63ac68` | 304 `most`, light | 118 | 1 | None |
+| `b63ac68` | 310 `no-quorum` | 62 | 1,004 | 3 `no-record-in-time` (3), 12 `active-while-away` (1) |
+| `b63ac68` | 302 `one` | 28 | 0 | None |
+| `b63ac68` | 307 `mixed` | 82 | 1 | None |
+| `267db2b` | 314 `mixed` | 37 | 0 | None |
+| `267db2b` | 311 `most` | 16 | 0 | None |
+| `267db2b` | 309 `one` | 11 | 0 | None |
+| `267db2b` | 312 `blackout` | 17 | 0 | None |
+| `267db2b` | 308 `calm` | 12 | 0 | None |
+| `267db2b` | 313 `starved` | 12 | 0 | None |
+| `267db2b` | 317 `two` | 26 | 0 | None |
+| `267db2b` | 304 `most` | 20 | 0 | None |
+| `36c2788` | 318 `most` | 20 | 2 | None |
+| `36c2788` | 319 `blackout` | 15 | 0 | None |
+| `36c2788` | 321 `no-quorum` | 15 | 2 | 3 `no-record-in-time` (1) |
+| `36c2788` | 320 `starved` | 11 | 0 | None |
+| `36c2788` | 322 `calm` | 17 | 0 | None |
+| `41b2f14` | 310 `no-quorum` | 6 | 3 | 3 `no-record-in-time` (1), 12 `active-while-away` (1) |
+
+**The last 14 had 88,798 alerts, and 4,346 downloads with 6.1 M raw and 0.46 M derived samples. No alert ended up wrong, and no sample was lost or changed.** Twelve of their seeds were new.
+The product's findings in them all come of 330 s without a quorum.
+
+| Finding | Seen in | Cause | Afterwards |
+|---|---|---|---|
+| Two first records came after 302 and 312 s | 310 | HQ set a pending alert's deadline afresh when the quorum's return brought a new connection | `cd4bf97`. Not seen when the seed was run again |
+| A `silent` alert's first record came 304 or 321 s after its `raised` | 310, 321 | An edge found it with no quorum, and nobody was shown it until the quorum's return | **Open** |
+| A `for 2s` alert in a Sparkplug backlog came 308 s late. It is also the `active-while-away` | 310, both times | It waited for the quorum, as did some alerts on switches and gates | **Open**, and listed as a known breach |
+| Alerts that had waited for the quorum came 6 to 11 s after its return, up to 4.6 s over the limit | 310, 321 | Not diagnosed. The computer was not busy | **Open** |
+| An alert in a backlog came 20 s after the quorum's return. After blackouts, alerts were up to 3.8 s over the limit | 304, 305 | The busy computer. Seed 304 took 4.4 s with a tenth of the samples, and 4.0 s on quieter cores | Not seen on those cores |
+| Two alerts were about 1 s over the limit | 318 | The audit's mistake. Their input was last sent to a frozen edge, and they came 0.6 s after it woke | The audit should count from the waking |
+
+Three things were seen that no check forbids. With no quorum and the link up, some records give `farm_unreachable`, whose words name both causes.
+In seed 311 a farm-wide alert stayed provisional for three minutes, over two silent sources, though every edge was back after 35 s.
+In seed 312, after a blackout, 1,500 of a storm's alerts were raised up to 0.3 s after their true time, provisionally, and were withdrawn about a second later.
