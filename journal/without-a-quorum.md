@@ -91,9 +91,3 @@ An edge with a full disk went on sending its gateways' samples to a dead primary
 - That run 6's 30 s were reviews which waited for the ledger. Those did wait, but the table shows that the gateways alone account for it.
 - That a blackout's slowness would show in virtual time. It is 1 s there, and was processor time all along.
 - That a story of a short blackout failed on the old code. With 1 s of dark it passed, since silence is judged at ticks. It needed 2.2 s.
-
-## When the only listener is lost
-
-In one order of seed 213050, a silence of 14 s raised no alert. One edge was frozen, one stuttered and heard nobody for over 4 s, and the third heard every other gateway.
-That one lost power for good before there was a quorum again, so its word never reached another disk. The survivor can't tell that time from its own isolation, in which an alert would be invented.
-No design could do better, so the check was changed: it excuses a time in which all the other edges were away, if that lasts until the listener is lost for good.

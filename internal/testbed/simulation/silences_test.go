@@ -128,7 +128,7 @@ func (s *silences) checkEachIsTrue() {
 }
 
 func (s *silences) checkNoneIsMissed() {
-	away := s.allAway(s.farm).Union(s.untold(s.farm))
+	away := s.allAway(s.farm)
 	for _, quiet := range s.certain() {
 		var deaf sample.Spans // A farm that has heard this key since it was away needs no more time to begin listening.
 		for _, span := range away.Clip(quiet) {

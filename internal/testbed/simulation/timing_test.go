@@ -47,31 +47,9 @@ func (r *run) troubled(farm int) (spans sample.Spans) {
 }
 
 // allAway returns when no edge of a farm can listen.
-func (r *run) allAway(farm int) sample.Spans { return r.othersAway(farm, 0) }
-
-// untold returns when the only edge that could listen was one that was gone for good before any other was back.
-// Nothing then shows that the farm was listening.
-func (r *run) untold(farm int) (spans sample.Spans) {
-	for _, f := range r.faults {
-		if f.farm != farm || !f.is(kill, powerOff) || f.machine <= 0 || f.length != never || r.edges == 1 {
-			continue
-		}
-		for _, alone := range r.othersAway(farm, f.machine) {
-			if alone.Has(r.origin + f.at) {
-				spans = spans.Add(alone)
-			}
-		}
-	}
-	return spans
-}
-
-// othersAway returns when no edge of a farm can listen, but for one.
-func (r *run) othersAway(farm, but int) sample.Spans {
+func (r *run) allAway(farm int) sample.Spans {
 	all := sample.Spans{{To: sample.Forever}}
 	for machine := 1; machine <= r.edges; machine++ {
-		if machine == but {
-			continue
-		}
 		var away sample.Spans
 		for _, f := range r.faults {
 			isAway := f.kind == blackout || f.is(kill, powerOff, wipe, oldDisk, pause, stutter) && (f.machine == machine || f.machine == 0)
