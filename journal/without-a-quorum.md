@@ -91,3 +91,11 @@ An edge with a full disk went on sending its gateways' samples to a dead primary
 - That run 6's 30 s were reviews which waited for the ledger. Those did wait, but the table shows that the gateways alone account for it.
 - That a blackout's slowness would show in virtual time. It is 1 s there, and was processor time all along.
 - That a story of a short blackout failed on the old code. With 1 s of dark it passed, since silence is judged at ticks. It needed 2.2 s.
+
+## When the only listener is lost
+
+In one order of seed 213050, a silence of 14 s raised no alert. One edge was frozen, one stuttered and heard nobody for over 4 s, and the third heard every other gateway.
+That one lost power for good before there was a quorum again, so it never told the ledger, and 8 s stayed deaf.
+
+The first answer was that no design could do better, and the check was changed to excuse it. An independent review refused that: the trace showed the third edge talking to the second for 13 s more.
+So the check is as it was. Each edge's status now carries its latest time of hearing, and any edge that has seen it can tell the ledger.

@@ -95,6 +95,7 @@ func (e *Edge) runControl(ctx context.Context) {
 			e.unled.Add(1)
 			led++
 		}
+		e.keeper.NoteTold(e.mesh.TradeHeard(e.keeper.LastHeard()))
 		if e.mesh.HearsAPeer() {
 			e.keeper.NoteCompany()
 		}

@@ -35,11 +35,28 @@ func (k *Keeper) NoteCompany() {
 	k.audit.company.hear(sample.Now(), nil)
 }
 
-// Heard returns when this edge is known to have heard gateways, or would have if any had sent.
+// LastHeard returns the latest time in which gateways' entries kept coming.
+func (k *Keeper) LastHeard() sample.Span {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.audit.heard) == 0 {
+		return sample.Span{}
+	}
+	return k.audit.heard[len(k.audit.heard)-1]
+}
+
+// NoteTold takes other edges' word of when they heard gateways. They may be gone before the ledger can have it from them.
+func (k *Keeper) NoteTold(heard sample.Spans) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.audit.told = k.audit.told.Union(heard).Clip(sample.Span{From: sample.Now() - state.LateLimit, To: sample.Forever})
+}
+
+// Heard returns when this edge knows that the farm heard gateways, or would have if any had sent.
 func (k *Keeper) Heard() (heard sample.Spans) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, span := range slices.Concat(k.audit.heardBefore, k.audit.heard) {
+	for _, span := range slices.Concat(k.audit.heardBefore, k.audit.heard, hearing(k.audit.told)) {
 		heard = heard.Add(span)
 	}
 	for _, span := range k.audit.company {

@@ -90,6 +90,8 @@ type Status struct {
 	Stalled bool
 	// Hearing counts the groups that reach its source stages as often as they usually do.
 	Hearing int
+	// Heard is the latest time in which gateways' entries kept coming into its log.
+	Heard sample.Span
 }
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -360,6 +362,19 @@ func (m *Mesh) SetStalled(stalled bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Stalled = stalled
+}
+
+// TradeHeard sets that part of this edge's status, and returns what each peer last said of itself, in reach or not.
+func (m *Mesh) TradeHeard(own sample.Span) (peers sample.Spans) {
+	for _, p := range *m.peers.Load() {
+		if status := p.status.Load(); status != nil {
+			peers = peers.Add(status.Heard)
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Heard = own
+	return peers
 }
 
 // SetHearing sets that part of this edge's status.

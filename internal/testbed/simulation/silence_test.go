@@ -71,3 +71,13 @@ func TestSilenceCountsFromARequestThatAWokenEdgeReads(t *testing.T) {
 		})
 	}
 }
+
+// One edge alone hears the gateways, and is lost before there is a quorum. It has told another, which tells the ledger.
+func TestSilenceThatOnlyALostEdgeListenedThrough(t *testing.T) {
+	s := small(silent)
+	s.edges = 4
+	s.add(fault{kind: kill, at: 2 * second, length: 50 * second, farm: 1, machine: 1}, fault{kind: kill, at: 2 * second, length: 50 * second, farm: 1, machine: 4})
+	s.add(fault{kind: pause, at: 4 * second, length: 24 * second, farm: 1, machine: 2}, fault{kind: powerOff, at: 34 * second, length: never, farm: 1, machine: 3})
+	s.events = []sim.Event{{Type: sim.Gap, Kind: "wind speed", Farm: 1, Turbine: 1, At: 12 * second, For: 14 * second}}
+	play(t, s, nil, standing(1))
+}
