@@ -34,6 +34,8 @@ We first thought that the lowest rank on the link was enough. In the simulation,
 A request had queued a piece that the alert needed too. The scheduler counted it as on its way, and other requests kept overtaking it.
 Raising the piece's rank would need the transport to find a message again. So the alert sends the span itself, and what was queued, about a second of the link, may cross twice.
 At 20 kbit/s the alert itself reached HQ in 1.5 s in place of 0.4 s, either way. One packet takes half a second there.
+That was only part of the cause. The story failed 15 runs of 90, with pictures of up to 2.5 s, because the transport never paced below 32 kbit/s and so kept the modem's queue full.
+With a floor of 16 kbit/s it failed 1 of 150, and with 8 kbit/s none of 300.
 
 Taking a span back means that two pulls can have it, which the scheduler had never allowed for. We added four requests to each of 40 seeds, and three seeds sent samples again after their acknowledgement.
 In one the second pull's retry came after the span was saved. In two the span had been waiting for a check of its digest, and the alert sent it outright.

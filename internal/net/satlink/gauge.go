@@ -8,7 +8,7 @@ import (
 const (
 	// Rates are in bytes a second, counted as on the line.
 	startRate = 1.25e6 / 8
-	leastRate = 32e3 / 8
+	leastRate = 8e3 / 8
 	mostRate  = 10e9 / 8
 
 	// targetQueue is how much the modem should hold while there is a backlog: enough
