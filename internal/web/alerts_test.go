@@ -79,14 +79,28 @@ func TestFeedTellsAnAlertsStory(t *testing.T) {
 		"raised pending, assigned collecting, updated collecting, snapshot partial, cleared complete, snapshot complete")
 }
 
+// closedDoor is a listener whose connections wait until it is opened.
+type closedDoor struct {
+	net.Listener
+	opened <-chan struct{}
+}
+
+func (d closedDoor) Accept() (net.Conn, error) {
+	<-d.opened
+	return d.Listener.Accept()
+}
+
 func TestFeedMissesNothingAcrossAFailover(t *testing.T) {
 	for _, sameFeed := range []bool{true, false} {
 		first, hq1 := headquarters(t)
-		second, hq2 := headquarters(t)
+		second, _ := headquarters(t)
 		want := api.EventCurrent
 		if sameFeed {
-			second, hq2, want = first, webtest.Serve(t, first, web.Options{}), api.EventRaised
+			second, want = first, api.EventRaised
 		}
+		shut, open := context.WithCancel(t.Context())
+		door := closedDoor{must.Get(net.Listen("tcp", "127.0.0.1:0")), shut.Done()}
+		hq2 := webtest.Serve(t, second, web.Options{Listener: door})
 		storm := stormAt(t, hq1, 1000)
 		next := watch(t, webtest.Client(t, webtest.Token, hq1.URL, hq2.URL), client.AlertFilter{})
 		first.Put(storm[:10]...)
@@ -94,13 +108,9 @@ func TestFeedMissesNothingAcrossAFailover(t *testing.T) {
 		for _, e := range next(10) {
 			seen[e.Alert.ID]++
 		}
-		second.With(func(s *webtest.State) { // Held, so that the client arrives after all of them.
-			hq1.Server.Close()
-			for _, a := range storm[10:] {
-				s.Alerts[a.ID()] = a
-				second.Feed().Publish(nil, a)
-			}
-		})
+		hq1.Server.Close()
+		second.Put(storm[10:]...)
+		open() // The client arrives after all of them.
 		for _, e := range next(990) {
 			seen[e.Alert.ID]++
 			equal(t, "type", e.Type, want)

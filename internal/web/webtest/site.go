@@ -27,11 +27,13 @@ type Site struct {
 // Serve serves a Backend until the test ends: as headquarters, unless o.Farm is set.
 func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	var err error
+	if o.Listener == nil {
+		if o.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
 	}
-	o.Backend, o.Listener, o.Node = b, listener, settings.Node{Name: "hq1", Data: t.TempDir()}
+	o.Backend, o.Node = b, settings.Node{Name: "hq1", Data: t.TempDir()}
 	if o.Farm != 0 {
 		o.Node.Name, o.Backend = "e1", struct {
 			web.Backend
@@ -42,7 +44,7 @@ func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 	if err := access.WriteSetup(o.Node.Data, Token); err != nil {
 		t.Fatal(err)
 	}
-	site := &Site{URL: "http://" + listener.Addr().String()}
+	site := &Site{URL: "http://" + o.Listener.Addr().String()}
 	if site.Server, err = web.Start(o); err != nil {
 		t.Fatal(err)
 	}
