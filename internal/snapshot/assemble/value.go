@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -66,11 +67,13 @@ func (d *deriver) checkValue(tested []stage.Reading) {
 	})
 }
 
-// lacksCauses reports whether the farm may have had samples up to the alert's time that are not here.
+// lacksCauses reports whether the farm may have had samples that bear on the alert's value, and that are not here.
 func (d *deriver) lacksCauses() bool {
+	reach := d.cond.LookBack() + plan.StaleAfter(d.cond.Read)
+	causes := sample.Span{From: d.Alert.Time - reach, To: d.Alert.Time}
 	for _, holes := range d.holes {
 		for _, h := range holes {
-			if h.Span.From < d.Alert.Time && !h.seenByRule() {
+			if h.Span.From < causes.To && h.Span.To > causes.From && !h.seenByRule() {
 				return true
 			}
 		}
