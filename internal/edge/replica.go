@@ -196,6 +196,6 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
-	e.Now = sample.Now()
+	e.Now, e.Level = sample.Now(), state.Level3
 	return marshal(e)
 }

@@ -34,6 +34,8 @@ type State struct {
 	// Index is that of the last command, and Now the latest time that any command bore.
 	Index uint64
 	Now   sample.Time
+	// Level is the highest that any command bore.
+	Level Level `cbor:",omitempty"`
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
 	// Deaf is when no edge heard a gateway or another edge, and the ledger stood still. That is nobody's silence.
@@ -102,6 +104,7 @@ func New(farm int) *State {
 // Command is one ledger entry. Every command is safe to apply twice.
 type Command struct {
 	Now      sample.Time       // The proposer's clock.
+	Level    Level             `cbor:",omitempty"`
 	View     *ViewChange       `cbor:",omitempty"`
 	Config   *records.Config   `cbor:",omitempty"`
 	Claims   []Claim           `cbor:",omitempty"`
@@ -142,6 +145,7 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
+	s.Level = max(s.Level, c.Level)
 	if s.trustsClockOf(c) {
 		a.noteTime(c)
 	}
