@@ -264,6 +264,12 @@ func (a *API) Retire(ctx context.Context, name string) error {
 	return a.remove(ctx, "/machines/", name)
 }
 
+// RetireLosingData is Retire, also if the machine may have the only copy of some samples.
+func (a *API) RetireLosingData(ctx context.Context, name string) error {
+	_, err := apiCall[struct{}](ctx, a, apiRequest{method: http.MethodDelete, path: "/machines/" + url.PathEscape(name), query: url.Values{"lose_data": {"true"}}})
+	return err
+}
+
 // Reception returns what a turbine's gateways are sending. A farm of zero means the only one.
 func (a *API) Reception(ctx context.Context, farm int, turbine string) (api.Reception, error) {
 	return apiGet[api.Reception](ctx, a, "/turbines/"+url.PathEscape(turbine)+"/sensors", apiQuery("farm", farm))

@@ -46,6 +46,9 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 	if err != nil {
 		return err
 	}
+	if err := enrol.Recall(&s.Node); err != nil {
+		return err
+	}
 	addrs := []string{s.Listen}
 	for _, name := range slices.Sorted(maps.Keys(s.Peers)) {
 		if name != s.Name {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,7 +65,15 @@ func certificatesCommand() *cobra.Command {
 		if !yes && !s.confirm(fmt.Sprintf("Shut out %s of %s? It can then send nothing that it still holds.", name, place(farm))) {
 			return errors.New("nothing was revoked; --yes goes ahead without asking")
 		}
-		return s.done(s.RevokeCertificate(s.Ctx, farm, name), "Revoked %s. A farm whose link is down accepts it until the link is back.", name)
+		listed, err := s.Certificates(s.Ctx)
+		if err != nil {
+			return err
+		}
+		done := "Revoked %s. A farm whose link is down accepts it until the link is back."
+		if !slices.ContainsFunc(listed, func(c api.Certificate) bool { return c.Farm == farm && c.Name == name }) {
+			done = "Headquarters has no record of %s, which a restore may have lost. Any certificate of exactly that name is now revoked, so check its spelling and its farm."
+		}
+		return s.done(s.RevokeCertificate(s.Ctx, farm, name), done, name)
 	})
 	revoke.Flags().IntVar(&farm, "farm", 0, "its farm")
 	revoke.Flags().BoolVar(&atHQ, "hq", false, "it is a headquarters machine")

@@ -40,10 +40,13 @@ func fleetCommand() *cobra.Command {
 		if !yes && !s.confirm(fmt.Sprintf("Retire %s? Anything that only it holds is lost.", s.Args[0])) {
 			return errors.New("nothing was retired; --yes goes ahead without asking")
 		}
+		if lose {
+			return s.done(s.RetireLosingData(s.Ctx, s.Args[0]), "Retired %s.", s.Args[0])
+		}
 		return s.done(s.Retire(s.Ctx, s.Args[0]), "Retired %s.", s.Args[0])
 	})
 	retire.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask first")
-	retire.Flags().BoolVar(&lose, "lose-data", false, "also if it may hold snapshots that are not yet sent")
+	retire.Flags().BoolVar(&lose, "lose-data", false, "also if it may have the only copy of some samples")
 	cmd.AddCommand(retire, offsetCommand(), sensorsCommand())
 	return cmd
 }

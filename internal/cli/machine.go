@@ -87,6 +87,7 @@ func joinCommand() *cobra.Command {
 	cmd.Flags().IntVar(&m.Farm, "farm", 0, "the farm of an edge; leave it out for a headquarters machine")
 	cmd.Flags().StringSliceVar(&hq, "hq", nil, "`addresses` of headquarters' machines; one is enough, unless they are behind NAT")
 	cmd.Flags().BoolVar(&replace, "replace", false, "take the place of the machine that has this name, and revoke its certificate")
+	cmd.Flags().BoolVar(&m.LoseData, "lose-data", false, "with --replace, also if that machine may have the only copy of some samples")
 	cobra.CheckErr(cmd.MarkFlagRequired("hq"))
 	return cmd
 }

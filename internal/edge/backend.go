@@ -211,7 +211,7 @@ func (b backend) SetClock(ctx context.Context, clock records.Clock) error {
 	return b.commit(ctx, entry{Command: state.Command{Clock: &clock}})
 }
 
-func (b backend) Retire(ctx context.Context, name string) error {
+func (b backend) Retire(ctx context.Context, name string, _ bool) error {
 	var err error
 	b.Read(func(farm *state.State) { err = farm.MayRetire(name) })
 	if err == nil {

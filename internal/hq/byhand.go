@@ -15,6 +15,9 @@ import (
 
 // TakeSnapshot stores a person's request, unless it is stored. It goes to the farm until the farm sends it back.
 func (h *HQ) TakeSnapshot(ctx context.Context, asked records.Alert) error {
+	if err := h.needUpgrade(ctx, "a snapshot by hand"); err != nil {
+		return err
+	}
 	return h.update(ctx, func(b *archive.Batch) error {
 		before, err := index.GetRow(h.archive, asked.ID())
 		if err != nil || before.Value != nil {

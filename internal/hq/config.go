@@ -142,6 +142,11 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 	if e.Base != config.Version {
 		return web.ErrConflict
 	}
+	if e.Catalog != nil || e.Rules != nil {
+		if err := h.needUpgrade(ctx, "parts of a rule or of the catalogue"); err != nil {
+			return err
+		}
+	}
 	var b archive.Batch
 	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
@@ -260,6 +265,9 @@ func (h *HQ) Policy() web.Policy {
 
 // SetPolicy replaces the policy that has the version before p's.
 func (h *HQ) SetPolicy(ctx context.Context, p web.Policy) error {
+	if err := h.needUpgrade(ctx, "parts of a webhook, or the holds that retention must respect"); err != nil {
+		return err
+	}
 	return h.update(ctx, func(b *archive.Batch) error {
 		old, err := index.Get[web.Policy](h.archive, index.Policy.Key())
 		if err != nil {

@@ -21,13 +21,14 @@ import (
 type machineRecord struct {
 	Started, At sample.Time
 	Problems    []string `cbor:",omitempty"`
+	Release     int      `cbor:",omitempty"` // Releases before 0.3.0 don't say.
 }
 
 // heartbeat lets every machine tell which of the others are alive. It also opens this
 // one for work: only after a write, because the first batch that the archive reports
 // says to start afresh, and would end the first connections.
 func (h *HQ) heartbeat() {
-	record := machineRecord{Started: sample.Now()}
+	record := machineRecord{Started: sample.Now(), Release: records.Release}
 	for !h.archive.Ready() || h.noticeRestore() != nil {
 		if !chans.Sleep(h.ctx, watchEvery) {
 			return
@@ -40,7 +41,8 @@ func (h *HQ) heartbeat() {
 		var b archive.Batch
 		record.At, record.Problems = sample.Now(), h.archive.Status().Problems
 		index.Set(&b, index.Machines.Named(h.opts.Settings.Name), record)
-		_ = h.write(h.ctx, &b) // The others see the failure by this record's age.
+		_ = h.write(h.ctx, &b)        // The others see the failure by this record's age.
+		_, _ = h.finishUpgrade(h.ctx) // It is tried again at the next beat.
 		if pause = time.Duration(recordEvery); h.view() == nil {
 			h.load()
 		}
@@ -91,16 +93,6 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 		fleet.Farms = append(fleet.Farms, farm)
 	}
 	return fleet, nil
-}
-
-// Retire removes a headquarters machine for good.
-func (h *HQ) Retire(ctx context.Context, name string) error {
-	for _, member := range h.archive.Members() {
-		if member.Name == name {
-			return h.archive.Remove(ctx, name)
-		}
-	}
-	return fmt.Errorf("%w: headquarters has no machine named %q", web.ErrNotFound, name)
 }
 
 // explain says why a farm has not sent something yet, as far as headquarters knows.

@@ -27,7 +27,7 @@ type view struct {
 	policy  web.Policy
 	shelves []records.Shelf
 	farms   map[int]*farmRecord
-	// snapshotReviews never changes.
+	// snapshotReviews changes only while a machine runs release 0.1.0.
 	snapshotReviews map[string]web.Review
 }
 
@@ -131,7 +131,7 @@ func (h *HQ) applied(a archive.Applied) {
 }
 
 func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
-	if !touched[index.ConfigVersion] && !touched[index.Policy] && !touched[index.Shelves] && !touched[index.Farms] {
+	if !touched[index.ConfigVersion] && !touched[index.Policy] && !touched[index.Shelves] && !touched[index.Farms] && !touched[index.Reviews] {
 		return nil
 	}
 	h.mirror.mu.Lock()
@@ -149,6 +149,9 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 	}
 	if err == nil && touched[index.Shelves] {
 		err = h.readShelves(&v)
+	}
+	if err == nil && touched[index.Reviews] {
+		err = h.readSnapshotReviews(&v)
 	}
 	if err != nil {
 		return err

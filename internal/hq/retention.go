@@ -57,20 +57,15 @@ func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {
 // sweep is one pass of retention. Its spans are by farm.
 type sweep struct {
 	*HQ
-	cutoff          sample.Time
-	kept, deleted   map[int]sample.Spans
-	snapshotReviews map[string]web.Review
+	cutoff        sample.Time
+	kept, deleted map[int]sample.Spans
 }
 
 // expireAlerts deletes the alerts that were saved before cutoff, unless they are on
 // hold, active or still being revised. Then it deletes the samples that no other alert
 // needs. In that order, a crash leaves spare samples, and never a snapshot without them.
 func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
-	v := h.view()
-	if v == nil {
-		return errCatchingUp
-	}
-	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}, v.snapshotReviews}
+	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}}
 	if err := index.Each(h.archive, index.Every, cutoff+nearby, func(rows []index.Record[index.Row]) error {
 		return s.rows(ctx, rows)
 	}); err != nil {
@@ -138,14 +133,19 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 			return err
 		}
 		a := row.View()
-		if row.Review == nil {
-			a.Review = s.snapshotReviews[a.Snapshot]
+		ofSnapshot, err := index.Get[web.Review](s.archive, index.Reviews.Named(a.Snapshot))
+		if err != nil {
+			return err
+		}
+		if row.Review == nil && ofSnapshot.Value != nil {
+			a.Review = *ofSnapshot.Value
 		}
 		recent := max(a.Time, a.Saved) > s.cutoff
 		if a.Review.Hold || row.Open || a.Cleared == 0 || recent {
 			addSpans(s.kept, scope)
 			continue
 		}
+		b.If = append(b.If, ofSnapshot.Unchanged())
 		index.PutRow(&b, record, nil)
 		going = append(going, scope)
 	}

@@ -12,6 +12,9 @@ import (
 
 // Review implements web.Headquarters.
 func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(web.Review) (web.Review, error)) error {
+	if err := h.needUpgrade(ctx, "a verdict, note or hold"); err != nil {
+		return err
+	}
 	for some := range slices.Chunk(ids, rowsPerBatch) {
 		if err := h.update(ctx, func(b *archive.Batch) error {
 			for _, id := range some {

@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // Errors that a Backend wraps to choose the answer's status. The caller sees the
@@ -71,8 +72,9 @@ type Backend interface {
 	// Shelve adds a shelf, or replaces the one with its ID.
 	Shelve(ctx context.Context, shelf records.Shelf) error
 
-	// Retire removes a machine from this machine's own group for good.
-	Retire(ctx context.Context, name string) error
+	// Retire removes a machine from this machine's own group for good. It refuses if the rest
+	// could not go on and, without loseData, if the machine may have the only copy of something.
+	Retire(ctx context.Context, name string, loseData bool) error
 
 	Records
 }
@@ -100,6 +102,9 @@ type Headquarters interface {
 	// Edit makes e.Apply(Config()) the configuration, and adds e.Rules to the
 	// history. It fails with ErrConflict unless e.Base is the current version.
 	Edit(ctx context.Context, e Edit) error
+	// MayReplace refuses as Retire does, if the name is a machine's of a farm or, with zero, of headquarters. It is called within
+	// the edit that revokes the machine's certificate, with the register as it is before that.
+	MayReplace(ctx context.Context, farm int, name string, register *access.State, loseData bool) error
 	// LastRuleID is the highest id that any rule has had.
 	LastRuleID() int
 	// RuleHistory returns the changes of one rule, or with zero of all, oldest first.

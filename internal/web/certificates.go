@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -174,7 +175,7 @@ func (s *Server) addGatewayCertificate(c *call) (any, error) {
 
 func (s *Server) revokeCertificate(c *call) (any, error) {
 	farm, err := strconv.Atoi(c.PathValue("farm"))
-	if err != nil {
+	if err != nil || farm < 0 {
 		return nil, badRequest("the farm is a number, or 0 for headquarters")
 	}
 	name := c.PathValue("name")
@@ -186,18 +187,29 @@ func (s *Server) revokeCertificate(c *call) (any, error) {
 	if farm == 0 && slices.ContainsFunc(fleet.HQ, func(m records.EdgeHealth) bool { return m.Name == name }) {
 		return nil, conflict(`%s is still one of headquarters' machines: run "windsnap fleet retire %[1]s" first`, name)
 	}
-	var id trust.Identity
+	config, err := s.config()
+	if err != nil {
+		return nil, err
+	}
+	var whose string
 	if err := s.editAccess(c, func(state *access.State) error {
-		holder := state.FindHolder(farm, name)
-		if holder == nil {
+		if holder := state.FindHolder(farm, name); holder != nil {
+			whose = holder.String()
+			state.Revoke(holder.Identity, sample.Now())
+			return nil
+		}
+		// Only a restore can have lost a holder from the register.
+		if config.Floor == 0 {
 			return notFound(`%s has no machine or gateway named %q: "windsnap certificates list" has them all`, groupName(farm), name)
 		}
-		id = holder.Identity
-		state.Revoke(id)
+		whose = fmt.Sprintf("any %s of %s", name, groupName(farm))
+		if err := state.RevokeUnlisted(farm, name, sample.Now()); err != nil {
+			return conflict("%s", err)
+		}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	s.audit(c, "revoked the certificate of %s", id)
+	s.audit(c, "revoked the certificate of %s", whose)
 	return nil, nil
 }

@@ -100,7 +100,11 @@ func machinesOf(all []records.EdgeHealth) []api.Machine {
 }
 
 func (s *Server) retire(c *call) (any, error) {
-	name := c.PathValue("name")
+	name, p := c.PathValue("name"), c.params()
+	loseData := p.choice("lose_data", "true", "false") == "true"
+	if err := p.done(); err != nil {
+		return nil, err
+	}
 	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return nil, err
@@ -112,7 +116,7 @@ func (s *Server) retire(c *call) (any, error) {
 	if !slices.ContainsFunc(group, func(m records.EdgeHealth) bool { return m.Name == name }) {
 		return nil, notFound("%s has no fellow machine %q: an edge is retired at its own farm's address", s.Node.Name, name)
 	}
-	if err := s.Backend.Retire(c.Context(), name); err != nil {
+	if err := s.Backend.Retire(c.Context(), name, loseData); err != nil {
 		return nil, err
 	}
 	s.audit(c, "retired machine %s", name)

@@ -76,7 +76,7 @@ var operations = []operation{
 	{id: "reviewSnapshot", route: "PATCH /snapshots/{snapshot}/review", summary: "Review all of a snapshot's alerts", where: atHQ, takes: api.ReviewRequest{}, gives: api.Review{}, path: "/snapshots/s1/review", body: `{"verdict":"test"}`},
 
 	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
-	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", path: "/machines/hq2"},
+	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", query: "lose_data", path: "/machines/hq2"},
 	{id: "showReception", route: "GET /turbines/{turbine}/sensors", summary: "What a turbine's gateways are sending, and what was refused", query: "farm", gives: api.Reception{}, path: "/turbines/1/sensors"},
 	{id: "setOffset", route: "POST /turbines/{turbine}/offsets", summary: "Correct a turbine's clock", where: atFarm, takes: api.Offset{}, gives: []api.Offset{}, path: "/turbines/1/offsets", body: `{"offset_ns":"5000000000"}`},
 	{id: "listOffsets", route: "GET /turbines/{turbine}/offsets", summary: "A turbine's clock offsets", where: atFarm, gives: []api.Offset{}, path: "/turbines/1/offsets"},
@@ -125,6 +125,7 @@ var parameters = map[string]parameter{
 	"from":         {"number", "The span's start, in seconds from the alert."},
 	"kind":         {"string", "A kind's name or id."},
 	"limit":        {"integer", "How many to give: 100 by default."},
+	"lose_data":    {"boolean", "Go ahead although the machine may have the only copy of some samples."},
 	"only":         {"string", "raw, or derived."},
 	"page":         {"string", "The next of an earlier answer."},
 	"quick":        {"boolean", "A farm checks only the causes, if there are over 200 other streams."},

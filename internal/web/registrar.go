@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 )
 
@@ -140,7 +141,7 @@ func (r registrar) join(c *call) (any, error) {
 	var out enrol.Admission
 	var holder *access.Holder
 	if err := r.editAccess(c, func(state *access.State) (err error) {
-		if holder, err = r.admit(state, &req); err != nil {
+		if holder, err = r.admit(c.Context(), state, &req); err != nil {
 			return err
 		}
 		out = enrol.Admission{Peers: state.Fellows(holder.Farm), HQ: state.Fellows(0), Founder: holder.Founder}
@@ -157,7 +158,7 @@ func (r registrar) join(c *call) (any, error) {
 	return out, nil
 }
 
-func (r registrar) admit(state *access.State, req *enrol.JoinRequest) (*access.Holder, error) {
+func (r registrar) admit(ctx context.Context, state *access.State, req *enrol.JoinRequest) (*access.Holder, error) {
 	code, err := findCode(state, req.Secret)
 	if err != nil {
 		return nil, err
@@ -181,8 +182,14 @@ func (r registrar) admit(state *access.State, req *enrol.JoinRequest) (*access.H
 		Address:  req.Address, Hosts: req.Hosts, Key: key, Joined: sample.Now(), By: code.By,
 	}
 	if code.Farm == 0 {
-		if holder.Role = trust.HQ; req.Name == r.Node.Name {
-			return nil, conflict("%s is the machine that answered: choose another name", req.Name)
+		holder.Role = trust.HQ
+		if err := r.mayJoinHQ(ctx, req); err != nil {
+			return nil, err
+		}
+	}
+	if req.Replace {
+		if err := r.hq.MayReplace(ctx, code.Farm, req.Name, state, req.LoseData); err != nil {
+			return nil, err
 		}
 	}
 	if err := state.Admit(holder, req.Replace); err != nil {
@@ -193,6 +200,21 @@ func (r registrar) admit(state *access.State, req *enrol.JoinRequest) (*access.H
 	holder = state.FindHolder(holder.Farm, holder.Name)
 	holder.Founder = len(state.Fellows(holder.Farm)) == 1
 	return holder, nil
+}
+
+// mayJoinHQ guards the name of a machine that is at work. The register may not know of it, after a restore.
+func (r registrar) mayJoinHQ(ctx context.Context, req *enrol.JoinRequest) error {
+	if req.Name == r.Node.Name {
+		return conflict("%s is the machine that answered: choose another name", req.Name)
+	}
+	fleet, err := r.Backend.Fleet(ctx)
+	if err != nil {
+		return err
+	}
+	if !req.Replace && slices.ContainsFunc(fleet.HQ, func(m records.EdgeHealth) bool { return m.Name == req.Name }) {
+		return conflict("%s is one of headquarters' machines: choose another name, or add --replace to revoke its certificate and take its place", req.Name)
+	}
+	return nil
 }
 
 // registerSelf enters the first headquarters machine, which no registrar has admitted.

@@ -61,6 +61,8 @@ type Machine struct {
 	Also      []string
 	Port      int
 	Dir, Data string
+	// LoseData lets it replace a machine that may have the only copy of some samples.
+	LoseData bool
 }
 
 // Result is a machine that is ready to start.
@@ -170,7 +172,7 @@ func Join(ctx context.Context, m Machine, code enrol.Code, hq []string, replace 
 	if err != nil {
 		return Result{}, err
 	}
-	creds, admission, err := enrol.Join(ctx, code, hq, enrol.JoinRequest{Farm: m.Farm, Name: m.Name, Address: m.at(0), Hosts: m.hosts(), Replace: replace})
+	creds, admission, err := enrol.Join(ctx, code, hq, enrol.JoinRequest{Farm: m.Farm, Name: m.Name, Address: m.at(0), Hosts: m.hosts(), Replace: replace, LoseData: m.LoseData})
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		return Result{}, err
 	} else if errors.Is(err, enrol.ErrOtherFleet) {

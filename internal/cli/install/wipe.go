@@ -70,6 +70,9 @@ func loss(data string) (string, error) {
 	if _, err := os.Stat(trust.SignerFile(data)); err == nil {
 		return "This machine holds a copy of every saved snapshot, and of the fleet's authority. If it is the last that does, they are gone for good, and every machine must join anew.", nil
 	}
+	if _, err := os.Stat(filepath.Join(data, "archive")); !errors.Is(err, fs.ErrNotExist) {
+		return "This machine holds a copy of every saved snapshot. If it is the last that does, they are gone for good.", err
+	}
 	for _, name := range alertFiles {
 		var pending []any
 		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && (records.Unmarshal(text, &pending) != nil || len(pending) > 0) {

@@ -27,7 +27,6 @@ import (
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Config describes one machine. Name, Peers and Join are as in ledger.Config.
@@ -190,7 +189,7 @@ func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 
 func (a *Archive) commit(ctx context.Context, c *command) (uint64, error) {
 	c.ID = rand.Uint64()
-	encoded := records.Marshal(c)
+	encoded := c.encode()
 	if len(encoded) > MaxBatch {
 		return 0, fmt.Errorf("a batch of %d bytes is over the limit of %d", len(encoded), MaxBatch)
 	}
@@ -274,7 +273,7 @@ func (a *Archive) Status() Status {
 	defer a.mu.Unlock()
 	s.PieceBytes, s.MissingBytes, s.Repaired = a.state.PieceBytes, a.missing, a.repaired
 	if a.missing > 0 {
-		s.Problems = append(s.Problems, fmt.Sprintf("%d MB of samples are yet to be copied from the other machines; keep those running", (a.missing+1<<20-1)>>20))
+		s.Problems = append(s.Problems, fmt.Sprintf("%d MB of samples are yet to be copied from the other machines; keep those running", megabytes(a.missing)))
 	}
 	for _, topic := range slices.Sorted(maps.Keys(a.problems)) {
 		s.Problems = append(s.Problems, a.problems[topic])

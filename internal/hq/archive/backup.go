@@ -64,19 +64,17 @@ func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir s
 	}
 	defer source.Close()
 
-	var earlier contents
-	errEnough := errors.New("the first chunk has the state")
-	if err := readDumpFile(disk, dir, &earlier, func(*chunk, []byte) error { return errEnough }); errors.Is(err, errEnough) {
-		if earlier.state.Group != seen.state.Group || earlier.state.Applied > seen.state.Applied {
-			return Copy{}, fmt.Errorf("%s holds a newer backup, or one from another headquarters or from before a restore; back up to a new folder", dir)
-		}
-	} else if errors.Is(err, errVersion) {
-		return Copy{}, fmt.Errorf("%s: %w", dump, err)
+	if err := checkFollows(disk, dump, &seen); err != nil {
+		return Copy{}, fmt.Errorf("%s %w", dir, err)
+	}
+	due, err := readBerths(disk, draft)
+	if err != nil {
+		return Copy{}, err
 	}
 
 	from := &peers{dial: dial, addrs: func() []string { return slices.Clone(addrs) }}
 	defer from.close()
-	made, damage, err := copyPacks(ctx, packs, &seen, func(ctx context.Context, at place, take func([]byte) bool) error {
+	made, damage, err := copyPacks(ctx, packs, &seen, due, func(ctx context.Context, at place, take func([]byte) bool) error {
 		// Only what the index's own machine fails to give counts as damaged.
 		b, err := from.ask(ctx, sourceAddr, at)
 		if err == nil && !take(b) {
@@ -84,6 +82,9 @@ func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir s
 		}
 		return err
 	})
+	if errors.Is(err, errOtherHistory) {
+		return Copy{}, fmt.Errorf("%s %w", dir, err)
+	}
 	if err == nil {
 		err = disk.Rename(draft, dump)
 	}
@@ -114,8 +115,8 @@ func saveDump(ctx context.Context, dial Dialer, addr string, disk vfs.FS, path s
 	return conn, nil
 }
 
-func readDumpFile(disk vfs.FS, dir string, seen *contents, take func(*chunk, []byte) error) error {
-	f, err := disk.Open(disk.PathJoin(dir, dumpName))
+func readDumpFile(disk vfs.FS, path string, seen *contents, take func(*chunk, []byte) error) error {
+	f, err := disk.Open(path)
 	if err != nil {
 		return err
 	}
@@ -124,10 +125,14 @@ func readDumpFile(disk vfs.FS, dir string, seen *contents, take func(*chunk, []b
 }
 
 // copyPacks fills a folder with the packs that a dump names, as far as good copies exist.
-func copyPacks(ctx context.Context, to *packs, seen *contents, fetch fetcher) (made Copy, damage, err error) {
+// It stops, and leaves a pack as it is, if that has other pieces than are due.
+func copyPacks(ctx context.Context, to *packs, seen *contents, due berths, fetch fetcher) (made Copy, damage, err error) {
 	made = Copy{PieceBytes: seen.state.PieceBytes, Behind: seen.behind}
 	hurt := 0
 	for _, id := range slices.Sorted(maps.Keys(seen.packs)) {
+		if err := due.check(to, id, seen.packs[id].Size); err != nil {
+			return made, nil, err
+		}
 		n, err := to.mend(ctx, id, seen.packs[id].Size, fetch)
 		if made.Copied += int64(n); errors.Is(err, ErrDamaged) {
 			hurt++
@@ -159,15 +164,22 @@ func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error)
 	}
 	var seen contents
 	if err := draftIndex(ctx, disk, dir, slog.New(slog.DiscardHandler), func(take func([]Pair) error) error {
-		return readDumpFile(disk, backup, &seen, func(c *chunk, _ []byte) error { return errors.Join(ctx.Err(), take(c.Pairs)) })
+		return readDumpFile(disk, disk.PathJoin(backup, dumpName), &seen, func(c *chunk, _ []byte) error { return errors.Join(ctx.Err(), take(c.Pairs)) })
 	}); err != nil {
 		return Copy{}, fmt.Errorf("read %s: %w", backup, err)
 	}
+	due, err := readBerths(disk, disk.PathJoin(backup, dumpName))
+	if err != nil {
+		return Copy{}, fmt.Errorf("read %s: %w", backup, err)
+	}
 	from := &packs{fs: disk, dir: disk.PathJoin(backup, packsDir)}
-	made, damage, err := copyPacks(ctx, to, &seen, func(_ context.Context, at place, take func([]byte) bool) error {
+	made, damage, err := copyPacks(ctx, to, &seen, due, func(_ context.Context, at place, take func([]byte) bool) error {
 		take(from.read(at))
 		return nil
 	})
+	if errors.Is(err, errOtherHistory) {
+		return Copy{}, fmt.Errorf("%s already holds other samples; move it away first", dir)
+	}
 	if err == nil {
 		err = adoptDraft(disk, dir)
 	}

@@ -17,6 +17,8 @@ type command struct {
 	ID    uint64 `cbor:"1,keyasint"` // Tells its writer the outcome.
 	Batch *Batch `cbor:"2,keyasint,omitempty"`
 	Moves []move `cbor:"3,keyasint,omitempty"`
+	// Upgrade raises the format.
+	Upgrade bool `cbor:"4,keyasint,omitempty"`
 }
 
 // move takes a piece out of a pack that is mostly dead.
@@ -67,6 +69,9 @@ func (e *edit) get(key []byte, record any) bool {
 
 func (e *edit) run(index uint64, c *command) {
 	e.state.Applied = index
+	if c.Upgrade {
+		e.state.Version = formatVersion
+	}
 	if c.Batch != nil {
 		e.apply(c.Batch)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,10 +26,6 @@ const (
 	short, long = 0, 1
 	shortPiece  = 2 * sample.Minute
 )
-
-const formatVersion = 1
-
-var errVersion = errors.New("written by a newer release")
 
 // state is where the index stands in the ledger.
 type state struct {
@@ -168,19 +163,12 @@ func scan(r pebble.Reader, keys Range, back bool, visit func(key, value []byte) 
 }
 
 func readState(r pebble.Reader) (state, error) {
-	s := state{Version: formatVersion}
+	s := state{Version: sharedFormat}
 	_, err := get(r, stateKey(), &s)
 	if err == nil {
 		err = s.check()
 	}
 	return s, err
-}
-
-func (s state) check() error {
-	if s.Version != formatVersion {
-		return fmt.Errorf("format version %d: %w", s.Version, errVersion)
-	}
-	return nil
 }
 
 func readPackRows(r pebble.Reader) (rows map[packID]packRow, err error) {

@@ -43,7 +43,7 @@ func (m machine) Apply(index uint64, cmd []byte) {
 			return err
 		}
 		var c command
-		if err := records.Unmarshal(cmd, &c); err != nil {
+		if err := c.decode(cmd); err != nil {
 			return err
 		}
 		return m.apply(index, &c, len(cmd))
@@ -71,6 +71,10 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 	}
 	if err := e.batch.Commit(pebble.NoSync); err != nil {
 		return err
+	}
+	if c.Upgrade {
+		// An earlier release is then refused as it starts. If this fails, it stops at the command.
+		_ = a.index.flush(a.ctx)
 	}
 	if e.state.Pack != a.state.Pack {
 		a.packs.close()
@@ -119,7 +123,7 @@ func (m machine) Snapshot() (data []byte) {
 			return err
 		}
 		if group := m.group.Incarnation(); m.state.Group != group {
-			if err := m.joinGroup(group); err != nil {
+			if err := m.joinGroup(group, formatVersion); err != nil {
 				return err
 			}
 		}
@@ -130,8 +134,9 @@ func (m machine) Snapshot() (data []byte) {
 }
 
 // joinGroup makes the index the starting state of a new ledger, whose commands come after 1.
-func (a *Archive) joinGroup(group uint64) error {
+func (a *Archive) joinGroup(group uint64, version int) error {
 	s := a.state
+	s.Version = version
 	if s.Applied == 0 {
 		s.Pack = 0
 	}
@@ -150,14 +155,17 @@ func (m machine) Restore(data []byte) error {
 		return err
 	}
 	m.persist(func() error {
+		if err := want.check(); err != nil {
+			return err
+		}
 		switch {
 		case m.index == nil || m.state.Group == want.Group:
 		case m.state.Applied > 0:
 			return fmt.Errorf("%s holds the data of another headquarters, or from before a restore: move it away to join this one", m.cfg.Dir)
 		case want.Applied == 0:
-			return m.joinGroup(want.Group)
+			return m.joinGroup(want.Group, want.Version)
 		}
-		return errors.Join(want.check(), m.reach(want))
+		return m.reach(want)
 	})
 	return nil
 }

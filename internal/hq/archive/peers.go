@@ -30,6 +30,8 @@ type request struct {
 	Dump *state `cbor:",omitempty"` // The least that will do.
 	// Backup asks for the latest dump, whatever the incarnation.
 	Backup bool `cbor:",omitempty"`
+	// Standing asks for a selfReport, in place of what else is set.
+	Standing bool `cbor:",omitempty"`
 }
 
 func (a *Archive) serve(raw net.Conn) {
@@ -38,6 +40,12 @@ func (a *Archive) serve(raw net.Conn) {
 		var r request
 		frame, err := mtls.ReadFrame(conn, nil, 1<<10)
 		if err != nil || records.Unmarshal(frame, &r) != nil {
+			return
+		}
+		if r.Standing {
+			ctx, cancel := context.WithTimeout(a.ctx, silence/2)
+			_ = mtls.WriteFrame(conn, records.Marshal(a.reportSelf(ctx))) // The other end sees a failure.
+			cancel()
 			return
 		}
 		if r.Read == nil {

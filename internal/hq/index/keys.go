@@ -38,6 +38,7 @@ const (
 	Farms    Table = 'f' // farm: its link and latest status.
 	Coverage Table = 'g' // farm: its rules' status.
 	Machines Table = 'm' // name: a headquarters machine's own report.
+	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided.
 
 	HookEvents Table = 'e' // webhook, time, alert id, event: alert ids.
 	HookLinks  Table = 'i' // farm: when its link went down, while webhooks believe that it is.

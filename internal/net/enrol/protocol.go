@@ -51,6 +51,8 @@ type JoinRequest struct {
 	Hosts   []string `json:"hosts"`
 	Request []byte   `json:"request"`
 	Replace bool     `json:"replace,omitempty"`
+	// LoseData replaces a machine although it may have the only copy of some samples.
+	LoseData bool `json:"lose_data,omitempty"`
 }
 
 // Admission is all that a machine needs to start.

@@ -40,6 +40,8 @@ var (
 	ErrBusy = errors.New("too many changes are waiting to be recorded")
 	// ErrUnknown means that this machine fell too far behind to learn a command's fate.
 	ErrUnknown = errors.New("the change may or may not have been recorded")
+	// ErrTooFew means that Remove was refused.
+	ErrTooFew = errors.New("too few machines would be running to go on")
 )
 
 // Machine is the state that the commands build. Its methods are called one at a
@@ -80,7 +82,8 @@ type Config struct {
 // Member is one machine of the group.
 type Member struct {
 	Name, Addr string
-	Voter      bool // False while it catches up.
+	Voter      bool   // False while it catches up.
+	ID         uint64 // Random. A machine that takes the name over has another.
 }
 
 // Group is this machine's part in the group. It is safe for concurrent use.
@@ -207,7 +210,7 @@ func (g *Group) Members() []Member {
 	defer g.mu.Unlock()
 	var members []Member
 	for _, s := range g.roster.Seats {
-		members = append(members, Member{Name: s.Name, Addr: s.Addr, Voter: s.Voter})
+		members = append(members, Member{Name: s.Name, Addr: s.Addr, Voter: s.Voter, ID: s.ID})
 	}
 	return members
 }
@@ -271,7 +274,7 @@ func (g *Group) tryRemove(name string, first bool) (done bool, err error) {
 	case s == nil, g.removed && name == g.cfg.Name:
 		return true, nil
 	case !g.roster.majority(g.present, s.ID):
-		return false, fmt.Errorf("without %s, too few machines would be running to go on", name)
+		return false, fmt.Errorf("without %s, %w", name, ErrTooFew)
 	}
 	g.proposeChange(change{Op: retire, Name: name, ID: s.ID})
 	g.advance()

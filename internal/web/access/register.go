@@ -95,10 +95,38 @@ func names(r trust.Revocation, id trust.Identity) bool {
 	return r.Role == id.Role && r.Farm == id.Farm && r.Name == id.Name
 }
 
-// Revoke ends every certificate that a holder has had.
-func (s *State) Revoke(id trust.Identity) {
+// lowestSerial is the least that a name's next certificate may have.
+func (s *State) lowestSerial(id trust.Identity) int64 {
+	if i := slices.IndexFunc(s.Revoked, func(r trust.Revocation) bool { return names(r, id) }); i >= 0 {
+		return s.Revoked[i].Below
+	}
+	return 0
+}
+
+// Revoke ends every certificate that a name has had until now. Serials follow the
+// clock, so that takes in those which a restore from a backup has lost from the register.
+func (s *State) Revoke(id trust.Identity, now sample.Time) {
+	below := max(id.Serial+1, now.UTC().Unix()+1, s.lowestSerial(id))
 	s.Revoked = append(slices.DeleteFunc(s.Revoked, func(r trust.Revocation) bool { return names(r, id) }),
-		trust.Revocation{Role: id.Role, Farm: id.Farm, Name: id.Name, Below: id.Serial + 1})
+		trust.Revocation{Role: id.Role, Farm: id.Farm, Name: id.Name, Below: below})
+}
+
+// RevokeUnlisted is Revoke for a name that the register lacks, in whichever role it may have.
+func (s *State) RevokeUnlisted(farm int, name string, now sample.Time) error {
+	if err := CheckHolder(name, nil); err != nil {
+		return err
+	}
+	if len(s.Revoked) >= 2*maxHolders {
+		return fmt.Errorf("there are already %d revocations", len(s.Revoked))
+	}
+	roles := []trust.Role{trust.Edge, trust.Gateway}
+	if farm == 0 {
+		roles = []trust.Role{trust.HQ}
+	}
+	for _, role := range roles {
+		s.Revoke(trust.Identity{Role: role, Farm: farm, Name: name}, now)
+	}
+	return nil
 }
 
 // Admit records a holder and gives it its Serial. It revokes the name's earlier holder,
@@ -107,8 +135,6 @@ func (s *State) Admit(h *Holder, replace bool) error {
 	if err := CheckHolder(h.Name, h.Hosts); err != nil {
 		return err
 	}
-	// Serials follow the clock, so that they still rise after a restore from a backup.
-	h.Serial = h.Joined.UTC().Unix()
 	for _, other := range s.Holders {
 		if err := s.clash(h, &other); err != nil {
 			return err
@@ -119,6 +145,10 @@ func (s *State) Admit(h *Holder, replace bool) error {
 	case old == nil && len(s.Holders) >= maxHolders:
 		return fmt.Errorf("there are already %d machines and gateways", maxHolders)
 	case old == nil:
+		if replace {
+			s.Revoke(trust.Identity{Role: h.Role, Farm: h.Farm, Name: h.Name}, h.Joined)
+		}
+		h.Serial = max(h.Joined.UTC().Unix(), s.lowestSerial(h.Identity))
 		s.Holders = append(s.Holders, *h)
 		return nil
 	case old.Role != h.Role:
@@ -126,8 +156,8 @@ func (s *State) Admit(h *Holder, replace bool) error {
 	case !replace && !s.IsRevoked(old.Identity):
 		return fmt.Errorf("%s already has a certificate: choose another name, or add --replace to revoke that one and take its place", old.Identity)
 	}
-	s.Revoke(old.Identity)
-	h.Serial = max(h.Serial, old.Serial+1)
+	s.Revoke(old.Identity, h.Joined)
+	h.Serial = s.lowestSerial(h.Identity)
 	*old = *h
 	return nil
 }

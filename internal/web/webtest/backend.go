@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // Backend is a web.Backend and web.Headquarters. Several servers may share one.
@@ -177,10 +178,12 @@ func (b *Backend) Shelve(_ context.Context, shelf records.Shelf) error {
 	return nil
 }
 
-func (b *Backend) Retire(_ context.Context, name string) error {
+func (b *Backend) Retire(_ context.Context, name string, _ bool) error {
 	b.With(func(s *State) { s.Retired = append(s.Retired, name) })
 	return nil
 }
+
+func (b *Backend) MayReplace(context.Context, int, string, *access.State, bool) error { return nil }
 
 func (b *Backend) Clocks(turbine int) []records.Clock {
 	return read(b, func(s *State) []records.Clock { return s.Clocks[turbine] })

@@ -1,0 +1,105 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/net/ledger"
+	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/access"
+)
+
+// A machine leaves by being retired, or by being replaced, which revokes its certificate. Either is
+// decided in one step with a change of the configuration. So of two at once, the second is
+// checked again, and does not count on the machine of the first.
+
+func (h *HQ) member(name string) (ledger.Member, bool) {
+	members := h.archive.Members()
+	if i := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Name == name }); i >= 0 {
+		return members[i], true
+	}
+	return ledger.Member{}, false
+}
+
+// Retire removes a headquarters machine for good.
+func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
+	member, found := h.member(name)
+	if !found {
+		return fmt.Errorf("%w: headquarters has no machine named %q", web.ErrNotFound, name)
+	}
+	leaving := index.Leaving.Key(member.ID)
+	if err := h.update(ctx, func(b *archive.Batch) error {
+		config := h.Config()
+		if config == nil {
+			return errCatchingUp
+		}
+		register, err := access.Decode(config.Access)
+		if err != nil {
+			return err
+		}
+		putEdit(b, config, web.Edit{}, config.Version+1)
+		index.Set(b, leaving, name)
+		return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return staying/2 + 1 })
+	}); err != nil {
+		return err
+	}
+	err := h.archive.Remove(ctx, name)
+	if errors.Is(err, ledger.ErrTooFew) {
+		return errors.Join(fmt.Errorf("%w: %w", web.ErrRefused, err), h.write(ctx, &archive.Batch{Delete: [][]byte{leaving}}))
+	}
+	return err
+}
+
+// MayReplace implements web.Headquarters.
+func (h *HQ) MayReplace(ctx context.Context, farm int, name string, register *access.State, loseData bool) error {
+	if _, found := h.member(name); farm != 0 || !found {
+		return nil
+	}
+	// The old machine keeps its seat until a majority has admitted the new one. Of two, either can do that alone.
+	return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return min(staying, (staying+1)/2+1) })
+}
+
+// mayLeave refuses unless enough of the other voters work, and those have every sample.
+func (h *HQ) mayLeave(ctx context.Context, name string, register *access.State, loseData bool, enough func(staying int) int) error {
+	var working int
+	var away, lacking []string
+	for _, m := range h.archive.Standings(ctx) {
+		if m.Name == name || !m.Voter {
+			continue
+		}
+		if m.Name == h.opts.Settings.Name && h.opts.Creds != nil {
+			m.Peer = h.opts.Creds.Identity()
+		}
+		leaving, err := index.Get[string](h.archive, index.Leaving.Key(m.ID))
+		switch {
+		case err != nil:
+			return err
+		case leaving.Value != nil:
+			away = append(away, m.Name+" is being retired")
+		case register.IsRevoked(m.Peer):
+			away = append(away, m.Name+" is being replaced")
+		case !m.Works:
+			away = append(away, m.Name+" does not answer")
+		case m.Lacks != "":
+			lacking = append(lacking, m.Name+" "+m.Lacks)
+			working++
+		default:
+			working++
+		}
+	}
+	switch {
+	case working+len(away) == 0:
+		return fmt.Errorf("%w: %s is the only headquarters machine that has caught up", web.ErrRefused, name)
+	case working < enough(working+len(away)):
+		return fmt.Errorf("%w: without %s, too few headquarters machines would be running to go on: %s. See to that first", web.ErrRefused, name, strings.Join(away, ", and "))
+	case len(lacking) > 0 && !loseData:
+		return fmt.Errorf(`%w: %s may have the only copy of some saved snapshots: %s. Keep it running until "windsnap fleet" shows no problem; --lose-data goes ahead`,
+			web.ErrRefused, name, strings.Join(lacking, ", and "))
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// A release drops the fields that it doesn't know from every record that it rewrites. So
+// until all machines have said that they run this one, what people would take for kept is refused.
+
+// notUpgraded lists the machines that have not said that they run this release.
+func (h *HQ) notUpgraded() (names []string, err error) {
+	for _, member := range h.archive.Members() {
+		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
+		if err != nil {
+			return nil, err
+		}
+		if record.Value == nil || record.Value.Release < records.Release {
+			names = append(names, member.Name)
+		}
+	}
+	return names, nil
+}
+
+// finishUpgrade shuts earlier releases out of the archive, if no machine runs one. Otherwise it lists those that may.
+func (h *HQ) finishUpgrade(ctx context.Context) (waitingFor []string, err error) {
+	if h.archive.Upgraded() {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeLimit)
+	defer cancel()
+	if err := h.archive.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if waitingFor, err = h.notUpgraded(); err != nil || len(waitingFor) > 0 {
+		return waitingFor, err
+	}
+	return nil, h.archive.Upgrade(ctx)
+}
+
+// needUpgrade refuses a change while a machine of an earlier release could lose it, or choke on it.
+func (h *HQ) needUpgrade(ctx context.Context, change string) error {
+	waitingFor, err := h.finishUpgrade(ctx)
+	if len(waitingFor) > 0 {
+		return fmt.Errorf("%w: headquarters is being upgraded, and an earlier release could lose %s. Upgrade or retire %s, and try again",
+			web.ErrRefused, change, strings.Join(waitingFor, " and "))
+	}
+	return err
+}
