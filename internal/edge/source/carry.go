@@ -13,6 +13,33 @@ import (
 // carryEvery is how often a report-on-change group's last values are logged again.
 const carryEvery = 20 * sample.Second
 
+// carries is how far a report-on-change channel's last values have been logged again.
+type carries struct {
+	// They were last carried at carriedAt, as they were at carriedThrough.
+	carriedAt, carriedThrough sample.Time
+	carrying                  chan struct{} // Full during a carry.
+	// carryFrom is from when the carries so far may hide a change, or sample.Forever.
+	carryFrom sample.Time
+	// othersThrough is the latest time of a change that only other edges may have. othersNoted counts the spans of such.
+	othersThrough sample.Time
+	othersNoted   int
+}
+
+// addElsewhere notes that other edges may have entries of a span that this one lacks. A change
+// stays in force, so it bears on all later times until a carry from after it has brought it here.
+func (c *channel) addElsewhere(span sample.Span) {
+	if c.shape.OnChange {
+		c.othersThrough = max(c.othersThrough, span.To)
+		c.othersNoted++
+		span.To = sample.Forever
+	}
+	c.elsewhere = c.elsewhere.Add(span)
+}
+
+func (c *channel) isCarryDue(now sample.Time) bool {
+	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever)
+}
+
 func (s *Stages) runCarries(ctx context.Context) {
 	seconds := chans.Every(ctx, time.Second)
 	for {
@@ -23,17 +50,17 @@ func (s *Stages) runCarries(ctx context.Context) {
 		}
 		now := sample.Now()
 		s.mu.Lock()
-		due := s.channels(func(c *channel) bool { return c.shape.OnChange && now-c.carriedAt >= carryEvery })
+		due := s.channels(func(c *channel) bool { return c.isCarryDue(now) })
 		s.mu.Unlock()
 		for _, c := range due {
-			s.carry(ctx, c, sample.Forever)
+			s.carry(ctx, c)
 		}
 	}
 }
 
 // carry logs a report-on-change group's last values again, so that no later read has to look further
-// back, or on other edges. They may differ from those of any carry since some time.
-func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
+// back, or on other edges.
+func (s *Stages) carry(ctx context.Context, c *channel) {
 	c.carrying <- struct{}{}
 	defer func() { <-c.carrying }()
 	now := sample.Now()
@@ -45,16 +72,22 @@ func (s *Stages) carry(ctx context.Context, c *channel, since sample.Time) {
 	// A change that lands behind the carry from now on is reported as late, which brings another carry.
 	at := max(c.frontier(now), c.carriedThrough)
 	s.serve(c, at)
+	since, noted := c.carryFrom, c.othersNoted
+	c.carryFrom = sample.Forever
 	s.mu.Unlock()
 
-	span := sample.Span{From: min(since, at) - 1, To: at}
-	if !s.logCarry(ctx, c, span, now) {
-		return
-	}
+	logged := s.logCarry(ctx, c, sample.Span{From: min(since, at) - 1, To: at}, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c.carriedAt, c.carriedThrough, c.blind = now, max(c.carriedThrough, at), false
-	c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: now + 5*sample.Second})
+	if !logged {
+		c.carryFrom = min(c.carryFrom, since)
+		return
+	}
+	c.carriedAt, c.carriedThrough, c.blind = now, at, false
+	hasAll := at >= c.othersThrough && noted == c.othersNoted
+	if hasAll {
+		c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: at})
+	}
 }
 
 // logCarry logs the values that are in force at a span's end, and reports whether it could.

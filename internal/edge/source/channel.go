@@ -47,9 +47,7 @@ type channel struct {
 	elsewhere sample.Spans
 	// blind says that a report-on-change group's last values may be on edges that are away.
 	blind bool
-	// Its last values were last carried at carriedAt, as they were at carriedThrough.
-	carriedAt, carriedThrough sample.Time
-	carrying                  chan struct{} // Full during a carry.
+	carries
 	// changedThrough is how far changes that landed behind a frontier, of this stage or an earlier one, may bear. A carry may hide those.
 	changedThrough sample.Time
 	// heldFrom is from when this edge has had a copy of every entry, as the standby. The edges that are away can't add to that.
@@ -67,11 +65,9 @@ type channel struct {
 func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
 	takeover := sample.Now() + s.Mesh.Ahead()
-	c := &channel{group: g, shape: s.table.Shape(g), tenure: tenure, began: time.Now(), served: takeover, carrying: make(chan struct{}, 1)}
-	c.elsewhere = sample.Spans{{From: -sample.Forever, To: takeover + 5*sample.Second}}
-	if c.shape.OnChange {
-		c.elsewhere[0].To = sample.Forever // Until its last values have been carried here.
-	}
+	c := &channel{group: g, shape: s.table.Shape(g), tenure: tenure, began: time.Now(), served: takeover}
+	c.carrying, c.carryFrom = make(chan struct{}, 1), sample.Forever
+	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = s.wanted[g], sample.Forever
 	c.changedThrough = takeover
 	if stood := s.standingBy[g.Turbine]; stood.kinds.Has(g.Kind) {
@@ -256,7 +252,7 @@ func (s *Stages) lacksFeed(c *channel) bool { return s.channel(c.group) == c && 
 
 func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	s.mu.Lock()
-	lacks := s.lacksFeed(c)
+	lacks, noted := s.lacksFeed(c), c.othersNoted
 	s.mu.Unlock()
 	if !lacks {
 		return
@@ -276,6 +272,10 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.lacksFeed(c) {
+		return
+	}
+	if c.othersNoted != noted { // It may lack a change that has just come to light.
+		chans.Signal(s.starting)
 		return
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.

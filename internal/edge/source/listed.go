@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -70,9 +72,9 @@ func (s *Stages) Seen() uint64 {
 // repair is what some late spans call for in one channel.
 type repair struct {
 	*channel
-	lost      sample.Spans
-	carryFrom sample.Time // From when its carries may hide a change.
-	feedLacks sample.Span
+	lost       sample.Spans
+	needsCarry bool        // Its carries may hide a change.
+	strayed    sample.Span // Of entries that only other edges may have, as far as they bear on what is still to be read.
 }
 
 // noteLate tells the channels of some late spans, and returns the work that is left.
@@ -87,7 +89,7 @@ func (s *Stages) noteLate(listed []state.Late) (repairs []*repair) {
 				continue
 			}
 			if byChannel[c] == nil {
-				byChannel[c] = &repair{channel: c, carryFrom: sample.Forever}
+				byChannel[c] = &repair{channel: c}
 				repairs = append(repairs, byChannel[c])
 			}
 			byChannel[c].note(&listed[i])
@@ -101,15 +103,19 @@ func (r *repair) note(late *state.Late) {
 		r.lost = r.lost.Add(late.Span)
 	}
 	if late.Stray {
-		r.elsewhere = r.elsewhere.Add(late.Span)
+		r.addElsewhere(late.Span)
 	}
 	if late.Stray || late.Lost || late.Span.From < r.changedThrough {
-		r.carryFrom = min(r.carryFrom, late.Span.From)
+		r.carryFrom, r.needsCarry = min(r.carryFrom, late.Span.From), true
 	}
-	if late.Stray && r.feed != nil && late.Span.To > r.feed.Through()-unfedLag {
+	switch {
+	case !late.Stray:
+	case r.shape.OnChange:
+		r.strayed = r.strayed.Hull(late.Span)
+	case r.feed != nil && late.Span.To > r.feed.Through()-unfedLag:
 		// A feed that has heard nothing may be far behind the clock.
 		needed := sample.Span{From: r.feed.Through() - habitFrom, To: sample.Forever}
-		r.feedLacks = r.feedLacks.Hull(late.Span.Clip(needed))
+		r.strayed = r.strayed.Hull(late.Span.Clip(needed))
 	}
 }
 
@@ -118,18 +124,40 @@ func (s *Stages) repair(ctx context.Context, r *repair) {
 	for _, span := range r.lost {
 		s.Keeper.NoteLost(c.group, span)
 	}
-	if c.shape.OnChange && r.carryFrom != sample.Forever {
-		s.carry(ctx, c, r.carryFrom)
+	if c.shape.OnChange && r.needsCarry {
+		s.carry(ctx, c)
 	}
-	if r.feedLacks.Empty() {
+	if r.strayed.Empty() {
 		return
 	}
-	missed := s.entries(ctx, c, r.feedLacks, false).OnlyElsewhere()
+	missed := s.entries(ctx, c, r.strayed, false).OnlyElsewhere()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.feed == nil || s.channel(c.group) != c {
+	if s.channel(c.group) != c {
 		return
 	}
-	c.feed.AddMissed(missed)
-	s.advance(c, sample.Now(), false)
+	s.reportMissedChanges(c, missed, r.strayed)
+	if c.feed != nil {
+		c.feed.AddMissed(missed)
+		s.advance(c, sample.Now(), false)
+	}
+}
+
+// reportMissedChanges lists all that a channel has brought since a change that it missed. The edge that
+// reported the change could not know how long the old value had gone on here.
+func (s *Stages) reportMissedChanges(c *channel, missed []log.Entry, strayed sample.Span) {
+	span := sample.Span{From: sample.Forever, To: max(c.served, c.frontier(sample.Now()))}
+	for i := range missed {
+		e := &missed[i]
+		isChange := e.Form == log.Field && e.Flags&log.Changes != 0 && e.Flags&log.Carry == 0
+		if isChange && !e.Span.Clip(strayed).Empty() {
+			span.From = min(span.From, e.Span.From)
+		}
+	}
+	if !c.shape.OnChange || span.Empty() {
+		return
+	}
+	late := state.Late{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span, Replaces: true}
+	s.plainlyLate = keep.AddLate(s.plainlyLate, late)
+	s.oweReport(c.group.Turbine)
 }
