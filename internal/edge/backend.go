@@ -211,13 +211,8 @@ func (b backend) SetClock(ctx context.Context, clock records.Clock) error {
 	return b.commit(ctx, entry{Command: state.Command{Clock: &clock}})
 }
 
-func (b backend) Retire(ctx context.Context, name string, _ bool) error {
-	var err error
-	b.Read(func(farm *state.State) { err = farm.MayRetire(name) })
-	if err == nil {
-		err = b.ledger.Remove(ctx, name)
-	}
-	if err != nil {
+func (b backend) Retire(ctx context.Context, name string, loseData bool) error {
+	if err := b.retire(ctx, name, loseData); err != nil {
 		return fmt.Errorf("%w: %w", web.ErrRefused, err)
 	}
 	return nil

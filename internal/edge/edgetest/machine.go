@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
@@ -26,6 +27,8 @@ type Machine struct {
 	Keeper *keep.Keeper
 	// Arrived, if set before Start, is given each entry that the machine logs.
 	Arrived func(*log.Entry)
+	// Commit, if set before Start, is given its keeper's commands.
+	Commit func(context.Context, state.Command) error
 	// SyncTakes is how many nanoseconds each sync of its disk takes.
 	SyncTakes atomic.Int64
 
@@ -36,6 +39,7 @@ type Machine struct {
 // NewMachine opens a machine's log. Its boot is that of Live.
 func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS) *Machine {
 	m := &Machine{Disk: disk, Arrived: func(*log.Entry) {}, host: world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})}
+	m.Commit = func(context.Context, state.Command) error { return nil }
 	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
 	var err error
 	m.Log, err = log.Open(log.Options{
@@ -49,6 +53,7 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 	m.Keeper = keep.New(keep.Options{
 		Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) },
 		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
+		Commit: func(ctx context.Context, c state.Command) error { return m.Commit(ctx, c) },
 	}, m.Log)
 	return m
 }

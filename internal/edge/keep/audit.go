@@ -32,19 +32,17 @@ type audit struct {
 func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (strays []state.Late, audited state.Audited) {
 	if !k.audit.begun {
 		k.audit.begun = true
-		last := log.Stamp(reported[k.Self].All)
-		_ = k.log.OnceHad(last) // If the disk fails, the log goes on trying.
-		replaced := k.log.Born() > max(table.Since[k.Self], sample.Now()-copyingTakes)
-		k.lacking.Store(replaced) // By an old or an empty disk.
+		last := reported[k.Self]
+		_ = k.log.OnceHad(log.Stamp(last.Own)) // If the disk fails, the log goes on trying.
+		strays = k.straysBeforeRestart(log.Stamp(last.All))
 		k.checked.Store(true)
-		strays = k.straysBeforeRestart(last)
 	}
 	k.arriving.Lock()
 	defer k.arriving.Unlock()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	audited.Own = int64(k.log.Synced())
-	audited.All, audited.Copied = audited.Own, sample.Time(k.copied.Load())
+	audited.All = k.audit.lone.holdBack(audited.Own)
 	strays = k.audit.lone.listAgain(strays, table.Member)
 	k.audit.open = slices.DeleteFunc(k.audit.open, func(h *held) bool {
 		own, before := h.origin.edge == k.Self, int64(h.stamp)-1
@@ -68,6 +66,10 @@ func (h *held) asStray() state.Late {
 	return state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: true, Stray: true}
 }
 
+func strayOf(e *log.Entry) state.Late {
+	return state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(e), Replaces: true, Stray: true}
+}
+
 // inOrder reports whether an entry was first logged by an edge that has been its rightful primary ever since.
 func inOrder(table *route.Table, h *held) bool {
 	for _, lane := range table.Lanes[h.turbine] {
@@ -89,11 +91,14 @@ func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
 		if stamp <= reported {
 			continue
 		}
-		strays = AddLate(strays, state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(&e), Replaces: true, Stray: true})
+		strays = AddLate(strays, strayOf(&e))
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.audit.heardBefore = heard
+	if reported < k.openedAt {
+		k.audit.lone.suspect(reported+1, k.openedAt)
+	}
 	return strays
 }
 

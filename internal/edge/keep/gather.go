@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -16,21 +15,23 @@ import (
 type Gathered struct {
 	log.Found
 	Away []string // The edges that could not be asked, or are not yet sure of their disks.
-	// Begun is when each log was begun that has replaced an earlier one. It lacks what came before, but for what it has copied.
-	// A retired edge counts as such a log.
-	Begun []sample.Time
 	// Unfilled is when a log was begun that is still waiting to copy from an edge that is away, or zero.
 	// An entry from before then may be on that edge alone.
 	Unfilled sample.Time
-	copies   int
-	local    int // How many of the entries, from the first, are from this edge's log.
+	doubt
+	local int // How many of the entries, from the first, are from this edge's log.
+	// adopted is those of them that a census has lately brought, and so no source stage was given.
+	adopted []log.ID
 }
 
-// OnlyElsewhere returns the entries that this edge's log lacks.
+// OnlyElsewhere returns the entries that this edge's source stages were not given.
 func (g *Gathered) OnlyElsewhere() []log.Entry {
 	here := map[log.ID]bool{}
 	for i := range g.local {
 		here[g.Entries[i].ID] = true
+	}
+	for _, id := range g.adopted {
+		delete(here, id)
 	}
 	delete(here, log.ID{}) // Entries from release 0.1.0 have no names.
 	return slices.DeleteFunc(slices.Clone(g.Entries[g.local:]), func(e log.Entry) bool { return here[e.ID] })
@@ -45,34 +46,17 @@ func (g *Gathered) DropFieldBefore(t sample.Time) {
 	g.Entries = append(g.Entries, others...)
 }
 
-// Blind reports whether every copy of an entry may be on edges that are away.
-func (g *Gathered) Blind() bool { return len(g.Away) >= g.copies }
-
-// MayHaveLostThrough returns the time up to which every copy of an entry may be away, or gone with its disk.
-func (g *Gathered) MayHaveLostThrough() sample.Time {
-	needed := g.copies - len(g.Away)
-	switch {
-	case needed <= 0:
-		return sample.Forever
-	case needed > len(g.Begun):
-		return -sample.Forever
-	}
-	return slices.Sorted(slices.Values(g.Begun))[len(g.Begun)-needed]
-}
-
 type readReply struct {
-	Count    int // Of Entries.
-	Entries  []byte
-	Lost     []log.Loss
-	Born     sample.Time
-	Checked  bool // The edge knows whether its disk is an old one.
-	Refilled bool
+	Count   int // Of Entries.
+	Entries []byte
+	Lost    []log.Loss
+	Disk    disk
 }
 
 // Local reads this edge's log alone.
 func (k *Keeper) Local(q log.Query) *Gathered {
 	found := k.log.Read(q)
-	return &Gathered{Found: found, copies: 2, local: len(found.Entries)}
+	return &Gathered{Found: found, local: len(found.Entries)}
 }
 
 // Gather reads the logs of all the edges in reach.
@@ -83,7 +67,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 	}
 	table := k.table.Load()
 	if table == nil {
-		return &Gathered{Away: []string{k.Self}, copies: 1}
+		return &Gathered{Away: []string{k.Self}, doubt: doubt{away: copies}}
 	}
 	edges := table.Edges()
 	replies, errs := make([]readReply, len(edges)), make([]error, len(edges))
@@ -97,58 +81,38 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 
 	// This edge's own log comes last, so that nothing which reached it meanwhile is missed.
 	g := k.Local(q)
-	g.copies = min(2, len(edges)+len(table.Retired))
-	g.Begun = slices.Clone(table.Retired)
+	g.adopted = k.adoptedAmong(g.Entries)
 	count := 0
 	for i := range replies {
 		count += replies[i].Count
 	}
 	g.Entries = slices.Grow(g.Entries, count)
+	disks := map[string]disk{}
 	for i, reply := range replies {
-		if errs[i] != nil {
-			g.Away = append(g.Away, edges[i])
-			continue
-		}
 		if edges[i] == k.Self {
-			reply = k.aboutItself()
+			reply.Disk = k.disk()
 		}
-		if !reply.Checked && table.View.Edges[edges[i]].Role == state.Down {
+		if errs[i] == nil && (reply.Disk.Checked || table.View.Edges[edges[i]].Role != state.Down) {
+			disks[edges[i]] = reply.Disk
+		} else {
 			g.Away = append(g.Away, edges[i])
-		}
-		if reply.Born > table.Since[edges[i]] {
-			g.Begun = append(g.Begun, reply.Born)
-			if !reply.Refilled && awaitsAnother(table, errs, reply.Born) {
-				g.Unfilled = max(g.Unfilled, reply.Born)
-			}
 		}
 		g.Entries = appendParsed(g.Entries, reply.Entries)
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
+	g.doubt = doubtOf(table, disks)
+	if g.uncovered > 0 && len(g.begun) > 0 {
+		g.Unfilled = slices.Max(g.begun)
+	}
 	return g
 }
 
-// awaitsAnother reports whether an edge that did not answer may have had the only other copy of what a disk lost at some time.
-// What an edge held that had long been down by then had been copied again.
-func awaitsAnother(table *route.Table, errs []error, lost sample.Time) bool {
-	for i, edge := range table.Edges() {
-		member := table.View.Edges[edge]
-		wasLongGone := member.Role == state.Down && member.Since < lost-2*goneAfter
-		if errs[i] != nil && !wasLongGone {
-			return true
-		}
-	}
-	return false
-}
-
-// aboutItself is a reply with no entries.
-func (k *Keeper) aboutItself() readReply {
-	return readReply{Checked: k.checked.Load(), Refilled: k.refilled.Load(), Born: k.log.Born()}
-}
+// Vouch takes the caller's word that this edge has had a copy of every entry in question.
+func (g *Gathered) Vouch() { g.Away, g.Unfilled, g.doubt = nil, 0, doubt{} }
 
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
 	found := k.log.Read(q)
-	reply := k.aboutItself()
-	reply.Lost = found.Lost
+	reply := readReply{Disk: k.disk(), Lost: found.Lost}
 	size := 0
 	for i := range found.Entries {
 		found.Entries[i] = found.Entries[i].Only(q.Kinds)

@@ -85,6 +85,9 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
 	needsCopy := !h.copied
+	if len(table.View.Edges) == 1 {
+		defer k.recountIfGrown(table)
+	}
 
 	if !k.takeRepeat(h) && !k.logAndFeed(e, h, copyOf) {
 		return

@@ -10,6 +10,9 @@
 // No edge refuses an entry because it is not the right one for it. Entries form a set that only grows,
 // so any two disks will do. What that costs is that a source stage may not have seen an entry. So
 // each edge audits its own log, and tells the ledger of every entry that it can't vouch for (audit.go).
+//
+// A copy can be lost later. So after every change of the farm, each edge asks the others which of its entries they
+// have, and gives a second disk to the rest (census.go). Reads and retirements go by that alone (doubt.go, leave.go).
 package keep
 
 import (
@@ -23,6 +26,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -39,6 +43,8 @@ type Options struct {
 	// Listed returns once the ledger lists all that has so far come late here of some turbines, or of all if nil.
 	// It returns the ledger's index of that.
 	Listed func(ctx context.Context, turbines []int) (lateAt uint64, err error)
+	// Commit returns once the ledger has applied a command here.
+	Commit func(context.Context, state.Command) error
 }
 
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
@@ -49,19 +55,17 @@ type Keeper struct {
 	number atomic.Uint64 // Of the last entry that it made.
 	moved  chan struct{}
 	placed chan struct{} // Closed once it has a table.
-	// openedAt is the log's last stamp from before this process. lacking says that it once had more.
+	// openedAt is the log's last stamp from before this process.
 	openedAt log.Stamp
-	lacking  atomic.Bool
 	// started is when this process did. checked says that it knows whether its disk is an old one.
-	started  sample.Time
-	checked  atomic.Bool
-	refilled atomic.Bool  // It has copied again all that an earlier disk had.
-	adopted  log.Stamp    // Of the last entry that runCopying has logged.
-	copied   atomic.Int64 // state.Audited.Copied.
+	started sample.Time
+	checked atomic.Bool
 
 	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]
-	export *mesh.Method[exportRequest, exportReply]
+	tally  *mesh.Method[struct{}, tally]
+	ask    *mesh.Method[[]byte, log.Holding]
+	give   *mesh.Method[[]byte, struct{}]
 
 	// arriving is held from an entry's append until Arrived has returned.
 	arriving sync.Mutex
@@ -77,6 +81,8 @@ type Keeper struct {
 	repeats    repeats
 	audit      audit
 	spares     spares
+	count      count
+	adopted    adopted
 }
 
 // New registers a keeper with its mesh. The log must call Synced.
@@ -96,7 +102,9 @@ func New(opts Options, l *log.Log) *Keeper {
 	k.Mesh.Handle(mesh.KeepUnknown, k.receiveUnknown)
 	k.secure = mesh.NewMethod(k.Mesh, mesh.KeepSecure, k.answerSecure)
 	k.read = mesh.NewMethod(k.Mesh, mesh.KeepRead, k.answerRead)
-	k.export = mesh.NewMethod(k.Mesh, mesh.KeepExport, k.answerExport)
+	k.tally = mesh.NewMethod(k.Mesh, mesh.KeepTally, k.answerTally)
+	k.ask = mesh.NewMethod(k.Mesh, mesh.KeepAsk, k.answerAsk)
+	k.give = mesh.NewMethod(k.Mesh, mesh.KeepGive, k.answerGive)
 	return k
 }
 
@@ -112,7 +120,7 @@ func (k *Keeper) SetTable(t *route.Table) {
 func (k *Keeper) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	work.Go(func() { k.runCopying(ctx) })
+	work.Go(func() { k.runCensus(ctx) })
 	beats := chans.Every(ctx, mesh.Beat)
 	for {
 		select {

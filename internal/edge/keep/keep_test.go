@@ -43,6 +43,7 @@ func story(t *testing.T, play func(f *farm)) {
 
 func (f *farm) start(edge string, disk *vfs.MemFS) {
 	f.machines[edge] = edgetest.NewMachine(f.t, f.world, edge, disk)
+	f.machines[edge].Commit = f.Commit
 	f.machines[edge].Start(f.t, edges)
 	f.route(edge)
 }
@@ -318,7 +319,7 @@ func TestAnEmptyDiskGetsItsCopiesBack(t *testing.T) {
 		f.powerOff("a")
 		f.start("a", vfs.NewCrashableMem())
 		f.want(s, 1, "b")
-		f.audit("a")
+		f.rejoin("a")
 		time.Sleep(5 * time.Second)
 		f.want(s, 1, "a", "b")
 	})
@@ -328,6 +329,7 @@ func TestWhatAnEdgeHeldIsCopiedOnceItHasBeenGoneAWhile(t *testing.T) {
 	story(t, func(f *farm) {
 		s := f.send("c", 1)
 		time.Sleep(time.Second)
+		f.audit(edges...)
 		f.powerOff("a")
 		f.Evict("a")
 		f.route("b", "c")

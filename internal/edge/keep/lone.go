@@ -1,40 +1,68 @@
 package keep
 
-import "github.com/windsnap/windsnap/internal/edge/state"
+import (
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/state"
+)
 
-// loneAudits is for how many audits a live edge remembers its lone strays: some minutes in touch with the ledger.
-// A time would run out while the edge is cut off.
-const loneAudits = 300
-
-// loneStrays is the entries that found no second disk.
+// loneStrays is the entries that may never have had a second disk.
 //
-// A read takes one edge that is away for no loss, so it goes without these and doesn't know it. An edge can
-// reach the ledger before the others can reach that edge. So it lists them again whenever it has become live.
+// A read takes one edge that is away for no loss, so it goes without these and doesn't know it. So each is
+// listed again once the census has given it a second disk, and until then whenever this edge has become live.
 type loneStrays struct {
-	list       []state.Late
-	auditsLeft int
-	member     state.Member // This edge's standing at the last audit.
+	// They all lie between these stamps. from is zero if there are none.
+	from, through log.Stamp
+	abandoned     []state.Late
+	copied        []state.Late // Not yet listed again.
+	member        state.Member // This edge's standing at the last audit.
 }
 
-func (l *loneStrays) add(stray state.Late) {
-	l.list, l.auditsLeft = AddLate(l.list, stray), loneAudits
+func (l *loneStrays) add(h *held) {
+	l.abandoned = AddLate(l.abandoned, h.asStray())
+	l.suspect(h.stamp, h.stamp)
 }
 
-// listAgain adds them to an audit's strays, if this edge has returned since the last audit.
-func (l *loneStrays) listAgain(strays []state.Late, self state.Member) []state.Late {
-	hasChanged := self != l.member
-	l.member = self
-	if self.Role != state.Live || len(l.list) == 0 {
-		return strays
+func (l *loneStrays) suspect(from, through log.Stamp) {
+	if l.from == 0 || from < l.from {
+		l.from = from
 	}
-	if hasChanged {
-		for _, stray := range l.list {
-			strays = AddLate(strays, stray)
+	l.through = max(l.through, through)
+}
+
+// given takes entries that the census has found on one disk, and has put on a second.
+func (l *loneStrays) given(entries []log.Header) {
+	for i := range entries {
+		if e := &entries[i]; l.from != 0 && l.from <= e.Stamp && e.Stamp <= l.through {
+			l.copied = AddLate(l.copied, strayOf(&e.Entry))
 		}
 	}
-	l.auditsLeft--
-	if l.auditsLeft == 0 {
-		l.list = nil
+}
+
+// counted takes the census's word that all between two stamps is on a second disk.
+func (l *loneStrays) counted(from, through log.Stamp) {
+	if from <= l.from && l.through <= through {
+		l.copied = append(l.copied, l.abandoned...)
+		l.from, l.through, l.abandoned = 0, 0, nil
+	}
+}
+
+// holdBack keeps the ledger's stamp short of them, so that they are found again after a restart.
+func (l *loneStrays) holdBack(stamp int64) int64 {
+	if l.from == 0 {
+		return stamp
+	}
+	return min(stamp, int64(l.from)-1)
+}
+
+// listAgain adds to an audit's strays.
+func (l *loneStrays) listAgain(strays []state.Late, self state.Member) []state.Late {
+	again := l.copied
+	if self != l.member && self.Role == state.Live {
+		again = append(again, l.abandoned...)
+	}
+	l.member, l.copied = self, nil
+	for _, stray := range again {
+		strays = AddLate(strays, stray)
 	}
 	return strays
 }

@@ -50,7 +50,8 @@ func (k *Keeper) givesUp(t *ticket) bool {
 	}
 	t.held.abandoned = time.Since(t.made) > copyPatience
 	if t.held.abandoned {
-		k.audit.lone.add(t.held.asStray())
+		k.audit.lone.add(t.held)
+		k.count.again = true
 	}
 	return t.held.abandoned
 }

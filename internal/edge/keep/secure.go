@@ -119,6 +119,11 @@ func (k *Keeper) HurrySync(g sample.Group, span sample.Span) <-chan struct{} {
 	if !lacks || k.log.Stalled() {
 		return nil
 	}
+	return k.hurrySync()
+}
+
+// hurrySync asks for a sync at once, and returns a channel that is closed after the next one. The caller holds k.mu.
+func (k *Keeper) hurrySync() <-chan struct{} {
 	if k.nextSync == nil {
 		k.nextSync = make(chan struct{})
 	}

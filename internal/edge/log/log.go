@@ -26,6 +26,8 @@ import (
 const (
 	// recent is how long an entry stays in memory, and on disk whatever the budget.
 	recent = 40 * time.Second
+	// enough is how long a log should keep entries.
+	enough = time.Hour
 	// stall is the longest that a healthy sync takes.
 	stall = 2 * time.Second
 	// news is how long a passing trouble is still reported.
@@ -80,6 +82,7 @@ type Log struct {
 	pins         map[sample.Group]sample.Spans // Nil until the first Pin.
 	last, synced Stamp
 	closed       bool
+	mishaps      int
 
 	unsynced, unpacked int64 // Bytes.
 	writeErr, tidyErr  error
@@ -89,7 +92,7 @@ type Log struct {
 	troubledAt         map[records.Reason]time.Time
 }
 
-// Run commits and tidies, until ctx ends or the log is closed.
+// Run commits, tidies and scrubs, until ctx ends or the log is closed.
 func (l *Log) Run(ctx context.Context) {
 	select {
 	case l.turn <- struct{}{}:
@@ -101,6 +104,7 @@ func (l *Log) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { l.keepCommitting(ctx) })
 	loops.Go(func() { l.keepTidying(ctx) })
+	loops.Go(func() { l.keepScrubbing(ctx) })
 	select {
 	case <-ctx.Done():
 	case <-l.closing:

@@ -214,15 +214,20 @@ func (m *model) checkScans() {
 	}
 
 	turbine, kinds := m.rng.IntN(turbines), m.someKinds()
-	exported, next := m.Export(turbine, kinds, 0, 2000)
-	for next != 0 {
-		var more []Entry
-		more, next = m.Export(turbine, kinds, next, 2000)
-		exported = append(exported, more...)
-	}
-	for i := 1; i < len(exported); i++ {
-		if exported[i].ID.Number >= exported[i-1].ID.Number {
-			m.t.Fatal("Export is not newest first")
+	var exported []Entry
+	for before := m.Last() + 1; before != 0; {
+		var parts [][]Header
+		parts, before = m.Before(before)
+		for _, part := range parts {
+			if part[0].Turbine != turbine {
+				continue
+			}
+			for i := range part {
+				part[i].Kinds = part[i].Kinds.And(kinds)
+			}
+			for _, loaded := range m.Load(part) {
+				exported = append(exported, loaded.Entry)
+			}
 		}
 	}
 	m.checkTrue(exported)
@@ -233,7 +238,10 @@ func (m *model) checkScans() {
 				continue
 			}
 			if !has(exported, r.Entry, kind) || r.stamp > after && !slices.Contains(stamps, r.stamp) {
-				m.t.Fatalf("Export or Since lacks kind %d of %+v", kind, r)
+				m.t.Fatalf("Before or Since lacks kind %d of %+v", kind, r)
+			}
+			if m.Holds([]Entry{r.Entry}).Lacks[0].Has(kind) {
+				m.t.Fatalf("Holds denies kind %d of %+v", kind, r)
 			}
 		}
 	}

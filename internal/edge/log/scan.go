@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"math"
 	"slices"
-
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 func byStamp(a, b *record) int { return cmp.Compare(a.stamp, b.stamp) }
@@ -55,53 +52,4 @@ func (l *Log) headersAfter(after Stamp) (list []*record, through Stamp, err erro
 	}
 	slices.SortFunc(list, byStamp)
 	return list, through, nil
-}
-
-// Export returns about limit bytes of the entries of some kinds from before a stamp, newest first, cut down
-// to those kinds. A stamp of zero asks for the newest. next is the stamp for the next call, or zero at the end.
-func (l *Log) Export(turbine int, kinds sample.Kinds, before Stamp, limit int) (entries []Entry, next Stamp) {
-	before = cmp.Or(before, math.MaxInt64)
-	for {
-		v := l.viewBefore(turbine, kinds, before)
-		if v == nil {
-			return entries, 0
-		}
-		err := l.open(v)
-		if errors.Is(err, errSifted) {
-			continue
-		}
-		wanted := make([]sample.Kinds, len(v.records))
-		for row, r := range v.records {
-			if r.stamp < before {
-				wanted[row] = both(r.Kinds, kinds)
-			}
-		}
-		var loaded []*record
-		if err == nil {
-			loaded, _ = l.load(v, wanted)
-			v.close()
-		}
-		for _, r := range slices.Backward(loaded) {
-			e := r.Only(kinds)
-			entries = append(entries, e)
-			limit -= entryHeader + len(e.Data)
-			if limit <= 0 {
-				return entries, r.stamp
-			}
-		}
-		before = v.segment.first
-	}
-}
-
-// viewBefore returns the newest part that may have entries of some kinds from before a stamp, or nil.
-func (l *Log) viewBefore(turbine int, kinds sample.Kinds, before Stamp) *view {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, s := range slices.Backward(l.segments) {
-		p := s.parts[turbine]
-		if s.first < before && p != nil && p.Kinds.Meets(kinds) {
-			return viewOf(s, p)
-		}
-	}
-	return nil
 }

@@ -29,7 +29,7 @@ func (e *Entry) extent() sample.Span {
 func (e *Entry) lasts() bool { return e.Flags&(Changes|Carry) != 0 }
 
 // segment is the entries between two stamps, and one file. Log.mu guards it.
-// A packed segment never changes, but for leaving memory: sifting makes a new one.
+// A packed segment never changes, but for leaving memory and noting damage: sifting makes a new one.
 type segment struct {
 	first, last Stamp
 	parts       map[int]*part // By turbine.
@@ -43,6 +43,8 @@ type segment struct {
 	packed bool // Its file is a block.
 	round  int  // How often it has been sifted.
 	bodyAt int64
+
+	damaged []place // The blobs that this process has failed to read.
 
 	begun, touched time.Time // When it took its first and last entries.
 	checked        time.Time // When a remnant was last held against the pins.

@@ -72,7 +72,7 @@ func (l *Log) sift(old []*segment, keepPins bool, share float64) (bool, error) {
 	if sv.droppedPinned {
 		l.trouble(records.OutboxFull, "samples that snapshots need are being dropped: the outbox or the disk is full")
 	}
-	if age := time.Since(old[0].touched); !old[0].isRemnant() && sv.dropped > 0 && age < time.Hour {
+	if age := time.Since(old[0].touched); !old[0].isRemnant() && sv.dropped > 0 && age < enough {
 		l.trouble(records.HoldFull, "the sample log keeps less than an hour: its budget or the disk is full", "keeps", age.Round(time.Second))
 	}
 	return true, nil

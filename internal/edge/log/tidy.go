@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -158,7 +159,7 @@ func (l *Log) remnants() (list []*segment) {
 func (l *Log) freeSpace() int64 {
 	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
 	if err != nil {
-		return lowSpace // Then only the budgets count.
+		return math.MaxInt64 // Then only the budgets count.
 	}
 	return int64(usage.AvailBytes)
 }
@@ -203,7 +204,11 @@ func (l *Log) makeRoom() (bool, error) {
 			return released, err
 		}
 	}
-	return l.sift([]*segment{s}, !outboxFull, 0)
+	did, err := l.sift([]*segment{s}, !outboxFull, 0)
+	if did && usage.Kept <= l.opts.Budget && time.Since(s.touched) < enough {
+		l.noteMishap()
+	}
+	return did, err
 }
 
 // dropPinned gives up the oldest remnant that has anything pinned.

@@ -45,14 +45,14 @@ func (l *Log) open(v *view) error {
 	}
 	file, err := l.opts.FS.Open(l.path(v.segment.blockName()))
 	if err != nil {
-		return l.unreadable(v.segment, err)
+		return l.unreadable(v.segment, v.part.Table, err)
 	}
 	v.file = file
 	v.body = io.NewSectionReader(file, v.segment.bodyAt, v.segment.size)
 	v.records, v.chunks, err = readTable(v.body, v.part.Table)
 	if err != nil {
 		v.close()
-		return l.unreadable(v.segment, err)
+		return l.unreadable(v.segment, v.part.Table, err)
 	}
 	return nil
 }
@@ -63,10 +63,14 @@ func (v *view) close() {
 	}
 }
 
-// unreadable reports an error in reading a block, unless that block is gone for a good reason.
-func (l *Log) unreadable(s *segment, err error) error {
+// unreadable reports an error in reading a blob, unless its block is gone for a good reason.
+func (l *Log) unreadable(s *segment, blob place, err error) error {
 	l.mu.Lock()
 	present := slices.Contains(l.segments, s)
+	if present && !slices.Contains(s.damaged, blob) {
+		s.damaged = append(s.damaged, blob)
+		l.mishaps++
+	}
 	l.mu.Unlock()
 	if !present {
 		return errSifted
@@ -89,7 +93,7 @@ func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged sa
 		}
 		chunk, err := readBlob(v.body, c.place)
 		if err != nil {
-			_ = l.unreadable(v.segment, err) // An open file stays readable when it is sifted.
+			_ = l.unreadable(v.segment, c.place, err) // An open file stays readable when it is sifted.
 			damaged = damaged.Or(sample.KindsOf(c.kind))
 			continue
 		}

@@ -63,7 +63,9 @@ const (
 	KeepUnknown
 	KeepSecure
 	KeepRead
-	KeepExport
+	KeepTally
+	KeepAsk
+	KeepGive
 	SourcePush
 	SourceMarker
 	SourceFetch

@@ -31,6 +31,7 @@ type Table struct {
 	// These are the ledger's.
 	Deaf                sample.Spans
 	Retired             []sample.Time
+	Census              state.Census
 	RoutingAt, PlacedAt uint64
 
 	Lanes   map[int][]Lane       // By turbine.
@@ -46,7 +47,6 @@ type Table struct {
 type Lane struct {
 	Kinds            sample.Kinds // With those that nobody has claimed, if it is the first.
 	Primary, Standby string
-	Usual            []string // Those two while every edge works.
 	// Tenure differs whenever the lane's source stages begin anew.
 	Tenure Tenure
 	// Rightful is the primary according to the ledger, and Since the index from which it has been.
@@ -67,7 +67,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	}
 	t := &Table{
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
-		Retired: s.Retired, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
+		Retired: s.Retired, Census: s.Census, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
 		Stages: map[StageID]*Stage{},
 	}
@@ -123,7 +123,6 @@ func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(s
 			lane.Rightful, lane.Since = p.Primary, p.Since
 			t.Claimed[turbine] = t.Claimed[turbine].Or(p.Kinds)
 			lane.Primary, lane.Standby = state.Pick(p.Order, works)
-			lane.Usual = p.Order[:min(2, len(p.Order))]
 			lane.Tenure = Tenure{Boot: boots[lane.Primary], Since: p.Since}
 			if i > 0 {
 				lane.Kinds = p.Kinds

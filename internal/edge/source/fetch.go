@@ -86,7 +86,7 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 		needsFrom -= carryEvery + 5*sample.Second
 	}
 	if needsFrom >= c.heldFrom {
-		had.Away, had.Begun, had.Unfilled = nil, nil, 0
+		had.Vouch()
 	}
 	if c.lacksChanges(had) {
 		had.DropFieldBefore(had.Unfilled)

@@ -48,7 +48,7 @@ type Audited struct {
 	// Own is for the entries that it was the first to log, and All for copies too. Its standbys go by the
 	// first. With the second, two edges that hold each other's copies would each wait for the other.
 	Own, All int64
-	// Copied is the last of State.Retired since which the edge has copied all that its lanes have on others.
+	// Copied is zero, but from release 0.2.0: the last of State.Retired since which the edge had copied what it lacked.
 	Copied sample.Time
 }
 

@@ -44,8 +44,10 @@ type State struct {
 
 	View   View
 	Joined map[string]sample.Time // When each edge was first in a view.
-	// Retired is when edges were retired whose entries may not yet have been given a second disk again.
+	// Retired is when edges were retired.
 	Retired []sample.Time
+	Census  Census
+	Leaving *Leaving       `cbor:",omitempty"`
 	Lanes   map[int][]Lane // By turbine.
 	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
 	// changed, and CutsAt at which the cuts did.
@@ -107,6 +109,8 @@ type Command struct {
 	Level    Level             `cbor:",omitempty"`
 	View     *ViewChange       `cbor:",omitempty"`
 	Config   *records.Config   `cbor:",omitempty"`
+	Census   *Census           `cbor:",omitempty"`
+	Leave    *Leave            `cbor:",omitempty"`
 	Claims   []Claim           `cbor:",omitempty"`
 	Clock    *records.Clock    `cbor:",omitempty"`
 	Report   *Report           `cbor:",omitempty"`
@@ -150,6 +154,7 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 		a.noteTime(c)
 	}
 	a.route(c)
+	a.countCopies(c)
 	if c.Clock != nil {
 		s.Clocks[c.Clock.Turbine] = records.AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
 	}

@@ -2,8 +2,6 @@ package state
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -68,7 +66,8 @@ func (a *applier) changeView(c *ViewChange) {
 	a.Changes.Routing = true
 }
 
-// forgetRetired drops the retirements since which every edge has copied what it lacked.
+// forgetRetired drops the retirements since which every edge of release 0.2.0 has copied what it lacked.
+// Later releases report no such thing, and go by the Census.
 func (a *applier) forgetRetired() {
 	copied := sample.Forever
 	for edge := range a.View.Edges {
@@ -78,20 +77,6 @@ func (a *applier) forgetRetired() {
 		a.Retired = slices.DeleteFunc(slices.Clone(a.Retired), func(at sample.Time) bool { return at <= copied })
 		a.Changes.Routing = true
 	}
-}
-
-// MayRetire refuses an edge that works while it may have the only copy of some samples.
-func (s *State) MayRetire(edge string) error {
-	down := s.View.With(Down)
-	switch {
-	case s.View.Edges[edge].Role == "" || slices.Contains(down, edge):
-		return nil
-	case len(down) > 0:
-		return fmt.Errorf("%s may have the only copy of some samples while %s is down; bring that back, or retire it first", edge, down[0])
-	case len(s.Retired) > 0:
-		return errors.New("the farm is still copying what the last retired machine held; try again in a few minutes")
-	}
-	return nil
 }
 
 // Works reports whether an edge still has the standing under which it made a command.

@@ -1,0 +1,119 @@
+package keep
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// copies is how many disks an acknowledged entry is on.
+const copies = 2
+
+// disk is what an edge knows of its own log's age.
+type disk struct {
+	Born    sample.Time
+	Checked bool // The edge knows whether its disk is an old one.
+}
+
+func (k *Keeper) disk() disk {
+	checked := k.checked.Load() // The check may change Born.
+	return disk{Checked: checked, Born: k.log.Born()}
+}
+
+// doubt is how many copies of an entry may be out of reach or gone. An edge that had the only one counts twice.
+type doubt struct {
+	// away counts the logs that have not answered, and uncovered those of them that no census has made up for.
+	away, uncovered int
+	// begun is when each log was replaced or retired that no census has made up for. It took what came before.
+	begun []sample.Time
+	// lostThrough is the census's.
+	lostThrough sample.Time
+}
+
+// doubtOf takes the disks of the edges that have answered.
+func doubtOf(table *route.Table, disks map[string]disk) doubt {
+	census := &table.Census
+	d := doubt{begun: retiredSince(table), lostThrough: census.LostThrough}
+	_, soleStays := table.View.Edges[census.Sole]
+	if census.Sole != "" && !soleStays {
+		d.begun = append(d.begun, d.begun...)
+	}
+	isOnly := len(table.View.Edges) == 1 && len(d.begun) == 0
+	for edge, member := range table.View.Edges {
+		weight := 1
+		if isOnly || edge == census.Sole {
+			weight = copies
+		}
+		disk, answered := disks[edge]
+		switch {
+		case !answered && census.Covers(edge, member):
+			d.away += weight
+		case !answered:
+			d.away += weight
+			d.uncovered += weight
+		case isNew(table, edge, disk):
+			d.begun = append(d.begun, slices.Repeat([]sample.Time{disk.Born}, weight)...)
+		}
+	}
+	slices.Sort(d.begun)
+	return d
+}
+
+// isNew reports whether an edge's log has replaced another since the last census.
+func isNew(table *route.Table, edge string, d disk) bool {
+	return d.Born > table.Since[edge] && d.Born != table.Census.Born[edge]
+}
+
+// retiredSince returns the times of the retirements since the last census.
+func retiredSince(table *route.Table) []sample.Time {
+	return slices.DeleteFunc(slices.Clone(table.Retired), func(at sample.Time) bool { return at <= table.Census.Retired })
+}
+
+// Blind reports whether every copy of an entry may be on edges that are away.
+func (d *doubt) Blind() bool { return d.away >= copies }
+
+// MayHaveLostThrough returns the time up to which every copy of an entry may be away, or gone with its disk.
+func (d *doubt) MayHaveLostThrough() sample.Time {
+	if d.Blind() {
+		return sample.Forever
+	}
+	through := -sample.Forever
+	if d.lostThrough != 0 {
+		through = d.lostThrough
+	}
+	if needed := copies - d.uncovered; needed <= len(d.begun) {
+		through = max(through, d.begun[len(d.begun)-needed])
+	}
+	return through
+}
+
+// nextCensus is for when every live edge has found all its entries on a second disk.
+// It reports false if some may still be only on an edge that is down.
+func nextCensus(table *route.Table, disks map[string]disk) (state.Census, bool) {
+	d := doubtOf(table, disks)
+	if d.uncovered > 0 && d.uncovered+len(d.begun) >= copies {
+		return state.Census{}, false
+	}
+	next := state.Census{Epoch: table.View.Epoch, Born: map[string]sample.Time{}, Covered: map[string]sample.Time{}, LostThrough: d.lostThrough}
+	if len(d.begun) >= copies {
+		next.LostThrough = max(next.LostThrough, d.begun[len(d.begun)-copies])
+	}
+	for _, at := range table.Retired {
+		next.Retired = max(next.Retired, at)
+	}
+	maps.Copy(next.Born, table.Census.Born)
+	for edge, member := range table.View.Edges {
+		if disk, answered := disks[edge]; answered {
+			next.Born[edge] = disk.Born
+		} else {
+			next.Covered[edge] = member.Since
+		}
+		if len(table.View.Edges) == 1 {
+			next.Sole = edge
+		}
+	}
+	return next, true
+}

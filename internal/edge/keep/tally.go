@@ -1,0 +1,87 @@
+package keep
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
+)
+
+// basis is all that can cost the farm a copy. An edge's count holds until it changes.
+type basis struct {
+	Epoch   uint64 // A new disk comes with a new process, and so with a new view.
+	Mishaps int    // Of all the logs together.
+}
+
+// tally is what an edge tells the others of its log.
+type tally struct {
+	Epoch   uint64
+	Disk    disk
+	Mishaps int
+	// Clean is the basis on which it has found all its entries on a second disk.
+	Clean basis
+}
+
+func (k *Keeper) answerTally(context.Context, struct{}) (tally, error) {
+	table := k.table.Load()
+	if table == nil || table.Member.Role != state.Live {
+		return tally{}, nil
+	}
+	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps()}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.count.again {
+		t.Clean = k.count.clean
+	}
+	return t, nil
+}
+
+// poll is the tallies of all the edges that are not down in one view.
+type poll struct {
+	table *route.Table
+	basis basis
+	disks map[string]disk
+	// counting is the edges that have yet to find all their entries on a second disk.
+	counting []string
+}
+
+// poll fails unless all those edges are live, in the same view, and sure of their disks.
+func (k *Keeper) poll(ctx context.Context) (*poll, error) {
+	table := k.table.Load()
+	if table == nil || table.Member.Role != state.Live {
+		return nil, fmt.Errorf("%s is still catching up with its farm", k.Self)
+	}
+	p := &poll{table: table, basis: basis{Epoch: table.View.Epoch}, disks: map[string]disk{}}
+	edges := table.View.With(state.Live, state.Joining)
+	clean := map[string]basis{}
+	for _, edge := range edges {
+		t, err := k.tally.Call(ctx, edge, struct{}{})
+		if err != nil {
+			return nil, err
+		}
+		if t.Epoch != p.basis.Epoch || !t.Disk.Checked {
+			return nil, fmt.Errorf("%s is still catching up with its farm", edge)
+		}
+		p.basis.Mishaps += t.Mishaps
+		p.disks[edge], clean[edge] = t.Disk, t.Clean
+	}
+	for _, edge := range edges {
+		if clean[edge] != p.basis {
+			p.counting = append(p.counting, edge)
+		}
+	}
+	return p, nil
+}
+
+// record tells the ledger what a poll shows, if that is news.
+func (k *Keeper) record(ctx context.Context, p *poll) error {
+	if len(p.counting) > 0 {
+		return nil
+	}
+	next, ok := nextCensus(p.table, p.disks)
+	if !ok || next.Equal(p.table.Census) {
+		return nil
+	}
+	return k.Commit(ctx, state.Command{Census: &next})
+}

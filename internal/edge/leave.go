@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// leavePatience is how long a request waits for a census. That of a small log ends within it.
+	leavePatience = 5 * time.Second
+	leaveRetry    = 250 * time.Millisecond
+	// removalPatience is far less than state.LeaveLasts.
+	removalPatience = time.Minute
+)
+
+// retire takes an edge out of the farm, unless it may have the only copy of some samples.
+func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
+	if loseData {
+		return e.ledger.Remove(ctx, name)
+	}
+	if err := e.awaitLeave(ctx, name); err != nil {
+		return fmt.Errorf("%w; --lose-data goes ahead", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, removalPatience)
+	defer cancel()
+	err := e.ledger.Remove(ctx, name)
+	if err != nil && ctx.Err() == nil { // Otherwise the removal may yet happen.
+		err = errors.Join(err, e.Commit(ctx, state.Command{Leave: &state.Leave{Edge: name, Withdrawn: true}}))
+	}
+	return err
+}
+
+// awaitLeave has the ledger name an edge as the one that may go with its disk.
+func (e *Edge) awaitLeave(ctx context.Context, name string) error {
+	for began := time.Now(); ; {
+		err := e.askLeave(ctx, name)
+		if err == nil || time.Since(began) > leavePatience || !chans.Sleep(ctx, leaveRetry) {
+			return err
+		}
+	}
+}
+
+func (e *Edge) askLeave(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	leave, err := e.keeper.Spare(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := e.Commit(ctx, state.Command{Leave: leave}); err != nil {
+		return fmt.Errorf("the farm can't record a change now: %w", err)
+	}
+	e.Read(func(s *state.State) {
+		switch leaver := s.Leaver(sample.Now()); {
+		case leaver != "" && leaver != name:
+			err = fmt.Errorf("%s is being retired or replaced, and %s may have the only other copy of its samples; try again in a few minutes", leaver, name)
+		case s.View.Epoch != leave.Epoch:
+			err = errors.New("a machine has just come or gone; try again")
+		}
+	})
+	return err
+}
