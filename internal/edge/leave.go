@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -14,6 +15,7 @@ import (
 const (
 	// leavePatience is how long a request waits for a census. That of a small log ends within it.
 	leavePatience = 5 * time.Second
+	leaveTry      = 3 * time.Second
 	leaveRetry    = 250 * time.Millisecond
 	// removalPatience is far less than state.LeaveLasts.
 	removalPatience = time.Minute
@@ -36,6 +38,17 @@ func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
 	return err
 }
 
+// ObjectToReplacing says why an edge's disk is still needed, or is "". A farm that can't count its copies
+// objects only if the edge runs, since it may be the lack of that edge that stops it.
+func (e *Edge) ObjectToReplacing(ctx context.Context, name string) string {
+	err := e.awaitLeave(ctx, name)
+	_, runs := e.mesh.Statuses()[name]
+	if err == nil || !runs && !errors.Is(err, keep.ErrOnlyCopy) {
+		return ""
+	}
+	return err.Error()
+}
+
 // awaitLeave has the ledger name an edge as the one that may go with its disk.
 func (e *Edge) awaitLeave(ctx context.Context, name string) error {
 	for began := time.Now(); ; {
@@ -47,7 +60,7 @@ func (e *Edge) awaitLeave(ctx context.Context, name string) error {
 }
 
 func (e *Edge) askLeave(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	ctx, cancel := context.WithTimeout(ctx, leaveTry)
 	defer cancel()
 	leave, err := e.keeper.Spare(ctx, name)
 	if err != nil {
@@ -59,7 +72,7 @@ func (e *Edge) askLeave(ctx context.Context, name string) error {
 	e.Read(func(s *state.State) {
 		switch leaver := s.Leaver(sample.Now()); {
 		case leaver != "" && leaver != name:
-			err = fmt.Errorf("%s is being retired or replaced, and %s may have the only other copy of its samples; try again in a few minutes", leaver, name)
+			err = fmt.Errorf("%s %w while %s is being retired or replaced; try again in a few minutes", name, keep.ErrOnlyCopy, leaver)
 		case s.View.Epoch != leave.Epoch:
 			err = errors.New("a machine has just come or gone; try again")
 		}

@@ -2,12 +2,16 @@ package keep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
 )
+
+// ErrOnlyCopy follows an edge's name.
+var ErrOnlyCopy = errors.New("may have the only copy of some samples")
 
 // Spare checks that the farm would lose nothing with an edge's disk. That holds for the view that it names.
 func (k *Keeper) Spare(ctx context.Context, edge string) (*state.Leave, error) {
@@ -31,16 +35,16 @@ func (p *poll) spare(edge string) error {
 	case member.Role == "", p.table.Census.Covers(edge, member):
 		return nil
 	case member.Role == state.Down && (d.uncovered+len(d.begun) >= copies || p.table.Census.Epoch == 0):
-		return fmt.Errorf("%s may have the only copy of some samples, since it went down before they all had a second disk; bring it back if you can", edge)
+		return fmt.Errorf("%s %w, since it went down before they all had a second disk; bring it back if you can", edge, ErrOnlyCopy)
 	case member.Role == state.Down:
 		return nil
 	case len(down) > 0:
-		return fmt.Errorf("%s may have the only copy of some samples while %s is down; bring that back, or retire it first", edge, down[0])
+		return fmt.Errorf("%s %w while %s is down; bring that back, or retire it first", edge, ErrOnlyCopy, down[0])
 	case len(view.Edges) == 1:
-		return fmt.Errorf("%s is the farm's only edge machine, so it has the only copy of its samples; add another first", edge)
+		return fmt.Errorf("%s %w, being the farm's only edge machine; add another first", edge, ErrOnlyCopy)
 	case slices.Contains(p.counting, edge), len(p.counting) > 0 && len(d.begun) > 0:
-		return fmt.Errorf("%s may have the only copy of some samples: the farm is still checking and copying those of %s; try again in a few minutes",
-			edge, strings.Join(p.counting, ", "))
+		return fmt.Errorf("%s %w: the farm is still checking and copying those of %s; try again in a few minutes",
+			edge, ErrOnlyCopy, strings.Join(p.counting, ", "))
 	case len(d.begun) > 0, p.table.Census.Sole != "":
 		return fmt.Errorf("the farm has yet to record that the samples of %s have a second disk; try again", edge)
 	}

@@ -161,6 +161,8 @@ type Ask struct {
 	Kinds         []sample.KindID `cbor:",omitempty"`
 	Reception     bool            `cbor:",omitempty"`
 	Rehearsal     *Rehearsal      `cbor:",omitempty"`
+	// Replace names an edge that is to be replaced.
+	Replace string `cbor:",omitempty"`
 }
 
 // AnswerWithin is how long a farm has to answer an Ask.
@@ -174,6 +176,8 @@ type Answer struct {
 	Reception *Reception `cbor:",omitempty"`
 	Rehearsed *Rehearsed `cbor:",omitempty"`
 	Error     string     `cbor:",omitempty"`
+	// Objection says why replacing the edge may lose samples.
+	Objection string `cbor:",omitempty"`
 }
 
 // Reading is the latest value of each of a group's sensors, NaN where it is unknown.
