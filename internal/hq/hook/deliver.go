@@ -61,7 +61,7 @@ func Deliver(ctx context.Context, c Config) {
 		})
 	}
 	startAll := func() {
-		for _, hook := range c.Policy().Webhooks {
+		for _, hook := range queuesOf(c.Policy().Webhooks...) {
 			if _, serving := again[hook.ID]; serving {
 				again[hook.ID] = true
 			} else {
@@ -89,7 +89,7 @@ func Deliver(ctx context.Context, c Config) {
 func (c *Config) drain(ctx context.Context, id string) {
 	retry := firstRetry
 	for {
-		hooks := c.Policy().Webhooks
+		hooks := queuesOf(c.Policy().Webhooks...)
 		i := slices.IndexFunc(hooks, func(w web.Webhook) bool { return w.ID == id })
 		if i < 0 {
 			return
@@ -135,11 +135,13 @@ func (c *Config) advance(ctx context.Context, hook web.Webhook) (pause time.Dura
 }
 
 // gather moves the waiting events of the oldest one's type into a message.
-// Each change of a link is a message of its own.
+// None overtakes an earlier event of one of its alerts, and each change of a link is a message of its own.
 func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
 	var first, last event
 	var ids []records.AlertID
+	var turns int
 	var failed error
+	passed := map[records.AlertID]bool{}
 	err = c.Archive.Scan(archive.Prefix(eventsOf(hookID)), func(key, value []byte) bool {
 		var e event
 		if failed = records.Unmarshal(value, &e); failed != nil {
@@ -149,12 +151,15 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 			first = e
 			b.If = append(b.If, archive.Condition{Key: slices.Clone(key), Value: slices.Clone(value)})
 		}
-		// An alert's end must not overtake its start.
-		if e.Type == api.HookAlertRaised && first.Type != e.Type && first.Type != api.HookSnapshotSaved {
-			return false
-		}
-		if e.Type == first.Type && (e.Farm == 0 || len(b.Delete) == 0) {
-			last, ids, b.Delete = e, append(ids, e.Alerts...), append(b.Delete, slices.Clone(key))
+		overtakes := slices.ContainsFunc(e.Alerts, func(id records.AlertID) bool { return passed[id] })
+		switch {
+		case e.Type == first.Type && (!overtakes || e.Type == api.HookSnapshotSaved) && (e.Farm == 0 || len(b.Delete) == 0):
+			last, ids, turns = e, append(ids, e.Alerts...), turns+e.Turns
+			b.Delete = append(b.Delete, slices.Clone(key))
+		case e.Type != api.HookSnapshotSaved:
+			for _, id := range e.Alerts {
+				passed[id] = true
+			}
 		}
 		return len(b.Delete) < eventsPerMessage
 	})
@@ -164,7 +169,7 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 	if wait := min(last.At+quiet, first.At+gatherLimit) - sample.Now(); wait > 0 {
 		return time.Duration(min(wait, quiet)), false, nil
 	}
-	last.Alerts = ids
+	last.Alerts, last.Turns = ids, turns
 	message, err := c.compose(hookID, last)
 	if message != nil {
 		index.Set(b, index.HookPosts.Named(hookID), message)

@@ -30,6 +30,9 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	message := api.Delivery{Event: e.Type, Farm: e.Farm, Alerts: []api.Alert{}}
 	identity := sha256.New()
 	fmt.Fprintln(identity, hookID, e.Type, e.Farm, int64(e.Since))
+	if e.Turns != 0 {
+		fmt.Fprintln(identity, e.Turns)
+	}
 	var worst []*index.Row
 	slices.Sort(e.Alerts)
 	for _, id := range slices.Compact(e.Alerts) {

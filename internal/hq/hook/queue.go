@@ -21,19 +21,29 @@ type event struct {
 	Type   string
 	At     sample.Time
 	Alerts []records.AlertID
-	Farm   int         `cbor:",omitempty"`
-	Since  sample.Time `cbor:",omitempty"` // When the link went down.
+	// Turns tells it from an earlier event of the same type and alerts. It only rises, and is zero for the first.
+	Turns int         `cbor:",omitempty"`
+	Farm  int         `cbor:",omitempty"`
+	Since sample.Time `cbor:",omitempty"` // When the link went down.
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
 
-// store adds the event to a webhook's queue. The number tells it from others of the same moment.
-func (e event) store(b *archive.Batch, hookID string, number uint64) {
-	index.Set(b, append(eventsOf(hookID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
+// store adds the event to a webhook's queues. The number tells it from others of the same moment.
+func (e event) store(b *archive.Batch, hook web.Webhook, number uint64) {
+	for _, lane := range lanesOf(hook) {
+		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
+	}
 }
 
 // News is what one batch does to alerts, by event.
-type News map[string][]*index.Row
+type News map[string][]subject
+
+// subject is an alert that an event is about, and its part of event.Turns.
+type subject struct {
+	*index.Row
+	turns int
+}
 
 // Note works out what a change of a row is news of. Before is nil for a new alert.
 func (n News) Note(before, after *index.Row) {
@@ -41,9 +51,13 @@ func (n News) Note(before, after *index.Row) {
 	if !after.Announced() {
 		return
 	}
+	about := subject{Row: after}
+	if before.Announced() {
+		about.turns = 1 + after.Alert.Rev
+	}
 	add := func(happened bool, kind string) {
 		if happened {
-			n[kind] = append(n[kind], after)
+			n[kind] = append(n[kind], about)
 		}
 	}
 	var was records.Alert
@@ -52,10 +66,13 @@ func (n News) Note(before, after *index.Row) {
 	}
 	is := after.View().Alert
 	justRecovered := after.Recovered && !before.Committed()
-	add(!before.Announced() && !justRecovered, api.HookAlertRaised)
+	// Late input can take back an end or a withdrawal. The alert's story is then told again from its start.
+	revived := was.Standing == records.Withdrawn && is.Standing != records.Withdrawn
+	reopened := was.Cleared != 0 && is.Cleared == 0
+	add(!before.Announced() && !justRecovered || revived || reopened, api.HookAlertRaised)
 	add(was.Standing == records.Provisional && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
 	add(was.Standing != records.Withdrawn && is.Standing == records.Withdrawn, api.HookAlertWithdrawn)
-	add(was.Cleared == 0 && is.Cleared != 0, api.HookAlertCleared)
+	add((was.Cleared == 0 || revived) && is.Cleared != 0, api.HookAlertCleared)
 }
 
 // Queue adds the news to a batch, in the order in which things happen to an alert.
@@ -67,30 +84,33 @@ func (n News) Queue(b *archive.Batch, policy web.Policy) {
 }
 
 // QueueSaved adds to a batch the event for rows with a new revision. Only an alert's
-// first record and its complete one are news.
+// first record and its complete ones are news.
 func QueueSaved(b *archive.Batch, policy web.Policy, rows []*index.Row) {
-	stale := func(row *index.Row) bool {
+	var saved []subject
+	for _, row := range rows {
 		n := len(row.Revisions)
 		first := (n == 1 || row.Revisions[n-2].Pending) && !row.Recovered
-		return !row.Committed() || row.Alert.Shelved || !first && row.Latest().State != records.Complete
+		if row.Committed() && !row.Alert.Shelved && (first || row.Latest().State == records.Complete) {
+			saved = append(saved, subject{row, n - 1})
+		}
 	}
-	queue(b, policy, event{Type: api.HookSnapshotSaved, At: sample.Now()}, slices.DeleteFunc(slices.Clone(rows), stale))
+	queue(b, policy, event{Type: api.HookSnapshotSaved, At: sample.Now()}, saved)
 }
 
-func queue(b *archive.Batch, policy web.Policy, e event, rows []*index.Row) {
+func queue(b *archive.Batch, policy web.Policy, e event, subjects []subject) {
 	for _, hook := range policy.Webhooks {
 		if !slices.Contains(hook.Events, e.Type) {
 			continue
 		}
-		e.Alerts = nil
-		for _, row := range rows {
-			a := &row.Alert
+		e.Alerts, e.Turns = nil, 0
+		for _, about := range subjects {
+			a := &about.Alert
 			if a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
-				e.Alerts = append(e.Alerts, a.ID())
+				e.Alerts, e.Turns = append(e.Alerts, a.ID()), e.Turns+about.turns
 			}
 		}
 		if len(e.Alerts) > 0 {
-			e.store(b, hook.ID, uint64(e.Alerts[0]))
+			e.store(b, hook, uint64(e.Alerts[0]))
 		}
 	}
 }
@@ -100,7 +120,7 @@ func QueueLink(b *archive.Batch, policy web.Policy, kind string, farm int, since
 	e := event{Type: kind, At: sample.Now(), Farm: farm, Since: since}
 	for _, hook := range policy.Webhooks {
 		if slices.Contains(hook.Events, kind) && selects(hook.Farms, farm) {
-			e.store(b, hook.ID, uint64(farm))
+			e.store(b, hook, uint64(farm))
 		}
 	}
 }
@@ -109,8 +129,9 @@ func selects(filter []int, id int) bool { return len(filter) == 0 || slices.Cont
 
 // Forget adds to a batch the deletion of all that waits for webhooks that a new policy removes.
 func Forget(b *archive.Batch, before, after web.Policy) {
-	for _, hook := range before.Webhooks {
-		if !slices.ContainsFunc(after.Webhooks, func(w web.Webhook) bool { return w.ID == hook.ID }) {
+	kept := queuesOf(after.Webhooks...)
+	for _, hook := range queuesOf(before.Webhooks...) {
+		if !slices.ContainsFunc(kept, func(w web.Webhook) bool { return w.ID == hook.ID }) {
 			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)))
 			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID))
 		}

@@ -1,0 +1,49 @@
+package hq_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/emersion/go-smtp"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// choosyMailbox refuses one recipient for good, and another for now.
+type choosyMailbox struct{ mailbox }
+
+func (choosyMailbox) Rcpt(to string, _ *smtp.RcptOptions) error {
+	if code := map[string]int{"left@example.com": 550, "full@example.com": 452}[to]; code != 0 {
+		return &smtp.SMTPError{Code: code, Message: "not here"}
+	}
+	return nil
+}
+
+func TestARefusedRecipientDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	box, listener := make(mailbox, 8), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return choosyMailbox{box}, nil }))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	r, c := withAPI(t)
+	to := []string{"left@example.com", "duty@example.com", "full@example.com"}
+	must.Get(c.AddWebhook(t.Context(), api.Webhook{URL: "smtp://" + listener.Addr().String(), From: "windsnap@example.com", To: to}))
+	rule, f := r.rule(oilRule), r.connected(1)
+	for turbine := 1; turbine <= 2; turbine++ {
+		scope := r.alert(rule, 1, turbine, sample.Now())
+		f.raise(scope)
+		select {
+		case letter := <-box:
+			if !strings.Contains(string(letter.body), scope.Alert.ID().String()) || !strings.Contains(letter.header.Get("To"), "duty@") {
+				t.Fatalf("the mail of turbine %d is %v: %s", turbine, letter.header, letter.body)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("no mail came of turbine %d", turbine)
+		}
+	}
+}
