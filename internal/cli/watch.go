@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -16,6 +17,9 @@ type watcher struct {
 	*Session
 	problem string
 	heard   api.Time // The server's time at the last good batch.
+	now     api.Time // And at the last of any.
+	// active has the alerts that it has told of, and whether each was active then.
+	active map[string]bool
 	// After floodSize lines in one second, events wait for the next and are folded.
 	second api.Time
 	lines  int
@@ -39,11 +43,9 @@ func (w *watcher) take(batch api.Batch) error {
 		return nil
 	}
 	for _, e := range batch.Events {
-		// Of the restated alerts, only those that changed about when we lost touch are news.
-		if a := &e.Alert; e.Type != api.EventCurrent || max(a.Raised, a.Received, a.Cleared, a.Saved) > w.heard-lateAfter {
-			w.held = append(w.held, e)
-		}
+		w.hold(e)
 	}
+	w.now = batch.Now
 	if batch.Cursor != "" && batch.Problem == "" {
 		w.heard = batch.Now
 	}
@@ -56,19 +58,53 @@ func (w *watcher) take(batch api.Batch) error {
 	return nil
 }
 
-func (w *watcher) flush() {
-	byWord := map[string][]api.Alert{}
-	var words []string
-	for _, e := range w.held {
-		word := eventWord(&e)
-		if byWord[word] = append(byWord[word], e.Alert); len(byWord[word]) == 1 {
-			words = append(words, word)
+// hold queues an event for printing. A restated alert is news only if it changed about when we lost touch, or we last said otherwise.
+func (w *watcher) hold(e api.Event) {
+	const remembered = 100_000
+	a, lostTouch := &e.Alert, w.heard-lateAfter
+	wasActive, told := w.active[a.ID]
+	isNews := max(a.Raised, a.Received, a.Cleared, a.Saved) > lostTouch || told && wasActive != a.Active
+	if e.Type == api.EventCurrent && !isNews {
+		return
+	}
+	if w.active == nil || len(w.active) == remembered {
+		w.active = map[string]bool{}
+	}
+	w.active[a.ID] = a.Active
+	if e.Type == api.EventCurrent && !told && max(a.Raised, a.Received) > lostTouch {
+		w.held = append(w.held, api.Event{Type: api.EventRaised, Alert: *a})
+		if a.Active {
+			return
 		}
 	}
-	w.held = nil
+	w.held = append(w.held, e)
+}
+
+func (w *watcher) flush() {
+	for len(w.held) > 0 {
+		w.printSome()
+	}
+}
+
+// printSome prints held events by their word, up to one that would then come before an earlier event of its alert.
+func (w *watcher) printSome() {
+	byWord, lastPlace := map[string][]api.Alert{}, map[string]int{}
+	var words []string
+	for ; len(w.held) > 0; w.held = w.held[1:] {
+		e := &w.held[0]
+		word := eventWord(e)
+		if !slices.Contains(words, word) {
+			words = append(words, word)
+		}
+		place := slices.Index(words, word)
+		if place < lastPlace[e.Alert.ID] {
+			break
+		}
+		byWord[word], lastPlace[e.Alert.ID] = append(byWord[word], e.Alert), place
+	}
 	for _, word := range words {
 		for _, r := range fold(byWord[word]) {
-			at, id := w.heard, r.ID
+			at, id := w.now, r.ID
 			switch word {
 			case "RAISED", "shelved":
 				at = r.Time
@@ -82,8 +118,8 @@ func (w *watcher) flush() {
 			}
 			line := fmt.Sprintf("%s  %-8s  %-17s  %-8s  %s: %s", exactly(at), word, id, r.Severity, r.Place(), r.what())
 			if word == "RAISED" {
-				if w.heard-r.Time > lateAfter {
-					line += fmt.Sprintf(" [late by %s]", between(r.Time, w.heard))
+				if w.now-r.Time > lateAfter {
+					line += fmt.Sprintf(" [late by %s]", between(r.Time, w.now))
 				}
 				if r.Standing == api.Provisional {
 					line += " [provisional]"
