@@ -90,7 +90,7 @@ func (e *Export) findStrangers(r *Report) {
 		if _, listed := e.listed[name]; err != nil || d.IsDir() || listed || name == manifestFile || strings.HasPrefix(path.Base(name), ".") {
 			return err
 		}
-		if slices.Contains([]string{"csv/.csv", "parquet/.parquet", "comtrade/.cfg", "comtrade/.dat"}, path.Dir(name)+"/"+path.Ext(name)) {
+		if folder, _, nested := strings.Cut(name, "/"); nested && slices.Contains([]string{CSV, Parquet, COMTRADE}, strings.ToLower(folder)) {
 			r.problem("%s is not in the manifest", name)
 		} else {
 			r.note("%s is not part of the export.", name)

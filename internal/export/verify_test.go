@@ -84,6 +84,7 @@ func TestVerifyCatchesTampering(t *testing.T) {
 		"a deleted file":      {whole, func(f files) { delete(f, exact) }, exact + " is missing"},
 		"a file cut short":    {whole, func(f files) { f.put(exact, f.text(exact)[:100]) }, exact + " has changed"},
 		"an added data file":  {whole, func(f files) { f.put("parquet/more.parquet", f.text(exact)) }, "more.parquet is not in the manifest"},
+		"one in a subfolder":  {whole, func(f files) { f.put("parquet/more/a.PQ", f.text(exact)) }, "a.PQ is not in the manifest"},
 		"a hidden gap's list": {partial, func(f files) { delete(f, missingFile) }, "missing.csv is missing"},
 
 		// From here on, the checksums are forged to match.
