@@ -204,7 +204,7 @@ func (a *API) openAt(ctx context.Context, at int, r apiRequest) (*apiBody, error
 		}
 		return nil, fmt.Errorf("no answer from %s: %w", a.addresses[at], err)
 	}
-	answer := &apiBody{resp.Body, cancel, at, resp.Header.Get(api.ProblemHeader)}
+	answer := &apiBody{resp.Body, a, ctx, cancel, at, resp.Header.Get(api.ProblemHeader)}
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return answer, nil
 	}
@@ -262,25 +262,6 @@ func (a *API) WaitReady(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-type apiBody struct {
-	io.ReadCloser
-	cancel  context.CancelCauseFunc
-	at      int // The machine that answered.
-	problem string
-}
-
-// discard closes an answer that will not be read, if there is one.
-func (b *apiBody) discard() {
-	if b != nil {
-		_ = b.Close()
-	}
-}
-
-func (b *apiBody) Close() error {
-	defer b.cancel(nil)
-	return b.ReadCloser.Close()
 }
 
 // apiCall makes a request and decodes its answer, if it has one.

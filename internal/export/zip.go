@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/klauspost/compress/flate"
 )
@@ -78,11 +77,8 @@ func (a archive) add(b *bundle) error {
 		if err != nil {
 			return err
 		}
-		// The server limits how long each write may take, and the caller's link may be slow.
-		for part := range slices.Chunk(e.body, 128<<10) {
-			if _, err := w.Write(part); err != nil {
-				return err
-			}
+		if _, err := w.Write(e.body); err != nil {
+			return err
 		}
 		a.manifest.Files = append(a.manifest.Files, e.File)
 	}

@@ -112,12 +112,8 @@ func parseAlertID(text string) (records.AlertID, bool) {
 	return records.AlertID(n), ok && err == nil && len(digits) == 16
 }
 
-// absent says that something isn't here. A machine that is behind can't know that
-// it doesn't exist, and sends the caller on to another.
+// absent says that something isn't here.
 func (s *Server) absent(what, id string) error {
-	if err := s.Backend.Ready(); err != nil {
-		return unavailable("%s doesn't have %s %s, but may be behind: %s", s.Node.Name, what, id, err)
-	}
 	if s.hq == nil {
 		return notFound("farm %d has no %s %s among its recent ones; headquarters keeps them all", s.Farm, what, id)
 	}
@@ -149,7 +145,7 @@ func (s *Server) members(c *call, snapshot string) ([]Alert, error) {
 
 // membersInTurn is members for a request that holds no turn on a processor.
 func (s *Server) membersInTurn(c *call, snapshot string) (alerts []Alert, err error) {
-	err = s.compute(c, func() error {
+	err = s.promptShare(c).Do(c.Context(), func() error {
 		alerts, err = s.members(c, snapshot)
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -85,12 +86,20 @@ func (s *Server) stream(h func(c *call) error) http.Handler {
 	})
 }
 
-// Write sends part of the answer.
-func (c *call) Write(p []byte) (int, error) {
+// Write sends part of the answer. The caller's link may be slow, so the time limit is for a little of it.
+func (c *call) Write(p []byte) (written int, err error) {
+	const part = 128 << 10
 	c.started = true
-	// Only a ResponseWriter without a connection has no deadline, and it never blocks.
-	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	return c.w.Write(p)
+	for bytes := range slices.Chunk(p, part) {
+		// Only a ResponseWriter without a connection has no deadline, and it never blocks.
+		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(writeTimeout))
+		n, err := c.w.Write(bytes)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // read decodes the body. A field that is not known is refused, since a misspelt
@@ -193,6 +202,10 @@ func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 			why = notReady.Error()
 		}
 		answer = unavailable("%s could not finish that (%s); a change may still take effect", s.Node.Name, why)
+	}
+	// A machine that is behind can't know that something doesn't exist, and sends the caller on to another.
+	if behind := s.Backend.Ready(); behind != nil && answer.Code == api.CodeNotFound && r.Pattern != anyOtherPath {
+		answer = unavailable("%s may be behind (%s), and as far as it knows, %s", s.Node.Name, behind, answer.Message)
 	}
 	w.Header().Del("Content-Disposition")
 	w.Header().Set("Content-Type", "application/json")

@@ -76,6 +76,9 @@ func (s *Server) importCatalog(c *call) (any, error) {
 // catalogSheet serves half of the catalogue as the CSV that importing reads.
 func (s *Server) catalogSheet(write func(*catalog.Catalog) []byte) http.Handler {
 	return s.stream(func(c *call) error {
+		if err := c.params().done(); err != nil {
+			return err
+		}
 		config, err := s.config()
 		if err != nil {
 			return err

@@ -27,6 +27,7 @@ import (
 type counting struct {
 	*webtest.Backend
 	read atomic.Int64
+	over <-chan struct{} // Closed when the test is.
 }
 
 func (b *counting) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
@@ -44,7 +45,7 @@ type stormed struct {
 }
 
 func newStormed(t *testing.T, alerts int) *stormed {
-	s := &stormed{t: t, counting: &counting{Backend: webtest.NewBackend(catalog.Reference(1, 90))}}
+	s := &stormed{t: t, counting: &counting{Backend: webtest.NewBackend(catalog.Reference(1, 90)), over: t.Context().Done()}}
 	node := settings.Node{Name: "hq1", Data: t.TempDir()}
 	must.Do(access.WriteSetup(node.Data, webtest.Token))
 	s.server = must.Get(web.Start(web.Options{Backend: s.counting, Node: node}))

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/fair"
@@ -23,7 +22,6 @@ type download struct {
 	filter  streamFilter
 	pic     *assemble.Picture
 	samples int64
-	cores   fair.Share
 }
 
 func (s *Server) alertSamples(c *call) error {
@@ -43,7 +41,7 @@ func (s *Server) snapshotSamples(c *call) error {
 }
 
 func (s *Server) download(c *call, p *params, name string, open func(*api.Manifest) (*assemble.Picture, error)) (err error) {
-	d := download{call: c, cores: s.share(c), binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
+	d := download{call: c, binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
 	if err := p.done(); err != nil {
 		return err
 	}
@@ -69,6 +67,11 @@ func (s *Server) download(c *call, p *params, name string, open func(*api.Manife
 		return err
 	}
 	manifest.Filtered = len(streams) < len(all)
+	cores, release, err := s.reserve(c, d.pic, streams, 0)
+	if err != nil {
+		return err
+	}
+	defer release()
 
 	kind, extension := "application/jsonl", "jsonl"
 	if d.binary {
@@ -83,7 +86,11 @@ func (s *Server) download(c *call, p *params, name string, open func(*api.Manife
 	if err := d.record(api.FrameManifest, "manifest", manifest); err != nil {
 		return err
 	}
-	if err := d.writeStreams(streams); err != nil {
+	wording := s.share(c)
+	if d.binary {
+		wording.Ahead = 1 // Its passages are whole groups.
+	}
+	if err := d.writeStreams(streams, cores, wording); err != nil {
 		return err
 	}
 	return d.record(api.FrameEnd, "end", api.End{Samples: d.samples})
@@ -107,26 +114,24 @@ func framed(frame byte, parts ...[]byte) []byte {
 
 // chunk is one derived stream or one group.
 type chunk struct {
-	data []byte // Ready to send, unless sensors is set.
-	// sensors lists those to send of lines. Their text is 60 times larger than their
-	// samples, so it is made one sensor at a time.
-	sensors []assemble.StreamID
-	lines   *api.Lines
+	data    []byte // Ready to send, unless lines is set.
+	lines   iter.Seq[passage]
 	samples int
-	err     error
 }
 
-// writeStreams decodes a few groups ahead, makes the text of a few sensors ahead, and writes them in order.
-func (d *download) writeStreams(streams []assemble.StreamID) error {
-	chunks := fair.InOrder(d.Context(), d.cores, byGroup(streams), d.encode)
-	for text, err := range fair.InOrder(d.Context(), d.cores, d.bySensor(chunks), textOf) {
+// writeStreams decodes a few groups ahead, makes a few passages of text ahead, and writes them in order.
+func (d *download) writeStreams(streams []assemble.StreamID, decoding, wording fair.Share) error {
+	chunks := fair.InOrder(d.Context(), decoding, byGroup(streams), d.encode)
+	for text, err := range fair.InOrder(d.Context(), wording, d.passages(chunks), textOf) {
 		if err != nil {
 			return err
 		}
 		if _, err := d.Write(*text); err != nil {
 			return err
 		}
-		texts.Put(text)
+		if !d.binary {
+			texts.Put(text)
+		}
 	}
 	return nil
 }
@@ -147,33 +152,21 @@ func byGroup(streams []assemble.StreamID) iter.Seq[[]assemble.StreamID] {
 	}
 }
 
-// bySensor counts the chunks' samples, and divides those of several sensors.
-func (d *download) bySensor(chunks iter.Seq2[chunk, error]) iter.Seq[chunk] {
-	return func(yield func(chunk) bool) {
+// passages counts the chunks' samples, and divides those that are to be text.
+func (d *download) passages(chunks iter.Seq2[chunk, error]) iter.Seq[passage] {
+	return func(yield func(passage) bool) {
 		for c, err := range chunks {
 			d.samples += int64(c.samples)
-			if c.sensors == nil && !yield(chunk{data: c.data, err: err}) {
-				return
+			if c.lines == nil {
+				c.lines = slices.Values([]passage{{data: c.data, err: err}})
 			}
-			for one := range slices.Chunk(c.sensors, 1) {
-				if !yield(chunk{lines: c.lines, sensors: one}) {
+			for p := range c.lines {
+				if !yield(p) {
 					return
 				}
 			}
 		}
 	}
-}
-
-// texts has buffers that have been sent.
-var texts = sync.Pool{New: func() any { return new([]byte) }}
-
-func textOf(c chunk) (*[]byte, error) {
-	if c.sensors == nil {
-		return &c.data, c.err
-	}
-	text := texts.Get().(*[]byte)
-	*text = c.lines.Append((*text)[:0], c.sensors[0].Key.Sensor)
-	return text, nil
 }
 
 func (d *download) encode(group []assemble.StreamID) (out chunk, err error) {
@@ -191,10 +184,7 @@ func (d *download) encode(group []assemble.StreamID) (out chunk, err error) {
 	if d.binary {
 		out.data = framed(api.FrameRaw, le.AppendUint32(le.AppendUint32(nil, uint32(place.Farm)), uint32(place.Turbine)), runs)
 	} else {
-		out.sensors, out.lines = group, api.NewLines(place.Farm, place.Turbine)
-		for r := range sample.Runs(runs) {
-			out.lines.Add(r)
-		}
+		out.lines = linesOf(group, runs)
 	}
 	return out, nil
 }

@@ -190,7 +190,7 @@ func (l *listener) send(cursor string, events []*event) error {
 	}
 	var err error
 	if len(events) > fewEvents {
-		err = l.compute(l.call, join)
+		err = l.promptShare(l.call).Do(l.Context(), join)
 	} else {
 		err = join()
 	}

@@ -35,7 +35,7 @@ func (s *Server) exportSnapshot(c *call) error {
 }
 
 func (s *Server) export(c *call, p *params, open func(*export.Job) error) (err error) {
-	job, filter := export.Job{Options: p.exportOptions(export.Formats()...), Status: api.Manifest{Format: 1}, Cores: s.share(c)}, p.streamFilter()
+	job, filter := export.Job{Options: p.exportOptions(export.Formats()...), Status: api.Manifest{Format: 1}}, p.streamFilter()
 	if err := p.done(); err != nil {
 		return err
 	}
@@ -56,6 +56,11 @@ func (s *Server) export(c *call, p *params, open func(*export.Job) error) (err e
 		return notFound("no stream of the snapshot passes all of those filters")
 	}
 	job.Status.Filtered = len(job.Streams) < len(all)
+	var release func()
+	if job.Cores, release, err = s.reserve(c, job.Picture, job.Streams, tableBytes); err != nil {
+		return err
+	}
+	defer release()
 	c.attach("application/zip", job.Name())
 	return job.Write(c.Context(), c)
 }

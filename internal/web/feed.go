@@ -84,8 +84,10 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 		before.Cleared = 0
 	}
 	add(before.Snapshot == "" && after.Snapshot != "", api.EventAssigned)
-	add(before.Cleared == 0 && after.Cleared != 0, api.EventCleared)
-	add(handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without), api.EventUpdated)
+	ends := before.Cleared == 0 && after.Cleared != 0
+	add(ends, api.EventCleared)
+	endMoves := !ends && (before.Cleared != after.Cleared || before.ClearedBy != after.ClearedBy)
+	add(endMoves || handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without), api.EventUpdated)
 	add(hasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 

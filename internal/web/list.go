@@ -115,7 +115,8 @@ func (s *Server) slice(c *call, q Query, search uint64, first bool) (*slice, err
 	}
 	share := s.share(c)
 	if first {
-		share.Claim.Group += ", first slice"
+		share = s.promptShare(c)
+		share.Claim.Group = "first slice"
 	}
 	err := share.Do(c.Context(), func() (err error) {
 		var begun uint64

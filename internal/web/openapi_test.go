@@ -115,12 +115,8 @@ func TestOpenAPIIsTrueOfEveryRoute(t *testing.T) {
 		if op.where != anywhere {
 			equal(t, op.id+" is refused elsewhere", r.call(&op, elsewhere, "").status >= 400, true)
 		}
-		if op.query == "" {
-			r.check(&op, r.call(&op, site, "?unknown=1")) // A route that has parameters would refuse this.
-			continue
-		}
 		_, names, _ := strings.Cut(decode[api.Error](r.call(&op, site, "?unknown=1").body).Message, "there are: ")
-		equal(t, op.id+"'s parameters", sortedWords(op.query), sortedWords(strings.ReplaceAll(names, ",", "")))
+		equal(t, op.id+"'s parameters", sortedWords(cmp.Or(op.query, "none")), sortedWords(strings.ReplaceAll(names, ",", "")))
 		r.check(&op, r.call(&op, site, ""))
 	}
 }

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"maps"
 	"net/url"
 	"slices"
@@ -98,7 +99,7 @@ func (p *params) period(name string) (first, last sample.Time) {
 func (p *params) done() error {
 	for _, name := range slices.Sorted(maps.Keys(p.values)) {
 		if p.err == nil && !slices.Contains(p.known, name) {
-			p.err = badRequest("there is no parameter %q here; there are: %s", name, strings.Join(p.known, ", "))
+			p.err = badRequest("there is no parameter %q here; there are: %s", name, cmp.Or(strings.Join(p.known, ", "), "none"))
 		}
 	}
 	return p.err

@@ -17,8 +17,11 @@ type queues struct {
 	// cores has a unit for each processor that requests may use. The others are for alerts and
 	// acknowledgements. A turn never waits for a caller to read.
 	cores *fair.Queue
-	// unsent has a unit for each byte of the large answers that callers have yet to read.
-	unsent *semaphore.Weighted
+	// prompt is the same for the short turns by which people see and answer alerts. They wait for no other request.
+	prompt *fair.Queue
+	// unsent has a unit for each byte of the large answers that callers have yet to read,
+	// and decoded for each that long downloads and exports have set aside.
+	unsent, decoded *semaphore.Weighted
 
 	hashing, editing, importing, listing, downloading, exporting, listening gate
 }
@@ -32,6 +35,8 @@ const (
 func newQueues() queues {
 	return queues{
 		cores:       fair.NewQueue(fair.Limits{Size: int64(max(1, runtime.GOMAXPROCS(0)/2)), Spare: 1, Waiting: 4096}),
+		prompt:      fair.NewQueue(fair.Limits{Size: int64(max(1, runtime.GOMAXPROCS(0)/4)), Spare: 2, Waiting: 4096}),
+		decoded:     semaphore.NewWeighted(maxDecoded),
 		unsent:      semaphore.NewWeighted(maxUnsent),
 		hashing:     newGate("sign-ins", fair.Limits{Size: 1, Waiting: 64}),
 		editing:     newGate("changes", fair.Limits{Size: 1, Waiting: 1024}),
@@ -74,6 +79,13 @@ func (c *call) caller() string {
 // share is a request's way to the processors. Routes take turns, and so do the callers of each.
 func (s *Server) share(c *call) fair.Share {
 	return fair.Share{Queue: s.cores, Claim: fair.Claim{Group: c.Pattern, Member: c.caller()}}
+}
+
+// promptShare is share for short turns that show alerts, or answer them.
+func (s *Server) promptShare(c *call) fair.Share {
+	share := s.share(c)
+	share.Queue = s.prompt
+	return share
 }
 
 // compute runs f in one turn on a processor.

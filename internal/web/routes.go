@@ -13,6 +13,9 @@ import (
 // Public is the Role of a route that needs no signing in.
 const Public api.Role = "public"
 
+// anyOtherPath is the pattern of the route that says that there is none.
+const anyOtherPath = "GET /api/"
+
 // Route is one thing that the server answers. A Role must be given: a route
 // without one is refused to everybody.
 type Route struct {
@@ -21,7 +24,7 @@ type Route struct {
 	Handler http.Handler // CallerOf tells it who is asking.
 }
 
-// routes is the whole API. s.v1 takes a handler that returns a value to send as
+// routes is the whole API. s.v1 and s.withQuery take a handler that returns a value to send as
 // JSON, and s.stream one that writes its own answer. Work that grows with the fleet or its
 // history waits for a turn on a processor: all of it with s.costly, or else inside the handler.
 func (s *Server) routes() []Route {
@@ -35,7 +38,7 @@ func (s *Server) routes() []Route {
 		s.v1("POST /session/password", api.Viewer, s.atHQ(s.changePassword)),
 		s.v1("GET /node", api.Viewer, s.node),
 
-		s.v1("GET /catalog", api.Viewer, s.costly(s.showCatalog)),
+		s.withQuery("GET /catalog", api.Viewer, s.costly(s.showCatalog)),
 		s.v1("PUT /catalog", api.Admin, s.atHQ(s.putCatalog)),
 		s.v1("POST /catalog/import", api.Admin, s.atHQ(s.importCatalog)),
 		{"GET " + api.Prefix + "/catalog/sensors.csv", api.Viewer, s.catalogSheet((*catalog.Catalog).SensorSheet)},
@@ -43,15 +46,15 @@ func (s *Server) routes() []Route {
 
 		s.v1("POST /rules/check", api.Viewer, s.checkRule),
 		s.v1("POST /rules/try", api.Operator, s.tryRule),
-		s.v1("GET /rules", api.Viewer, s.listRules),
+		s.withQuery("GET /rules", api.Viewer, s.listRules),
 		s.v1("POST /rules", api.Operator, s.atHQ(s.addRule)),
-		s.v1("GET /rules/history", api.Viewer, s.atHQ(s.costly(s.ruleHistory))),
+		s.withQuery("GET /rules/history", api.Viewer, s.atHQ(s.costly(s.ruleHistory))),
 		s.v1("GET /rules/activity", api.Viewer, s.atHQ(s.ruleActivity)),
 		s.v1("GET /rules/{rule}", api.Viewer, s.showRule),
 		s.v1("PATCH /rules/{rule}", api.Operator, s.atHQ(s.changeRule)),
-		s.v1("DELETE /rules/{rule}", api.Operator, s.atHQ(s.removeRule)),
-		s.v1("POST /rules/{rule}/undo", api.Operator, s.atHQ(s.undoRule)),
-		s.v1("GET /rules/{rule}/probe", api.Viewer, s.probe),
+		s.withQuery("DELETE /rules/{rule}", api.Operator, s.atHQ(s.removeRule)),
+		s.withQuery("POST /rules/{rule}/undo", api.Operator, s.atHQ(s.undoRule)),
+		s.withQuery("GET /rules/{rule}/probe", api.Viewer, s.probe),
 
 		{"GET " + api.Prefix + "/alerts", api.Viewer, s.stream(s.listAlerts)},
 		s.v1("GET /alerts/{alert}", api.Viewer, s.showAlert),
@@ -62,10 +65,10 @@ func (s *Server) routes() []Route {
 		s.v1("POST /shelves", api.Operator, s.shelve),
 		s.v1("DELETE /shelves/{id}", api.Operator, s.unshelve),
 
-		s.v1("GET /alerts/{alert}/snapshot", api.Viewer, s.costly(s.showPicture)),
+		s.withQuery("GET /alerts/{alert}/snapshot", api.Viewer, s.costly(s.showPicture)),
 		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.stream(s.alertSamples)},
-		s.v1("GET /alerts/{alert}/plot", api.Viewer, s.costly(s.plot)),
-		s.v1("GET /alerts/{alert}/extremes", api.Viewer, s.costly(s.extremes)),
+		s.withQuery("GET /alerts/{alert}/plot", api.Viewer, s.costly(s.plot)),
+		s.withQuery("GET /alerts/{alert}/extremes", api.Viewer, s.costly(s.extremes)),
 		s.v1("POST /snapshots", api.Operator, s.takeSnapshot),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.costly(s.showSnapshot)),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.stream(s.snapshotSamples)},
@@ -77,7 +80,7 @@ func (s *Server) routes() []Route {
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.v1("DELETE /machines/{name}", api.Admin, s.retire),
-		s.v1("GET /turbines/{turbine}/sensors", api.Viewer, s.showReception),
+		s.withQuery("GET /turbines/{turbine}/sensors", api.Viewer, s.showReception),
 		s.v1("GET /turbines/{turbine}/offsets", api.Viewer, s.listOffsets),
 		s.v1("POST /turbines/{turbine}/offsets", api.Admin, s.setOffset),
 		s.v1("GET /codes", api.Admin, s.atHQ(s.listCodes)),
@@ -96,7 +99,7 @@ func (s *Server) routes() []Route {
 		s.v1("GET /tokens", api.Admin, s.listTokens),
 		s.v1("POST /tokens", api.Admin, s.atHQ(s.addToken)),
 		s.v1("DELETE /tokens/{name}", api.Admin, s.atHQ(s.revokeToken)),
-		s.v1("GET /audit", api.Admin, s.costly(s.listAudit)),
+		s.withQuery("GET /audit", api.Admin, s.costly(s.listAudit)),
 
 		s.v1("GET /webhooks", api.Admin, s.atHQ(s.listWebhooks)),
 		s.v1("POST /webhooks", api.Admin, s.atHQ(s.addWebhook)),
@@ -104,7 +107,7 @@ func (s *Server) routes() []Route {
 		s.v1("GET /retention", api.Viewer, s.atHQ(s.showRetention)),
 		s.v1("PUT /retention", api.Admin, s.atHQ(s.setRetention)),
 
-		{"GET /api/", Public, s.stream(noRoute)},
+		{anyOtherPath, Public, s.stream(noRoute)},
 	}
 }
 
@@ -119,7 +122,18 @@ func (s *Server) mux() http.Handler {
 	return mux
 }
 
+// v1 is a route that takes no parameters, and refuses any before it does anything.
 func (s *Server) v1(pattern string, role api.Role, h handler) Route {
+	return s.withQuery(pattern, role, func(c *call) (any, error) {
+		if err := c.params().done(); err != nil {
+			return nil, err
+		}
+		return h(c)
+	})
+}
+
+// withQuery is a route whose handler reads parameters, and refuses those that it doesn't know.
+func (s *Server) withQuery(pattern string, role api.Role, h handler) Route {
 	return Route{strings.Replace(pattern, " ", " "+api.Prefix, 1), role, s.json(h)}
 }
 

@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -11,6 +12,8 @@ import (
 type Share struct {
 	Queue *Queue
 	Claim Claim
+	// Ahead, if set, bounds the results that InOrder has in memory.
+	Ahead int
 }
 
 // Alone returns a share of some processors that nobody else has a claim on.
@@ -54,7 +57,7 @@ func InOrder[In, Out any](ctx context.Context, s Share, inputs iter.Seq[In], wor
 					return err
 				})
 			})
-			full := len(ahead) >= min(mostAhead, 2*int(s.Queue.Size()))
+			full := len(ahead) >= min(mostAhead, 2*int(s.Queue.Size()), cmp.Or(s.Ahead, mostAhead))
 			if full && !yieldOldest() {
 				return
 			}

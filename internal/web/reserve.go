@@ -1,0 +1,54 @@
+package web
+
+import (
+	"cmp"
+
+	"github.com/windsnap/windsnap/internal/base/fair"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+)
+
+const (
+	// Each download or export may fill ownBytes with samples. Those that need more share maxDecoded.
+	ownBytes   = 64 << 20
+	maxDecoded = 1 << 30
+	// Reading a group takes decodedBytes for each of its samples, and an export tableBytes more for each of one stream's.
+	decodedBytes, tableBytes = 12, 100
+)
+
+// reserve sets memory aside for a request that works through some streams a group at a time, and takes extra bytes for
+// each sample of one stream. It returns a share of the processors that works on no more groups at once than fit.
+func (s *Server) reserve(c *call, pic *assemble.Picture, streams []assemble.StreamID, extra int64) (cores fair.Share, release func(), err error) {
+	largest := largestGroup(pic, streams, extra)
+	cores = s.share(c)
+	cores.Ahead = int(max(1, ownBytes/largest))
+	if largest <= ownBytes {
+		return cores, func() {}, nil
+	}
+	size := min(largest, maxDecoded)
+	if !s.decoded.TryAcquire(size) {
+		return cores, nil, tooMany("long downloads and exports")
+	}
+	return cores, func() { s.decoded.Release(size) }, nil
+}
+
+// largestGroup returns the most bytes that any one group of some streams takes.
+func largestGroup(pic *assemble.Picture, streams []assemble.StreamID, extra int64) int64 {
+	picked := map[assemble.Place]bool{}
+	for _, id := range streams {
+		if id.Step == 0 {
+			picked[id.Place()] = true
+		}
+	}
+	largest := int64(1)
+	for _, g := range pic.Groups() {
+		if !picked[g.Place] {
+			continue
+		}
+		turbine := cmp.Or(pic.Catalog.Farm(g.Farm).Turbine(g.Turbine), &catalog.Turbine{})
+		rows := int64(pic.Catalog.Hz(turbine, g.Kind) * g.Span.Len().Seconds())
+		sensors := int64(pic.Catalog.Kinds[g.Kind].Count)
+		largest = max(largest, rows*(sensors*decodedBytes+extra))
+	}
+	return largest
+}

@@ -1,0 +1,12 @@
+# api-1: one viewer's downloads run headquarters out of memory
+
+**Found by** an independent test of what leaves the system. Twelve downloads of an hour of eight 100 Hz sensors took 6 GB, and one of four 1,000 Hz sensors over 4.
+
+**Cause.** A sensor's whole text was made at once, for up to 16 sensors ahead, and nothing counted it.
+
+**Fix.** Text is made 8,192 rows at a time. Before it decodes anything, a download or export works out its largest group from the catalogue.
+That decides how many groups it has in hand, and above 64 MiB it takes its share of 1 GiB or gets 429. The twelve downloads now take 0.7 GB.
+
+**Left.** A group is still decoded whole, so the largest allowed, 200 M samples of one kind, takes more than the 1 GiB that it sets aside. The estimate trusts the declared rates.
+
+**Tests.** `TestLongDownloadsSetTheirMemoryAside` and `TestALongSensorIsSentInSmallParts`.
