@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -126,8 +128,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 	var out []records.RuleStatus
 	for _, line := range s.Running() {
 		rule, cat := s.RuleOf(line.Latest())
-		since := line.Watches[len(line.Watches)-1].From
-		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: since, WouldFire: line.WouldFire, Unjudged: unjudged[rule.ID]}
+		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, Unjudged: unjudged[rule.ID]}
 		reasons := map[int]string{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			for reason, turbines := range share.Blind {
@@ -136,10 +137,11 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 				}
 			}
 		}
+		notRunning := cmp.Or(rule.Plan.Check(cat), errors.New("no edge machine in reach is running the rule"))
 		for _, turbine := range rule.Plan.Watched(cat, s.Farm) {
 			reason, known := reasons[turbine]
 			if !known {
-				reason = "no edge machine in reach is running the rule"
+				reason = notRunning.Error()
 			}
 			if reason == "" {
 				status.Watched++

@@ -79,13 +79,36 @@ func (l *Ledger) SetRule(text string) {
 
 // NextConfig returns a configuration in which some texts are new versions of rules 1, 2 and so on.
 func NextConfig(s *state.State, texts ...string) *records.Config {
-	config := &records.Config{Version: s.ConfigVersion() + 1, Catalog: s.Catalog()}
+	return ConfigOf(s.ConfigVersion()+1, s.Catalog(), texts...)
+}
+
+// Import makes a catalogue the next version, and checks the rules against it.
+func (l *Ledger) Import(cat *catalog.Catalog) {
+	var config *records.Config
+	l.Read(func(s *state.State) { config = NextCatalog(s, cat) })
+	l.Apply(state.Command{Config: config})
+}
+
+// NextCatalog returns the configuration after an import.
+func NextCatalog(s *state.State, cat *catalog.Catalog) *records.Config {
+	var texts []string
+	for _, rule := range s.Config.Rules {
+		texts = append(texts, rule.Text)
+	}
+	next := *cat
+	next.Version = s.Catalog().Version + 1
+	return ConfigOf(s.ConfigVersion()+1, &next, texts...)
+}
+
+// ConfigOf returns a version of the configuration, in which some texts are that version of rules 1, 2 and so on.
+func ConfigOf(version int, cat *catalog.Catalog, texts ...string) *records.Config {
+	config := &records.Config{Version: version, Catalog: cat}
 	for i, text := range texts {
 		checked := lang.Check(text, config.Catalog, nil)
 		if checked.Plan == nil {
 			panic(text + ": " + checked.Message)
 		}
-		config.Rules = append(config.Rules, records.Rule{ID: i + 1, Version: config.Version, Catalog: config.Catalog.Version, Plan: *checked.Plan})
+		config.Rules = append(config.Rules, records.Rule{ID: i + 1, Version: config.Version, Text: text, Catalog: config.Catalog.Version, Plan: *checked.Plan})
 	}
 	return config
 }

@@ -86,21 +86,25 @@ func (f *farm) runCalmly(s *state.State, slot state.Slot) []*state.Alert {
 }
 
 func (f *farm) fedStages(s *state.State, slot state.Slot) *stage.Task {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	line := s.Lines[slot.Line]
 	rule, cat := s.RuleOf(line.Latest())
 	stages := stage.New(&rule.Plan.Condition, cat, 1, slot.Partition(), line.DataFrom)
 	stages.InForceAt(line.Span.From)
 	stages.Resume(line.Span.From, nil)
-	all := sample.Span{From: line.DataFrom, To: sample.Now()}
+	f.feedAll(s, stages, line.DataFrom)
+	return stages
+}
+
+func (f *farm) feedAll(s *state.State, stages *stage.Task, from sample.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := sample.Span{From: from, To: sample.Now()}
 	for _, g := range stages.Inputs() {
 		eachRun(f.stretch(g.Turbine, all).Runs, all, g.Turbine, stages.Feed)
 		for _, span := range s.Deaf {
 			stages.Deaf(g, span)
 		}
 	}
-	return stages
 }
 
 func (r *calmRun) advance(to sample.Time) {
@@ -110,7 +114,7 @@ func (r *calmRun) advance(to sample.Time) {
 		}
 		switch e.Type {
 		case stage.Raised:
-			r.alerts = append(r.alerts, &state.Alert{Alert: records.Alert{Key: e.Key, Severity: e.Severity, Time: e.Time, Standing: confirmed}})
+			r.alerts = append(r.alerts, &state.Alert{Alert: records.Alert{Key: e.Key, Severity: e.Severity, Time: e.Time, Standing: confirmed}, Missing: []byte(e.Missing)})
 		case stage.Cleared:
 			r.end(e.Time)
 		}

@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -25,16 +27,17 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	front, judges := t.front, farm.Tasks[t.slot].Span
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
-		isAnothers := have == nil && !judges.Has(f.Time) || have != nil && have.Slot != t.slot
+		isAnothers := have == nil && !judges.Has(f.Time) || have != nil && !farm.Follows(t.slot, have)
 		if isAnothers || have == nil && f.absent {
 			diff.forget(front, id)
 			continue
 		}
-		if have == nil && t.holds(f, now) {
+		_, mayBeInherited := t.bequestTo(farm, f)
+		if have == nil && (t.holds(f, now) || mayBeInherited && now < f.Found+holdFor) {
 			diff.hold(f.Found + holdFor)
 			continue
 		}
-		want, final := t.wanted(f, have, now)
+		want, final := t.wanted(farm, f, have, now)
 		f.final = final
 		switch {
 		case have == nil || have.Differs(&want):
@@ -47,7 +50,11 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	for _, span := range front.unjudged {
 		diff.unjudged = append(diff.unjudged, state.Unjudged{Line: t.slot.Line, Span: span})
 	}
-	front.forgetHoles()
+	if t.hasHeirs && front.done >= t.until {
+		t.leaveHoles()
+	} else {
+		front.forgetHoles()
+	}
 }
 
 func (d *difference) hold(until sample.Time) {
@@ -82,10 +89,12 @@ func (t *task) sure(f *finding, now sample.Time) bool {
 
 // wanted returns what the ledger should now have of an alert, and whether that is the task's last word.
 // What has once been confirmed or withdrawn changes only when the task is sure.
-func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want state.Finding, final bool) {
+func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, now sample.Time) (want state.Finding, final bool) {
 	want, final = f.Finding, true
 	want.Slot = t.slot
-	sure := !f.inherited && t.sure(f, now)
+	lacked, mayBeInherited := t.bequestTo(farm, f)
+	want.Without = slices.Concat(want.Without, lacked)
+	sure := !f.inherited && t.sure(f, now) && !mayBeInherited
 	decided := have != nil && have.Standing != records.Provisional
 	switch {
 	case f.inherited && have != nil:
@@ -104,8 +113,9 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 	if f.absent || want.Standing == records.Withdrawn {
 		return want, final
 	}
-	want.Ended, want.Unchecked = f.Ended, f.Unchecked
-	reopens := have != nil && have.Ended != 0 && f.Ended == 0
+	want.Slot, want.Ended, want.Unchecked = t.slot, f.Ended, f.Unchecked
+	want = farm.Within(want, have)
+	reopens := have != nil && have.Ended != 0 && want.Ended == 0
 	if reopens && (have.Ended > t.front.done || t.outdated(t.bearsOn(have.Ended, have.Ended))) {
 		want.Ended, want.Unchecked = have.Ended, false // The run that saw it end may yet prove right.
 		return want, false
@@ -117,7 +127,7 @@ func (t *task) wanted(f *finding, have *state.Alert, now sample.Time) (want stat
 func (t *task) waiver() state.Waiver {
 	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind).Union(t.reread)}
 	if t.front == nil {
-		if len(w.Doubts) > 0 { // Otherwise it has nothing more to raise, and can share its edge's waiver.
+		if len(w.Doubts) > 0 || t.hasHeirs { // Otherwise it has nothing more to raise, and can share its edge's waiver.
 			w.Holes = t.knownHoles(w.Through)
 		}
 		return w
@@ -132,5 +142,8 @@ func (t *task) waiver() state.Waiver {
 		}
 	}
 	w.Doubts, w.Holes = w.Doubts.Add(unsure), t.knownHoles(w.Through)
+	if t.hasHeirs && w.Through == t.until {
+		w.Holes = t.recalled
+	}
 	return w
 }

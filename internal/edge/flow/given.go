@@ -109,28 +109,49 @@ func (r *run) passEnd(believed *finding) {
 	}
 }
 
-// passClear ends an episode whose last alert a person has cleared.
+// passClear ends an episode once a person has cleared all its alerts.
 func (r *run) passClear(cleared *finding) {
-	last := r.last(cleared.Key)
-	if last == nil {
-		return
-	}
 	// Late input may have moved the alert that the person saw. Its episode is over all the same.
-	moved := !r.cleared[cleared.id].stands && last.Severity <= cleared.Severity
-	if last.id == cleared.id || moved {
-		r.end(cleared.Key)
+	moved := !r.cleared[cleared.id].stands
+	alerts := r.open[cleared.Key]
+	left := len(alerts)
+	for ; left > 0; left-- {
+		f := alerts[left-1]
+		covered := f.Severity <= cleared.Severity && (f.Time <= cleared.Time || moved)
+		if !covered && !r.isCleared(f) {
+			break
+		}
 	}
+	switch {
+	case left == len(alerts):
+	case left == 0:
+		r.end(cleared.Key)
+	default: // A graver alert came before a new code.
+		r.endAlerts(alerts[left:])
+		r.open[cleared.Key] = alerts[:left]
+		r.stages.Recede(alerts[left-1].episode())
+	}
+}
+
+// isCleared reports whether a person had cleared an alert by the time that the run has come to.
+func (r *run) isCleared(f *finding) bool {
+	cleared := r.cleared[f.id]
+	return cleared != nil && cleared.stopped <= r.done
 }
 
 // end ends a key's episode where the run has come to.
 func (r *run) end(key plan.Key) {
-	for _, f := range r.open[key] {
-		if cleared := r.cleared[f.id]; cleared == nil || cleared.stopped > r.done {
+	r.endAlerts(r.open[key])
+	r.stages.End(key, r.done)
+	delete(r.open, key)
+}
+
+func (r *run) endAlerts(alerts []*finding) {
+	for _, f := range alerts {
+		if !r.isCleared(f) {
 			f.Ended, r.changed[f.id] = r.done, f
 		}
 	}
-	r.stages.End(key, r.done)
-	delete(r.open, key)
 }
 
 // awaitsClear reports whether a clear lies ahead whose alert the run has judged otherwise than was believed.

@@ -104,7 +104,6 @@ func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices [
 		return nil, false // It may have worked on stale input, and its successor finds all that is true.
 	}
 	maps.DeleteFunc(t.shown, func(id records.AlertID, _ bool) bool { return t.front.changed[id] == nil })
-	line := farm.Lines[t.slot.Line]
 	for id, f := range t.front.changed {
 		have := farm.Alerts[id]
 		shownEnded, shown := t.shown[id]
@@ -127,8 +126,8 @@ func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices [
 		}
 		t.shown[id] = ended != 0
 		found := f.Finding
-		found.Standing, found.Ended = records.Provisional, ended
-		notices = append(notices, state.Notice{Finding: found, Alert: found.Alert(farm.Farm, farm.Rules[line.At(f.Time)], line.DataFrom)})
+		found.Slot, found.Standing, found.Ended = t.slot, records.Provisional, ended
+		notices = append(notices, state.Notice{Finding: found, Alert: farm.AlertOf(&found).Alert})
 	}
 	return notices, more
 }
@@ -142,6 +141,9 @@ func (t *task) mayHaveBeenHeardElsewhere(f *finding) bool {
 // endOf returns when an alert's fault had passed, or zero. Only the ledger can withdraw one that
 // a review has not found. Without a leader, that is over once its key has no episode.
 func (t *task) endOf(f *finding, led bool) sample.Time {
+	if f.Ended > t.until {
+		return 0 // That is for its heir to say.
+	}
 	if !f.absent {
 		return f.Ended
 	}

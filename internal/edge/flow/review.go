@@ -43,7 +43,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	for _, dated := range farm.Tasks[t.slot].Alerts {
 		alert := farm.Alerts[dated.ID]
 		if changed[dated.ID] == nil && alert.Standing != records.Withdrawn {
-			list = append(list, &finding{Finding: alert.Finding(), id: dated.ID, stopped: alert.Stopped, inherited: true})
+			list = append(list, &finding{Finding: t.findingOf(farm, alert), id: dated.ID, stopped: alert.Stopped, inherited: true})
 		}
 	}
 	for id, f := range changed {

@@ -76,6 +76,7 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.readings = slices.Repeat([]prefix.Reading{{Start: r.start}}, len(s.inputs))
 	r.stages = s.newStages(r.start)
 	r.stages.InForceAt(s.inForce)
+	r.stages.AddedAt(s.added)
 	r.stages.HearApart()
 	var episodes []stage.Episode
 	for _, alerts := range r.open {

@@ -28,11 +28,17 @@ const (
 type spec struct {
 	slot     state.Slot
 	farm     int
-	rule     *records.Rule // Any version with its condition.
+	rule     *records.Rule // Any version that finds the same.
 	catalog  *catalog.Catalog
 	dataFrom sample.Time
 	inForce  sample.Time
 	ownedAt  uint64
+	// began is when the task did. added has since when it reads each sensor that came after its rule, if it tests silence.
+	began  sample.Time
+	added  map[plan.Key]sample.Time
+	strays []records.AlertID
+	// unfit says that the rule can't be run. The task then judges nothing.
+	unfit bool
 
 	// prefix is nil unless the rule is split. inputs is the channels that the task reads, and raw all the groups behind them.
 	prefix       *stage.Prefix
@@ -53,7 +59,9 @@ type task struct {
 	mu      sync.Mutex
 	version int         // Of the rule.
 	until   sample.Time // The end of the time that it judges.
-	stopped bool
+	// hasHeirs says that its rule goes on after that.
+	hasHeirs bool
+	stopped  bool
 	// front is nil once the task has judged all its time.
 	front    *run
 	channels []input // One for each of inputs.
@@ -70,7 +78,7 @@ type task struct {
 	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
 	lookedIn            uint64
 	lookedAt, lookPause sample.Time
-	// recalled is the holes that it was handed with its waiver.
+	// recalled is the holes that it was handed with its waiver, or that it leaves to its heirs.
 	recalled []records.Skip
 	// staleThrough is the end of the last late span that the front's outputs lack.
 	staleThrough sample.Time
@@ -93,10 +101,13 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	condition := &rule.Plan.Condition
 	t := &task{until: entry.Span.To, shown: map[records.AlertID]bool{}, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
-		warmUp: condition.WarmUp(),
+		began: entry.Began, strays: slices.Clone(entry.Strays), unfit: rule.Plan.Check(cat) != nil, warmUp: condition.WarmUp(),
 	}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.findInputs()
+	if t.unfit {
+		return t
+	}
+	t.findInputs(farm)
 
 	waiver := farm.WaiverOf(slot)
 	since := max(waiver.Through, entry.Span.From)
@@ -116,9 +127,12 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	return t
 }
 
-func (t *task) findInputs() {
+func (t *task) findInputs(farm *state.State) {
 	stages := stage.New(t.condition(), t.catalog, t.farm, t.slot.Partition(), t.dataFrom)
 	t.raw, t.testsSilence = stages.Inputs(), stages.TestsSilence()
+	if t.testsSilence {
+		t.added = t.addedOf(farm, stages.Sensors())
+	}
 	t.inputs, t.prefix = t.raw, stage.Split(t.condition(), t.catalog, t.farm)
 	if t.prefix != nil {
 		t.inputs = t.newStages(t.dataFrom).Inputs()
@@ -152,6 +166,7 @@ func (t *task) follow(farm *state.State, table *route.Table) bool {
 	defer t.mu.Unlock()
 	entry := farm.Tasks[t.slot]
 	t.until, t.version = entry.Span.To, farm.Rules[entry.Watch].Version
+	t.hasHeirs = t.until < farm.Lines[t.slot.Line].Span.To
 	if !t.setSources(table) || t.front == nil {
 		return false
 	}
@@ -186,7 +201,7 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 		late := &listed[i]
 		reads := t.kinds.Meets(late.Kinds) && (t.slot.Turbine == 0 || t.slot.Turbine == late.Turbine)
 		named := late.Slot != nil && *late.Slot == t.slot || late.Deaf && t.testsSilence
-		if !reads && !named {
+		if !reads && !named || t.unfit {
 			continue
 		}
 		t.mu.Lock()
@@ -275,5 +290,6 @@ func (s *spec) condition() *plan.Condition { return &s.rule.Plan.Condition }
 
 func (s *spec) idOf(key plan.Key, severity plan.Severity, at sample.Time) records.AlertID {
 	alert := records.Alert{Farm: s.farm, Rule: s.rule.ID, Key: key, Severity: severity, Time: at}
+	alert.Twin = len(s.strays) > 0 && slices.Contains(s.strays, alert.ID())
 	return alert.ID()
 }

@@ -77,10 +77,11 @@ func (a *Alert) stop(at sample.Time, by string) {
 	a.showEnd()
 }
 
-// endWith clears an alert that would otherwise outlast its task.
-func (a *Alert) endWith(t *Task) {
-	if t.Span.To != sample.Forever && (a.Cleared == 0 || a.Cleared > t.Span.To && a.ClearedBy == "") {
-		a.stop(t.Span.To, RuleGone)
+// endWithLast clears an alert that would otherwise outlast the last task that follows it.
+func (s *State) endWithLast(a *Alert) {
+	end := s.Tasks[s.slotAt(a, sample.Forever)].Span.To
+	if end != sample.Forever && (a.Cleared == 0 || a.Cleared > end && a.ClearedBy == "") {
+		a.stop(end, RuleGone)
 	}
 }
 
@@ -111,7 +112,9 @@ func (a *applier) update(id records.AlertID, change func(*Alert)) {
 // revise is update for a change that headquarters must hear of.
 func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 	a.update(id, func(alert *Alert) {
+		before := a.Alerts[id]
 		change(alert)
+		a.handOn(before, alert)
 		alert.Rev++
 		if !alert.Trial {
 			a.Unsent[id] = true

@@ -57,13 +57,16 @@ func (l *Line) At(t sample.Time) int {
 // Latest returns the line's newest watch.
 func (l *Line) Latest() int { return l.Watches[len(l.Watches)-1].ID }
 
+// Since returns when the line's newest watch came into force.
+func (l *Line) Since() sample.Time { return l.Watches[len(l.Watches)-1].From }
+
 // Slot names a task: one line's share of a turbine or, with Turbine zero, of the farm.
 type Slot struct {
 	_         struct{} `cbor:",toarray"`
 	Line      int
 	Turbine   int
 	Component string // Set only when an ungrouped rule reads several.
-	Spell     int    // How often the rule has left out the turbine, and taken it in again.
+	Spell     int    // How many of the line's tasks have had this share before.
 }
 
 // SlotOf makes a slot.
@@ -81,13 +84,17 @@ type Task struct {
 	// Span is the times that it judges. From rises when its oldest alerts are forgotten.
 	Span   sample.Span
 	Began  sample.Time   // What Span.From was at first.
-	Watch  int           // The latest that has the slot.
+	Watch  int           // The latest that has the slot. All that have had it find the same.
 	Anchor sample.KindID // A kind that it tests.
-	// Owner runs it, and As is that edge's standing. Both have been so since the ledger index OwnedAt.
+	// Owner runs it, and As is that edge's standing. It last had to begin anew at the ledger index OwnedAt.
 	Owner   string
 	As      Member
 	OwnedAt uint64
-	Alerts  []Dated // By rising time.
+	// RestartedAt is the last index at which what it starts from changed. What it found before that is void.
+	RestartedAt uint64  `cbor:",omitempty"`
+	Alerts      []Dated // By rising time, with those that it has inherited.
+	// Strays is the alerts in its time that cut-off edges raised under other versions. Its own of the same id are twins.
+	Strays []records.AlertID `cbor:",omitempty"`
 }
 
 // Dated is an alert's place in a task's list.
@@ -157,6 +164,9 @@ func (a *applier) afterAlerts(c *records.Config, running map[int]int) sample.Tim
 		if isChanged && len(t.Alerts) > 0 {
 			from = max(from, t.Alerts[len(t.Alerts)-1].Time)
 		}
+		if isChanged && a.Level >= Level3 { // Versions follow one another, whatever their proposers' clocks say.
+			from = max(from, a.Lines[slot.Line].Since()+1)
+		}
 	}
 	return from
 }
@@ -180,13 +190,16 @@ func (a *applier) startWatch(rule *records.Rule, oldLine int) (goesOn bool) {
 	if old != nil && a.Rules[old.Latest()].Version == rule.Version {
 		return true
 	}
+	if !rule.Plan.Fits(a.Catalog()) || !rule.Plan.Fits(a.Catalogs[rule.Catalog]) {
+		return false
+	}
 	partitions := stage.Partitions(&rule.Plan.Condition, a.Catalog(), a.Farm)
 	if len(partitions) == 0 {
 		return false
 	}
 	a.LastWatch++
 	a.Rules[a.LastWatch] = rule
-	goesOn = old != nil && sameCondition(a.Rules[old.Latest()], rule)
+	goesOn, isSameWork := a.compareWatch(old)
 	id := oldLine
 	if !goesOn {
 		id = a.LastWatch
@@ -195,9 +208,22 @@ func (a *applier) startWatch(rule *records.Rule, oldLine int) (goesOn bool) {
 	line := a.Lines[id]
 	line.Watches = append(line.Watches, Watch{ID: a.LastWatch, From: a.now})
 	for _, p := range partitions {
-		a.startTask(line, SlotOf(id, p), rule)
+		a.startTask(line, SlotOf(id, p), rule, isSameWork(p.Turbine))
 	}
 	return goesOn
+}
+
+// compareWatch reports whether a line, which may be nil, goes on with the newest watch, and which of its tasks can.
+func (a *applier) compareWatch(line *Line) (goesOn bool, isSameWork func(turbine int) bool) {
+	all := func(int) bool { return true }
+	if line == nil {
+		return false, all
+	}
+	old, next := a.bindingOf(line.Latest()), a.bindingOf(a.LastWatch)
+	if a.Level < Level3 {
+		return sameCondition(old.Rule, next.Rule), all
+	}
+	return next.continues(old), sameWork(old, next)
 }
 
 func (a *applier) newLine(rule *records.Rule, replaces *Line) *Line {
@@ -210,10 +236,10 @@ func (a *applier) newLine(rule *records.Rule, replaces *Line) *Line {
 	return line
 }
 
-func (a *applier) startTask(line *Line, slot Slot, rule *records.Rule) {
+func (a *applier) startTask(line *Line, slot Slot, rule *records.Rule, isSameWork bool) {
 	slot.Spell = line.Spells[slot.Partition()]
 	t := a.Tasks[slot]
-	if t != nil && t.Span.To != sample.Forever {
+	if t != nil && (t.Span.To != sample.Forever || !isSameWork) {
 		slot.Spell++
 		line.Spells = maps.Collect(maps.All(line.Spells))
 		line.Spells[slot.Partition()] = slot.Spell
@@ -238,7 +264,7 @@ func (a *applier) anchor(slot Slot, rule *records.Rule) sample.KindID {
 	return rule.Plan.Read[max(0, i)].Kind
 }
 
-// endTasks ends the tasks that their lines' latest versions lack, and their active alerts.
+// endTasks ends the tasks that their lines' latest versions lack. Their active alerts go to their heirs, or end too.
 func (a *applier) endTasks() {
 	var active []records.AlertID
 	for slot, t := range a.Tasks {
@@ -249,7 +275,13 @@ func (a *applier) endTasks() {
 		}
 		t.Span.To = max(a.now, t.Span.From)
 		for _, dated := range t.Alerts {
-			if a.Alerts[dated.ID].Cleared == 0 {
+			alert := a.Alerts[dated.ID]
+			if alert.Cleared != 0 && !alert.lastsPast(t.Span.To) {
+				continue
+			}
+			if _, heir := a.heirOf(slot, alert.Key); heir != nil {
+				heir.list(alert)
+			} else if alert.Cleared == 0 {
 				active = append(active, dated.ID)
 			}
 		}
@@ -260,7 +292,7 @@ func (a *applier) endTasks() {
 	}
 }
 
-// sameCondition ignores which turbines are watched: that changes no key's episode.
+// sameCondition is binding.continues below Level3.
 func sameCondition(a, b *records.Rule) bool {
 	x, y := a.Plan.Condition, b.Plan.Condition
 	if !x.AcrossTurbines() {

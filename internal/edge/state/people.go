@@ -16,7 +16,7 @@ func (a *applier) act(action records.Action) {
 	if alert == nil {
 		return
 	}
-	if action.Clear && alert.Cleared == 0 {
+	if action.Clear && alert.Cleared == 0 && a.Tasks[alert.Slot] != nil {
 		a.clearByHand(alert, action)
 	}
 	if !a.Alerts[action.Alert].Shows(action) {
@@ -24,17 +24,18 @@ func (a *applier) act(action records.Action) {
 	}
 }
 
-// clearByHand clears an alert, with the milder ones before it in its episode. A graver one
-// that came after it stays, and so does the episode: the person may never have seen that.
+// clearByHand clears an alert, with those before it in its episode that are no graver.
+// Any other stays, and so does the episode: the person may never have seen that.
 func (a *applier) clearByHand(named *Alert, action records.Action) {
 	at := max(named.Time, min(action.At, a.now), a.now-backdateLimit)
 	for _, dated := range a.Tasks[named.Slot].Alerts {
 		alert := a.Alerts[dated.ID]
-		if alert.Key == named.Key && alert.Time <= named.Time && alert.Cleared == 0 {
+		isGraver := alert.Severity > named.Severity && a.Level >= Level3
+		if alert.Key == named.Key && alert.Time <= named.Time && alert.Cleared == 0 && !isGraver {
 			a.revise(dated.ID, func(alert *Alert) { alert.stop(at, action.By) })
 		}
 	}
-	a.doubt(named.Slot, at)
+	a.doubt(a.slotAt(named, at), at)
 }
 
 func (a *applier) shelve(shelf records.Shelf) {

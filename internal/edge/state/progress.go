@@ -1,14 +1,12 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -88,18 +86,6 @@ func (f *Finding) reason() string {
 	return ""
 }
 
-// Notice is an alert, or the end of one, that was shown before the ledger had it. Any edge can commit it.
-type Notice struct {
-	Finding Finding
-	Alert   records.Alert
-}
-
-// NoticeOf makes a notice again from the alert that it showed.
-func NoticeOf(a *records.Alert) Notice {
-	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Ended: a.Cleared, Standing: a.Standing, Without: a.Without}
-	return Notice{Finding: f, Alert: *a}
-}
-
 // Seals is all of one alert's seals so far.
 type Seals struct {
 	Alert records.AlertID
@@ -112,7 +98,7 @@ func (a *applier) progress(p *Progress) {
 	}
 	for i := range p.Findings {
 		f := &p.Findings[i]
-		if t := a.Tasks[f.Slot]; t != nil && t.Owner == p.Edge {
+		if t := a.Tasks[f.Slot]; t != nil && t.Owner == p.Edge && t.RestartedAt <= p.RoutingAt {
 			a.find(t, f)
 		}
 	}
@@ -140,20 +126,47 @@ func (a *applier) waive(p *Progress) {
 	a.forgetLate()
 }
 
+// AlertOf returns the alert that a task's finding raises, as yet with no snapshot.
+func (s *State) AlertOf(f *Finding) *Alert {
+	line, t := s.Lines[f.Slot.Line], s.Tasks[f.Slot]
+	watch := line.At(f.Time)
+	// Below Level3 a task took up each new catalogue for all its time, and may have found a key that came with one.
+	if rule, cat := s.RuleOf(watch); !rule.Plan.HasKey(cat, s.Farm, f.Key) && (s.Level >= Level3 || s.stopped020(watch, f.Key)) {
+		watch = t.Watch
+	}
+	alert := &Alert{Alert: f.Alert(s.Farm, s.Rules[watch], line.DataFrom), Watch: watch}
+	// An alert that is inherited may be a twin too.
+	if _, origin := s.taskAt(f.Slot.Line, f.Key, f.Time); origin != nil && len(origin.Strays) > 0 {
+		alert.Twin = slices.Contains(origin.Strays, alert.ID())
+	}
+	return alert
+}
+
+// stopped020 reports whether release 0.2.0 crashed at an alert of some key, and so gave it no meaning that must be kept.
+func (s *State) stopped020(watch int, key plan.Key) bool {
+	rule, cat := s.RuleOf(watch)
+	savesAround := slices.ContainsFunc(rule.Plan.Related, func(r plan.Related) bool { return r.From == plan.Feeder || r.From == plan.Neighbours })
+	return key.Turbine != 0 && cat.Farm(s.Farm).Turbine(key.Turbine) == nil && (savesAround || rule.Plan.Uses(plan.Neighbours))
+}
+
 // find makes an alert what a finding says.
 func (a *applier) find(t *Task, f *Finding) {
-	line := a.Lines[f.Slot.Line]
-	watch := line.At(f.Time)
-	raised := f.Alert(a.Farm, a.Rules[watch], line.DataFrom)
+	line, raised := a.Lines[f.Slot.Line], a.AlertOf(f)
 	id := raised.ID()
 	have := a.Alerts[id]
+	if have != nil && !a.Follows(f.Slot, have) {
+		return // A task that has run past its end finds its successor's alerts too.
+	}
+	f = new(a.Within(*f, have))
+	rule, cat := a.RuleOf(raised.Watch)
+	hasCauses := a.Level < Level3 || rule.Plan.HasKey(cat, a.Farm, f.Key)
 	switch {
-	case have == nil && t.Span.Has(f.Time) && f.Standing != records.Withdrawn:
-		a.raise(&Alert{Alert: raised, Watch: watch}, f)
-	case have != nil && have.Slot == f.Slot && have.Differs(f): // A task that has run past its end finds its successor's alerts too.
+	case have == nil && t.Span.Has(f.Time) && f.Standing != records.Withdrawn && hasCauses:
+		a.raise(raised, f)
+	case have != nil && have.Differs(f):
 		a.revise(id, func(alert *Alert) {
 			alert.take(f, a.now)
-			alert.endWith(t)
+			a.endWithLast(alert)
 		})
 		a.count(line, have, -1)
 		a.count(line, a.Alerts[id], +1)
@@ -173,9 +186,9 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	alert.Slot, alert.Trial = f.Slot, rule.Trial
 	alert.take(f, a.now)
 	if t := a.Tasks[f.Slot]; t != nil {
-		at, _ := slices.BinarySearchFunc(t.Alerts, f.Time+1, func(d Dated, t sample.Time) int { return cmp.Compare(d.Time, t) })
-		t.Alerts = slices.Insert(t.Alerts, at, Dated{Time: f.Time, ID: id})
-		alert.endWith(t)
+		t.list(alert)
+		a.endWithLast(alert)
+		a.handOn(nil, alert)
 	}
 	a.Alerts[id] = alert
 	a.Order = append(a.Order, id)
@@ -201,69 +214,6 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 		a.Unsealed[id] = 0
 		a.Changes.Sealing = true
 	}
-}
-
-// notice commits what has been shown, unless it is known, and has the alert's task judge that time again.
-func (a *applier) notice(n *Notice) {
-	if a.Config == nil || a.Has(n) {
-		return
-	}
-	f := n.Finding
-	if have := a.Alerts[n.Alert.ID()]; have != nil {
-		a.revise(have.ID(), func(alert *Alert) {
-			alert.Ended = f.Ended
-			alert.showEnd()
-		})
-		a.doubt(have.Slot, f.Ended)
-		return
-	}
-	if slot, ok := a.slotOf(&n.Alert); ok {
-		f.Slot, f.Standing = slot, records.Provisional
-		a.find(a.Tasks[slot], &f)
-		a.doubt(slot, f.Time)
-		if f.Ended != 0 {
-			a.doubt(slot, f.Ended)
-		}
-		return
-	}
-	// Its edge was cut off, and went on with a rule that had been changed.
-	rule, _ := a.Rule(n.Alert.Rule, n.Alert.Version)
-	if rule == nil {
-		a.Forgotten[n.Alert.ID()] = a.Index
-		return
-	}
-	a.LastWatch++
-	a.Rules[a.LastWatch] = rule
-	f.Slot, f.Standing = Slot{}, records.Withdrawn
-	alert := &Alert{Alert: n.Alert, Watch: a.LastWatch}
-	a.raise(alert, &f)
-	alert.StandingReason = "It was raised by a machine that was cut off, under a version of the rule that was no longer in force."
-}
-
-// Has reports whether the ledger has, or has had, all that a notice says.
-func (s *State) Has(n *Notice) bool {
-	id := n.Alert.ID()
-	if alert := s.Alerts[id]; alert != nil {
-		return alert.Has(n)
-	}
-	return s.Forgotten[id] != 0
-}
-
-// slotOf finds the task that judges an alert's rule, key and time.
-func (s *State) slotOf(alert *records.Alert) (Slot, bool) {
-	for id, line := range s.Lines {
-		if line.Rule != alert.Rule || !line.Span.Has(alert.Time) {
-			continue
-		}
-		rule, cat := s.RuleOf(line.At(alert.Time))
-		slot := SlotOf(id, stage.PartitionOf(&rule.Plan.Condition, cat, alert.Key))
-		for slot.Spell = range line.Spells[slot.Partition()] + 1 {
-			if t := s.Tasks[slot]; t != nil && t.Span.Has(alert.Time) {
-				return slot, !rule.Trial
-			}
-		}
-	}
-	return Slot{}, false
 }
 
 func (a *applier) seal(s Seals) {

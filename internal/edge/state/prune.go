@@ -57,7 +57,7 @@ func (a *applier) pruneAlerts() {
 	if count <= keptAlerts {
 		return
 	}
-	touched := map[*Task]bool{}
+	touched := map[int]bool{} // Lines.
 	a.Order = slices.DeleteFunc(a.Order, func(id records.AlertID) bool {
 		alert := a.Alerts[id]
 		spare := count > mostAlerts || count > keptAlerts && alert.Cleared < a.now-keptFor
@@ -69,22 +69,30 @@ func (a *applier) pruneAlerts() {
 		a.Forgotten[id] = a.Index
 		a.ForgotThrough = max(a.ForgotThrough, alert.Cleared)
 		if t := a.Tasks[alert.Slot]; t != nil {
-			t.Span.From = min(max(t.Span.From, alert.Cleared), t.Span.To)
-			touched[t] = true
+			t.judgeFrom(alert.Cleared)
 		}
+		for _, heir := range a.heirs(alert) {
+			heir.judgeFrom(alert.Cleared)
+		}
+		touched[alert.Slot.Line] = true
 		return true
 	})
-	for t := range touched {
-		t.Alerts = slices.DeleteFunc(t.Alerts, func(d Dated) bool { return a.Alerts[d.ID] == nil })
+	for slot, t := range a.Tasks {
+		if touched[slot.Line] {
+			t.Alerts = slices.DeleteFunc(t.Alerts, func(d Dated) bool { return a.Alerts[d.ID] == nil })
+		}
 	}
 }
+
+func (t *Task) judgeFrom(at sample.Time) { t.Span.From = min(max(t.Span.From, at), t.Span.To) }
 
 // finished reports whether nothing more is due for an alert.
 func (s *State) finished(id records.AlertID) bool {
 	alert := s.Alerts[id]
 	_, unsealed := s.Unsealed[id]
 	recorded := alert.Trial || alert.State != "" && !s.Unsent[id] && s.Cuts[alert.Snapshot] == nil
-	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && !unsealed && s.judgedThrough(alert.Slot, alert.Cleared)
+	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && !unsealed && s.judgedThrough(alert.Slot, alert.Cleared) &&
+		s.judgedThrough(s.slotAt(alert, alert.Cleared), alert.Cleared)
 }
 
 // judgedThrough reports whether a task has nothing left to do up to some time.
@@ -107,12 +115,20 @@ func (a *applier) prunePast() {
 	})
 }
 
+// isOutlasted reports whether an heir may still change one of an ended task's alerts.
+func (a *applier) isOutlasted(t *Task) bool {
+	return a.Level >= Level3 && slices.ContainsFunc(t.Alerts, func(d Dated) bool {
+		alert := a.Alerts[d.ID]
+		return alert.lastsPast(t.Span.To) && (alert.Cleared == 0 || alert.Cleared > a.now-LateLimit)
+	})
+}
+
 // pruneTasks drops the tasks that ended long ago, and the lines that have none left.
 func (a *applier) pruneTasks() {
 	used := map[int]bool{}
 	for slot, t := range a.Tasks {
 		waiver := a.WaiverOf(slot)
-		if t.Span.To > a.now-LateLimit || waiver.Through < t.Span.To || len(waiver.Doubts) > 0 {
+		if t.Span.To > a.now-LateLimit || waiver.Through < t.Span.To || len(waiver.Doubts) > 0 || a.isOutlasted(t) {
 			used[slot.Line] = true
 			continue
 		}

@@ -117,7 +117,7 @@ func (l *ledger) alert(f state.Finding) *state.Alert {
 func (l *ledger) tell(at sample.Time, f state.Finding) {
 	l.t.Helper()
 	owner := l.Tasks[f.Slot].Owner
-	l.apply(at, state.Command{Progress: &state.Progress{Edge: owner, As: l.View.Edges[owner], Findings: []state.Finding{f}}})
+	l.apply(at, state.Command{Progress: &state.Progress{Edge: owner, As: l.View.Edges[owner], RoutingAt: l.RoutingAt, Findings: []state.Finding{f}}})
 }
 
 // show commits an alert that was shown under the rule's first version.

@@ -14,7 +14,7 @@ const Lead = 2 * Stale
 // ReachBack starts the report-on-change streams of a Scope a lead before its window, and
 // reports whether it has any. The first part that holds a group still has its longest span.
 func ReachBack(cat *catalog.Catalog, scope []Part, window sample.Span, lead sample.Time) (parts []Part, onChange bool) {
-	changes := func(id sample.KindID) bool { return cat.Kinds[id].OnChange }
+	changes := func(id sample.KindID) bool { return knows(cat, id) && cat.Kinds[id].OnChange }
 	if lead == 0 || !slices.ContainsFunc(scope, func(p Part) bool { return slices.ContainsFunc(p.Kinds, changes) }) {
 		return scope, false
 	}

@@ -186,8 +186,8 @@ func widen(farm *catalog.Farm, turbines []int, level Level) []int {
 		t := &farm.Turbines[i]
 		if level == Farm || slices.ContainsFunc(turbines, func(id int) bool {
 			own := farm.Turbine(id)
-			return id == t.ID || level == Feeder && own.Feeder == t.Feeder ||
-				level == Neighbours && slices.Contains(own.Neighbours, t.ID)
+			return id == t.ID || own != nil && (level == Feeder && own.Feeder == t.Feeder ||
+				level == Neighbours && slices.Contains(own.Neighbours, t.ID))
 		}) {
 			out = append(out, t.ID)
 		}

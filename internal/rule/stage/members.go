@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -18,6 +19,27 @@ func (m Members) with(place int) Members {
 	bits := append([]byte(m), make([]byte, place/8+1-len(m))...)
 	bits[place/8] |= 1 << (place % 8)
 	return Members(bits)
+}
+
+// MembersOf lists the members behind an alert key, by their places in Members.
+func MembersOf(c *plan.Condition, cat *catalog.Catalog, farm int, key plan.Key) []plan.Key {
+	step := c.Merge()
+	if step < 0 {
+		return nil
+	}
+	l := newLayout(c, cat, farm, PartitionOf(c, cat, key), everyKey)
+	return slices.DeleteFunc(slices.Clone(l.before(step)), func(member plan.Key) bool { return l.final(member) != key })
+}
+
+// Among returns the members that an episode may end without, once its key has others
+// than it had: those that it lacked, and those that are new.
+func (m Members) Among(had, has []plan.Key) (excused Members) {
+	for place, member := range has {
+		if was, found := slices.BinarySearchFunc(had, member, compareKeys); !found || m.has(was) {
+			excused = excused.with(place)
+		}
+	}
+	return excused
 }
 
 // missing returns the members that a key lacks at t.

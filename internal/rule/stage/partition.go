@@ -46,7 +46,7 @@ func PartitionOf(c *plan.Condition, cat *catalog.Catalog, key plan.Key) Partitio
 	switch {
 	case c.AcrossTurbines():
 		return Partition{}
-	case !grouped(c) && spansComponents(c, cat):
+	case !grouped(c) && spansComponents(c, cat) && int(key.Kind) < len(cat.Kinds):
 		return Partition{Turbine: key.Turbine, Component: cat.Kinds[key.Kind].Component}
 	}
 	return Partition{Turbine: key.Turbine}

@@ -63,6 +63,22 @@ func (t *Task) InForceAt(start sample.Time) {
 	}
 }
 
+// AddedAt is InForceAt for some sensors that the rule came to read later.
+func (t *Task) AddedAt(added map[plan.Key]sample.Time) {
+	s := t.detector.silence
+	if s == nil {
+		return
+	}
+	for column, key := range s.read.keys {
+		if since, ok := added[key]; ok {
+			s.edge, s.excused[column] = max(s.edge, since), max(s.excused[column], since)
+		}
+	}
+}
+
+// Sensors lists those that the rule reads in this task.
+func (t *Task) Sensors() []plan.Key { return t.read }
+
 // TestsSilence reports whether the task has a "silent" test.
 func (t *Task) TestsSilence() bool { return t.detector.silence != nil }
 

@@ -361,6 +361,14 @@ func (t *Task) End(key plan.Key, at sample.Time) {
 	}
 }
 
+// Recede says that a person cleared a key's last alert at the time that Advance has just
+// reached, and that its episode goes on with an earlier one.
+func (t *Task) Recede(to Episode) {
+	if i, ok := t.detector.index[to.Key]; ok && t.detector.episodes[i].Severity != 0 {
+		t.detector.episodes[i].Severity, t.detector.episodes[i].Missing = to.Severity, to.Missing
+	}
+}
+
 // Restless returns the earliest Event.Restless that any key would now have, or sample.Forever.
 // Input from more than a warm-up before that can't bear on a later alert.
 func (t *Task) Restless() sample.Time {

@@ -53,6 +53,8 @@ type Alert struct {
 	Lead          sample.Time `cbor:",omitempty"` // For plan.ReachBack: what its farm's cut asked for.
 	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
 	ByHand        *ByHand     `cbor:",omitempty"` // Set if it is no alert, but a request for a snapshot.
+	// Twin says that a cut-off edge had raised the same key at the same time, under a version that was no longer in force.
+	Twin bool `cbor:",omitempty"`
 	// Shelved is not the ledger's to decide. Each machine that shows the alert works it out, with Shelves.Cover.
 	Shelved bool `cbor:",omitempty"`
 	// Resent is set only on the link. It says that headquarters has acknowledged the alert before.
@@ -95,7 +97,11 @@ func (a *Alert) ID() AlertID {
 	for _, n := range [...]int{a.Farm, a.Rule, a.Key.Feeder, a.Key.Turbine, int(a.Key.Kind), a.Key.Sensor, int(a.Severity)} {
 		text = binary.AppendVarint(text, int64(n))
 	}
-	sum := sha256.Sum256(binary.AppendVarint(text, int64(a.Time)))
+	text = binary.AppendVarint(text, int64(a.Time))
+	if a.Twin {
+		text = append(text, 1)
+	}
+	sum := sha256.Sum256(text)
 	return AlertID(binary.BigEndian.Uint64(sum[:]))
 }
 

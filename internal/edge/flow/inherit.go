@@ -1,0 +1,60 @@
+package flow
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// This file has what a task takes over from those that judged its keys before an import.
+
+// addedOf returns since when the rule has read each of some sensors that it did not read from the first.
+func (s *spec) addedOf(farm *state.State, sensors []plan.Key) map[plan.Key]sample.Time {
+	added := map[plan.Key]sample.Time{}
+	horizon := max(s.inForce, s.began-s.warmUp)
+	for _, sensor := range sensors {
+		if since := farm.WatchedSince(s.slot, sensor, horizon); since > horizon {
+			added[sensor] = since
+		}
+	}
+	return added
+}
+
+// findingOf returns an alert of the ledger's as this task would have it.
+func (s *spec) findingOf(farm *state.State, alert *state.Alert) state.Finding {
+	f := alert.Finding()
+	f.Missing = farm.Excused(s.slot, alert)
+	return f
+}
+
+// bequestTo returns the input from before the task began that bears on an alert, and that the tasks of that time lacked.
+// It reports whether those may yet find that the alert is part of an episode of theirs.
+func (s *spec) bequestTo(farm *state.State, f *finding) (lacked []records.Skip, isOpen bool) {
+	back := s.bearsOn(f.restless, f.Time)
+	if back.From >= s.began {
+		return nil, false
+	}
+	holes, isSettled := farm.Bequest(s.slot, f.Key)
+	for _, hole := range holes {
+		hole.Span = hole.Span.Clip(back)
+		isNamed := func(own records.Skip) bool { return own.Group == hole.Group && own.Span.From <= hole.Span.From }
+		if !hole.Span.Empty() && !slices.ContainsFunc(f.Without, isNamed) && !slices.ContainsFunc(lacked, isNamed) {
+			lacked = append(lacked, hole)
+		}
+	}
+	return lacked, !isSettled
+}
+
+// leaveHoles notes, for its heirs, what a task has gone without by its end.
+func (t *task) leaveHoles() {
+	t.recalled = nil
+	for _, hole := range t.knownHoles(sample.Forever) {
+		hole.Span.To = min(hole.Span.To, t.until)
+		if !hole.Span.Empty() {
+			t.recalled = append(t.recalled, hole)
+		}
+	}
+}
