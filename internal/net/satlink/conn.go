@@ -3,6 +3,7 @@ package satlink
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -130,6 +131,8 @@ func (c *conn) run(finish [][]byte, release func()) {
 		timer    = time.NewTimer(0)
 	)
 	defer timer.Stop()
+	// The copies take at most half of a capped link.
+	leastGap := time.Duration(2 * float64(len(slices.Concat(finish...))) / c.session.pacer.limit * float64(time.Second))
 	for {
 		c.mu.Lock()
 		now := time.Since(c.start)
@@ -139,7 +142,7 @@ func (c *conn) run(finish [][]byte, release func()) {
 		if finish != nil && !heard {
 			if now >= repeatAt {
 				write(c.socket, addr, finish...)
-				repeatAt = now + repeat.next()
+				repeatAt = now + max(repeat.next(), leastGap)
 			}
 			wakeAt = min(wakeAt, repeatAt)
 		}

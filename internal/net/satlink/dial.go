@@ -12,11 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
+// leastForAnswer is the time that a dial must have left, for another hello to be worth its turn.
+const leastForAnswer = 750 * time.Millisecond
+
 // Dial connects to a headquarters machine at a UDP host:port, in one round trip. It
-// gives up after 3 s. If headquarters refuses our certificate, the connection ends
+// gives up 3 s after its first hello. If headquarters refuses our certificate, the connection ends
 // with that error a round trip later.
 func Dial(ctx context.Context, addr string, creds *trust.Credentials, opts Options) (Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "udp", addr)
@@ -82,8 +86,15 @@ func (d *dialler) connect(ctx context.Context, creds *trust.Credentials, opts Op
 		return nil, err
 	}
 	defer h.close()
+	if opts.Turns == nil {
+		opts.Turns = NewTurns(opts.MaxBits)
+	}
+	wait, _ := opts.Turns.take(never)
+	if !chans.Sleep(ctx, wait) {
+		return nil, ctx.Err()
+	}
 	start := time.Now()
-	answer, err := d.ask(ctx, h.say(kindHello))
+	answer, err := d.ask(ctx, h.say(kindHello), opts)
 	if err != nil {
 		return nil, err
 	}
@@ -94,25 +105,35 @@ func (d *dialler) connect(ctx context.Context, creds *trust.Credentials, opts Op
 	if err != nil {
 		return nil, err
 	}
-	s.sound()
+	if !opts.Scout {
+		s.sound()
+	}
 	c := newConn(s, peer, d.socket, d.addr)
 	d.conn.Store(c)
 	go c.run(h.say(kindFinish), d.close)
 	return c, nil
 }
 
-// ask repeats the hello until it has the whole answer.
-func (d *dialler) ask(ctx context.Context, hello [][]byte) ([]byte, error) {
+// ask sends the hello, whose turn has come, and repeats it in later turns until it has the whole answer.
+func (d *dialler) ask(ctx context.Context, hello [][]byte, opts Options) ([]byte, error) {
 	var (
 		answer assembly
 		repeat repeater
+		rested <-chan time.Time
 	)
-	again, giveUp := time.After(0), time.After(silence)
+	turn, giveUp := time.After(0), time.After(silence)
+	lastTurn := time.Now().Add(silence - leastForAnswer)
 	for {
 		select {
-		case <-again:
+		case <-turn:
 			write(d.socket, d.addr, hello...)
-			again = time.After(repeat.next())
+			if !opts.Scout {
+				rested = time.After(repeat.next())
+			}
+		case <-rested:
+			if wait, booked := opts.Turns.take(time.Until(lastTurn)); booked {
+				turn = time.After(wait)
+			}
 		case in := <-d.early:
 			if in.kind == kindRefusal {
 				return nil, refusalError(in.header, in.data)

@@ -32,6 +32,8 @@ type visitor struct {
 	handshake     *handshake
 	answer        [][]byte
 	credit        int // Bytes that may still be sent to it.
+	chunks        int // Of hellos, that have come.
+	answers       int // That have been sent.
 	early         []datagram
 	refused       bool
 }
@@ -118,8 +120,12 @@ func (g *greeter) hearHello(v *visitor, in datagram) (err error) {
 		v.answer = v.handshake.say(kindAnswer)
 	}
 	v.credit += amplification * len(in.data)
-	if size := len(slices.Concat(v.answer...)); size <= v.credit {
+	v.chunks++
+	// An answer is longer than a hello. More than one for each would fill a link that has room for the hellos.
+	owed := v.answer != nil && v.answers < v.chunks/len(v.hello.chunks)
+	if size := len(slices.Concat(v.answer...)); owed && size <= v.credit {
 		v.credit -= size
+		v.answers++
 		write(g.listener.socket, in.from, v.answer...)
 	}
 	return nil

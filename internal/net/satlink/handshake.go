@@ -191,7 +191,7 @@ func refusal(id uint32, reason byte) []byte {
 
 func refusalError(h header, datagram []byte) error {
 	if bytes.Equal(datagram[headerSize:], []byte{refusedVersion}) {
-		return fmt.Errorf("headquarters speaks version %d of the link protocol, and this machine version %d", h.version, version)
+		return fmt.Errorf("%w: headquarters speaks version %d of the link protocol, and this machine version %d", ErrRefused, h.version, version)
 	}
-	return errors.New("headquarters refused this machine: its certificate must be an edge's, of the same fleet, in date and not revoked")
+	return fmt.Errorf("%w: its certificate must be an edge's, of the same fleet, in date and not revoked", ErrRefused)
 }

@@ -16,6 +16,10 @@ const (
 	// drainEvery is how often the modem's queue must be seen empty, or the least delay would creep up.
 	drainEvery = 10 * time.Second
 
+	// A packet takes about packetTime of the link at most, unless that would leave it under leastBody bytes.
+	packetTime = 150 * time.Millisecond
+	leastBody  = 400
+
 	// A probe sends at probeGain times the rate. A short one, of 60 ms of the rate, can
 	// pass on a shaper's allowance for bursts, so it only calls for a long one.
 	probeGain  = 4
@@ -72,6 +76,11 @@ func newPacer(roundTrip time.Duration, limit float64) pacer {
 }
 
 func (p *pacer) usable() float64 { return min(p.rate, p.limit) }
+
+// bodySize keeps packets short on a slow link, since nothing can overtake one that has begun.
+func (p *pacer) bodySize() int {
+	return min(max(int(p.usable()*packetTime.Seconds()), leastBody), maxBody)
+}
 
 // count records a packet, and returns the bytes sent so far.
 func (p *pacer) count(size int) int64 {

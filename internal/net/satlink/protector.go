@@ -12,6 +12,9 @@ import (
 const (
 	maxBlock   = 64
 	maxRepairs = 32
+	// leastBlock is the fewest packets whose repairs go ahead of data that waits. On a slow link
+	// each packet would otherwise be a block, and cross two to four times.
+	leastBlock = 4
 	// bulkPause is how long bulk must have had nothing to send before its burst counts as over.
 	bulkPause = 10 * time.Millisecond
 )
@@ -62,6 +65,8 @@ func (p *protector) dueAt(class Class, roundTrip time.Duration, idle bool) time.
 		return 0
 	case idle:
 		return gathered
+	case len(p.exposed) < leastBlock:
+		return never
 	}
 	return oldest + roundTrip/3
 }

@@ -209,7 +209,7 @@ func (s *session) nextOf(now time.Duration, buf []byte, class Class) []byte {
 	case p.body != nil:
 		p.content = contentRepair
 	case s.queue.has(class):
-		room := maxBody
+		room := s.pacer.bodySize()
 		if s.unacked > 0 {
 			p.ack = s.takeAck(now)
 			room -= len(p.ack.append(buf[:0]))
@@ -221,7 +221,7 @@ func (s *session) nextOf(now time.Duration, buf []byte, class Class) []byte {
 		s.pingAt = now + 2*s.pacer.reordering()
 	case class == Bulk && s.padding > 0:
 		s.pacer.offer(now, s.padding)
-		p.body = make([]byte, maxBody)
+		p.body = make([]byte, s.pacer.bodySize())
 	default:
 		return nil
 	}

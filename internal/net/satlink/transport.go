@@ -47,6 +47,7 @@ var (
 	ErrTooLarge = errors.New("the message is larger than 64 MiB")
 	ErrFull     = errors.New("128 MiB are already waiting for the link")
 	ErrSilent   = errors.New("the other end of the link does not answer")
+	ErrRefused  = errors.New("headquarters refused this machine")
 	ErrClosed   = net.ErrClosed
 )
 
@@ -85,4 +86,8 @@ type Listener interface {
 type Options struct {
 	// MaxBits caps the bits sent a second, IP and UDP headers included. Zero is no cap.
 	MaxBits float64
+	// Turns is shared by all the dials over one link. Without it, a dial has turns of its own.
+	Turns *Turns
+	// Scout is for a dial that only tries the way. It sends one hello, and doesn't measure the link's rate.
+	Scout bool
 }
