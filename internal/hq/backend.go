@@ -3,6 +3,8 @@ package hq
 import (
 	"context"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -54,38 +56,33 @@ func (h *HQ) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 // Act records people's handling of a farm's alerts. It shows here at once, and goes to
 // the farm until the farm's own records show it.
 func (h *HQ) Act(ctx context.Context, farm int, actions []records.Action) error {
-	for some := range slices.Chunk(actions, rowsPerBatch) {
-		byAlert := map[records.AlertID][]records.Action{}
-		for _, action := range some {
-			byAlert[action.Alert] = append(byAlert[action.Alert], action)
-		}
-		if err := h.update(ctx, func(b *archive.Batch) error {
-			rows := h.newRowWriter()
-			for id, actions := range byAlert {
-				before, err := index.GetRow(h.archive, id)
-				if err != nil {
-					return err
-				}
-				if before.Value == nil || before.Value.Alert.Farm != farm {
-					continue
-				}
-				after := *before.Value
-				for _, action := range actions {
-					if a := after.View(); !a.Shows(action) {
-						after.Actions = append(slices.Clip(after.Actions), action)
-					}
-				}
-				if len(after.Actions) > len(before.Value.Actions) {
-					rows.put(b, before, &after)
+	byAlert := map[records.AlertID][]records.Action{}
+	for _, action := range actions {
+		byAlert[action.Alert] = append(byAlert[action.Alert], action)
+	}
+	return updateAll(ctx, h, slices.Sorted(maps.Keys(byAlert)), func(b *archive.Batch, ids iter.Seq2[int, records.AlertID]) error {
+		rows := h.newRowWriter()
+		for _, id := range ids {
+			before, err := index.GetRow(h.archive, id)
+			if err != nil {
+				return err
+			}
+			if before.Value == nil || before.Value.Alert.Farm != farm {
+				continue
+			}
+			after := *before.Value
+			for _, action := range byAlert[id] {
+				if a := after.View(); !a.Shows(action) {
+					after.Actions = append(slices.Clip(after.Actions), action)
 				}
 			}
-			rows.finish(b)
-			return nil
-		}); err != nil {
-			return err
+			if len(after.Actions) > len(before.Value.Actions) {
+				rows.put(b, before, &after)
+			}
 		}
-	}
-	return nil
+		rows.finish(b)
+		return nil
+	})
 }
 
 // Picture returns a revision of an alert's snapshot. Zero is the latest or, if there

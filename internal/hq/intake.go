@@ -2,6 +2,7 @@ package hq
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -16,8 +17,6 @@ import (
 )
 
 const (
-	rowsPerBatch = 256
-
 	// recordWithin leaves room, inside the five minutes promised, for a failover and
 	// for the verdict to cross the link.
 	recordWithin = 5*sample.Minute - 6*sample.Second
@@ -25,8 +24,8 @@ const (
 	lateDetector = sample.Minute
 )
 
-// changeRows edits some of the farm's alerts in one batch. edit returns nil to leave
-// a row alone, and finish, if set, adds to the batch last, given the rows that now get their
+// changeRows edits some of the farm's alerts. edit returns nil to leave
+// a row alone, and finish, if set, adds to each batch last, given the rows that now get their
 // snapshot ids. The farm then hears the verdicts that the rows already had.
 func (s *session) changeRows(ids []records.AlertID,
 	edit func(i int, row index.Record[index.Row], b *archive.Batch) (*index.Row, error), finish func(*archive.Batch, []*index.Row) error,
@@ -38,12 +37,11 @@ func (s *session) changeRows(ids []records.AlertID,
 		}
 		defer leave()
 	}
-	var known *verdicts
-	err := s.update(s.ctx, func(b *archive.Batch) error {
-		known = newVerdicts()
+	before := make([]index.Record[index.Row], len(ids))
+	err := updateAll(s.ctx, s.HQ, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
 		var added []*index.Row
 		rows := s.newRowWriter()
-		for i, id := range ids {
+		for i, id := range some {
 			row, err := index.GetRow(s.archive, id)
 			if err != nil {
 				return err
@@ -55,7 +53,7 @@ func (s *session) changeRows(ids []records.AlertID,
 			if err != nil {
 				return err
 			}
-			known.add(row)
+			before[i] = row
 			if after == nil {
 				continue
 			}
@@ -70,6 +68,10 @@ func (s *session) changeRows(ids []records.AlertID,
 		}
 		return finish(b, added)
 	})
+	known := newVerdicts()
+	for _, row := range before {
+		known.add(row)
+	}
 	if err == nil && len(known.list) > 0 {
 		s.send(&records.Down{Verdicts: known.list})
 	}

@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -93,12 +94,7 @@ func (s *session) reopenAlerts(found disputes) error {
 		return err
 	}
 	alerts = slices.DeleteFunc(append(alerts, byHand...), func(a web.Alert) bool { return a.Snapshot == "" || !s.needsAny(&a.Alert, found) })
-	for some := range slices.Chunk(alerts, rowsPerBatch) {
-		if err := s.update(s.ctx, func(b *archive.Batch) error { return s.reopen(b, some) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return updateAll(s.ctx, s.HQ, alerts, s.reopen)
 }
 
 func (s *session) needsAny(a *records.Alert, spans disputes) bool {
@@ -113,9 +109,9 @@ func (s *session) needsAny(a *records.Alert, spans disputes) bool {
 	})
 }
 
-func (s *session) reopen(b *archive.Batch, alerts []web.Alert) error {
-	for i := range alerts {
-		before, err := index.GetRow(s.archive, alerts[i].ID())
+func (s *session) reopen(b *archive.Batch, alerts iter.Seq2[int, web.Alert]) error {
+	for _, alert := range alerts {
+		before, err := index.GetRow(s.archive, alert.ID())
 		if err != nil {
 			return err
 		}

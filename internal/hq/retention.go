@@ -124,7 +124,13 @@ func (s *sweep) keepByHand(rows []index.Record[index.Row]) error {
 func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
 	var b archive.Batch
 	var going []*assemble.Scope
-	for _, record := range rows {
+	for i, record := range rows {
+		if b.RecordBytes() >= rowBytesPerBatch {
+			if err := s.rows(ctx, rows[i:]); err != nil {
+				return err
+			}
+			break
+		}
 		row := record.Value
 		scope, err := s.scope(&row.Alert)
 		if isUnknown(err) {

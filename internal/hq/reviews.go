@@ -2,7 +2,7 @@ package hq
 
 import (
 	"context"
-	"slices"
+	"iter"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
@@ -15,19 +15,14 @@ func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(web.
 	if err := h.needUpgrade(ctx, "a verdict, note or hold"); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(ids, rowsPerBatch) {
-		if err := h.update(ctx, func(b *archive.Batch) error {
-			for _, id := range some {
-				if err := h.reviewRow(b, id, change); err != nil {
-					return err
-				}
+	return updateAll(ctx, h, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
+		for _, id := range some {
+			if err := h.reviewRow(b, id, change); err != nil {
+				return err
 			}
-			return nil
-		}); err != nil {
-			return err
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(web.Review) (web.Review, error)) error {

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -82,9 +83,9 @@ func misshelved(row *index.Row, shelves records.Shelves, now sample.Time) bool {
 // reshelve corrects every active alert that is shelved and should not be, or the reverse.
 func (h *HQ) reshelve(ctx context.Context) error {
 	return index.Each(h.archive, index.Active, sample.Forever, func(page []index.Record[index.Row]) error {
-		return h.update(ctx, func(b *archive.Batch) error {
+		return updateAll(ctx, h, page, func(b *archive.Batch, some iter.Seq2[int, index.Record[index.Row]]) error {
 			rows := h.newRowWriter()
-			for _, listed := range page {
+			for _, listed := range some {
 				if !misshelved(listed.Value, rows.shelves, rows.now) {
 					continue
 				}

@@ -83,7 +83,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 			r.sheets[0], r.version = earlier[causes], -1
 			r.revision.State, r.revision.Awaits = records.Partial, true
 		}
-		due, size = append(due, r), size+len(r.derived)
+		due, size = append(due, r), size+len(r.derived)+2*len(r.row.Raw) // A row is both tested and set.
 		if len(due) == batchRecords || size >= batchBytes || i == len(jobs)-1 {
 			j.write(due)
 			due, size = nil, 0
