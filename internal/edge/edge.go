@@ -175,7 +175,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.sources.SetReader(e.prefixes)
 	e.notices = newNotices(e)
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
-	e.uplink = uplink.New(uplink.Options{Self: e.name, HQ: e.opts.Settings.HQ, Dial: e.opts.Dial, Farm: uplinkFarm{e}, Log: logger})
+	e.uplink = newUplink(e)
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)
 	e.refusals = mesh.NewMethod(e.mesh, mesh.Refusals, e.answerRefusals)

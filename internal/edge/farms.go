@@ -5,8 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -27,7 +29,35 @@ func (f flowFarm) Seen() uint64 { return f.sources.Seen() }
 func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 
 // uplinkFarm is the edge as an uplink.Farm.
-type uplinkFarm struct{ *Edge }
+type uplinkFarm struct {
+	*Edge
+	scout *mesh.Method[string, struct{}]
+}
+
+func newUplink(e *Edge) *uplink.Uplink {
+	scout := mesh.NewMethod(e.mesh, mesh.Scout, func(ctx context.Context, addr string) (struct{}, error) {
+		return struct{}{}, e.uplink.Scout(ctx, addr)
+	})
+	set := e.opts.Settings
+	return uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Dial: e.opts.Dial, Farm: uplinkFarm{e, scout}, Log: e.opts.Log})
+}
+
+func (f uplinkFarm) Fellows() (names []string) {
+	reachable := f.mesh.Statuses()
+	for _, m := range f.ledger.Members() {
+		if _, ok := reachable[m.Name]; ok && m.Voter && m.Name != f.name {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func (f uplinkFarm) Scout(ctx context.Context, fellow, addr string) error {
+	_, err := f.scout.Call(ctx, fellow, addr)
+	return err
+}
+
+func (f uplinkFarm) HandOver(fellow string) { f.ledger.HandOver(fellow) }
 
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 

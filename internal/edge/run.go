@@ -47,8 +47,8 @@ func Run(ctx context.Context, set settings.Edge) error {
 	e, err := Start(Options{
 		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: slog.Default(),
 		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory),
-		Dial: func(ctx context.Context, addr string) (satlink.Conn, error) {
-			return guard.Link(satlink.Dial(ctx, addr, creds, satlink.Options{MaxBits: set.LinkMbps * 1e6}))
+		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
+			return guard.Link(satlink.Dial(ctx, addr, creds, opts))
 		},
 	})
 	if err != nil {

@@ -79,6 +79,7 @@ const (
 	PrefixFetch
 	PrefixSeal
 	PrefixProbe
+	Scout
 )
 
 // Status is what an edge says of itself.

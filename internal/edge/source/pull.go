@@ -20,6 +20,10 @@ const (
 	turnPatience = 3 * time.Second
 	// A piece of up to smallPiece bytes, such as the end of a window, is compressed without waiting for a turn.
 	smallPiece = 32 << 10
+	// A pull reads firstRead of its span, and then goes on by what it has found, up to about pullBytes of samples.
+	// The catalogue's rate doesn't bound those, since sensors may be faster than declared.
+	firstRead = 2 * sample.Minute
+	pullBytes = 8 << 20
 	// noMarker is the reason for a span that no markers have enclosed.
 	noMarker records.Reason = "marker_not_arrived"
 )
@@ -38,6 +42,7 @@ type pullReply struct {
 }
 
 // Pull takes a span from the recorder of a group, in at least some edition, and has that edge compress it.
+// The piece is of only the start of a span that has too many samples.
 func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
 	primary := s.primary(g)
 	if primary == "" {
@@ -61,7 +66,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	taken, missing := s.recorder.Take(request.Group, request.Span, request.Edition)
 	if taken == nil {
 		// The recorder has dropped it, has handed it over before, or has only an earlier edition.
-		s.recordPast(ctx, c, func() sample.Spans { return missing })
+		request.Span.To = s.recordStart(ctx, c, missing, request.Span.To)
 		taken, _ = s.recorder.Take(request.Group, request.Span, request.Edition)
 	}
 	if taken == nil {
@@ -79,6 +84,21 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 		encode()
 	}
 	return pullReply{Piece: piece, Mark: taken.Mark}, nil
+}
+
+// recordStart records spans until it has enough for one piece. It returns how far it came, or end if it did them all.
+func (s *Stages) recordStart(ctx context.Context, c *channel, spans sample.Spans, end sample.Time) sample.Time {
+	length, room := firstRead, pullBytes
+	for len(spans) > 0 && ctx.Err() == nil {
+		next := sample.Span{From: spans[0].From, To: spans[0].From + length}
+		if room < pullBytes/2 {
+			return next.From
+		}
+		bytes := s.recordPast(ctx, c, func() sample.Spans { return spans.Clip(next) })
+		spans, room = spans.Minus(sample.Spans{next}), room-bytes
+		length *= sample.Time(min(max(room/(bytes+1), 1), 8))
+	}
+	return end
 }
 
 // unrecorded stands in for a span whose markers were sent, and never came.

@@ -183,12 +183,12 @@ func (c *channel) unmarked(now sample.Time) sample.Spans {
 }
 
 // recordPast sends spans that lie behind a channel's frontier to the recorder, from the stage's history.
-// It calls choose for them with s.mu held.
-func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sample.Spans) {
+// It calls choose for them with s.mu held, and returns the bytes of their samples.
+func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sample.Spans) (bytes int) {
 	s.mu.Lock()
 	if s.channel(c.group) != c {
 		s.mu.Unlock()
-		return
+		return 0
 	}
 	spans, edition := choose(), s.seen
 	step := sample.Time(historySamples / max(s.table.Rate(c.group), 1) * float64(sample.Second))
@@ -209,7 +209,7 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 				s.record(c, s.open(c, span.From), p, edition, true)
 			}
 			s.mu.Unlock()
-			rest.From = span.To
+			rest.From, bytes = span.To, bytes+len(p.runs)
 		}
 	}
 	s.mu.Lock()
@@ -217,4 +217,5 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 	c.reading--
 	s.markPassed(c)
 	c.wake()
+	return bytes
 }

@@ -1,7 +1,11 @@
 package uplink
 
 import (
+	"math"
+
 	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -14,8 +18,12 @@ const (
 	causesFirst = 96 * sample.Hour
 	// causesWithin is how long after their window's end causes should have crossed, to be in the first record.
 	causesWithin = 4 * sample.Minute
-	// causeBytes is what a sample is taken to need of the link: twice the usual, in case that slows down.
-	causeBytes = 2
+	// causeMargin is how many times their size causes are taken to need of the link, in case that slows down.
+	causeMargin = 2
+	// taste is how much of one group is sent early, to learn the size of a kind's heavy causes.
+	taste = 10 * sample.Second
+	// causesPatience is how long causes may wait while the ends of related streams overtake them.
+	causesPatience = 2 * sample.Second
 )
 
 // rankCauses ranks a job of causes, given how many samples all of its rule's in the cut have.
@@ -24,9 +32,46 @@ func (s *scheduler) rankCauses(j *job, ofItsRule float64) {
 		j.rank = int64(j.Span.To - causesFirst)
 		return
 	}
+	j.heavyCauses = map[sample.KindID]float64{}
 	for _, g := range j.groups {
-		j.heavyCauses += s.rate(g) * j.Span.Len().Seconds()
+		j.heavyCauses[g.Kind] += s.declared(g, j.Span.Len())
 	}
+}
+
+// tasters returns a short job that goes first for each kind of heavy causes whose cost is not known.
+func (s *scheduler) tasters(jobs []*job) (tasters []*job) {
+	tasted := map[sample.KindID]bool{}
+	for _, j := range jobs {
+		if j.heavyCauses == nil || j.Edition != 0 {
+			continue
+		}
+		for _, g := range j.groups {
+			if s.costs[g.Kind] == 0 && !tasted[g.Kind] {
+				tasted[g.Kind] = true
+				taster := &job{Want: j.Want, groups: []sample.Group{g}, rank: int64(j.Span.To - causesFirst), wakeAt: j.wakeAt}
+				taster.Span = tasteOf(j.Span)
+				tasters = append(tasters, taster)
+			}
+		}
+	}
+	return tasters
+}
+
+// tasteOf returns the part of a window just before its alert, where the causes surely have samples.
+func tasteOf(window sample.Span) sample.Span {
+	alert := window.To - plan.After
+	if part := window.Clip(sample.Span{From: alert - taste, To: alert}); !part.Empty() {
+		return part
+	}
+	return window
+}
+
+// goesFirst reports whether a job is of causes that are ranked ahead of related streams.
+func (j *job) goesFirst() bool { return j.rank <= j.hurriedRank() }
+
+// causesQueued reports whether the link has bulk to send that ranks with such causes.
+func causesQueued(now sample.Time, queued func(satlink.Class, int64) int) bool {
+	return queued(satlink.Bulk, int64(now-causesFirst/4)) > queued(satlink.Tail, math.MaxInt64)
 }
 
 // hurryCauses puts the heavy causes ahead of related streams, once a link of some speed has no more time to spare.
@@ -34,8 +79,11 @@ func (s *scheduler) hurryCauses(now sample.Time, bitsPerSecond float64) {
 	var bytes float64
 	due, waiting := sample.Forever, false
 	for _, j := range s.jobs {
-		if j.heavyCauses > 0 && j.passed < j.Span.To {
-			bytes, due = bytes+causeBytes*j.heavyCauses, min(due, j.Span.To+causesWithin)
+		if j.heavyCauses != nil && j.passed < j.Span.To {
+			for kind, samples := range j.heavyCauses {
+				bytes += causeMargin * samples * s.kindCost(kind)
+			}
+			due = min(due, j.Span.To+causesWithin)
 			waiting = waiting || j.rank != j.hurriedRank()
 		}
 	}
@@ -43,7 +91,7 @@ func (s *scheduler) hurryCauses(now sample.Time, bitsPerSecond float64) {
 		return
 	}
 	for _, j := range s.jobs {
-		if j.heavyCauses > 0 {
+		if j.heavyCauses != nil {
 			j.rank = j.hurriedRank()
 		}
 	}

@@ -28,19 +28,12 @@ func picture(rule, turbines int, at sample.Time) *cut.Cut {
 // ship plays a link of some speed, at a byte a sample. It returns when the last piece of each rule's kinds left.
 func ship(bitsPerSecond float64, cuts ...*cut.Cut) map[[2]int]sample.Time {
 	s := newScheduler(nil, func(sample.Group) float64 { return 1000 })
-	s.setCuts(t0, cuts, func(p *plan.Part) (groups []sample.Group) {
-		for _, turbine := range p.Turbines {
-			for _, kind := range p.Kinds {
-				groups = append(groups, sample.Group{Turbine: turbine, Kind: kind})
-			}
-		}
-		return groups
-	})
+	s.setCuts(t0, cuts, groupsOf)
 	left, queue := map[[2]int]sample.Time{}, 0
 	room := int(bitsPerSecond / 8)
 	for now := t0; now < t0+20*sample.Minute; now += second / 2 {
 		queue = max(0, queue-room/2)
-		s.hurryCauses(now, bitsPerSecond)
+		s.setLink(now, bitsPerSecond)
 		pulls, _ := s.next(now, room, func(satlink.Class, int64) int { return queue })
 		for _, p := range pulls {
 			s.pulled(p, &records.Piece{Group: p.group, Span: p.span}, 0, now)

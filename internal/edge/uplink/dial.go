@@ -14,8 +14,11 @@ import (
 const (
 	// leaderEvery is how often an edge looks whether it leads.
 	leaderEvery = 100 * time.Millisecond
-	// A handshake costs the link tens of kilobytes, so the pause after a refusal doubles up to this.
-	longestPause = 20 * time.Second
+	// A connection costs the link tens of kilobytes, so the pause after one that soon ends doubles up to
+	// longestPause. That leaves a record time to meet its deadline. A refusal needs a person, and can wait longer.
+	longestPause, refusedPause = 4 * time.Second, 20 * time.Second
+	// A connection that has lasted this long has not been turned away.
+	lasting = 10 * time.Second
 	// quietAfter is how long a machine may go unheard before the others are dialled. It
 	// sends every 250 ms, so one lost packet is not enough.
 	quietAfter = 600 * time.Millisecond
@@ -32,34 +35,59 @@ type line struct {
 
 // Run keeps a connection whenever this edge leads, until ctx ends.
 func (u *Uplink) Run(ctx context.Context) {
-	refused := leaderEvery
-	var last string // The machine of the last connection.
-	for failing := false; ; {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { u.watchRoute(ctx) })
+
+	var (
+		pause   backoff
+		last    string // The machine of the last connection.
+		failing bool
+	)
+	warn := func(err error) {
+		if !failing && ctx.Err() == nil {
+			u.Log.Warn("no connection to headquarters", "error", err)
+		}
+		failing = true
+	}
+	for {
 		wait := chans.UntilNext(leaderEvery)
-		if u.Farm.Leader() == u.Self {
+		if next := u.dial(ctx, u.HQ, last, u.leads, warn); next != nil {
 			began := time.Now()
-			next, err := u.dial(ctx, u.HQ, last)
+			var err error
 			for next != nil {
 				failing, last = false, next.addr
 				next, err = u.hold(ctx, next)
 			}
-			if errors.Is(err, satlink.ErrSilent) || errors.Is(err, errDeposed) || time.Since(began) > 10*time.Second {
-				refused = leaderEvery
+			warn(err)
+			if errors.Is(err, satlink.ErrSilent) || errors.Is(err, errDeposed) || time.Since(began) > lasting {
+				pause = 0
 			} else {
-				wait, refused = refused, min(2*refused, longestPause)
+				wait = pause.after(err)
 			}
-			if !failing && ctx.Err() == nil {
-				u.Log.Warn("no connection to headquarters", "error", err)
-			}
-			failing = true
 		}
-		if u.Farm.Stranded() && u.hasNews() && u.carryNews(ctx) != nil {
+		if u.carryNews(ctx) != nil {
 			wait = messengerPause
 		}
 		if !chans.Sleep(ctx, wait) {
 			return
 		}
 	}
+}
+
+func (u *Uplink) leads() bool { return u.Farm.Leader() == u.Self }
+
+// backoff is the last pause in a row of failures.
+type backoff time.Duration
+
+// after returns the pause after another failure.
+func (b *backoff) after(err error) time.Duration {
+	longest := longestPause
+	if errors.Is(err, satlink.ErrRefused) {
+		longest = refusedPause
+	}
+	*b = backoff(min(max(2*time.Duration(*b), leaderEvery), longest))
+	return time.Duration(*b)
 }
 
 // hold serves a connection until it ends, and returns why, or the one that replaces it.
@@ -86,15 +114,13 @@ func (u *Uplink) hold(ctx context.Context, current *line) (next *line, err error
 // that is the link's own doing costs only a handshake.
 func (u *Uplink) relief(ctx context.Context, current *line) *line {
 	others := slices.DeleteFunc(slices.Clone(u.HQ), func(addr string) bool { return addr == current.addr })
+	needed := func() bool { return current.Silence() >= quietAfter && u.leads() }
 	for wait := quietAfter; len(others) > 0 && chans.Sleep(ctx, wait); {
 		if wait = quietAfter - current.Silence(); wait > 0 {
 			continue
 		}
-		if next, _ := u.dial(ctx, others, ""); next != nil {
-			if current.Silence() >= quietAfter && u.Farm.Leader() == u.Self {
-				return next
-			}
-			_ = next.Close()
+		if next := u.dial(ctx, others, "", needed, func(error) {}); next != nil {
+			return next
 		}
 		wait = quietAfter
 	}
@@ -102,33 +128,66 @@ func (u *Uplink) relief(ctx context.Context, current *line) *line {
 }
 
 // dial tries machines all at once, since any of them may be down, and returns the first to answer.
-func (u *Uplink) dial(ctx context.Context, addrs []string, last string) (first *line, err error) {
+// It returns nil when a connection is no longer needed. It calls warn once they have all failed.
+func (u *Uplink) dial(ctx context.Context, addrs []string, last string, needed func() bool, warn func(error)) (first *line) {
+	if !needed() {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conns, errs := make([]satlink.Conn, len(addrs)), make([]error, len(addrs))
-	var work sync.WaitGroup
+	var (
+		work  sync.WaitGroup
+		mu    sync.Mutex
+		conns = make([]satlink.Conn, len(addrs))
+		errs  = make([]error, len(addrs))
+	)
 	for i, addr := range addrs {
 		work.Go(func() {
-			if addr == last && len(addrs) > 1 {
-				time.Sleep(handicap)
+			defer cancel()
+			if addr == last && len(addrs) > 1 && !chans.Sleep(ctx, handicap) {
+				return
 			}
-			if conns[i], errs[i] = u.Dial(ctx, addr); errs[i] == nil {
-				cancel()
-			}
+			conns[i] = u.insist(ctx, addr, needed, func(err error) {
+				mu.Lock()
+				defer mu.Unlock()
+				if errs[i] = err; !slices.Contains(errs, nil) {
+					warn(errors.Join(errs...))
+				}
+			})
 		})
 	}
 	work.Wait()
 	for i, conn := range conns {
 		switch {
-		case errs[i] != nil:
-		case first == nil:
+		case conn == nil:
+		case first == nil && needed():
 			first = &line{conn, addrs[i]}
 		default:
 			_ = conn.Close()
 		}
 	}
-	if first == nil {
-		return nil, errors.Join(append(errs, errors.New("no machine answered"))...)
+	return first
+}
+
+// insist dials one machine until it answers, or is no longer needed. The hellos' turns keep that within
+// any link's means, and a dial that finds no route sends nothing. So only a refusal earns a longer pause.
+func (u *Uplink) insist(ctx context.Context, addr string, needed func() bool, failed func(error)) satlink.Conn {
+	var pause backoff
+	for needed() {
+		conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Turns: u.turns})
+		if err == nil {
+			return conn
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		failed(err)
+		if !errors.Is(err, satlink.ErrRefused) {
+			pause = 0
+		}
+		if !chans.Sleep(ctx, pause.after(err)) {
+			break
+		}
 	}
-	return first, nil
+	return nil
 }

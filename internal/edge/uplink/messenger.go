@@ -28,9 +28,9 @@ func (u *Uplink) hasNews() (news bool) {
 // carryNews tells headquarters of alerts while the farm has no leader. The connection carries nothing else,
 // and replaces no other, since this edge may only be cut off from a farm that is well.
 func (u *Uplink) carryNews(ctx context.Context) error {
-	conn, err := u.dial(ctx, u.HQ, "")
-	if err != nil {
-		return err
+	conn := u.dial(ctx, u.HQ, "", func() bool { return u.Farm.Stranded() && u.hasNews() }, func(error) {})
+	if conn == nil {
+		return nil
 	}
 	defer conn.Close()
 	u.Log.Info("the farm has no leader, so this edge takes its alerts to headquarters", "machine", conn.Peer().Name)
@@ -43,6 +43,7 @@ func (u *Uplink) carryNews(ctx context.Context) error {
 	defer u.disconnected(s)
 	work.Go(func() error { return s.receive(ctx) })
 	work.Go(func() error { return s.sendAlerts(ctx) })
+	work.Go(func() error { return s.sendNoted(ctx) })
 	work.Go(func() error {
 		for u.Farm.Stranded() && chans.Sleep(ctx, leaderEvery) {
 		}

@@ -3,13 +3,15 @@ package uplink
 import (
 	"context"
 	"reflect"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
+
+// actionBytesACommand bounds people's actions in one entry of the ledger. Each may have a long note.
+const actionBytesACommand = 1 << 20
 
 func (s *session) receive(ctx context.Context) error {
 	for {
@@ -70,7 +72,10 @@ func (s *session) take(down *records.Down) {
 	for _, n := range down.Saved {
 		meaning := s.unsaved[n]
 		delete(s.unsaved, n)
-		s.lastSaved, learnt.Sent = time.Now(), append(learnt.Sent, meaning.alerts...)
+		s.impatience, learnt.Sent = 0, append(learnt.Sent, meaning.alerts...)
+		if meaning.saved != nil {
+			close(meaning.saved)
+		}
 		if meaning.piece != nil {
 			s.scheduler.saved(meaning.piece, meaning.edition)
 		}
@@ -103,7 +108,12 @@ func (s *session) tellLedger(ctx context.Context) error {
 		}
 		s.mu.Lock()
 		command := s.learnt
-		s.learnt = state.Command{}
+		command.Actions = records.First(command.Actions, actionBytesACommand)
+		if s.learnt = (state.Command{Actions: s.learnt.Actions[len(command.Actions):]}); len(s.learnt.Actions) > 0 {
+			chans.Signal(s.learn)
+		} else {
+			s.learnt.Actions = nil
+		}
 		s.mu.Unlock()
 		if err := s.Farm.Commit(ctx, command); err != nil {
 			return err
@@ -134,6 +144,8 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
 	case ask.Rehearsal != nil:
 		answer.Rehearsed, err = s.Farm.Rehearse(ctx, ask.Rehearsal)
+	case ask.Replace != "":
+		answer.Objection = s.Farm.ObjectToReplacing(ctx, ask.Replace)
 	case ask.Reception:
 		answer.Reception, err = s.Farm.Reception(ctx, ask.Turbine)
 	default:

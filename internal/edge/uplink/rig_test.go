@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,6 +44,8 @@ type rig struct {
 	healths []sample.Time // When each report of health arrived.
 	hearing atomic.Int64  // How many groups the farm hears.
 	mute    atomic.Bool   // The machines answer nothing, as when the farm has no news.
+	noRoute atomic.Bool   // Dials fail at once.
+	largest int           // The largest message that arrived, before compression.
 }
 
 func must[T any](v T, err error) T {
@@ -52,6 +57,16 @@ func must[T any](v T, err error) T {
 
 // newRig returns once the connection has settled. It must run in a bubble.
 func newRig(t *testing.T, seed uint64, machines int, loss float64) *rig {
+	return newRigOver(t, seed, machines, memnet.Conditions{Delay: oneWay, Loss: loss, Bits: 4e6, Queue: 500 * time.Millisecond}, 0)
+}
+
+func (r *rig) shape(link memnet.Conditions) {
+	addrs := slices.Collect(maps.Keys(r.machines))
+	r.world.Share(r.sockets, addrs, link)
+	r.world.Share(addrs, r.sockets, link)
+}
+
+func newRigOver(t *testing.T, seed uint64, machines int, link memnet.Conditions, maxBits float64) *rig {
 	r := &rig{t: t, world: memnet.New(seed), machines: map[string]*memnet.Host{}, state: state.New(1), arrived: map[records.AlertID]sample.Time{}}
 	authority := must(trust.NewAuthority())
 	var addrs []string
@@ -67,21 +82,22 @@ func newRig(t *testing.T, seed uint64, machines int, loss float64) *rig {
 			}
 		})
 	}
-	for i := range 64 {
+	for i := range 256 {
 		r.sockets = append(r.sockets, fmt.Sprint("10.1.0.1:", 8000+i))
 	}
-	link := memnet.Conditions{Delay: oneWay, Loss: loss, Bits: 4e6, Queue: 500 * time.Millisecond}
-	r.world.Share(r.sockets, addrs, link)
-	r.world.Share(addrs, r.sockets, link)
+	r.shape(link)
 
 	creds := must(authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge"}))
-	r.uplink = New(Options{Self: "edge", HQ: addrs, Farm: r, Log: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context, addr string) (satlink.Conn, error) {
+	r.uplink = New(Options{Self: "edge", HQ: addrs, MaxBits: maxBits, Farm: r, Log: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
+			if r.noRoute.Load() {
+				return nil, syscall.ENETUNREACH
+			}
 			r.mu.Lock()
-			host := r.world.Host(r.sockets[r.dials], creds.Identity())
+			host := r.world.Host(r.sockets[r.dials%len(r.sockets)], creds.Identity())
 			r.dials++
 			r.mu.Unlock()
-			return satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), creds, satlink.Options{})
+			return satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), creds, opts)
 		},
 	})
 	work.Go(func() { r.uplink.Run(t.Context()) })
@@ -104,6 +120,7 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		if up.Status != nil && up.Status.Health != nil {
 			r.healths = append(r.healths, sample.Now())
 		}
+		r.largest = max(r.largest, len(records.Marshal(up)))
 		r.copies = append(r.copies, up.Alerts...)
 		for i := range up.Alerts {
 			if id := up.Alerts[i].ID(); r.arrived[id] == 0 {
@@ -155,6 +172,8 @@ func (r *rig) greeted() []string {
 }
 
 func (r *rig) Leader() string { return "edge" }
+
+func (r *rig) Fellows() []string { return nil }
 
 func (r *rig) Hearing() int { return int(r.hearing.Load()) }
 

@@ -17,13 +17,9 @@ const (
 	// a long one is overtaken only for a while.
 	rankPerSample = 9_000
 	// byHandLast puts what people ask for behind all that alerts want, whatever its age or size.
-	byHandLast = sample.Forever / 8
-	// pieceSamples bounds a piece, and with it the time that one encoding takes.
-	pieceSamples = 300_000
-	maxPulls     = 512
-	// A piece is guessed at a byte a sample until it has been encoded.
-	pieceOverhead = 40
-	rescanEvery   = 500 * sample.Millisecond
+	byHandLast  = sample.Forever / 8
+	maxPulls    = 512
+	rescanEvery = 500 * sample.Millisecond
 	// askEarly has a pull waiting at the holder when the span's last batch comes.
 	askEarly = 40 * sample.Millisecond
 	// stormPause leaves the machines and the link to a storm's alerts until it has stopped growing.
@@ -53,12 +49,18 @@ type scheduler struct {
 	edition uint64
 	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
 	known, inquired sample.Spans
+	// costs has shipped.cost by kind, from the last piece of any turbine.
+	costs      map[sample.KindID]float64
+	pieceLimit int
+	// causesWait is since when some causes have been waiting for the link, or zero.
+	causesWait sample.Time
 }
 
 // shipment is one revision of a cut.
 type shipment struct {
 	*cut.Cut
 	jobs      []*job
+	tasters   []*job
 	idleSince sample.Time // Since when all that can be had has been saved.
 }
 
@@ -66,8 +68,8 @@ type job struct {
 	cut.Want
 	groups []sample.Group
 	rank   int64
-	// heavyCauses counts its samples, if they are causes that are too many to go first at once.
-	heavyCauses float64
+	// heavyCauses counts its declared samples by kind, if they are causes that are too many to go first at once.
+	heavyCauses map[sample.KindID]float64
 	cursor      int         // Into groups, for the pass under way.
 	stop        sample.Time // What that pass ships up to.
 	passed      sample.Time // What the last whole pass shipped up to.
@@ -76,6 +78,7 @@ type job struct {
 
 // shipped is what has been done for one group, whatever the cut.
 type shipped struct {
+	cost       float64 // The bytes for each declared sample in its last piece, or zero.
 	unanswered []sentPiece
 	taken      sample.Spans // Saved, or on its way. It is never asked for again.
 	saved      sample.Spans
@@ -118,7 +121,7 @@ type pull struct {
 }
 
 func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
-	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}}
+	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}, costs: map[sample.KindID]float64{}, pieceLimit: largestPiece}
 	for _, h := range have {
 		s.groups[h.Group] = &shipped{taken: h.Spans, saved: h.Spans, filled: h.Spans}
 	}
@@ -139,8 +142,9 @@ func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.
 		sh := old[c.ID]
 		if sh == nil || sh.Rev != c.Rev {
 			sh = &shipment{Cut: c, jobs: s.jobsOf(c, now, groups)}
+			sh.tasters = s.tasters(sh.jobs)
 		}
-		s.cuts[c.ID], s.jobs = sh, append(s.jobs, sh.jobs...)
+		s.cuts[c.ID], s.jobs = sh, append(append(s.jobs, sh.jobs...), sh.tasters...)
 	}
 	s.reopen()
 	s.sortJobs()
@@ -208,9 +212,10 @@ func (j *job) stops(now sample.Time) (stop, next sample.Time) {
 }
 
 // class puts the end of a picture that is on time ahead of all bulk, with redundancy.
-func (j *job) class(now sample.Time) satlink.Class {
+// Related streams give that up while causes are held up.
+func (j *job) class(now sample.Time, causesHeldUp bool) satlink.Class {
 	const near = 2 * sample.Second
-	if j.ByHand {
+	if j.ByHand || causesHeldUp && !j.goesFirst() {
 		return satlink.Bulk
 	}
 	if j.Span.To-j.stop <= near && now-j.Span.To <= 2*near && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
@@ -223,7 +228,8 @@ func (j *job) class(now sample.Time) satlink.Class {
 // keeps about room bytes ready for the link: queued gives those that the link has.
 func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, int64) int) (pulls []*pull, wakeAt sample.Time) {
 	wakeAt = sample.Forever
-	full := false
+	full, causesWait := false, causesQueued(now, queued)
+	heldUp := s.causesWait != 0 && now-s.causesWait > causesPatience
 	for _, j := range s.jobs {
 		if s.awaitsHoldings(j) {
 			continue
@@ -231,7 +237,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 		if now >= j.wakeAt {
 			var next sample.Time
 			j.stop, next = j.stops(now)
-			class := j.class(now)
+			class := j.class(now, heldUp)
 			if !full || class == satlink.Tail {
 				free := room - queued(class, j.rank)
 				for p := range s.pulls {
@@ -242,11 +248,14 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 				if s.fill(j, now, class, free, &pulls) {
 					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery)
 				} else if class == satlink.Bulk {
-					full = true
+					full, causesWait = true, causesWait || j.goesFirst()
 				}
 			}
 		}
 		wakeAt = min(wakeAt, j.wakeAt)
+	}
+	if s.causesWait = cmp.Or(s.causesWait, now); !causesWait {
+		s.causesWait = 0
 	}
 	return pulls, wakeAt
 }
@@ -262,9 +271,8 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 		if sh.release(now); sh.taken.Covers(due) {
 			continue
 		}
-		rate := s.rate(g)
 		for _, hole := range sh.wanting(due) {
-			for pieces := sample.Time(rate*hole.Len().Seconds()/pieceSamples) + 1; pieces > 0; pieces-- {
+			for pieces := s.piecesIn(g, hole); pieces > 0; pieces-- {
 				if free <= 0 || len(s.pulls) >= maxPulls && (j.Weight >= cut.Heavy || class == satlink.Bulk) {
 					return false
 				}
@@ -276,7 +284,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 					s.retry(p, sample.Spans{p.span}, now+answerPause)
 					continue
 				}
-				p.bytes = pieceOverhead + int(rate*p.span.Len().Seconds())
+				p.bytes = pieceOverhead + s.guess(g, p.span)
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
 				if j.ByHand {

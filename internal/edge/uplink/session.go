@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,11 +19,11 @@ import (
 )
 
 const (
-	alertsAMessage = 2000
 	// maxUnsaved bounds the messages that wait for headquarters' acknowledgement.
 	maxUnsaved = 20_000
-	// ackPatience ends a connection on which headquarters answers but saves nothing.
-	ackPatience = time.Minute
+	// ackPatience ends a connection on which headquarters answers but saves nothing. It counts
+	// statuses, but for those since which a message has been crossing.
+	ackPatience = 60
 )
 
 var (
@@ -39,22 +38,26 @@ type session struct {
 	work  *errgroup.Group
 	pump  chan struct{}
 	learn chan struct{}
+	notes chan struct{}
 
-	mu        sync.Mutex
-	scheduler *scheduler // Nil until the Welcome.
-	newCuts   bool
-	greeted   sample.Spans // Hello.Wanted.
-	lastN     uint64
-	unsaved   map[uint64]unsaved
-	lastSaved time.Time
-	sent      map[records.AlertID]int // The Rev that is on its way, or saved but not yet in the ledger.
-	shelves   map[string]sample.Time
-	learnt    state.Command // For the ledger.
+	mu         sync.Mutex
+	scheduler  *scheduler // Nil until the Welcome.
+	newCuts    bool
+	greeted    sample.Spans // Hello.Wanted.
+	lastN      uint64
+	unsaved    map[uint64]unsaved
+	impatience int                               // Towards ackPatience.
+	queued     int                               // The bytes that waited for the link at the last status.
+	noted      map[records.AlertID]records.Alert // Those that wait for sendNoted.
+	sent       map[records.AlertID]int           // The Rev that is on its way, or saved but not yet in the ledger.
+	shelves    map[string]sample.Time
+	learnt     state.Command // For the ledger.
 }
 
 // unsaved is what a message's acknowledgement will mean.
 type unsaved struct {
 	alerts  []state.Sent
+	saved   chan struct{}
 	piece   *records.Piece
 	edition uint64
 	// instead is what to do if headquarters says that its samples differ. After a check it sends the
@@ -73,6 +76,7 @@ func (u *Uplink) cuts() (cuts []*cut.Cut, groups func(*plan.Part) []sample.Group
 func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	return &session{
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
+		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{},
 		unsaved: map[uint64]unsaved{}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
 	}
 }
@@ -86,7 +90,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
 	}
 	u.connected(s)
 	defer u.disconnected(s)
-	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendPieces, s.sendStatus, s.tellLedger} {
+	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.tellLedger} {
 		work.Go(func() error { return run(ctx) })
 	}
 	return work.Wait()
@@ -113,95 +117,11 @@ func (s *session) hello() error {
 // number registers a message that headquarters will acknowledge. The caller holds s.mu.
 func (s *session) number(meaning unsaved) uint64 {
 	if len(s.unsaved) == 0 {
-		s.lastSaved = time.Now()
+		s.impatience = 0
 	}
 	s.lastN++
 	s.unsaved[s.lastN] = meaning
 	return s.lastN
-}
-
-// sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
-func (s *session) sendAlerts(ctx context.Context) error {
-	var told map[records.AlertID]sample.Time // The pending ones that have been sent, with their ends.
-	for {
-		var fresh, revised []records.Alert
-		var shelves []records.Shelf
-		s.Farm.Read(func(state *state.State) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
-			for id := range state.Unsent {
-				alert := state.Alerts[id]
-				switch rev, onItsWay := s.sent[id]; {
-				case !onItsWay && !alert.AtHQ:
-					fresh = append(fresh, alert.Alert)
-				case !onItsWay || rev < alert.Rev:
-					revised = append(revised, alert.Alert)
-				}
-				s.sent[id] = alert.Rev
-			}
-			for _, shelf := range state.Shelves {
-				if s.shelves[shelf.ID] != shelf.Changed {
-					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
-				}
-			}
-			s.newCuts = true
-		})
-		pending := map[records.AlertID]sample.Time{}
-		s.Farm.Pending(func(id records.AlertID, alert *records.Alert) {
-			pending[id] = alert.Cleared
-			end, sent := told[id]
-			switch {
-			case !sent && alert.Snapshot == "":
-				fresh = append(fresh, *alert)
-			case end != alert.Cleared:
-				revised = append(revised, *alert)
-			}
-		})
-		told = pending
-		err := errors.Join(s.sendList(fresh, satlink.Urgent), s.sendList(revised, satlink.Tail))
-		if err == nil && len(shelves) > 0 {
-			err = s.conn.Send(records.Pack(records.Up{Shelves: shelves}), satlink.Tail, 0)
-		}
-		if err != nil {
-			return err
-		}
-		chans.Signal(s.pump)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.changed:
-		}
-	}
-}
-
-func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
-	var shelves records.Shelves
-	s.Farm.Read(func(state *state.State) {
-		shelves = state.Shelves
-		for i := range alerts {
-			known := state.Alerts[alerts[i].ID()]
-			alerts[i].Resent = known != nil && known.AtHQ
-		}
-	})
-	slices.SortFunc(alerts, records.CompareAlerts)
-	for batch := range slices.Chunk(alerts, alertsAMessage) {
-		var meaning unsaved
-		for i := range batch {
-			if batch[i].Snapshot != "" { // A pending alert must go again with its snapshot id.
-				meaning.alerts = append(meaning.alerts, state.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
-			}
-		}
-		s.mu.Lock()
-		n := s.number(meaning)
-		s.mu.Unlock()
-		up := records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch)}
-		// A lone alert overtakes a storm's, or a backlog's.
-		if err := s.conn.Send(records.Pack(up), class, int64(len(alerts))); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // sendPieces keeps about a second of the link's time ready to go.
@@ -231,7 +151,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 		}
 		now := sample.Now()
 		s.mu.Lock()
-		s.scheduler.hurryCauses(now, s.conn.Rate())
+		s.scheduler.setLink(now, s.conn.Rate())
 		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
 		inquiry := s.scheduler.inquiry()
 		s.mu.Unlock()
@@ -262,7 +182,10 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	if len(s.scheduler.pulls) == maxPulls/2 || len(s.scheduler.pulls) == 1 {
 		chans.Signal(s.pump)
 	}
-	if s.scheduler.splitDoubted(p, &piece, sample.Now()) {
+	if s.scheduler.measure(p, &piece, sample.Now()) {
+		chans.Signal(s.pump)
+	}
+	if s.scheduler.splitLarge(p, &piece, sample.Now()) || s.scheduler.splitDoubted(p, &piece, sample.Now()) {
 		chans.Signal(s.pump)
 		return nil
 	}

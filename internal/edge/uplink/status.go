@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"math"
 	"reflect"
 	"time"
 
@@ -81,7 +82,11 @@ func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) e
 	if s.scheduler == nil {
 		return nil
 	}
-	if len(s.unsaved) > 0 && time.Since(s.lastSaved) > ackPatience {
+	queued := s.conn.Queued(satlink.Bulk, math.MaxInt64)
+	if crossing := queued < s.queued; !crossing && len(s.unsaved) > 0 {
+		s.impatience++
+	}
+	if s.queued = queued; s.impatience > ackPatience {
 		return errStuck
 	}
 	if tidy {

@@ -25,12 +25,18 @@ type Farm interface {
 	Leader() string
 	// Stranded reports whether the farm has had no leader for a while, and this edge speaks for those in its reach.
 	Stranded() bool
+	// Fellows lists the other edges that could lead, by name.
+	Fellows() []string
+	// Scout has a fellow call its Uplink.Scout.
+	Scout(ctx context.Context, fellow, addr string) error
+	// HandOver offers a fellow the lead.
+	HandOver(fellow string)
 	// Read calls f with the ledger's state, which f must not keep.
 	Read(f func(*state.State))
 	// Pending calls f with each alert that the farm shows, and of which the ledger has not committed the start or the end.
 	Pending(f func(records.AlertID, *records.Alert))
 	Commit(ctx context.Context, c state.Command) error
-	// Pull takes a span from its recorder, in at least some edition.
+	// Pull takes a span from its recorder, in at least some edition. The piece may be of only the start of a long span.
 	Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error)
 	// Rate returns a group's declared samples a second.
 	Rate(g sample.Group) float64
@@ -43,12 +49,14 @@ type Farm interface {
 	Reception(ctx context.Context, turbine int) (*records.Reception, error)
 	// Rehearse tries a rule on the farm's past.
 	Rehearse(ctx context.Context, ask *records.Rehearsal) (*records.Rehearsed, error)
+	// ObjectToReplacing says why an edge's disk is still needed, or is empty.
+	ObjectToReplacing(ctx context.Context, edge string) string
 	// Readings returns the current values of some kinds, on the turbines that have any.
 	Readings(ctx context.Context, kinds []sample.KindID) []records.Reading
 }
 
 // Dialer connects to one of headquarters' machines.
-type Dialer func(ctx context.Context, addr string) (satlink.Conn, error)
+type Dialer func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error)
 
 // Options configure an Uplink.
 type Options struct {
@@ -57,12 +65,15 @@ type Options struct {
 	Dial Dialer
 	Farm Farm
 	Log  *slog.Logger
+	// MaxBits is satlink.Options.MaxBits.
+	MaxBits float64
 }
 
 // Uplink is safe for concurrent use.
 type Uplink struct {
 	Options
 	changed chan struct{}
+	turns   *satlink.Turns
 
 	mu          sync.Mutex
 	session     *session
@@ -70,7 +81,9 @@ type Uplink struct {
 }
 
 // New returns an uplink that does nothing until Run.
-func New(opts Options) *Uplink { return &Uplink{Options: opts, changed: make(chan struct{}, 1)} }
+func New(opts Options) *Uplink {
+	return &Uplink{Options: opts, changed: make(chan struct{}, 1), turns: satlink.NewTurns(opts.MaxBits)}
+}
 
 // Changed tells the uplink that the farm's alerts, cuts or shelves have changed.
 func (u *Uplink) Changed() { chans.Signal(u.changed) }

@@ -112,11 +112,12 @@ func TestBacklogOutlastsTheDeadline(t *testing.T) {
 	})
 }
 
-// The link has room for every alert's triggering stream, and for about half of the rest.
+// The link has room for every alert's triggering stream. A picture takes 58 kB, and by the last deadline the link
+// carries 450 kB with all its headers, so at least two first records must go without some of the rest.
 func TestTriggeringStreamsGoFirst(t *testing.T) {
 	wholeTurbine := rule{"whole turbine", "read nacelle temp | alert if above 70 | snapshot everything", rawLimit.anomaly}
 	s := small(wholeTurbine)
-	s.hz, s.turbines = 100, 6
+	s.hz, s.turbines = 100, 8
 	for turbine := 1; turbine <= s.turbines; turbine++ {
 		s.trip(wholeTurbine, 1, turbine, sample.Time(turbine)*second)
 	}

@@ -218,7 +218,9 @@ func (w *world) boot(m *machine) {
 		}
 		e, err := edge.Start(edge.Options{
 			Settings: set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
-			Dial: func(ctx context.Context, addr string) (satlink.Conn, error) { return w.dialHQ(ctx, m, p, addr) },
+			Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
+				return w.dialHQ(ctx, m, p, addr, opts)
+			},
 		})
 		w.check(err)
 		server.Handler, p.close = e.Web().Handler(), e.Close
@@ -286,13 +288,15 @@ func (w *world) linkAddrs(m *machine) (addrs []string) {
 	return addrs
 }
 
-func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string) (satlink.Conn, error) {
+func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string, opts satlink.Options) (satlink.Conn, error) {
 	p.mu.Lock()
 	if p.stopped {
 		p.mu.Unlock()
 		return nil, net.ErrClosed
 	}
-	m.leader.Store(m)
+	if !opts.Scout {
+		m.leader.Store(m)
+	}
 	p.dials[addr]++
 	var from string
 	for i, h := range w.groups[0].machines {
@@ -304,7 +308,7 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string)
 	host.Pause(p.paused)
 	p.hosts[from] = host
 	p.mu.Unlock()
-	conn, err := satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), m.creds, satlink.Options{})
+	conn, err := satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), m.creds, opts)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,174 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// A message ends with the alert that takes it to either limit. Bytes are counted before compression.
+	alertsAMessage, alertBytesAMessage = 2000, 4 << 20
+	// An alert with more than longNotes bytes of people's notes is noted. Those can be a thousand times
+	// the size of others, so they go behind them, and one message at a time.
+	longNotes = 512
+)
+
+// sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
+func (s *session) sendAlerts(ctx context.Context) error {
+	var told map[records.AlertID]sample.Time // The pending ones that have been sent, with their ends.
+	for {
+		var fresh, revised []records.Alert
+		var shelves []records.Shelf
+		s.Farm.Read(func(state *state.State) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
+			for id := range state.Unsent {
+				alert := state.Alerts[id]
+				switch rev, onItsWay := s.sent[id]; {
+				case !onItsWay && !alert.AtHQ:
+					fresh = append(fresh, alert.Alert)
+				case !onItsWay || rev < alert.Rev:
+					revised = append(revised, alert.Alert)
+				}
+				s.sent[id] = alert.Rev
+			}
+			for _, shelf := range state.Shelves {
+				if s.shelves[shelf.ID] != shelf.Changed {
+					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
+				}
+			}
+			s.newCuts = true
+		})
+		pending := map[records.AlertID]sample.Time{}
+		s.Farm.Pending(func(id records.AlertID, alert *records.Alert) {
+			pending[id] = alert.Cleared
+			end, sent := told[id]
+			switch {
+			case !sent && alert.Snapshot == "":
+				fresh = append(fresh, *alert)
+			case end != alert.Cleared:
+				revised = append(revised, *alert)
+			}
+		})
+		told = pending
+		err := errors.Join(s.sendList(fresh, satlink.Urgent), s.sendList(revised, satlink.Tail))
+		if err == nil && len(shelves) > 0 {
+			err = s.conn.Send(records.Pack(records.Up{Shelves: shelves}), satlink.Tail, 0)
+		}
+		if err != nil {
+			return err
+		}
+		chans.Signal(s.pump)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.changed:
+		}
+	}
+}
+
+// sendList sends alerts at once, but for the noted ones.
+func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
+	s.mu.Lock()
+	alerts = slices.DeleteFunc(alerts, func(a records.Alert) bool {
+		if noteBytes(&a) <= longNotes {
+			return false
+		}
+		if waiting, ok := s.noted[a.ID()]; !ok || waiting.Rev <= a.Rev {
+			s.noted[a.ID()] = a
+		}
+		chans.Signal(s.notes)
+		return true
+	})
+	s.mu.Unlock()
+	slices.SortFunc(alerts, records.CompareAlerts)
+	rank := int64(len(alerts)) // A lone alert overtakes a storm's, or a backlog's.
+	for len(alerts) > 0 {
+		batch := firstMessage(alerts)
+		if err := s.sendBatch(batch, class, rank, nil); err != nil {
+			return err
+		}
+		alerts = alerts[len(batch):]
+	}
+	return nil
+}
+
+// sendNoted sends the noted alerts as they last were, each message once headquarters has saved the one before.
+func (s *session) sendNoted(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		batch := slices.SortedFunc(maps.Values(s.noted), records.CompareAlerts)
+		s.mu.Unlock()
+		next := s.notes
+		if len(batch) > 0 {
+			batch, next = firstMessage(batch), make(chan struct{})
+			s.forgetNoted(batch)
+			if err := s.sendBatch(batch, satlink.Bulk, 0, next); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-next:
+		}
+	}
+}
+
+// forgetNoted takes alerts off the list, unless they have changed again.
+func (s *session) forgetNoted(alerts []records.Alert) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range alerts {
+		a := &alerts[i]
+		if waiting := s.noted[a.ID()]; waiting.Rev == a.Rev && waiting.Cleared == a.Cleared {
+			delete(s.noted, a.ID())
+		}
+	}
+}
+
+func noteBytes(a *records.Alert) (bytes int) {
+	if a.Ack != nil {
+		bytes = len(a.Ack.Note)
+	}
+	for i := range a.Remarks {
+		bytes += len(a.Remarks[i].Note)
+	}
+	return bytes
+}
+
+// firstMessage returns as many of the first alerts as go in one message.
+func firstMessage(alerts []records.Alert) []records.Alert {
+	return records.First(alerts[:min(len(alerts), alertsAMessage)], alertBytesAMessage)
+}
+
+// sendBatch sends one message of alerts. If saved is set, it is closed when headquarters has them.
+func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int64, saved chan struct{}) error {
+	var shelves records.Shelves
+	s.Farm.Read(func(state *state.State) {
+		shelves = state.Shelves
+		for i := range batch {
+			known := state.Alerts[batch[i].ID()]
+			batch[i].Resent = known != nil && known.AtHQ
+		}
+	})
+	meaning := unsaved{saved: saved}
+	for i := range batch {
+		if batch[i].Snapshot != "" { // A pending alert must go again with its snapshot id.
+			meaning.alerts = append(meaning.alerts, state.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
+		}
+	}
+	s.mu.Lock()
+	n := s.number(meaning)
+	s.mu.Unlock()
+	return s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch)}), class, rank)
+}
