@@ -6,15 +6,16 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
 	// cutsPause lets a storm's cut take shape before the source stages are told again.
 	cutsPause = 25 * time.Millisecond
 	pinEvery  = 2 * time.Second
-	// A pinned sample takes about bytesPerSample on each of two disks.
-	bytesPerSample = 3
 )
 
 // runCuts tells the source stages of the ledger's cuts at once, and the log what it must keep for them.
@@ -41,21 +42,41 @@ func (e *Edge) runCuts(ctx context.Context) {
 }
 
 func (e *Edge) pin(ctx context.Context) {
-	if !e.ledger.Ready() || e.table.Load() == nil {
+	table := e.table.Load()
+	if !e.ledger.Ready() || table == nil {
 		return // Until the ledger has caught up, it may lack the cuts for what is on disk.
 	}
 	notices := e.replica.pendingNotices() // Taken first: one that is committed meanwhile then has its cut.
 	var cuts *state.State
-	var disks int64
 	others := state.Pins{}
 	e.Read(func(s *state.State) {
-		cuts, disks = s.OnlyCuts(), int64(len(s.View.Edges))
+		cuts = s.OnlyCuts()
 		s.PinInputs(others)
 		s.PinNotices(others, notices)
 	})
-	samples := budget(e.opts.Settings.OutboxMB, defaultOutboxMB) * disks / min(2, max(1, disks)) / bytesPerSample
-	var pins state.Pins
-	e.background.Do(ctx, func() { pins = cuts.WantedWithin(samples) })
-	pins.Join(others)
-	e.log.Pin(pins)
+	var ranks []map[sample.Group]sample.Spans
+	e.background.Do(ctx, func() {
+		ranked := cuts.Ranked()
+		ranked[0].Join(others)
+		for _, pins := range ranked {
+			ranks = append(ranks, withNeighbours(table, pins))
+		}
+	})
+	e.log.Pin(ranks...)
+}
+
+// withNeighbours widens some pins to all that a read of them needs. Only the samples around a span show that its ends are whole.
+func withNeighbours(table *route.Table, pins state.Pins) state.Pins {
+	for g, spans := range pins {
+		if int(g.Kind) >= len(table.Catalog.Kinds) {
+			continue
+		}
+		shape := table.Shape(g)
+		var wider sample.Spans
+		for _, span := range spans {
+			wider = wider.Add(series.Around(shape, span))
+		}
+		pins[g] = wider
+	}
+	return pins
 }

@@ -184,8 +184,8 @@ func (l *Log) viewsAround(entries []Entry) (views []*view) {
 // room is which entries a log would keep, if it were given them.
 type room struct {
 	short bool
-	from  sample.Time                   // Those that arrived earlier need a pin.
-	pins  map[sample.Group]sample.Spans // None if the outbox is full.
+	from  sample.Time // Those that arrived earlier need a pin.
+	pins  pins        // Only the first rank, if the outbox is full.
 }
 
 func (l *Log) room() (r room) {
@@ -200,10 +200,11 @@ func (l *Log) room() (r room) {
 			r.from = min(r.from, usage.Oldest)
 		}
 	}
-	if usage.Pinned < l.opts.PinBudget {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		r.pins = l.pins
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.pins = l.pins
+	if usage.Pinned >= l.opts.PinBudget {
+		r.pins = r.pins[:min(len(r.pins), 1)]
 	}
 	return r
 }
@@ -221,7 +222,7 @@ func (r *room) expired(e *Entry) sample.Kinds {
 	}
 	var kinds []sample.KindID
 	for kind := range e.Kinds.All() {
-		if !r.pins[sample.Group{Turbine: e.Turbine, Kind: kind}].Meets(reach) {
+		if rankOf(r.pins.of(sample.Group{Turbine: e.Turbine, Kind: kind}), reach) < 0 {
 			kinds = append(kinds, kind)
 		}
 	}

@@ -79,7 +79,7 @@ type Log struct {
 	segments     []*segment // By rising stamp. The slice is replaced or appended to, never changed.
 	carries      map[int]carries
 	about        about
-	pins         map[sample.Group]sample.Spans // Nil until the first Pin.
+	pins         pins // Nil until the first Pin.
 	last, synced Stamp
 	closed       bool
 	mishaps      int
@@ -194,17 +194,6 @@ func (l *Log) Born() sample.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.about.Born
-}
-
-// Pin says what must outlast the budget, in place of the last call. The log keeps the map.
-// Until the first call, nothing is dropped.
-func (l *Log) Pin(pins map[sample.Group]sample.Spans) {
-	if pins == nil {
-		pins = map[sample.Group]sample.Spans{}
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.pins = pins
 }
 
 // Stalled reports whether the log can't write, or has lately taken too long over a sync.

@@ -153,6 +153,31 @@ func TestPinBudget(t *testing.T) {
 	})
 }
 
+func TestAFullOutboxMakesRoomForWhatMattersMore(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inBubble(t, 0, 6000, func(r *rig) {
+			byHand := map[sample.Group]sample.Spans{{Turbine: 1, Kind: 2}: {always}}
+			r.Pin(nil, byHand)
+			r.stream(600)
+			if restarts {
+				r.cutPower(nil)
+			}
+			cause := sample.Span{From: sample.Now(), To: sample.Now() + 30*sample.Second}
+			r.Pin(map[sample.Group]sample.Spans{{Turbine: 1, Kind: 1}: {cause}}, byHand)
+			entries := r.stream(200)
+			found := r.readAll()
+			for _, e := range entries[:30] {
+				if !has(found.Entries, e, 1) {
+					t.Fatalf("a cause has gone: %v", found.Lost)
+				}
+			}
+			if u := r.Usage(); u.Pinned > 7000 {
+				t.Fatalf("%+v", u)
+			}
+		})
+	}
+}
+
 func TestLastValuesOutlastTheBudget(t *testing.T) {
 	inBubble(t, 0, 0, func(r *rig) {
 		r.Pin(nil)

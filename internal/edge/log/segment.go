@@ -48,6 +48,7 @@ type segment struct {
 
 	begun, touched time.Time // When it took its first and last entries.
 	checked        time.Time // When a remnant was last held against the pins.
+	ranking        ranking   // As it was then. Only tidying uses these two.
 }
 
 func newSegment(first Stamp, now time.Time) *segment {

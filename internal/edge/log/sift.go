@@ -17,20 +17,22 @@ const anyShare = math.SmallestNonzeroFloat64
 
 // sieve works out what stays of some segments, and what is lost.
 type sieve struct {
-	pins     map[sample.Group]sample.Spans
-	keepPins bool
-	carries  map[int]carries
-	before   map[int]lossRows
+	pins    pins
+	ranks   int // How many of those stay.
+	carries map[int]carries
+	before  map[int]lossRows
 
 	lost          map[int]lossDraft
 	kept, dropped int // Counts of an entry's kinds.
 	droppedPinned bool
+	ranking       ranking // Of what stays.
 }
 
 // sift replaces neighbouring blocks by one remnant, or by nothing. It does so only if at least
-// a share of what they hold would go. A crash at any point leaves the old files or the new one.
-func (l *Log) sift(old []*segment, keepPins bool, share float64) (bool, error) {
-	sv, views := l.newSieve(old, keepPins)
+// a share of what they hold would go. Some ranks of pins stay.
+// A crash at any point leaves the old files or the new one.
+func (l *Log) sift(old []*segment, ranks int, share float64) (bool, error) {
+	sv, views := l.newSieve(old, ranks)
 	wanted := make([][]sample.Kinds, len(views))
 	for i, v := range views {
 		err := l.open(v)
@@ -46,7 +48,8 @@ func (l *Log) sift(old []*segment, keepPins bool, share float64) (bool, error) {
 			sv.dropped++
 		}
 	}
-	if float64(sv.dropped) < share*float64(sv.kept+sv.dropped) {
+	if float64(sv.dropped) < share*float64(max(1, sv.kept+sv.dropped)) {
+		old[0].ranking = sv.ranking
 		return false, nil
 	}
 
@@ -78,10 +81,10 @@ func (l *Log) sift(old []*segment, keepPins bool, share float64) (bool, error) {
 	return true, nil
 }
 
-func (l *Log) newSieve(old []*segment, keepPins bool) (sv *sieve, views []*view) {
+func (l *Log) newSieve(old []*segment, ranks int) (sv *sieve, views []*view) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	sv = &sieve{pins: l.pins, keepPins: keepPins, carries: map[int]carries{}, before: l.about.Lost, lost: map[int]lossDraft{}}
+	sv = &sieve{pins: l.pins, ranks: ranks, ranking: ranking{known: true}, carries: map[int]carries{}, before: l.about.Lost, lost: map[int]lossDraft{}}
 	// A carry that is still within the budget replaces nothing yet: the time just before it must stay readable.
 	beyond := old[len(old)-1].last
 	for _, s := range l.segments {
@@ -112,14 +115,22 @@ func (sv *sieve) judge(v *view) []sample.Kinds {
 	list, lost := sv.carries[v.part.Turbine], sv.lossesOf(v)
 	stay := make([][]sample.KindID, len(v.records))
 	for kind := range v.part.Kinds.All() {
-		pins := sv.pins[sample.Group{Turbine: v.part.Turbine, Kind: kind}]
+		pins := sv.pins.of(sample.Group{Turbine: v.part.Turbine, Kind: kind})
 		for row, r := range v.records {
 			if !r.Kinds.Has(kind) {
 				continue
 			}
 			reach := list.reach(r, kind)
-			pinned := pins.Meets(reach) || r.Before != "" && pins.Meets(holeBefore(r))
-			if reach.To == sample.Forever || pinned && sv.keepPins {
+			needed := reach
+			if r.Before != "" {
+				needed = needed.Hull(holeBefore(r))
+			}
+			rank := rankOf(pins, needed)
+			pinned, inForce := rank >= 0, reach.To == sample.Forever
+			if inForce || pinned && rank < sv.ranks {
+				if !inForce {
+					sv.ranking.add(rank)
+				}
 				stay[row] = append(stay[row], kind)
 				sv.kept++
 				continue
@@ -156,7 +167,7 @@ func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	if len(remnant.records) > 0 {
 		file, packed := pack(remnant)
 		packed.leaveMemory()
-		packed.checked = time.Now()
+		packed.checked, packed.ranking = time.Now(), sv.ranking
 		if err := l.writeFile(packed.blockName(), file); err != nil {
 			return err
 		}

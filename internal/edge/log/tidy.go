@@ -61,7 +61,7 @@ func (l *Log) tidy(ctx context.Context) error {
 	l.keepReserve()
 	errs := []error{l.retryAbout()}
 	// A step reports whether it did something. Each comes round again, so that none starves the others.
-	steps := []func() (bool, error){l.makeRoom, l.packNext, l.joinRemnants}
+	steps := []func() (bool, error){l.makeRoom, l.trimOutbox, l.packNext, l.joinRemnants}
 	for len(steps) > 0 && ctx.Err() == nil {
 		l.trimMemory()
 		busy := false
@@ -197,29 +197,33 @@ func (l *Log) makeRoom() (bool, error) {
 		}
 		return false, nil
 	}
-	outboxFull := usage.Pinned >= l.opts.PinBudget
-	if outboxFull {
+	ranks := allRanks
+	if usage.Pinned >= l.opts.PinBudget {
 		released, err := l.releaseRemnant()
 		if released || err != nil {
 			return released, err
 		}
+		held, _, err := l.outbox()
+		if err != nil {
+			return false, err
+		}
+		ranks = held.worst - 1 // Only those get in for which others will go.
 	}
-	did, err := l.sift([]*segment{s}, !outboxFull, 0)
+	did, err := l.sift([]*segment{s}, ranks, 0)
 	if did && usage.Kept <= l.opts.Budget && time.Since(s.touched) < enough {
 		l.noteMishap()
 	}
 	return did, err
 }
 
-// dropPinned gives up the oldest remnant that has anything pinned.
+// dropPinned gives up the worst rank of a remnant.
 func (l *Log) dropPinned() (bool, error) {
-	for _, s := range l.remnants() {
-		did, err := l.sift([]*segment{s}, false, anyShare)
-		if did || err != nil {
-			return did, err
-		}
+	held, least, err := l.outbox()
+	if least == nil {
+		return false, err
 	}
-	return false, nil
+	_, err = l.sift([]*segment{least}, held.worst-1, anyShare)
+	return err == nil, err
 }
 
 // releaseRemnant sifts again the remnant that has waited longest, if enough of it is no longer needed.
@@ -233,7 +237,7 @@ func (l *Log) releaseRemnant() (bool, error) {
 		return false, nil
 	}
 	s.checked = time.Now()
-	return l.sift([]*segment{s}, true, 0.25)
+	return l.sift([]*segment{s}, allRanks, 0.25)
 }
 
 // joinRemnants joins two neighbours, unless the older is much the larger: so no byte is copied often.
@@ -242,7 +246,7 @@ func (l *Log) joinRemnants() (bool, error) {
 	for i := len(list) - 1; i > 0; i-- {
 		older, newer := list[i-1], list[i]
 		if older.size+newer.size <= maxSegment/2 && older.size <= max(2*newer.size, smallRemnant) {
-			return l.sift([]*segment{older, newer}, true, 0)
+			return l.sift([]*segment{older, newer}, allRanks, 0)
 		}
 	}
 	return false, nil

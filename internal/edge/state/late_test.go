@@ -96,9 +96,9 @@ func TestAFullOutboxKeepsCausesBeforeRelatedStreams(t *testing.T) {
 	l := newLedger(t, hot, "a")
 	l.tell(second, found(1, second))
 	l.tell(sample.Hour, found(2, sample.Hour))
-	const twoWindows = 2 * 60 * 10
-	if pins := l.WantedWithin(twoWindows - 1); len(pins) != 2 || pins[nacelle(1)] == nil || pins[nacelle(2)] == nil {
-		t.Errorf("it keeps %v", pins)
+	ranks := l.Ranked()
+	if causes := ranks[0]; len(causes) != 2 || causes[nacelle(1)] == nil || causes[nacelle(2)] == nil || len(ranks[1]) == 0 {
+		t.Errorf("it keeps %v", ranks)
 	}
 }
 

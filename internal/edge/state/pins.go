@@ -18,14 +18,10 @@ const History = 40 * sample.Second
 // Pins is some spans of some groups.
 type Pins map[sample.Group]sample.Spans
 
-// add reports how much time was not in the set before.
-func (p Pins) add(g sample.Group, span sample.Span) sample.Time {
-	if p[g].Covers(span) {
-		return 0
+func (p Pins) add(g sample.Group, span sample.Span) {
+	if !p[g].Covers(span) {
+		p[g] = p[g].Add(span)
 	}
-	fresh := p[g].Holes(span).Len()
-	p[g] = p[g].Add(span)
-	return fresh
 }
 
 // Join adds all of another set.
@@ -81,43 +77,36 @@ func (s *State) wantedBy(c *cut.Cut) Pins {
 	return pins
 }
 
-// WantedWithin is Wanted, up to about a number of samples. Alerts' causes come first, then the rules that want
-// least, and last the snapshots by hand. So a rule that fills the outbox loses its own related streams, and nobody else's.
-func (s *State) WantedWithin(samples int64) Pins {
-	var wants []*cut.Want
-	byRule := map[int]int64{}
+// Ranked is Wanted, what matters most first: alerts' causes, then each rule's other streams from the rule that
+// wants least, and last the snapshots by hand. So a rule that fills the outbox loses its own related streams, and nobody else's.
+func (s *State) Ranked() []Pins {
+	causes, byHand := Pins{}, Pins{}
+	related, weights := map[int]Pins{}, map[int]int64{}
 	for _, c := range s.CutList() {
 		for i := range c.Wants {
-			wants = append(wants, &c.Wants[i])
-			if !c.Wants[i].ByHand {
-				byRule[c.Wants[i].Rule] += c.Wants[i].Weight
+			want := &c.Wants[i]
+			pins := causes
+			switch {
+			case want.Cause:
+			case want.ByHand:
+				pins = byHand
+			default:
+				if related[want.Rule] == nil {
+					related[want.Rule] = Pins{}
+				}
+				pins = related[want.Rule]
+				weights[want.Rule] += want.Weight
+			}
+			for _, g := range s.Groups(&want.Part) {
+				pins.add(g, want.Span)
 			}
 		}
 	}
-	related := func(w *cut.Want) int {
-		switch {
-		case w.Cause:
-			return 0
-		case w.ByHand:
-			return 2
-		}
-		return 1
+	ranks := []Pins{causes}
+	for _, rule := range slices.SortedFunc(maps.Keys(related), func(x, y int) int { return cmp.Or(cmp.Compare(weights[x], weights[y]), x-y) }) {
+		ranks = append(ranks, related[rule])
 	}
-	slices.SortStableFunc(wants, func(x, y *cut.Want) int {
-		return cmp.Or(related(x)-related(y), cmp.Compare(byRule[x.Rule], byRule[y.Rule]), cmp.Compare(x.Span.To, y.Span.To))
-	})
-	pins := Pins{}
-	for _, want := range wants {
-		if samples < 0 {
-			break
-		}
-		for _, g := range s.Groups(&want.Part) {
-			if fresh := pins.add(g, want.Span); fresh > 0 {
-				samples -= int64(Rate(s.Catalog(), s.Farm, g) * fresh.Seconds())
-			}
-		}
-	}
-	return pins
+	return append(ranks, byHand)
 }
 
 // PinInputs adds what tasks would have to read again, where that reaches back beyond History.
