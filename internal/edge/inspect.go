@@ -49,6 +49,9 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	if problem := e.ledger.Problem(); problem != "" {
 		out.Health.Problems = append(out.Health.Problems, problem)
 	}
+	if problem := e.keeper.Problem(); problem != "" {
+		out.Health.Problems = append(out.Health.Problems, problem)
+	}
 	out.Health.Problems = append(out.Health.Problems, e.aloneProblems()...)
 	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)
 	if mesh.WrongClock(e.mesh.Statuses(), e.name) {
