@@ -14,8 +14,8 @@ const defaultModel = "standard"
 
 // Import builds the version after previous from a sensor sheet and a layout sheet,
 // saved as CSV. A nil sheet leaves that half as it is; previous is nil for a first
-// version. A sensor keeps its kind id unless its component or unit changes, its count
-// falls, or nothing links its new name to the old. Faults in the sheets come back together, as Faults.
+// version. A sensor keeps its kind id unless its component, unit or 'on change' changes, its
+// count falls, or nothing links its new name to the old. Faults in the sheets come back together, as Faults.
 func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 	if previous == nil {
 		if sensors == nil || layout == nil {
@@ -36,6 +36,9 @@ func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 	c, err := im.finish(previous)
 	if err == nil {
 		err = c.Validate()
+	}
+	if err == nil {
+		err = c.movedTags(previous).err()
 	}
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ func (c *Catalog) Notes(previous *Catalog) []string {
 		}
 	}
 	if directions != nil {
-		notes = append(notes, fmt.Sprintf("These are directions, so 359 and 1 average to 0: %s. If one isn't, put analog under 'kind'.", someOf(directions)))
+		notes = append(notes, fmt.Sprintf("These are directions, so 359 and 1 average to 0: %s. If one isn't, put analog under 'kind'.", SomeOf(directions)))
 	}
 	return append(notes, c.changeNotes(previous)...)
 }
@@ -44,12 +44,13 @@ func (c *Catalog) changeNotes(previous *Catalog) (notes []string) {
 		}
 	}
 	if dropped != nil {
-		notes = append(notes, fmt.Sprintf("These are gone, or have a new id because their component, unit or count changed: %s. Restart any batch gateway that sends them. To rename a sensor, keep its tag, or put its old name under 'aliases'.", someOf(dropped)))
+		notes = append(notes, fmt.Sprintf("These are gone, or have a new id because their component, unit, count or 'on change' changed: %s. Restart any batch gateway that sends them. To rename a sensor, keep its tag, or put its old name under 'aliases'.", SomeOf(dropped)))
 	}
 	return notes
 }
 
-func someOf(names []string) string {
+// SomeOf lists the first few of some names.
+func SomeOf(names []string) string {
 	const most = 8
 	if len(names) > most {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)

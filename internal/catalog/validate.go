@@ -246,7 +246,7 @@ func (c *Catalog) validateFarm(i int, faults *Faults) {
 // under that id, and what a gateway sends under it, must keep its meaning.
 func (k *Kind) continues(old *Kind) bool {
 	sameSensors := Fold(k.Name) == Fold(old.Name) || k.renames(old)
-	return sameSensors && k.Component == old.Component && k.Unit == old.Unit && k.Count >= old.Count
+	return sameSensors && k.Component == old.Component && k.Unit == old.Unit && k.OnChange == old.OnChange && k.Count >= old.Count
 }
 
 // renames reports whether a kind shows, by a tag or another name, that it is an earlier one.
@@ -281,11 +281,11 @@ func (c *Catalog) Follows(previous *Catalog) error {
 	}
 	for i := range previous.Kinds {
 		if old := &previous.Kinds[i]; i >= len(c.Kinds) || !c.Kinds[i].continues(old) {
-			return fmt.Errorf("kind %d must stay %q, or list that under \"former\", with the same component and unit and at least %d sensors: take it out of its models and append a new kind instead",
+			return fmt.Errorf("kind %d must stay %q, or list that under \"former\", with the same component, unit and \"on_change\" and at least %d sensors: take it out of its models and append a new kind instead",
 				i, old.Name, old.Count)
 		}
 	}
-	return nil
+	return c.movedTags(previous).err()
 }
 
 // Faults is all that is wrong with a catalogue or its sheets, a sentence each.

@@ -61,7 +61,11 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 				e.cut.Rev = max(e.cut.Rev+1, int(sample.Now()/1000))
 				i, entries = len(entries), append(entries, e)
 			}
-			entries[i].cut.Parts = plan.AddPart(entries[i].cut.Parts, part)
+			cut := &entries[i].cut
+			cut.Catalog = max(cut.Catalog, cat.Version)
+			for _, exact := range part.Exactly(cat) {
+				cut.Parts = plan.AddPart(cut.Parts, exact)
+			}
 		}
 	}
 	for _, e := range entries {
@@ -98,6 +102,7 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 }
 
 // dropSettled deletes the cuts of which the farm has sent everything, and returns the others.
+// The catalogue serves only for parts that an earlier release stored.
 func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.Cut]) ([]index.Record[records.Cut], error) {
 	var b archive.Batch
 	var left []index.Record[records.Cut]

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,13 +19,14 @@ import (
 type draft struct {
 	old, next *catalog.Catalog
 	names     *lang.Vocabulary // Nil if nothing would change.
+	oldNames  *lang.Vocabulary
 	notes     []string
-	checked   map[string]lang.Result // By the rule's text.
+	checked   map[string]rechecked // By the rule's text.
 	estimates *estimates
 }
 
 // changeCatalog commits the catalogue that build makes, with a new version of every
-// rule. It refuses one that would leave a rule with nothing to read.
+// rule. It refuses one that would leave a rule with nothing to read, or change what its words mean.
 func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Catalog) (*catalog.Catalog, error)) (api.CatalogChange, error) {
 	d, err := s.draftCatalog(c, build)
 	if err != nil {
@@ -62,7 +64,7 @@ func (s *Server) draftCatalog(c *call, build func(old *catalog.Catalog) (*catalo
 	if err != nil {
 		return nil, err
 	}
-	d := &draft{old: config.Catalog, checked: map[string]lang.Result{}}
+	d := &draft{old: config.Catalog, checked: map[string]rechecked{}}
 	if err := s.compute(c, func() error { return d.build(build) }); err != nil || d.names == nil {
 		return d, err
 	}
@@ -71,7 +73,7 @@ func (s *Server) draftCatalog(c *call, build func(old *catalog.Catalog) (*catalo
 		if err != nil {
 			return nil, err
 		}
-		d.checked[r.text], d.estimates.byText[r.text] = r.Result, r.loads
+		d.checked[r.text], d.estimates.byText[r.text] = r, r.loads
 	}
 	return d, nil
 }
@@ -80,13 +82,14 @@ func (s *Server) draftCatalog(c *call, build func(old *catalog.Catalog) (*catalo
 type rechecked struct {
 	text string
 	lang.Result
+	shift
 	loads []ruleLoad
 }
 
 func (d *draft) recheck(rule records.Rule) (rechecked, error) {
 	r := rechecked{text: rule.Text, Result: d.names.Check(rule.Text, nil)}
 	if r.Plan != nil {
-		r.loads = loadsOf(r.Plan, d.next)
+		r.shift, r.loads = shiftOf(&rule, d.oldNames, d.names, r.Result), loadsOf(r.Plan, d.next)
 	}
 	return r, nil
 }
@@ -107,25 +110,30 @@ func (d *draft) build(build func(old *catalog.Catalog) (*catalog.Catalog, error)
 		return nil
 	}
 	d.next.Version++
-	d.names, d.notes = lang.NewVocabulary(d.next), d.next.Notes(d.old)
+	d.oldNames, d.names, d.notes = lang.NewVocabulary(d.old), lang.NewVocabulary(d.next), d.next.Notes(d.old)
 	return nil
 }
 
-// fill puts the catalogue and a new version of each rule in an edit. It returns the checks' questions.
+// fill puts the catalogue and a new version of each rule in an edit. It returns the checks' questions and notes.
 func (d *draft) fill(c *call, config *records.Config, e *Edit) (questions []string, err error) {
 	var broken []string
 	for _, rule := range config.Rules {
 		result, ok := d.checked[rule.Text]
 		if !ok { // Somebody has just added or changed it.
-			result = d.names.Check(rule.Text, nil)
+			if result, err = d.recheck(rule); err != nil {
+				return nil, err
+			}
 		}
-		said := fmt.Sprintf("rule %d %q: %s", rule.ID, rule.Name, result.Message)
-		if result.Outcome == lang.Stop {
-			broken = append(broken, said)
+		about := fmt.Sprintf("rule %d %q: ", rule.ID, rule.Name)
+		if result.Outcome == lang.Stop || result.fault != "" {
+			broken = append(broken, about+cmp.Or(result.fault, result.Message))
 			continue
 		}
 		if result.Outcome == lang.Ask {
-			questions = append(questions, said)
+			questions = append(questions, about+result.Message)
+		}
+		for _, note := range result.notes {
+			questions = append(questions, about+note)
 		}
 		rule.Version, rule.Plan, rule.Catalog = rule.Version+1, *result.Plan, d.next.Version
 		e.add(c, RuleRechecked, rule)

@@ -115,7 +115,7 @@ func AddWant(wants []Want, w Want) []Want {
 	const nearby = 512
 	for i := len(wants) - 1; i >= max(0, len(wants)-nearby); i-- {
 		have := &wants[i]
-		alike := have.Cause == w.Cause && have.Edition == w.Edition && have.Replaces == w.Replaces
+		alike := have.Cause == w.Cause && have.Edition == w.Edition && have.Replaces == w.Replaces && have.Exact == w.Exact
 		if !alike || !slices.Equal(have.Turbines, w.Turbines) || !slices.Equal(have.Kinds, w.Kinds) {
 			continue
 		}

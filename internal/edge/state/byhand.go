@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -20,5 +22,9 @@ func (a *applier) takeByHand(asked records.Alert) {
 	a.Order = append(a.Order, id)
 	a.Unsent[id] = true
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
-	a.want(asked.Snapshot, cut.Want{ByHand: true}, asked.ByHand.Parts[1:])
+	parts := slices.Clone(asked.ByHand.Parts[1:])
+	for i := range parts {
+		parts[i].Exact = a.Level >= Level3 // They name only groups of their own catalogue, which the farm may never have had.
+	}
+	a.want(asked.Snapshot, cut.Want{ByHand: true}, parts)
 }

@@ -34,8 +34,23 @@ func (a *applier) want(id string, want cut.Want, parts []plan.Part) *Past {
 		c.Wants = cut.AddWant(c.Wants, want)
 		past.Wants = cut.AddWant(past.Wants, want)
 		past.Span = past.Span.Hull(part.Span)
+		if part.Exact {
+			a.giveLanes(part.Turbines)
+		}
 	}
 	return past
+}
+
+// giveLanes places any turbines that were added and removed again while the farm heard of neither, so that a source stage answers for them.
+func (a *applier) giveLanes(turbines []int) {
+	for _, turbine := range turbines {
+		if _, isPlaced := a.Lanes[turbine]; !isPlaced && a.View.Epoch != 0 {
+			a.Lanes[turbine] = nil
+			a.placeLanes()
+			a.placeTasks()
+			a.Changes.Routing = true
+		}
+	}
 }
 
 // change returns a cut that this command may change.
@@ -122,7 +137,11 @@ func (a *applier) settle(s Settled) {
 	}
 	a.Changes.Cuts = true
 	if len(s.Left) > 0 {
-		a.Cuts[s.Cut] = &cut.Cut{ID: s.Cut, Rev: a.Index, Wants: s.Left}
+		left := slices.Clone(s.Left)
+		for i := range left {
+			left[i].Exact = a.Level >= Level3 // They list the groups that are still wanted.
+		}
+		a.Cuts[s.Cut] = &cut.Cut{ID: s.Cut, Rev: a.Index, Wants: left}
 		return
 	}
 	delete(a.Cuts, s.Cut)
@@ -141,6 +160,9 @@ func (a *applier) relay(r *records.Relay) {
 	}
 	relayed := map[string]int{}
 	for _, c := range r.Cuts {
+		if c.Catalog > a.Catalog().Version {
+			continue // It has overtaken its catalogue. Headquarters says it again.
+		}
 		if rev, ok := a.Relayed[c.ID]; !ok || rev != c.Rev {
 			a.want(c.ID, cut.Want{}, c.Parts)
 		}

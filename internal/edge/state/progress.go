@@ -163,7 +163,7 @@ func (a *applier) find(t *Task, f *Finding) {
 	switch {
 	case have == nil && t.Span.Has(f.Time) && f.Standing != records.Withdrawn && hasCauses:
 		a.raise(raised, f)
-	case have != nil && have.Differs(f):
+	case have != nil && have.Differs(f) && !a.isStale(f, have):
 		a.revise(id, func(alert *Alert) {
 			alert.take(f, a.now)
 			a.endWithLast(alert)
@@ -171,6 +171,11 @@ func (a *applier) find(t *Task, f *Finding) {
 		a.count(line, have, -1)
 		a.count(line, a.Alerts[id], +1)
 	}
+}
+
+// isStale reports whether a finding was made from a replica that lacked a decision. A task never takes one back for a doubt.
+func (a *applier) isStale(f *Finding, have *Alert) bool {
+	return a.Level >= Level3 && f.Standing == records.Provisional && have.Standing != records.Provisional
 }
 
 func (a *applier) count(line *Line, alert *Alert, n int) {

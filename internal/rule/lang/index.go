@@ -23,6 +23,8 @@ type Vocabulary struct {
 	related []sample.KindID
 	// The stems of each kind's name and component, by kind.
 	name, component [][]string
+	// former has those of each earlier name that still finds a kind.
+	former [][][]string
 }
 
 // NewVocabulary reads a catalogue's names.
@@ -31,12 +33,19 @@ func NewVocabulary(cat *catalog.Catalog) *Vocabulary {
 	for i := range cat.Kinds {
 		v.name = append(v.name, stems(cat.Kinds[i].Name))
 		v.component = append(v.component, stems(cat.Kinds[i].Component))
+		isTaken := func(name string) bool {
+			return !slices.ContainsFunc(v.exact.Find(name), func(s catalog.Sensor) bool { return int(s.Kind) == i })
+		}
+		v.former = append(v.former, mapped(slices.DeleteFunc(slices.Clone(cat.Kinds[i].Former), isTaken), stems))
 	}
 	return v
 }
 
 // Catalog is the one that the vocabulary was made from.
 func (v *Vocabulary) Catalog() *catalog.Catalog { return v.cat }
+
+// InUse is the catalogue's, and must not be changed.
+func (v *Vocabulary) InUse() []sample.KindID { return v.inUse }
 
 // index finds a catalogue's sensors by the words that operators use. It serves one check.
 type index struct {
@@ -113,16 +122,19 @@ func (x *index) where(keep func(sample.KindID) bool) []sample.KindID {
 }
 
 // byWords selects the kinds of that name, or else the component of that name, or
-// else the kinds whose names hold all the words. The last may be a guess between components.
+// else the kinds whose names, or former names, hold all the words. The last may be a guess between components.
 func (x *index) byWords(words []string) (kinds []sample.KindID, ambiguous bool) {
 	holdsAll := func(have, also []string) bool {
 		return !slices.ContainsFunc(words, func(w string) bool { return !slices.Contains(have, w) && !slices.Contains(also, w) })
 	}
+	namedBy := func(k sample.KindID, also []string) bool {
+		return holdsAll(x.name[k], also) || slices.ContainsFunc(x.former[k], func(name []string) bool { return holdsAll(name, also) })
+	}
 	for i, keep := range []func(sample.KindID) bool{
 		func(k sample.KindID) bool { return slices.Equal(x.name[k], words) },
 		func(k sample.KindID) bool { return slices.Equal(x.component[k], words) },
-		func(k sample.KindID) bool { return holdsAll(x.name[k], nil) },
-		func(k sample.KindID) bool { return holdsAll(x.name[k], x.component[k]) },
+		func(k sample.KindID) bool { return namedBy(k, nil) },
+		func(k sample.KindID) bool { return namedBy(k, x.component[k]) },
 	} {
 		if kinds = x.where(keep); len(kinds) > 0 && len(words) > 0 {
 			return kinds, i >= 2 && slices.ContainsFunc(kinds, func(k sample.KindID) bool {

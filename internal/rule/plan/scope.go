@@ -31,13 +31,15 @@ type Part struct {
 	Turbines []int
 	Kinds    []sample.KindID
 	Span     sample.Span
+	// Exact says that each of the turbines had each of the kinds, so that the part means the same under any catalogue.
+	Exact bool `cbor:",omitempty"`
 }
 
 // AddPart adds a part, or widens the span of one with the same streams. All must be of one farm.
 func AddPart(parts []Part, part Part) []Part {
 	for i := range parts {
 		if slices.Equal(parts[i].Turbines, part.Turbines) && slices.Equal(parts[i].Kinds, part.Kinds) {
-			parts[i].Span = parts[i].Span.Hull(part.Span)
+			parts[i].Span, parts[i].Exact = parts[i].Span.Hull(part.Span), parts[i].Exact || part.Exact
 			return parts
 		}
 	}
@@ -51,12 +53,28 @@ func (p *Part) Groups(c *catalog.Catalog) []sample.Group {
 	for _, id := range p.Turbines {
 		turbine := farm.Turbine(id)
 		for _, kind := range p.Kinds {
-			if c.Has(turbine, kind) {
+			if p.Exact || c.Has(turbine, kind) {
 				out = append(out, sample.Group{Turbine: id, Kind: kind})
 			}
 		}
 	}
 	return out
+}
+
+// Exactly returns exact parts that have the part's groups. Turbines with the same kinds share one.
+func (p *Part) Exactly(c *catalog.Catalog) (parts []Part) {
+	for _, id := range p.Turbines {
+		turbine := c.Farm(p.Farm).Turbine(id)
+		kinds := slices.DeleteFunc(slices.Clone(p.Kinds), func(kind sample.KindID) bool { return !c.Has(turbine, kind) })
+		switch i := slices.IndexFunc(parts, func(other Part) bool { return slices.Equal(other.Kinds, kinds) }); {
+		case len(kinds) == 0:
+		case i < 0:
+			parts = append(parts, Part{Farm: p.Farm, Turbines: []int{id}, Kinds: kinds, Span: p.Span, Exact: true})
+		default:
+			parts[i].Turbines = append(parts[i].Turbines, id)
+		}
+	}
+	return parts
 }
 
 // StaleAfter is the age at which the slowest of some sensors' values becomes unknown.
@@ -220,11 +238,11 @@ func (p *Plan) Scope(cat *catalog.Catalog, farm int, key Key, window sample.Span
 			kinds = p.withOwnComponent(cat, key, kinds)
 		}
 		if r.From != Farms {
-			parts = append(parts, Part{farm, widen(cat.Farm(farm), p.keyTurbines(cat, farm, key), r.From), kinds, window})
+			parts = append(parts, Part{Farm: farm, Turbines: widen(cat.Farm(farm), p.keyTurbines(cat, farm, key), r.From), Kinds: kinds, Span: window})
 			continue
 		}
 		for _, other := range r.Farms {
-			parts = append(parts, Part{other, widen(cat.Farm(other), nil, Farm), kinds, window})
+			parts = append(parts, Part{Farm: other, Turbines: widen(cat.Farm(other), nil, Farm), Kinds: kinds, Span: window})
 		}
 	}
 	return parts

@@ -146,6 +146,8 @@ type Cut struct {
 	ID    string
 	Rev   int
 	Parts []plan.Part
+	// Catalog is the newest version that the parts go by. A farm takes the cut once it has that.
+	Catalog int `cbor:",omitempty"`
 }
 
 // Reason says why data is missing.
