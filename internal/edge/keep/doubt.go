@@ -31,12 +31,22 @@ type doubt struct {
 	begun []sample.Time
 	// lostThrough is the census's.
 	lostThrough sample.Time
+	// unpaired is up to when a log's loss may be of the last copy: the other's disk has gone since, or there was none.
+	unpaired sample.Time
 }
 
 // doubtOf takes the disks of the edges that have answered.
 func doubtOf(table *route.Table, disks map[string]disk) doubt {
 	census := &table.Census
 	d := doubt{begun: retiredSince(table), lostThrough: census.LostThrough}
+	for _, at := range table.Retired {
+		d.unpaired = max(d.unpaired, at)
+	}
+	for edge, member := range table.View.Edges {
+		if census.Covers(edge, member) {
+			d.unpaired = max(d.unpaired, member.Since)
+		}
+	}
 	_, soleStays := table.View.Edges[census.Sole]
 	if census.Sole != "" && !soleStays {
 		d.begun = append(d.begun, d.begun...)
@@ -48,6 +58,10 @@ func doubtOf(table *route.Table, disks map[string]disk) doubt {
 			weight = copies
 		}
 		disk, answered := disks[edge]
+		d.unpaired = max(d.unpaired, table.Since[edge], disk.Born)
+		if weight == copies {
+			d.unpaired = sample.Forever
+		}
 		switch {
 		case !answered && census.Covers(edge, member):
 			d.away += weight

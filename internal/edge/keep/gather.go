@@ -15,13 +15,16 @@ import (
 type Gathered struct {
 	log.Found
 	Away []string // The edges that could not be asked, or are not yet sure of their disks.
-	// Unfilled is when a log was begun that is still waiting to copy from an edge that is away, or zero.
-	// An entry from before then may be on that edge alone.
-	Unfilled sample.Time
 	doubt
-	local int // How many of the entries, from the first, are from this edge's log.
+	logs  []oneLog // What each has given, this edge's first.
+	local int      // How many of the entries, from the first, are from this edge's log.
 	// adopted is those of them that a census has lately brought, and so no source stage was given.
 	adopted []log.ID
+}
+
+type oneLog struct {
+	log.Found
+	born sample.Time
 }
 
 // OnlyElsewhere returns the entries that this edge's source stages were not given.
@@ -37,13 +40,10 @@ func (g *Gathered) OnlyElsewhere() []log.Entry {
 	return slices.DeleteFunc(slices.Clone(g.Entries[g.local:]), func(e log.Entry) bool { return here[e.ID] })
 }
 
-// DropFieldBefore takes out the field entries that arrived before a time.
-func (g *Gathered) DropFieldBefore(t sample.Time) {
-	isOlder := func(e log.Entry) bool { return e.Form == log.Field && e.Arrived < t }
-	others := slices.DeleteFunc(slices.Clone(g.Entries[g.local:]), isOlder)
-	g.Entries = slices.DeleteFunc(g.Entries[:g.local], isOlder)
-	g.local = len(g.Entries)
-	g.Entries = append(g.Entries, others...)
+// Add puts an entry among those of this edge's log.
+func (g *Gathered) Add(e log.Entry) {
+	g.Entries = slices.Concat([]log.Entry{e}, g.Entries)
+	g.local++
 }
 
 type readReply struct {
@@ -56,7 +56,7 @@ type readReply struct {
 // Local reads this edge's log alone.
 func (k *Keeper) Local(q log.Query) *Gathered {
 	found := k.log.Read(q)
-	return &Gathered{Found: found, local: len(found.Entries)}
+	return &Gathered{Found: found, logs: []oneLog{{found, k.log.Born()}}, local: len(found.Entries)}
 }
 
 // Gather reads the logs of all the edges in reach.
@@ -97,18 +97,21 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		} else {
 			g.Away = append(g.Away, edges[i])
 		}
+		first := len(g.Entries)
 		g.Entries = appendParsed(g.Entries, reply.Entries)
+		g.logs = append(g.logs, oneLog{log.Found{Entries: g.Entries[first:], Lost: reply.Lost}, reply.Disk.Born})
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
 	g.doubt = doubtOf(table, disks)
-	if g.uncovered > 0 && len(g.begun) > 0 {
-		g.Unfilled = slices.Max(g.begun)
-	}
 	return g
 }
 
-// Vouch takes the caller's word that this edge has had a copy of every entry in question.
-func (g *Gathered) Vouch() { g.Away, g.Unfilled, g.doubt = nil, 0, doubt{} }
+// Vouch takes the caller's word that this edge was given a copy of every entry in question. That helps unless it has lost some.
+func (g *Gathered) Vouch() {
+	if len(g.logs) > 0 && len(g.logs[0].Lost) == 0 {
+		g.Away, g.doubt, g.Lost, g.logs = nil, doubt{}, nil, g.logs[:1]
+	}
+}
 
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
 	found := k.log.Read(q)

@@ -83,7 +83,7 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 		c.carryFrom = min(c.carryFrom, since)
 		return
 	}
-	c.carriedAt, c.carriedThrough, c.blind = now, at, false
+	c.carriedAt, c.carriedThrough = now, at
 	hasAll := at >= c.othersThrough && noted == c.othersNoted
 	if hasAll {
 		c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: at})
@@ -93,9 +93,10 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 // logCarry logs the values that are in force at a span's end, and reports whether it could.
 func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now sample.Time) bool {
 	had := s.entries(ctx, c, span, false)
-	if had.Blind() || c.lacksChanges(had) {
+	if had.unsure {
 		return false // It would hide the values that it lacks.
 	}
+	s.revise(c, had)
 	var section []byte
 	s.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
 	if section == nil {

@@ -280,17 +280,13 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.
 	since := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: began - unfedLag, To: sample.Forever}, Arrived: true}
-	meanwhile := s.Keeper.Local(since)
-	if c.lacksChanges(had) {
-		meanwhile.DropFieldBefore(had.Unfilled)
-	}
-	for _, e := range meanwhile.Entries {
+	for _, e := range s.Keeper.Local(since).Entries {
 		if !known[e.ID] || e.ID == (log.ID{}) {
 			feed.Add(&e)
 		}
 	}
 	c.feed = feed
-	c.blind = c.shape.OnChange && had.Blind() || c.lacksChanges(had)
+	c.blind = had.unsure
 	t := s.turbines[c.group.Turbine]
 	t.fed = append(t.fed, c)
 	// The frontier has jumped, and may not move again for long. An empty push tells readers how far they can now fetch.

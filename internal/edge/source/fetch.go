@@ -72,44 +72,51 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 }
 
 // entries returns those from which a span of a channel is read. It asks other edges only if they may have some.
-func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arrived bool) *keep.Gathered {
+func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arrived bool) *found {
 	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: series.Around(c.shape, span), Arrived: arrived}
 	s.mu.Lock()
 	elsewhere := c.elsewhere.Meets(query.Span)
 	s.mu.Unlock()
 	if !elsewhere {
-		return s.Keeper.Local(query)
+		if local := s.Keeper.Local(query); len(local.Lost) == 0 {
+			return &found{Gathered: local}
+		}
 	}
-	had := s.Keeper.Gather(ctx, query)
 	needsFrom := span.From
 	if c.shape.OnChange {
 		needsFrom -= carryEvery + 5*sample.Second
 	}
-	if needsFrom >= c.heldFrom {
-		had.Vouch()
+	gather := func() *found {
+		had := &found{Gathered: s.Keeper.Gather(ctx, query)}
+		if needsFrom >= c.heldFrom {
+			had.Vouch()
+		}
+		if c.shape.OnChange {
+			had.doubt(c.shape, span)
+		}
+		return had
 	}
-	if c.lacksChanges(had) {
-		had.DropFieldBefore(had.Unfilled)
+	had := gather()
+	if len(had.stale) == 0 || had.Blind() {
+		return had
 	}
-	return had
+	// The entries from the carry before the span to the one after it may show that a log was at work all along.
+	query.Span = sample.Span{From: query.Span.From - 2*carryEvery, To: min(query.Span.To+2*carryEvery, sample.Forever)}
+	return gather()
 }
-
-// lacksChanges reports whether a report-on-change group's only copy of a change may be on an edge that is away.
-// Nothing would show that, so its values are known only from their next reports on.
-func (c *channel) lacksChanges(had *keep.Gathered) bool { return c.shape.OnChange && had.Unfilled != 0 }
 
 // read returns a span of a channel, with the true reason for each hole.
 func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
 	had := s.entries(ctx, c, span, heard)
 	var unheard []series.Hole
 	if heard {
-		unheard = append(unhear(had, c.group.Kind, span), s.heardElsewhere(had, span)...)
+		unheard = append(unhear(had.Gathered, c.group.Kind, span), s.heardElsewhere(had.Gathered, span)...)
 		slices.SortFunc(unheard, byStart)
 	}
 	var stretch series.Stretch
 	s.Background.Do(ctx, func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
-	if c.shape.OnChange {
-		forget(&stretch, staleSpans(had, c.group.Kind, span))
+	for _, stale := range slices.Backward(had.stale) {
+		forget(&stretch, stale)
 	}
 	if len(stretch.Holes) == 0 {
 		stretch.Holes = unheard
@@ -119,10 +126,11 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	elsewhere := c.elsewhere
 	s.mu.Unlock()
 	var holes []series.Hole
+	losses := had.Explain(c.group.Kind)
 	for _, hole := range stretch.Holes {
-		holes = append(holes, explain(hole, c.group.Kind, had, elsewhere)...)
+		holes = append(holes, explain(hole, c.group.Kind, had.Gathered, losses, elsewhere)...)
 	}
-	if !s.Ledger.Led() || c.lacksChanges(had) {
+	if !s.Ledger.Led() || had.unsure {
 		outOfReach(holes)
 	}
 	stretch.Holes = append(holes, unheard...)
@@ -144,17 +152,9 @@ func unhear(had *keep.Gathered, kind sample.KindID, span sample.Span) (holes []s
 		}
 	}
 	for _, lost := range recalled.Minus(others).Clip(span) {
-		holes = append(holes, series.Hole{Span: lost, Reason: whyNoCopy(had), Open: len(had.Away) > 0})
+		holes = append(holes, series.Hole{Span: lost, Reason: had.WhyNoCopy(), Open: len(had.Away) > 0})
 	}
 	return holes
-}
-
-// whyNoCopy is the reason for entries that no log in reach has. They aren't lost while an edge may return with them.
-func whyNoCopy(had *keep.Gathered) records.Reason {
-	if len(had.Away) > 0 {
-		return records.EdgesAway
-	}
-	return records.CopiesLost
 }
 
 // heardElsewhere returns, as holes, the times without a quorum in which an edge that is away may have heard what the others did not.
@@ -173,58 +173,10 @@ func (s *Stages) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []s
 	return holes
 }
 
-// staleSpans returns where a report-on-change group may have changed in entries that could not be read.
-// An older value would be restated there.
-func staleSpans(had *keep.Gathered, kind sample.KindID, span sample.Span) (stale sample.Spans) {
-	if had.Blind() {
-		stale = stale.Add(span)
-	}
-	for _, loss := range had.Lost {
-		if loss.Kinds.Has(kind) {
-			stale = stale.Add(loss.Span.Clip(span))
-		}
-	}
-	for i := 0; i < len(had.Entries) && len(stale) > 0; i++ {
-		switch e := &had.Entries[i]; {
-		case !e.Kinds.Has(kind):
-		case e.Form == log.Batch:
-			stale = stale.Minus(sample.Spans{e.Span})
-		case e.Flags == 0 && !had.Blind(): // The other copy's log has kept that time.
-			stale = stale.Minus(sample.Spans{{From: e.Span.From - series.AliveGap, To: e.Span.To}})
-		}
-	}
-	return stale
-}
-
-// forget makes holes of some spans of a stretch.
-func forget(stretch *series.Stretch, stale sample.Spans) {
-	if len(stale) == 0 {
-		return
-	}
-	var runs sample.Builder
-	for _, span := range stale.Holes(stretch.Span) {
-		for whole := range sample.Runs(stretch.Runs) {
-			part := whole.Clip(span)
-			runs.Add(&part)
-		}
-	}
-	var holes []series.Hole
-	for _, hole := range stretch.Holes {
-		for _, hole.Span = range stale.Holes(hole.Span) {
-			holes = append(holes, hole)
-		}
-	}
-	for _, span := range stale {
-		holes = append(holes, series.Hole{Span: span, Reason: records.EdgesAway, Open: true})
-	}
-	slices.SortFunc(holes, byStart)
-	stretch.Runs, stretch.Holes = runs.Bytes(), holes
-}
-
 func byStart(a, b series.Hole) int { return cmp.Compare(a.Span.From, b.Span.From) }
 
 // explain splits a hole into what the logs have dropped, what may have gone with its edges, and the source's own doing.
-func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere sample.Spans) (holes []series.Hole) {
+func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, losses []keep.Missing, elsewhere sample.Spans) (holes []series.Hole) {
 	left := sample.Spans{hole.Span}
 	blame := func(spans sample.Spans, reason records.Reason, open bool) {
 		for _, span := range spans {
@@ -232,10 +184,8 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere
 		}
 		left = left.Minus(spans)
 	}
-	for _, loss := range had.Lost {
-		if loss.Kinds.Has(kind) {
-			blame(left.Clip(loss.Span), loss.Reason, false)
-		}
+	for _, loss := range losses {
+		blame(left.Clip(loss.Span), loss.Reason, loss.Reason == records.EdgesAway)
 	}
 	if lost := had.MayHaveLostThrough(); lost > hole.Span.From {
 		suspect := left.Clip(sample.Span{From: hole.Span.From, To: lost})
@@ -244,7 +194,7 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, elsewhere
 				suspect = suspect.Minus(sample.Spans{e.Span})
 			}
 		}
-		blame(suspect.Minus(elsewhere.Holes(hole.Span)), whyNoCopy(had), len(had.Away) > 0)
+		blame(suspect.Minus(elsewhere.Holes(hole.Span)), had.WhyNoCopy(), len(had.Away) > 0)
 	}
 	blame(left, hole.Reason, hole.Open)
 	slices.SortFunc(holes, byStart)

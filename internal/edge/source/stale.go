@@ -1,0 +1,129 @@
+package source
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// found is the entries from which a span of a channel is read.
+type found struct {
+	*keep.Gathered
+	// stale is where a report-on-change group may have changed in entries that could not be read.
+	stale []keep.Missing
+	// unsure says that the values in force at the end may have been changed on edges that are away.
+	unsure bool
+	// goneAt, unless zero, is from when values are unknown for good, which no carry says yet.
+	goneAt sample.Time
+}
+
+// doubt works out what a report-on-change group's missing entries mean for a span.
+// A change that may be missing bears on all later times, up to the next carry. With no such carry, it adds a notice.
+func (f *found) doubt(shape series.Shape, span sample.Span) {
+	doubts := f.Doubts(shape.Kind)
+	if len(doubts) == 0 {
+		return
+	}
+	carries, hasValues := carriesIn(f.Entries, shape.Kind)
+	since := sample.Span{From: -sample.Forever, To: sample.Forever}
+	if n, _ := slices.BinarySearch(carries, span.From+1); n > 0 {
+		since.From = carries[n-1]
+	}
+	f.unsure = f.Blind()
+	for _, d := range doubts {
+		d.Span = d.Span.Clip(since)
+		if d.Span.Empty() {
+			continue
+		}
+		next, _ := slices.BinarySearch(carries, d.Span.To)
+		switch {
+		case !d.Lasts:
+		case next < len(carries):
+			d.Span.To = carries[next]
+		case d.Reason == records.EdgesAway:
+			f.unsure = true
+			fallthrough
+		default:
+			if hasValues {
+				f.addNotice(shape, d)
+			}
+		}
+		f.stale = append(f.stale, d)
+	}
+}
+
+func (f *found) addNotice(shape series.Shape, d keep.Missing) {
+	f.Add(series.Gone(shape, d.Span.To, d.Reason))
+	if d.Reason != records.EdgesAway && (f.goneAt == 0 || d.Span.To < f.goneAt) {
+		f.goneAt = d.Span.To
+	}
+}
+
+// revise is for a read that is sure of a channel's last values. A feed that was begun without them begins again,
+// and what went by values that have turned out to be lost is done again.
+func (s *Stages) revise(c *channel, had *found) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !c.blind || s.channel(c.group) != c {
+		return
+	}
+	c.blind = false
+	if c.feed == nil {
+		return
+	}
+	s.stopFeed(c)
+	chans.Signal(s.starting)
+	if had.goneAt != 0 {
+		late := state.Late{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: had.goneAt, To: c.served}, Replaces: true}
+		s.plainlyLate = keep.AddLate(s.plainlyLate, late)
+		s.oweReport(c.group.Turbine)
+	}
+}
+
+// carriesIn returns the times of a kind's carries, in order, and whether any field entry may have a value of it.
+// A batch restates its values itself, so it is as good as a carry.
+func carriesIn(entries []log.Entry, kind sample.KindID) (carries []sample.Time, hasValues bool) {
+	for i := range entries {
+		e := &entries[i]
+		switch {
+		case !e.Kinds.Has(kind):
+		case e.Form == log.Batch:
+			carries = append(carries, e.Span.From)
+		case e.Flags&log.Carry != 0:
+			carries, hasValues = append(carries, e.Span.To), true
+		case e.Flags&log.Changes != 0:
+			hasValues = true
+		}
+	}
+	slices.Sort(carries)
+	return carries, hasValues
+}
+
+// forget makes a hole of one span of a stretch.
+func forget(stretch *series.Stretch, stale keep.Missing) {
+	gone := sample.Spans{}.Add(stale.Span.Clip(stretch.Span))
+	if len(gone) == 0 {
+		return
+	}
+	var runs sample.Builder
+	for _, span := range gone.Holes(stretch.Span) {
+		for whole := range sample.Runs(stretch.Runs) {
+			part := whole.Clip(span)
+			runs.Add(&part)
+		}
+	}
+	holes := []series.Hole{{Span: gone[0], Reason: stale.Reason, Open: stale.Reason == records.EdgesAway}}
+	for _, hole := range stretch.Holes {
+		for _, hole.Span = range gone.Holes(hole.Span) {
+			holes = append(holes, hole)
+		}
+	}
+	slices.SortFunc(holes, byStart)
+	stretch.Runs, stretch.Holes = runs.Bytes(), holes
+}
