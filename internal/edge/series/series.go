@@ -28,6 +28,8 @@ type Stretch struct {
 	// Runs has each sensor's samples in rising time, none twice.
 	Runs  []byte
 	Holes []Hole
+	// Emptied is where samples may have been moved away, to their right times. Only a read of the past sets it.
+	Emptied sample.Spans `cbor:",omitempty"`
 	// Heard stands in for Runs in tests of silence, if HeardApart is set. It has a row for each
 	// time at which a sensor was heard from, with values that mean nothing.
 	Heard      []byte
