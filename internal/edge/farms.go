@@ -31,12 +31,12 @@ func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 // uplinkFarm is the edge as an uplink.Farm.
 type uplinkFarm struct {
 	*Edge
-	scout *mesh.Method[string, struct{}]
+	scout *mesh.Method[int, struct{}]
 }
 
 func newUplink(e *Edge) *uplink.Uplink {
-	scout := mesh.NewMethod(e.mesh, mesh.Scout, func(ctx context.Context, addr string) (struct{}, error) {
-		return struct{}{}, e.uplink.Scout(ctx, addr)
+	scout := mesh.NewMethod(e.mesh, mesh.Scout, func(ctx context.Context, round int) (struct{}, error) {
+		return struct{}{}, e.uplink.Scout(ctx, round)
 	})
 	set := e.opts.Settings
 	return uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Dial: e.opts.Dial, Farm: uplinkFarm{e, scout}, Log: e.opts.Log})
@@ -52,8 +52,8 @@ func (f uplinkFarm) Fellows() (names []string) {
 	return names
 }
 
-func (f uplinkFarm) Scout(ctx context.Context, fellow, addr string) error {
-	_, err := f.scout.Call(ctx, fellow, addr)
+func (f uplinkFarm) Scout(ctx context.Context, fellow string, round int) error {
+	_, err := f.scout.Call(ctx, fellow, round)
 	return err
 }
 

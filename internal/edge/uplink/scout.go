@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -20,6 +21,8 @@ const (
 	lastChance = 3 * time.Second
 )
 
+var errNoAddress = errors.New("it has no address for headquarters")
+
 // watchRoute hands over the lead whenever that would give the farm its link, until ctx ends.
 func (u *Uplink) watchRoute(ctx context.Context) {
 	for tries := 0; chans.Sleep(ctx, chans.UntilNext(leaderEvery)); {
@@ -27,12 +30,12 @@ func (u *Uplink) watchRoute(ctx context.Context) {
 			continue
 		}
 		fellows := u.Farm.Fellows()
-		if len(fellows) == 0 || len(u.HQ) == 0 {
+		if len(fellows) == 0 {
 			continue
 		}
-		fellow, addr := fellows[tries%len(fellows)], u.HQ[tries/len(fellows)%len(u.HQ)]
+		fellow, round := fellows[tries%len(fellows)], tries/len(fellows)
 		tries++
-		if u.Farm.Scout(ctx, fellow, addr) == nil && u.staysCutOff(ctx, lastChance) {
+		if u.Farm.Scout(ctx, fellow, round) == nil && u.staysCutOff(ctx, lastChance) {
 			u.Log.Warn("handing over the lead, as this machine can't reach headquarters and another can", "to", fellow)
 			u.Farm.HandOver(fellow)
 		}
@@ -59,8 +62,12 @@ func (u *Uplink) hasSession() bool {
 }
 
 // Scout returns nil if a machine of headquarters takes a message from this edge. It replaces no connection.
-func (u *Uplink) Scout(ctx context.Context, addr string) error {
-	conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Scout: true})
+// Each round tries the next of this edge's own addresses, which need not be the leader's.
+func (u *Uplink) Scout(ctx context.Context, round int) error {
+	if len(u.HQ) == 0 {
+		return errNoAddress
+	}
+	conn, err := u.Dial(ctx, u.HQ[round%len(u.HQ)], satlink.Options{MaxBits: u.MaxBits, Scout: true})
 	if err != nil {
 		return err
 	}

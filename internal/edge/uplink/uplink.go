@@ -28,7 +28,7 @@ type Farm interface {
 	// Fellows lists the other edges that could lead, by name.
 	Fellows() []string
 	// Scout has a fellow call its Uplink.Scout.
-	Scout(ctx context.Context, fellow, addr string) error
+	Scout(ctx context.Context, fellow string, round int) error
 	// HandOver offers a fellow the lead.
 	HandOver(fellow string)
 	// Read calls f with the ledger's state, which f must not keep.
