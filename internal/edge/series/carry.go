@@ -13,25 +13,20 @@ import (
 func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	g := gather(had, shape)
 	var body []byte
-	notice := func(l *life, mode Mode, t sample.Time) {
-		body = appendCarried(body, logged{Reading: Reading{Time: t, Gateway: l.gateway, Mode: mode}})
-	}
 	for _, l := range g.lives {
 		if follows := l.follows.fromLast(at); len(follows) > 0 {
-			notice(l, Follow, follows[0])
+			body = appendCarried(body, logged{Reading: Reading{Time: follows[0], Gateway: l.gateway, Mode: Follow}})
 		}
-		if replays := l.replays.fromLast(at); len(replays) > 0 {
-			notice(l, Replay, replays[0])
+		if len(l.replays) > 0 {
+			body = appendCarried(body, l.replays[max(0, countThrough(l.replays, at)-1)])
 		}
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		if n := countThrough(s.notices, at); n > 0 {
-			last := s.notices[s.noticeInForce(n-1)]
-			body = appendCarried(body, last)
-			l := g.lives.of(last.Gateway)
-			if t, ok := l.replayNear(last.Farm()); ok {
-				notice(l, Replay, t)
+		for _, notice := range s.noticesInForce(at, &g.lives) {
+			body = appendCarried(body, notice)
+			if replay := g.lives.of(notice.Gateway).replayOf(notice.Farm()); replay != nil {
+				body = appendCarried(body, *replay)
 			}
 		}
 		if n := countThrough(s.kept, at); n > 0 {

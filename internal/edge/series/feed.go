@@ -102,6 +102,9 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		return e.Span.From < f.through || endsHole
 	}
 
+	for _, l := range g.lives {
+		l.forgetSigns(f.through - g.shape.memory()) // A sparse backlog would pile them up.
+	}
 	alive := g.lives.aliveThrough(f.through)
 	earliest := g.addField(e)
 	revives := g.sensors != nil && !slices.Equal(alive, g.lives.aliveThrough(f.through))

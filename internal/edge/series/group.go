@@ -191,7 +191,7 @@ func (g *group) addReading(l logged) {
 	case l.Mode == Follow:
 		g.lives.of(l.Gateway).follows.add(l.Farm())
 	case l.Mode == Replay:
-		g.lives.of(l.Gateway).replays.add(l.Farm())
+		g.lives.of(l.Gateway).addReplay(l)
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
 	case l.IsSample() && g.voided[l.entry]:
 		g.sensor(l.Sensor)
@@ -356,8 +356,9 @@ func (g *group) forget(t sample.Time) {
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		s.forget(t)
-		if len(s.notices) > 0 && s.notices[0].Mode == Doubt {
-			oldestDoubt = min(oldestDoubt, s.notices[0].Farm())
+		s.forgetNotices(t, &g.lives)
+		if i := slices.IndexFunc(s.notices, func(l logged) bool { return l.Mode == Doubt }); i >= 0 {
+			oldestDoubt = min(oldestDoubt, s.notices[i].Farm())
 		}
 	}
 	for _, l := range g.lives {

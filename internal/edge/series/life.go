@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -25,9 +26,12 @@ func (s *signs) add(span sample.Span) {
 		return
 	}
 	span.To += AliveGap
-	if !sample.Spans(*s).Covers(span) {
-		*s = signs(sample.Spans(*s).Add(span))
+	lo := sort.Search(len(*s), func(i int) bool { return (*s)[i].To >= span.From })
+	hi := lo
+	for ; hi < len(*s) && (*s)[hi].From <= span.To; hi++ {
+		span = span.Hull((*s)[hi])
 	}
+	*s = slices.Replace(*s, lo, hi, span)
 }
 
 func (s signs) alive() sample.Spans {
@@ -92,11 +96,12 @@ func (list lives) aliveThrough(t sample.Time) sample.Spans {
 
 // life says when the report-on-change values that one gateway sent can be trusted to hold.
 type life struct {
-	gateway          uint32
-	clock            clock    // Of its periodic samples.
-	follows, replays instants // Of Follow and Replay notices.
-	sent             signs    // By the times of samples.
-	heard            signs    // By when the farm heard them.
+	gateway uint32
+	clock   clock    // Of its periodic samples.
+	follows instants // Of Follow notices.
+	replays []logged // Replay notices, by time, each with its latest arrival.
+	sent    signs    // By the times of samples.
+	heard   signs    // By when the farm heard them.
 }
 
 // addPeriodic takes an entry of the gateway's periodic samples.
@@ -121,16 +126,35 @@ func (l *life) followedFrom(change *logged) sample.Time {
 	return l.follows.first(change.Farm() - 2*FollowEvery)
 }
 
-// replayNear returns the time of a Replay notice that voids a Doubt.
-func (l *life) replayNear(doubt sample.Time) (sample.Time, bool) {
-	t := l.replays.first(doubt - AliveGap)
-	return t, t <= doubt+AliveGap
+func (l *life) addReplay(notice logged) {
+	at := countThrough(l.replays, notice.Farm())
+	if at > 0 && l.replays[at-1].Farm() == notice.Farm() {
+		l.replays[at-1].arrived = max(l.replays[at-1].arrived, notice.arrived)
+		return
+	}
+	l.replays = slices.Insert(l.replays, at, logged{Reading: notice.Reading, arrived: notice.arrived})
+}
+
+// replayOf returns a Replay notice that voids a Doubt, or nil. History that came before a death says nothing of what followed.
+func (l *life) replayOf(doubt sample.Time) *logged {
+	for i, end := countThrough(l.replays, doubt-AliveGap-1), countThrough(l.replays, doubt+AliveGap); i < end; i++ {
+		// The carries of release 0.2.0 don't say when one arrived.
+		if replay := &l.replays[i]; replay.arrived >= doubt || replay.arrived == 0 {
+			return replay
+		}
+	}
+	return nil
+}
+
+// forgetSigns drops the signs of life from before a time.
+func (l *life) forgetSigns(t sample.Time) {
+	l.sent.forget(t)
+	l.heard.forget(t)
 }
 
 // forget keeps the Replay notices from a time on, which may be earlier than the rest.
 func (l *life) forget(t, replaysFrom sample.Time) {
 	l.follows = l.follows.fromLast(t)
-	l.replays = l.replays.fromLast(replaysFrom)
-	l.sent.forget(t)
-	l.heard.forget(t)
+	l.replays = l.replays[max(0, countThrough(l.replays, replaysFrom)-1):]
+	l.forgetSigns(t)
 }

@@ -118,8 +118,12 @@ func (s *sensor) recentSteps(steps []sample.Time, i int, period sample.Time) []s
 	since := s.kept[i].Farm() - paceMemory
 	for ; i > 0 && len(steps) < cap(steps) && s.kept[i-1].Farm() > since; i-- {
 		step := s.kept[i].Farm() - s.kept[i-1].Farm()
+		if step == 0 {
+			i = countThrough(s.kept, s.kept[i].Farm()-1) + 1 // On to the first of that time.
+			continue
+		}
 		reconnected := s.kept[i].Mode == Last && step > period*5/4
-		if step > 0 && !reconnected {
+		if !reconnected {
 			steps = append(steps, step)
 		}
 	}

@@ -32,8 +32,6 @@ func (r *Reading) point() sample.Point {
 // IsSample reports whether the reading has a value.
 func (r *Reading) IsSample() bool { return r.HasTime() || r.isUntimed() }
 
-func (r *Reading) isDoubt() bool { return r.Mode == Doubt || r.Mode == Lost }
-
 func (r *Reading) isUntimed() bool { return r.Mode == Untimed || r.Mode == Again }
 
 // HasTime reports whether the reading is a sample that came with its own time.
@@ -58,7 +56,7 @@ const (
 	// It is for the whole kind, and is repeated every FollowEvery.
 	Follow
 	// Replay says that the source has sent what it stored at about this farm time, while it was cut off.
-	// It is for the whole kind, and voids a Doubt within AliveGap of it.
+	// It is for the whole kind, and voids a Doubt within AliveGap of it, from before its own arrival.
 	Replay
 	// Alive says whose periodic samples its entry has. It is for the whole kind, and for the entry's whole span.
 	Alive
@@ -70,7 +68,7 @@ const (
 	// Named and Released let an edge find that time. They change nothing that is read. See Name and Release.
 	Named
 	Released
-	// Lost is a Doubt for a message that is known to be lost. It is about the value in force at its time, whenever that arrived, and no Replay voids it.
+	// Lost is a Doubt for a message or sample that is known to be lost or refused. It is about the value in force at its time, whenever that arrived, and no Replay voids it.
 	Lost
 	// Void takes back the kind's samples in another entry, which a Correction has logged again. It is only in entries that are flagged so.
 	Void

@@ -74,13 +74,8 @@ type sensor struct {
 	// resends are put aside, and not forgotten, since an entry that arrived before them may still be added.
 	resends []logged
 	notices []logged // Doubt, Lost and Affirm, by time.
-}
-
-func (s *sensor) addNotice(notice logged) {
-	at, have := slices.BinarySearchFunc(s.notices, notice, byTime)
-	if !have {
-		s.notices = slices.Insert(s.notices, at, notice)
-	}
+	affirms instants
+	bunch   bunch
 }
 
 // settle sorts in the samples that were appended, and puts the resends aside.
@@ -100,11 +95,35 @@ func (s *sensor) settle() {
 // resolve works out again which samples are kept in a span, which has all that are not settled.
 func (s *sensor) resolve(span sample.Span) {
 	settled, added := s.kept[:s.settled], s.kept[s.settled:]
+	if s.comeLast(added) {
+		s.kept = settled
+		s.takeAll(slices.Clone(added))
+		return
+	}
+	s.bunch = bunch{}
 	from, to := countThrough(settled, span.From), countThrough(settled, span.To)
 	asideFrom, asideTo := countThrough(s.resends, span.From), countThrough(s.resends, span.To)
 	rest := slices.Concat(settled[from:to], s.resends[asideFrom:asideTo], added)
 	later, laterAside := slices.Clone(settled[to:]), slices.Clone(s.resends[asideTo:])
 	s.kept, s.resends = s.kept[:from], s.resends[:asideFrom]
+	s.takeAll(rest)
+	s.kept, s.resends = append(s.kept, later...), append(s.resends, laterAside...)
+}
+
+// comeLast reports whether some samples follow all that are settled, in messages of their own. They then change nothing about those.
+func (s *sensor) comeLast(added []logged) bool {
+	if s.settled == 0 || len(added) == 0 {
+		return false
+	}
+	first := slices.MinFunc(added, byTime)
+	follows := func(list []logged) bool {
+		return len(list) == 0 || byTime(list[len(list)-1], first) < 0 && list[len(list)-1].entry != first.entry
+	}
+	return follows(s.kept[:s.settled]) && follows(s.resends)
+}
+
+// takeAll takes samples that follow those kept.
+func (s *sensor) takeAll(rest []logged) {
 	slices.SortFunc(rest, byTime)
 	rest = slices.CompactFunc(rest, func(a, b logged) bool { return byTime(a, b) == 0 })
 	for len(rest) > 0 {
@@ -115,7 +134,6 @@ func (s *sensor) resolve(span sample.Span) {
 		s.take(rest[:n])
 		rest = rest[n:]
 	}
-	s.kept, s.resends = append(s.kept, later...), append(s.resends, laterAside...)
 }
 
 // take keeps what is new among the samples that one message gave for one time. They are a resend
@@ -129,11 +147,7 @@ func (s *sensor) take(sent []logged) {
 	if len(sent) > 1 {
 		said = slices.CompactFunc(slices.Clone(sent), repeats)
 	}
-	resent := min(len(said), len(s.kept))
-	for resent > 0 && !s.endsWith(said[:resent]) {
-		resent--
-	}
-	fresh := said[resent:]
+	fresh := said[overlap(s.kept, said):]
 	for _, l := range sent {
 		if len(fresh) == 0 || l.place != fresh[0].place {
 			s.resends = append(s.resends, l)
@@ -162,16 +176,8 @@ func (s *sensor) hasInEarlierRun(l logged) bool {
 	if s.period == 0 || mayBeRounded {
 		return false
 	}
-	for _, earlier := range slices.Backward(s.kept[before:]) {
-		if earlier.Time == l.Time && math.Float64bits(earlier.Value) == math.Float64bits(l.Value) {
-			return repeats(earlier, l)
-		}
-	}
-	return false
-}
-
-func (s *sensor) endsWith(said []logged) bool {
-	return slices.EqualFunc(s.kept[len(s.kept)-len(said):], said, repeats)
+	earlier := s.bunch.lastLike(s.kept[before:], &l)
+	return earlier != nil && repeats(*earlier, l)
 }
 
 // within returns the range of kept that is served in a span.
@@ -181,10 +187,10 @@ func (s *sensor) within(span sample.Span) (lo, hi int) {
 
 func (s *sensor) servedThrough(t sample.Time) int {
 	n := countThrough(s.kept, t)
-	for n > 0 && s.kept[n-1].at() > t {
-		n--
+	if n == 0 || s.kept[n-1].at() <= t {
+		return n
 	}
-	return n
+	return sort.Search(n, func(i int) bool { return s.kept[i].at() > t })
 }
 
 // newest returns the last time that a sample was sent with, or zero.
@@ -204,9 +210,8 @@ func (s *sensor) hasNone(t, remembered sample.Time) bool {
 	return t > remembered && countThrough(settled, t) == countThrough(settled, t-1)
 }
 
-// forget drops what is older than a time, except for what is still in force then.
+// forget drops the samples that are older than a time, except for what is still in force then.
 func (s *sensor) forget(t sample.Time) {
-	s.notices = s.notices[max(0, s.noticeInForce(countThrough(s.notices, t)-1)):]
 	if old := countThrough(s.kept, t); old > 1 {
 		// The sample before the last shows the sensor's pace.
 		t = s.kept[old-2].Farm() - 1

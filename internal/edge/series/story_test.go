@@ -299,7 +299,7 @@ func (d *drawer) drawChanges() {
 		again := r
 		again.Value = 1 - r.Value
 		notice := Reading{Time: t0 + t, Sensor: r.Sensor, Gateway: r.Gateway, Mode: pick(d, Doubt, Doubt, Lost, Affirm, Replay)}
-		if notice.isDoubt() {
+		if notice.Mode == Doubt || notice.Mode == Lost {
 			notice.Value = float64(t % (20 * second) / ms)
 		}
 		d.send(t+d.delay(), pick(d, []Reading{r}, []Reading{r}, []Reading{r, again}, []Reading{r, again, r}, []Reading{notice})...)
