@@ -12,8 +12,12 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// longestEntry bounds an entry's span, so that reading a window doesn't mean reading a whole backlog.
-const longestEntry = 30 * sample.Second
+const (
+	// longestEntry bounds an entry's span, so that reading a window doesn't mean reading a whole backlog.
+	longestEntry = 30 * sample.Second
+	// mostEntries is how many a part's changes make at most, and its periodic samples too. A long, sparse backlog makes longer ones.
+	mostEntries = 256
+)
 
 // Part is one turbine's share of a Write.
 type Part struct {
@@ -26,6 +30,7 @@ type Part struct {
 	times    sample.Span        // Holds the source time of each sample that came with one.
 	// replayed has a source time from each second of the samples that are flagged as a backlog.
 	replayed []sample.Time
+	losses   []loss
 }
 
 // reset empties the part, and keeps its buffers.
@@ -86,8 +91,9 @@ func (p *Part) sensors() iter.Seq2[records.SensorID, []series.Reading] {
 
 // entries packs the readings of some kinds. Times that are far apart go in separate entries, since an
 // entry is read for all of its span, and a periodic one says that the gateway was alive throughout.
-func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Time) []log.Entry {
-	spans := p.clusters(kinds)
+// It also returns the spans in which the readings have no long pause.
+func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Time) (_ []log.Entry, unbroken sample.Spans) {
+	spans, unbroken := p.clusters(kinds)
 	spanOf := func(r series.Reading) int {
 		return sort.Search(len(spans)-1, func(i int) bool { return r.Farm() <= spans[i].To })
 	}
@@ -114,11 +120,11 @@ func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Ti
 			Span: spans[i], Kinds: sample.KindsOf(members[i]...), Data: entries[i].Data,
 		}
 	}
-	return entries
+	return entries, unbroken
 }
 
-// clusters returns rising spans that hold the farm times of some kinds' readings, each with no long pause.
-func (p *Part) clusters(kinds []sample.KindID) []sample.Span {
+// clusters returns the rising spans of some kinds' entries, and those in which their readings have no long pause.
+func (p *Part) clusters(kinds []sample.KindID) (spans, unbroken sample.Spans) {
 	var all sample.Span
 	for _, kind := range kinds {
 		for i := range p.readings[kind] {
@@ -126,10 +132,10 @@ func (p *Part) clusters(kinds []sample.KindID) []sample.Span {
 		}
 	}
 	if all.Empty() {
-		return nil
+		return nil, nil
 	}
 	if all.Len() <= series.AliveGap {
-		return []sample.Span{all}
+		return sample.Spans{all}, sample.Spans{all}
 	}
 	var times []sample.Time
 	for _, kind := range kinds {
@@ -138,10 +144,23 @@ func (p *Part) clusters(kinds []sample.KindID) []sample.Span {
 		}
 	}
 	slices.Sort(times)
-	spans := []sample.Span{instant(times[0])}
-	for _, t := range slices.Compact(times) {
+	times = slices.Compact(times)
+	pause, longest := series.AliveGap, longestEntry
+	for len(join(times, pause, sample.Forever)) > mostEntries/2 {
+		pause *= 2
+	}
+	for len(join(times, pause, longest)) > mostEntries {
+		longest *= 2
+	}
+	return join(times, pause, longest), join(times, series.AliveGap, sample.Forever)
+}
+
+// join returns spans that hold some rising times, each with no longer pause and length than those given.
+func join(times []sample.Time, pause, longest sample.Time) sample.Spans {
+	spans := sample.Spans{instant(times[0])}
+	for _, t := range times {
 		last := &spans[len(spans)-1]
-		if t-last.To <= series.AliveGap && t-last.From <= longestEntry {
+		if t-last.To <= pause && t-last.From <= longest {
 			last.To = t
 		} else {
 			spans = append(spans, instant(t))

@@ -51,7 +51,11 @@ func (r *repeat) is(other series.Reading) bool {
 
 // prepare turns a part into entries. Call kept once they are.
 func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, arrived sample.Time) (entries []log.Entry, kept func()) {
+	losses := p.datedLosses()
 	t.correctTimes(ctx, cat, p, arrived)
+	if len(losses) > 0 {
+		p.addLosses(losses, t.currentClocks(), arrived)
+	}
 	var onChange, periodic, signs []sample.KindID
 	for _, kind := range cat.Models[p.entry.Model].Kinds {
 		switch {
@@ -83,9 +87,13 @@ func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, ar
 		}
 	}
 	// Changes go first, since the periodic samples that came with them move their frontier on.
-	entries = p.entries(onChange, log.Changes, arrived)
-	for _, e := range p.entries(periodic, 0, arrived) {
-		followers := t.followers(g, &e, signs, sample.KindsOf(onChange...))
+	entries, _ = p.entries(onChange, log.Changes, arrived)
+	periodicEntries, unbroken := p.entries(periodic, 0, arrived)
+	for _, e := range periodicEntries {
+		var followers sample.Kinds
+		if unbroken.Covers(e.Span) {
+			followers = t.followers(g, &e, signs, sample.KindsOf(onChange...))
+		}
 		alive := series.AppendReadings(nil, []series.Reading{{Time: e.Span.To, Gateway: p.gateway, Mode: series.Alive}})
 		for kind := range followers.All() {
 			e.Data = log.AppendSection(e.Data, kind, alive)

@@ -26,9 +26,6 @@ const (
 	HalfFull = MaxReadings / 2
 	// maxProblems is how many of a Write's places are described.
 	maxProblems = 1024
-
-	// A time outside these years is in the wrong unit.
-	year1990, year2200 = 631_152_000 * sample.Second, 7_258_118_400 * sample.Second
 )
 
 // Write gathers one gateway's samples, and then commits them. What is wrong with one
@@ -47,6 +44,7 @@ type Write struct {
 	problems map[int]Problem
 	untimed  sample.Time // The time for samples that have none.
 	message  *Message    // The one at hand, if it has a name.
+	refusing bool        // What is being added has been refused.
 }
 
 // Problem is the first thing that was refused at one place.
@@ -79,6 +77,9 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 // gateway names the sender by its credentials and protocol, which outlast a connection and are the same on every edge.
 func (w *Write) gateway() uint32 { return crc32.ChecksumIEEE([]byte(w.protocol+" "+w.who.Name)) | 1 }
 
+// Backdate sets the time that samples get from now on if they have none.
+func (w *Write) Backdate(t sample.Time) { w.untimed = t }
+
 // Len is the number of samples added.
 func (w *Write) Len() int { return w.count }
 
@@ -88,6 +89,9 @@ func (w *Write) Refuse(place int, reason string, describe func() string) {
 }
 
 func (w *Write) refuse(place int, what records.Refused, describe func() string) {
+	if w.refusing {
+		return
+	}
 	if w.refused[what] == nil && len(w.refused) >= maxTallies {
 		what = records.Refused{Reason: what.Reason}
 	}
@@ -167,11 +171,15 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	case !known:
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
 		w.refuse(place, unknown, func() string { return w.index.whyUnknown(p.entry, string(name)) })
-	case r.Time != NoTime && (r.Time < year1990 || r.Time > year2200):
+	case w.refusing:
+		w.lose(p, s, r.Time)
+	case r.Time != NoTime && !w.isLikely(p, s, r.Time):
+		w.lose(p, s, NoTime)
 		w.Refuse(place, Malformed, func() string {
 			return fmt.Sprintf("the time reads as %s: check its unit, and the source's clock", r.Time.UTC().Format(time.DateOnly))
 		})
 	case w.count >= MaxReadings:
+		w.lose(p, s, NoTime)
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
 		w.count++
@@ -195,7 +203,7 @@ func (w *Write) AddText(place int, p *Part, name []byte, r Reading) {
 		r.Value = math.NaN()
 		w.Add(place, p, name, r)
 	default:
-		w.Malformed(place, fmt.Errorf("%.80q needs a number, true or false, not text", name))
+		w.RefuseSample(place, p, name, r.Time, fmt.Errorf("%.80q needs a number, true or false, not text", name))
 	}
 }
 

@@ -2,9 +2,12 @@ package influx
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
@@ -18,37 +21,6 @@ var precisions = map[string]sample.Time{
 	"ms": sample.Millisecond, "s": sample.Second, "m": sample.Minute, "h": sample.Hour,
 }
 
-// lines is a body that is being decoded.
-type lines struct {
-	decoder *lineprotocol.Decoder
-	unit    sample.Time
-	place   int // Counts points from 1.
-	point   *point
-}
-
-// newLines takes p as room for each point.
-func newLines(body []byte, unit sample.Time, p *point) *lines {
-	p.stamp = p.stamp[:0] // The last body's may have had another unit.
-	body = bytes.TrimPrefix(body, []byte("\ufeff"))
-	return &lines{decoder: lineprotocol.NewDecoderWithBytes(body), unit: unit, point: p}
-}
-
-// decode adds the next piece to a write, and reports whether there may be more.
-func (l *lines) decode(w *field.Write) (more bool) {
-	for w.Len() < field.HalfFull {
-		if !l.decoder.Next() {
-			return false
-		}
-		l.place++
-		if err := l.point.read(l.decoder, l.unit); err != nil {
-			w.Malformed(l.place, err)
-		} else {
-			l.point.addTo(w, l.place)
-		}
-	}
-	return true
-}
-
 // point is one line. It is held until its end, where its time is.
 type point struct {
 	measurement, turbine []byte
@@ -58,6 +30,7 @@ type point struct {
 	quality              sample.Quality
 	stamp                []byte // As written. Lines often share one.
 	time                 sample.Time
+	badQuality           error
 }
 
 type value struct {
@@ -84,7 +57,7 @@ func (p *point) addTo(w *field.Write, place int) {
 		}
 		switch {
 		case v.err != nil:
-			w.Malformed(place, fmt.Errorf("%.80q: %w", name, v.err))
+			w.RefuseSample(place, part, name, p.time, fmt.Errorf("%.80q: %w", name, v.err))
 		case v.text:
 			w.AddText(place, part, name, field.Reading{Time: p.time, Quality: p.quality})
 		default:
@@ -94,11 +67,12 @@ func (p *point) addTo(w *field.Write, place int) {
 }
 
 func (p *point) read(d *lineprotocol.Decoder, unit sample.Time) error {
+	p.measurement, p.turbine, p.badQuality = p.measurement[:0], p.turbine[:0], nil
 	measurement, err := d.Measurement()
 	if err != nil {
 		return err
 	}
-	p.measurement = append(p.measurement[:0], measurement...)
+	p.measurement = append(p.measurement, measurement...)
 	p.quality = 0
 	if err := p.readTags(d); err != nil {
 		return err
@@ -110,11 +84,38 @@ func (p *point) read(d *lineprotocol.Decoder, unit sample.Time) error {
 	if err != nil {
 		return err
 	}
-	return p.readTime(stamp, unit)
+	return cmp.Or(p.readTime(stamp, unit), p.badQuality)
+}
+
+func (p *point) setQuality(text []byte) {
+	quality, err := field.ParseQuality(text)
+	p.quality, p.badQuality = quality, cmp.Or(p.badQuality, err)
+}
+
+var (
+	keys      = regexp.MustCompile(`(?:\\.|[^ ,=\\])+=`)
+	unescaper = strings.NewReplacer(`\ `, " ", `\,`, ",", `\=`, "=")
+)
+
+// addNamed adds each sensor that a line names, though it could not be read.
+func (p *point) addNamed(w *field.Write, place int, line []byte, unit sample.Time) {
+	part := w.Turbine(place, p.turbine)
+	if part == nil {
+		return
+	}
+	line = bytes.TrimSpace(line)
+	r := field.Reading{Time: field.NoTime}
+	if p.readTime(line[bytes.LastIndexByte(line, ' ')+1:], unit) == nil {
+		r.Time = p.time
+	}
+	w.Add(place, part, p.measurement, r)
+	for _, key := range keys.FindAll(line, field.MaxReadings) {
+		w.Add(place, part, []byte(unescaper.Replace(string(key[:len(key)-1]))), r)
+	}
 }
 
 func (p *point) readTags(d *lineprotocol.Decoder) error {
-	p.turbine, p.node = p.turbine[:0], p.node[:0]
+	p.node = p.node[:0]
 	for {
 		key, text, err := d.NextTag()
 		switch {
@@ -125,10 +126,7 @@ func (p *point) readTags(d *lineprotocol.Decoder) error {
 		case field.IsKey(key, "id"):
 			p.node = append(p.node[:0], text...)
 		case field.IsKey(key, "quality"):
-			p.quality, err = field.ParseQuality(text)
-		}
-		if err != nil {
-			return err
+			p.setQuality(text)
 		}
 	}
 }
@@ -141,7 +139,7 @@ func (p *point) readFields(d *lineprotocol.Decoder) error {
 		case key == nil:
 			return err
 		case field.IsKey(key, "quality"):
-			p.quality, err = field.ParseQuality(text)
+			p.setQuality(text)
 		default:
 			p.names = append(p.names, key...)
 			v := value{nameEnd: len(p.names), text: kind == lineprotocol.String}
@@ -149,9 +147,6 @@ func (p *point) readFields(d *lineprotocol.Decoder) error {
 				v.number, v.err = number(kind, text)
 			}
 			p.values = append(p.values, v)
-		}
-		if err != nil {
-			return err
 		}
 	}
 }

@@ -22,26 +22,44 @@ const jsonRoot = "windsnap"
 type jsonMessage struct {
 	write        *field.Write
 	place        int
-	turbine, tag []byte // From the topic.
-	untimed      sample.Time
+	turbine, tag []byte       // From the topic.
+	named        []byte       // The turbine that the last record named.
 	values       []namedValue // Room for those of one record.
 }
 
 var jsonMessages = sync.Pool{New: func() any { return new(jsonMessage) }}
 
 // decodeJSON takes a payload whose topic, after its first level, is nothing, TURBINE or TURBINE/TAG.
-func decodeJSON(w *field.Write, place int, topic string, payload []byte, untimed sample.Time) {
+func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 	turbine, tag, _ := strings.Cut(topic, "/")
 	m := jsonMessages.Get().(*jsonMessage)
 	defer jsonMessages.Put(m)
-	*m = jsonMessage{w, place, []byte(turbine), []byte(tag), untimed, m.values}
+	*m = jsonMessage{w, place, []byte(turbine), []byte(tag), nil, m.values}
 	payload = bytes.TrimSpace(bytes.TrimPrefix(payload, []byte("\ufeff")))
 	if len(payload) == 0 {
 		return // That is how a retained message is cleared.
 	}
-	if err := m.payload(payload); err != nil {
-		w.Malformed(place, fmt.Errorf("the payload is not JSON: %w", err))
+	in := scanner(payload)
+	if err := m.payload(&in); err != nil {
+		m.refuse(fmt.Errorf("the payload is not JSON: %w", err), in, m.named, field.NoTime)
 	}
+}
+
+// refuse refuses some text, as being about the topic's sensor and each that it has in quotes.
+func (m *jsonMessage) refuse(problem error, text, turbine []byte, t sample.Time) {
+	if turbine == nil {
+		turbine = m.turbine
+	}
+	m.write.RefuseAll(m.place, field.Malformed, problem, func() {
+		if part := m.write.Turbine(m.place, turbine); part != nil {
+			m.write.Add(m.place, part, m.tag, field.Reading{Time: t})
+		}
+		for word := range bytes.SplitSeq(text, []byte(`"`)) {
+			if part, tag := m.findItem(word, turbine); part != nil {
+				m.write.Add(m.place, part, tag, field.Reading{Time: t})
+			}
+		}
+	})
 }
 
 var (
@@ -50,18 +68,18 @@ var (
 	errNoTag    = errors.New("a single value needs its tag in the topic: windsnap/TURBINE/TAG")
 )
 
-func (m *jsonMessage) payload(in scanner) (err error) {
+func (m *jsonMessage) payload(in *scanner) (err error) {
 	switch in.peek() {
 	case '[':
-		err = in.each(']', func() error { return m.element(&in, true) })
+		err = in.each(']', func() error { return m.element(in, nil) })
 	case '{':
 		for err == nil && in.peek() == '{' {
-			err = m.element(&in, true)
+			err = m.element(in, nil)
 		}
 	default:
-		return m.bareValue(in)
+		return m.bareValue(*in)
 	}
-	if err == nil && len(in) > 0 {
+	if err == nil && len(*in) > 0 {
 		return errTrailing
 	}
 	return err
@@ -83,36 +101,44 @@ func (m *jsonMessage) bareValue(payload []byte) error {
 }
 
 // element takes one record. It steps over a wrong one, and fails only if that has no end.
-// Only an outer record may be a batch of others.
-func (m *jsonMessage) element(in *scanner, outer bool) error {
+// One in a batch has an outer record, whose time, turbine and quality count unless it has its own.
+func (m *jsonMessage) element(in *scanner, outer *record) error {
 	start, problem := *in, errNoObject
 	r := record{Reading: field.Reading{Time: field.NoTime}, values: m.values[:0]}
+	if outer != nil {
+		r.Quality, r.Mode = outer.Quality, outer.Mode
+	}
 	if in.peek() == '{' {
 		problem = r.read(in, m.write.Arrived)
 		m.values = r.values
 	}
+	if outer != nil {
+		r.fallBackOn(outer.Time, outer.turbine)
+	}
+	m.named = r.turbine
 	if problem == nil {
 		problem = m.addRecord(&r)
 	}
 	if problem == nil && r.batch != nil {
-		problem = m.addBatch(r.batch, outer)
+		problem = m.addBatch(r, outer == nil)
 	}
 	if problem == nil {
 		return nil
 	}
 	*in = start
-	if _, err := in.value(); err != nil {
+	whole, err := in.value()
+	if err != nil {
 		return err
 	}
-	m.write.Malformed(m.place, problem)
+	m.refuse(problem, whole.text, r.turbine, r.Time)
 	return nil
 }
 
-func (m *jsonMessage) addBatch(batch scanner, allowed bool) error {
+func (m *jsonMessage) addBatch(outer record, allowed bool) error {
 	if !allowed {
 		return errors.New(`"metrics" can't hold other "metrics"`)
 	}
-	return batch.each(']', func() error { return m.element(&batch, false) })
+	return outer.batch.each(']', func() error { return m.element(&outer.batch, &outer) })
 }
 
 func (m *jsonMessage) addRecord(r *record) error {
@@ -126,7 +152,6 @@ func (m *jsonMessage) addRecord(r *record) error {
 		if err := m.checkUntimed(r); err != nil {
 			return err
 		}
-		r.Time = m.untimed
 	}
 	if r.items != nil {
 		if err := m.addItems(r); err != nil {
@@ -166,16 +191,23 @@ func (m *jsonMessage) addValues(r *record) {
 
 // checkUntimed looks for a time under a key that is not read. To pass over it would give the samples the wrong time.
 func (m *jsonMessage) checkUntimed(r *record) error {
+	if r.timeLikeTag != nil {
+		return strayTime(r.timeLikeTag)
+	}
 	for i := range r.values {
 		v := &r.values[i]
-		if !v.loose || string(v.name) == singleValue || !looksLikeTime(v.scalar, m.write.Arrived) {
+		if string(v.name) == singleValue || !looksLikeTime(v.scalar, m.write.Arrived) {
 			continue
 		}
 		if part := m.write.Turbine(m.place, r.turbine); part != nil && !m.write.Knows(part, v.name) {
-			return fmt.Errorf(`%.40q is no sensor, and looks like the record's time: call it "time"`, v.name)
+			return strayTime(v.name)
 		}
 	}
 	return nil
+}
+
+func strayTime(key []byte) error {
+	return fmt.Errorf(`%.40q is no sensor, and looks like the record's time: call it "time"`, key)
 }
 
 func (m *jsonMessage) add(part *field.Part, name []byte, v scalar, r field.Reading) {
@@ -196,7 +228,7 @@ func (m *jsonMessage) add(part *field.Part, name []byte, v scalar, r field.Readi
 		err = notANumber(v.text)
 	}
 	if err != nil {
-		m.write.Malformed(m.place, fmt.Errorf("%.80q: %w", name, err))
+		m.write.RefuseSample(m.place, part, name, r.Time, fmt.Errorf("%.80q: %w", name, err))
 		return
 	}
 	m.write.Add(m.place, part, name, r)

@@ -14,8 +14,8 @@ import (
 //	{"id": "Channel.Device.Tag", "v": 61.5, "q": true, "t": 1799150400000}
 type item struct {
 	field.Reading
-	id    []byte
-	value scalar
+	id, turbine []byte
+	value       scalar
 }
 
 var errNoItem = errors.New(`each of an array of "values" needs an "id" and a "v"`)
@@ -27,12 +27,12 @@ func (m *jsonMessage) addItems(r *record) error {
 		if err != nil {
 			return err
 		}
-		it := item{Reading: r.Reading}
+		it := item{Reading: r.Reading, turbine: r.turbine}
 		if err := m.readItem(&it, whole); err != nil {
-			m.write.Malformed(m.place, err)
+			m.refuse(err, whole.text, it.turbine, it.Time)
 			return nil
 		}
-		if part, tag := m.findItem(it.id, r.turbine); part != nil {
+		if part, tag := m.findItem(it.id, it.turbine); part != nil {
 			m.add(part, tag, it.value, it.Reading)
 		}
 		return nil
@@ -44,25 +44,33 @@ func (m *jsonMessage) readItem(it *item, whole scalar) error {
 		return errNoItem
 	}
 	in := scanner(whole.text)
+	var timeLike []byte
 	err := in.members(func(key []byte) error {
 		v, err := in.value()
 		if err != nil {
 			return err
 		}
-		switch string(key) {
-		case "id":
+		switch {
+		case string(key) == "id":
 			it.id, err = v.unescaped()
-		case "v":
+		case string(key) == "v":
 			it.value = v
-		case "q":
+		case string(key) == "q" || field.IsKey(key, "quality"):
 			it.Quality, err = field.ParseQuality(v.text)
-		case "t":
+		case string(key) == "t" || isTimeKey(key):
 			it.Time, err = parseTime(v, m.write.Arrived)
+		case field.IsKey(key, "turbine"):
+			it.turbine, err = v.unescaped()
+		case looksLikeTime(v, m.write.Arrived):
+			timeLike = key
 		}
 		return err
 	})
 	if err == nil && (len(it.id) == 0 || it.value.kind == jsonparser.NotExist) {
 		return errNoItem
+	}
+	if err == nil && it.Time == field.NoTime && timeLike != nil {
+		return strayTime(timeLike)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -30,34 +31,70 @@ type record struct {
 	values        []namedValue
 	listed        bool    // It has an object of values, which may be empty.
 	batch, items  scanner // Telegraf's and Kepware's arrays, unread.
+	timeLikeTag   []byte
+}
+
+// inside is what a record's values or tags say of it. Its own keys come first.
+type inside struct {
+	time    sample.Time
+	badTime error
+	turbine []byte
 }
 
 type namedValue struct {
 	name []byte
 	scalar
-	loose bool // It stood among the record's own keys.
 }
 
+// read goes on past a member that is wrong, so that it learns whose record that is.
 func (r *record) read(in *scanner, now sample.Time) error {
-	return in.members(func(key []byte) error {
+	inner := inside{time: field.NoTime}
+	var problem error
+	readWith := func(take func(key []byte, v scalar) error, key []byte) error {
+		v, err := in.value()
+		if err == nil {
+			problem = cmp.Or(problem, take(key, v))
+		}
+		return err
+	}
+	err := in.members(func(key []byte) error {
 		switch {
 		case in.peek() == '{' && (string(key) == "values" || string(key) == "fields"):
 			r.listed = true
-			return r.readValues(in)
+			return in.members(func(key []byte) error {
+				return readWith(func(key []byte, v scalar) error { return r.takeValue(key, v, &inner, now) }, key)
+			})
 		case in.peek() == '{' && string(key) == "tags":
-			return r.readTags(in)
+			return in.members(func(key []byte) error {
+				return readWith(func(key []byte, v scalar) error { return r.takeTag(key, v, &inner, now) }, key)
+			})
 		}
-		v, err := in.value()
-		if err != nil {
-			return err
-		}
-		return r.takeMember(key, v, now)
+		return readWith(func(key []byte, v scalar) error { return r.takeMember(key, v, now) }, key)
 	})
+	if r.Time == field.NoTime {
+		problem = cmp.Or(problem, inner.badTime)
+	}
+	r.fallBackOn(inner.time, inner.turbine)
+	return cmp.Or(err, problem)
+}
+
+// fallBackOn takes a time and a turbine, where the record has none of its own.
+func (r *record) fallBackOn(t sample.Time, turbine []byte) {
+	if r.Time == field.NoTime {
+		r.Time = t
+	}
+	if r.turbine == nil {
+		r.turbine = turbine
+	}
+}
+
+func isTimeKey(key []byte) bool {
+	return field.IsKey(key, "time") || field.IsKey(key, "timestamp") || field.IsKey(key, "ts")
 }
 
 func (r *record) takeMember(key []byte, v scalar, now sample.Time) (err error) {
 	switch word := strings.ToLower(string(key)); {
-	case word == "time" || word == "timestamp" || word == "ts":
+	case isTimeKey(key):
 		r.Time, err = parseTime(v, now)
 	case word == "quality":
 		r.Quality, err = field.ParseQuality(v.text)
@@ -74,9 +111,9 @@ func (r *record) takeMember(key []byte, v scalar, now sample.Time) (err error) {
 	case word == "values" && v.kind == jsonparser.Array:
 		r.items = v.text
 	case word == singleValue:
-		err = r.hold(namedValue{[]byte(singleValue), v, true})
+		err = r.hold(namedValue{[]byte(singleValue), v})
 	default:
-		err = r.hold(namedValue{key, v, true})
+		err = r.hold(namedValue{key, v})
 	}
 	return err
 }
@@ -89,35 +126,36 @@ func (r *record) hold(v namedValue) error {
 	return nil
 }
 
-func (r *record) readValues(in *scanner) error {
-	return in.members(func(key []byte) error {
-		v, err := in.value()
-		switch {
-		case err != nil:
-		case field.IsKey(key, "quality"):
-			r.Quality, err = field.ParseQuality(v.text)
-		default:
-			err = r.hold(namedValue{name: key, scalar: v})
-		}
-		return err
-	})
+// takeValue takes a member of "values" or "fields". A time or turbine among those goes to inner.
+func (r *record) takeValue(key []byte, v scalar, inner *inside, now sample.Time) (err error) {
+	switch {
+	case field.IsKey(key, "quality"):
+		r.Quality, err = field.ParseQuality(v.text)
+	case field.IsKey(key, "turbine"):
+		inner.turbine, err = v.unescaped()
+	case isTimeKey(key) && len(v.text) >= shortestTime:
+		inner.time, inner.badTime = parseTime(v, now)
+	default:
+		err = r.hold(namedValue{key, v})
+	}
+	return err
 }
 
-// readTags reads the tags that line protocol does.
-func (r *record) readTags(in *scanner) error {
-	return in.members(func(key []byte) error {
-		v, err := in.value()
-		switch {
-		case err != nil:
-		case field.IsKey(key, "turbine"):
-			r.turbine, err = v.unescaped()
-		case field.IsKey(key, "id"):
-			r.node, err = v.unescaped()
-		case field.IsKey(key, "quality"):
-			r.Quality, err = field.ParseQuality(v.text)
-		}
-		return err
-	})
+// takeTag takes the tags that line protocol does. A time among them goes to inner.
+func (r *record) takeTag(key []byte, v scalar, inner *inside, now sample.Time) (err error) {
+	switch {
+	case field.IsKey(key, "turbine"):
+		r.turbine, err = v.unescaped()
+	case field.IsKey(key, "id"):
+		r.node, err = v.unescaped()
+	case field.IsKey(key, "quality"):
+		r.Quality, err = field.ParseQuality(v.text)
+	case isTimeKey(key):
+		inner.time, inner.badTime = parseTime(v, now)
+	case r.Time == field.NoTime && looksLikeTime(v, now):
+		r.timeLikeTag = key
+	}
+	return err
 }
 
 // parseTime reads RFC 3339, or a number since 1970 with a fraction or without. A number is in
@@ -136,7 +174,7 @@ func parseTime(v scalar, now sample.Time) (sample.Time, error) {
 	if d, err := time.ParseDuration(text + "ms"); err == nil {
 		return sample.Time(d), nil
 	}
-	return 0, fmt.Errorf("the time must be milliseconds since 1970, or such as 2027-01-05T12:00:00.25Z with its zone, not %.40q", text)
+	return field.NoTime, fmt.Errorf("the time must be milliseconds since 1970, or such as 2027-01-05T12:00:00.25Z with its zone, not %.40q", text)
 }
 
 func recentTime(number string, now sample.Time) (sample.Time, bool) {
@@ -152,9 +190,10 @@ func recentTime(number string, now sample.Time) (sample.Time, bool) {
 
 var clockTime = regexp.MustCompile(`(^|[ T])\d\d?:\d\d:\d\d([^:]|$)`)
 
+const shortestTime = len("1799150400")
+
 func looksLikeTime(v scalar, now sample.Time) bool {
-	const shortest = len("1799150400")
-	if len(v.text) < shortest {
+	if len(v.text) < shortestTime {
 		return false
 	}
 	_, recent := recentTime(string(v.text), now)

@@ -270,9 +270,9 @@ func FuzzPayloads(f *testing.F) {
 	f.Fuzz(func(t *testing.T, topic string, payload []byte) {
 		var s session
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
-		s.decode(w, 0, &packet{topic: "spBv1.0/farm/NBIRTH/T1", payload: tahuBirth}, field.NoTime)
-		s.decode(w, 1, &packet{topic: topic, payload: payload}, field.NoTime)
-		s.decode(w, 2, &packet{topic: "spBv1.0/farm/NDEATH/T1"}, field.NoTime)
+		s.decode(w, 0, &packet{topic: "spBv1.0/farm/NBIRTH/T1", payload: tahuBirth})
+		s.decode(w, 1, &packet{topic: topic, payload: payload})
+		s.decode(w, 2, &packet{topic: "spBv1.0/farm/NDEATH/T1"})
 		if s.sparkplug.metrics < 0 || w.Len() > 6+len(payload) && !bytes.Contains(payload, []byte(compressedUUID)) {
 			t.Errorf("%d metrics and %d samples", s.sparkplug.metrics, w.Len())
 		}

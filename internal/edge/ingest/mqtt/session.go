@@ -30,14 +30,17 @@ var errNotAuthorized = errors.New("the gateway may no longer send")
 // What must outlast it, to take a QoS 2 message once, is in the farm's logs.
 type session struct {
 	inputs *field.Inputs
+	stalls *field.Stalls
 	conn   *tls.Conn
 	codec  codec
 	hello  packet
 	who    trust.Identity
 
-	out     []byte      // The answers to the packets in hand.
-	heard   sample.Time // When the last packet came.
-	filters []string
+	out       []byte      // The answers to the packets in hand.
+	heard     sample.Time // When the last packet was read.
+	came      sample.Time // The earliest that it may have come, if this process had stood still.
+	connected sample.Time
+	filters   []string
 	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
 	unreleased map[uint16]*field.Message
 	sender     *field.Sender
@@ -63,6 +66,7 @@ func (s *session) connect() (accepted packet, err error) {
 		return packet{}, fmt.Errorf("refused with code %#x", reply.code)
 	}
 	s.heard, s.will, s.unreleased = sample.Now(), s.hello.will, map[uint16]*field.Message{}
+	s.connected, s.came = s.heard, s.heard
 	return reply, nil
 }
 
@@ -135,7 +139,7 @@ func (s *session) begin() (*field.Write, error) {
 // handle adds packets to a write while it has room, and returns the rest. It leaves in s.out
 // the answers that are due once the write is on two disks. An error ends the session.
 func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err error) {
-	s.heard, s.out = w.Arrived, nil
+	s.heard, s.came, s.out = w.Arrived, s.unreadSince(), nil
 	if s.sender == nil {
 		s.sender = w.NewSender(s.hello.clientID)
 	}
@@ -183,10 +187,10 @@ func (s *session) takePublish(w *field.Write, place int, p *packet) {
 	message := s.unreleased[p.id]
 	switch {
 	case p.qos < 2:
-		s.decode(w, place, p, field.NoTime)
+		s.decode(w, place, p)
 	case message == nil:
 		message = &field.Message{From: s.sender, Name: p.name(), Resent: p.resent}
-		w.AddMessage(message, func() { s.decode(w, place, p, field.NoTime) })
+		w.AddMessage(message, func() { s.decode(w, place, p) })
 	}
 	reply := packet{typ: v5.PUBACK, id: p.id}
 	if problem, ok := w.ProblemAt(place); ok {
@@ -204,19 +208,29 @@ func (s *session) takePublish(w *field.Write, place int, p *packet) {
 	}
 }
 
-// decode adds a message's samples. Those in JSON that have no time get untimed.
-func (s *session) decode(w *field.Write, place int, p *packet, untimed sample.Time) {
+// decode adds a message's samples.
+func (s *session) decode(w *field.Write, place int, p *packet) {
 	root, rest, _ := strings.Cut(p.topic, "/")
 	switch {
 	case p.tooBig:
-		w.Refuse(place, field.TooLarge, errTooBig.Error)
+		w.RefuseAll(place, field.TooLarge, errTooBig, func() { s.loseUnread(w, place, root, rest) })
 	case root == jsonRoot:
-		decodeJSON(w, place, rest, p.payload, untimed)
+		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
 		s.sparkplug.decode(w, place, rest, p.payload)
 	case isBridgeState(p.topic):
 	default:
 		w.Malformed(place, fmt.Errorf("the topic must start with %s/ or %s/, and %.80q doesn't", jsonRoot, sparkplugRoot, p.topic))
+	}
+}
+
+// loseUnread adds a message of which only the topic is known.
+func (s *session) loseUnread(w *field.Write, place int, root, rest string) {
+	switch root {
+	case jsonRoot:
+		decodeJSON(w, place, rest, []byte("null"))
+	case sparkplugRoot:
+		s.sparkplug.lose(w, place, rest)
 	}
 }
 
@@ -247,13 +261,22 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 	// A will on any other topic has no samples, and nobody to hear it. A Sparkplug one has just been done.
 	willCounts := s.will != nil && strings.HasPrefix(s.will.topic+"/", jsonRoot+"/") && !errors.Is(cause, errNotAuthorized)
 	if willCounts {
-		at := field.NoTime
+		at := s.unreadSince()
 		if errors.Is(cause, os.ErrDeadlineExceeded) {
-			at = s.heard + 1 // The end was noticed late.
+			at = s.came // The end was noticed late.
 		}
-		s.decode(w, 0, s.will, at)
+		w.Backdate(at + 1)
+		s.decode(w, 0, s.will)
 	}
 	return w.Start(ctx)
+}
+
+// unreadSince returns the earliest time at which what is read now may have come.
+func (s *session) unreadSince() sample.Time {
+	if since := s.stalls.UnreadSince(); since >= s.connected {
+		return since
+	}
+	return sample.Now()
 }
 
 // farewell tells an MQTT 5 client why the edge ends the connection. MQTT 3.1.1 has no way.

@@ -33,8 +33,8 @@ type edgeNode struct {
 	seq     uint8
 	needed  bool // A new birth is.
 	asked   sample.Time
-	// reached is the time of its last message: that of its newest value if it was history, and else that of its arrival.
-	reached sample.Time
+	// heard is when its last message arrived. history is the time of the newest historical value in that, or zero.
+	heard, history sample.Time
 	// skipped says that a message has been lost since its birth, so that its history is not whole.
 	skipped bool
 }
@@ -90,6 +90,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	}
 	m, err := parseMessage(payload)
 	if err != nil {
+		sp.loseOf(w, place, t)
 		return err
 	}
 	if t.typ == "NDEATH" {
@@ -107,7 +108,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	} else {
 		node.follow(w, place, uint8(m.seq))
 	}
-	node.reached = w.Arrived
+	node.heard, node.history = w.Arrived, 0
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
 	}
@@ -151,11 +152,32 @@ func (n *edgeNode) follow(w *field.Write, place int, seq uint8) {
 	n.seq = seq
 	n.needed = n.needed || lost || !n.born
 	if lost {
-		// A lost message may have held any change, and only a new birth says what holds now.
-		n.skipped = n.born
-		for _, d := range n.devices {
-			d.doubt(w, place, field.Lost, n.reached)
+		n.lose(w, place)
+	}
+}
+
+// lose notes that a message has been lost since the last. It may have held any change, live or else
+// the next of the node's history, and only a new birth says what holds now.
+func (n *edgeNode) lose(w *field.Write, place int) {
+	n.skipped, n.needed = n.born, true
+	for _, d := range n.devices {
+		d.doubt(w, place, field.Lost, n.heard)
+		if n.history != 0 {
+			d.doubt(w, place, field.Lost, n.history)
 		}
+	}
+}
+
+// lose takes the topic of a message that could not be read.
+func (sp *sparkplug) lose(w *field.Write, place int, topicText string) {
+	if t, err := parseTopic(topicText); err == nil && !strings.HasSuffix(t.typ, "CMD") {
+		sp.loseOf(w, place, t)
+	}
+}
+
+func (sp *sparkplug) loseOf(w *field.Write, place int, t topic) {
+	if node := sp.nodes[[2]string{t.group, t.node}]; node != nil {
+		node.lose(w, place)
 	}
 }
 
@@ -172,10 +194,12 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		sp.metrics++
 	}
 	var part *field.Part
-	var history sample.Time
-	payload.eachMetric(func(m metric, err error) {
+	payload.eachMetric(func(m metric, unread error) {
+		var err error
 		switch {
-		case err != nil:
+		case errors.Is(unread, errNotSparkplug):
+			err = unread
+			node.lose(w, place)
 		case birth:
 			err = sp.declare(d, &m)
 		case d.identify(&m):
@@ -199,11 +223,14 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		}
 		m.millis = cmp.Or(m.millis, payload.millis)
 		if m.historical {
-			history = max(history, m.time())
+			node.history = max(node.history, m.time())
+		}
+		if unread != nil {
+			w.RefuseSample(place, part, m.name, m.time(), unread)
+			return
 		}
 		add(w, place, part, &m, node.modeOf(&m, birth))
 	})
-	node.reached = cmp.Or(history, node.reached)
 	return nil
 }
 
@@ -307,7 +334,7 @@ func add(w *field.Write, place int, part *field.Part, m *metric, mode field.Mode
 	if err == nil {
 		w.Add(place, part, m.name, r)
 	} else if w.Knows(part, m.name) {
-		w.Malformed(place, fmt.Errorf("%.80q: %w", m.name, err))
+		w.RefuseSample(place, part, m.name, r.Time, fmt.Errorf("%.80q: %w", m.name, err))
 	}
 }
 
