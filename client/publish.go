@@ -145,7 +145,7 @@ const (
 )
 
 // Errors for samples that a Publisher refuses. Their sequence numbers are skipped, so
-// snapshots show the gap.
+// snapshots show the gap. If one may have been a change, its sensor is unknown until its next sample.
 var (
 	ErrLateSample   = errors.New("the time is not after the last flush and the sensor's last sample")
 	ErrFutureSample = errors.New("the time is more than 2 s ahead of the gateway's clock")
@@ -167,7 +167,10 @@ func (p *Publisher) AddWithQuality(s SensorSet, at time.Time, quality SampleQual
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := sample.At(at)
-	if err := p.admit(s, t, t, 1); err != nil {
+	if err := p.admit(s, t, t); err != nil {
+		for i, v := range values {
+			s.sensor(i).refuse(sample.Point{Time: t, Value: v, Quality: sample.Quality(quality)}, 1)
+		}
 		return err
 	}
 	for i, v := range values {
@@ -185,7 +188,10 @@ func (p *Publisher) AddTable(s SensorSet, start time.Time, step time.Duration, v
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := sample.Run{First: s.first, Sensors: s.Count, Count: len(values) / s.Count, Start: sample.At(start), Step: sample.Time(step)}
-	if err := p.admit(s, r.Start, r.End(), r.Count); err != nil {
+	if err := p.admit(s, r.Start, r.End()); err != nil {
+		for i, v := range values[len(values)-s.Count:] {
+			s.sensor(i).refuse(sample.Point{Time: r.End(), Value: float64(v)}, uint64(r.Count))
+		}
 		return err
 	}
 	p.pending.addTable(s.kind, &r, values)
@@ -193,26 +199,24 @@ func (p *Publisher) AddTable(s SensorSet, start time.Time, step time.Duration, v
 }
 
 // Lose declares that each sensor of a set took n samples that never reached the gateway.
+// A report-on-change sensor is then unknown until its next sample.
 func (p *Publisher) Lose(s SensorSet, n uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s.skip(n)
-}
-
-func (s SensorSet) skip(n uint64) {
 	for i := range s.Count {
-		s.kind.sensors[s.first+i].next += n
+		s.sensor(i).lose(n)
 	}
 }
 
+func (s SensorSet) sensor(i int) *pendingSensor { return &s.kind.sensors[s.first+i] }
+
 // admit checks rows from one source time to another.
-func (p *Publisher) admit(s SensorSet, from, to sample.Time, rows int) error {
+func (p *Publisher) admit(s SensorSet, from, to sample.Time) error {
 	err := p.observe(from, to, s.kind.latest(s.first, s.Count))
 	if err == nil && p.pending.size > maxPending {
 		err = ErrNotFlushed
 	}
 	if err != nil {
-		s.skip(uint64(rows))
 		return fmt.Errorf("%s at %s: %w", s.Name, from.UTC().Format(time.RFC3339Nano), err)
 	}
 	return nil
@@ -225,8 +229,9 @@ func (p *Publisher) observe(from, to, after sample.Time) error {
 	if p.closed {
 		return errPublisherClosed
 	}
-	late := from <= max(after, c.flushed)
-	if (late || to > c.limit()) && c.stepped(late) {
+	lateBy := max(after, c.flushed) + 1 - from
+	late := lateBy > 0
+	if (late || to > c.limit()) && c.stepped(lateBy) {
 		if c.highest > c.flushed {
 			p.flush(c.highest)
 		}
@@ -235,7 +240,7 @@ func (p *Publisher) observe(from, to, after sample.Time) error {
 		late = false
 	}
 	switch {
-	case late:
+	case late, from < c.floor:
 		return ErrLateSample
 	case to > c.now+batchproto.ClockTolerance:
 		return ErrFutureSample

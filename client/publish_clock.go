@@ -14,6 +14,8 @@ const (
 	clockNoise = 5 * sample.Millisecond
 	// stepShows is how long a small step back may take to show in the samples.
 	stepShows = 5 * sample.Second
+	// stepSlack is how much further back than a step a sample may lie, and still be put down to it. Times may be rounded.
+	stepSlack = sample.Second
 )
 
 // farmClock ties the edges' clocks to this process's monotonic one.
@@ -33,10 +35,12 @@ type sourceClock struct {
 	now         sample.Time // The last reading.
 	skew        sample.Time // Source time minus uptime, as the samples now being added have it.
 	steppedBack sample.Time // The uptime until which a small step back may still show.
+	backBy      sample.Time // The size of those that may.
 	target      sample.Time // The offset to use as soon as farm time would still rise.
 	offset      sample.Time // The last batch's.
 
 	flushed, highest sample.Time // Source times since the last step; zero for none.
+	floor            sample.Time // The earliest source time that the last step explains.
 	sealed           sample.Time // The farm time at which the last batch ended.
 	silent           bool        // The source had nothing between sealed and flushed.
 }
@@ -61,8 +65,9 @@ func (c *sourceClock) start() {
 // farm time carries straight on. A new measurement could move a sample later, out of the
 // end of a window, where it would seem never to have been sent. So it also rounds down.
 func (c *sourceClock) step() {
-	before := c.skew
+	before, floor := c.skew, max(c.floor, c.flushed-stepSlack)-c.smallSteps()
 	c.start()
+	c.floor = floor + c.skew - before
 	c.target += before - c.skew
 	c.target -= (c.target%sample.Millisecond + sample.Millisecond) % sample.Millisecond
 	if within(sample.Time(c.farm.ahead.Load())-c.skew, batchproto.ClockTolerance) {
@@ -95,16 +100,26 @@ func (c *sourceClock) follow() sample.Time {
 		return change
 	}
 	if c.skew += change; change < -clockNoise {
+		c.backBy = c.smallSteps() - change
 		c.steppedBack = c.farm.uptime() + stepShows
 	}
 	return 0
 }
 
-// stepped reports whether the clock explains samples that jump back, or else forwards.
-func (c *sourceClock) stepped(back bool) bool {
+// smallSteps returns how far back the small steps go that may still show.
+func (c *sourceClock) smallSteps() sample.Time {
+	if c.farm.uptime() >= c.steppedBack {
+		return 0
+	}
+	return c.backBy
+}
+
+// stepped reports whether the clock explains samples that jump back by so much, or else forwards.
+func (c *sourceClock) stepped(back sample.Time) bool {
 	step := c.follow()
-	if back {
-		return step < 0 || c.farm.uptime() < c.steppedBack
+	if back > 0 {
+		measured := c.smallSteps() + max(0, -step)
+		return measured > 0 && back <= measured+stepSlack
 	}
 	return step > 0 || step < 0 && c.highest == 0
 }

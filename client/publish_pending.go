@@ -36,8 +36,28 @@ type pendingKind struct {
 
 type pendingSensor struct {
 	next   uint64
-	latest sample.Time
+	latest sample.Point // The last that was added, in source time.
 	held   sample.Point // The last sample sent or restated, of a report-on-change sensor.
+	// knownFrom is the number after the last change that was lost. No sample from before it is restated.
+	knownFrom uint64
+}
+
+// lose skips the numbers of some samples.
+func (s *pendingSensor) lose(n uint64) {
+	s.next += n
+	if n > 0 {
+		s.knownFrom = s.next
+	}
+}
+
+// refuse skips the numbers of some samples, up to a last one. If that is old or a repeat, the latest value still holds.
+func (s *pendingSensor) refuse(last sample.Point, n uint64) {
+	repeats := last.Time == s.latest.Time && last.Value == s.latest.Value && last.Quality == s.latest.Quality
+	if repeats || last.Time < s.latest.Time {
+		s.next += n
+	} else {
+		s.lose(n)
+	}
 }
 
 func (p *pendingSamples) kind(k *catalog.Kind) *pendingKind {
@@ -55,7 +75,7 @@ func (p *pendingSamples) kind(k *catalog.Kind) *pendingKind {
 
 func (k *pendingKind) latest(first, count int) (t sample.Time) {
 	for i := range count {
-		t = max(t, k.sensors[first+i].latest)
+		t = max(t, k.sensors[first+i].latest.Time)
 	}
 	return t
 }
@@ -63,15 +83,16 @@ func (k *pendingKind) latest(first, count int) (t sample.Time) {
 func (p *pendingSamples) forgetTimes() {
 	for _, k := range p.kinds {
 		for i := range k.sensors {
-			k.sensors[i].latest = 0
+			k.sensors[i].latest.Time = 0
 		}
 	}
 }
 
 func (p *pendingSamples) addPoint(k *pendingKind, sensor int, at sample.Time, value float64, quality sample.Quality) {
 	s := &k.sensors[sensor]
-	k.points[sensor] = append(k.points[sensor], sample.Point{Time: at, Seq: s.next, Value: value, Incarnation: p.incarnation, Quality: quality})
-	s.next, s.latest, k.loose = s.next+1, at, true
+	s.latest = sample.Point{Time: at, Seq: s.next, Value: value, Incarnation: p.incarnation, Quality: quality}
+	k.points[sensor] = append(k.points[sensor], s.latest)
+	s.next, k.loose = s.next+1, true
 	p.size += pointSize
 }
 
@@ -92,8 +113,8 @@ func (p *pendingSamples) addTable(k *pendingKind, r *sample.Run, values []float3
 	p.runs = r.Append(p.runs)
 	p.size += sample.HeaderSize + len(r.Values)
 	next, end := r.Seq+uint64(r.Count), r.End()
-	for i := range sensors {
-		sensors[i].next, sensors[i].latest = next, end
+	for i, v := range values[len(values)-r.Sensors:] {
+		sensors[i].next, sensors[i].latest = next, sample.Point{Time: end, Value: float64(v)}
 	}
 }
 
@@ -155,7 +176,9 @@ func (p *pendingSamples) restate(batch []byte, k *pendingKind, end sample.Time) 
 		}
 	}
 	for i := range k.sensors {
-		if s := &k.sensors[i]; s.held.Time != 0 && end-s.held.Time >= column.RestateEvery {
+		s := &k.sensors[i]
+		known := s.held.Time != 0 && s.held.Seq >= s.knownFrom
+		if known && end-s.held.Time >= column.RestateEvery {
 			s.held = column.Restate(s.held, end)
 			k.points[i] = append(k.points[i], s.held)
 		}
