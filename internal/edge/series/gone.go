@@ -26,3 +26,26 @@ func Gone(shape Shape, at sample.Time, reason records.Reason) log.Entry {
 		Kinds: sample.KindsOf(shape.Kind), Data: log.AppendSection(nil, shape.Kind, body),
 	}
 }
+
+// blameFarm gives the farm's own reason to the holes that come of Gone.
+func (g *group) blameFarm(holes []Hole) []Hole {
+	for i := range g.sensors {
+		notices := g.sensors[i].notices
+		for n := range notices {
+			code := math.MaxUint32 - notices[n].Gateway
+			if notices[n].Mode != Lost || code >= uint32(len(goneReasons)) {
+				continue
+			}
+			span := sample.Span{From: notices[n].Farm(), To: sample.Forever}
+			if next := countThrough(g.sensors[i].kept, span.From); next < len(g.sensors[i].kept) {
+				span.To = g.sensors[i].kept[next].Farm()
+			}
+			holes = mark(holes, sample.Spans{span}, func(h *Hole) {
+				if h.Doubted {
+					h.Reason, h.Open = goneReasons[code], goneReasons[code] == records.EdgesAway
+				}
+			})
+		}
+	}
+	return holes
+}

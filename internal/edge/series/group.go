@@ -300,7 +300,7 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 		g.columns[i] = points
 	}
 	holes := g.markEmptied(holesOf(gaps, g.shape.Sensors))
-	return g.columns, mark(holes, doubts, func(h *Hole) { h.Doubted = true })
+	return g.columns, g.blameFarm(mark(holes, doubts, func(h *Hole) { h.Doubted = true }))
 }
 
 // dropRestatedByBatches ends a field value wherever a batch source speaks for the kind, and restates for itself.
