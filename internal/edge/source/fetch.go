@@ -115,6 +115,7 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	}
 	var stretch series.Stretch
 	s.Background.Do(ctx, func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
+	stretch.Emptied = series.Emptied(had.Entries, c.group.Kind)
 	for _, stale := range slices.Backward(had.stale) {
 		forget(&stretch, stale)
 	}
