@@ -20,6 +20,8 @@ type difference struct {
 	heldUntil sample.Time
 	// tentative says that an earlier difference may yet be applied, so that to agree now is not final.
 	tentative bool
+	// seen is the ledger index up to which the tasks know of all that is late.
+	seen uint64
 }
 
 // compare adds what the ledger should be told of a task's alerts, and forgets those on which the two finally agree.
@@ -37,7 +39,7 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.hold(f.Found + holdFor)
 			continue
 		}
-		want, final := t.wanted(farm, f, have, now)
+		want, final := t.wanted(farm, f, have, diff.seen, now)
 		f.final = final
 		switch {
 		case have == nil || have.Differs(&want):
@@ -89,12 +91,13 @@ func (t *task) sure(f *finding, now sample.Time) bool {
 
 // wanted returns what the ledger should now have of an alert, and whether that is the task's last word.
 // What has once been confirmed or withdrawn changes only when the task is sure.
-func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, now sample.Time) (want state.Finding, final bool) {
+func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, seen uint64, now sample.Time) (want state.Finding, final bool) {
 	want, final = f.Finding, true
 	want.Slot = t.slot
 	lacked, mayBeInherited := t.bequestTo(farm, f)
-	want.Without = slices.Concat(want.Without, lacked)
 	sure := !f.inherited && t.sure(f, now) && !mayBeInherited
+	unheard, mayBeHeard := t.unheard(farm, f, seen, now)
+	want.Without, sure = slices.Concat(f.Without, lacked, unheard), sure && !mayBeHeard
 	decided := have != nil && have.Standing != records.Provisional
 	switch {
 	case f.inherited && have != nil:
@@ -118,6 +121,10 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, now samp
 	reopens := have != nil && have.Ended != 0 && want.Ended == 0
 	if reopens && (have.Ended > t.front.done || t.outdated(t.bearsOn(have.Ended, have.Ended))) {
 		want.Ended, want.Unchecked = have.Ended, false // The run that saw it end may yet prove right.
+		return want, false
+	}
+	if f.Ended != 0 && t.seemsActive(f, have) && !t.mayEnd(f.Ended) {
+		want.Ended = 0
 		return want, false
 	}
 	return want, final

@@ -115,7 +115,7 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	progress.As, progress.RoutingAt = placed.table.Member, placed.table.RoutingAt
 	now, led := sample.Now(), r.farm.Led()
 	view := sight{epoch: placed.table.View.Epoch, led: led}
-	diff := difference{tentative: r.unanswered}
+	diff := difference{tentative: r.unanswered, seen: seen}
 	waivers := map[state.Slot]state.Waiver{}
 	pins := r.sealer.pins(waive)
 	for _, t := range tasks {

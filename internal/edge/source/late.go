@@ -56,12 +56,13 @@ func (s *Stages) runReports(ctx context.Context) {
 		}
 		var reported map[string]state.Audited
 		s.Ledger.Read(func(farm *state.State) { reported = maps.Clone(farm.Audited) })
+		through := sample.Now()
 		strays, audited := s.Keeper.Audit(table, reported)
 		for _, stray := range strays {
 			late = keep.AddLate(late, stray)
 		}
 		late = s.sift(ctx, late)
-		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Started: s.Keeper.Started(), Audited: audited, PlacedAt: table.PlacedAt}
+		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Started: s.Keeper.Started(), Through: through, Audited: audited, PlacedAt: table.PlacedAt}
 		heard := s.Keeper.Heard()
 		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
 		late = s.commitReport(ctx, report, number)

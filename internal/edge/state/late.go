@@ -37,7 +37,8 @@ type Report struct {
 	Heard sample.Spans `cbor:",omitempty"`
 	// Started is when its process did.
 	Started sample.Time
-	// Audited holds if no lane has moved since PlacedAt.
+	// Through is when the audit began. It and Audited hold if no lane has moved since PlacedAt.
+	Through  sample.Time `cbor:",omitempty"`
 	Audited  Audited
 	PlacedAt uint64
 }
@@ -78,6 +79,7 @@ func (a *applier) report(r *Report) {
 	}
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
 		a.Audited[r.Edge] = r.Audited
+		a.noteThrough(r)
 		a.forgetRetired()
 	}
 }

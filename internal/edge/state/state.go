@@ -68,6 +68,8 @@ type State struct {
 	LateAt  uint64 // The index of the last that was listed.
 	// Audited is, by edge, how far its log holds nothing late that Late has not listed.
 	Audited map[string]Audited
+	// Accounted is, by edge, the time up to which it has told of all that it heard.
+	Accounted map[string]sample.Time `cbor:",omitempty"`
 	// Unjudged is the latest input that came too late to be judged.
 	Unjudged   *Late
 	UnjudgedAt sample.Time

@@ -179,13 +179,8 @@ func (a *audit) checkFeeds() {
 }
 
 // canBeSurprised reports whether an alert's input may have a late sample whose absence nothing could have shown.
-// For a silence, that includes one which was heard only by an edge that was out of reach, and never acknowledged.
 func (a *audit) canBeSurprised(alert api.Alert) bool {
-	rule, at := a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text), sample.Time(alert.Time)
-	quiet := sample.Span{From: at - a.longestSilence(), To: at}
-	if rule.SilentAt(severityOf(alert)) && slices.ContainsFunc(a.troubles(alert.Farm, quiet), fault.hidesAnEdge) {
-		return true
-	}
+	rule := a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text)
 	a.sent.mu.Lock()
 	defer a.sent.mu.Unlock()
 	return slices.ContainsFunc(a.inputs(rule, alert.Key), (*sensor).canSurprise)

@@ -1,0 +1,51 @@
+package flow
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// This file has what a task may not yet say, because other edges may know better.
+
+// unheard returns the input of a silence that some edge has yet to account for, and reports whether to wait for that.
+// The tasks know of all that the ledger lists as late up to the index seen.
+func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Time) (without []records.Skip, wait bool) {
+	if f.absent || f.inherited || !stage.IsSilence(t.condition(), f.Severity, f.Value) {
+		return nil, false
+	}
+	through := farm.AccountedThrough()
+	span := t.bearsOn(f.Time, f.Time).Clip(sample.Span{From: through, To: sample.Forever})
+	if span.Empty() {
+		return nil, farm.LateAt > seen
+	}
+	for _, g := range t.raw {
+		ofKey := f.Key.Turbine == 0 || f.Key.Turbine == g.Turbine && (f.Key.Sensor == 0 || f.Key.Kind == g.Kind)
+		named := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Group == g && skip.Span.To >= span.To })
+		if ofKey && !named {
+			without = append(without, records.Skip{Group: g, Span: span})
+		}
+	}
+	return without, now < through+giveUpAfter
+}
+
+// seemsActive reports whether people were last told that an alert is active, by the ledger or by this task's notice.
+func (t *task) seemsActive(f *finding, have *state.Alert) bool {
+	shownEnded, shown := t.shown[f.id]
+	if have == nil {
+		return shown && !shownEnded
+	}
+	return have.Ended == 0 && !shownEnded
+}
+
+// mayEnd reports whether the farm can know that an alert's fault had passed by some time. It can't
+// while input that bears on that is out of reach, or has changed since the front read it.
+func (t *task) mayEnd(ended sample.Time) bool {
+	ending := t.bearsOn(ended, ended)
+	isAway := func(hole series.Hole) bool { return hole.Open && series.LostByFarm(hole.Reason) }
+	return t.front.holes.through(ending, isAway) == 0 && !t.outdated(ending)
+}

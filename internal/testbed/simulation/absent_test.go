@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// A gateway waits for the answer of an edge that is cut off, and to the others it seems silent.
+func TestSilenceIsNotVouchedForWhileAnEdgeMayHaveHeardTheGateway(t *testing.T) {
+	s := small(rule{name: "hardly silent", text: "read wind speed | group by turbine | alert if silent for 3s"})
+	s.gateways = []habit{{protocol: line, components: components, every: second, most: 137}}
+	s.turbines = 6
+	s.add(fault{kind: isolate, at: 5 * second, length: 22 * second, farm: 1, machine: 2})
+	play(t, s, nil, func(r *run) {
+		if len(r.listed) == len(r.alerts) {
+			r.Errorf("no silence was withdrawn, of %d", len(r.listed))
+		}
+		for _, a := range r.listed {
+			if !stands(a) && r.feeds.alerts[a.ID].vouched {
+				r.Errorf("%s was once confirmed on all of its input", r.describe(a))
+			}
+		}
+	})
+}
+
+// The three excursions stay within the rule's count for as long as both of their holders are away.
+func TestAlertIsNotClearedForWantOfItsLookBack(t *testing.T) {
+	const gone, back = 55 * second, 75 * second
+	thrice := rule{"thrice", "read nacelle temp | alert if above 70 3 times in 90s | snapshot only power",
+		sim.Event{Type: sim.Flap, Kind: "nacelle temp", Value: 85, For: 6 * second, Period: 2 * second}}
+	for _, other := range []int{2, 3} {
+		t.Run(fmt.Sprint(other), func(t *testing.T) {
+			s := small(thrice)
+			s.edges, s.turbines = 5, 10
+			s.trip(thrice, 1, 0, 2*second)
+			for _, machine := range []int{1, other} {
+				s.add(fault{kind: kill, at: gone, length: back - gone, farm: 1, machine: machine})
+			}
+			play(t, s, nil, func(r *run) {
+				standing(s.turbines)(r)
+				for _, a := range r.alerts {
+					if cleared := r.feeds.alerts[a.ID].clearedAtFarm; cleared != 0 && cleared < r.origin+90*second {
+						r.Errorf("%s was shown cleared at %.1f s", r.describe(a), (cleared - r.origin).Seconds())
+					}
+				}
+			})
+		})
+	}
+}

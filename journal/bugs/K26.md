@@ -1,0 +1,16 @@
+# K26: a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns
+
+**Found by** the simulation (seed 5638), whose check was then given an excuse, and by an independent check of clients' records. One cut-off edge was enough.
+The same fault made `TestWhatOnlyAnEdgeThatIsDownHasHeardIsNoSilence` fail in 9 of 400 runs (K128).
+
+**Cause.** A gateway may reach any edge, and waits for its answer. The others called that silence, and confirmed it. Only a time with no quorum was held in doubt,
+and only from the moment that the ledger noted the standstill. In K128 a task confirmed what it had found meanwhile, in the very command that made the ledger note it.
+
+**Fix.** Each edge's report, once a second, says up to when it has told of all that it heard. A silence is confirmed only when every edge has got past it.
+Until then it is provisional, and names that span in `without`. After 60 s of an edge's absence it is confirmed with that `without`. The excuse is gone from `canBeSurprised`.
+
+**Cost.** For the first minute that any edge is away, `silent` alerts are provisional. They are raised no later. A report and the ledger's state each have one more field.
+
+**Not done.** When the edge returns, `without` stays on an alert that was confirmed meanwhile. Judging a day's absence again would read a day of samples.
+
+**Tests.** `TestSilenceIsNotVouchedForWhileAnEdgeMayHaveHeardTheGateway`, and every seed.
