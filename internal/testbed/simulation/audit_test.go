@@ -155,6 +155,7 @@ func (a *audit) hasSampleInDoubt(m api.Missing) bool {
 
 // checkFeeds compares all that any machine has shown with what headquarters has.
 func (a *audit) checkFeeds() {
+	a.checkLastWords()
 	a.feeds.mu.Lock()
 	defer a.feeds.mu.Unlock()
 	a.violations = append(a.violations, a.feeds.violations...)

@@ -62,7 +62,9 @@ type feeds struct {
 	alerts     map[string]*history
 	inOrder    []*history
 	violations []string
-	older      []string // Each time that one machine went back to an earlier revision.
+	// last is, by machine, what its feed last said of each alert.
+	last  map[*machine]map[string]api.Alert
+	older []string // Each time that one machine went back to an earlier revision.
 }
 
 func (r *run) follow(m *machine) {
@@ -74,6 +76,7 @@ func (r *run) follow(m *machine) {
 					log.Info("feed", "event", e.Type, "alert", r.describe(a), "state", a.State, "revision", a.Revision)
 				}
 				r.feeds.see(m.farm == 0, e.Alert)
+				r.feeds.noteLast(m, e.Alert)
 				if e.Alert.Revision < revisions[e.Alert.ID] {
 					r.feeds.mu.Lock()
 					r.feeds.older = append(r.feeds.older, m.name+" went back on "+r.describe(e.Alert))
