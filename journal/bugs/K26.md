@@ -9,8 +9,11 @@ and only from the moment that the ledger noted the standstill. In K128 a task co
 **Fix.** Each edge's report, once a second, says up to when it has told of all that it heard. A silence is confirmed only when every edge has got past it.
 Until then it is provisional, and names that span in `without`. After 60 s of an edge's absence it is confirmed with that `without`. The excuse is gone from `canBeSurprised`.
 
+**What the excuse had hidden.** Without it, seed 14011 failed in 12 of 14 orders. A budget of zero had dropped a gateway's first copies, and its resends, which came minutes late, were read as silences.
+Where a log has lost a span and only late copies are left, the times of arrival now count as lost too.
+
 **Cost.** For the first minute that any edge is away, `silent` alerts are provisional. They are raised no later. A report and the ledger's state each have one more field.
 
 **Not done.** When the edge returns, `without` stays on an alert that was confirmed meanwhile. Judging a day's absence again would read a day of samples.
 
-**Tests.** `TestSilenceIsNotVouchedForWhileAnEdgeMayHaveHeardTheGateway`, and every seed.
+**Tests.** `TestSilenceIsNotVouchedForWhileAnEdgeMayHaveHeardTheGateway`, seed 14011, and every other seed.

@@ -110,7 +110,9 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	had := s.entries(ctx, c, span, heard)
 	var unheard []series.Hole
 	if heard {
-		unheard = append(unhear(had.Gathered, c.group.Kind, span), s.heardElsewhere(had.Gathered, span)...)
+		unheard = lostArrivals(had.Gathered, c.group.Kind, span)
+		unheard = append(unheard, unhear(had.Gathered, c.group.Kind, span)...)
+		unheard = append(unheard, s.heardElsewhere(had.Gathered, span)...)
 		slices.SortFunc(unheard, byStart)
 	}
 	var stretch series.Stretch
