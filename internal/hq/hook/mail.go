@@ -34,7 +34,11 @@ func sendMail(ctx context.Context, hook web.Webhook, m *api.Delivery, lines []st
 	if err != nil {
 		return err
 	}
-	return server.DialAndSendWithContext(ctx, message)
+	err = server.DialAndSendWithContext(ctx, message)
+	if message.IsDelivered() { // A server may hang up once it has taken one.
+		return nil
+	}
+	return err
 }
 
 // mailClient never sends a password unencrypted. Without one, it encrypts if the server can.

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -28,5 +29,38 @@ func TestAMailPasswordNeedsTLS(t *testing.T) {
 	err := sendMail(t.Context(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
 	if err == nil || !strings.Contains(err.Error(), "STARTTLS") || strings.Contains(err.Error(), "hush") {
 		t.Errorf("sending gave %v", err)
+	}
+}
+
+// oneMail is a session that takes a message, and then hangs up.
+type oneMail struct {
+	idle
+	conn  *smtp.Conn
+	taken bool
+}
+
+func (*oneMail) Mail(string, *smtp.MailOptions) error { return nil }
+func (*oneMail) Rcpt(string, *smtp.RcptOptions) error { return nil }
+
+func (m *oneMail) Data(r io.Reader) error {
+	_, err := io.Copy(io.Discard, r)
+	m.taken = true
+	return err
+}
+
+func (m *oneMail) Reset() {
+	if m.taken {
+		_ = m.conn.Conn().Close()
+	}
+}
+
+func TestAMailThatWasTakenIsDeliveredWhateverFollows(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) { return &oneMail{conn: c}, nil }))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+	if err := sendMail(t.Context(), hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
+		t.Errorf("it would be sent again: %v", err)
 	}
 }
