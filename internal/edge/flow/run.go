@@ -228,6 +228,9 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
 	}}
+	if e.Sampled != 0 && e.Sampled <= plan.Window(e.Time).From {
+		f.Sampled = e.Sampled
+	}
 	r.raise(f)
 	return append(raised, f)
 }

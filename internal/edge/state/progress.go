@@ -62,6 +62,8 @@ type Finding struct {
 	Unchecked bool             `cbor:"9,keyasint,omitempty"`
 	Standing  records.Standing `cbor:"10,keyasint"`
 	Without   []records.Skip   `cbor:"11,keyasint,omitempty"`
+	// Sampled is the time of the sample that gave Value, if that is before the alert's window, as a slow sensor's can be.
+	Sampled sample.Time `cbor:"12,keyasint,omitempty"`
 }
 
 // Alert returns the alert that a finding raises, as yet with no snapshot.
@@ -209,9 +211,13 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	a.Unsent[id] = true
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	window := plan.Window(f.Time)
-	parts, onChange := plan.ReachBack(cat, rule.Plan.Scope(cat, a.Farm, f.Key, window, alert.DataFrom), window, plan.Lead)
-	if onChange {
-		alert.Lead = plan.Lead
+	lead := plan.Lead
+	if f.Sampled != 0 {
+		lead = plan.LeadTo(f.Sampled, window)
+	}
+	parts, onChange := plan.ReachBack(cat, rule.Plan.Scope(cat, a.Farm, f.Key, window, alert.DataFrom), window, lead)
+	if onChange || f.Sampled != 0 {
+		alert.Lead = lead
 	}
 	past := a.want(alert.Snapshot, cut.Want{Rule: rule.ID}, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
 	if len(rule.Plan.Steps) > 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/replay/recording"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -14,7 +15,8 @@ func FromRecording(r *recording.Recording) Source { return &csvSource{file: r} }
 type csvSource struct {
 	file    *recording.Recording
 	stretch Stretch
-	rows    []recording.Row // The latest stretch's, after the last one of the stretch before.
+	rows    []recording.Row // The latest batch's, after the last one of the batch before.
+	holders []*holder
 }
 
 func (s *csvSource) Describe() Description {
@@ -28,16 +30,49 @@ func (s *csvSource) Select(groups []sample.Group) {
 }
 
 func (s *csvSource) Next() (*Stretch, error) {
-	b, err := s.file.Next()
-	if err != nil {
-		return nil, err
+	const longest = 24 * sample.Hour // Of a stretch with restatements, so that a sparse batch needs little memory.
+	from := s.stretch.Through
+	s.stretch = Stretch{Runs: s.stretch.Runs[:0]}
+	if len(s.rows) == 0 {
+		from = s.file.Start
 	}
-	s.rows = append(slices.Delete(s.rows, 0, max(0, len(s.rows)-1)), b.Rows...)
-	s.stretch = Stretch{Through: b.Rows[len(b.Rows)-1].Time, Runs: s.stretch.Runs[:0]}
-	for _, r := range b.Runs {
-		s.stretch.Runs = append(s.stretch.Runs, Run{recording.Turbine, r})
+	if len(s.rows) == 0 || from == s.rows[len(s.rows)-1].Time {
+		if err := s.readBatch(); err != nil {
+			return nil, err
+		}
+	}
+	s.stretch.Through = s.rows[len(s.rows)-1].Time
+	if len(s.holders) > 0 {
+		s.stretch.Through = min(s.stretch.Through, from+longest)
+	}
+	for _, h := range s.holders {
+		if run, restated := h.through(s.stretch.Through); run.Count > 0 {
+			s.stretch.Runs, s.stretch.Restated = append(s.stretch.Runs, Run{recording.Turbine, run}), s.stretch.Restated+restated
+		}
 	}
 	return &s.stretch, nil
+}
+
+// readBatch puts the next batch's periodic samples in the stretch, and gives its changes to their holders.
+func (s *csvSource) readBatch() error {
+	b, err := s.file.Next()
+	if err != nil {
+		return err
+	}
+	s.rows = append(slices.Delete(s.rows, 0, max(0, len(s.rows)-1)), b.Rows...)
+	for _, r := range b.Runs {
+		if !s.file.Catalog.Kinds[r.Kind].OnChange {
+			s.stretch.Runs = append(s.stretch.Runs, Run{recording.Turbine, r})
+			continue
+		}
+		sensor := catalog.Sensor{Kind: r.Kind, Index: r.First}
+		i := slices.IndexFunc(s.holders, func(h *holder) bool { return h.sensor == sensor })
+		if i < 0 {
+			i, s.holders = len(s.holders), append(s.holders, &holder{sensor: sensor, changed: sample.Forever})
+		}
+		s.holders[i].ahead, s.holders[i].next = r, 0
+	}
+	return nil
 }
 
 func (s *csvSource) Locate(t sample.Time) (row, line int) {

@@ -40,11 +40,13 @@ type Description struct {
 	NameTurbines bool
 }
 
-// Stretch is all of a source after the stretch before, up to Through.
+// Stretch is all of a source after the stretch before, up to Through. Its runs may reach further.
 type Stretch struct {
 	Through sample.Time
 	Runs    []Run
 	Skips   []records.Skip // What the source lacks, though a sensor may have sent it.
+	// Restated counts the samples of Runs that the source has added.
+	Restated int
 }
 
 // Run is a run with its turbine.
@@ -108,6 +110,7 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 		for i := range s.Runs {
 			sum.Samples += int64(s.Runs[i].Count * s.Runs[i].Sensors)
 		}
+		sum.Samples -= int64(s.Restated)
 		for _, skip := range s.Skips {
 			for _, t := range readers[skip.Group] {
 				t.Skip(skip)

@@ -34,6 +34,8 @@ type Event struct {
 	Again    bool    // With Raised: a new fault in an open episode. It is a new code, or a test met anew while a missing member keeps the episode open.
 	// Restless, with Raised, is since when an earlier episode could not have ended. It is before the task's start if that is unknown.
 	Restless sample.Time
+	// Sampled, with Raised, is the time of the sample or output that gave Value. It is zero for a silence.
+	Sampled sample.Time
 }
 
 // Episode is a key's state after its last event, at Time.
@@ -207,7 +209,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		return true
 	}
 	if mayEnd && !warming {
-		d.emit(e, Cleared, t, d.valueOf(key, t, judged))
+		d.emit(e, Cleared, t, d.firstWith(key, t, judged).value)
 		e.Severity = 0
 	}
 	return false
@@ -217,16 +219,18 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	e, test, bit := &d.episodes[key], &d.cond.Tests[i], verdict(1)<<i
 	value, isNew := d.newCode(key, t, bit)
+	sampled := t
 	switch {
 	case test.Check == plan.Silent:
-		value = quietFor(d.cond, test).Seconds()
+		value, sampled = quietFor(d.cond, test).Seconds(), 0
 	case !isNew:
-		value = d.valueOf(key, t, bit)
+		m := d.firstWith(key, t, bit)
+		value, sampled = m.value, m.at
 	}
 	e.Severity, e.Missing = test.Severity, d.missing(key, t)
 	d.emit(e, Raised, t, value)
 	raised := &d.events[len(d.events)-1]
-	raised.Again, raised.Restless = again, min(d.restless[key], t)
+	raised.Again, raised.Restless, raised.Sampled = again, min(d.restless[key], t), sampled
 }
 
 // doubts reports whether a key's value may meet a test only because its members changed.
@@ -236,14 +240,14 @@ func (d *detector) doubts(test *plan.Test, key int, t sample.Time) bool {
 	return size > 0 && !surelyBeyond(test, v-size, v+size)
 }
 
-// valueOf returns the value of the key's first member whose verdict has a bit.
-func (d *detector) valueOf(key int, t sample.Time, bit verdict) float64 {
+// firstWith returns the key's first member whose verdict has a bit, or the zero one.
+func (d *detector) firstWith(key int, t sample.Time, bit verdict) instance {
 	for _, column := range d.members[key] {
 		if d.current(column, t)&bit != 0 {
-			return d.instances[column].value
+			return d.instances[column]
 		}
 	}
-	return 0
+	return instance{}
 }
 
 func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {

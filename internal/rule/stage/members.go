@@ -98,6 +98,7 @@ type rollKey struct {
 type jump struct {
 	at         sample.Time
 	left, came float64
+	allLeft    bool
 }
 
 // newRoll returns nil if the rule has no such merge.
@@ -143,7 +144,7 @@ func (r *roll) call(t sample.Time) {
 	r.was, r.now = r.now, r.was
 	for i := range r.keys {
 		k := &r.keys[i]
-		var left, came bool
+		var left, came, some bool
 		for _, column := range k.columns {
 			r.now[column] = r.in.latest(column, t)
 			switch is, was := known(r.now[column]), known(r.was[column]); {
@@ -152,11 +153,12 @@ func (r *roll) call(t sample.Time) {
 			case was && !is:
 				r.since[column], left = sample.Forever, true
 			}
+			some = some || known(r.now[column])
 		}
 		if r.wait == 0 || !left && !came {
 			continue
 		}
-		j := jump{at: t}
+		j := jump{at: t, allLeft: !some}
 		if left {
 			j.left = r.moved(k.columns, r.was, r.now)
 		}
@@ -221,7 +223,8 @@ func (r *roll) doubt(test *plan.Test, key int, t sample.Time) (size float64) {
 	}
 	left, came := r.cond.Doubt(test)
 	for _, j := range r.keys[key].jumps {
-		if t-j.at < left {
+		// When all leave at once, as at a closed gate, the merge has no value. Nothing is in doubt once all are back.
+		if t-j.at < left && (!j.allLeft || r.lacks(key, "", t)) {
 			size += j.left
 		}
 		if t-j.at < came {

@@ -113,9 +113,9 @@ func sameEvents(t *testing.T, what string, got, want []stage.Event) {
 	}
 }
 
-// sameEvent passes over Restless, which is a bound that depends on where a task started.
+// sameEvent passes over Restless, which is a bound that depends on where a task started, and Sampled, which the reference lacks.
 func sameEvent(a, b stage.Event) bool {
-	a.Restless = b.Restless
+	a.Restless, a.Sampled = b.Restless, b.Sampled
 	return a == b
 }
 

@@ -210,6 +210,14 @@ func (c rollCalls) until(t sample.Time) (out rollCalls) {
 	return out
 }
 
+// count returns how many members are there.
+func (c rollCalls) count() (n int) {
+	for _, turns := range c.turns {
+		n += len(turns) % 2
+	}
+	return n
+}
+
 func (c rollCalls) missing() stage.Members {
 	bits := make([]byte, len(c.turns))
 	for i, turns := range c.turns {
@@ -238,7 +246,8 @@ func (c rollCalls) doubts(cond *plan.Condition, test *plan.Test, t sample.Time, 
 		var times []sample.Time
 		for _, turns := range c.turns {
 			for i, at := range turns {
-				if i%2 == side && t-at < wait && !slices.Contains(times, at) {
+				isUndone := side == 1 && c.until(at).count() == 0 && c.count() == len(c.turns)
+				if i%2 == side && t-at < wait && !slices.Contains(times, at) && !isUndone {
 					times, size = append(times, at), size+c.moved(at, side == 0)
 				}
 			}

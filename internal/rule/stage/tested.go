@@ -33,7 +33,7 @@ func Tested(c *plan.Condition, cat *catalog.Catalog, farm int, key plan.Key, at,
 		return tested
 	}
 	l := keyLayout(c, cat, farm, key)
-	span := sample.Span{From: max(dataFrom, plan.Window(at).From), To: at}
+	span := sample.Span{From: max(dataFrom, min(plan.Window(at).From, at-plan.StaleAfter(c.Read))), To: at}
 	for _, column := range l.needed(key, -1) {
 		sensor := l.read[column]
 		runs := read(sample.Group{Turbine: sensor.Turbine, Kind: sensor.Kind})

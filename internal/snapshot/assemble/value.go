@@ -22,6 +22,9 @@ func (s *Scope) NeedsDeriving(a *records.Alert) bool {
 
 // DerivedFrom is the span of the causes that Derive needs. With no steps it only checks the alert's value.
 func (s *Scope) DerivedFrom() sample.Span {
+	if len(s.Rule.Plan.Steps) == 0 && s.Alert.Lead > plan.Lead {
+		return sample.Span{From: s.Parts[0].Span.From, To: s.Alert.Time}
+	}
 	if len(s.Rule.Plan.Steps) == 0 {
 		return sample.Span{From: s.Window.From, To: s.Alert.Time}
 	}

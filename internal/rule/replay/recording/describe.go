@@ -44,7 +44,7 @@ func describe(columns []*column, fleet *catalog.Catalog) *catalog.Catalog {
 		}
 		k := &cat.Kinds[c.sensor.Kind]
 		if !used[k.ID] {
-			k.Count, k.Hz, k.OnChange = 0, 0, false
+			k.Count, k.Hz = 0, 0
 			cat.Models[0].Kinds = append(cat.Models[0].Kinds, k.ID)
 		}
 		if c.Unit != "" && c.Unit != k.Unit {

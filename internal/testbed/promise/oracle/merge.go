@@ -24,6 +24,7 @@ type merge struct {
 type jump struct {
 	at         sample.Time
 	left, came float64
+	allLeft    bool
 }
 
 // merge calls the roll at each output of a rule's first such step, if it has one.
@@ -43,7 +44,7 @@ func (r *Run) merge(key api.Key) *merge {
 				m.there[i] = m.there[i].Add(sample.Span{From: t - 1, To: t + spacing - 1})
 			}
 		}
-		if j := (jump{t, m.jumpSize(was, now, bounded), m.jumpSize(now, was, bounded)}); j.left > 0 || j.came > 0 {
+		if j := (jump{t, m.jumpSize(was, now, bounded), m.jumpSize(now, was, bounded), !slices.ContainsFunc(now, known)}); j.left > 0 || j.came > 0 {
 			m.jumps = append(m.jumps, j)
 		}
 		was, now = now, was
@@ -103,6 +104,7 @@ func (m *merge) doubt(test *plan.Test, t sample.Time) (size float64) {
 	for _, j := range m.jumps {
 		switch {
 		case j.at > t || t-j.at >= lasts:
+		case j.allLeft && !slices.ContainsFunc(m.there, func(there sample.Spans) bool { return opened(there, t) > t }):
 		case change >= 0 && (falls || rises):
 			size += perWindow(&m.steps[change], j.left+j.came)
 		case onThatSide:
