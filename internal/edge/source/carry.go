@@ -50,6 +50,7 @@ func (s *Stages) runCarries(ctx context.Context) {
 		}
 		now := sample.Now()
 		s.mu.Lock()
+		s.watchTakers(now)
 		due := s.channels(func(c *channel) bool { return c.isCarryDue(now) })
 		s.mu.Unlock()
 		for _, c := range due {
@@ -95,6 +96,13 @@ func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now
 	had := s.entries(ctx, c, span, false)
 	if had.unsure {
 		return false // It would hide the values that it lacks.
+	}
+	doubted, undecided := s.doubtOrphans(ctx, c, had.Entries)
+	if isRoutine := span.Len() == 1; undecided && isRoutine {
+		return false // It would hide when the birth was last known to hold.
+	}
+	if doubted {
+		return s.logCarry(ctx, c, span, now)
 	}
 	s.revise(c, had)
 	var section []byte

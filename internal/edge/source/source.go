@@ -78,6 +78,7 @@ type Stages struct {
 	seen        uint64
 	arrived     time.Time // When an entry last did.
 	hearing     hearing
+	takers      takers
 	suspects    []suspect
 	plainlyLate []state.Late      // It needs no sifting.
 	misdated    map[int]*misdated // By turbine.

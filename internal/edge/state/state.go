@@ -60,6 +60,7 @@ type State struct {
 	Tasks     map[Slot]*Task
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
+	Births    Births                  `cbor:",omitempty"`
 
 	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
 	Usual   map[string]Waiver
@@ -115,6 +116,7 @@ type Command struct {
 	Leave    *Leave            `cbor:",omitempty"`
 	Claims   []Claim           `cbor:",omitempty"`
 	Clock    *records.Clock    `cbor:",omitempty"`
+	Birth    *Birth            `cbor:",omitempty"`
 	Report   *Report           `cbor:",omitempty"`
 	Progress *Progress         `cbor:",omitempty"`
 	Notices  []Notice          `cbor:",omitempty"`
@@ -159,6 +161,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	a.countCopies(c)
 	if c.Clock != nil {
 		s.Clocks[c.Clock.Turbine] = records.AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
+	}
+	if c.Birth != nil {
+		s.Births = s.Births.With(*c.Birth)
 	}
 	if c.Report != nil {
 		a.report(c.Report)

@@ -65,10 +65,18 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 	return acked, nil
 }
 
-// wasInDoubt reports whether a span lies between a Sparkplug node's last message before an outage and its first after it.
-// The farm can't know that it has all the changes of that time.
+// wasInDoubt reports whether a span lies between a Sparkplug node's last message before an outage and its first after it,
+// or around the moment that an edge failed which may have had its connection. The farm can't know that it has all the changes of that time.
 func (g *gateway) wasInDoubt(span sample.Span) bool {
-	return g.protocol == sparkplug && slices.ContainsFunc(g.during(sim.Outage), func(outage sample.Span) bool {
+	cutOff := g.during(sim.Outage)
+	for _, f := range g.run.faults {
+		if f.farm == g.farm && f.is(kill, powerOff, wipe, oldDisk, pause, isolate, blackout) {
+			// The others last knew it to be alive up to 2 s earlier.
+			at := g.run.origin + f.at
+			cutOff = cutOff.Add(sample.Span{From: at - 2*second, To: at + sample.Time(patience) + second})
+		}
+	}
+	return g.protocol == sparkplug && slices.ContainsFunc(cutOff, func(outage sample.Span) bool {
 		return outage.From-g.every <= span.From && span.To <= outage.To+g.every
 	})
 }

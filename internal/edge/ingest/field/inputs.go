@@ -22,6 +22,12 @@ type Sink interface {
 	Catalog() *catalog.Catalog
 	// Healthy is false while this machine is out of touch with most of its farm.
 	Healthy() bool
+	// Standing changes whenever the farm drops this machine, or takes it back.
+	Standing() sample.Time
+	// Declared returns the digest that the ledger has of a Sparkplug device's last birth, or zero.
+	Declared(device uint64) (digest uint64)
+	// Declare proposes one, and never waits. It may be lost.
+	Declare(device, digest uint64)
 	// Add takes an entry, and never waits. It calls kept once two disks have it, unless ctx ends first.
 	Add(ctx context.Context, gateway string, e log.Entry, kept func()) error
 	// Gather reads the logs of all the edges in reach.

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -25,11 +26,14 @@ type Log struct {
 	Discard bool
 	// NoQuorum makes SetClock fail, and NoDisk makes Add fail.
 	NoQuorum, NoDisk atomic.Bool
+	// Rejoins counts the times that the farm has dropped an edge, and taken it back.
+	Rejoins atomic.Int64
 
 	mu      sync.Mutex
 	number  uint64
 	entries map[int][]log.Entry // By turbine, as they came.
 	clocks  map[int][]records.Clock
+	births  state.Births
 	holding bool
 	held    []func() // Acknowledgements.
 }
@@ -49,6 +53,23 @@ func (l *Log) Catalog() *catalog.Catalog { return l.catalog.Load() }
 
 // Healthy implements field.Sink.
 func (l *Log) Healthy() bool { return !l.NoQuorum.Load() }
+
+// Standing implements field.Sink.
+func (l *Log) Standing() sample.Time { return sample.Time(l.Rejoins.Load()) }
+
+// Declared implements field.Sink.
+func (l *Log) Declared(device uint64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.births.Of(device)
+}
+
+// Declare implements field.Sink.
+func (l *Log) Declare(device, digest uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.births = l.births.With(state.Birth{Device: device, Digest: digest})
+}
 
 // Add implements field.Sink and ingest.Sink.
 func (l *Log) Add(_ context.Context, _ string, e log.Entry, kept func()) error {

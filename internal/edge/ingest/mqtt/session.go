@@ -144,6 +144,7 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 		s.sender = w.NewSender(s.hello.clientID)
 	}
 	s.sender.Hear(w)
+	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
 	place := 0
 	for err == nil && place < len(packets) && w.Len() < field.HalfFull {
 		err = s.take(w, place, &packets[place])
@@ -217,6 +218,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	case root == jsonRoot:
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
+		s.sparkplug.tellsRefusals = p.qos > 0 && s.codec.version == 5
 		s.sparkplug.decode(w, place, rest, p.payload)
 	case isBridgeState(p.topic):
 	default:

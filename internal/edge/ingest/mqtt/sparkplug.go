@@ -24,10 +24,15 @@ const (
 type sparkplug struct {
 	nodes   map[[2]string]*edgeNode // By group and name.
 	metrics int
+	held    int // Metrics.
+	// tellsRefusals says that the client hears of it if the message in hand is refused.
+	tellsRefusals bool
+	standing      sample.Time // This edge's, when the connection was last read.
 }
 
 type edgeNode struct {
 	devices map[string]*device // "" is the node itself.
+	held    map[string]*held   // By device.
 	born    bool
 	bdSeq   uint64 // Of its birth.
 	seq     uint8
@@ -46,6 +51,9 @@ type device struct {
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
 	last    *declared // The last that was found by its alias.
+	// declares is the digest of its birth, and declared when that was last offered to the ledger.
+	declares uint64
+	declared sample.Time
 }
 
 type declared struct {
@@ -108,6 +116,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	} else {
 		node.follow(w, place, uint8(m.seq))
 	}
+	sp.dropHeld(w, node, w.Arrived-holdFor)
 	node.heard, node.history = w.Arrived, 0
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
@@ -128,7 +137,7 @@ func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 	case sp.nodes == nil:
 		sp.nodes = map[[2]string]*edgeNode{}
 	}
-	sp.nodes[key] = &edgeNode{devices: map[string]*device{}, bdSeq: noBdSeq}
+	sp.nodes[key] = &edgeNode{devices: map[string]*device{}, held: map[string]*held{}, bdSeq: noBdSeq}
 	return sp.nodes[key], nil
 }
 
@@ -142,6 +151,7 @@ func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64) {
 	stale := bdSeq != noBdSeq && node.bdSeq != noBdSeq && bdSeq != node.bdSeq
 	if !stale {
 		sp.forgetAll(w, place, node)
+		sp.dropHeld(w, node, sample.Forever)
 		delete(sp.nodes, key)
 	}
 }
@@ -160,6 +170,11 @@ func (n *edgeNode) follow(w *field.Write, place int, seq uint8) {
 // the next of the node's history, and only a new birth says what holds now.
 func (n *edgeNode) lose(w *field.Write, place int) {
 	n.skipped, n.needed = n.born, true
+	for _, h := range n.held {
+		if last := len(h.lost) - 1; h.newest != 0 && (last < 0 || h.lost[last] != h.newest) {
+			h.lost = append(h.lost, h.newest)
+		}
+	}
 	for _, d := range n.devices {
 		d.doubt(w, place, field.Lost, n.heard)
 		if n.history != 0 {
@@ -195,6 +210,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 	}
 	var part *field.Part
 	payload.eachMetric(func(m metric, unread error) {
+		m.millis = cmp.Or(m.millis, payload.millis)
 		var err error
 		switch {
 		case errors.Is(unread, errNotSparkplug):
@@ -205,6 +221,9 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		case d.identify(&m):
 		case m.selfContained():
 			node.needed, err = true, sp.declare(d, &m)
+		case !d.born && unread == nil && sp.hold(w, t, node, m):
+			node.needed = true
+			return
 		default:
 			node.needed, err = true, undeclared(t, node, d, &m)
 		}
@@ -221,7 +240,6 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		if part == nil {
 			return
 		}
-		m.millis = cmp.Or(m.millis, payload.millis)
 		if m.historical {
 			node.history = max(node.history, m.time())
 		}
@@ -231,6 +249,14 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		}
 		add(w, place, part, &m, node.modeOf(&m, birth))
 	})
+	if birth {
+		d.declares = d.digest()
+		sp.release(w, t, node, d)
+	}
+	if d.born && w.Arrived-d.declared >= declareEvery {
+		d.declared = w.Arrived
+		w.Declare(t.source(), d.declares)
+	}
 	return nil
 }
 
@@ -373,9 +399,21 @@ func (sp *sparkplug) forgetAll(w *field.Write, place int, node *edgeNode) {
 // node that has been born again on another connection is not affected.
 func (sp *sparkplug) hangUp(w *field.Write, heard sample.Time) {
 	for _, node := range sp.nodes {
+		sp.dropHeld(w, node, sample.Forever)
 		for _, d := range node.devices {
 			d.doubt(w, 0, field.Doubt, heard)
 		}
+	}
+}
+
+// noteStanding has all nodes born again if the farm has dropped this edge meanwhile. It has then doubted their values.
+func (sp *sparkplug) noteStanding(standing sample.Time) {
+	if standing == sp.standing {
+		return
+	}
+	sp.standing = standing
+	for _, node := range sp.nodes {
+		node.needed = true
 	}
 }
 

@@ -1,0 +1,72 @@
+package mqtt
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
+	metric := func(name string, alias int, value float32) []byte {
+		return appendMetric(nil, name, alias, nowMillis(), value)
+	}
+	for name, c := range map[string]struct {
+		powerIs, windIs int
+		after           time.Duration
+		want            []float64
+		refused         int
+	}{
+		"the same birth":   {1, 2, time.Second, []float64{1, 2, 3, 4}, 0},
+		"other aliases":    {2, 1, time.Second, []float64{1, 4}, 2},
+		"a birth too late": {1, 2, 2 * time.Minute, []float64{1, 4}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.node("NBIRTH", 0, metric("power", 1, 1), metric("wind speed", 2, 0))
+				b.reconnect()
+				refused := 0
+				for seq := range int64(2) {
+					time.Sleep(time.Second)
+					refused += b.node("NDATA", 7+seq, metric("", 1, float32(2+seq)))
+				}
+				time.Sleep(c.after)
+				refused += b.node("NBIRTH", 0, metric("wind speed", c.windIs, 0), metric("power", c.powerIs, 4))
+				checkValues(b.T, b.farm.Points(1, power, 0), c.want...)
+				if refused != c.refused || b.sparkplug.held != 0 {
+					b.Errorf("%d refused, and %d still held", refused, b.sparkplug.held)
+				}
+			})
+		})
+	}
+}
+
+func TestAGapInHeldDataEndsTheValueBeforeIt(t *testing.T) {
+	onBench(t, func(b *bench) {
+		stop := func(name string, value float32) []byte { return appendMetric(nil, name, 1, nowMillis(), value) }
+		start := sample.Now()
+		b.node("NBIRTH", 0, stop("stop command", 0))
+		b.reconnect()
+		for _, seq := range []int64{7, 8, 10} {
+			time.Sleep(10 * time.Second)
+			b.node("NDATA", seq, stop("", float32(seq)))
+		}
+		b.node("NBIRTH", 0, stop("stop command", 10))
+		if !b.knownAt(start+15*sample.Second) || b.knownAt(start+25*sample.Second) {
+			t.Errorf("it reads %+v", b.farm.Read(1, stopCommand, sample.Span{From: start, To: sample.Now()}).Holes)
+		}
+	})
+}
+
+func TestAnEdgeThatWasDroppedAsksForNewBirths(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.node("NBIRTH", 0, wholeMetric("stop command", nowMillis(), 0))
+		for seq, wantsBirth := range []bool{false, true} {
+			b.node("NDATA", int64(seq+1))
+			if got := b.sparkplug.nodes[[2]string{"farm", "T1"}].needed; got != wantsBirth {
+				t.Errorf("after %d returns, it wants a birth: %v", seq, got)
+			}
+			b.farm.Rejoins.Add(1)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package source_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// birth has an edge take a birth with the nacelle's value.
+func (f *farm) birth(taker string, value float64) {
+	now := sample.Now()
+	readings := series.AppendReadings(nil, []series.Reading{{Time: now, Value: value}, {Time: now + 1, Mode: series.Affirm}})
+	f.keep(taker, log.Entry{
+		Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: now, Span: sample.Span{From: now - 1, To: now + 1},
+		Kinds: sample.KindsOf(nacelle.Kind), Data: log.AppendSection(nil, nacelle.Kind, readings),
+	})
+}
+
+func TestABirthEndsWithTheEdgeThatTookIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		taker, dies string
+		rebornAfter time.Duration
+		unknownTo   sample.Time
+	}{
+		"its primary":          {"a", "a", time.Hour, 100},
+		"its standby":          {"b", "b", time.Hour, 100},
+		"another edge's death": {"c", "b", time.Hour, 0},
+		"reborn at once":       {"b", "b", 0, 52},
+		"reborn later":         {"a", "a", 18 * time.Second, 70},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(f *farm) {
+				f.reportOnChange()
+				f.runUntil(5)
+				f.birth(c.taker, 1)
+				f.runUntil(51)
+				f.machines[c.dies].Stop()
+				f.runUntil(52)
+				f.Evict(c.dies)
+				f.route(edges...)
+				defer time.AfterFunc(c.rebornAfter, func() { f.birth("c", 1) }).Stop()
+				f.runUntil(105)
+				holes := holesOf(f.fetch(f.span(10, 100)))
+				tooLong := len(holes) > 0 && (holes[0].From < f.at(49) || holes[len(holes)-1].To > f.at(c.unknownTo))
+				if tooLong || !holes.Covers(sample.Span{From: f.at(51), To: f.at(c.unknownTo) - 1}) {
+					f.t.Errorf("it is unknown in %v, from %v on", holes, f.t0)
+				}
+			})
+		})
+	}
+}
