@@ -19,6 +19,7 @@ var (
 	defaultClear = plan.Clear{For: 10 * sample.Second}
 	nearIf       = regexp.MustCompile(`^(i[^stn]|[^i]f|fi)$`)
 	opposite     = map[plan.Check]plan.Check{plan.Above: plan.Below, plan.Below: plan.Above}
+	complement   = map[plan.Check]plan.Check{plan.Outside: plan.Between, plan.Between: plan.Outside}
 )
 
 // refuseInclusive stops at ">=" and its like, which would mean something slightly different.
@@ -100,6 +101,9 @@ func (s *step) limitTest(t *plan.Test) (checkAt, limitAt span) {
 	if (t.Check == plan.Outside || t.Check == plan.Between) && t.Low >= t.High {
 		s.refuseFallingLimits(*t, s.since(from))
 	}
+	if t.Check == plan.Outside || t.Check == plan.Between {
+		s.questionSector(*t, s.since(from))
+	}
 	return checkAt, limitAt
 }
 
@@ -108,8 +112,21 @@ func (s *step) refuseFallingLimits(t plan.Test, at span) {
 	if !s.value.wraps {
 		s.stop(at, s.testText(turned), "Write the lower limit first.")
 	}
-	turned.Check = map[plan.Check]plan.Check{plan.Outside: plan.Between, plan.Between: plan.Outside}[t.Check]
+	turned.Check = complement[t.Check]
 	s.stop(at, s.testText(turned), "A test's limits can't go round through the end of the scale. The same sector, but for its two edges, is '%s'.", s.testText(turned))
+}
+
+// questionSector asks about a test of a direction whose limits leave its scale.
+func (s *step) questionSector(t plan.Test, at span) {
+	from, to, beyond := s.value.onScale(t.Low, t.High)
+	if !beyond {
+		return
+	}
+	meant := plan.Test{Check: t.Check, Low: from, High: to}
+	if from > to {
+		meant = plan.Test{Check: complement[t.Check], Low: to, High: from}
+	}
+	s.ask(at, s.testText(meant), beyondScale, s.testText(meant))
 }
 
 func (s *step) refuseNameInTest() {

@@ -89,7 +89,11 @@ func (s *step) take() {
 		s.skip("of", "turbines", "sensors", "those", "if")
 		s.refuseInclusive(v)
 		side := s.need(sideWords)
-		p.Limit, _ = s.limit(v)
+		var at span
+		p.Limit, at = s.limit(v)
+		counted := plan.Test{Check: plan.Check(side)}
+		setLimit(&counted, p.Limit)
+		s.questionReach(counted, at)
 		p.Func, p.Text = plan.Func("count "+side), "count "+side+" "+v.write(p.Limit)
 	}
 	if t := s.look(0); (t.text == "over" || t.kind == number) && rollingWords.has(name) {

@@ -34,6 +34,8 @@ type checker struct {
 	notes     []string
 	doubts    []*Problem
 	shortened []string // Each converted limit that is too long to read, and then its short form.
+	// bare has the limits with no unit that are not yet questioned, and converted those in another unit than their sensor's.
+	bare, converted []typedLimit
 }
 
 func (c *checker) noteTime(t sample.Time, at span) {

@@ -274,6 +274,19 @@ func TestCurrentValues(t *testing.T) {
 	}
 }
 
+func TestOneReadingSaysNothingOfAWindowsExtremes(t *testing.T) {
+	live := liveFunc(func(int, sample.Group) []float64 { return []float64{0.01} })
+	for _, rule := range []string{
+		"read tower vibration | rolling max 10s | alert if above 0.035",
+		"read tower vibration | rolling min 10s | alert if above 0.005",
+		"read gearbox oil temp | rolling max 10s | alert if above 95",
+	} {
+		if r := Check(rule, fleet, live); r.Outcome == Stop || strings.Contains(r.Message, "right now") {
+			t.Errorf("%s: %s", rule, r.Message)
+		}
+	}
+}
+
 func TestAFarmWithoutReadingsIsNamedAsUntested(t *testing.T) {
 	const rule = "read gearbox oil temp | only farms 1 to 3 | warn if above 85 | alert if above 95"
 	for heard, want := range []string{"not tested on farms 1 to 3:", "not tested on farms 2 and 3:", "not tested on farm 3:", "not tested"} {

@@ -79,7 +79,8 @@ func (s *step) questionSeparator(t token, v *value) {
 	if strings.Contains(t.text, ",") {
 		s.stop(t.span, decimal(likely), format, t.text, decimal(large), decimal(small), hint, decimal(likely))
 	}
-	if fits && v.reach.known() && strings.HasSuffix(t.text, "0") {
+	isUsual := v != nil && v.usual.known() && v.usual.low/2 <= large && large <= 2*v.usual.high && small < v.usual.low/2
+	if fits && v.reach.known() && (isUsual || strings.HasSuffix(t.text, "0")) {
 		s.ask(t.span, decimal(large), "I read %s as %s.%s Did you mean %s?", t.text, decimal(small), hint, decimal(large))
 	}
 }
@@ -91,6 +92,8 @@ type limit struct {
 	unit       unit
 	per        sample.Time
 	hasUnit    bool
+	// scaleless says that it is a temperature in "degrees", of no named scale.
+	scaleless bool
 }
 
 // peekUnit finds the longest unit that stands here, and its length in tokens.
@@ -109,6 +112,7 @@ func (s *step) rawLimit(v *value) limit {
 	l.x = s.number(v, "your limit")
 	var n int
 	l.unit, l.per, n = s.peekUnit(v.measure)
+	l.scaleless = n > 0 && v.quantity == temperature && saysOnlyDegrees(s.typed(s.look(0).to(s.look(n-1).span)))
 	l.hasUnit, s.at = n > 0, s.at+n
 	if v.symbol == "" {
 		s.accept("turbines", "turbine", "sensors", "sensor", "counts")
@@ -144,8 +148,10 @@ func (s *step) convert(l limit, v *value) float64 {
 	case v.per == 0 && l.per != 0:
 		s.stop(l.at, noFix, "'%s' is a rate. Put 'rate of change over' and a time before the alert, or write '%s'.", s.typed(l.at), own.write(l.x))
 	case !l.hasUnit:
-		s.questionBareLimit(l, v)
+		s.noteBare(l, v)
 		return rounded(l.x, 15)
+	case l.scaleless:
+		s.noteBare(l, v)
 	}
 	scale, shift := v.conversion(l.unit)
 	if scale == 1 && shift == 0 && l.per == v.per {
@@ -160,7 +166,7 @@ func (s *step) convert(l limit, v *value) float64 {
 	}
 	if l.unit.scale != v.scale || shift != 0 {
 		s.noteConversion(l, v, x)
-		v.typedIn, v.typedLimit = l.unit, x
+		s.noteConverted(l, v, x)
 	}
 	return x
 }
@@ -177,29 +183,6 @@ func (s *step) noteConversion(l limit, v *value, x float64) {
 	s.note("%s is about %s.", s.typed(l.at), v.write(short))
 }
 
-// questionBareLimit asks about a limit with no unit, after one in another unit than the sensor's.
-// It offers a unit only if the other puts the limit out of a sensor's reach, or at under a hundredth of the earlier one.
-func (s *step) questionBareLimit(l limit, v *value) {
-	earlier := measure{unit: v.typedIn}
-	if earlier.symbol == "" {
-		return
-	}
-	scale, shift := v.conversion(earlier.unit)
-	likely := func(x float64) bool {
-		dwarfed := shift == 0 && 100*math.Abs(x) < math.Abs(v.typedLimit)
-		return v.reach.has(x) && !dwarfed
-	}
-	var readings []string
-	if likely(l.x) {
-		readings = append(readings, v.write(l.x))
-	}
-	if likely(l.x*scale + shift) {
-		readings = append(readings, earlier.write(l.x))
-	}
-	fix, question := offerOne(readings)
-	s.ask(l.at, fix, "With no unit, this is %s, but an earlier limit is in %s. %s", v.write(l.x), earlier, question)
-}
-
 // refuseUnit stops at a limit whose unit measures something else than the value.
 func (s *step) refuseUnit(l limit, v *value) {
 	clash := fmt.Sprintf("%s, and %s is %s.", v.measuredIn(), l.unit.symbol, l.unit.quantity)
@@ -212,6 +195,16 @@ func (s *step) refuseUnit(l limit, v *value) {
 		s.stop(l.at, v.write(l.x), "%s Did you mean '%s'? That only keeps the number, so check it.", clash, v.write(l.x))
 	}
 	s.stop(l.at, noFix, "%s One can't be turned into the other. Write the limit in %s, or read another sensor.", clash, v.measure)
+}
+
+// borrowUnit gives one end of a range what the other says of the unit, and it doesn't.
+func (l *limit) borrowUnit(other limit) {
+	if !l.hasUnit {
+		l.per = other.per
+	}
+	if other.hasUnit && (!l.hasUnit || l.scaleless) {
+		l.unit, l.hasUnit, l.scaleless = other.unit, true, other.scaleless
+	}
 }
 
 // limits reads "A to B", "A and B" or "±A". The two may be in falling order.
@@ -229,11 +222,8 @@ func (s *step) limits(v *value) (low, high float64, at span) {
 		s.stop(s.rest(), noFix, "After '%s', write 'to' and the upper limit.", s.typed(s.since(0)))
 	}
 	b := s.rawLimit(v)
-	if !a.hasUnit {
-		a.unit, a.per, a.hasUnit = b.unit, b.per, b.hasUnit
-	} else if !b.hasUnit {
-		b.unit, b.per, b.hasUnit = a.unit, a.per, true
-	}
+	a.borrowUnit(b)
+	b.borrowUnit(a)
 	high = s.convert(b, v)
 	low = s.convert(a, v)
 	if low == high {

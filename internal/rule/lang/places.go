@@ -104,6 +104,7 @@ func (s *step) farmsAfter() (farms []int, end int) {
 func (s *step) places() places {
 	out := places{}
 	var farms []int
+	var adjoining places // The part before, if nothing stands between it and the next.
 	for {
 		named := s.farms()
 		if named != nil {
@@ -119,6 +120,9 @@ func (s *step) places() places {
 		} else {
 			part, farms = s.part(farms, named == nil)
 		}
+		if shared := adjoining.filter(part, true); named == nil && len(shared) > 0 {
+			s.ask(s.span(), noFix, "Places that follow one another add up, so this means all of both. For only those that are in both, name just the turbines. Is it all of both that you mean?")
+		}
 		for farm, turbines := range part {
 			if len(out[farm]) == len(s.cat.Farm(farm).Turbines) && len(turbines) < len(out[farm]) {
 				s.ask(s.span(), noFix, "This names all of farm %d, so naming some of its turbines too adds nothing. For just those, write them straight after the farm: 'farm %[1]d turbine %d'. Is it the whole farm that you mean?", farm, turbines[0])
@@ -127,6 +131,10 @@ func (s *step) places() places {
 		}
 		from := s.at
 		s.skip(",", ";", "and", "&")
+		adjoining = nil
+		if s.at == from {
+			adjoining = part
+		}
 		if ahead := *s; !s.seesPart(farms) && ahead.namedFarm() == 0 {
 			s.at = from
 			return out

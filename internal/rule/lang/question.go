@@ -48,18 +48,29 @@ func (s *step) questionLimit(t plan.Test, checkAt, limitAt span) {
 			s.ask(limitAt, noFix, "These sensors have different units (%s), so '%s' means something else for each: it applies in each sensor's own unit. Is that what you meant?",
 				both(firstFew(s.names.unitsOf(s.plan.Read))), s.testText(t))
 		}
-	case neverTrips(t, v.reach):
-		fix, question := offerOne(v.otherReadings(t, s.typed(limitAt)))
-		s.ask(limitAt, fix, "%s, so it will never be %s. %s", v.reachText(), plain, question)
-	case alwaysTrips(t, v.reach):
-		fix, question := offerOne(v.otherReadings(t, s.typed(limitAt)))
-		s.ask(limitAt, fix, "%s, so it will always be %s. %s", v.reachText(), plain, question)
+	case s.questionReach(t, limitAt):
+	case s.mayBeFahrenheit(t, limitAt):
+		other := measure{unit: unitOf("°F")}.write(x)
+		s.ask(limitAt, other, "With no unit, this is %s, and the usual range of %s is %s. Did you mean %s?", v.write(x), v.subject, v.writeRange(v.usual.low, "to", v.usual.high), other)
 	case v.quantity == percentage && v.usual == interval{} && t.Check == plan.Below && x >= 50 && x < 100:
 		share := v.write(rounded(x-100, exactDigits))
 		s.ask(limitAt, share, "A comparison is 0%% when the two are equal, so this would alert nearly all the time. For less than %s of the other, write 'below %s'. Did you mean that?", v.write(x), share)
 	default:
 		s.questionUsualValues(t, plain, checkAt, limitAt)
 	}
+}
+
+// questionReach asks about a limit that is beyond what a working sensor gives, and reports whether it did.
+func (s *step) questionReach(t plan.Test, at span) bool {
+	v, when := &s.value, "never"
+	if alwaysTrips(t, v.reach) {
+		when = "always"
+	} else if !neverTrips(t, v.reach) {
+		return false
+	}
+	fix, question := offerOne(v.otherReadings(t, s.typed(at)))
+	s.ask(at, fix, "%s, so it will %s be %s. %s", v.reachText(), when, s.testText(plan.Test{Check: t.Check, Low: t.Low, High: t.High}), question)
+	return true
 }
 
 // questionUsualValues asks about a limit that healthy turbines pass.
@@ -87,6 +98,8 @@ func (s *step) questionUsualValues(t plan.Test, plain string, checkAt, limitAt s
 		s.ask(at, fix, "The usual range of %s is %s, so this would alert on nearly every turbine. %s", v.subject, v.writeRange(v.usual.low, "to", v.usual.high), question)
 	case tooWarm:
 		s.ask(at, fix, "This would alert on every turbine that is cooler than %s. %s", v.write(x), question)
+	case known > 0 && slices.ContainsFunc(s.plan.Steps, func(step plan.Step) bool { return step.Op == plan.Rolling }):
+		s.note("'%s' is true on %s of %s right now, by their latest readings and not the whole window.", capital(plain), thousands(alerting), counted(known, "turbine"))
 	case known > 0:
 		s.note("'%s' is true on %s of %s right now.", capital(plain), thousands(alerting), counted(known, "turbine"))
 	}
@@ -151,7 +164,7 @@ func offerOne(readings []string) (fix, question string) {
 // held steady, and those whose values are known. It knows none for a rule that
 // needs more than one moment of one turbine. It notes the farms of which it knows nothing.
 func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
-	if c.live == nil || c.plan.AcrossTurbines() || c.value.derived || c.value.wraps {
+	if c.live == nil || c.plan.AcrossTurbines() || c.value.derived || c.value.wraps || c.needsItsWindow() {
 		return 0, 0
 	}
 	heard := map[int]bool{}
@@ -181,6 +194,12 @@ func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
 		c.note("The limit was not tested on %s: no current readings came, so a link may be down or the sensors silent.", numbered("farm", slices.Sorted(maps.Keys(heard))))
 	}
 	return alerting, known
+}
+
+// needsItsWindow reports whether the latest readings say little of the tested value. Only the mean of a signal that doesn't swing is close to them.
+func (c *checker) needsItsWindow() bool {
+	swings := c.valueOf(c.plan.Read).swings
+	return slices.ContainsFunc(c.plan.Steps, func(s plan.Step) bool { return s.Op == plan.Rolling && (s.Func != plan.Mean || swings) })
 }
 
 func (c *checker) passesNow(farm int, t *catalog.Turbine, g plan.Gate) (passes bool) {

@@ -2,9 +2,12 @@ package lang
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/windsnap/windsnap/internal/catalog"
 )
 
 // span is a range of bytes in the text as typed.
@@ -83,7 +86,7 @@ func (c *checker) scan() []token {
 		switch {
 		case r == '\n' || r == '\r':
 			kind = newline
-		case blank(r), r == '#' && midLine && out[len(out)-1].kind == word && numberPattern.MatchString(rest[1:]):
+		case blank(r), r == '#' && midLine && numberPattern.MatchString(rest[1:]) && c.endsInName(out):
 			at += size
 			continue
 		case r == '#':
@@ -121,6 +124,26 @@ func (c *checker) scan() []token {
 		}
 	}
 	return out
+}
+
+// endsInName reports whether the last token is a word that "#3" could number, as in "turbine #3". After a unit, that is a comment.
+func (c *checker) endsInName(tokens []token) bool {
+	last := tokens[len(tokens)-1]
+	if last.kind != word || len(last.text) > 1 && timeUnits[last.text] != 0 {
+		return false
+	}
+	first := len(tokens) - 1
+	for first > 0 && tokens[first-1].kind == word {
+		first--
+	}
+	if first == 0 || tokens[first-1].kind != number {
+		return true
+	}
+	folded := foldUnit(c.text[tokens[first].start:last.end])
+	amount, _, isRate := strings.Cut(folded, "/")
+	_, isUnit := units[amount]
+	isSitesUnit := slices.ContainsFunc(c.cat.Kinds, func(k catalog.Kind) bool { return foldUnit(k.Unit) == folded })
+	return !isRate && !isUnit && !isSitesUnit && timeUnits[folded] == 0
 }
 
 // scanQuoted reads text in quotes. A message ends only at a quote that ends its

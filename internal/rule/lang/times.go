@@ -54,6 +54,9 @@ func (s *step) duration() (sample.Time, span) {
 		if x <= 0 {
 			s.stop(at, noFix, "A time must be more than zero.")
 		}
+		if last != 0 && s.timeUnit(0) >= last {
+			s.stop(s.since(from).to(s.look(0).span), noFix, "There are two times here. Keep one of them.")
+		}
 		last = s.timeUnit(0)
 		total += x * float64(last)
 		s.at++

@@ -154,6 +154,12 @@ func (m measure) writeRange(low float64, join string, high float64) string {
 	return first + " " + join + " " + second
 }
 
+// saysOnlyDegrees reports whether a unit as typed, which may be a rate, names no scale of temperature.
+func saysOnlyDegrees(typed string) bool {
+	folded, _, _ := strings.Cut(foldUnit(typed), "/")
+	return units[folded].symbol == "degrees"
+}
+
 // parse reads a unit typed after a limit on a value in m.
 func (m measure) parse(typed string) (u unit, per sample.Time, ok bool) {
 	plain := func(folded string) (unit, bool) {

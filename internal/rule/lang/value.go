@@ -34,17 +34,15 @@ func declared(low, high float64) interval {
 // value is what is known of the value that flows from one step to the next.
 type value struct {
 	measure
-	subject    string     // What to call it in a message.
-	reach      interval   // What working sensors can give.
-	usual      interval   // What a healthy turbine gives.
-	wraps      bool       // It is a direction.
-	swings     bool       // It is a raw vibration.
-	counts     bool       // It only rises, unless it wraps or is reset.
-	whole      bool       // It is a whole number.
-	level      plan.Level // What has been merged into one value; "" for single sensors.
-	derived    bool       // It is no longer on the scale of the sensors' own readings.
-	typedIn    unit       // Another unit that an earlier limit on it was typed in.
-	typedLimit float64    // That limit, converted.
+	subject string     // What to call it in a message.
+	reach   interval   // What working sensors can give.
+	usual   interval   // What a healthy turbine gives.
+	wraps   bool       // It is a direction.
+	swings  bool       // It is a raw vibration.
+	counts  bool       // It only rises, unless it wraps or is reset.
+	whole   bool       // It is a whole number.
+	level   plan.Level // What has been merged into one value; "" for single sensors.
+	derived bool       // It is no longer on the scale of the sensors' own readings.
 }
 
 // valueOf describes the readings of some sensors.
@@ -71,7 +69,7 @@ func (c *checker) valueOf(list []plan.Sensors) value {
 
 // becomes turns the value into something calculated from it.
 func (v *value) becomes(subject string, reach interval, difference bool) {
-	v.subject, v.reach, v.usual, v.typedIn = subject, reach, anything, unit{}
+	v.subject, v.reach, v.usual = subject, reach, anything
 	v.difference, v.wraps, v.derived = v.difference || difference, false, true
 	v.swings, v.counts, v.whole = false, false, false
 }

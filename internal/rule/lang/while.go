@@ -132,6 +132,9 @@ func (s *step) sensorGate(list []plan.Sensors, nameAt span, not bool) plan.Gate 
 		if g.Low > g.High && !v.wraps {
 			s.stop(at, v.writeRange(g.High, "and", g.Low), "Write the lower limit first.")
 		}
+		if from, to, beyond := v.onScale(g.Low, g.High); beyond {
+			s.ask(at, v.writeRange(from, "and", to), beyondScale, v.writeRange(from, "and", to))
+		}
 	}
 	if g.Text = name + " " + how; g.Not {
 		g.Text = name + " not " + how

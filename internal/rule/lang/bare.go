@@ -1,0 +1,81 @@
+package lang
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+)
+
+// This file has the questions about limits whose unit was left out, and may not be the sensor's.
+
+// typedLimit is a limit, and the value that it is on.
+type typedLimit struct {
+	limit
+	on value
+}
+
+// sharesScale reports whether someone who typed one limit in some unit may well have meant that for the other too.
+func (t *typedLimit) sharesScale(other *typedLimit) bool {
+	return t.on.quantity == other.on.quantity && (t.on.quantity == temperature || t.on.subject == other.on.subject)
+}
+
+// noteBare takes a limit that names no scale.
+func (s *step) noteBare(l limit, v *value) {
+	bare := typedLimit{l, *v}
+	for _, converted := range slices.Backward(s.converted) {
+		if converted.sharesScale(&bare) {
+			s.questionBare(&bare, &converted)
+			return
+		}
+	}
+	s.bare = append(s.bare, bare)
+}
+
+// noteConverted takes a limit in another unit than the sensor's. x is its number in the sensor's.
+func (s *step) noteConverted(l limit, v *value, x float64) {
+	l.x = x
+	converted := typedLimit{l, *v}
+	s.converted = append(s.converted, converted)
+	s.bare = slices.DeleteFunc(s.bare, func(bare typedLimit) bool {
+		// An earlier limit could not have taken its unit from this one, unless people think in another scale throughout.
+		doubted := bare.on.quantity == temperature && converted.sharesScale(&bare)
+		if doubted {
+			s.questionBare(&bare, &converted)
+		}
+		return doubted
+	})
+}
+
+// questionBare asks about a limit with no unit, beside one in another unit than the sensor's.
+// It offers a unit only if the other puts the limit out of a sensor's reach, or at under a hundredth of that one.
+func (s *step) questionBare(l, beside *typedLimit) {
+	v, other := &l.on, measure{unit: beside.unit, per: l.per}
+	scale, shift := v.conversion(other.unit)
+	likely := func(x float64) bool {
+		dwarfed := shift == 0 && 100*math.Abs(x) < math.Abs(beside.x)
+		return v.reach.has(x) && !dwarfed
+	}
+	own := v.measure
+	own.per = l.per
+	var readings []string
+	if likely(l.x) {
+		readings = append(readings, own.write(l.x))
+	}
+	if likely(l.x*scale + shift) {
+		readings = append(readings, other.write(l.x))
+	}
+	fix, question := offerOne(readings)
+	s.ask(l.at, fix, "With no unit, this is %s, but another limit is in %s. %s", own.write(l.x), other, question)
+}
+
+// mayBeFahrenheit reports whether an upper limit with no scale is so far above a sensor's usual Celsius that it suits it in Fahrenheit too.
+func (s *step) mayBeFahrenheit(t plan.Test, at span) bool {
+	v := &s.value
+	isBare := slices.ContainsFunc(s.bare, func(bare typedLimit) bool { return bare.at == at })
+	if !isBare || t.Check != plan.Above || v.quantity != temperature || v.derived || !v.usual.known() {
+		return false
+	}
+	scale, shift := v.conversion(unitOf("°F"))
+	return scale < 1 && shift < 0 && v.suits(plan.Above, t.High*scale+shift)
+}
