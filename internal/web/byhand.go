@@ -92,7 +92,15 @@ type origin struct {
 	farm, turbine int
 	at            sample.Time
 	window        sample.Span
-	parts         []plan.Part // Of the snapshot that it adds to.
+	parts         []plan.Part      // Of the snapshot that it adds to.
+	catalog       *catalog.Catalog // Likewise, or nil.
+}
+
+// losesGroupsIn reports whether a later catalogue lacks some of the snapshot's streams.
+func (o *origin) losesGroupsIn(cat *catalog.Catalog) bool {
+	return slices.ContainsFunc(o.parts, func(p plan.Part) bool {
+		return slices.ContainsFunc(p.Groups(o.catalog), func(g sample.Group) bool { return !cat.Has(cat.Farm(p.Farm).Turbine(g.Turbine), g.Kind) })
+	})
 }
 
 // resolve fixes a request's window and streams.
@@ -105,6 +113,9 @@ func (s *Server) resolve(c *call, req *api.SnapshotRequest, number uint64) (reco
 	from, err := s.originOf(c, req.MoreOf, now)
 	if err != nil {
 		return records.Alert{}, err
+	}
+	if from.losesGroupsIn(cat) {
+		cat = from.catalog
 	}
 	farm, err := s.findFarm(config, cmp.Or(req.Farm, from.farm, s.farmOfNames(cat, req.TurbineNames...)))
 	if err != nil {
@@ -152,7 +163,7 @@ func (s *Server) originOf(c *call, id string, now sample.Time) (origin, error) {
 		}
 	}
 	union, first := assemble.Union(scopes), &alerts[0]
-	return origin{farm: first.Farm, turbine: first.Key.Turbine, at: first.Time, window: union.Window, parts: union.Parts}, nil
+	return origin{farm: first.Farm, turbine: first.Key.Turbine, at: first.Time, window: union.Window, parts: union.Parts, catalog: scopes[0].Catalog}, nil
 }
 
 // windowOf returns a request's time of interest, and the window around it with both its ends.

@@ -45,3 +45,12 @@ func TestAnImportChangesNoRulesMeaningUnsaid(t *testing.T) {
 		equal(t, c.rule+": "+said, strings.Contains(said, c.note) && (said == "") == (c.note == ""), true)
 	}
 }
+
+func TestMoreOfASnapshotHasTheSensorsOfItsOwnTime(t *testing.T) {
+	_, site := headquarters(t)
+	must.Get(importSensors(t, site, gearboxSheet))
+	first := must.Get(site.TakeSnapshot(t.Context(), api.SnapshotRequest{Farm: 1, Turbines: []int{1}, Sensors: "power, gearbox oil temp", AgoSeconds: 600})).Alert
+	must.Get(importSensors(t, site, strings.ReplaceAll(gearboxSheet, "kW", "W")))
+	more := must.Get(site.TakeSnapshot(t.Context(), api.SnapshotRequest{MoreOf: first.Snapshot, BeforeSeconds: new(120.0)}))
+	equal(t, more.ReadBack, strings.Contains(more.ReadBack, "2 sensors"), true)
+}

@@ -92,8 +92,7 @@ func (r *run) passStart(believed *finding) {
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
 // that were cut off from each other have each raised their own.
 func (r *run) repeats(f, last *finding) bool {
-	mayBeNewCode := slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Match != nil })
-	if last == nil || f.Standing != records.Provisional || f.Severity > last.Severity || mayBeNewCode {
+	if last == nil || f.Standing != records.Provisional || f.Severity > last.Severity || r.testsCodes() {
 		return false
 	}
 	between := sample.Span{From: last.Time, To: f.Time}
@@ -111,13 +110,11 @@ func (r *run) passEnd(believed *finding) {
 
 // passClear ends an episode once a person has cleared all its alerts.
 func (r *run) passClear(cleared *finding) {
-	// Late input may have moved the alert that the person saw. Its episode is over all the same.
-	moved := !r.cleared[cleared.id].stands
-	alerts := r.open[cleared.Key]
+	alerts, through := r.open[cleared.Key], r.movedTo(cleared)
 	left := len(alerts)
 	for ; left > 0; left-- {
 		f := alerts[left-1]
-		covered := f.Severity <= cleared.Severity && (f.Time <= cleared.Time || moved)
+		covered := f.Severity <= cleared.Severity && f.Time <= through
 		if !covered && !r.isCleared(f) {
 			break
 		}
@@ -131,6 +128,33 @@ func (r *run) passClear(cleared *finding) {
 		r.open[cleared.Key] = alerts[:left]
 		r.stages.Recede(alerts[left-1].episode())
 	}
+}
+
+// movedTo returns the time of the alert that a person has cleared or, if late input has moved it on, of the one in its place.
+// A later fault of the same episode is not that.
+func (r *run) movedTo(cleared *finding) sample.Time {
+	at, alerts := cleared.Time, r.open[cleared.Key]
+	later := slices.IndexFunc(alerts, func(f *finding) bool { return f.Time > at })
+	isOtherCode := func(f *finding) bool { return r.testsCodes() && f.Value != cleared.Value }
+	isLikeIt := func(f *finding) bool { return f.Severity >= cleared.Severity && !isOtherCode(f) }
+	if r.cleared[cleared.id].stands || later < 0 || later > 0 && isLikeIt(alerts[later-1]) {
+		return at
+	}
+	for _, f := range alerts[later:] {
+		if f.Severity > cleared.Severity || isOtherCode(f) {
+			break
+		}
+		at = f.Time
+		if isLikeIt(f) {
+			break
+		}
+	}
+	return at
+}
+
+// testsCodes reports whether each new value may be a fault of its own.
+func (s *spec) testsCodes() bool {
+	return slices.ContainsFunc(s.condition().Tests, func(t plan.Test) bool { return t.Match != nil })
 }
 
 // isCleared reports whether a person had cleared an alert by the time that the run has come to.

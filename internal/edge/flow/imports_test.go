@@ -191,6 +191,21 @@ func TestClearingANewCodeLeavesTheGraverAlertBeforeIt(t *testing.T) {
 	})
 }
 
+func TestAClearThatLateInputMovesLeavesALaterCodeLatched(t *testing.T) {
+	story(t, "read nacelle temp | alert if it is not 5 | clear manually", func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.cutOff(1, 10, 11)
+		f.runUntil(20)
+		f.Apply(state.Command{Actions: []records.Action{{Alert: f.alerts()[2].ID(), Clear: true, Ack: records.Ack{By: operator, At: sample.Now()}}}})
+		f.runUntil(25)
+		f.replay(1, 10, 11)
+		f.runUntil(60)
+		if alerts := f.alerts(); len(alerts) != 5 || alerts[3].Standing != withdrawn || alerts[4].Cleared != 0 {
+			t.Errorf("the alerts are %v", f.episodes())
+		}
+	})
+}
+
 func TestWhateverIsImportedTheAlertsEndAsInACalmRunOfEachVersion(t *testing.T) {
 	offer := func(c *chance) []func(sample.Time) {
 		return append(c.mishaps(), c.importLayout, c.importLayout, c.importLayout, c.importLayout)

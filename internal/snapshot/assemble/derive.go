@@ -44,7 +44,7 @@ func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Der
 		d.step(step, streams)
 	}
 	d.checkValue(tested)
-	if len(d.cond.Steps) == 0 && d.out.Value == nil {
+	if len(d.cond.Steps) == 0 && d.out.Value == nil && len(d.out.Missing) == 0 {
 		return nil, nil
 	}
 	return &d.out, nil

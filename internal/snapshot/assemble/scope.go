@@ -2,6 +2,8 @@ package assemble
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -30,26 +32,47 @@ func NewScope(alert *records.Alert, rule *records.Rule, cat *catalog.Catalog) *S
 
 // Union is the raw streams of several alerts, which must be close in time, as one
 // scope with no Alert and no Rule. It costs little for alerts that share their parts.
+// Each alert's streams are those of its own catalogue.
 func Union(scopes []*Scope) *Scope {
 	union := &Scope{}
+	catalogs := map[int]*catalog.Catalog{}
+	for _, s := range scopes {
+		catalogs[s.Catalog.Version] = s.Catalog
+	}
+	for _, version := range slices.Backward(slices.Sorted(maps.Keys(catalogs))) {
+		if union.Catalog == nil {
+			union.Catalog = catalogs[version]
+		} else {
+			union.Catalog = union.Catalog.With(catalogs[version])
+		}
+	}
 	index := map[string]int{}
 	var key []byte
 	for _, s := range scopes {
-		if union.Catalog == nil || s.Catalog.Version > union.Catalog.Version {
-			union.Catalog = s.Catalog
-		}
 		union.Window = union.Window.Hull(s.Window)
-		for i := range s.Parts {
-			key = AppendBlock(key[:0], &s.Parts[i])
+		parts := s.Parts
+		if len(catalogs) > 1 {
+			parts = s.exactParts()
+		}
+		for i := range parts {
+			key = AppendBlock(key[:0], &parts[i])
 			if at, ok := index[string(key)]; ok {
-				union.Parts[at].Span = union.Parts[at].Span.Hull(s.Parts[i].Span)
+				union.Parts[at].Span = union.Parts[at].Span.Hull(parts[i].Span)
 				continue
 			}
 			index[string(key)] = len(union.Parts)
-			union.Parts = append(union.Parts, s.Parts[i])
+			union.Parts = append(union.Parts, parts[i])
 		}
 	}
 	return union
+}
+
+// exactParts returns parts that have the scope's groups under any catalogue.
+func (s *Scope) exactParts() (parts []plan.Part) {
+	for i := range s.Parts {
+		parts = append(parts, s.Parts[i].Exactly(s.Catalog)...)
+	}
+	return parts
 }
 
 // AppendBlock appends bytes that are equal for parts that differ only in their spans.

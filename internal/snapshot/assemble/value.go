@@ -34,6 +34,13 @@ func (s *Scope) DerivedFrom() sample.Span {
 // checkValue compares the alert's value with what the samples give at its time.
 func (d *deriver) checkValue(tested []stage.Reading) {
 	a := d.Alert
+	if !d.cond.HasKey(d.Catalog, a.Farm, a.Key) { // A farm on release 0.2.0 can raise one just before an import.
+		d.out.Missing = append(d.out.Missing, Missing{
+			StreamID: StreamID{a.Farm, len(d.cond.Steps), a.Key}, Streams: 1, Span: sample.Span{From: a.Time, To: a.Time}, Reason: ValueMismatch,
+			Detail: "The catalogue of the alert's time has no turbine that it could be about, so its farm saved none of its causes.",
+		})
+		return
+	}
 	if !checksValue(a) || stage.IsSilence(d.cond, a.Severity, a.Value) {
 		return
 	}
