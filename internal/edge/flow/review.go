@@ -135,7 +135,7 @@ func (t *task) openAlerts() [][]*finding {
 }
 
 // runReview works forward until it agrees with what was believed, which it can from some time on,
-// or has reached the front. It reports false if the task has stopped.
+// or has reached the front. It reports false if the task has stopped, or the review has failed.
 func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 	step := strideOf(t.rate)
 	spans := make([]sample.Span, len(t.inputs))
@@ -162,6 +162,12 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 		}
 		before := v.done
 		r.reviewStep(t.ctx, v, spans, v.rank(goal), &step, &turn)
+		if v.guard.Failure != nil {
+			t.mu.Lock()
+			t.failure = v.guard.Failure
+			t.mu.Unlock()
+			return false
+		}
 		reached = v.done >= target
 		if v.done == before {
 			turn.leave()

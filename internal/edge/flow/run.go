@@ -16,6 +16,7 @@ import (
 type run struct {
 	*spec
 	stages *stage.Task
+	guard  stage.Guard
 	// It reads its input from start, speaks for the alerts after since, and has worked through all up to done.
 	start, since, done sample.Time
 	cursors            []sample.Time    // By input: how far it has been fed.
@@ -124,12 +125,16 @@ func (r *run) canTake(input int, stretch *series.Stretch) bool {
 
 // feed takes the part of a stretch that lies beyond an input's cursor. deaf is when the farm heard nobody.
 func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
-	g := r.inputs[input]
 	span := sample.Span{From: r.cursors[input], To: stretch.Span.To}
 	if span.Empty() || !r.admits(input, stretch) {
 		return
 	}
 	r.cursors[input] = span.To
+	r.guard.Do(func() { r.feedSpan(input, stretch, span, deaf) })
+}
+
+func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, deaf sample.Spans) {
+	g := r.inputs[input]
 	if stretch.Derived != nil {
 		r.feedDerived(input, stretch.Derived, span)
 	}
@@ -186,7 +191,11 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 // advance works through the input as far as all of it has come. It returns the alerts that it raised,
 // and reports whether any alert changed.
 func (r *run) advance() (raised []*finding, changed bool) {
-	to := slices.Min(r.cursors)
+	r.guard.Do(func() { raised, changed = r.advanceTo(slices.Min(r.cursors)) })
+	return raised, changed
+}
+
+func (r *run) advanceTo(to sample.Time) (raised []*finding, changed bool) {
 	for r.done < to {
 		next := to
 		if len(r.givens) > 0 {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -60,6 +61,12 @@ func (t *task) coverage(now sample.Time, reasons map[int]string) {
 			}
 		}
 	}
+	if failure := cmp.Or(t.front.guard.Failure, t.failure); failure != nil {
+		for _, g := range t.raw {
+			reasons[g.Turbine] = failure.Error()
+		}
+		return
+	}
 	watched, blind := t.front.stages.Coverage()
 	note("", watched)
 	for reason, turbines := range blind {
@@ -80,7 +87,7 @@ func (r *Runner) Probe(rule, turbine int) ([]records.Probe, error) {
 	var leading func() ([]records.Probe, error)
 	found := false
 	r.eachRunning(func(t *task) {
-		if t.rule.ID == rule && (t.slot.Turbine == 0 || t.slot.Turbine == turbine) {
+		if t.rule.ID == rule && (t.slot.Turbine == 0 || t.slot.Turbine == turbine) && t.front.guard.Failure == nil {
 			probes, found = append(probes, t.front.stages.Probe(turbine)...), true
 			leading = r.probePrefix(t, turbine)
 		}

@@ -73,6 +73,7 @@ type task struct {
 	reviewing sample.Span
 	reviewed  *review     // It has finished, and its findings have not been taken in.
 	reviewAt  sample.Time // The next review waits until then.
+	failure   error       // Of a review. Its spans then stay in doubt.
 	// blind is the spans that were judged while their samples may have been out of reach.
 	blind sample.Spans
 	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.

@@ -92,7 +92,9 @@ func (in *instance) advance(p *pass) sample.Span {
 		return span
 	}
 	p.kept = max(p.kept, min(p.wanted, in.pin, p.done-keepOutputs-in.placed.Reach))
-	p.leader.Advance(span.To, p.kept)
+	if !in.guard.Do(func() { p.leader.Advance(span.To, p.kept) }) {
+		return sample.Span{From: p.done, To: p.done}
+	}
 	p.done = span.To
 	return span
 }
@@ -135,8 +137,11 @@ func (s *Stages) replay(ctx context.Context, in *instance, p *pass, to sample.Ti
 	}
 	in.mu.Lock()
 	cursors := slices.Clone(p.cursors)
-	to = min(to, p.done+in.stride)
+	to, err = min(to, p.done+in.stride), in.guard.Failure
 	in.mu.Unlock()
+	if err != nil {
+		return false, err
+	}
 
 	for i, g := range in.inputs {
 		if cursors[i] >= to {

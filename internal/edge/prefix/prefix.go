@@ -97,6 +97,7 @@ type instance struct {
 	passes  []*pass // By rising number.
 	windows map[records.AlertID]*window
 	pin     sample.Time // The start of the earliest of those.
+	guard   stage.Guard // Once it has failed the channel stands still, and its rules are shown as behind.
 }
 
 // New registers the stages with their mesh. They work until ctx ends.
