@@ -79,7 +79,7 @@ func (s *Server) routes() []Route {
 		s.v1("PATCH /alerts/review", api.Operator, s.atHQ(s.reviewAlerts)),
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
-		s.v1("DELETE /machines/{name}", api.Admin, s.retire),
+		s.withQuery("DELETE /machines/{name}", api.Admin, s.retire),
 		s.withQuery("GET /turbines/{turbine}/sensors", api.Viewer, s.showReception),
 		s.v1("GET /turbines/{turbine}/offsets", api.Viewer, s.listOffsets),
 		s.v1("POST /turbines/{turbine}/offsets", api.Admin, s.setOffset),
