@@ -55,13 +55,16 @@ func (n *notices) path() string { return n.opts.FS.PathJoin(n.opts.Settings.Data
 
 // load shows again what was pending before a restart, and still is.
 func (n *notices) load() error {
-	var stored []state.Notice
 	data, err := durable.Read(n.opts.FS, n.path())
-	if err == nil {
-		err = records.Unmarshal(data, &stored)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return fmt.Errorf("load %s: %w", noticesFile, err)
+	}
+	stored, err := decodeNotices(data)
+	if err != nil { // The edges that were in reach have them too, and their tasks find them again in the logs.
+		n.opts.Log.Error("the file of pending alerts is damaged, so it is left out", "file", n.path(), "error", err)
 	}
 	n.show(stored)
 	return nil
@@ -131,7 +134,7 @@ func (n *notices) runSaves(ctx context.Context) {
 		list, saved := slices.Clone(n.unsaved), n.saved
 		n.saved = make(chan struct{})
 		n.mu.Unlock()
-		file, err := durable.Replace(n.opts.FS, n.path(), records.Marshal(append(list, n.replica.pendingNotices()...)))
+		file, err := durable.Replace(n.opts.FS, n.path(), encodeNotices(append(list, n.replica.pendingNotices()...)))
 		if err == nil {
 			err = file.Close()
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // upgradeFiles moves what release 0.1.0 kept beside the ledger.
@@ -17,7 +16,7 @@ func (e *Edge) upgradeFiles(logOptions log.Options) error {
 		return err
 	}
 	return upgrade.Notices(fs, dir, func(list []state.Notice) error {
-		file, err := durable.Replace(fs, fs.PathJoin(dir, noticesFile), records.Marshal(list))
+		file, err := durable.Replace(fs, fs.PathJoin(dir, noticesFile), encodeNotices(list))
 		if err != nil {
 			return err
 		}
