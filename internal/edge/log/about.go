@@ -20,12 +20,13 @@ const (
 type about struct {
 	Version int
 	Born    sample.Time
-	Last    Stamp            // No stamp is given twice, even if every entry has been dropped.
+	Last    Stamp            // It had synced this far. No stamp is given twice, even if every entry has been dropped.
 	Lost    map[int]lossRows // By turbine. The map is replaced, never changed.
-	// Unnamed are the times at which entries arrived that are too damaged to tell what they were.
+	// Unnamed are the times of entries that are too damaged to tell what they were.
 	Unnamed sample.Spans
 	// Stops is the latest spans from the log's last stamp to its next opening. It has no stamp in those.
 	Stops sample.Spans `cbor:",omitempty"`
+	Roll  []rolled     `cbor:",omitempty"`
 }
 
 // keptStops is how many restarts may pass before the farm can tell a log which stamps it once had.
@@ -36,6 +37,15 @@ func (l *Log) noteOpened() {
 	stops := l.about.Stops.Add(sample.Span{From: sample.Time(l.last), To: sample.Now()})
 	l.about.Stops, l.aboutUnsaved = stops[max(0, len(stops)-keptStops):], true
 	l.openedAt = l.last
+}
+
+// noteClosed lets the next Open tell damage to the last commit from a torn write.
+func (l *Log) noteClosed() {
+	l.tidying <- struct{}{}
+	defer func() { <-l.tidying }()
+	next := l.about
+	next.Last = max(next.Last, l.Synced())
+	_ = l.saveAbout(next) // Without it, the stop is like a crash.
 }
 
 // Stops returns the latest times in which the log was closed.

@@ -125,7 +125,11 @@ func (l *Log) Close() error {
 	close(l.closing)
 	l.turn <- struct{}{}
 	defer l.writer.close()
-	return l.commit()
+	if err := l.commit(); err != nil {
+		return err
+	}
+	l.noteClosed()
+	return nil
 }
 
 // Append adds an entry, which can be read at once. It keeps e.Data, and never waits for the disk.

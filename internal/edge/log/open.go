@@ -68,6 +68,7 @@ func (l *Log) recover() error {
 		s.touched = time.Unix(0, min(int64(s.last), s.touched.UnixNano()))
 		l.segments = append(l.segments, s)
 	}
+	l.callRoll()
 	l.synced = l.last
 	if i := slices.IndexFunc(l.segments, func(s *segment) bool { return !s.packed }); i >= 0 {
 		l.synced = l.segments[i].first - 1
@@ -185,7 +186,7 @@ func (l *Log) recoverTail(s *segment, next Stamp) error {
 	if err != nil {
 		return err
 	}
-	content := parseTail(data, s.first, next)
+	content := parseTail(data, s.first, cmp.Or(next, l.about.Last+1))
 	for _, r := range content.records {
 		l.add(s, r)
 	}

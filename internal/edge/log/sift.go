@@ -159,7 +159,7 @@ func holeBefore(r *record) sample.Span {
 // install writes down the losses and the remnant, and then removes the old files.
 func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	next := l.about.with(sv.lost)
-	next.Last = max(next.Last, remnant.last)
+	next.Last, next.Roll = max(next.Last, remnant.last), next.rollWithout(old...)
 	if err := l.saveAbout(next); err != nil {
 		return err
 	}
@@ -177,6 +177,9 @@ func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	l.mu.Lock()
 	l.about = next
 	l.replace(old, stays...)
+	for _, s := range stays {
+		l.enrol(s)
+	}
 	for turbine := range sv.lost {
 		var kept carries
 		if p := remnant.parts[turbine]; p != nil {

@@ -81,8 +81,8 @@ type tailContent struct {
 	gaps    []gap
 }
 
-// parseTail reads a tail file. next is the first stamp of the segment after it, or zero.
-// A bad frame is damage if a later frame or segment shows that it had been synced.
+// parseTail reads a tail file. All before the stamp next had been synced.
+// A bad frame is damage if that, or a later frame, shows that it had been synced.
 func parseTail(data []byte, first, next Stamp) (content tailContent) {
 	last, synced := first-1, next-1
 	lost := false

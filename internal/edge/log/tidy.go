@@ -121,6 +121,7 @@ func (l *Log) packNext() (bool, error) {
 	}
 	l.mu.Lock()
 	l.replace([]*segment{s}, packed)
+	l.enrol(packed)
 	l.unpacked -= s.memory
 	l.mu.Unlock()
 	l.remove(s.tailName())
