@@ -165,6 +165,24 @@ func TestTheFirstEdgeMayGoOnlyOnceAnotherHasItsEntries(t *testing.T) {
 	})
 }
 
+func TestAPieceWaitsForBothDisks(t *testing.T) {
+	story(t, func(f *farm) {
+		f.machines["b"].SyncTakes.Store(int64(300 * time.Millisecond))
+		s := f.send("a", 1)
+		for {
+			wait := f.machines["a"].Keeper.HurrySync(sample.Group{Turbine: 1, Kind: edgetest.NacelleTemp}, s.Span)
+			if wait == nil {
+				break
+			}
+			<-wait
+		}
+		f.start("b", f.powerOff("b"))
+		if !s.isIn(f.machines["b"].Log.Read(s.query()).Entries) {
+			t.Error("it could have left with only its primary's disk")
+		}
+	})
+}
+
 func TestEdgesGoOneAtATime(t *testing.T) {
 	story(t, func(f *farm) {
 		f.run(5)

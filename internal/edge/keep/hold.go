@@ -153,12 +153,17 @@ func reach(e *log.Entry) sample.Span {
 func (k *Keeper) Synced(log.Stamp) {
 	k.mu.Lock()
 	answers := k.settle(nil)
+	k.wakeWaiting()
+	k.mu.Unlock()
+	k.answer(answers)
+}
+
+// wakeWaiting needs k.mu held.
+func (k *Keeper) wakeWaiting() {
 	if k.nextSync != nil {
 		close(k.nextSync)
 		k.nextSync = nil
 	}
-	k.mu.Unlock()
-	k.answer(answers)
 }
 
 // settle adds the answers for the entries that have become safe. The caller holds k.mu.
@@ -169,6 +174,7 @@ func (k *Keeper) settle(answers []answer) []answer {
 			return false
 		}
 		h.safe = h.copied
+		k.wakeWaiting()
 		k.noteOutcome(h)
 		if h.safe {
 			delete(k.repeats, h.content)

@@ -77,7 +77,7 @@ type Keeper struct {
 	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	unkept     map[int]time.Time    // By turbine: when its last entry for a source stage here failed to get onto two disks.
-	nextSync   chan struct{}        // If not nil, it is closed after the next sync.
+	nextSync   chan struct{}        // If not nil, it is closed after the next sync, or when an entry has become safe.
 	repeats    repeats
 	audit      audit
 	spares     spares

@@ -80,21 +80,14 @@ func (k *Keeper) awaitDisks(ctx context.Context, request secureRequest) error {
 	for _, h := range entries {
 		h.waiters = append(h.waiters, waiter)
 	}
-	var standbys []string
-	for _, t := range k.tickets {
-		if t.held != nil && awaited(t.held) && !slices.Contains(standbys, t.to) {
-			standbys = append(standbys, t.to)
-		}
-	}
+	standbys := k.standbysOf(awaited)
 	k.mu.Unlock()
 	if len(entries) == 0 {
 		return nil
 	}
 	if request.Hurry {
 		k.log.Hurry()
-		for _, edge := range standbys {
-			k.Mesh.Send(edge, mesh.KeepHurry, mesh.Now, func(dst []byte) []byte { return dst })
-		}
+		k.hurryStandbys(standbys)
 	}
 	select {
 	case <-ctx.Done():
@@ -107,22 +100,41 @@ func (k *Keeper) awaitDisks(ctx context.Context, request secureRequest) error {
 	return nil
 }
 
-// HurrySync returns nil if this edge's disk has a group's entries in a span, or has stalled.
-// Otherwise it asks for a sync at once, and returns a channel that is closed after the next one.
+// HurrySync returns nil if two disks have a group's entries in a span, or if this edge's has stalled or they have
+// found no second. Otherwise it asks for syncs at once, and returns a channel that is closed when it is worth asking again.
 func (k *Keeper) HurrySync(g sample.Group, span sample.Span) <-chan struct{} {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	synced := k.log.Synced()
-	lacks := slices.ContainsFunc(k.unsafe, func(h *held) bool {
-		return h.stamp > synced && h.turbine == g.Turbine && h.kinds.Has(g.Kind) && !h.span.Clip(span).Empty()
-	})
-	if !lacks || k.log.Stalled() {
+	awaited := func(h *held) bool {
+		isGivenUp := h.abandoned && h.stamp <= synced
+		return !isGivenUp && h.turbine == g.Turbine && h.kinds.Has(g.Kind) && !h.span.Clip(span).Empty()
+	}
+	if !slices.ContainsFunc(k.unsafe, awaited) || k.log.Stalled() {
 		return nil
 	}
+	k.hurryStandbys(k.standbysOf(awaited))
 	return k.hurrySync()
 }
 
-// hurrySync asks for a sync at once, and returns a channel that is closed after the next one. The caller holds k.mu.
+// standbysOf lists the edges that have yet to acknowledge copies of some entries. The caller holds k.mu.
+func (k *Keeper) standbysOf(awaited func(*held) bool) (standbys []string) {
+	for _, t := range k.tickets {
+		if t.held != nil && awaited(t.held) && !slices.Contains(standbys, t.to) {
+			standbys = append(standbys, t.to)
+		}
+	}
+	return standbys
+}
+
+func (k *Keeper) hurryStandbys(standbys []string) {
+	for _, edge := range standbys {
+		k.Mesh.Send(edge, mesh.KeepHurry, mesh.Now, func(dst []byte) []byte { return dst })
+	}
+}
+
+// hurrySync asks for a sync at once, and returns a channel that is closed after the next one, or when an entry has become safe.
+// The caller holds k.mu.
 func (k *Keeper) hurrySync() <-chan struct{} {
 	if k.nextSync == nil {
 		k.nextSync = make(chan struct{})
