@@ -60,6 +60,11 @@ func (e *Edge) awaitLeave(ctx context.Context, name string) error {
 }
 
 func (e *Edge) askLeave(ctx context.Context, name string) error {
+	var hasStarted bool
+	e.Read(func(s *state.State) { hasStarted = s.Started != 0 })
+	if e.Led() && !hasStarted { // It has had no catalogue, and so no samples.
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, leaveTry)
 	defer cancel()
 	leave, err := e.keeper.Spare(ctx, name)
