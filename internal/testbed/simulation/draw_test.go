@@ -37,6 +37,10 @@ type drawer struct {
 
 func draw(seed uint64, allowed []kind) *script {
 	d := &drawer{script: &script{seed: seed}, Rand: rand.New(rand.NewPCG(seed, 0)), spent: map[int]bool{}, touched: map[[2]int]bool{}}
+	if seed/1_000_000 == firstOfDisks/1_000_000 {
+		d.diskStory(allowed)
+		return d.script
+	}
 	if seed >= firstOfKinds {
 		d.story(allowed)
 		return d.script

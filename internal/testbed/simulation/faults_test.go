@@ -62,7 +62,7 @@ type fault struct {
 	at, length sample.Time
 	farm       int     // Zero for headquarters.
 	machine    int     // From 1.
-	value      float64 // Bits a second, a share of packets, or seconds of a sync or of the longest stall.
+	value      float64 // Bits a second, a share of packets, seconds of a sync or of the longest stall, or how far into its log a stop damages a byte.
 	paths      paths   // Those that are starved.
 
 	rule, turbine   int
@@ -146,6 +146,9 @@ func (w *world) strikeMachine(f *fault, m *machine) (undo []func()) {
 	switch f.kind {
 	case kill, powerOff, wipe, oldDisk:
 		undo = append(undo, w.stop(m, f.kind))
+		if f.value > 0 {
+			w.damage(m, f.value)
+		}
 	case pause:
 		m.pause(1)
 		undo = append(undo, func() { m.pause(-1) })

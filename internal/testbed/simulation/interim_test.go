@@ -34,7 +34,7 @@ func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) stri
 	case "edges_away", "no_quorum":
 		return unless(had(hurts...), "no edge had been in trouble since "+a.when(lately.From))
 	case "copies_lost":
-		return unless(!m.Open && span.From < a.lostBefore(stream.Farm), "no two disks were lost")
+		return unless(!m.Open && a.wentWithItsDisks(stream, span), "no two disks were lost")
 	case "cause_missing":
 		return unless(lacksCause(p, m, true), "no cause was missing")
 	case "hold_full", "outbox_full":

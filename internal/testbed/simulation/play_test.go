@@ -69,6 +69,9 @@ func play(t *testing.T, s *script, before, after func(*run)) {
 		if after != nil && len(r.failures) == 0 {
 			after(r)
 		}
+		if len(r.failures) == 0 {
+			r.violated(r.checkCopies())
+		}
 	})
 }
 

@@ -95,7 +95,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	}
 	// A farm can't know that the disk of an edge which never returns is lost.
 	isGone := m.Reason == "copies_lost" && !m.Open || m.Reason == "edges_away" && a.lacksAnEdge(stream.Farm)
-	if isGone && span.From < a.lostBefore(stream.Farm) {
+	if isGone && a.wentWithItsDisks(stream, span) {
 		return "", ""
 	}
 	if from.declaresStep(m) {
@@ -196,19 +196,4 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 // lacksAnEdge reports whether one of a farm's edges has stopped for good.
 func (r *run) lacksAnEdge(farm int) bool {
 	return slices.ContainsFunc(r.faults, func(f fault) bool { return f.farm == farm && f.is(kill, powerOff, wipe, oldDisk) && f.length == never })
-}
-
-// lostBefore returns the last time at which a farm lost enough disks to lose both copies of a sample, or zero.
-func (r *run) lostBefore(farm int) (last sample.Time) {
-	var disks int
-	for _, f := range r.faults {
-		isForGood := f.is(wipe, oldDisk) || f.is(kill, powerOff) && f.length == never
-		if f.farm == farm && isForGood {
-			disks, last = disks+1, max(last, r.origin+f.at)
-		}
-	}
-	if disks < min(2, r.edges) {
-		return 0
-	}
-	return last
 }

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Stories of what one disk, or both, can lose.
+
+// The link is down, so the record is read from the logs as they are after the last disk has gone.
+func TestDisksAreReplacedInTurnAfterAnEdgeHasStoodIn(t *testing.T) {
+	s := small(everything)
+	s.trip(everything, 1, 1, 10*second)
+	s.add(
+		fault{kind: linkDown, at: milli, length: 200 * second, farm: 1},
+		away(kill, 1, 5_000, 25_000), away(wipe, 3, 130_000, 131_000), away(wipe, 2, 160_000, 161_000),
+	)
+	play(t, s, nil, completeAlerts(1))
+}
+
+func TestTwoEdgesAreRetiredAtOnce(t *testing.T) {
+	s := small(everything)
+	s.edges, s.turbines = 5, 4
+	s.trip(everything, 1, 1, second)
+	s.add(fault{kind: retire, at: 10 * second, farm: 1, machine: 1}, fault{kind: retire, at: 10 * second, farm: 1, machine: 2})
+	play(t, s, nil, completeAlerts(1))
+}
+
+func TestAnEdgeWithTheOnlyCopyIsNotRetired(t *testing.T) {
+	s := small(rawLimit)
+	s.edges, s.turbines = 5, 4
+	s.add(away(powerOff, 1, 5_000, 100_000), away(wipe, 2, 6_000, 7_000))
+	play(t, s, func(r *run) {
+		r.at(80*second, func() {
+			farm := r.groups[1]
+			for _, m := range []*machine{farm.machines[0], farm.machines[2]} {
+				refusal, _ := errors.AsType[*api.Error](farm.machines[4].api.Retire(r.ctx, m.name))
+				if refusal == nil || !strings.Contains(refusal.Error(), "only copy") {
+					r.Errorf("retiring %s gives %v", m.name, refusal)
+				}
+			}
+		})
+	}, nil)
+}
+
+// scrubbed is when each log has first read all its blocks.
+const scrubbed = 5 * minute
+
+// smallBlocks is a budget with room for a story, at which the log is packed every 10 s.
+var smallBlocks = new(int64(8))
+
+func TestADamagedBlockIsReadFromTheOtherDisk(t *testing.T) {
+	s := small(everything)
+	s.holdMB, s.turbines = smallBlocks, 1
+	s.trip(everything, 1, 1, 10*second)
+	s.add(fault{kind: linkDown, at: milli, length: 200 * second, farm: 1})
+	play(t, s, func(r *run) { r.at(100*second, func() { r.damageBlocks(r.groups[1].machines[0]) }) }, func(r *run) {
+		completeAlerts(1)(r)
+		r.sleepUntil(scrubbed) // The record has not read all of the damage.
+	})
+}
+
+func TestDamageThatNobodyReadsIsRepaired(t *testing.T) {
+	s := small()
+	s.holdMB, s.turbines, s.hz = smallBlocks, 1, 2
+	play(t, s, func(r *run) {
+		r.at(30*second, func() { r.damageBlocks(r.groups[1].machines[0]) })
+		r.at(31*second, func() {
+			if r.loneSamples(r.groups[1], sample.Now()-second) == "" {
+				r.Error("nothing was damaged")
+			}
+		})
+		r.at(scrubbed, func() {})
+	}, nil)
+}
+
+func (r *run) damageBlocks(m *machine) {
+	paths, _ := m.disk.Files(logFolder)
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, ".block") })
+	if len(paths) == 0 {
+		r.Error("the log has no block")
+	}
+	for _, path := range paths {
+		r.check(m.disk.Flip(path, 0.3))
+	}
+}
+
+// A stand-in keeps the old value. The change that follows is lost with both of its disks.
+func TestAChangeIsLostWithItsDisks(t *testing.T) {
+	for _, p := range []protocol{line, mqttJSON} {
+		t.Run(fmt.Sprint(p), func(t *testing.T) {
+			s := small(savesSwitch)
+			s.edges, s.turbines, s.taps = 5, 1, []tap{{second, 1}, {50 * second, 2}}
+			s.gateways = []habit{{protocol: p, components: append(slices.Clone(components), tapComponent), every: 500 * milli}}
+			s.add(away(kill, 1, 5_000, 30_000), away(wipe, 1, 110_000, 115_000), away(wipe, 2, 110_000, 115_000))
+			s.trip(savesSwitch, 1, 1, 170*second)
+			play(t, s, nil, partialFor("copies_lost"))
+		})
+	}
+}
+
+// hold_mb = 0 stands for an outage that is longer than the log.
+func TestTheOutboxShowsThatAWindowsEndsAreWhole(t *testing.T) {
+	s := small(rawLimit)
+	s.holdMB, s.hz = new(int64(0)), 0.5
+	s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 500 * milli}}
+	longer := rawLimit
+	longer.anomaly.For = 3 * second
+	s.trip(longer, 1, 0, 30*second)
+	s.add(fault{kind: linkDown, at: milli, length: 240 * second, farm: 1})
+	play(t, s, nil, completeAlerts(s.turbines))
+}
+
+func TestSeedsThatLoseDiskAfterDisk(t *testing.T) {
+	allowed, err := parseKinds("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, seed := range []uint64{firstOfDisks + 1, firstOfDisks + 2, firstOfDisks + 19} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, draw(seed, allowed), nil, nil) })
+	}
+}
