@@ -16,3 +16,19 @@ Once all have today's, any machine commits a command that raises the archive's f
 A new or restored archive begins at 2.
 
 Users, tokens, join codes, acknowledgements and shelves are the same in all three releases, and work throughout. That matters when the last old machine is dead, and must be replaced.
+
+## At a farm
+
+Every edge applies every command, and 0.3.0 applies some in another way.
+
+| Option | For | Against |
+|---|---|---|
+| Gate each change on all edges' release | One edge at a time, at leisure | Every new call and command needs an old way beside it, and each mix a test |
+| Mark the entries, as 0.2.0 did | Simple | The first upgraded edge's entries stop all the others |
+| **New names for the ledger's and the mesh's services** | An upgrade is a partition that heals, which a farm already survives | The first upgraded edges do no work until they are a majority, and there is no quorum for the seconds of one restart |
+
+The ledger's log takes version 2 as soon as an edge starts, so an earlier release refuses that folder in plain words.
+
+## Across the link
+
+A hello has the farm's release. HQ keeps from 0.1.0 the rules that it would misread, and [puts right](bugs/upgrade-3.md) what it dropped once it is upgraded.

@@ -81,6 +81,10 @@ func joinCommand() *cobra.Command {
 		if s.nextSteps(&m, r); r.Founder && r.Role == trust.Edge {
 			s.say("\nIt is the farm's first edge. The others wait until it has started.")
 		}
+		if r.Unguided {
+			s.note("\nHeadquarters doesn't know the farm's other edges, as after a restore. They find this one if it has the old machine's address.\n"+
+				"Otherwise list one of them under peers in %s or, if the farm has no other edge, set join = false there.", r.Settings)
+		}
 		return nil
 	})
 	machineFlags(cmd, &m)

@@ -2,10 +2,8 @@ package edge
 
 import (
 	"context"
-	"crypto/rand"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -248,7 +246,7 @@ func (e *Edge) proposeView() bool {
 	if len(evicted) > 0 && e.mesh.Fading() {
 		return false
 	}
-	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: strings.ToLower(rand.Text()[:8])}
+	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: newIncarnation()}
 	e.ledger.Propose(entryOf(state.Command{View: change}))
 	return true
 }

@@ -94,13 +94,14 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 	}
 	work.Wait()
 
-	out := web.Farm{ID: e.opts.Settings.Farm}
+	out, addresses := web.Farm{ID: e.opts.Settings.Farm}, e.addresses()
 	e.Read(func(s *state.State) {
 		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers)
 		for _, name := range slices.Sorted(maps.Keys(s.View.Edges)) {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]
 			health.Name, health.State, health.Since, health.Clock = name, string(member.Role), member.Since, statuses[name].Clock
+			health.Addr = addresses[name]
 			if !answered && member.Role != state.Down { // The ledger has yet to say since when.
 				health.State, health.Since = string(state.Down), 0
 			}

@@ -2,8 +2,11 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -36,6 +39,8 @@ func unmarshal(data []byte, record any) (bool, error) {
 type entry struct {
 	state.Command
 	Records []web.Record `cbor:",omitempty"`
+	// Incarnation replaces the random part of snapshot ids. Their count alone would repeat after a disk image is put back.
+	Incarnation string `cbor:",omitempty"`
 }
 
 // stored is a snapshot of the farm's ledger.
@@ -97,6 +102,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 	}
 	r.leaveOld()
 	r.mu.Lock()
+	r.State.Incarnation = cmp.Or(e.Incarnation, r.State.Incarnation)
 	changes := r.State.Apply(index, &e.Command)
 	r.Records.Apply(e.Records)
 	r.config.Store(r.State.Config)
@@ -197,5 +203,10 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
 	e.Now, e.Level = sample.Now(), state.Level3
+	if len(e.Notices) > 0 || e.Progress != nil && len(e.Progress.Findings) > 0 {
+		e.Incarnation = newIncarnation()
+	}
 	return marshal(e)
 }
+
+func newIncarnation() string { return strings.ToLower(rand.Text()[:8]) }

@@ -147,6 +147,11 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 			return err
 		}
 	}
+	if e.Catalog != nil {
+		if err := h.mayAddKinds(e.Catalog); err != nil {
+			return err
+		}
+	}
 	var b archive.Batch
 	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
@@ -227,12 +232,15 @@ func (h *HQ) readConfig() (*records.Config, error) {
 	return advance(firstConfig(), latest)
 }
 
-// LastRuleID is the highest id that any rule has had.
+// LastRuleID is the highest id that any rule has had, or may have had before a restore.
 func (h *HQ) LastRuleID() int {
 	last := 0
+	if config := h.Config(); config != nil {
+		last = max(0, config.Floor-1)
+	}
 	// If the archive can't be read, the edit that would use the id fails too.
 	_ = h.archive.ScanBack(index.Rules.Range(), func(key, _ []byte) bool {
-		last = int(index.Number(key))
+		last = max(last, int(index.Number(key)))
 		return false
 	})
 	return last

@@ -55,7 +55,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 	if v == nil {
 		return web.Fleet{}, errCatchingUp
 	}
-	var fleet web.Fleet
+	fleet := web.Fleet{Restored: v.lineage.At}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {
@@ -77,7 +77,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		record := v.farms[id]
-		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), LastContact: record.LastContact, Config: record.Config, Health: record.Health, Shelves: record.Shelves}
+		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()
@@ -89,6 +89,9 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 			farm.Rules = slices.DeleteFunc(*coverage.Value, func(r records.RuleStatus) bool {
 				return farm.Config >= v.config.Version && findRule(v.config, r.Rule) == nil
 			})
+		}
+		for _, status := range withheld(v.config, id, record.Release) {
+			farm.Rules = append(slices.DeleteFunc(farm.Rules, func(r records.RuleStatus) bool { return r.Rule == status.Rule }), status)
 		}
 		fleet.Farms = append(fleet.Farms, farm)
 	}

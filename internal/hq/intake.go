@@ -109,6 +109,9 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 				if row.Value.Committed() || stillPending {
 					return s.revisedRow(row.Value, a)
 				}
+				if expired, err := s.hasExpired(a); row.Value == nil && expired || err != nil {
+					return nil, err
+				}
 				return s.newRow(a, row.Value)
 			}, s.addCuts)
 		})
@@ -122,7 +125,7 @@ func supersedes(a, old *records.Alert) bool {
 	}
 	// A farm without a quorum can't count a change, but it can tell of an end.
 	hasEnded := a.Rev == old.Rev && a.Cleared != 0 && old.Cleared == 0
-	return a.Rev > old.Rev || hasEnded
+	return a.Rev > old.Rev || hasEnded || old.ClearedBy == forgottenBy
 }
 
 // newRow makes an alert's row, in place of the one that it had while pending, if any.

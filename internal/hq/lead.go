@@ -51,6 +51,7 @@ func (h *HQ) lead() (resign func()) {
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
+	work.Go(func() { h.endTests(ctx) })
 	work.Go(func() { h.followLinks(ctx) })
 	work.Go(func() { h.followShelves(ctx) })
 	work.Go(func() {

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 // that is taken from the clock, and none of those gets a second meaning.
 type lineage struct {
 	Incarnation uint64
+	Authority   string `cbor:",omitempty"` // A digest of the key of the fleet's authority.
 	// The latest renumbering took the configuration from version Had to Floor.
 	At         sample.Time `cbor:",omitempty"`
 	Had, Floor int         `cbor:",omitempty"`
@@ -46,14 +48,40 @@ func floorAt(now sample.Time) int {
 // noticeRestore renumbers if the archive has been restored since a machine last looked.
 // It is a machine's first write, so nobody sees the configuration before that.
 func (h *HQ) noticeRestore() error {
-	return h.changeLineage(h.ctx, func(b *archive.Batch, old *lineage, config *records.Config) {
-		switch incarnation := h.archive.Incarnation(); {
+	return h.changeLineage(h.ctx, func(b *archive.Batch, old *lineage, config *records.Config) error {
+		switch life := h.lifeNow(); {
 		case old == nil:
-			index.Set(b, index.Lineage.Key(), lineage{Incarnation: incarnation})
-		case old.Incarnation != incarnation:
+			index.Set(b, index.Lineage.Key(), life)
+		case old.Incarnation != life.Incarnation:
 			h.renumber(b, config)
+			if old.Authority != "" && old.Authority != life.Authority {
+				return h.revokeAll(b, config)
+			}
+		case old.Authority == "" && life.Authority != "":
+			old.Authority = life.Authority
+			index.Set(b, index.Lineage.Key(), old)
 		}
+		return nil
 	})
+}
+
+func (h *HQ) lifeNow() lineage {
+	life := lineage{Incarnation: h.archive.Incarnation()}
+	if h.opts.Creds != nil {
+		life.Authority = fmt.Sprintf("%x", sha256.Sum256(h.opts.Creds.Authority().RawSubjectPublicKeyInfo))
+	}
+	return life
+}
+
+// revokeAll is for a backup that is restored into a new fleet, where none of its certificates or join codes works.
+func (h *HQ) revokeAll(b *archive.Batch, config *records.Config) error {
+	register, err := access.Decode(config.Access)
+	if err != nil {
+		return err
+	}
+	register.ChangeAuthority(h.opts.Settings.Name)
+	index.Set(b, index.Access.Key(), register.Encode())
+	return nil
 }
 
 // overtake renumbers if a farm is ahead, as when an old disk image has been put back.
@@ -62,15 +90,16 @@ func (s *session) overtake(version int) error {
 	if config := s.Config(); config == nil || version <= config.Version {
 		return nil
 	}
-	return s.changeLineage(s.ctx, func(b *archive.Batch, old *lineage, config *records.Config) {
+	return s.changeLineage(s.ctx, func(b *archive.Batch, old *lineage, config *records.Config) error {
 		now := sample.Now()
 		if config.Version < version && version < floorAt(now) && (old == nil || old.At == 0 || now-old.At > renumberEvery) {
 			s.renumber(b, config)
 		}
+		return nil
 	})
 }
 
-func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lineage, *records.Config)) error {
+func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lineage, *records.Config) error) error {
 	return h.update(ctx, func(b *archive.Batch) error {
 		old, err := index.Get[lineage](h.archive, index.Lineage.Key())
 		config, configErr := h.readConfig()
@@ -78,8 +107,7 @@ func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lin
 			return err
 		}
 		b.If = append(b.If, old.Unchanged())
-		change(b, old.Value, config)
-		return nil
+		return change(b, old.Value, config)
 	})
 }
 
@@ -87,15 +115,10 @@ func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lin
 func (h *HQ) renumber(b *archive.Batch, config *records.Config) {
 	now := sample.Now()
 	floor := max(floorAt(now), config.Version+1)
-	cat := *config.Catalog
-	cat.Version = floor
-	e := web.Edit{Catalog: &cat}
-	for _, rule := range config.Rules {
-		rule.Version, rule.Catalog = floor, floor
-		e.Rules = append(e.Rules, web.RuleChange{Rule: rule, What: web.RuleRechecked, By: "restore", At: now})
-	}
-	putEdit(b, config, e, floor)
-	index.Set(b, index.Lineage.Key(), lineage{h.archive.Incarnation(), now, config.Version, floor})
+	putEdit(b, config, newVersions(config, "restore", func(int) int { return floor }), floor)
+	life := h.lifeNow()
+	life.At, life.Had, life.Floor = now, config.Version, floor
+	index.Set(b, index.Lineage.Key(), life)
 }
 
 // restoredLately tells an alert that a restore has lost from one that retention has deleted.
@@ -104,36 +127,14 @@ func (h *HQ) restoredLately() bool {
 	return v != nil && v.lineage.At != 0 && sample.Now()-v.lineage.At < lossShown
 }
 
-// reconcileActive asks for every alert that is active at only one end, or older here than at the
-// farm. It runs for every connection, since nothing shows that an old disk image has been put back.
-func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
-	lacking := maps.Clone(atFarm)
-	var differing []records.AlertID
-	err := index.Each(s.archive, index.Active, sample.Forever, func(rows []index.Record[index.Row]) error {
-		for _, row := range rows {
-			if a := &row.Value.Alert; a.Farm == s.farm {
-				rev, active := atFarm[a.ID()]
-				if !active || a.Rev < rev {
-					differing = append(differing, a.ID())
-				}
-				delete(lacking, a.ID())
-			}
-		}
-		return nil
-	})
-	differing = append(differing, slices.Sorted(maps.Keys(lacking))...)
-	if err == nil && len(differing) > 0 {
-		s.send(&records.Down{Unknown: differing})
-	}
-	return err
-}
-
 // losses tells, in plain words, of the farms that ran changes which headquarters has lost.
 func (v *view) losses(now sample.Time) []string {
 	var out []string
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		const ran = "farm %d had version %d of the rules, catalogue and users, which headquarters has lost, as after a restore. "
 		switch f := v.farms[id]; {
+		case f.Clash != "":
+			out = append(out, f.Clash)
 		case f.Lost == 0:
 		case f.Config == f.Lost && v.config.Catalog.Farm(id) == nil:
 			out = append(out, fmt.Sprintf(ran+"It keeps that until the catalogue here has the farm", id, f.Lost))

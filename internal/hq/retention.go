@@ -33,13 +33,40 @@ func (h *HQ) tidy(ctx context.Context) {
 	for pause := time.Minute; chans.Sleep(ctx, pause); pause = tidyEvery {
 		now := sample.Now()
 		err := h.expireShelves(ctx, now)
-		if days := h.Policy().RetentionDays; days > 0 && sample.Time(days) < now/day {
-			err = errors.Join(err, h.expireAlerts(ctx, now-sample.Time(days)*day))
+		if cutoff := h.cutoff(now); cutoff > 0 {
+			err = errors.Join(err, h.expireAlerts(ctx, cutoff))
 		}
 		if err != nil && ctx.Err() == nil {
 			h.log.Warn("could not delete all that has expired", "error", err)
 		}
 	}
+}
+
+// cutoff is the time up to which retention deletes, or zero.
+func (h *HQ) cutoff(now sample.Time) sample.Time {
+	if days := sample.Time(h.Policy().RetentionDays); days > 0 && days < now/day {
+		return now - days*day
+	}
+	return 0
+}
+
+// lastCutoff is the latest by which anything has been deleted, whatever the policy is now.
+func (h *HQ) lastCutoff() (sample.Time, error) {
+	last, err := index.Get[sample.Time](h.archive, index.Expired.Key())
+	if last.Value == nil {
+		return 0, err
+	}
+	return *last.Value, nil
+}
+
+// hasExpired reports whether an alert that headquarters lacks is one that retention has deleted. A farm
+// remembers it for longer, and sends it again if somebody acts on it there.
+func (h *HQ) hasExpired(a *records.Alert) (bool, error) {
+	if !a.Resent || a.Cleared == 0 {
+		return false, nil
+	}
+	last, err := h.lastCutoff()
+	return a.Time <= max(last, h.cutoff(sample.Now())), err
 }
 
 func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {
@@ -154,6 +181,11 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		b.If = append(b.If, ofSnapshot.Unchanged())
 		index.PutRow(&b, record, nil)
 		going = append(going, scope)
+	}
+	if last, err := s.lastCutoff(); err != nil {
+		return err
+	} else if len(going) > 0 && last < s.cutoff {
+		index.Set(&b, index.Expired.Key(), s.cutoff)
 	}
 	into := s.deleted
 	if err := s.write(ctx, &b); errors.Is(err, archive.ErrConflict) {

@@ -50,6 +50,7 @@ type session struct {
 	hello      *records.Hello
 	introduced chan struct{}
 	introduce  sync.Once
+	recital    chan *records.Recital
 
 	// The session's own goroutine runs what is sent on told, and owns steward.
 	told    chan func() error
@@ -90,7 +91,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 	s := &session{
 		HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
 		told: make(chan func() error), wake: make(chan struct{}, 1),
-		introduced: make(chan struct{}), reopener: reopener{turn: make(chan struct{}, 1)},
+		introduced: make(chan struct{}), recital: make(chan *records.Recital, 1), reopener: reopener{turn: make(chan struct{}, 1)},
 	}
 	s.ctx, s.end = context.WithCancelCause(h.ctx)
 	s.heard.Store(int64(s.opened))
@@ -215,7 +216,8 @@ func (s *session) handle(data []byte) error {
 
 // handleRest takes what only the farm's own link can bring.
 func (s *session) handleRest(up *records.Up) error {
-	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry) == 0 && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
+	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry)+len(up.Forgotten)+len(up.Offsets) == 0 &&
+		up.Recital == nil && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
 		return nil
 	}
 	if err := s.awaitHello(); err != nil {
@@ -240,6 +242,15 @@ func (s *session) handleRest(up *records.Up) error {
 	}
 	if err := s.confirmShelves(up.Shelves); err != nil {
 		return fmt.Errorf("confirm shelves: %w", err)
+	}
+	if err := errors.Join(s.endForgotten(up.Forgotten), s.keepOffsets(up.Offsets)); err != nil {
+		return fmt.Errorf("store what the farm's ledger has and lacks: %w", err)
+	}
+	if up.Recital != nil {
+		select {
+		case s.recital <- up.Recital:
+		default: // It was asked for once.
+		}
 	}
 	if up.Answer != nil {
 		if err := s.write(s.ctx, &archive.Batch{Note: records.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {
@@ -273,7 +284,7 @@ func (s *session) tell(f func() error) error {
 // send never blocks. A connection that can take no more is ended.
 func (s *session) send(down *records.Down) {
 	class := satlink.Urgent
-	if down.Config != nil || down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil {
+	if down.Config != nil || down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil || down.Doubted != nil {
 		class = satlink.Tail
 	}
 	if err := s.conn.Send(records.Pack(down), class, 0); err != nil {
@@ -293,9 +304,15 @@ func (s *session) have(spans sample.Spans) ([]records.Have, error) {
 func (s *session) welcome(hello *records.Hello) error {
 	// The session's goroutine listens only once it has claimed the farm. That write
 	// shows that this machine has all that any other one acknowledged before.
-	if err := s.tell(func() error { return s.greeted(hello) }); err != nil {
+	var before farmRecord
+	if err := s.tell(func() error { before = s.steward.found; return s.greeted(hello) }); err != nil {
 		return err
 	}
+	s.work.Go(func() {
+		if err := s.agree(hello, before); err != nil {
+			s.end(fmt.Errorf("compare configurations: %w", err))
+		}
+	})
 	have, err := s.have(hello.Wanted)
 	if err != nil {
 		return err
@@ -305,7 +322,9 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have}})
-	if err := s.reconcileActive(hello.Active); err != nil {
+	v := s.view()
+	restored := v != nil && s.restoredLately() && before.LastContact < v.lineage.At
+	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets()); err != nil {
 		return err
 	}
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {

@@ -41,6 +41,14 @@ type farmRecord struct {
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
 	Lost   int         `cbor:",omitempty"`
 	LostAt sample.Time `cbor:",omitempty"`
+	// HealthAt is when Health came, and Release is that of the farm's last hello.
+	HealthAt sample.Time `cbor:",omitempty"`
+	Release  int         `cbor:",omitempty"`
+	// Compared is the floor under which headquarters has last made sure that it has all the farm's kinds.
+	Compared int `cbor:",omitempty"`
+	// Mended is when the farm last made headquarters give out new versions. Clash says why it gets no configuration.
+	Mended sample.Time `cbor:",omitempty"`
+	Clash  string      `cbor:",omitempty"`
 }
 
 // linkUp is false too if the machine that held the connection has died.
@@ -51,6 +59,8 @@ func (f *farmRecord) linkUp(now sample.Time) bool {
 // steward is what a session knows of its farm's needs.
 type steward struct {
 	greeted  bool
+	agreed   bool       // The versions that headquarters gives out next mean nothing else at the farm.
+	found    farmRecord // As it was before this connection.
 	record   farmRecord
 	stored   []byte // The record as last written.
 	storedAt sample.Time
@@ -118,7 +128,7 @@ func (s *session) claim() error {
 	if err := s.update(s.ctx, func(b *archive.Batch) error {
 		old, err := index.Get[farmRecord](s.archive, index.Farms.Key(uint64(s.farm)))
 		if old.Value != nil {
-			t.record = *old.Value
+			t.record, t.found = *old.Value, *old.Value
 		}
 		t.record.Session, t.record.Up, t.record.LastContact = t.record.Session+1, true, s.opened
 		s.number.Store(t.record.Session)
@@ -188,6 +198,7 @@ func (s *session) status(status *records.Status, durable bool) error {
 	}
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true
+		t.record.HealthAt = sample.Now()
 	}
 	if s.cover(status) {
 		var list []records.RuleStatus
@@ -227,13 +238,8 @@ func (s *session) supply() error {
 	if !t.greeted {
 		return nil
 	}
-	// A headquarters that has lost even the farm's turbines must not end its alerting.
-	spared := t.record.Lost != 0 && t.record.Config == t.record.Lost && v.config.Catalog.Farm(s.farm) == nil
-	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
-	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
-		t.config.due(int64(v.config.Version), now) {
-		t.configSent = now
-		s.send(&records.Down{Config: v.config})
+	if t.agreed {
+		s.supplyConfig(v, now)
 	}
 	s.supplyShelves(v.shelves, now)
 	if err := s.supplyActions(now); err != nil {
@@ -246,6 +252,22 @@ func (s *session) supply() error {
 		return s.record(s.ctx, &archive.Batch{})
 	}
 	return nil
+}
+
+func (s *session) supplyConfig(v *view, now sample.Time) {
+	t := &s.steward
+	// A farm of an earlier release can't say which kinds came with the changes that headquarters has lost.
+	if compared := t.record.Release >= records.Release || t.record.LostAt < v.lineage.At; compared && t.record.Compared != v.lineage.Floor {
+		t.record.Compared, t.storedAt = v.lineage.Floor, 0
+	}
+	// A headquarters that has lost even the farm's turbines must not end its alerting.
+	spared := t.record.Lost != 0 && t.record.Config == t.record.Lost && v.config.Catalog.Farm(s.farm) == nil
+	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
+	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
+		t.config.due(int64(v.config.Version), now) {
+		t.configSent = now
+		s.send(&records.Down{Config: v.config.For(t.record.Release)})
+	}
 }
 
 func (s *session) supplyShelves(shelves []records.Shelf, now sample.Time) {

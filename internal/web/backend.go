@@ -105,7 +105,7 @@ type Headquarters interface {
 	// MayReplace refuses as Retire does, if the name is a machine's of a farm or, with zero, of headquarters. It is called within
 	// the edit that revokes the machine's certificate, with the register as it is before that.
 	MayReplace(ctx context.Context, farm int, name string, register *access.State, loseData bool) error
-	// LastRuleID is the highest id that any rule has had.
+	// LastRuleID is the highest id that any rule has had, or may have had before a restore.
 	LastRuleID() int
 	// RuleHistory returns the changes of one rule, or with zero of all, oldest first.
 	RuleHistory(ctx context.Context, id int) ([]RuleChange, error)
@@ -155,6 +155,8 @@ type (
 type Fleet struct {
 	HQ    []records.EdgeHealth // Name, State, Leader, Since and Problems. Empty at a farm.
 	Farms []Farm               // One that has never been heard from may be left out.
+	// Restored is when headquarters last found that it had gone back, as by a restore, or zero.
+	Restored sample.Time
 }
 
 // Farm is the latest that is known of one farm.
@@ -164,6 +166,7 @@ type Farm struct {
 	LastContact sample.Time // When a message last crossed the link.
 	Config      int
 	Health      records.Health
+	HealthAt    sample.Time          // When headquarters took it.
 	Rules       []records.RuleStatus // All of them.
 	// Shelves has the farm's copy of each shelf, by id, as it last told headquarters.
 	Shelves map[string]ShelfCopy

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -138,13 +139,18 @@ func (r registrar) join(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	fleet, err := r.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
 	var out enrol.Admission
 	var holder *access.Holder
 	if err := r.editAccess(c, func(state *access.State) (err error) {
-		if holder, err = r.admit(c.Context(), state, &req); err != nil {
+		if holder, err = r.admit(c.Context(), state, &fleet, &req); err != nil {
 			return err
 		}
-		out = enrol.Admission{Peers: state.Fellows(holder.Farm), HQ: state.Fellows(0), Founder: holder.Founder}
+		out = enrol.Admission{HQ: state.Fellows(0), Founder: holder.Founder}
+		out.Peers, _ = fellows(state, &fleet, holder)
 		out.Status = statusFor(holder.Identity, slices.Clone(state.Revoked))
 		if out.Issued, err = issue(r.authority, holder.Identity, req.Request, trust.Lifetime, holder.Hosts); err == nil && holder.Role == trust.HQ {
 			out.AuthorityKey, err = r.authority.Key()
@@ -158,7 +164,7 @@ func (r registrar) join(c *call) (any, error) {
 	return out, nil
 }
 
-func (r registrar) admit(ctx context.Context, state *access.State, req *enrol.JoinRequest) (*access.Holder, error) {
+func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet, req *enrol.JoinRequest) (*access.Holder, error) {
 	code, err := findCode(state, req.Secret)
 	if err != nil {
 		return nil, err
@@ -183,7 +189,7 @@ func (r registrar) admit(ctx context.Context, state *access.State, req *enrol.Jo
 	}
 	if code.Farm == 0 {
 		holder.Role = trust.HQ
-		if err := r.mayJoinHQ(ctx, req); err != nil {
+		if err := r.mayJoinHQ(fleet, req); err != nil {
 			return nil, err
 		}
 	}
@@ -192,24 +198,21 @@ func (r registrar) admit(ctx context.Context, state *access.State, req *enrol.Jo
 			return nil, err
 		}
 	}
+	earlier := cmp.Or(state.FindHolder(code.Farm, req.Name), holder)
+	succeeds := req.Replace && !state.IsRevoked(earlier.Identity)
 	if err := state.Admit(holder, req.Replace); err != nil {
 		return nil, conflict("%s", err)
 	}
 	code.Left--
-	// Only a machine that has no fellow may found a farm, or there could be two ledgers.
 	holder = state.FindHolder(holder.Farm, holder.Name)
-	holder.Founder = len(state.Fellows(holder.Farm)) == 1
+	holder.Founder = mayFound(state, fleet, holder, succeeds)
 	return holder, nil
 }
 
 // mayJoinHQ guards the name of a machine that is at work. The register may not know of it, after a restore.
-func (r registrar) mayJoinHQ(ctx context.Context, req *enrol.JoinRequest) error {
+func (r registrar) mayJoinHQ(fleet *Fleet, req *enrol.JoinRequest) error {
 	if req.Name == r.Node.Name {
 		return conflict("%s is the machine that answered: choose another name", req.Name)
-	}
-	fleet, err := r.Backend.Fleet(ctx)
-	if err != nil {
-		return err
 	}
 	if !req.Replace && slices.ContainsFunc(fleet.HQ, func(m records.EdgeHealth) bool { return m.Name == req.Name }) {
 		return conflict("%s is one of headquarters' machines: choose another name, or add --replace to revoke its certificate and take its place", req.Name)

@@ -122,7 +122,7 @@ func (s *Server) addRule(c *call) (any, error) {
 	}
 	var out api.Rule
 	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
-		rule := records.Rule{ID: max(s.hq.LastRuleID()+1, config.Floor), Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
+		rule := records.Rule{ID: s.hq.LastRuleID() + 1, Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
 		check, err := compile(&rule, s.names.of(config.Catalog), req.Confirm)
 		if err != nil {
 			return err

@@ -71,6 +71,8 @@ type Result struct {
 	Settings, Web string
 	// Founder is set on the machine that its group can't begin without.
 	Founder bool
+	// Unguided is set if it must join others whose addresses headquarters doesn't have.
+	Unguided bool
 	// ClockOffset is this machine's clock minus headquarters', roughly.
 	ClockOffset time.Duration
 }
@@ -219,6 +221,7 @@ func withPorts(hosts []string) (addrs []string, err error) {
 func (m *Machine) write(creds *trust.Credentials, admission enrol.Admission, hq ...string) (Result, error) {
 	id, token := creds.Identity(), access.NewToken()
 	result := Result{Identity: id, Settings: SettingsFile(m.Dir, id.Role), Web: m.at(enrol.WebOffset), Founder: admission.Founder}
+	result.Unguided = !admission.Founder && len(admission.Peers) == 1
 	if err := errors.Join(creds.Save(m.Data), creds.SaveRevocations(m.Data), access.WriteSetup(m.Data, token)); err != nil {
 		return result, err
 	}

@@ -28,7 +28,8 @@ const (
 	dialTimeout   = 2 * time.Second
 )
 
-var services = [...]string{"mesh/1", "mesh-calls/1"}
+// Edges of releases whose ledgers don't work together must not share work either, so these numbers rise with the ledger's.
+var services = [...]string{"mesh/2", "mesh-calls/2"}
 
 // lane carries messages one way, to one peer.
 type lane struct {

@@ -26,9 +26,7 @@ func (s *session) receive(ctx context.Context) error {
 		if ask := down.Ask; ask != nil {
 			s.work.Go(func() error { return s.answer(ctx, ask) })
 		}
-		if len(down.Unknown) > 0 {
-			s.work.Go(func() error { return s.resend(down.Unknown) })
-		}
+		s.recall(ctx, &down)
 		s.take(&down)
 		if err := s.sendDiffering(down.Differs); err != nil {
 			return err
@@ -119,19 +117,6 @@ func (s *session) tellLedger(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// resend sends alerts that headquarters once had.
-func (s *session) resend(ids []records.AlertID) error {
-	var alerts []records.Alert
-	s.Farm.Read(func(state *state.State) {
-		for _, id := range ids {
-			if alert := state.Alerts[id]; alert != nil {
-				alerts = append(alerts, alert.Alert)
-			}
-		}
-	})
-	return s.sendList(alerts, satlink.Tail)
 }
 
 func (s *session) answer(ctx context.Context, ask *records.Ask) error {

@@ -90,16 +90,17 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
 	}
 	u.connected(s)
 	defer u.disconnected(s)
-	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.tellLedger} {
+	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.tellLedger} {
 		work.Go(func() error { return run(ctx) })
 	}
 	return work.Wait()
 }
 
 func (s *session) hello() error {
-	hello := records.Hello{Marks: true, Active: map[records.AlertID]int{}}
+	runs := s.recital().Config
+	hello := records.Hello{Marks: true, Release: records.Release, Config: runs.Version, Digest: runs.Digest, Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
-		hello.Config, hello.Wanted = state.ConfigVersion(), wanted(state.CutList(), sample.Now())
+		hello.Wanted = wanted(state.CutList(), sample.Now())
 		for _, id := range state.Order {
 			alert := state.Alerts[id]
 			if alert.AtHQ && alert.State != records.Complete {

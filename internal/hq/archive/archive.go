@@ -144,7 +144,7 @@ func (a *Archive) start() error {
 	a.group, err = ledger.Open(ledger.Config{
 		Name: cfg.Name, Peers: cfg.Peers, Join: cfg.Join, Dir: cfg.FS.PathJoin(cfg.Dir, ledgerDir),
 		FS: cfg.FS, Net: cfg.Net, Log: cfg.Log, Machine: machine{a},
-		LogBytes: cfg.logBytes, Lazy: true, Seeded: a.state.Applied > 0,
+		LogBytes: cfg.logBytes, Lazy: true, Seeded: a.state.Applied > 0, Mixed: true,
 	})
 	if err != nil {
 		return err

@@ -25,6 +25,7 @@ const (
 	Reviews    Table = 'v' // snapshot: listing.Review. Only 0.1.0 wrote these; now each Row has its own.
 	Cuts       Table = 'x' // farm, cut id: report.Cut.
 	LastByHand Table = 'y' // The key of the newest snapshot by hand. It is a condition for deleting samples.
+	Expired    Table = 'z' // The latest cutoff by which retention has deleted an alert.
 	Shelves    Table = 'h' // shelf id: report.Shelf.
 
 	ConfigVersion Table = 'n' // The version of the next three together.
@@ -37,6 +38,7 @@ const (
 
 	Farms    Table = 'f' // farm: its link and latest status.
 	Coverage Table = 'g' // farm: its rules' status.
+	Offsets  Table = 'c' // farm, turbine: the last records.Clock that an admin has set.
 	Machines Table = 'm' // name: a headquarters machine's own report.
 	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided.
 

@@ -94,7 +94,7 @@ func (g *Group) enqueue(m *pb.Message) {
 }
 
 func (g *Group) runDisk() {
-	file := logFile{fs: g.cfg.FS, path: g.cfg.FS.PathJoin(g.cfg.Dir, logName)}
+	file := logFile{fs: g.cfg.FS, path: g.cfg.FS.PathJoin(g.cfg.Dir, logName), version: g.cfg.protocol()}
 	defer file.close()
 	for g.disk.wake.wait(g.ctx) {
 		w := g.nextWrite(&file.last)
@@ -170,13 +170,13 @@ func (g *Group) wrote(w *write, err error) {
 
 // logFile belongs to the disk's goroutine.
 type logFile struct {
-	fs           vfs.FS
-	path         string
-	file         vfs.File
-	salt         uint32
-	size, synced int
-	last         record
-	buffer       []byte
+	fs            vfs.FS
+	path          string
+	file          vfs.File
+	version, salt uint32
+	size, synced  int
+	last          record
+	buffer        []byte
 }
 
 func (f *logFile) write(w *write) error {
@@ -191,7 +191,7 @@ func (f *logFile) write(w *write) error {
 		}
 		f.close()
 		f.salt = uint32(random())
-		data := appendFrame(appendHeader(nil, f.salt), f.salt, 0, &r)
+		data := appendFrame(appendHeader(nil, f.version, f.salt), f.salt, 0, &r)
 		f.file, err = durable.Replace(f.fs, f.path, data)
 		f.size = len(data)
 	} else {

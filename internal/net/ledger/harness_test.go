@@ -36,6 +36,7 @@ type node struct {
 	name, addr string
 	peers      map[string]string
 	join       bool
+	earlier    bool // It speaks as earlier releases do.
 	disk       *memdisk.Disk
 	host       *memnet.Host
 
@@ -136,7 +137,7 @@ func (n *node) open() error {
 		level = slog.LevelDebug
 	}
 	g, err := Open(Config{
-		Name: n.name, Peers: n.peers, Join: n.join, Dir: testDir, FS: n.disk, Net: n.host, Machine: machine, LogBytes: 8 << 10,
+		Name: n.name, Peers: n.peers, Join: n.join, Dir: testDir, FS: n.disk, Net: n.host, Machine: machine, LogBytes: 8 << 10, Mixed: n.earlier,
 		Log: slog.New(slog.NewTextHandler(n.c.Output(), &slog.HandlerOptions{Level: level})).With("node", n.name),
 	})
 	n.c.mu.Lock()

@@ -13,6 +13,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,8 @@ type Config struct {
 	// Seeded says that the Machine has state of its own, as after a restore. If a
 	// group is to be founded, it starts from that state.
 	Seeded bool
+	// Mixed lets members of earlier releases take part, and open this one's log. The Machine must then keep them from harm.
+	Mixed bool
 }
 
 // Member is one machine of the group.
@@ -99,6 +102,7 @@ type Group struct {
 	mu sync.Mutex
 	*life
 	contacts map[string]*contact
+	earlier  map[string]time.Time // When each member of an earlier release last called.
 	links    map[string]*link
 	requests requests
 	strained bool
@@ -127,7 +131,7 @@ func Open(cfg Config) (*Group, error) {
 	}
 	g := &Group{
 		cfg: cfg, log: cfg.Log, lock: lock, wake: newBell(),
-		contacts: map[string]*contact{}, links: map[string]*link{},
+		contacts: map[string]*contact{}, earlier: map[string]time.Time{}, links: map[string]*link{},
 		requests: requests{session: random()},
 		disk:     diskQueue{wake: newBell()}, work: workQueue{wake: newBell()},
 	}
@@ -139,8 +143,12 @@ func Open(cfg Config) (*Group, error) {
 		g.cancel()
 		return nil, errors.Join(err, lock.Close())
 	}
-	listener := cfg.Net.Listen(service)
+	listener := cfg.Net.Listen(service(cfg.protocol()))
 	g.running.Go(func() { mtls.Serve(g.ctx, listener, g.receive) })
+	if !cfg.Mixed {
+		earlier := cfg.Net.Listen(service(firstProtocol))
+		g.running.Go(func() { mtls.Serve(g.ctx, earlier, g.turnAway) })
+	}
 	g.running.Go(g.runDisk)
 	g.running.Go(g.runMachine)
 	g.running.Go(g.runClock)
@@ -225,7 +233,7 @@ func (g *Group) Problem() string {
 	case g.work.err != nil:
 		return "the ledger's snapshot cannot be loaded: " + g.work.err.Error()
 	}
-	return g.membershipProblem()
+	return cmp.Or(g.releaseProblem(), g.membershipProblem())
 }
 
 // Stalled reports whether this machine's disk fails or hangs. Since it acknowledges

@@ -22,7 +22,6 @@ import (
 // A connection carries frames one way: a kind, the sender's serial u64, and a
 // greeting or a Raft message. The first is a greeting.
 const (
-	service                   = "ledger/1"
 	greetingKind, messageKind = 1, 2
 	prefixBytes               = 9
 	maxFrame                  = 1 << 30 // A snapshot travels whole.
@@ -176,7 +175,7 @@ func (g *Group) connect(ctx context.Context, l *link, addr string) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	giveUp := time.AfterFunc(silence, hangUp)
-	conn, err := g.cfg.Net.Dial(ctx, addr, service)
+	conn, err := g.cfg.Net.Dial(ctx, addr, service(g.cfg.protocol()))
 	if giveUp.Stop(); err != nil {
 		return err
 	}

@@ -25,7 +25,6 @@ import (
 const (
 	logName     = "log"
 	logMagic    = "wsledger"
-	logVersion  = 1
 	logHeader   = len(logMagic) + 12
 	frameHeader = 20
 )
@@ -67,8 +66,8 @@ type entry struct {
 	Data        []byte
 }
 
-func appendHeader(dst []byte, salt uint32) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, logMagic...), logVersion)
+func appendHeader(dst []byte, version, salt uint32) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, logMagic...), version)
 	dst = binary.BigEndian.AppendUint32(dst, salt)
 	return binary.BigEndian.AppendUint32(dst, crc32.Checksum(dst[len(dst)-logHeader+4:], castagnoli))
 }
@@ -101,8 +100,8 @@ func parseLog(data []byte) (*record, *raft.MemoryStorage, error) {
 		binary.BigEndian.Uint32(data[logHeader-4:]) != crc32.Checksum(data[:logHeader-4], castagnoli) {
 		return nil, nil, errDamaged
 	}
-	if v := binary.BigEndian.Uint32(data[len(logMagic):]); v != logVersion {
-		return nil, nil, fmt.Errorf("its format is version %d, and this release reads version %d", v, logVersion)
+	if v := binary.BigEndian.Uint32(data[len(logMagic):]); v < firstProtocol || v > ownProtocol {
+		return nil, nil, fmt.Errorf("its format is version %d, and this release reads up to version %d", v, ownProtocol)
 	}
 	salt := binary.BigEndian.Uint32(data[len(logMagic)+4:])
 	var last *record

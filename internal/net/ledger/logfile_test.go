@@ -9,7 +9,7 @@ import (
 // sampleLog has three synced frames of one entry each, then a note of the commit index.
 // It returns where each frame ends.
 func sampleLog() (data []byte, ends []int) {
-	data = appendHeader(nil, 7)
+	data = appendHeader(nil, ownProtocol, 7)
 	for i := uint64(1); i <= 3; i++ {
 		data = appendFrame(data, 7, len(data), &record{Serial: i, Entries: []entry{{Index: i, Term: 1, Data: []byte("command")}}})
 		ends = append(ends, len(data))

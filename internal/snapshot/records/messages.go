@@ -24,6 +24,12 @@ type Up struct {
 	Check   *Check  `cbor:"13,keyasint,omitempty"`
 	// Inquiry asks for the Holdings of times that Hello.Wanted left out.
 	Inquiry sample.Spans `cbor:"20,keyasint,omitempty"`
+	// Recital answers Down.Recite.
+	Recital *Recital `cbor:"30,keyasint,omitempty"`
+	// Forgotten lists the alerts that headquarters has asked about or acted on, and that the farm's ledger lacks.
+	Forgotten []AlertID `cbor:"31,keyasint,omitempty"`
+	// Offsets has the last clock that an admin has set for each turbine. It goes with each connection, and on a change.
+	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 }
 
 // Check asks whether headquarters has a span already, with exactly some samples. If so, its message counts as saved.
@@ -39,7 +45,12 @@ type Hello struct {
 	// Marks says that the farm records by markers, so that a piece with no Mark counts for nothing. Release 0.1.0 did not.
 	Marks bool `cbor:",omitempty"`
 
+	// Release is missing before 0.3.0. Read it with Level.
+	Release int `cbor:",omitempty"`
+
 	Config int // The version that the farm runs.
+	// Digest is that of Recital.Config.
+	Digest uint64 `cbor:",omitempty"`
 	// Wanted holds every span that the farm may still ship.
 	Wanted sample.Spans
 	// Waiting lists the alerts that headquarters has, and that the farm has not seen complete.
@@ -72,6 +83,7 @@ type Health struct {
 // EdgeHealth is the state of one edge machine.
 type EdgeHealth struct {
 	Name   string
+	Addr   string `cbor:",omitempty"` // Where its fellows reach it.
 	State  string // "live", "joining" or "down".
 	Leader bool
 	Since  sample.Time // When it entered State.
@@ -124,6 +136,12 @@ type Down struct {
 	// ByHand has the requests for snapshots that were made at headquarters, until the farm sends them back.
 	ByHand   []Alert   `cbor:"20,keyasint,omitempty"`
 	Holdings *Holdings `cbor:"21,keyasint,omitempty"`
+	// Recite asks for a Recital.
+	Recite bool `cbor:"30,keyasint,omitempty"`
+	// Doubted has the Rev of some alerts at headquarters, and asks for those that have a later one.
+	Doubted map[AlertID]int `cbor:"31,keyasint,omitempty"`
+	// Offsets hands back Up.Offsets, in case the farm's ledger has been begun again.
+	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.

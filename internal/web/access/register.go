@@ -129,6 +129,16 @@ func (s *State) RevokeUnlisted(farm int, name string, now sample.Time) error {
 	return nil
 }
 
+// ChangeAuthority marks all that another authority has issued as ended. It forgets
+// the headquarters machine of the given name, which has a certificate of the new one.
+func (s *State) ChangeAuthority(self string) {
+	s.Codes = nil
+	s.Holders = slices.DeleteFunc(s.Holders, func(h Holder) bool { return h.Farm == 0 && h.Name == self })
+	for _, h := range s.Holders {
+		s.Revoke(h.Identity, h.Joined)
+	}
+}
+
 // Admit records a holder and gives it its Serial. It revokes the name's earlier holder,
 // and refuses to unless that is revoked already or replace is set.
 func (s *State) Admit(h *Holder, replace bool) error {

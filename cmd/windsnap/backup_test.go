@@ -1,0 +1,25 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/net/trust"
+)
+
+// The first machine's settings list only itself.
+func TestBackupAsksTheMachinesThatJoinedLater(t *testing.T) {
+	const own, fellow = "127.0.0.1:0", "127.0.0.2:0" // Nothing can listen there.
+	data := t.TempDir()
+	must.Do(must.Get(must.Get(trust.NewAuthority()).Issue(trust.Identity{Role: trust.HQ, Name: "hq1"})).Save(data))
+	must.Do(os.WriteFile(filepath.Join(data, "credentials", "fellows.json"), []byte(`{"version":1,"peers":{"hq1":"`+own+`","hq2":"`+fellow+`"}}`), 0o600))
+	node := settings.Node{Name: "hq1", Data: data, Listen: own, Peers: map[string]string{"hq1": own}}
+	if err := backUp(t.Context(), io.Discard, settings.HQ{Node: node}, t.TempDir()); err == nil || !strings.Contains(err.Error(), fellow) {
+		t.Errorf("it did not try %s: %v", fellow, err)
+	}
+}

@@ -1,0 +1,43 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Adopt returns the kinds that a catalogue needs so that none of a farm's ids gets a second meaning.
+// The farm may have had versions that headquarters has lost. Those that only the farm has are appended,
+// as dropped ones. An id that has had two meanings is put out of use for good or, while a model
+// has it, is listed as a clash.
+func (c *Catalog) Adopt(farms []Kind) (kinds []Kind, clashes []sample.KindID, err error) {
+	if len(farms) > MaxKinds {
+		return nil, nil, fmt.Errorf("a catalogue has %d kinds of sensor at most", MaxKinds)
+	}
+	kinds, inUse := slices.Clone(c.Kinds), c.InUse()
+	for i, theirs := range farms {
+		if faults := theirs.faults(); int(theirs.ID) != i || i >= len(kinds) && len(faults) > 0 {
+			return nil, nil, fmt.Errorf("kind %d is not valid: %s", i, strings.Join(faults, "; "))
+		}
+		switch {
+		case i >= len(kinds):
+			kinds = append(kinds, theirs)
+		case kinds[i].continues(&theirs) || theirs.continues(&kinds[i]):
+		case slices.Contains(inUse, theirs.ID):
+			clashes = append(clashes, theirs.ID)
+		default:
+			kinds[i] = kinds[i].spoilt(theirs.Count)
+		}
+	}
+	return kinds, clashes, nil
+}
+
+// spoilt returns a kind that no row of a sheet continues. It has room for the samples of both meanings.
+func (k *Kind) spoilt(otherCount int) Kind {
+	out := *k
+	out.Name, out.Aliases, out.Tags, out.Former = fmt.Sprintf("id %d, which had two meanings", k.ID), nil, nil, nil
+	out.Count = min(max(k.Count, otherCount), MaxCount)
+	return out
+}

@@ -1,0 +1,107 @@
+//go:build linux
+
+package install_test
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/cli/install"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/net/mtls"
+)
+
+func (s *site) backUp() (folder string) {
+	folder = s.TempDir()
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		return mtls.DialTLS(ctx, s.hq.creds(), addr, archive.Service)
+	}
+	must.Get(archive.Backup(s.Context(), dial, []string{s.hq.at(0)}, vfs.Default, folder))
+	return folder
+}
+
+// restore starts the stopped, empty headquarters from a backup.
+func (s *site) restore(folder string) {
+	must.Get(archive.Restore(s.Context(), vfs.Default, folder, filepath.Join(s.hq.Data, "archive")))
+	s.start(s.hq)
+	s.ready(s.hq)
+}
+
+func (s *site) replace(name string) (*machine, install.Result) {
+	m := s.machine(name, 1)
+	m.LoseData = true
+	return m, must.Get(install.Join(s.Context(), m.Machine, s.code(api.JoinCode{Farm: 1}), []string{s.hq.at(0)}, true))
+}
+
+func TestAFarmThatARestoreHasLostIsNotFoundedAgain(t *testing.T) {
+	s := newSite(t)
+	first := s.add("e1", 1)
+	backup := s.backUp()
+	others := []*machine{s.add("e2", 1), s.add("e3", 1)}
+	s.start(append(others, first)...)
+	s.eventually("all three work", func() bool { _, live := s.farm(first); return len(live) == 3 })
+	for _, m := range append(others, first) {
+		m.stop()
+	}
+	s.empty(s.hq)
+	s.restore(backup)
+	if _, result := s.replace("e1"); result.Founder || !result.Unguided {
+		t.Errorf("before the farm has reported: %+v", result)
+	}
+
+	s.start(others...)
+	s.eventually("the farm has reported", func() bool { _, live := s.farm(s.hq); return slices.Contains(live, "e3") })
+	replacement, result := s.replace("e1")
+	if result.Founder || result.Unguided {
+		t.Errorf("once the farm has reported: %+v", result)
+	}
+	s.start(replacement)
+	s.eventually("the replacement works with the others", func() bool { _, live := s.farm(replacement); return len(live) == 3 })
+}
+
+func TestABackupIsRestoredIntoANewFleet(t *testing.T) {
+	s := newSite(t)
+	s.add("e1", 1)
+	s.add("e2", 1)
+	backup := s.backUp()
+	s.hq.stop()
+	s.hq = s.machine("hq1", 0)
+	must.Get(install.Init(s.hq.Machine))
+	s.restore(backup)
+	one, _ := s.replace("e1")
+	two, _ := s.replace("e2")
+	s.start(one, two)
+	s.ready(one, two)
+}
+
+func TestOffsetsOutliveTheFarmsLedger(t *testing.T) {
+	s := newSite(t)
+	edge := s.add("e1", 1)
+	s.start(edge)
+	s.ready(edge)
+	must.Get(edge.api.SetOffset(t.Context(), "1", time.Hour))
+	// Headquarters takes the farm's messages in order, but for a moment.
+	for range 2 {
+		before, _ := s.farm(s.hq)
+		s.eventually("the farm has reported", func() bool {
+			now, _ := s.farm(s.hq)
+			return now.LastContact > before.LastContact
+		})
+	}
+	edge.stop()
+	must.Do(os.RemoveAll(filepath.Join(edge.Data, "ledger")))
+	s.start(edge)
+	s.eventually("the offset is back", func() bool {
+		offsets, _ := edge.api.Offsets(t.Context(), "1")
+		return len(offsets) == 1
+	})
+}

@@ -1,0 +1,110 @@
+package uplink
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Either end of the link can go back, as by a restore or a new ledger. This is the farm's part in finding that out.
+
+// recital describes the configuration in force, if there is one.
+func (s *session) recital() *records.Recital {
+	var config *records.Config
+	s.Farm.Read(func(farm *state.State) { config = farm.InForce() })
+	if config == nil {
+		return &records.Recital{}
+	}
+	return config.Recite()
+}
+
+// recall starts on the answers that a message needs.
+func (s *session) recall(ctx context.Context, down *records.Down) {
+	if down.Recite {
+		s.work.Go(func() error { return s.conn.Send(records.Pack(records.Up{Recital: s.recital()}), satlink.Tail, 0) })
+	}
+	if len(down.Offsets) > 0 {
+		s.work.Go(func() error { return s.takeOffsets(ctx, down.Offsets) })
+	}
+	revs := maps.Collect(maps.All(down.Doubted))
+	for _, id := range down.Unknown {
+		revs[id] = -1
+	}
+	ids := slices.Sorted(maps.Keys(revs))
+	if len(ids) > 0 {
+		s.work.Go(func() error { return s.resend(ids, revs) })
+	}
+	named := slices.Clone(ids)
+	for _, action := range down.Actions {
+		named = append(named, action.Alert)
+	}
+	if len(named) > 0 {
+		s.work.Go(func() error { return s.disown(ctx, named) })
+	}
+}
+
+// resend sends the alerts of which headquarters has an earlier Rev.
+func (s *session) resend(ids []records.AlertID, revs map[records.AlertID]int) error {
+	var alerts []records.Alert
+	s.Farm.Read(func(farm *state.State) {
+		for _, id := range ids {
+			if alert := farm.Alerts[id]; alert != nil && alert.Rev > revs[id] {
+				alerts = append(alerts, alert.Alert)
+			}
+		}
+	})
+	return s.sendList(alerts, satlink.Tail)
+}
+
+// disown tells headquarters which of some alerts the ledger lacks.
+func (s *session) disown(ctx context.Context, ids []records.AlertID) error {
+	dropKnown := func(farm *state.State) {
+		ids = slices.DeleteFunc(ids, func(id records.AlertID) bool { return farm.Alerts[id] != nil })
+	}
+	if s.Farm.Read(dropKnown); len(ids) == 0 {
+		return nil
+	}
+	// Once a command of its own has been applied, this edge has all that an earlier leader sent.
+	if err := s.Farm.Commit(ctx, state.Command{}); err != nil {
+		return err
+	}
+	if s.Farm.Read(dropKnown); len(ids) == 0 {
+		return nil
+	}
+	return s.conn.Send(records.Pack(records.Up{Forgotten: ids}), satlink.Tail, 0)
+}
+
+// takeOffsets commits the admins' offsets that the ledger has lost.
+func (s *session) takeOffsets(ctx context.Context, offsets []records.Clock) error {
+	for _, offset := range offsets {
+		var lacks bool
+		if s.Farm.Read(func(farm *state.State) { lacks = farm.LacksOffset(offset) }); !lacks {
+			continue
+		}
+		if err := s.Farm.Commit(ctx, state.Command{Clock: &offset}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendOffsets gives headquarters a copy of the admins' offsets, and again when they change.
+func (s *session) sendOffsets(ctx context.Context) error {
+	var told, offsets []records.Clock
+	for ok := true; ok; ok = chans.Sleep(ctx, statusEvery) {
+		if s.Farm.Read(func(farm *state.State) { offsets = farm.Offsets() }); reflect.DeepEqual(offsets, told) {
+			continue
+		}
+		if err := s.conn.Send(records.Pack(records.Up{Offsets: offsets}), satlink.Tail, 0); err != nil {
+			return err
+		}
+		told = offsets
+	}
+	return ctx.Err()
+}

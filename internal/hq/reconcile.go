@@ -1,0 +1,137 @@
+package hq
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// Either end can go back: headquarters by a restore or a disk image, and a farm by a disk image or a
+// new ledger. Nothing shows an image, so every connection compares what can still change.
+
+const (
+	// farmRemembers is how many finished alerts a farm keeps for certain.
+	farmRemembers = 20_000
+	doubtsAtOnce  = 2000
+
+	forgottenBy     = "its farm no longer has it"
+	forgottenReason = "Its farm no longer has it, and so can neither confirm nor withdraw it."
+)
+
+// reconcileActive asks for every alert that is active at only one end, or older here than at the farm.
+func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
+	lacking := maps.Clone(atFarm)
+	var differing []records.AlertID
+	err := index.Each(s.archive, index.Active, sample.Forever, func(rows []index.Record[index.Row]) error {
+		for _, row := range rows {
+			if a := &row.Value.Alert; a.Farm == s.farm {
+				rev, active := atFarm[a.ID()]
+				if !active || a.Rev < rev {
+					differing = append(differing, a.ID())
+				}
+				delete(lacking, a.ID())
+			}
+		}
+		return nil
+	})
+	differing = append(differing, slices.Sorted(maps.Keys(lacking))...)
+	if err == nil && len(differing) > 0 {
+		s.send(&records.Down{Unknown: differing})
+	}
+	return err
+}
+
+// reconcileEnded asks whether the farm has more to say of its provisional alerts or, once after a restore, of any.
+func (s *session) reconcileEnded(level int, restored bool) error {
+	if level < records.Release && !restored {
+		return nil // It would send them all again, at every connection.
+	}
+	query := web.Query{Farm: s.farm, Active: new(false), Limit: farmRemembers}
+	if !restored {
+		query.Standing = records.Provisional
+	}
+	alerts, err := index.Search(s.ctx, s.archive, query)
+	alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return a.StandingReason == forgottenReason })
+	for some := range slices.Chunk(alerts, doubtsAtOnce) {
+		revs := map[records.AlertID]int{}
+		for i := range some {
+			revs[some[i].ID()] = some[i].Rev
+		}
+		if level < records.Release {
+			s.send(&records.Down{Unknown: slices.Sorted(maps.Keys(revs))})
+		} else {
+			s.send(&records.Down{Doubted: revs})
+		}
+	}
+	return err
+}
+
+// endForgotten ends what only the farm could have ended, for alerts that it no longer has.
+// Their Rev stays, so that the farm's word would still count.
+func (s *session) endForgotten(forgotten []records.AlertID) error {
+	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(forgotten))), rowsPerBatch) {
+		if err := s.changeRows(ids, func(_ int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
+			return withoutFarm(row.Value), nil
+		}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withoutFarm returns a row that waits for no word of its farm, or nil if that changes nothing.
+func withoutFarm(old *index.Row) *index.Row {
+	if !old.Committed() || old.Undelivered { // It is yet to reach the farm's ledger.
+		return nil
+	}
+	a := old.View().Alert
+	undecided := a.Standing == records.Provisional && a.StandingReason != forgottenReason
+	if a.Cleared != 0 && len(old.Actions) == 0 && !undecided {
+		return nil
+	}
+	if a.Cleared == 0 {
+		a.Cleared, a.ClearedBy, a.Unchecked = max(sample.Now(), a.Time), forgottenBy, false
+	}
+	if undecided {
+		a.StandingReason = forgottenReason
+	}
+	row := *old
+	row.SetAlert(a)
+	row.Actions = nil
+	return &row
+}
+
+// keepOffsets stores admins' clock offsets, which a farm otherwise has only in its ledger.
+func (s *session) keepOffsets(clocks []records.Clock) error {
+	return s.update(s.ctx, func(b *archive.Batch) error {
+		for _, clock := range clocks {
+			old, err := index.Get[records.Clock](s.archive, index.Offsets.Key(uint64(s.farm), uint64(clock.Turbine)))
+			if err != nil {
+				return err
+			}
+			if cmp.Or(old.Value, &records.Clock{}).At < clock.At {
+				b.If = append(b.If, old.Unchanged())
+				index.Set(b, old.Key, clock)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *session) handBackOffsets() error {
+	stored, err := index.All[records.Clock](s.archive, index.Offsets.Range(uint64(s.farm)))
+	var down records.Down
+	for _, clock := range stored {
+		down.Offsets = append(down.Offsets, *clock.Value)
+	}
+	if len(stored) > 0 {
+		s.send(&down)
+	}
+	return err
+}

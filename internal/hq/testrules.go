@@ -1,0 +1,46 @@
+package hq
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// testLife is longer than "windsnap doctor --test-alert" waits for its alert and that one's record.
+const testLife = 6 * sample.Minute
+
+// endTests removes the test rules that nobody has, as after a lost connection, until ctx ends.
+func (h *HQ) endTests(ctx context.Context) {
+	for chans.Sleep(ctx, 2*time.Second) {
+		_ = h.removeOldTests(ctx) // It is tried again.
+	}
+}
+
+func (h *HQ) removeOldTests(ctx context.Context) error {
+	config, now := h.Config(), sample.Now()
+	if config == nil {
+		return errCatchingUp
+	}
+	e := web.Edit{Base: config.Version}
+	for _, rule := range config.Rules {
+		if !rule.Test {
+			continue
+		}
+		added, err := index.Get[web.RuleChange](h.archive, index.Rules.Key(uint64(rule.ID), 1))
+		if err != nil {
+			return err
+		}
+		if added.Value == nil || now-added.Value.At > testLife {
+			rule.Version++
+			e.Rules = append(e.Rules, web.RuleChange{Rule: rule, What: web.RuleRemoved, By: "headquarters", At: now})
+		}
+	}
+	if e.Rules == nil {
+		return nil
+	}
+	return h.Edit(ctx, e)
+}

@@ -1,0 +1,37 @@
+package records
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+// Recital says what a farm runs, by content. Equal versions don't prove that: an earlier release
+// drops what it doesn't know, and a headquarters that has gone back gives versions out again.
+type Recital struct {
+	Config, Catalog Print
+	Rules           []Print
+	Kinds           []catalog.Kind
+}
+
+// Print is a version of something, and a digest of it. Only a rule has an ID.
+type Print struct {
+	_           struct{} `cbor:",toarray"`
+	ID, Version int
+	Digest      uint64
+}
+
+// Print returns the rule's.
+func (r *Rule) Print() Print {
+	return Print{ID: r.ID, Version: r.Version, Digest: xxhash.Sum64(Marshal(r))}
+}
+
+// Recite describes a configuration.
+func (c *Config) Recite() *Recital {
+	r := &Recital{Catalog: Print{Version: c.Catalog.Version, Digest: xxhash.Sum64(Marshal(c.Catalog))}, Kinds: c.Catalog.Kinds}
+	for i := range c.Rules {
+		r.Rules = append(r.Rules, c.Rules[i].Print())
+	}
+	r.Config = Print{Version: c.Version, Digest: xxhash.Sum64(append(Marshal([]any{r.Catalog, r.Rules}), c.Access...))}
+	return r
+}
