@@ -144,6 +144,16 @@ func TestAnEdgeThatIsDownMayGoOnlyIfTheRestHaveItsEntries(t *testing.T) {
 	})
 }
 
+func TestBeforeTheFirstCensusAnEdgeMayGoOnlyFromAFarmWithNoSamples(t *testing.T) {
+	story(t, func(f *farm) {
+		f.lose("a")
+		f.wantSpare("a", true)
+		f.send("c", 1)
+		f.run(1)
+		f.wantSpare("a", false)
+	})
+}
+
 func TestTheFirstEdgeMayGoOnlyOnceAnotherHasItsEntries(t *testing.T) {
 	story(t, func(f *farm) {
 		f.remove("b")

@@ -34,7 +34,7 @@ func (p *poll) spare(edge string) error {
 	switch {
 	case member.Role == "", p.table.Census.Covers(edge, member):
 		return nil
-	case member.Role == state.Down && (d.uncovered+len(d.begun) >= copies || p.table.Census.Epoch == 0):
+	case member.Role == state.Down && (d.uncovered+len(d.begun) >= copies || !p.wasWhole(edge)):
 		return fmt.Errorf("%s %w, since it went down before they all had a second disk; bring it back if you can", edge, ErrOnlyCopy)
 	case member.Role == state.Down:
 		return nil
@@ -49,4 +49,18 @@ func (p *poll) spare(edge string) error {
 		return fmt.Errorf("the farm has yet to record that the samples of %s have a second disk; try again", edge)
 	}
 	return nil
+}
+
+// wasWhole reports whether all that an edge held is known to have had a second disk at some time.
+// Before the first census, that is so only if it never worked alone and no other log has had an entry.
+func (p *poll) wasWhole(edge string) bool {
+	if p.table.Census.Epoch != 0 {
+		return true
+	}
+	for other := range p.disks {
+		if p.table.Since[other] <= p.table.Since[edge] {
+			return !p.used
+		}
+	}
+	return false
 }

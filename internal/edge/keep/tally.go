@@ -19,6 +19,7 @@ type tally struct {
 	Epoch   uint64
 	Disk    disk
 	Mishaps int
+	Used    bool // Its log has had an entry.
 	// Clean is the basis on which it has found all its entries on a second disk.
 	Clean basis
 }
@@ -28,7 +29,7 @@ func (k *Keeper) answerTally(context.Context, struct{}) (tally, error) {
 	if table == nil || table.Member.Role != state.Live {
 		return tally{}, nil
 	}
-	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps()}
+	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps(), Used: k.log.Last() != 0}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.count.again {
@@ -42,6 +43,7 @@ type poll struct {
 	table *route.Table
 	basis basis
 	disks map[string]disk
+	used  bool // Some log has had an entry.
 	// counting is the edges that have yet to find all their entries on a second disk.
 	counting []string
 }
@@ -64,6 +66,7 @@ func (k *Keeper) poll(ctx context.Context) (*poll, error) {
 			return nil, fmt.Errorf("%s is still catching up with its farm", edge)
 		}
 		p.basis.Mishaps += t.Mishaps
+		p.used = p.used || t.Used
 		p.disks[edge], clean[edge] = t.Disk, t.Clean
 	}
 	for _, edge := range edges {
