@@ -92,8 +92,7 @@ func (r *run) weigh(f *finding, all holes) {
 		var spans sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
-			mayHaveBeenHeard := lost || hole.Reason == series.Unaccounted
-			if span.Empty() || onlySilence && !mayHaveBeenHeard {
+			if span.Empty() || onlySilence && !lost {
 				continue
 			}
 			spans = spans.Add(span)

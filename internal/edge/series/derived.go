@@ -25,10 +25,7 @@ type KindHole struct {
 	Hole
 }
 
-// Unaccounted is the reason of a hole in hearing times alone: an edge that is away may have heard the source then.
-const Unaccounted records.Reason = "unaccounted"
-
 // LostByFarm reports whether a hole is the farm's doing, and not its source's.
 func LostByFarm(reason records.Reason) bool {
-	return reason != records.SourceSilent && reason != records.SourceDropped && reason != Unaccounted
+	return reason != records.SourceSilent && reason != records.SourceDropped
 }

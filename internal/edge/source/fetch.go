@@ -162,15 +162,12 @@ func unhear(had *keep.Gathered, kind sample.KindID, span sample.Span) (holes []s
 
 // heardElsewhere returns, as holes, the times without a quorum in which an edge that is away may have heard what the others did not.
 func (s *Stages) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []series.Hole) {
-	var unaccounted, accounted sample.Spans
-	s.Ledger.Read(func(farm *state.State) { unaccounted, accounted = farm.HeardSingly(span) })
-	for _, part := range unaccounted {
-		holes = append(holes, series.Hole{Span: part, Reason: series.Unaccounted, Open: true})
-	}
+	var singly sample.Spans
+	s.Ledger.Read(func(farm *state.State) { singly = farm.HeardSingly(span) })
 	if len(had.Away) == 0 {
 		return holes
 	}
-	for _, part := range accounted {
+	for _, part := range singly {
 		holes = append(holes, series.Hole{Span: part, Reason: records.EdgesAway, Open: true})
 	}
 	return holes

@@ -89,15 +89,14 @@ func (a *applier) noteAccounted(edge string) {
 
 // HeardSingly returns the parts of a span in which only one edge's log may show that a gateway was heard.
 // Some edge has yet to account for the first, and all have for the second.
-func (s *State) HeardSingly(span sample.Span) (unaccounted, accounted sample.Spans) {
+func (s *State) HeardSingly(span sample.Span) sample.Spans {
+	var accounted sample.Spans
 	for _, still := range s.Standstills {
-		if len(still.Edges) > 0 {
-			unaccounted = unaccounted.Add(still.Span)
-		} else {
+		if len(still.Edges) == 0 {
 			accounted = accounted.Add(still.Span)
 		}
 	}
 	// What came in the moments before and after a blackout was soon copied.
 	isMoment := func(part sample.Span) bool { return part.Len() <= Pause }
-	return unaccounted.Clip(span), slices.DeleteFunc(accounted.Minus(s.Deaf), isMoment).Clip(span)
+	return slices.DeleteFunc(accounted.Minus(s.Deaf), isMoment).Clip(span)
 }
