@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Stories of what one disk, or both, can lose.
@@ -26,10 +28,18 @@ func TestDisksAreReplacedInTurnAfterAnEdgeHasStoodIn(t *testing.T) {
 
 func TestTwoEdgesAreRetiredAtOnce(t *testing.T) {
 	s := small(everything)
-	s.edges, s.turbines = 5, 4
+	s.edges, s.turbines, s.sync = 5, 4, 20*time.Millisecond
+	s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 500 * milli}} // It can't send anything again.
 	s.trip(everything, 1, 1, second)
-	s.add(fault{kind: retire, at: 10 * second, farm: 1, machine: 1}, fault{kind: retire, at: 10 * second, farm: 1, machine: 2})
-	play(t, s, nil, completeAlerts(1))
+	play(t, s, func(r *run) {
+		r.at(10*second, func() {
+			edges := r.groups[1].machines
+			for i, m := range edges[:2] {
+				m.retiring = true
+				r.insist(func() error { return edges[3+i].api.Retire(r.ctx, m.name) })
+			}
+		})
+	}, completeAlerts(1))
 }
 
 func TestAnEdgeWithTheOnlyCopyIsNotRetired(t *testing.T) {
@@ -108,13 +118,31 @@ func TestAChangeIsLostWithItsDisks(t *testing.T) {
 // hold_mb = 0 stands for an outage that is longer than the log.
 func TestTheOutboxShowsThatAWindowsEndsAreWhole(t *testing.T) {
 	s := small(rawLimit)
-	s.holdMB, s.hz = new(int64(0)), 0.5
+	s.holdMB, s.hz = new(int64(0)), 0.125
 	s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 500 * milli}}
 	longer := rawLimit
-	longer.anomaly.For = 3 * second
+	longer.anomaly.For = 10 * second
 	s.trip(longer, 1, 0, 30*second)
 	s.add(fault{kind: linkDown, at: milli, length: 240 * second, farm: 1})
 	play(t, s, nil, completeAlerts(s.turbines))
+}
+
+// The second turbine's alert shares the snapshot, so the cut shrinks to the first one's gap.
+func TestASilenceKeepsItsReasonOnceTheLogHasMovedOn(t *testing.T) {
+	s := small(rawLimit)
+	s.holdMB, s.turbines = new(int64(0)), 2
+	s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 500 * milli}}
+	s.trip(rawLimit, 1, 0, 5*second)
+	s.befall(0, sim.Silence, 17*second, 6*second, 0)
+	play(t, s, func(r *run) { r.at(200*second, func() {}) }, func(r *run) {
+		for _, a := range r.alerts {
+			for _, m := range r.picture(a).Missing {
+				if m.Reason != "source_silent" {
+					r.Errorf("%v lacks %s as %s", m.Stream, r.relative(spanOf(m.Span)), m.Reason)
+				}
+			}
+		}
+	})
 }
 
 func TestSeedsThatLoseDiskAfterDisk(t *testing.T) {
