@@ -46,7 +46,7 @@ Neighbours are joined when the older is at most twice the newer, so a day's outa
 
 **No file is trusted after a failed sync, or a restart.** Linux may mark the pages clean. The tail is written anew from memory, and only then counts as synced.
 
-**Damage is told from a torn write** by the stamp that was synced, which each later entry carries. Damage to the very last commit before a stop still looks torn.
+**Damage is told from a torn write** by the stamp that was synced, which each later entry carries. Damage to the very last commit before a crash still looks torn.
 
 **A full disk** can't take the note of what is about to be dropped. So 64 MB are set aside, and given up for that.
 When another program filled an 800 MB tmpfs under the 100 Hz load, the log refused entries for half a second, freed 200 MB, and lost nothing that was pinned.
