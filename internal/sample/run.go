@@ -31,6 +31,9 @@ const (
 	// it still holds. It keeps that sample's sequence number and source time; only
 	// its farm time is new.
 	Restated
+	// Presumed is only among the times at which a sensor was heard, in runs of their own. It marks
+	// a value that is restated though nothing shows that its gateway is alive.
+	Presumed
 )
 
 // Run is a table of samples: Count rows, in rising time, of Sensors adjacent

@@ -14,6 +14,10 @@ import (
 // NudgeRoom is more than samples with one time are ever moved apart.
 const NudgeRoom = sample.Millisecond
 
+// A source's first batch begins with its oldest sample, which may be a value that has long been in force. If it is longer than
+// longestFirstBatch, it speaks for each kind only from that one's own first sample. An earlier run may have sent others before.
+const longestFirstBatch = 10 * sample.Second
+
 // batch is a group's part of a Batch entry.
 type batch struct {
 	span    sample.Span
@@ -36,7 +40,22 @@ func batchOf(e *log.Entry, kind sample.KindID) batch {
 			b.runs = append(b.runs, run...)
 		}
 	}
+	if e.Before != "" && e.Span.Len() > longestFirstBatch {
+		b.span.From = max(b.span.From, b.firstTime()-1)
+	}
 	return b
+}
+
+// SpeaksFrom returns the time after which a Batch entry has all of a kind's samples.
+func SpeaksFrom(e *log.Entry, kind sample.KindID) sample.Time { return batchOf(e, kind).span.From }
+
+// firstTime returns that of its first sample, or else its end.
+func (b *batch) firstTime() sample.Time {
+	first := b.span.To
+	for r := range sample.Runs(b.runs) {
+		first = min(first, r.Start)
+	}
+	return first
 }
 
 func bySpan(a, b batch) int {

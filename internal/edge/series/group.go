@@ -240,7 +240,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	out.Runs = g.pack(points)
 	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)
-		out.HeardApart = !slices.EqualFunc(points, hearings, sameTimes)
+		out.HeardApart = !slices.EqualFunc(points, hearings, isHeardAsServed)
 		if out.HeardApart {
 			out.Heard = g.pack(hearings)
 		}

@@ -92,9 +92,7 @@ func (g *group) hearings(span sample.Span) [][]sample.Point {
 		}
 	}
 	for i := range g.sensors {
-		for _, t := range g.fieldHearings(&g.sensors[i], span) {
-			hear(i, t)
-		}
+		heard[i] = append(heard[i], g.fieldHearings(&g.sensors[i], span)...)
 	}
 	return inOrder(heard)
 }
@@ -106,33 +104,46 @@ func hearing(t sample.Time) sample.Point {
 // inOrder sorts each sensor's hearings, and keeps one for each time.
 func inOrder(heard [][]sample.Point) [][]sample.Point {
 	for i := range heard {
-		slices.SortFunc(heard[i], func(a, b sample.Point) int { return cmp.Compare(a.Time, b.Time) })
-		heard[i] = slices.Compact(heard[i])
+		slices.SortFunc(heard[i], func(a, b sample.Point) int {
+			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Quality, b.Quality))
+		})
+		heard[i] = slices.CompactFunc(heard[i], func(a, b sample.Point) bool { return a.Time == b.Time })
 	}
 	return heard
 }
 
 // fieldHearings returns the times of a sensor's timely samples, and those at which its value is
 // restated for a gateway that was being heard.
-func (g *group) fieldHearings(s *sensor, span sample.Span) []sample.Time {
-	var times []sample.Time
+func (g *group) fieldHearings(s *sensor, span sample.Span) (heard []sample.Point) {
 	for _, l := range s.kept[countThrough(s.kept, span.From):countThrough(s.kept, span.To)] {
 		if timelyFor(l.arrived).Has(l.Farm()) {
-			times = append(times, l.Farm())
+			heard = append(heard, hearing(l.Farm()))
 		}
 	}
 	if !g.shape.OnChange {
-		return times
+		return heard
 	}
 	points, _, _ := s.appendChanges(nil, span, &g.lives, true)
 	for _, p := range g.dropRestatedByBatches(points) {
-		if p.Quality&sample.Restated != 0 {
-			times = append(times, p.Time)
+		if p.Quality&sample.Restated == 0 {
+			continue
 		}
+		h := hearing(p.Time)
+		if g.isPresumed(s, p.Time) {
+			h.Quality, h.Incarnation = sample.Presumed, sample.Stepped
+		}
+		heard = append(heard, h)
 	}
-	return times
+	return heard
 }
 
-func sameTimes(a, b []sample.Point) bool {
-	return slices.EqualFunc(a, b, func(p, q sample.Point) bool { return p.Time == q.Time })
+// isPresumed reports whether a value that is restated at some time rests on neither periodic samples nor a connection's birth.
+func (g *group) isPresumed(s *sensor, t sample.Time) bool {
+	change := &s.kept[s.servedThrough(t)-1]
+	return g.lives.of(change.Gateway).followedFrom(change) >= t && s.affirmedAt(t) == 0
+}
+
+// isHeardAsServed reports whether a sensor's samples can stand for its hearings.
+func isHeardAsServed(points, hearings []sample.Point) bool {
+	return slices.EqualFunc(points, hearings, func(p, h sample.Point) bool { return p.Time == h.Time && h.Quality == 0 })
 }

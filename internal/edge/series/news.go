@@ -8,6 +8,9 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// longestCompared bounds the span over which News restates values. A longer entry counts as new throughout.
+const longestCompared = 10 * sample.Minute
+
 // News returns the span in which Read's runs or holes differ once an entry is added to what the log had
 // for Around(shape, e.Span). It is empty for a resend, and ends at sample.Forever if the entry changes
 // a value that stays in force. It starts no earlier than Around does, though a batch may give the reason
@@ -16,8 +19,11 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 	if !e.Kinds.Has(shape.Kind) {
 		return sample.Span{}, false
 	}
-	g := gather(had, shape)
 	window := sample.Span{From: e.Span.From - shape.memory(), To: e.Span.To + shape.memory()}
+	if shape.OnChange && e.Span.Len() > longestCompared {
+		return sample.Span{From: window.From, To: sample.Forever}, true
+	}
+	g := gather(had, shape)
 	if e.Form == log.Batch && g.sensors == nil {
 		with := append(slices.Clone(g.batches), batchOf(e, shape.Kind)).settled()
 		holes := g.batches.holes(e.Span)

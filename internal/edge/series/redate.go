@@ -37,7 +37,7 @@ func redateSensor(all []dating, shape Shape) {
 	var next *dating // The first of the run after.
 	for _, run := range slices.Backward(runsOf(all, shape)) {
 		offset := offsetOf(run)
-		if next != nil && carriesOn(&run[len(run)-1], offset, next) {
+		if next != nil && carriesOn(&run[len(run)-1], offset, next, shape) {
 			offset = next.right
 		}
 		live := liveOffsets(run)
@@ -90,11 +90,15 @@ func offsetOf(run []dating) sample.Time {
 }
 
 // carriesOn reports whether a jump is a pause in the samples of one clock, given the offset that the earlier run has by itself.
-func carriesOn(last *dating, offset sample.Time, next *dating) bool {
+func carriesOn(last *dating, offset sample.Time, next *dating, shape Shape) bool {
 	if next.right >= offset || next.Time-last.Time > longestJump {
 		return false
 	}
-	tooShortForStep := last.Time+offset > next.Time+next.right+mostAhead
+	slack := mostAhead
+	if shape.OnChange {
+		slack = 0 // No offset may put a change before one that it followed.
+	}
+	tooShortForStep := last.Time+offset > next.Time+next.right+slack
 	cameTogether := offset < 0 && distance(last.arrived, next.arrived) <= longestJump
 	return tooShortForStep || cameTogether
 }

@@ -193,7 +193,7 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 	other := rooms.Get().(*room)
 	defer rooms.Put(other)
 	hearings := s.hearings(span, other)
-	out.HeardApart = !slices.EqualFunc(columns, hearings, sameTimes)
+	out.HeardApart = !slices.EqualFunc(columns, hearings, isHeardAsServed)
 	if out.HeardApart {
 		out.Heard = other.pack(s.shape.Kind, hearings)
 	}

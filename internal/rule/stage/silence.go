@@ -16,8 +16,10 @@ type silence struct {
 	read    *reader
 	sensors [][]int       // By alert key: columns of read.
 	excused []sample.Time // By column: the task's start, or the end of the last lost span.
-	edge    sample.Time   // The last start or end of a lost span that was passed.
-	keys    []silentKey
+	// hasOthers says, by column, that its key has a periodic sensor, which shows better whether anything is heard.
+	hasOthers []bool
+	edge      sample.Time // The last start or end of a lost span that was passed.
+	keys      []silentKey
 }
 
 type silentKey struct {
@@ -43,6 +45,14 @@ func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Tim
 	for column, key := range read.keys {
 		i := index[l.final(key)]
 		s.sensors[i] = append(s.sensors[i], column)
+	}
+	s.hasOthers = make([]bool, len(read.keys))
+	for _, columns := range s.sensors {
+		isPeriodic := func(column int) bool { return !l.cat.Kinds[read.keys[column].Kind].OnChange }
+		hasPeriodic := slices.ContainsFunc(columns, isPeriodic)
+		for _, column := range columns {
+			s.hasOthers[column] = hasPeriodic
+		}
 	}
 	for i := range s.keys {
 		s.keys[i].tallies = make([]tally, len(l.cond.Tests))
@@ -96,8 +106,11 @@ func (t *Task) HearApart() {
 // Hear is Feed for the "silent" tests, after HearApart. The run's rows are the times at
 // which its sensors were heard. It must have values, but they mean nothing.
 func (t *Task) Hear(turbine int, r *sample.Run) {
+	presumed := len(r.Quality) > 0 && sample.Quality(r.Quality[0]) == sample.Presumed
 	for in := range t.ears(sample.Group{Turbine: turbine, Kind: r.Kind}) {
-		in.feed(r, t.now)
+		if !presumed || !t.detector.silence.hasOthers[in.column] {
+			in.feed(r, t.now)
+		}
 	}
 }
 
