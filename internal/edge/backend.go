@@ -207,10 +207,6 @@ func (b backend) Shelve(ctx context.Context, shelf records.Shelf) error {
 
 func (b backend) Clocks(turbine int) []records.Clock { return sink(b).Clocks(turbine) }
 
-func (b backend) SetClock(ctx context.Context, clock records.Clock) error {
-	return b.commit(ctx, entry{Command: state.Command{Clock: &clock}})
-}
-
 func (b backend) Retire(ctx context.Context, name string, loseData bool) error {
 	if err := b.retire(ctx, name, loseData); err != nil {
 		return fmt.Errorf("%w: %w", web.ErrRefused, err)

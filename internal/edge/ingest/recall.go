@@ -31,17 +31,23 @@ const (
 // With one answer under way at most, live batches never wait long behind old ones.
 type refill struct {
 	gateway *gateway
+	// kinds are those that it is asking for. It takes them from known, which has all that the source has had on this connection.
 	kinds   sample.Kinds
+	known   atomic.Pointer[sample.Kinds]
 	epoch   atomic.Uint64 // Of the last view that it was woken for.
 	woken   chan struct{}
 	answers chan *batchproto.Batch // Nil for one that could not be read.
 }
 
 func newRefill(g *gateway) *refill {
-	r := &refill{gateway: g, kinds: g.kinds, woken: make(chan struct{}, 1), answers: make(chan *batchproto.Batch, 1)}
+	r := &refill{gateway: g, woken: make(chan struct{}, 1), answers: make(chan *batchproto.Batch, 1)}
+	r.known.Store(new(g.kinds))
 	r.epoch.Store(g.sink.Epoch())
 	return r
 }
+
+// learn takes the source's kinds in a new catalogue.
+func (r *refill) learn(kinds sample.Kinds) { r.known.Store(new(r.known.Load().Or(kinds))) }
 
 // notice wakes the refill if edges have come or gone.
 func (r *refill) notice() {
@@ -54,6 +60,7 @@ func (r *refill) notice() {
 func (r *refill) run(ctx context.Context, group sample.Group) {
 	g := r.gateway
 	for {
+		r.kinds = *r.known.Load()
 		acked := g.window.ackedThrough()
 		for _, hole := range newestFirst(g.sink.Lacking(ctx, group)) {
 			if r.fill(ctx, hole, acked) != nil {
@@ -150,9 +157,13 @@ func (r *refill) vouch(ctx context.Context, span sample.Span) error {
 func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted sample.Span) error {
 	g := r.gateway
 	kept := make(chan struct{}, 1)
+	kindsAt := r.kindsSpokenFor(answer)
 	for rest := answer.Span.Clip(wanted); !rest.Empty(); rest.From += recalledPiece {
 		span := rest.Clip(sample.Span{To: rest.From + recalledPiece})
-		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Flags: log.Recalled, Arrived: span.To, Span: span, Kinds: r.kinds}
+		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Flags: log.Recalled, Arrived: span.To, Span: span, Kinds: kindsAt(span.To)}
+		if e.Kinds == "" {
+			continue
+		}
 		if span.From == answer.Span.From {
 			e.Before = answer.Before
 		}
@@ -179,6 +190,21 @@ func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted samp
 		}
 	}
 	return nil
+}
+
+// kindsSpokenFor returns a look-up of the kinds of which an answer has every sample at some time.
+func (r *refill) kindsSpokenFor(answer *batchproto.Batch) func(sample.Time) sample.Kinds {
+	whole := log.Entry{Form: log.Batch, Span: answer.Span, Before: answer.Before, Data: answer.Runs}
+	if answer.Before == "" {
+		return func(sample.Time) sample.Kinds { return r.kinds }
+	}
+	from := map[sample.KindID]sample.Time{}
+	for kind := range r.kinds.All() {
+		from[kind] = series.SpeaksFrom(&whole, kind)
+	}
+	return func(t sample.Time) sample.Kinds {
+		return sample.KindsOf(slices.DeleteFunc(slices.Collect(r.kinds.All()), func(kind sample.KindID) bool { return from[kind] >= t })...)
+	}
 }
 
 // takeRecalled passes on the answer to a recall. A batch that breaks a rule is only counted,

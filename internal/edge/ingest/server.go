@@ -160,7 +160,7 @@ func (g *gateway) serve(ctx context.Context) error {
 			if g.refill != nil {
 				refilling.Go(func() { g.refill.run(ctx, group) })
 			}
-		default:
+		case typ == batchproto.TypeHello, typ == batchproto.TypeOpen, typ == batchproto.TypeBatch, typ == batchproto.TypeRecalled:
 			err = malformed("a message of type %q was not expected here", typ)
 		}
 		if err != nil {
@@ -220,6 +220,9 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 		ids = append(ids, kinds[i].ID)
 	}
 	g.kinds = sample.KindsOf(ids...)
+	if g.refill != nil {
+		g.refill.learn(g.kinds)
+	}
 	return g.write(batchproto.AppendJSON(nil, batchproto.TypeWelcome, batchproto.Welcome{
 		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.sink.Healthy(), Catalogue: cat.Version, Kinds: kinds,
 	}))

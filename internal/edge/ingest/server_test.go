@@ -44,16 +44,17 @@ func TestBadInputGetsAClearErrorAndHarmsNothingElse(t *testing.T) {
 		code, says string
 		kept       int
 	}{
-		"oversized":      {[]byte{1, 0, 0, 0, 'B'}, batchproto.CodeMalformed, "over the limit", 1},
-		"cut short":      {cut[:len(cut)-1], batchproto.CodeMalformed, "cut short", 1},
-		"outside":        {batch(100, 200, sample.Run{Start: 150, Count: 3, Step: 30}), batchproto.CodeMalformed, "outside", 1},
-		"overflowing":    {batch(100, 200, sample.Run{Start: 150, Count: 5, Step: 1 << 62}), batchproto.CodeMalformed, "outside", 1},
-		"not rising":     {batch(100, 200, sample.Run{Start: 150}, sample.Run{Start: 150}), batchproto.CodeMalformed, "don't rise", 1},
-		"hole":           {batch(120, 200), batchproto.CodeMalformed, "last one ended", 1},
-		"future":         {batch(100, sample.Hour), batchproto.CodeFuture, "ahead", 1},
-		"unknown type":   {[]byte{0, 0, 0, 1, 'X'}, batchproto.CodeMalformed, "not expected", 1},
-		"unknown sensor": {batch(100, 200, sample.Run{First: 6, Start: 150}, sample.Run{Start: 160}), batchproto.CodeUnknownSensor, "index 6", 2},
-		"another's kind": {batch(100, 200, sample.Run{Kind: 6, Start: 150}), batchproto.CodeUnknownSensor, "kind 6", 1},
+		"oversized":             {[]byte{1, 0, 0, 0, 'B'}, batchproto.CodeMalformed, "over the limit", 1},
+		"cut short":             {cut[:len(cut)-1], batchproto.CodeMalformed, "cut short", 1},
+		"outside":               {batch(100, 200, sample.Run{Start: 150, Count: 3, Step: 30}), batchproto.CodeMalformed, "outside", 1},
+		"overflowing":           {batch(100, 200, sample.Run{Start: 150, Count: 5, Step: 1 << 62}), batchproto.CodeMalformed, "outside", 1},
+		"not rising":            {batch(100, 200, sample.Run{Start: 150}, sample.Run{Start: 150}), batchproto.CodeMalformed, "don't rise", 1},
+		"hole":                  {batch(120, 200), batchproto.CodeMalformed, "last one ended", 1},
+		"future":                {batch(100, sample.Hour), batchproto.CodeFuture, "ahead", 1},
+		"a second hello":        {[]byte{0, 0, 0, 1, 'H'}, batchproto.CodeMalformed, "not expected", 1},
+		"after an unknown type": {append([]byte{0, 0, 0, 1, 'X'}, batch(120, 200)...), batchproto.CodeMalformed, "last one ended", 1},
+		"unknown sensor":        {batch(100, 200, sample.Run{First: 6, Start: 150}, sample.Run{Start: 160}), batchproto.CodeUnknownSensor, "index 6", 2},
+		"another's kind":        {batch(100, 200, sample.Run{Kind: 6, Start: 150}), batchproto.CodeUnknownSensor, "kind 6", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	// A clock has been put right once its samples have been on time for steadyFor, with the same delay within steadyWithin.
 	steadyFor    = 2 * sample.Second
 	steadyWithin = 500 * sample.Millisecond
+	// longestBacklog is how much less than a known error a sample may show, and still be taken for an old one of that clock.
+	longestBacklog = sample.Hour
 	// A message waits for the ledger for no more than ledgerPatience, and after a failure none does for retryAfter.
 	ledgerPatience = 500 * time.Millisecond
 	retryAfter     = 5 * sample.Second
@@ -30,6 +32,12 @@ type clockWatch struct {
 	unsaved []records.Clock // In force on this edge, though the ledger hasn't taken them.
 	failed  sample.Time
 	sensors map[records.SensorID]sensorClock // Those that have an offset.
+	// gateways has what the last periodic sample of each showed of its clock, if that was still as fast as its offset says.
+	gateways map[uint32]fastGateway
+}
+
+type fastGateway struct {
+	offset, seen sample.Time
 }
 
 // sensorClock is what the latest samples have shown of a clock that was ahead.
@@ -37,6 +45,32 @@ type sensorClock struct {
 	ahead  sample.Time // When it was last seen to be.
 	onTime sample.Time // Since when it has seemed right, or zero.
 	lead   sample.Time // How far ahead of their arrival its samples were then.
+	pace   pace
+}
+
+// pace is a sensor's latest messages that have come with one lead, and so have kept pace with the farm's clock. A backlog doesn't.
+type pace struct {
+	since, lead sample.Time
+	messages    int
+	highest     sample.Time // Of all its source times.
+	// wentBack says that they began behind the times for which the offset was proved.
+	wentBack bool
+}
+
+// note takes a message's newest time. The sensor's offset has been proved from some source time on.
+func (p *pace) note(newest, arrived, provedFrom sample.Time) {
+	lead := newest - arrived
+	if p.messages == 0 || max(lead-p.lead, p.lead-lead) > steadyWithin {
+		*p = pace{since: arrived, lead: lead, highest: p.highest, wentBack: newest < provedFrom || newest < p.highest-tolerance}
+	}
+	p.messages++
+	p.highest = max(p.highest, newest)
+}
+
+// showsStepBack reports whether the clock has been set back, or was never as fast as it seemed.
+func (p *pace) showsStepBack(arrived sample.Time) bool {
+	const leastMessages = 3
+	return p.wentBack && p.messages >= leastMessages && arrived-p.since >= steadyFor
 }
 
 // correctTimes gives a part's samples their offsets.
@@ -84,9 +118,20 @@ func (t *turbine) currentClocks() []records.Clock {
 func (t *turbine) examine(cat *catalog.Catalog, p *Part, clocks []records.Clock, arrived sample.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	// Periodic samples go first, since they speak for the changes that came with them.
+	t.examineSensors(cat, p, clocks, arrived, false)
+	t.examineSensors(cat, p, clocks, arrived, true)
+	return len(t.clocks.unsaved) > 0 && arrived-t.clocks.failed >= retryAfter
+}
+
+func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records.Clock, arrived sample.Time, onChange bool) {
 	watch := &t.clocks
 	var times []sample.Time
+	var gateway fastGateway
 	for sensor, readings := range p.sensors() {
+		if kind, _ := sensor.Split(); cat.Kinds[kind].OnChange != onChange {
+			continue
+		}
 		times = times[:0]
 		for _, r := range readings {
 			if r.HasTime() {
@@ -96,19 +141,79 @@ func (t *turbine) examine(cat *catalog.Catalog, p *Part, clocks []records.Clock,
 		if len(times) == 0 {
 			continue
 		}
-		kind, _ := sensor.Split()
+		newest := times[len(times)-1]
 		c, found := measure(clocks, sensor, times, arrived)
 		if found {
-			watch.sensors[sensor] = sensorClock{ahead: arrived}
-		} else if watch.putRight(clocks, sensor, times[len(times)-1], arrived, cat.Kinds[kind].OnChange) {
-			c, found = records.Clock{From: startOfRun(times, len(times)-1)}, true
+			watch.begin(&c, sensor, slices.Max(times), arrived)
+		} else if c.Offset, found = watch.ended(clocks, sensor, newest, arrived, p.gateway, onChange); found {
+			c.From = startOfRun(times, len(times)-1)
 		}
 		if found {
 			c.Turbine, c.Sensors, c.At = t.id, []records.SensorID{sensor}, arrived
 			watch.unsaved = records.AddClock(watch.unsaved, c)
+		} else {
+			c.Offset = offsetAt(clocks, sensor, newest)
+		}
+		if !onChange {
+			gateway.seen = arrived
+			if newest-arrived > -c.Offset/2 {
+				gateway.offset = min(gateway.offset, c.Offset)
+			}
 		}
 	}
-	return len(watch.unsaved) > 0 && arrived-watch.failed >= retryAfter
+	if gateway.seen != 0 {
+		watch.gateways[p.gateway] = gateway
+	}
+}
+
+// begin starts watching a sensor's new clock.
+func (w *clockWatch) begin(c *records.Clock, sensor records.SensorID, newest, arrived sample.Time) {
+	// An offset that was taken over from an earlier clock may be more than these samples prove.
+	w.sensors[sensor] = sensorClock{ahead: arrived, pace: pace{
+		since: arrived, lead: newest - arrived, messages: 1, highest: newest, wentBack: newest+c.Offset < arrived-tolerance,
+	}}
+}
+
+// ended reports whether a sensor's newest time shows that its fast clock has been set back, and gives its offset from now on.
+func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, newest, arrived sample.Time, gateway uint32, onChange bool) (offset sample.Time, ended bool) {
+	c := records.LastClock(clocks, sensor, sample.Forever)
+	if c == nil || !c.IsFast() {
+		delete(w.sensors, sensor)
+		return 0, false
+	}
+	seen := w.sensors[sensor]
+	seen.pace.note(newest, arrived, c.From)
+	isTimely := seen.noteLead(newest-arrived, -c.Offset, arrived)
+	w.sensors[sensor] = seen
+	if isTimely && onChange {
+		// A change may have been delayed by just the clock's error. Its gateway's periodic samples can tell.
+		others := w.gateways[gateway]
+		return 0, arrived-others.seen > steadyFor || !c.Agrees(others.offset)
+	}
+	// So may a periodic sample, unless the clock was ahead a moment ago.
+	tooSoonForDelay := arrived-seen.ahead < -c.Offset/4
+	if isTimely && (tooSoonForDelay || arrived-seen.onTime >= steadyFor) {
+		return 0, true
+	}
+	if lead := newest - arrived; lead > tolerance {
+		offset = -lead / sample.Millisecond * sample.Millisecond
+	}
+	return offset, seen.pace.showsStepBack(arrived) && offset-c.Offset > tolerance
+}
+
+// noteLead takes how far a sample is ahead of its arrival, and reports whether that fits a clock which is right.
+func (s *sensorClock) noteLead(lead, wrongBy, arrived sample.Time) (isTimely bool) {
+	if lead < -tolerance || lead > min(tolerance, wrongBy/4) {
+		s.onTime = 0
+		if lead > wrongBy*3/4 {
+			s.ahead = arrived
+		}
+		return false
+	}
+	if s.onTime == 0 || max(lead-s.lead, s.lead-lead) > steadyWithin {
+		s.onTime, s.lead = arrived, lead
+	}
+	return true
 }
 
 // measure returns a new clock if some of a sensor's source times would lie after their arrival.
@@ -130,12 +235,13 @@ func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Tim
 	if ahead.To <= arrived+tolerance && ahead.To >= arrived-tolerance {
 		c.Offset = 0 // An admin had corrected a slow clock, which has since been put right.
 	}
-	if ended := records.JustEnded(clocks, sensor, arrived); ended != nil && ended.Offset <= c.Offset+tolerance {
+	if ended := records.JustEnded(clocks, sensor, arrived); ended != nil && ended.Offset <= c.Offset+tolerance && c.Offset-ended.Offset <= longestBacklog {
 		c.Offset = ended.Offset
 		return c, true
 	}
 	// In a backlog that comes newest first, older samples show less of an error that is known.
-	if last := records.LastClock(clocks, sensor, sample.Forever); last != nil && last.IsFast() && last.Offset < c.Offset && c.Offset < last.Offset/2 {
+	last := records.LastClock(clocks, sensor, sample.Forever)
+	if last != nil && last.IsFast() && last.Offset < c.Offset && c.Offset < min(last.Offset/2, last.Offset+longestBacklog) {
 		c.Offset = last.Offset
 	}
 	// Sensors that share a clock keep their order if they share an offset.
@@ -153,31 +259,6 @@ func startOfRun(times []sample.Time, i int) sample.Time {
 		i--
 	}
 	return times[i]
-}
-
-// putRight reports whether a sensor's newest time shows that its clock is no longer ahead. One timely
-// sample is not enough for a periodic sensor: it may be a resend that was delayed by just the clock's error.
-func (w *clockWatch) putRight(clocks []records.Clock, sensor records.SensorID, newest, arrived sample.Time, onChange bool) bool {
-	c := records.LastClock(clocks, sensor, sample.Forever)
-	if c == nil || c.ForAll() || c.Offset >= 0 {
-		delete(w.sensors, sensor)
-		return false
-	}
-	wrongBy, lead, seen := -c.Offset, newest-arrived, w.sensors[sensor]
-	if lead < -tolerance || lead > min(tolerance, wrongBy/4) {
-		seen.onTime = 0
-		if lead > wrongBy*3/4 {
-			seen.ahead = arrived
-		}
-		w.sensors[sensor] = seen
-		return false
-	}
-	if seen.onTime == 0 || max(lead-seen.lead, seen.lead-lead) > steadyWithin {
-		seen.onTime, seen.lead = arrived, lead
-	}
-	w.sensors[sensor] = seen
-	tooSoonForDelay := arrived-seen.ahead < wrongBy/4
-	return onChange || tooSoonForDelay || arrived-seen.onTime >= steadyFor
 }
 
 // saveClocks offers the unsaved clocks to the ledger. Samples are kept whatever it answers.

@@ -55,6 +55,8 @@ type Options struct {
 // Inputs is what an edge's field protocols share.
 type Inputs struct {
 	Options
+	// Stalls must be watched while a server runs.
+	Stalls Stalls
 	index  atomic.Pointer[index]
 	warned atomic.Int64
 	parts  sync.Pool
@@ -77,6 +79,7 @@ func (in *Inputs) turbine(id int) *turbine {
 	if t == nil {
 		t = &turbine{id: id, sink: in.Sink, gateways: map[uint32]*gateway{}, repeats: map[records.SensorID]repeat{}}
 		t.clocks.sensors = map[records.SensorID]sensorClock{}
+		t.clocks.gateways = map[uint32]fastGateway{}
 		in.turbines[id] = t
 	}
 	return t

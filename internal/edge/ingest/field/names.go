@@ -3,6 +3,7 @@ package field
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,9 +18,10 @@ const slabSize = 256
 
 // index finds sensors in one version of the catalogue.
 type index struct {
-	cat    *catalog.Catalog
-	names  *catalog.Names
-	models []spellings
+	cat     *catalog.Catalog
+	names   *catalog.Names
+	models  []spellings
+	spelled map[string]bool // Each name and tag, as the catalogue has it.
 }
 
 type spellings struct {
@@ -41,10 +43,21 @@ type spelling struct {
 func (in *Inputs) currentIndex() *index {
 	cat, x := in.Sink.Catalog(), in.index.Load()
 	if cat != nil && (x == nil || x.cat.Version != cat.Version) {
-		x = &index{cat: cat, names: cat.Names(), models: make([]spellings, len(cat.Models))}
+		x = &index{cat: cat, names: cat.Names(), models: make([]spellings, len(cat.Models)), spelled: spelledIn(cat)}
 		in.index.Store(x)
 	}
 	return x
+}
+
+func spelledIn(cat *catalog.Catalog) map[string]bool {
+	spelled := map[string]bool{}
+	for _, id := range cat.InUse() {
+		kind := &cat.Kinds[id]
+		for _, name := range slices.Concat([]string{kind.Name}, kind.Aliases, kind.Tags) {
+			spelled[name] = true
+		}
+	}
+	return spelled
 }
 
 // find tries first the name that followed the part's last one before. Gateways repeat

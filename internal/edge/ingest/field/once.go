@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Samples with no times of their own get that of their arrival, so a resend would be new samples. But some
@@ -31,6 +32,13 @@ type Sender struct {
 	heard  sample.Time
 	pause  sample.Span // The last long one.
 	looks  map[look]series.Names
+	// latest has the farm time of each sensor's last change that came with a time.
+	latest map[turbineSensor]sample.Time
+}
+
+type turbineSensor struct {
+	turbine int
+	sensor  records.SensorID
 }
 
 // look is a search of the logs, from some time on.
@@ -41,7 +49,7 @@ type look struct {
 
 // NewSender takes a client's id among those of the write's gateway.
 func (w *Write) NewSender(id string) *Sender {
-	return &Sender{client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), heard: w.Arrived, looks: map[look]series.Names{}}
+	return &Sender{client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), heard: w.Arrived, looks: map[look]series.Names{}, latest: map[turbineSensor]sample.Time{}}
 }
 
 // Hear notes that the connection has been read.
@@ -50,7 +58,29 @@ func (s *Sender) Hear(w *Write) {
 		s.pause = sample.Span{From: s.heard, To: w.Arrived}
 		clear(s.looks)
 	}
-	s.heard = w.Arrived
+	s.heard, w.sender = w.Arrived, s
+}
+
+// noteChanges takes a part whose samples have their offsets. There may be no sender.
+func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
+	if s == nil {
+		return
+	}
+	for _, kind := range onChange {
+		for _, r := range p.readings[kind] {
+			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.HasTime() {
+				s.latest[key] = max(s.latest[key], r.Farm())
+			}
+		}
+	}
+}
+
+// after returns the first time from t on that follows the changes of a sensor that it has sent with times. A clock may be a little fast.
+func (s *Sender) after(p *Part, sensor catalog.Sensor, t sample.Time) sample.Time {
+	if s == nil {
+		return t
+	}
+	return max(t, s.latest[turbineSensor{p.entry.ID, idOf(sensor)}]+1)
 }
 
 // Message is a named message.
@@ -101,7 +131,7 @@ func (w *Write) Release(place int, m *Message) {
 func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
 	m, given := w.message, stamp{w.untimed, series.Untimed}
 	if m == nil {
-		return given
+		return stamp{w.sender.after(p, s, w.untimed), series.Untimed}
 	}
 	for _, r := range m.receipts {
 		if r.id == p.entry.ID {

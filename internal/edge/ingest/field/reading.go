@@ -20,7 +20,7 @@ type Reading struct {
 	Value   float64
 	Quality sample.Quality
 	Mode    Mode
-	// Born is when the birth arrived that a Doubt is about, or zero. A later birth on another connection voids the Doubt.
+	// Born is when the birth came that it is of, or that a Doubt is about, or zero. A later birth on another connection voids the Doubt.
 	Born sample.Time
 }
 
@@ -39,6 +39,8 @@ const (
 	Doubt
 	// Lost is a Doubt for a message that is known to be lost, which came after Time. No backlog makes up for it.
 	Lost
+	// LostAfter is Lost, where Time is by the source's clock.
+	LostAfter
 )
 
 // Reasons for a refusal, as the counters name them.

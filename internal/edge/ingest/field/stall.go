@@ -23,17 +23,51 @@ type Stalls struct {
 	last   sample.Span
 }
 
-// Watch looks at the clock until ctx ends.
-func (s *Stalls) Watch(ctx context.Context) {
-	looks := chans.Every(ctx, lookEvery)
-	for {
-		s.UnreadSince()
-		select {
-		case <-ctx.Done():
-			return
-		case <-looks:
+// Watch looks at the clock until stop is called.
+func (s *Stalls) Watch(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		looks := chans.Every(ctx, lookEvery)
+		for {
+			s.UnreadSince()
+			select {
+			case <-ctx.Done():
+				return
+			case <-looks:
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
+}
+
+// ReadOn says that the write is read from a connection that was made at some time. If this process has since stood still,
+// the gateway may have given it up and gone on at another edge. Nothing in the write may then outrank what it has sent there.
+func (w *Write) ReadOn(connected sample.Time) {
+	if since := w.in.Stalls.UnreadSince(); since >= connected {
+		w.Came = min(since, w.Arrived)
+	}
+}
+
+// CameAt returns when a message came, as near to its own time as is possible.
+func (w *Write) CameAt(sent sample.Time) sample.Time { return min(max(sent, w.Came), w.Arrived) }
+
+// changesCame returns when a part's changes came, which orders those that share a time. The caller holds t.mu.
+func (t *turbine) changesCame(w *Write, p *Part, onChange []sample.KindID) sample.Time {
+	if w.Came == w.Arrived {
+		return w.Arrived
+	}
+	for _, kind := range onChange {
+		for _, r := range p.readings[kind] {
+			if r.IsSample() {
+				t.staleCame = max(t.staleCame, w.CameAt(r.Farm()))
+			}
 		}
 	}
+	return w.CameAt(t.staleCame)
 }
 
 // UnreadSince returns the earliest time at which what is read now may have come.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -25,10 +24,11 @@ type turbine struct {
 	id   int
 	sink Sink
 
-	mu       sync.Mutex
-	gateways map[uint32]*gateway
-	repeats  map[records.SensorID]repeat
-	clocks   clockWatch
+	mu        sync.Mutex
+	gateways  map[uint32]*gateway
+	repeats   map[records.SensorID]repeat
+	clocks    clockWatch
+	staleCame sample.Time // Of the last changes that were read after a stall.
 }
 
 // gateway is one of those that send a turbine's periodic samples.
@@ -50,7 +50,8 @@ func (r *repeat) is(other series.Reading) bool {
 }
 
 // prepare turns a part into entries. Call kept once they are.
-func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, arrived sample.Time) (entries []log.Entry, kept func()) {
+func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log.Entry, kept func()) {
+	cat, arrived := w.index.cat, w.Arrived
 	losses := p.datedLosses()
 	t.correctTimes(ctx, cat, p, arrived)
 	if len(losses) > 0 {
@@ -68,6 +69,8 @@ func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, ar
 			}
 		}
 	}
+
+	w.sender.noteChanges(p, onChange)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -87,7 +90,7 @@ func (t *turbine) prepare(ctx context.Context, cat *catalog.Catalog, p *Part, ar
 		}
 	}
 	// Changes go first, since the periodic samples that came with them move their frontier on.
-	entries, _ = p.entries(onChange, log.Changes, arrived)
+	entries, _ = p.entries(onChange, log.Changes, t.changesCame(w, p, onChange))
 	periodicEntries, unbroken := p.entries(periodic, 0, arrived)
 	for _, e := range periodicEntries {
 		var followers sample.Kinds

@@ -31,8 +31,8 @@ const (
 // Write gathers one gateway's samples, and then commits them. What is wrong with one
 // sample never costs the others. Each call names a place, such as a line, for its errors.
 type Write struct {
-	// Arrived is when the samples came, by this edge's clock.
-	Arrived sample.Time
+	// Arrived is when the samples were read, by this edge's clock. Came is the earliest that they may have come.
+	Arrived, Came sample.Time
 
 	in       *Inputs
 	protocol string
@@ -44,6 +44,7 @@ type Write struct {
 	problems map[int]Problem
 	untimed  sample.Time // The time for samples that have none.
 	message  *Message    // The one at hand, if it has a name.
+	sender   *Sender     // Its connection, if that outlasts it.
 	refusing bool        // What is being added has been refused.
 }
 
@@ -69,7 +70,7 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	}
 	now := sample.Now()
 	return &Write{
-		Arrived: now, untimed: now, in: in, protocol: protocol, who: who, index: x,
+		Arrived: now, Came: now, untimed: now, in: in, protocol: protocol, who: who, index: x,
 		refused: map[records.Refused]*tally{}, problems: map[int]Problem{},
 	}, nil
 }
@@ -150,6 +151,9 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 	return nil
 }
 
+// IsTag reports whether a key that a format reserves, such as "quality", is spelled just as some sensor's name or tag.
+func (w *Write) IsTag(key []byte) bool { return w.index.spelled[string(key)] }
+
 // Knows reports whether a name or tag is one of a turbine's sensors.
 func (w *Write) Knows(p *Part, name []byte) bool {
 	_, ok := w.index.find(p, name)
@@ -167,6 +171,10 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		if onChange {
 			since := min(r.Time, w.Arrived)
 			p.addNotice(s, notices[r.Mode], since, since-cmp.Or(r.Born, since))
+		}
+	case r.Mode == LostAfter:
+		if known {
+			w.lose(p, s, r.Time)
 		}
 	case !known:
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
@@ -189,7 +197,7 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		}
 		p.addSample(s, r, onChange, at)
 		if onChange && r.Mode == Birth {
-			p.addNotice(s, series.Affirm, w.Arrived, 0)
+			p.addNotice(s, series.Affirm, cmp.Or(r.Born, w.Arrived), 0)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (p *point) addTo(w *field.Write, place int) {
 	}
 }
 
-func (p *point) read(d *lineprotocol.Decoder, unit sample.Time) error {
+func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) error {
 	p.measurement, p.turbine, p.badQuality = p.measurement[:0], p.turbine[:0], nil
 	measurement, err := d.Measurement()
 	if err != nil {
@@ -77,7 +77,7 @@ func (p *point) read(d *lineprotocol.Decoder, unit sample.Time) error {
 	if err := p.readTags(d); err != nil {
 		return err
 	}
-	if err := p.readFields(d); err != nil {
+	if err := p.readFields(w, d); err != nil {
 		return err
 	}
 	stamp, err := d.TimeBytes()
@@ -131,14 +131,14 @@ func (p *point) readTags(d *lineprotocol.Decoder) error {
 	}
 }
 
-func (p *point) readFields(d *lineprotocol.Decoder) error {
+func (p *point) readFields(w *field.Write, d *lineprotocol.Decoder) error {
 	p.names, p.values = p.names[:0], p.values[:0]
 	for {
 		key, kind, text, err := d.NextFieldBytes()
 		switch {
 		case key == nil:
 			return err
-		case field.IsKey(key, "quality"):
+		case field.IsKey(key, "quality") && (kind == lineprotocol.String || !w.IsTag(key)):
 			p.setQuality(text)
 		default:
 			p.names = append(p.names, key...)

@@ -3,6 +3,7 @@ package influx
 import (
 	"bytes"
 	"errors"
+	"regexp"
 	"strings"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
@@ -52,10 +53,23 @@ func (l *lines) decode(w *field.Write) (more bool) {
 	return len(l.rest) > 0
 }
 
+// notFinite finds the values that the protocol has no words for. They are read as text, so that they cost no other field.
+var notFinite = regexp.MustCompile(`(?i)=([+-]?(?:nan|inf|infinity))([ ,\r\n]|$)`)
+
+func decoderAt(line []byte) *lineprotocol.Decoder {
+	d := lineprotocol.NewDecoderWithBytes(line)
+	d.Next()
+	return d
+}
+
 func (l *lines) addPoint(w *field.Write, line []byte) {
 	l.place++
 	l.decoder.Next()
-	err := l.point.read(l.decoder, l.unit)
+	err := l.point.read(w, l.decoder, l.unit)
+	if err != nil && notFinite.Match(line) {
+		l.decoder = nil
+		err = l.point.read(w, decoderAt(notFinite.ReplaceAll(line, []byte(`="$1"$2`))), l.unit)
+	}
 	if err == nil {
 		l.point.addTo(w, l.place)
 		return

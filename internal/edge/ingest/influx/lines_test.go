@@ -49,7 +49,7 @@ func TestABadLineCostsNoOther(t *testing.T) {
 func TestARefusedLineEndsTheValuesThatItNames(t *testing.T) {
 	for line, wantKnown := range map[string]bool{
 		`s,turbine=1 stop_command=NaN`:               false,
-		`s,turbine=1 power=NaN,stop\ command=1`:      false,
+		`s,turbine=1 power=bad,stop\ command=1`:      false,
 		`stop_command,turbine=1 value=+Inf`:          false,
 		`s,quality=odd,turbine=1 stop_command=1`:     false,
 		`s,turbine=1 stop_command="1"`:               false,
@@ -67,6 +67,16 @@ func TestARefusedLineEndsTheValuesThatItNames(t *testing.T) {
 		known := len(farm.Read(1, stopCommand, sample.Span{From: now + sample.Hour, To: now + sample.Hour + sample.Second}).Holes) == 0
 		if refused != 1 || known != wantKnown {
 			t.Errorf("%s: %d refused, and known: %v", line, refused, known)
+		}
+	}
+}
+
+func TestAValueThatIsNotFiniteCostsNoOtherField(t *testing.T) {
+	for _, word := range []string{"nan", "NaN", "inf", "+Inf", "-inf"} {
+		farm := ingesttest.NewLog(t, catalog.Reference(1, 3))
+		refused := take(t, farm, fmt.Sprintf("s,turbine=1 wind_speed=%s,power=1,stop_command=%s\ns,turbine=2 power=1", word, word))
+		if refused != 2 || len(farm.Points(1, power, 0)) != 1 || len(farm.Points(2, power, 0)) != 1 {
+			t.Errorf("%s: %d refused, and kept %+v", word, refused, farm.Points(1, power, 0))
 		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
@@ -40,12 +41,19 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 	server := &http.Server{
 		Handler: newHandler(inputs), ReadTimeout: patience, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(inputs.Log.Handler(), slog.LevelInfo),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, connectedKey{}, sample.Now())
+		},
 	}
+	defer inputs.Stalls.Watch(ctx)()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(tls.NewListener(netutil.LimitListener(mtls.Sockets(l), maxConnections), config)); !errors.Is(err, http.ErrServerClosed) {
 		inputs.Log.Error("the line protocol server stopped", "error", err)
 	}
 }
+
+// connectedKey is for when a request's connection was made.
+type connectedKey struct{}
 
 type handler struct {
 	inputs *field.Inputs
@@ -135,6 +143,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 
 // commit returns when two disks have all of a body that was not refused.
 func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines) (problems []field.Problem, refused int, err error) {
+	connected, _ := ctx.Value(connectedKey{}).(sample.Time)
 	var waits []func() error
 	for more := true; more; {
 		var write *field.Write
@@ -143,6 +152,7 @@ func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines) (
 			h.inputs.Refused(protocol, who.Name, field.NotReady, 1, err.Error())
 			break
 		}
+		write.ReadOn(connected)
 		more = body.decode(write)
 		found, n := write.Problems()
 		problems = append(problems, found...)

@@ -167,7 +167,8 @@ func TestALostMessageIsAHoleFromTheOneBefore(t *testing.T) {
 		messages []message
 		known    string // At 5, 15, 25 and 35 s.
 	}{
-		"a live one":           {[]message{{1, 10, stop, live}, {3, 30, stop, live}}, "[true true false true]"},
+		"a live one":           {[]message{{1, 20, stop, live}, {3, 30, stop, live}}, "[true true false true]"},
+		"a delayed one":        {[]message{{1, 10, stop, live}, {3, 30, stop, live}}, "[true false false true]"},
 		"within history":       {[]message{{1, 10, stop, historical}, {3, 30, stop, historical}}, "[true false false true]"},
 		"none":                 {[]message{{0, 0, stop, live}, {1, 2, "power", historical}}, "[true true true true]"},
 		"none, and no history": {[]message{{0, 0, stop, live}}, "[false false true true]"},

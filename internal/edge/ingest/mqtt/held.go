@@ -81,11 +81,11 @@ func (sp *sparkplug) release(w *field.Write, t topic, node *edgeNode, d *device)
 		if !d.identify(m) {
 			w.Malformed(noPacket, undeclared(t, node, d, m))
 		} else if part := w.Turbine(noPacket, d.turbine); part != nil && !isHousekeeping(m.name) {
-			add(w, noPacket, part, m, field.Live)
+			d.add(w, noPacket, part, m, field.Live)
 		}
 	}
 	for _, after := range h.lost {
-		d.doubt(w, noPacket, field.Lost, after)
+		d.doubt(w, noPacket, field.LostAfter, after)
 	}
 	sp.held -= len(h.metrics)
 	delete(node.held, t.device)

@@ -109,7 +109,7 @@ func (m *jsonMessage) element(in *scanner, outer *record) error {
 		r.Quality, r.Mode = outer.Quality, outer.Mode
 	}
 	if in.peek() == '{' {
-		problem = r.read(in, m.write.Arrived)
+		problem = r.read(in, m.write)
 		m.values = r.values
 	}
 	if outer != nil {
@@ -244,7 +244,7 @@ func parseNumber(text []byte) (float64, error) {
 		return v, nil
 	}
 	v, err := strconv.ParseFloat(string(text), 64)
-	if err != nil {
+	if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
 		return 0, notANumber(text)
 	}
 	if bytes.ContainsAny(text, ".eE") {

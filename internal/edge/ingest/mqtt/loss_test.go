@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -32,7 +31,7 @@ func onBench(t *testing.T, story func(*bench)) {
 
 // reconnect goes on at another edge.
 func (b *bench) reconnect() {
-	b.session = &session{inputs: b.farm.Field(), who: ingesttest.Gateway, stalls: new(field.Stalls), connected: sample.Now()}
+	b.session = &session{inputs: b.farm.Field(), who: ingesttest.Gateway, connected: sample.Now()}
 	b.codec.version = 4
 }
 
@@ -121,7 +120,7 @@ func TestAWillThatIsReadOnWakingIsFromBeforeTheStall(t *testing.T) {
 	onBench(t, func(b *bench) {
 		frozen := b.session
 		frozen.will = &packet{topic: "windsnap/1/power", payload: []byte("0")}
-		frozen.stalls.UnreadSince()
+		frozen.inputs.Stalls.UnreadSince()
 		time.Sleep(3 * time.Second)
 		b.reconnect()
 		b.deliver(packet{topic: "windsnap/1/power", payload: []byte("1")})
@@ -152,4 +151,14 @@ func TestATimeOrTurbineCountsWhereverARecordHasIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAValueThatIsNotFiniteCostsNoOther(t *testing.T) {
+	onBench(t, func(b *bench) {
+		refused := b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"wind_speed":NaN,"power":1,"stop_command":-Infinity,"Gear_Oil_Temp":Infinity}`)})
+		checkValues(b.T, b.farm.Points(1, power, 0), 1)
+		if refused != 3 {
+			t.Errorf("%d refused", refused)
+		}
+	})
 }

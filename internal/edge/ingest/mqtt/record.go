@@ -47,7 +47,8 @@ type namedValue struct {
 }
 
 // read goes on past a member that is wrong, so that it learns whose record that is.
-func (r *record) read(in *scanner, now sample.Time) error {
+func (r *record) read(in *scanner, w *field.Write) error {
+	now := w.Arrived
 	inner := inside{time: field.NoTime}
 	var problem error
 	readWith := func(take func(key []byte, v scalar) error, key []byte) error {
@@ -62,14 +63,14 @@ func (r *record) read(in *scanner, now sample.Time) error {
 		case in.peek() == '{' && (string(key) == "values" || string(key) == "fields"):
 			r.listed = true
 			return in.members(func(key []byte) error {
-				return readWith(func(key []byte, v scalar) error { return r.takeValue(key, v, &inner, now) }, key)
+				return readWith(func(key []byte, v scalar) error { return r.takeValue(key, v, &inner, w) }, key)
 			})
 		case in.peek() == '{' && string(key) == "tags":
 			return in.members(func(key []byte) error {
 				return readWith(func(key []byte, v scalar) error { return r.takeTag(key, v, &inner, now) }, key)
 			})
 		}
-		return readWith(func(key []byte, v scalar) error { return r.takeMember(key, v, now) }, key)
+		return readWith(func(key []byte, v scalar) error { return r.takeMember(key, v, w) }, key)
 	})
 	if r.Time == field.NoTime {
 		problem = cmp.Or(problem, inner.badTime)
@@ -92,17 +93,22 @@ func isTimeKey(key []byte) bool {
 	return field.IsKey(key, "time") || field.IsKey(key, "timestamp") || field.IsKey(key, "ts")
 }
 
-func (r *record) takeMember(key []byte, v scalar, now sample.Time) (err error) {
+// isSample reports whether a member is a sample of a sensor whose tag is one of a record's own keys, such as TS.
+func isSample(key []byte, v scalar, w *field.Write) bool {
+	return v.kind != jsonparser.String && w.IsTag(key) && !looksLikeTime(v, w.Arrived)
+}
+
+func (r *record) takeMember(key []byte, v scalar, w *field.Write) (err error) {
 	switch word := strings.ToLower(string(key)); {
-	case isTimeKey(key):
-		r.Time, err = parseTime(v, now)
-	case word == "quality":
+	case isTimeKey(key) && !isSample(key, v, w):
+		r.Time, err = parseTime(v, w.Arrived)
+	case word == "quality" && !isSample(key, v, w):
 		r.Quality, err = field.ParseQuality(v.text)
-	case word == "turbine":
+	case word == "turbine" && !isSample(key, v, w):
 		r.turbine, err = v.unescaped()
 	case word == "name" && v.kind == jsonparser.String:
 		r.name, err = v.unescaped()
-	case word == "replayed" && v.kind == jsonparser.Boolean:
+	case word == "replayed" && v.kind == jsonparser.Boolean && !isSample(key, v, w):
 		if v.text[0] == 't' {
 			r.Mode = field.Replayed
 		}
@@ -127,14 +133,14 @@ func (r *record) hold(v namedValue) error {
 }
 
 // takeValue takes a member of "values" or "fields". A time or turbine among those goes to inner.
-func (r *record) takeValue(key []byte, v scalar, inner *inside, now sample.Time) (err error) {
+func (r *record) takeValue(key []byte, v scalar, inner *inside, w *field.Write) (err error) {
 	switch {
-	case field.IsKey(key, "quality"):
+	case field.IsKey(key, "quality") && !isSample(key, v, w):
 		r.Quality, err = field.ParseQuality(v.text)
-	case field.IsKey(key, "turbine"):
+	case field.IsKey(key, "turbine") && !isSample(key, v, w):
 		inner.turbine, err = v.unescaped()
-	case isTimeKey(key) && len(v.text) >= shortestTime:
-		inner.time, inner.badTime = parseTime(v, now)
+	case isTimeKey(key) && len(v.text) >= shortestTime && !isSample(key, v, w):
+		inner.time, inner.badTime = parseTime(v, w.Arrived)
 	default:
 		err = r.hold(namedValue{key, v})
 	}

@@ -88,7 +88,7 @@ func (s *scanner) key() (key []byte, err error) {
 
 // value reads any value whole. It only finds a number's end, and leaves checking it to the caller.
 func (s *scanner) value() (scalar, error) {
-	if c := s.peek(); c == '-' || '0' <= c && c <= '9' {
+	if c := s.peek(); c == '-' || '0' <= c && c <= '9' || c == 'N' || c == 'I' { // Python writes NaN and Infinity.
 		rest, end := *s, 1
 		for end < len(rest) && rest[end] > ' ' && rest[end] != ',' && rest[end] != '}' && rest[end] != ']' {
 			end++

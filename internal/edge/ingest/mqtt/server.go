@@ -27,15 +27,10 @@ const (
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
 	connected := &clients{byID: map[clientID]*connection{}}
-	var stalls field.Stalls
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	watching.Go(func() { stalls.Watch(ctx) })
+	defer inputs.Stalls.Watch(ctx)()
 	mtls.Serve(ctx, netutil.LimitListener(mtls.Sockets(l), maxConnections), func(raw net.Conn) {
 		conn := tls.Server(raw, config)
-		s := &session{inputs: inputs, stalls: &stalls, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
+		s := &session{inputs: inputs, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
 		accepted, err := s.connect()
 		if err == nil {
 			err = newConnection(s).serve(ctx, connected, accepted)

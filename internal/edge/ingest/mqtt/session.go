@@ -30,7 +30,6 @@ var errNotAuthorized = errors.New("the gateway may no longer send")
 // What must outlast it, to take a QoS 2 message once, is in the farm's logs.
 type session struct {
 	inputs *field.Inputs
-	stalls *field.Stalls
 	conn   *tls.Conn
 	codec  codec
 	hello  packet
@@ -139,7 +138,8 @@ func (s *session) begin() (*field.Write, error) {
 // handle adds packets to a write while it has room, and returns the rest. It leaves in s.out
 // the answers that are due once the write is on two disks. An error ends the session.
 func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err error) {
-	s.heard, s.came, s.out = w.Arrived, s.unreadSince(), nil
+	w.ReadOn(s.connected)
+	s.heard, s.came, s.out = w.Arrived, w.Came, nil
 	if s.sender == nil {
 		s.sender = w.NewSender(s.hello.clientID)
 	}
@@ -168,6 +168,7 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 		delete(s.unreleased, p.id)
 		s.send(reply)
 	case v5.PINGREQ:
+		s.sparkplug.came = max(s.sparkplug.came, w.Came)
 		s.send(packet{typ: v5.PINGRESP})
 	case v5.SUBSCRIBE:
 		s.subscribe(p)
@@ -259,11 +260,15 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 	if err != nil {
 		return func() error { return err }
 	}
+	w.ReadOn(s.connected)
+	if s.sender != nil {
+		s.sender.Hear(w)
+	}
 	s.sparkplug.hangUp(w, s.heard)
 	// A will on any other topic has no samples, and nobody to hear it. A Sparkplug one has just been done.
 	willCounts := s.will != nil && strings.HasPrefix(s.will.topic+"/", jsonRoot+"/") && !errors.Is(cause, errNotAuthorized)
 	if willCounts {
-		at := s.unreadSince()
+		at := w.Came
 		if errors.Is(cause, os.ErrDeadlineExceeded) {
 			at = s.came // The end was noticed late.
 		}
@@ -271,14 +276,6 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 		s.decode(w, 0, s.will)
 	}
 	return w.Start(ctx)
-}
-
-// unreadSince returns the earliest time at which what is read now may have come.
-func (s *session) unreadSince() sample.Time {
-	if since := s.stalls.UnreadSince(); since >= s.connected {
-		return since
-	}
-	return sample.Now()
 }
 
 // farewell tells an MQTT 5 client why the edge ends the connection. MQTT 3.1.1 has no way.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
@@ -24,7 +25,9 @@ const (
 type sparkplug struct {
 	nodes   map[[2]string]*edgeNode // By group and name.
 	metrics int
-	held    int // Metrics.
+	// came is when its last message did. That is before it was read, if this process had stood still.
+	came, read sample.Time
+	held       int // Metrics.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
 	standing      sample.Time // This edge's, when the connection was last read.
@@ -38,8 +41,8 @@ type edgeNode struct {
 	seq     uint8
 	needed  bool // A new birth is.
 	asked   sample.Time
-	// heard is when its last message arrived. history is the time of the newest historical value in that, or zero.
-	heard, history sample.Time
+	// heard is when its last message arrived. sent is the newest source time in that, and history the newest historical one, or zero.
+	heard, sent, history sample.Time
 	// skipped says that a message has been lost since its birth, so that its history is not whole.
 	skipped bool
 }
@@ -47,7 +50,7 @@ type edgeNode struct {
 type device struct {
 	turbine []byte
 	born    bool
-	since   sample.Time // When its birth, or else its first data, arrived.
+	since   sample.Time // When its birth, or else its first data, came.
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
 	last    *declared // The last that was found by its alias.
@@ -101,6 +104,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		sp.loseOf(w, place, t)
 		return err
 	}
+	sp.came, sp.read = max(sp.came, w.CameAt(timeOf(m.millis))), w.Arrived
 	if t.typ == "NDEATH" {
 		sp.bury(w, place, t, m.bdSeq())
 		return nil
@@ -117,7 +121,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		node.follow(w, place, uint8(m.seq))
 	}
 	sp.dropHeld(w, node, w.Arrived-holdFor)
-	node.heard, node.history = w.Arrived, 0
+	node.heard, node.sent, node.history = w.Arrived, 0, 0
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
 	}
@@ -177,8 +181,10 @@ func (n *edgeNode) lose(w *field.Write, place int) {
 	}
 	for _, d := range n.devices {
 		d.doubt(w, place, field.Lost, n.heard)
-		if n.history != 0 {
-			d.doubt(w, place, field.Lost, n.history)
+		for _, t := range slices.Compact([]sample.Time{n.sent, n.history}) {
+			if t != 0 {
+				d.doubt(w, place, field.LostAfter, t)
+			}
 		}
 	}
 }
@@ -204,7 +210,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 			return errTooMany
 		}
 		d = newDevice(w, t.device, t.node)
-		d.born = birth
+		d.born, d.since = birth, sp.came
 		node.devices[t.device] = d
 		sp.metrics++
 	}
@@ -240,6 +246,11 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		if part == nil {
 			return
 		}
+		if birth { // Its values may have long been in force.
+			node.sent = max(node.sent, timeOf(payload.millis))
+		} else {
+			node.sent = max(node.sent, m.time())
+		}
 		if m.historical {
 			node.history = max(node.history, m.time())
 		}
@@ -247,7 +258,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 			w.RefuseSample(place, part, m.name, m.time(), unread)
 			return
 		}
-		add(w, place, part, &m, node.modeOf(&m, birth))
+		d.add(w, place, part, &m, node.modeOf(&m, birth))
 	})
 	if birth {
 		d.declares = d.digest()
@@ -274,7 +285,7 @@ var errTooMany = fmt.Errorf("one connection may declare %d metrics and devices, 
 
 // newDevice takes its turbine from the device's name, or else from its node's.
 func newDevice(w *field.Write, names ...string) *device {
-	d := &device{since: w.Arrived, byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
+	d := &device{byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
 	for _, name := range names {
 		if _, ok := w.TurbineNumber(name); ok && d.turbine == nil {
 			d.turbine = []byte(name)
@@ -339,15 +350,17 @@ func (n *edgeNode) modeOf(m *metric, birth bool) field.Mode {
 	return field.Live
 }
 
-func (m *metric) time() sample.Time {
-	if m.millis == 0 {
+func (m *metric) time() sample.Time { return timeOf(m.millis) }
+
+func timeOf(millis uint64) sample.Time {
+	if millis == 0 {
 		return field.NoTime
 	}
-	return sample.Time(min(m.millis, 9e12)) * sample.Millisecond
+	return sample.Time(min(millis, 9e12)) * sample.Millisecond
 }
 
-func add(w *field.Write, place int, part *field.Part, m *metric, mode field.Mode) {
-	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode}
+func (d *device) add(w *field.Write, place int, part *field.Part, m *metric, mode field.Mode) {
+	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode, Born: d.since}
 	if m.null {
 		r.Quality = sample.Bad
 	}
@@ -383,9 +396,18 @@ func (d *device) doubt(w *field.Write, place int, mode field.Mode, since sample.
 
 func (sp *sparkplug) forget(w *field.Write, place int, node *edgeNode, name string) {
 	if d := node.devices[name]; d != nil {
-		d.doubt(w, place, field.Doubt, sample.Forever)
+		sp.end(w, place, d, w.Arrived)
 		sp.metrics -= len(d.byName) + 1
 		delete(node.devices, name)
+	}
+}
+
+// end doubts a device's values from when its connection was last read. After a stall, a birth on
+// another may have come before that, so they are also doubted from when its last message came.
+func (sp *sparkplug) end(w *field.Write, place int, d *device, read sample.Time) {
+	d.doubt(w, place, field.Doubt, read)
+	if sp.came < sp.read && sp.came < read {
+		d.doubt(w, place, field.Doubt, sp.came)
 	}
 }
 
@@ -401,7 +423,7 @@ func (sp *sparkplug) hangUp(w *field.Write, heard sample.Time) {
 	for _, node := range sp.nodes {
 		sp.dropHeld(w, node, sample.Forever)
 		for _, d := range node.devices {
-			d.doubt(w, 0, field.Doubt, heard)
+			sp.end(w, 0, d, heard)
 		}
 	}
 }

@@ -1,0 +1,84 @@
+package mqtt
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// freeze has the session's edge stand still, and the gateway go on at another after 3 s. It returns the session that it left.
+func (b *bench) freeze() *session {
+	frozen := b.session
+	frozen.inputs.Stalls.UnreadSince()
+	time.Sleep(3 * time.Second)
+	b.reconnect()
+	return frozen
+}
+
+func (b *bench) lastValue() float64 {
+	points := b.farm.Points(1, stopCommand, 0)
+	return points[len(points)-1].Value
+}
+
+func change(millis int64, value int) packet {
+	return packet{topic: "windsnap/1/stop_command", payload: fmt.Appendf(nil, `{"time":%d,"value":%d}`, millis, value)}
+}
+
+func TestAChangeThatIsReadOnWakingIsFromBeforeItsResend(t *testing.T) {
+	onBench(t, func(b *bench) {
+		second := nowMillis()
+		frozen := b.freeze()
+		b.deliver(change(second, 1))
+		time.Sleep(time.Millisecond)
+		b.deliver(change(second, 0))
+		time.Sleep(4 * time.Second)
+		b.session = frozen
+		b.deliver(change(second, 1))
+		if b.lastValue() != 0 {
+			t.Errorf("it has %+v", b.farm.Points(1, stopCommand, 0))
+		}
+	})
+}
+
+func TestABirthThatIsReadOnWakingEndsNoLaterOne(t *testing.T) {
+	onBench(t, func(b *bench) {
+		on := wholeMetric("stop command", nowMillis(), 1)
+		b.node("NBIRTH", 0, on)
+		time.Sleep(5 * time.Second)
+		frozen := b.freeze()
+		b.node("NBIRTH", 0, on)
+		time.Sleep(4 * time.Second)
+		b.session = frozen
+		b.node("NBIRTH", 0, on)
+		must(b, frozen.hangUp(b.Context(), nil)())
+		if !b.knownAt(sample.Now()+sample.Minute) || b.knownAt(sample.Now()-5*sample.Second) {
+			t.Errorf("it has the holes %+v", b.farm.Read(1, stopCommand, sample.Span{From: frozen.connected, To: sample.Now() + sample.Minute}).Holes)
+		}
+	})
+}
+
+func TestAWillFollowsTheLastChangeOfAFastClock(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = &packet{topic: "windsnap/1/stop_command", payload: []byte("0")}
+		b.deliver(change(nowMillis()+50, 1))
+		must(b, b.hangUp(b.Context(), nil)())
+		if b.lastValue() != 0 {
+			t.Errorf("it has %+v", b.farm.Points(1, stopCommand, 0))
+		}
+	})
+}
+
+func TestATagMayBeOneOfARecordsOwnKeys(t *testing.T) {
+	onBench(t, func(b *bench) {
+		cat := b.farm.Catalog()
+		cat.Kinds[windSpeed].Aliases, cat.Kinds[oilTemp].Aliases = []string{"TS"}, []string{"Quality"}
+		refused := b.deliver(packet{topic: "windsnap/1", payload: fmt.Appendf(nil, `{"ts":%d,"TS":4,"Quality":97,"power":1}`, nowMillis()-1000)})
+		checkValues(b.T, b.farm.Points(1, windSpeed, 0), 4)
+		checkValues(b.T, b.farm.Points(1, oilTemp, 0), 97)
+		if p := b.farm.Points(1, power, 0); refused > 0 || p[0].Quality != 0 || p[0].Time != sample.Now()-sample.Second {
+			t.Errorf("%d refused, and the power is %+v", refused, p)
+		}
+	})
+}
