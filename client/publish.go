@@ -285,6 +285,7 @@ func (p *Publisher) flush(through sample.Time) {
 	b, offset := p.clock.seal(min(p.pending.earliest(), through), through)
 	b.Runs = p.pending.take(through, offset, b.Span.To)
 	p.link.queue.push(b)
+	p.pending.follow(p.link.sensors.Load(), through, offset)
 }
 
 // PublisherStatus is how far a Publisher has come. Its times are farm time.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -71,4 +73,67 @@ func TestAStepOfTheClockExplainsNoOlderSample(t *testing.T) {
 			})
 		}
 	}
+}
+
+// importKind adds a kind like one that the model has, with a change, and returns its id. It takes the other's place if it has its name.
+func (p *probe) importKind(like sample.KindID, change func(*catalog.Kind)) sample.KindID {
+	cat := catalog.Reference(1, 3)
+	kind := cat.Kinds[like]
+	kind.ID = sample.KindID(len(cat.Kinds))
+	change(&kind)
+	model := &cat.Models[0]
+	model.Kinds = slices.DeleteFunc(model.Kinds, func(id sample.KindID) bool { return cat.Kinds[id].Name == kind.Name })
+	cat.Version, cat.Kinds, model.Kinds = cat.Version+1, append(cat.Kinds, kind), append(model.Kinds, kind.ID)
+	p.site.SetCatalog(cat)
+	p.send(time.Second)
+	return kind.ID
+}
+
+func TestASensorThatComesToReportOnChangeIsRestated(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		const stop sample.KindID = 47
+		s, err := p.Sensors(p.site.Catalog().Kinds[stop].Name)
+		must(p.T, err)
+		must(p.T, p.Add(s, time.Now(), 1))
+		p.send(time.Second)
+		id := p.importKind(stop, func(k *catalog.Kind) { k.OnChange = true })
+		p.send(3 * time.Second)
+		must(p.T, p.Add(s, time.Now().Add(time.Millisecond), 2))
+		p.send(3 * time.Second)
+		if points := p.site.Points(1, id, 0); len(points) < 5 || points[0].Value != 1 || points[len(points)-1].Value != 2 {
+			t.Errorf("the farm has %+v", points)
+		}
+	})
+}
+
+func TestASensorThatWasAddedOnAConnectionIsRecalled(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		p.send(time.Second)
+		id := p.importKind(oilTemp, func(k *catalog.Kind) { k.Name, k.Aliases, k.Tags = "sump temp", nil, nil })
+		s, err := p.Sensors("sump temp")
+		must(p.T, err)
+		added := sample.Now()
+		must(p.T, p.Add(s, time.Now().Add(time.Millisecond), 1))
+		p.send(5 * time.Second)
+		p.site.Lose(sample.Span{From: added, To: added + 2*sample.Second})
+		p.send(time.Second)
+		if points := p.site.Points(1, id, 0); len(points) != 1 {
+			t.Errorf("the farm has %+v", points)
+		}
+	})
+}
+
+func TestARecalledFirstBatchSpeaksForNoKindBeforeItsFirstSample(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		start := sample.Now()
+		must(p.T, p.Add(p.switchSensor(), time.Now().Add(-time.Hour), 1))
+		p.send(5 * time.Second)
+		before := sample.Span{From: start - 20*sample.Second, To: start - sample.Second}
+		p.site.Lose(sample.Span{From: before.From, To: start + 2*sample.Second})
+		p.send(5 * time.Second)
+		p.expectAll(0)
+		if holes := p.site.Read(1, oilTemp, before).Holes; len(holes) != 1 || holes[0].Span != before {
+			t.Errorf("before the gateway began, the oil has the holes %+v", holes)
+		}
+	})
 }

@@ -19,6 +19,7 @@ const (
 type pendingSamples struct {
 	incarnation uint32
 	kinds       []*pendingKind
+	catalogue   int    // The version that they were last held against.
 	runs        []byte // Encoded. Each sensor's are older than its loose points.
 	size        int
 
@@ -28,6 +29,7 @@ type pendingSamples struct {
 
 type pendingKind struct {
 	id       sample.KindID
+	was      catalog.Kind // As the program was told.
 	onChange bool
 	sensors  []pendingSensor
 	points   [][]sample.Point // Loose samples, by sensor.
@@ -66,11 +68,37 @@ func (p *pendingSamples) kind(k *catalog.Kind) *pendingKind {
 		i, p.kinds = len(p.kinds), append(p.kinds, &pendingKind{id: k.ID})
 	}
 	have := p.kinds[i]
-	have.onChange = k.OnChange
+	have.onChange, have.was = k.OnChange, *k
 	for len(have.sensors) < k.Count {
 		have.sensors, have.points = append(have.sensors, pendingSensor{}), append(have.points, nil)
 	}
 	return have
+}
+
+// follow takes in a catalogue in which kinds have come to report on change, or ceased to. That gives them new ids,
+// and changes nothing that the program sends. It is for just after a flush up to some source time.
+func (p *pendingSamples) follow(known *knownSensors, flushed, offset sample.Time) {
+	if p.catalogue == known.version {
+		return
+	}
+	p.catalogue = known.version
+	for _, k := range p.kinds {
+		i := slices.IndexFunc(known.kinds, func(now catalog.Kind) bool {
+			return now.Name == k.was.Name && now.Unit == k.was.Unit && now.Count >= k.was.Count && slices.Equal(now.Tags, k.was.Tags)
+		})
+		if i < 0 || known.kinds[i].OnChange == k.onChange {
+			continue
+		}
+		k.id, k.onChange = known.kinds[i].ID, known.kinds[i].OnChange
+		for i := range k.sensors {
+			s := &k.sensors[i]
+			s.held = sample.Point{}
+			if s.latest.Time != 0 && s.latest.Time <= flushed {
+				s.held = s.latest
+				s.held.Time, s.held.Offset = s.latest.Time+offset, offset
+			}
+		}
+	}
 }
 
 func (k *pendingKind) latest(first, count int) (t sample.Time) {
@@ -114,7 +142,7 @@ func (p *pendingSamples) addTable(k *pendingKind, r *sample.Run, values []float3
 	p.size += sample.HeaderSize + len(r.Values)
 	next, end := r.Seq+uint64(r.Count), r.End()
 	for i, v := range values[len(values)-r.Sensors:] {
-		sensors[i].next, sensors[i].latest = next, sample.Point{Time: end, Value: float64(v)}
+		sensors[i].next, sensors[i].latest = next, sample.Point{Time: end, Seq: next - 1, Value: float64(v), Incarnation: p.incarnation}
 	}
 }
 
