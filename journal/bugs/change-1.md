@@ -19,4 +19,4 @@ A primary that takes in a stray change lists all that it has served since.
 
 **Cost.** After a takeover, reads of such a group go to all edges for about 20 s, in place of 5.
 
-**Tests.** `TestAChangeJustBeforeItsLaneMovesStaysInForce` and `TestAChangeThatWentToTheWrongEdgeIsListedForAsLongAsItWasMissed`, in `edge/source`.
+**Tests.** `TestAChangeJustBeforeItsLaneMovesStaysInForce` and `TestAChangeThatWentToTheWrongEdgeIsListedForAsLongAsItWasMissed`, in `edge/source`, and the simulation's `TestSwitchesThatChangeAroundAFailover`.

@@ -42,6 +42,8 @@ type script struct {
 	mishaps  []mishap
 	// taps is the changes of each turbine's report-on-change sensor, by rising time. Nil leaves the sensor out.
 	taps []tap
+	// tapsApart makes each turbine's changes come so much later than the last one's.
+	tapsApart sample.Time
 	// kinds names what a seed has drawn.
 	kinds  []kind
 	faults []fault

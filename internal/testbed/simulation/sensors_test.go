@@ -80,13 +80,13 @@ func (g *gateway) readSwitch(readings []*reading, s *sensor, span sample.Span) [
 		readings = append(readings, &reading{sensor: s, taken: at, value: float32(value), seq: seq})
 		seq++
 	}
-	after := span.From
+	after, origin := span.From, g.run.origin+sample.Time(g.turbine-1)*g.run.tapsApart
 	if seq == 0 || g.during(sim.Silence).Meets(instant(span.From)) {
 		after = min(span.To, (span.From/milli+1)*milli)
-		report(after, g.run.tapAt(after-g.run.origin))
+		report(after, g.run.tapAt(after-origin))
 	}
 	for _, t := range g.run.taps {
-		if at := g.run.origin + t.at; after < at && at <= span.To {
+		if at := origin + t.at; after < at && at <= span.To {
 			report(at, t.value)
 		}
 	}

@@ -1,0 +1,15 @@
+# clock-2: on a fast clock, a short delay swaps two changes
+
+**Found by** independent tests of recorded requests, and of the connectors.
+
+**How it showed.** A door opened and shut on a clock that was 3 or 5 s fast. The opening was delayed by about that much, lost its offset, and landed after the shutting. The alert never ended.
+
+**Cause.** One timely change counted as a clock put right, and dating again mended a reversal only if it was over 2 s.
+
+**Fix.** A change keeps its offset while its gateway's periodic samples, in that message or the last 2 s, are still that fast. Any reversal of two changes is mended.
+
+**Not chosen:** keeping the offset whenever the ledger has it for some periodic sensor. A rebooted gateway reports its values before its first periodic samples, and those would all be misdated.
+
+**What stays.** A lone delayed change with no periodic samples beside it is dated late by the error. It can't be told from one of a clock that was put right.
+
+**Tests.** `TestADelayedChangeKeepsItsGatewaysOffset` and `TestNoOffsetLeavesTwoChangesReversed`.
