@@ -25,6 +25,11 @@ type relayState struct {
 
 // addCuts adds to the batch that stores new alerts what they ask of other farms.
 func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
+	return s.addCutsOf(b, added, false)
+}
+
+// addCutsOf adds to a batch what some alerts ask of their own farm, or else of others.
+func (s *session) addCutsOf(b *archive.Batch, added []*index.Row, own bool) error {
 	type entry struct {
 		index.Record[records.Cut]
 		cut records.Cut
@@ -38,12 +43,12 @@ func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
 		if err != nil {
 			return err
 		}
-		if !rule.Plan.SavesOtherFarms() {
+		if !own && !rule.Plan.SavesOtherFarms() {
 			continue
 		}
 		id := row.Alert.Snapshot
 		for _, part := range assemble.NewScope(&row.Alert, rule, cat).Parts {
-			if part.Farm == s.farm || len(part.Turbines) == 0 {
+			if (part.Farm == s.farm) != own || len(part.Turbines) == 0 {
 				continue
 			}
 			key := index.Cuts.Named(id, uint64(part.Farm))
@@ -88,8 +93,11 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 			return err
 		}
 	}
-	relay := &records.Relay{At: max(now, state.at+1)}
+	relay := &records.Relay{At: max(now, state.at+1), Refounded: s.steward.record.Refounded}
 	var listed []byte
+	if relay.Refounded { // A farm takes no relay until it has a configuration.
+		listed = index.Cuts.Key(uint64(s.steward.record.Config))
+	}
 	for _, record := range rows {
 		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
 	}

@@ -38,6 +38,8 @@ type farmRecord struct {
 	Config      int
 	Health      records.Health
 	Shelves     map[string]web.ShelfCopy `cbor:",omitempty"`
+	// Refounded says that it has had another ledger before.
+	Refounded bool `cbor:",omitempty"`
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
 	Lost   int         `cbor:",omitempty"`
 	LostAt sample.Time `cbor:",omitempty"`
@@ -178,6 +180,11 @@ func (s *session) greeted(hello *records.Hello) error {
 	if v := s.view(); v != nil && v.lost(hello.Config) {
 		s.log.Error("a farm runs a configuration that headquarters has lost", "farm", s.farm, "version", hello.Config)
 		t.record.Lost, t.record.LostAt, t.storedAt = hello.Config, sample.Now(), 0
+	}
+	if hello.Config == 0 && t.record.Config != 0 {
+		if err := s.refound(); err != nil {
+			return err
+		}
 	}
 	t.greeted = true
 	if t.statusAt == 0 && t.record.Config != hello.Config {

@@ -22,7 +22,7 @@ type Census struct {
 	Covered map[string]sample.Time `cbor:",omitempty"`
 	// Sole is the farm's only edge, if it had but one.
 	Sole string `cbor:",omitempty"`
-	// LostThrough is up to when entries may have been lost for good: two disks went with no census between.
+	// LostThrough is up to when entries may have been lost for good: two disks went with no census between, or the ledger did.
 	LostThrough sample.Time `cbor:",omitempty"`
 }
 
@@ -67,6 +67,10 @@ func (a *applier) countCopies(c *Command) {
 		census := *c.Census
 		census.LostThrough = max(census.LostThrough, a.Census.LostThrough)
 		a.Census = census
+		a.Changes.Routing = true
+	}
+	if c.Relay != nil && c.Relay.Refounded && a.Census.LostThrough < a.Started {
+		a.Census.LostThrough = a.Started // A ledger is lost only with most of its disks.
 		a.Changes.Routing = true
 	}
 	if c.Leave != nil {

@@ -168,6 +168,8 @@ type Relay struct {
 	At sample.Time // The latest wins.
 	// Cuts lists every cut for which this farm has not yet settled all its parts.
 	Cuts []Cut
+	// Refounded says that the farm had another ledger before this one. Cuts then has what that one had left to send.
+	Refounded bool `cbor:",omitempty"`
 }
 
 // Ask asks for the current value at each step of a rule on one turbine or, if Kinds

@@ -59,6 +59,26 @@ func TestAnEdgeWithTheOnlyCopyIsNotRetired(t *testing.T) {
 	}, nil)
 }
 
+// Only headquarters knows that the farm had a past, and what the first record still lacks.
+func TestAFarmOfOneEdgeGetsANewDisk(t *testing.T) {
+	s := small(rawLimit)
+	s.edges, s.turbines = 1, 2
+	s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 500 * milli}}
+	s.trip(rawLimit, 1, 1, 30*second)
+	s.trip(rawLimit, 1, 2, 60*second)
+	s.add(away(wipe, 1, 42_000, 43_000))
+	play(t, s, nil, func(r *run) {
+		standing(2)(r)
+		for _, a := range r.alerts {
+			for _, m := range r.picture(a).Missing {
+				if m.Reason != "copies_lost" || sample.Time(m.Through) > r.origin+44*second {
+					r.Errorf("%v lacks %s as %s", m.Stream, r.relative(spanOf(m.Span)), m.Reason)
+				}
+			}
+		}
+	})
+}
+
 // scrubbed is when each log has first read all its blocks.
 const scrubbed = 5 * minute
 

@@ -1,0 +1,30 @@
+package hq
+
+import (
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// refound is for a farm that has lost its ledger, and so can't know that it has a past. From now on its relay
+// says so. That also asks again for what its open records lack, which its logs may have or know to be lost.
+func (s *session) refound() error {
+	var open []*index.Row
+	if err := index.Each(s.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
+		for _, row := range rows {
+			if row.Value.Alert.Farm == s.farm && row.Value.Committed() {
+				open = append(open, row.Value)
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	var b archive.Batch
+	if err := s.addCutsOf(&b, open, true); err != nil {
+		return err
+	}
+	s.log.Warn("a farm has begun its ledger again", "farm", s.farm, "open records", len(open))
+	s.steward.record.Refounded = true
+	return s.record(s.ctx, &b)
+}
