@@ -1,4 +1,4 @@
-# ops-2: in HQ's rolling upgrade, an old machine stripped every webhook's format and filters
+# ops-10: in HQ's rolling upgrade, an old machine stripped every webhook's format and filters
 
 **Found by** an independent test of the operator's tools.
 
