@@ -74,9 +74,9 @@ func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) e
 		return err
 	}
 	fmt.Fprintf(out, "Restored every record and %.1f MB of samples.\n", float64(made.PieceBytes)/1e6)
-	others, beginErr := enrol.BeginAlone(s.Node)
-	if others {
+	recallErr := enrol.Recall(&s.Node)
+	if len(s.Peers) > 1 {
 		fmt.Fprintln(out, "Stop the other headquarters machines, move their archive folders away, then start them all.")
 	}
-	return errors.Join(err, beginErr)
+	return errors.Join(err, recallErr)
 }

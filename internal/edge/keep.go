@@ -10,6 +10,6 @@ import (
 func (e *Edge) keepCredentials(ctx context.Context) {
 	enrol.Keeper{
 		Creds: e.opts.Creds, Data: e.opts.Settings.Data, HQ: e.opts.Settings.HQ, Config: e.replica.config.Load, Log: e.opts.Log,
-		Members: e.addresses, LinkUp: func(ctx context.Context) bool { return e.survey(ctx).LinkUp },
+		Members: e.addresses, Leader: e.ledger.Leader, LinkUp: func(ctx context.Context) bool { return e.survey(ctx).LinkUp },
 	}.Run(ctx)
 }

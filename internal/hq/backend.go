@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -26,13 +27,23 @@ func (h *HQ) Feed() *web.Feed { return h.feed }
 func (h *HQ) row(id records.AlertID) (*index.Row, error) {
 	row, err := index.GetRow(h.archive, id)
 	if err == nil && row.Value == nil {
-		err = noAlert(id)
+		err = h.deleted(id)
 	}
 	return row.Value, err
 }
 
 func noAlert(id records.AlertID) error {
 	return fmt.Errorf("%w: headquarters has no alert %s", web.ErrNotFound, id)
+}
+
+// deleted is noAlert, with the review if retention has left one.
+func (h *HQ) deleted(id records.AlertID) error {
+	record, err := index.Get[web.Review](h.archive, index.Remains.Key(uint64(id)))
+	if review := record.Value; review != nil {
+		return fmt.Errorf("%w: retention has deleted alert %s. Its review, by %s at %s, has the verdict %q and the note %q",
+			web.ErrNotFound, id, review.By, clock(review.At), review.Verdict, review.Note)
+	}
+	return cmp.Or(err, noAlert(id))
 }
 
 // Alert returns one alert.

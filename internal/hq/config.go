@@ -152,7 +152,7 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 			return err
 		}
 	}
-	var b archive.Batch
+	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {
@@ -288,7 +288,7 @@ func (h *HQ) SetPolicy(ctx context.Context, p web.Policy) error {
 		if p.Version != have.Version+1 {
 			return web.ErrConflict
 		}
-		b.If = append(b.If, old.Unchanged())
+		b.If, b.Vital = append(b.If, old.Unchanged()), true // Retention is how people make room.
 		index.Set(b, old.Key, p)
 		hook.Forget(b, have, p)
 		return nil

@@ -98,6 +98,11 @@ func Run(ctx context.Context, s settings.HQ) error {
 	if err := enrol.Recall(&s.Node); err != nil {
 		return err
 	}
+	if restored, err := archive.Restored(vfs.Default, filepath.Join(s.Data, "archive")); err != nil {
+		return err
+	} else if restored {
+		enrol.BeginAlone(&s.Node, creds)
+	}
 	network, err := mtls.NewTLS(s.Listen, creds)
 	if err != nil {
 		return err

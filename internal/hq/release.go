@@ -20,7 +20,8 @@ func (h *HQ) notUpgraded() (names []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if record.Value == nil || record.Value.Release < records.Release {
+		// A machine with a full disk writes no heartbeat.
+		if member.Name != h.opts.Settings.Name && (record.Value == nil || record.Value.Release < records.Release) {
 			names = append(names, member.Name)
 		}
 	}

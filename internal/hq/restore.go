@@ -106,7 +106,7 @@ func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *lin
 		if err := errors.Join(err, configErr); err != nil {
 			return err
 		}
-		b.If = append(b.If, old.Unchanged())
+		b.If, b.Vital = append(b.If, old.Unchanged()), true // A machine does no work before noticeRestore.
 		return change(b, old.Value, config)
 	})
 }

@@ -30,7 +30,12 @@ const (
 
 // tidy deletes what has expired, for as long as ctx lasts.
 func (h *HQ) tidy(ctx context.Context) {
-	for pause := time.Minute; chans.Sleep(ctx, pause); pause = tidyEvery {
+	var tidied time.Time
+	for days := 0; chans.Sleep(ctx, time.Minute); {
+		if time.Since(tidied) < tidyEvery && days == h.Policy().RetentionDays {
+			continue
+		}
+		tidied, days = time.Now(), h.Policy().RetentionDays
 		now := sample.Now()
 		err := h.expireShelves(ctx, now)
 		if cutoff := h.cutoff(now); cutoff > 0 {
@@ -180,6 +185,9 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		}
 		b.If = append(b.If, ofSnapshot.Unchanged())
 		index.PutRow(&b, record, nil)
+		if a.Review.Verdict != "" || a.Review.Note != "" {
+			index.Set(&b, index.Remains.Key(index.Number(record.Key)), a.Review)
+		}
 		going = append(going, scope)
 	}
 	if last, err := s.lastCutoff(); err != nil {

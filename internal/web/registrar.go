@@ -200,12 +200,14 @@ func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet,
 	}
 	earlier := cmp.Or(state.FindHolder(code.Farm, req.Name), holder)
 	succeeds := req.Replace && !state.IsRevoked(earlier.Identity)
+	// A founder's successor waits for the word of all its fellows, so it can't found a second ledger.
+	foundsInstead := earlier.Founder && fleet.Restored == 0 && fleet.farm(code.Farm).LastContact == 0
 	if err := state.Admit(holder, req.Replace); err != nil {
 		return nil, conflict("%s", err)
 	}
 	code.Left--
 	holder = state.FindHolder(holder.Farm, holder.Name)
-	holder.Founder = mayFound(state, fleet, holder, succeeds)
+	holder.Founder = foundsInstead || mayFound(state, fleet, holder, succeeds)
 	return holder, nil
 }
 

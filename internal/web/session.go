@@ -87,11 +87,11 @@ func (s *Server) sessionAccount(state *access.State, key string) (*access.Accoun
 	return nil, mustSignIn("the session has ended: sign in again")
 }
 
-// keep stores a session, and drops those that have expired or are too many.
-func (s *Server) keep(ctx context.Context, key string, fresh session, also ...Record) error {
+// keep stores a session under a new secret, and drops those that have expired or are too many.
+func (s *Server) keep(ctx context.Context, keyOf func(secret string) string, fresh session, also ...Record) (secret string, err error) {
 	all, err := s.sessions("session/")
 	if err != nil {
-		return err
+		return "", err
 	}
 	var own []string
 	var dropped []Record
@@ -107,14 +107,17 @@ func (s *Server) keep(ctx context.Context, key string, fresh session, also ...Re
 		dropped = append(dropped, Record{Key: key})
 	}
 	s.unshared.apply(dropped)
-	added := []Record{{key, records.Marshal(fresh)}}
+	secret = rand.Text()
+	added := []Record{{keyOf(secret), records.Marshal(fresh)}}
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	if err := s.Backend.Write(ctx, slices.Concat(dropped, added, also)...); err != nil {
 		s.Log.Warn("a session is valid on this machine only", "who", fresh.Name, "err", err)
-		s.unshared.apply(added)
+		// That write may yet be applied, also after a sign-out. So nobody gets its secret.
+		secret = rand.Text()
+		s.unshared.apply([]Record{{keyOf(secret), added[0].Value}})
 	}
-	return nil
+	return secret, nil
 }
 
 // forget ends a session or link on every machine.
@@ -143,9 +146,9 @@ func (s *Server) setCookie(c *call, value string, maxAge int) {
 
 func (s *Server) startSession(c *call, account *access.Account, how string) error {
 	c.who = api.Caller{Name: account.Name, Role: account.Role}
-	secret := rand.Text()
 	fresh := session{Name: account.Name, Stamp: account.Stamp(), Expires: sample.Now() + sessionLife}
-	if err := s.keep(c.Context(), sessionKey(secret), fresh, s.auditRecords(c, how)...); err != nil {
+	secret, err := s.keep(c.Context(), sessionKey, fresh, s.auditRecords(c, how)...)
+	if err != nil {
 		return err
 	}
 	s.setCookie(c, secret, int(sessionLife.Seconds()))
@@ -221,9 +224,8 @@ func (s *Server) makeLink(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	code := rand.Text()
 	link := session{Name: account.Name, Stamp: account.Stamp(), Expires: sample.Now() + linkLife, Next: next}
-	err = s.keep(c.Context(), linkKey(code), link, s.auditRecords(c, "made a sign-in link")...)
+	code, err := s.keep(c.Context(), linkKey, link, s.auditRecords(c, "made a sign-in link")...)
 	return api.SignInLink{Next: next, Path: "/signin/" + code, Expires: api.Time(link.Expires)}, err
 }
 

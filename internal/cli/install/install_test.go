@@ -159,7 +159,6 @@ func TestABackupIsRestoredOnAMachineThatJoined(t *testing.T) {
 		s.empty(m)
 	}
 	must.Get(archive.Restore(t.Context(), vfs.Default, backup, filepath.Join(all[2].Data, "archive")))
-	must.Get(enrol.BeginAlone(must.Get(install.Find(all[2].Dir)).Node))
 	s.start(all...)
 	for _, m := range all {
 		s.hasCatalogue(m)

@@ -49,17 +49,16 @@ func TestAFarmThatARestoreHasLostIsNotFoundedAgain(t *testing.T) {
 	others := []*machine{s.add("e2", 1), s.add("e3", 1)}
 	s.start(append(others, first)...)
 	s.eventually("all three work", func() bool { _, live := s.farm(first); return len(live) == 3 })
-	for _, m := range append(others, first) {
-		m.stop()
-	}
 	s.empty(s.hq)
 	s.restore(backup)
-	if _, result := s.replace("e1"); result.Founder || !result.Unguided {
-		t.Errorf("before the farm has reported: %+v", result)
+	unheard := s.machine("e1", 2)
+	result := must.Get(install.Join(t.Context(), unheard.Machine, s.code(api.JoinCode{Farm: 2}), []string{s.hq.at(0)}, true))
+	if result.Founder || !result.Unguided {
+		t.Errorf("at a farm that has not reported: %+v", result)
 	}
 
-	s.start(others...)
 	s.eventually("the farm has reported", func() bool { _, live := s.farm(s.hq); return slices.Contains(live, "e3") })
+	first.stop()
 	replacement, result := s.replace("e1")
 	if result.Founder || result.Unguided {
 		t.Errorf("once the farm has reported: %+v", result)
@@ -99,6 +98,7 @@ func TestOffsetsOutliveTheFarmsLedger(t *testing.T) {
 	}
 	edge.stop()
 	must.Do(os.RemoveAll(filepath.Join(edge.Data, "ledger")))
+	must.Do(os.RemoveAll(filepath.Join(edge.Data, "credentials", "fellows.json")))
 	s.start(edge)
 	s.eventually("the offset is back", func() bool {
 		offsets, _ := edge.api.Offsets(t.Context(), "1")

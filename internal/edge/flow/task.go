@@ -22,6 +22,8 @@ const (
 	maxEarly = 50
 	// A task whose waiver is older than farBehind starts at the present, and leaves the past to a review.
 	farBehind = sample.Minute
+	// A waiver that is farAhead of the clock was given under another one, and says nothing of the samples that are still to come.
+	farAhead = 8 * sample.Second
 )
 
 // spec is what a task judges. It never changes.
@@ -111,6 +113,9 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	t.findInputs(farm)
 
 	waiver := farm.WaiverOf(slot)
+	if waiver.Through > sample.Now()+farAhead {
+		waiver.Through = sample.Now() - farBehind/2
+	}
 	since := max(waiver.Through, entry.Span.From)
 	t.dirty, t.recalled = waiver.Doubts, waiver.Holes
 	t.doubt(farm.LateAfter(waiver.Seen))

@@ -57,6 +57,10 @@ func (a *applier) takeStray(n *Notice) {
 	a.Rules[a.LastWatch] = rule
 	f.Slot, f.Standing = Slot{}, records.Withdrawn
 	alert := &Alert{Alert: n.Alert, Watch: a.LastWatch}
+	if a.Level >= Level3 && f.Time < a.Started {
+		a.takeEarlier(alert, f)
+		return
+	}
 	a.raise(alert, &f)
 	alert.StandingReason = "It was raised by a machine that was cut off, under a version of the rule that was no longer in force."
 	if a.Level < Level3 {
@@ -110,4 +114,15 @@ func (s *State) isStray(alert *records.Alert, line *Line, t *Task) bool {
 	}
 	rule, _ := s.Rule(alert.Rule, alert.Version)
 	return rule != nil
+}
+
+// takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing overturns it.
+func (a *applier) takeEarlier(alert *Alert, f Finding) {
+	f.Standing = records.Provisional
+	a.raise(alert, &f)
+	alert.StandingReason = "It was raised before the farm's ledger was begun again, so it can be neither confirmed nor withdrawn."
+	if alert.Cleared == 0 {
+		alert.stop(a.Started, "its farm's ledger was begun again")
+	}
+	delete(a.Unsealed, alert.ID())
 }

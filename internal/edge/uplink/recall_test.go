@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -52,6 +54,22 @@ func TestHeadquartersHearsWhatTheLedgerHasAndLacks(t *testing.T) {
 		}
 		if !slices.Equal(resent, []records.AlertID{later, asked}) || !slices.Equal(forgotten, []records.AlertID{7, 8, 9}) {
 			t.Errorf("it sent %v again, and has forgotten %v", resent, forgotten)
+		}
+	})
+}
+
+func TestARelayCountsThoughAnEarlierConnectionsClockWasAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t, state: state.New(1)}
+		r.state.Config, r.state.RelayAt = &records.Config{Catalog: catalog.Reference(1, 1)}, sample.Now()+sample.Hour
+		s := New(Options{Farm: r}).newSession(nil, nil)
+		go func() { _ = s.tellLedger(t.Context()) }() // It ends with the test.
+		for _, relay := range []records.Relay{{At: 2, Cuts: []records.Cut{{ID: "later"}}}, {At: 1, Cuts: []records.Cut{{ID: "overtaken"}}}} {
+			s.take(&records.Down{Relay: &relay})
+			synctest.Wait()
+		}
+		if _, has := r.state.Relayed["later"]; !has {
+			t.Errorf("the farm has taken %v", r.state.Relayed)
 		}
 	})
 }

@@ -81,8 +81,8 @@ func (s *session) take(down *records.Down) {
 	if down.Config != nil && (learnt.Config == nil || down.Config.Version > learnt.Config.Version) {
 		learnt.Config = down.Config
 	}
-	if down.Relay != nil && (learnt.Relay == nil || down.Relay.At > learnt.Relay.At) {
-		learnt.Relay = down.Relay
+	if down.Relay != nil && down.Relay.At > s.relayAt {
+		learnt.Relay, s.relayAt = down.Relay, down.Relay.At
 	}
 	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
 	learnt.Actions = append(learnt.Actions, down.Actions...)
@@ -113,6 +113,10 @@ func (s *session) tellLedger(ctx context.Context) error {
 			s.learnt.Actions = nil
 		}
 		s.mu.Unlock()
+		if relay := command.Relay; relay != nil {
+			// Its time orders it only within its connection: an earlier one's clock may have been ahead.
+			s.Farm.Read(func(farm *state.State) { relay.At = max(relay.At, farm.RelayAt+1) })
+		}
 		if err := s.Farm.Commit(ctx, command); err != nil {
 			return err
 		}

@@ -51,6 +51,7 @@ type session struct {
 	noted      map[records.AlertID]records.Alert // Those that wait for sendNoted.
 	sent       map[records.AlertID]int           // The Rev that is on its way, or saved but not yet in the ledger.
 	shelves    map[string]sample.Time
+	relayAt    sample.Time   // Of the latest Relay.
 	learnt     state.Command // For the ledger.
 }
 

@@ -118,6 +118,7 @@ func Open(cfg Config) (*Archive, error) {
 	var workers sync.WaitGroup
 	workers.Go(func() { mtls.Serve(a.ctx, listener, a.serve) })
 	workers.Go(a.takeCare)
+	workers.Go(a.dropRestoredMark)
 	a.running.Go(func() {
 		workers.Wait()
 		a.group.Close()
@@ -131,6 +132,9 @@ func Open(cfg Config) (*Archive, error) {
 
 func (a *Archive) start() error {
 	cfg := a.cfg
+	if err := checkNotRestoring(cfg.FS, cfg.Dir); err != nil {
+		return err
+	}
 	if err := a.openIndex(); err != nil {
 		if len(cfg.Peers) <= 1 || errors.Is(err, errVersion) || errors.Is(err, syscall.ENOSPC) {
 			return fmt.Errorf("open the index in %s: %w", cfg.Dir, err)
@@ -173,7 +177,7 @@ func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 		}
 	}
 	deletes := len(b.Clear)+len(b.Delete)+len(b.Drop) > 0
-	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve || !deletes && a.Full() {
+	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve || !deletes && !b.Vital && a.Full() {
 		return 0, ErrFull
 	}
 	if b.large() {

@@ -157,10 +157,17 @@ func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error)
 		return Copy{}, err
 	}
 	defer lock.Close()
+	again, err := hasMark(disk, dir, restoringMark)
+	if err != nil {
+		return Copy{}, err
+	}
 	for _, name := range []string{ledgerDir, indexDir, dumpName} {
-		if _, err := disk.Stat(disk.PathJoin(dir, name)); err == nil {
+		if _, err := disk.Stat(disk.PathJoin(dir, name)); err == nil && !again {
 			return Copy{}, fmt.Errorf("%s already holds an archive; move it away first", dir)
 		}
+	}
+	if err := setMark(disk, dir, restoringMark); err != nil {
+		return Copy{}, err
 	}
 	var seen contents
 	if err := draftIndex(ctx, disk, dir, slog.New(slog.DiscardHandler), func(take func([]Pair) error) error {
@@ -182,6 +189,9 @@ func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error)
 	}
 	if err == nil {
 		err = adoptDraft(disk, dir)
+	}
+	if err == nil {
+		err = finishRestore(disk, dir)
 	}
 	if err != nil {
 		return Copy{}, err

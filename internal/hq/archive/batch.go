@@ -35,6 +35,8 @@ type Batch struct {
 	Note []byte `cbor:"7,keyasint,omitempty"`
 	// Editions is empty, or has one for each of Pieces. A piece is stored again if only its edition is new.
 	Editions []uint64 `cbor:"8,keyasint,omitempty"`
+	// Vital lets a small batch use the room that is kept for deleting.
+	Vital bool `cbor:"-"`
 }
 
 // A batch is large if it takes a millisecond or so to store. With largeAtOnce of them

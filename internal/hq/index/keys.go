@@ -26,6 +26,7 @@ const (
 	Cuts       Table = 'x' // farm, cut id: report.Cut.
 	LastByHand Table = 'y' // The key of the newest snapshot by hand. It is a condition for deleting samples.
 	Expired    Table = 'z' // The latest cutoff by which retention has deleted an alert.
+	Remains    Table = 'j' // alert id: the listing.Review of an alert that retention has deleted.
 	Shelves    Table = 'h' // shelf id: report.Shelf.
 
 	ConfigVersion Table = 'n' // The version of the next three together.

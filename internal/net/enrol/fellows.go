@@ -37,8 +37,8 @@ func saveFellows(data string, peers map[string]string) error {
 	return file.Close()
 }
 
-// Recall brings a machine's Peers and Join up to date. The settings of a group's first
-// machine list only itself, and if it lost its ledger it would begin a second, empty group.
+// Recall brings a machine's Peers and Join up to date. The settings of a group's first machine list
+// only itself. But one that has belonged to a group must not begin another, empty one when it has lost its ledger.
 func Recall(node *settings.Node) error {
 	text, err := os.ReadFile(fellowsFile(node.Data))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -50,23 +50,24 @@ func Recall(node *settings.Node) error {
 	if json.Unmarshal(text, &known) != nil || known.Version != 1 || len(known.Peers) == 0 {
 		return fmt.Errorf("%s is damaged, or from a newer release: delete it, set join = true, and list another machine under peers", fellowsFile(node.Data))
 	}
-	if node.Join = len(known.Peers) > 1; node.Join {
-		maps.Copy(known.Peers, node.Peers)
-		node.Peers = known.Peers
-	} else {
-		node.Peers = map[string]string{node.Name: node.Peers[node.Name]}
+	// The settings have the others as they were at the installation, and only this machine as it is now.
+	peers := map[string]string{node.Name: node.Peers[node.Name]}
+	if len(known.Peers) > 1 {
+		maps.Copy(peers, node.Peers)
 	}
+	for name, addr := range known.Peers {
+		if name != node.Name {
+			peers[name] = addr
+		}
+	}
+	node.Peers, node.Join = peers, true
 	return nil
 }
 
-// BeginAlone makes a restored machine begin a new group, which the others then join. It
-// reports whether there are others. Machines whose settings were written by hand need none of this.
-func BeginAlone(node settings.Node) (others bool, err error) {
-	if creds, err := trust.Load(node.Data); err != nil || creds.Identity().Serial == 0 {
-		return len(node.Peers) > 1, nil // The service reports credentials that are missing.
+// BeginAlone makes a restored machine begin a new group, which the others then join.
+// Machines whose settings were written by hand begin it together.
+func BeginAlone(node *settings.Node, creds *trust.Credentials) {
+	if creds.Identity().Serial != 0 {
+		node.Peers, node.Join = map[string]string{node.Name: node.Peers[node.Name]}, false
 	}
-	if err := Recall(&node); err != nil || !node.Join {
-		return len(node.Peers) > 1, err
-	}
-	return true, saveFellows(node.Data, map[string]string{node.Name: node.Peers[node.Name]})
 }

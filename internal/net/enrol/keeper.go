@@ -31,6 +31,8 @@ type Keeper struct {
 	Members func() map[string]string
 	// LinkUp is nil at headquarters.
 	LinkUp func(context.Context) bool
+	// Leader names the farm's leader. It is set with LinkUp.
+	Leader func() string
 	Log    *slog.Logger
 }
 
@@ -76,11 +78,11 @@ func (k Keeper) learn(list []trust.Revocation) {
 	}
 }
 
-// remember saves the group for Recall, once it has more than this machine.
+// remember saves the group for Recall, once there is one.
 func (k Keeper) remember(ctx context.Context) {
 	var saved map[string]string
 	for pause := followEvery; chans.Sleep(ctx, pause); {
-		if members := k.Members(); len(members) > 1 && !maps.Equal(members, saved) {
+		if members := k.Members(); len(members) > 0 && !maps.Equal(members, saved) {
 			if err := saveFellows(k.Data, members); err != nil {
 				k.Log.Error("could not save the list of fellow machines", "error", err)
 				pause = checkEvery
@@ -92,16 +94,18 @@ func (k Keeper) remember(ctx context.Context) {
 }
 
 // ask fetches revocations past the farm's leader. They also come with the rules, but only
-// the leader has the link, and headquarters tells a revoked leader nothing.
+// the leader has the link, and headquarters tells a revoked leader nothing. That one may hand the lead over.
 func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Revocation) {
-	for asked := time.Now(); chans.Sleep(ctx, checkEvery); {
+	for asked, leader := time.Now(), ""; chans.Sleep(ctx, checkEvery); {
 		look, cancel := context.WithTimeout(ctx, checkEvery/2)
 		up := k.LinkUp(look)
-		if cancel(); up && time.Since(asked) < askEvery {
+		if cancel(); up && leader == k.Leader() && time.Since(asked) < askEvery {
 			continue
 		}
 		asked = time.Now()
+		under := k.Leader()
 		if status, err := client.Status(ctx); err == nil { // The uplink reports a link that is down.
+			leader = under
 			select {
 			case news <- status.Revoked:
 			case <-ctx.Done():
@@ -110,12 +114,15 @@ func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Rev
 	}
 }
 
+// renew also replaces a certificate that has not begun. One that is signed under a wrong clock may not for years.
 func (k Keeper) renew(ctx context.Context, client *Client) {
-	for pause := time.Second; chans.Sleep(ctx, pause); pause = min(2*pause, askEvery) {
-		ends := k.Creds.Certificate().Leaf.NotAfter
-		if time.Until(ends) > renewWithin {
+	for pause := time.Second; chans.Sleep(ctx, pause); {
+		leaf := k.Creds.Certificate().Leaf
+		if time.Until(leaf.NotAfter) > renewWithin && time.Since(leaf.NotBefore) >= 0 {
+			pause = time.Second // The clock may be set at any moment.
 			continue
 		}
+		pause = min(2*pause, askEvery)
 		// It is saved first: a certificate that is only in memory would hide a failing disk.
 		next, err := client.Renew(ctx)
 		if err == nil {
@@ -127,7 +134,7 @@ func (k Keeper) renew(ctx context.Context, client *Client) {
 		if err == nil {
 			k.Log.Info("renewed this machine's certificate", "ends", next.Certificate().Leaf.NotAfter)
 		} else if ctx.Err() == nil {
-			k.Log.Warn("could not renew this machine's certificate", "ends", ends, "error", err)
+			k.Log.Warn("could not renew this machine's certificate", "ends", leaf.NotAfter, "error", err)
 		}
 	}
 }

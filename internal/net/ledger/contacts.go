@@ -33,6 +33,9 @@ type card struct {
 	Hearing  bool // The other direction works.
 }
 
+// waits reports whether a machine belongs to no group, and leaves the founding to others.
+func (c card) waits() bool { return c.Join && c.Group == 0 }
+
 // contact is another machine that has been heard from.
 type contact struct {
 	card     card
@@ -107,6 +110,10 @@ func (g *Group) meet(theirs card, referred map[string]string) {
 		case retired:
 			g.removed = true
 		}
+	}
+	// Only members are called, so this machine has lost that group's log, and must not be taken for it.
+	if g.foreign(theirs) && theirs.Ready && len(g.roster.Seats) == 1 {
+		g.removed, g.spurious = true, theirs.Name
 	}
 	if news {
 		g.review()

@@ -60,7 +60,7 @@ type Machine interface {
 type Config struct {
 	Name string
 	// Peers has the address of every founder, this machine included. A new group
-	// starts once they have all met. With Join, it has this machine and any members.
+	// starts once they have all met, without those that Join. With Join, it has this machine and any members.
 	Peers map[string]string
 	// Join asks an existing group to add this name.
 	Join    bool

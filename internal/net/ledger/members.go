@@ -20,7 +20,7 @@ const genesisIndex, genesisTerm = 1, 1
 func (g *Group) absentFounders() []string {
 	var absent []string
 	for name := range g.cfg.Peers {
-		if c := g.contacts[name]; name != g.cfg.Name && (!c.recent() || !c.card.Fresh) {
+		if c := g.contacts[name]; name != g.cfg.Name && (!c.recent() || !c.card.Fresh && !c.card.waits()) {
 			absent = append(absent, name)
 		}
 	}
@@ -37,7 +37,7 @@ func (g *Group) maybeFound() {
 	r := roster{Incarnation: random()}
 	r.add(seat{Name: g.cfg.Name, Addr: g.cfg.Peers[g.cfg.Name], ID: g.self.ID, Voter: true})
 	for name, addr := range g.cfg.Peers {
-		if name == g.cfg.Name {
+		if name == g.cfg.Name || g.contacts[name].card.waits() {
 			continue
 		}
 		theirs := g.contacts[name].card
@@ -137,6 +137,10 @@ func (g *Group) standIn(m *pb.Message) bool {
 }
 
 func (g *Group) membershipProblem() string {
+	if g.spurious != "" {
+		return fmt.Sprintf("this machine was founded separately from the group of %s, which has it as a member, so it has stopped: "+
+			"to join them, move %s away and set join = true. If theirs is the one to be given up, stop them and restart this one", g.spurious, g.cfg.Dir)
+	}
 	if g.removed {
 		return fmt.Sprintf("this machine was retired; to add it again, delete %s and set join = true", g.cfg.Dir)
 	}
@@ -158,7 +162,8 @@ func (g *Group) membershipProblem() string {
 		return "waiting for " + strings.Join(absent, ", ") + ": a new group starts once all its founders are running"
 	}
 	if len(g.roster.Seats) == 0 {
-		return "waiting for the other machines to admit this one"
+		return "this machine has no copy of its group's data, and waits for the others to admit it. If none of them has one either, " +
+			"restore headquarters from a backup, or begin the farm's ledger again, as the runbook says"
 	}
 	if g.lead == raft.None && !g.roster.majority(g.present, raft.None) {
 		return "fewer than a majority of the machines are within reach, so nothing can be recorded"

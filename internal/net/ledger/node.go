@@ -41,6 +41,7 @@ type life struct {
 	seen       map[uint64]sighting
 	introduced bool
 	removed    bool
+	spurious   string // A member of the group that this one was wrongly founded beside.
 
 	node   *raft.RawNode
 	store  *raft.MemoryStorage

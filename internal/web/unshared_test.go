@@ -1,0 +1,40 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// lateBackend times out on every write, and keeps it for later.
+type lateBackend struct {
+	web.Backend
+	writes chan []web.Record
+}
+
+func (b lateBackend) Write(_ context.Context, records ...web.Record) error {
+	b.writes <- records
+	return context.DeadlineExceeded
+}
+
+func TestASessionThatIsSharedTooLateStaysEnded(t *testing.T) {
+	backend, hq := headquarters(t)
+	must.Get(hq.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
+	late := lateBackend{backend, make(chan []web.Record, 8)}
+	server := must.Get(web.Start(web.Options{Backend: late, Farm: 1, Node: settings.Node{Name: "e1", Data: t.TempDir()}}))
+	defer server.Close()
+	edge, b := httptest.NewServer(server.Handler()), newBrowser(t)
+	defer edge.Close()
+	signedIn := b.do("POST", edge.URL+"/api/v1/session", fmt.Sprintf(`{"name":"ann","password":%q}`, password))
+	cookie, _, _ := strings.Cut(signedIn.header.Get("Set-Cookie"), ";")
+	equal(t, "sign out", b.do("DELETE", edge.URL+"/api/v1/session", "").status, 204)
+	must.Do(backend.Write(t.Context(), <-late.writes...))
+	equal(t, "a kept cookie", newBrowser(t).do("GET", edge.URL+"/api/v1/node", "", "Cookie", cookie).status, 401)
+}
