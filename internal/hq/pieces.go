@@ -73,6 +73,9 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, differs *atom
 			if errors.Is(err, assemble.ErrDigest) {
 				differs.Store(true)
 			}
+			if summary, err = s.keepEarlier(&few[i], summary); err != nil {
+				return err
+			}
 			for j := range few[i].Gaps {
 				few[i].Gaps[j].Said = said
 			}
@@ -89,6 +92,20 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, differs *atom
 	}
 	s.piecesStored.Store(true)
 	return s.reopenStored(few)
+}
+
+// keepEarlier adds to a piece what it would take from earlier editions, and returns its summary as it then is.
+func (s *session) keepEarlier(piece *records.Piece, summary *assemble.Summary) (*assemble.Summary, error) {
+	const notesMoves = 3 // The first release whose pieces say where samples may rightly go.
+	if piece.Mark.Edition == 0 || s.hello.Level() < notesMoves {
+		return summary, nil
+	}
+	added, err := assemble.Keep(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
+	if err != nil || added == 0 {
+		return summary, err
+	}
+	s.log.Warn("kept samples that a farm no longer has", "farm", s.farm, "turbine", piece.Group.Turbine, "kind", piece.Group.Kind, "samples", added)
+	return assemble.Summarize(piece)
 }
 
 // pieceWriter gathers the pieces of all farms into batches. A batch goes at once if few are under

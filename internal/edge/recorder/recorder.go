@@ -15,6 +15,7 @@ package recorder
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -172,14 +173,19 @@ func join(shares []share) *Recording {
 	out := &Recording{Mark: shares[0].mark}
 	out.Mark.Digest = 0
 	var runs sample.Builder
+	notes := map[records.Reason]sample.Spans{}
 	for _, s := range shares {
 		for whole := range sample.Runs(s.runs) {
 			part := whole.Clip(s.part)
 			runs.Add(&part)
 		}
 		for _, gap := range s.gaps {
-			gap.Span = gap.Span.Clip(s.part)
-			out.Gaps = addGap(out.Gaps, gap)
+			if !gap.IsNote() {
+				gap.Span = gap.Span.Clip(s.part)
+				out.Gaps = addGap(out.Gaps, gap)
+			} else if span := gap.Unknown.Span.Clip(s.part); !span.Empty() {
+				notes[gap.Reason] = notes[gap.Reason].Add(span)
+			}
 		}
 		// What is left of the marker's digest, once the samples that stay behind are taken out.
 		out.Mark.Digest += s.mark.Digest
@@ -189,6 +195,11 @@ func join(shares []share) *Recording {
 		out.Mark.Edition = min(out.Mark.Edition, s.mark.Edition)
 		out.Mark.Opened = min(out.Mark.Opened, s.mark.Opened)
 		out.Mark.Closed = max(out.Mark.Closed, s.mark.Closed)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(notes)) {
+		for _, span := range notes[reason] {
+			out.Gaps = append(out.Gaps, records.Note(span, reason))
+		}
 	}
 	out.Runs = runs.Bytes()
 	return out
@@ -200,7 +211,7 @@ func addGap(gaps []records.Gap, gap records.Gap) []records.Gap {
 	}
 	if n := len(gaps); n > 0 {
 		last := &gaps[n-1]
-		if last.Span.To == gap.Span.From && last.Reason == gap.Reason && last.Detail == gap.Detail && last.Open == gap.Open {
+		if last.Span.To == gap.Span.From && last.Reason == gap.Reason && last.Detail == gap.Detail && last.Open == gap.Open && last.Doubted == gap.Doubted {
 			last.Span.To = gap.Span.To
 			return gaps
 		}

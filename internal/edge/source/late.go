@@ -209,14 +209,16 @@ func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
 	for _, shape := range shapes {
 		around = around.Hull(series.Around(shape, e.Span))
 	}
-	others := s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around}).Entries
-	others = slices.DeleteFunc(others, func(other log.Entry) bool { return other.ID == e.ID })
+	had := s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around})
+	others := slices.DeleteFunc(had.Entries, func(other log.Entry) bool { return other.ID == e.ID })
 	othersByKind, own := byKind(others, one.kinds), byKind([]log.Entry{*e}, one.kinds)
 	for i, shape := range shapes {
 		span, replaces := news(othersByKind[shape.Kind], &own[shape.Kind][0], shape)
 		span.To = min(span.To, read[i])
-		// What is a hole in this log may have samples on another edge.
-		replaces = replaces || e.Form == log.Field && s.mayLack(sample.Group{Turbine: e.Turbine, Kind: shape.Kind}, around)
+		// What is a hole in this log may have samples on another edge, or have had some when it was recorded.
+		// And headquarters may still hold what was restated there, before it came into doubt.
+		lost := slices.ContainsFunc(had.Lost, func(loss log.Loss) bool { return loss.Kinds.Has(shape.Kind) })
+		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || s.mayLack(sample.Group{Turbine: e.Turbine, Kind: shape.Kind}, around))
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
 	}
 	return late

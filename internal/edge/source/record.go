@@ -101,7 +101,11 @@ type part struct {
 
 func partOf(stretch *series.Stretch, span sample.Span) part {
 	runs := clip(stretch, span)
-	return part{span, runs, gapsOf(stretch.Holes, span, sample.Now()), sample.Digest(runs, span)}
+	gaps := gapsOf(stretch.Holes, span, sample.Now())
+	for _, emptied := range stretch.Emptied.Clip(span) {
+		gaps = append(gaps, records.Note(emptied, records.Moved))
+	}
+	return part{span, runs, gaps, sample.Digest(runs, span)}
 }
 
 // record sends a part, and behind it a marker with its digest.
@@ -135,12 +139,20 @@ func clip(stretch *series.Stretch, span sample.Span) []byte {
 	return runs.Bytes()
 }
 
-// gapsOf lists the holes in which a piece has nothing. Where only some sensors are silent, headquarters sees that itself.
+// gapsOf lists the holes in which a piece has nothing. Where only some sensors are silent, headquarters sees that itself,
+// and needs a note only if that is not the source's silence.
 func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []records.Gap) {
 	for _, hole := range holes {
-		gap := records.Gap{Span: hole.Span.Clip(span), Reason: hole.Reason, Open: hole.Open}
+		gap := records.Gap{Span: hole.Span.Clip(span), Reason: hole.Reason, Open: hole.Open, Doubted: hole.Doubted && !hole.Some}
 		away := hole.Reason == records.EdgesAway
-		if gap.Span.Empty() || hole.Some && !away {
+		if hole.Some && hole.Doubted && !gap.Span.Empty() {
+			gaps = append(gaps, records.Note(gap.Span, records.InDoubt))
+		}
+		if gap.Span.Empty() || hole.Some && hole.Reason == records.SourceSilent {
+			continue
+		}
+		if hole.Some && !away {
+			gaps = append(gaps, records.Note(gap.Span, hole.Reason))
 			continue
 		}
 		limit := silentLimit

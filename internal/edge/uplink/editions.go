@@ -77,7 +77,7 @@ func (sh *shipped) awaitsEarlier(p *pull) bool {
 // Only a part without gaps can be checked. It reports whether it did.
 func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time) bool {
 	filled := piece.Filled()
-	if !p.doubted || len(piece.Gaps) == 0 || len(filled) == 0 {
+	if !p.doubted || !piece.HasGaps() || len(filled) == 0 {
 		return false
 	}
 	sh := s.group(p.group)
@@ -127,7 +127,7 @@ func (s *scheduler) outdated(piece *records.Piece, edition uint64) (spans sample
 // the source for a gap, it has in truth lost what it once sent. The caller holds s.mu.
 func (s *session) noteLost(piece *records.Piece) {
 	for _, gap := range piece.Gaps {
-		if !gap.Open && (gap.Reason == records.SourceSilent || gap.Reason == records.SourceDropped) {
+		if !gap.Open && !gap.Doubted && (gap.Reason == records.SourceSilent || gap.Reason == records.SourceDropped) {
 			s.learnt.Lost = append(s.learnt.Lost, state.Late{Turbine: piece.Group.Turbine, Kinds: sample.KindsOf(piece.Group.Kind), Span: gap.Span, Lost: true})
 			chans.Signal(s.learn)
 		}

@@ -48,7 +48,11 @@ func (t *Track) check(place Place, want shape) {
 		if l.First >= want.sensors {
 			break
 		}
-		holes := laneHoles(l.Stretches, want, t.filled, gaps)
+		holes := blame(laneHoles(l.Stretches, want, t.filled, gaps), t.notes)
+		if want.onChange {
+			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)
+			holes = append(holes, outdatedHoles(l.Stretches, t.filled)...)
+		}
 		for i := range holes {
 			if h := &holes[i]; h.Reason != records.CopiesLost && t.lost[l.First].Meets(h.Span) {
 				h.Reason, h.Detail = records.CopiesLost, "The sensor's last value was lost with the edge machines that held it, and it had not reported since."

@@ -70,6 +70,8 @@ type claim struct {
 	piece    *decoded
 	edition  uint64 // The highest that has the same samples.
 	replaces bool
+	// doubted says that the piece has no samples there, and lets none of an earlier edition stand in.
+	doubted bool
 }
 
 // decoded is a piece with its runs.
@@ -93,8 +95,42 @@ func settle(pieces []decoded) []claim {
 			next = append(next, claim{span: span, piece: p, edition: p.Mark.Edition})
 		}
 		claims, claimed = next, claimed.Union(own)
+		if doubted := p.Doubted(); len(doubted) > 0 {
+			claims, claimed = withdraw(claims, claimed, p, doubted), claimed.Union(doubted)
+		}
 	}
-	return claims
+	return slices.DeleteFunc(claims, func(c claim) bool { return c.doubted })
+}
+
+// withdraw takes some spans from the claims of earlier editions than a piece's, but for their real samples.
+func withdraw(claims []claim, claimed sample.Spans, by *decoded, doubted sample.Spans) (next []claim) {
+	taken := doubted.Minus(claimed)
+	for _, c := range claims {
+		var lost sample.Spans
+		if c.edition < by.Mark.Edition {
+			lost = doubted.Clip(c.span).Minus(realInstants(c.piece.runs))
+		}
+		taken = taken.Union(lost)
+		for _, c.span = range lost.Holes(c.span) {
+			next = append(next, c)
+		}
+	}
+	for _, span := range taken {
+		next = append(next, claim{span: span, piece: by, edition: by.Mark.Edition, doubted: true})
+	}
+	return next
+}
+
+// realInstants returns the times of the samples that are not restated.
+func realInstants(runs []byte) (instants sample.Spans) {
+	for r := range sample.Runs(runs) {
+		for row := range r.Count {
+			if t := r.Time(row); r.QualityAt(row, 0)&sample.Restated == 0 {
+				instants = instants.Add(sample.Span{From: t - 1, To: t})
+			}
+		}
+	}
+	return instants
 }
 
 // contest appends what becomes of a claim when a later piece has some of its span too.
@@ -107,6 +143,10 @@ func (c claim) contest(claims []claim, rival *decoded, overlap sample.Spans) []c
 	edition := rival.Mark.Edition
 	standsIn := isDamaged(c.piece.Piece) && edition == c.piece.Mark.Edition
 	switch {
+	case c.doubted && edition >= c.edition:
+		add(overlap, claim{piece: rival, edition: edition, replaces: true})
+	case c.doubted:
+		overlap = nil
 	case len(overlap) > 0 && edition > c.edition:
 		changed := differences(c.piece, rival, overlap)
 		add(changed, claim{piece: rival, edition: edition, replaces: true})
@@ -174,7 +214,7 @@ func Disputed(earlier []records.Piece, last *records.Piece) sample.Spans {
 			continue
 		}
 		if last.Mark.Edition > old.Mark.Edition {
-			disputed = disputed.Union(own.Clip(overlap).Minus(held(old).Holes(overlap)))
+			disputed = disputed.Union(own.Union(last.Doubted()).Clip(overlap).Minus(held(old).Holes(overlap)))
 		}
 		for _, gap := range old.Gaps {
 			if !gap.Open {

@@ -39,6 +39,8 @@ var words = map[records.Reason]string{
 	SealMismatch:           "Recalculating this step from the saved samples does not give what the farm calculated.",
 }
 
+const doubtWords = "The sensor's value is not known: a change may have been missed, as one was refused or its gateway's connection was lost."
+
 // Words explains a reason in one plain sentence.
 func Words(reason records.Reason) string {
 	if text, ok := words[reason]; ok {
@@ -52,6 +54,8 @@ func wordsOf(g records.Gap) string {
 	switch {
 	case g.Detail != "":
 		return g.Detail
+	case g.Doubted && g.Reason == records.SourceSilent:
+		return doubtWords
 	case g.Open && g.Reason == records.SourceSilent:
 		return "The farm has found nothing from the source so far. Its gateway may be silent or cut off, or the samples may still be on their way."
 	}

@@ -18,6 +18,10 @@ type Track struct {
 	lanes    lanes
 	// lost is, by sensor, when the farm had lost its last value.
 	lost map[int]sample.Spans
+	// notes say why some sensors have no samples, where others have.
+	notes []records.Gap
+	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
+	doubted, inDoubt sample.Spans
 
 	// flaws caches what check found, for one idea of the group's sensors.
 	flaws   []Hole
@@ -93,6 +97,8 @@ func (t *Track) Add(s *Summary) bool {
 	switch {
 	case isDamaged(&piece) || t.Damaged():
 		return false
+	case slices.ContainsFunc(piece.Doubted(), t.filled.Meets) || slices.ContainsFunc(all, t.doubted.Meets):
+		return false
 	case fresh.Len() == all.Len():
 		t.add(s, fresh)
 	case len(fresh) == 0 && !s.Mark.Given():
@@ -108,6 +114,13 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
 	for _, g := range s.Gaps {
+		if g.IsNote() {
+			t.addNote(g)
+			continue
+		}
+		if g.Doubted {
+			t.doubted = t.doubted.Add(g.Span)
+		}
 		if u := g.Unknown; u != nil {
 			if t.lost == nil {
 				t.lost = map[int]sample.Spans{}
@@ -129,6 +142,16 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	}
 	for _, l := range s.Lanes {
 		t.lanes.add(l)
+	}
+}
+
+func (t *Track) addNote(note records.Gap) {
+	switch note.Reason {
+	case records.Moved:
+	case records.InDoubt:
+		t.inDoubt = t.inDoubt.Add(note.Unknown.Span)
+	default:
+		t.notes = append(t.notes, note)
 	}
 }
 

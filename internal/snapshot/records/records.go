@@ -67,7 +67,10 @@ type Alert struct {
 	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
 	Ack       *Ack        `cbor:",omitempty"` // The earliest.
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
-	Standing  Standing    `cbor:",omitempty"`
+	// Checking says that a snapshot by hand is of a time so old that late samples may not have reached headquarters.
+	// Its first record waits until the farm has compared what headquarters has with its logs.
+	Checking bool     `cbor:",omitempty"`
+	Standing Standing `cbor:",omitempty"`
 	// StandingReason says in plain words what input was missing, or what the late input showed.
 	StandingReason string `cbor:",omitempty"`
 	// Without is the input that it was last judged without. Value is among the fields that can change.
@@ -173,6 +176,8 @@ type Gap struct {
 	// Open says that the data may yet come. The farm will send the span again, as
 	// samples or as a final gap.
 	Open bool `cbor:",omitempty"`
+	// Doubted says that a report-on-change value is not known here, though an earlier edition may have restated it.
+	Doubted bool `cbor:",omitempty"`
 	// Unknown, with an empty Span, gives the reason for one sensor's gap, in a piece that has the others' samples.
 	Unknown *Unknown `cbor:",omitempty"`
 	// Said is set by headquarters. Of two gaps in one span, the one that the farm said last counts.

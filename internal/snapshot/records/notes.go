@@ -1,0 +1,40 @@
+package records
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// AnySensor, as Unknown.Sensor, stands for whichever of a group's sensors lack samples.
+const AnySensor = -1
+
+// Moved is the reason of a note on a span whose samples may have been given other times.
+// Only there may a piece take away what an earlier edition had.
+const Moved Reason = "moved"
+
+// InDoubt is the reason of a note on a span in which some report-on-change sensors may have changed unseen.
+const InDoubt Reason = "in_doubt"
+
+// Note returns what a piece says of a span in which it has samples, and yet may lack some for a reason.
+func Note(span sample.Span, reason Reason) Gap {
+	return Gap{Reason: reason, Unknown: &Unknown{Sensor: AnySensor, Span: span}}
+}
+
+// IsNote reports whether the gap was made by Note.
+func (g Gap) IsNote() bool { return g.Unknown != nil && g.Unknown.Sensor == AnySensor }
+
+// Doubted returns where a piece takes back what earlier editions have restated.
+func (p *Piece) Doubted() (spans sample.Spans) {
+	for _, g := range p.Gaps {
+		if g.Doubted {
+			spans = spans.Add(g.Span)
+		}
+	}
+	return spans
+}
+
+// HasGaps reports whether a piece lacks all samples in some span.
+func (p *Piece) HasGaps() bool {
+	return slices.ContainsFunc(p.Gaps, func(g Gap) bool { return !g.Span.Empty() })
+}
