@@ -327,6 +327,9 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets()); err != nil {
 		return err
 	}
+	if err := s.repeatRevised(hello); err != nil {
+		return err
+	}
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
 		unknown := map[records.AlertID]bool{}
 		if err := s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {

@@ -136,6 +136,7 @@ func (a *applier) settle(s Settled) {
 		return
 	}
 	a.Changes.Cuts = true
+	a.checked(a.Cuts[s.Cut])
 	if len(s.Left) > 0 {
 		left := slices.Clone(s.Left)
 		for i := range left {

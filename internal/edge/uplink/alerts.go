@@ -27,27 +27,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 	for {
 		var fresh, revised []records.Alert
 		var shelves []records.Shelf
-		s.Farm.Read(func(state *state.State) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
-			for id := range state.Unsent {
-				alert := state.Alerts[id]
-				switch rev, onItsWay := s.sent[id]; {
-				case !onItsWay && !alert.AtHQ:
-					fresh = append(fresh, alert.Alert)
-				case !onItsWay || rev < alert.Rev:
-					revised = append(revised, alert.Alert)
-				}
-				s.sent[id] = alert.Rev
-			}
-			for _, shelf := range state.Shelves {
-				if s.shelves[shelf.ID] != shelf.Changed {
-					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
-				}
-			}
-			s.newCuts = true
-		})
+		// The pending ones come first, so that an end which is committed meanwhile is in one or the other.
 		pending := map[records.AlertID]sample.Time{}
 		s.Farm.Pending(func(id records.AlertID, alert *records.Alert) {
 			pending[id] = alert.Cleared
@@ -60,6 +40,31 @@ func (s *session) sendAlerts(ctx context.Context) error {
 			}
 		})
 		told = pending
+		s.Farm.Read(func(state *state.State) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
+			for id := range state.Unsent {
+				alert := state.Alerts[id]
+				shown := alert.Alert
+				if shown.Cleared == 0 && pending[id] != 0 { // Otherwise headquarters would show it as active again.
+					shown.Cleared, shown.Unchecked = pending[id], false
+				}
+				switch rev, onItsWay := s.sent[id]; {
+				case !onItsWay && !alert.AtHQ:
+					fresh = append(fresh, shown)
+				case !onItsWay || rev < alert.Rev:
+					revised = append(revised, shown)
+				}
+				s.sent[id] = alert.Rev
+			}
+			for _, shelf := range state.Shelves {
+				if s.shelves[shelf.ID] != shelf.Changed {
+					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
+				}
+			}
+			s.newCuts = true
+		})
 		err := errors.Join(s.sendList(fresh, satlink.Urgent), s.sendList(revised, satlink.Tail))
 		if err == nil && len(shelves) > 0 {
 			err = s.conn.Send(records.Pack(records.Up{Shelves: shelves}), satlink.Tail, 0)

@@ -43,14 +43,14 @@ func (s *scheduler) inquiry() (spans sample.Spans) {
 	return spans
 }
 
-// learn takes in headquarters' answer to an inquiry. What late samples have made wanted again stays so.
+// learn takes in headquarters' answer to an inquiry. What late samples have made wanted again stays so, and is checked before it is sent.
 func (s *scheduler) learn(holdings *records.Holdings) {
 	for _, h := range holdings.Have {
-		spans := h.Spans.Minus(s.known)
+		sh, spans := s.group(h.Group), h.Spans.Minus(s.known)
 		for _, j := range s.again[h.Group] {
+			sh.doubted = sh.doubted.Union(spans.Clip(j.Span))
 			spans = spans.Minus(sample.Spans{j.Span})
 		}
-		sh := s.group(h.Group)
 		sh.taken, sh.saved, sh.filled = sh.taken.Union(spans), sh.saved.Union(spans), sh.filled.Union(spans)
 	}
 	s.known, s.inquired = s.known.Union(holdings.Of), s.inquired.Minus(holdings.Of)

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -104,6 +105,8 @@ func (s *session) hello() error {
 		hello.Wanted = wanted(state.CutList(), sample.Now())
 		for _, id := range state.Order {
 			alert := state.Alerts[id]
+			hello.Oldest = min(cmp.Or(hello.Oldest, alert.Time), alert.Time)
+			hello.LastSaved = max(hello.LastSaved, alert.Saved)
 			if alert.AtHQ && alert.State != records.Complete {
 				hello.Waiting = append(hello.Waiting, id)
 			}
@@ -207,7 +210,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{piece}, Marks: []records.Mark{mark}}
 		return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
 	}
-	if !p.doubted || len(piece.Gaps) > 0 {
+	if !p.doubted || piece.HasGaps() {
 		return send()
 	}
 	asking := meaning

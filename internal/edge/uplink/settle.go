@@ -7,8 +7,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// sealPatience is how long a shipped cut keeps its causes for a stage that has not sealed.
-const sealPatience = 15 * sample.Minute
+// sealPatience is how long a shipped cut keeps its causes for a stage that has not sealed: as long as a task may still judge them.
+const sealPatience = state.LateLimit
 
 // settle returns the cuts that can end, or shrink to the gaps that may yet be filled.
 // unsealed has the cuts with an alert whose task may have to replay their data.

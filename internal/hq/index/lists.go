@@ -41,6 +41,9 @@ var (
 // WithActions lists a farm's rows that wait for it.
 func WithActions(farm int) Term { return Term{kind: 'x', a: farm} }
 
+// Revised lists a farm's rows that have more than one revision.
+func Revised(farm int) Term { return Term{kind: 'e', a: farm} }
+
 func ofFarm(farm int) Term           { return Term{kind: 'f', a: farm} }
 func ofTurbine(turbine int) Term     { return Term{kind: 't', a: turbine} }
 func ofRule(rule int) Term           { return Term{kind: 'r', a: rule} }
@@ -87,6 +90,7 @@ func terms(r *Row) []Term {
 	add(a.Severity >= plan.Alert, severe)
 	add(a.Severity >= plan.Critical, critical)
 	add(a.ByHand != nil, ByHand)
+	add(len(r.Revisions) > 1, Revised(a.Farm))
 	add(r.WaitsForFarm(), WithActions(a.Farm))
 	return out
 }

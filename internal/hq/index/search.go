@@ -154,8 +154,13 @@ func listsFor(q *listing.Query) []Term {
 // Each visits the rows of a list up to a time, oldest first, a page at a time. No
 // view of the archive is held while visit runs, so it may write.
 func Each(from Reader, list Term, until sample.Time, visit func([]Record[Row]) error) error {
+	return EachBetween(from, list, 0, until, visit)
+}
+
+// EachBetween is Each from a time on.
+func EachBetween(from Reader, list Term, since, until sample.Time, visit func([]Record[Row]) error) error {
 	const pageSize = 512
-	keys := archive.Range{From: list.prefix(), To: list.key(listing.Position{Time: until + 1})}
+	keys := archive.Range{From: list.key(listing.Position{Time: since}), To: list.key(listing.Position{Time: until + 1})}
 	for {
 		var page []listing.Position
 		err := from.Scan(keys, func(key, _ []byte) bool {

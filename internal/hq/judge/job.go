@@ -129,8 +129,11 @@ func (job *job) derivedVersion() int { return job.restated + job.blocks[0].versi
 // wholeVersion changes with all that could alter steps that lack nothing.
 func (job *job) wholeVersion() int { return job.restated + job.blocks[0].reads }
 
-// sealed reports whether every step has had its last marker.
+// sealed reports whether every step has had its last marker, and the farm is checking nothing.
 func (job *job) sealed() bool {
+	if job.row.Value.Alert.Checking {
+		return false
+	}
 	seals := job.row.Value.Alert.Seals
 	for i := range job.scope.Rule.Plan.Steps {
 		if i >= len(seals) || len(seals[i].Unmarked) > 0 || seals[i].Through < job.scope.Window.To && !seals[i].Ended {

@@ -10,6 +10,9 @@ import (
 // LongestByHand bounds the window of a snapshot by hand.
 const LongestByHand = sample.Hour
 
+// checkedAfter is a little less than the time for which a farm sends late samples to headquarters unasked.
+const checkedAfter = 23 * sample.Hour
+
 // ByHand is a person's request for a snapshot. It travels in an Alert that has no rule and no severity, and
 // was never active. So it is committed, sent, judged, served and kept as an alert's snapshot is. It never changes.
 type ByHand struct {
@@ -28,5 +31,6 @@ func (h *ByHand) Alert(farm, turbine int, asked, about sample.Time) Alert {
 	return Alert{
 		Farm: farm, Key: plan.Key{Turbine: turbine}, Time: about, Raised: asked, Cleared: about,
 		Snapshot: fmt.Sprintf("f%d-hand-%016x", farm, h.Number), ByHand: h,
+		Checking: h.Window.From < asked-checkedAfter,
 	}
 }

@@ -55,6 +55,9 @@ type Hello struct {
 	Wanted sample.Spans
 	// Waiting lists the alerts that headquarters has, and that the farm has not seen complete.
 	Waiting []AlertID
+	// Oldest is the time of the earliest alert that the farm remembers, and LastSaved that of the latest
+	// record that it has heard of. They say which revisions it may have missed.
+	Oldest, LastSaved sample.Time `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
