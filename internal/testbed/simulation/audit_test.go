@@ -132,6 +132,7 @@ func (a *audit) checkRecords(records []*record) {
 			a.checkRaw(rec)
 			a.checkDerived(rec)
 			a.checkValue(rec)
+			a.checkRevisions(rec)
 		}
 	}
 }

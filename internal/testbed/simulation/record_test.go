@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -16,6 +15,7 @@ import (
 type record struct {
 	*api.Picture
 	earlier []api.Picture // The revisions before.
+	before  []*record     // The same with their samples, if those were downloaded.
 	// samples is nil if it was not downloaded.
 	samples map[api.Stream][]api.Sample
 	// readings has what was sent for each raw sample, or nil for one that was not.
@@ -50,19 +50,16 @@ func (r *run) fetchEarlier(rec *record) error {
 }
 
 func (r *run) fetchAll(alert api.Alert) (*record, error) {
-	hq := r.groups[0].api
-	d, err := hq.Download(r.ctx, client.SampleRequest{Alert: alert.ID})
+	rec, err := r.download(alert.ID, 0)
 	if err != nil {
 		return nil, err
 	}
-	defer d.Close()
-	rec := &record{Picture: d.Manifest.Picture, samples: map[api.Stream][]api.Sample{}, readings: map[api.Stream][]*reading{}}
-	err = d.Each(func(s *api.Sample) error {
-		rec.samples[s.Stream] = append(rec.samples[s.Stream], *s)
-		return nil
-	})
-	if err != nil {
-		return nil, err
+	for revision := 1; revision < rec.Alert.Revision; revision++ {
+		before, err := r.download(alert.ID, revision)
+		if err != nil {
+			return nil, err
+		}
+		rec.before = append(rec.before, before)
 	}
 	return rec, r.fetchEarlier(rec)
 }
