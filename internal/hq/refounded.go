@@ -6,9 +6,13 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// refound is for a farm that has lost its ledger, and so can't know that it has a past. From now on its relay
-// says so. That also asks again for what its open records lack, which its logs may have or know to be lost.
-func (s *session) refound() error {
+// noteRefounded takes the version of the configuration that the farm now has. One that has none any more has lost
+// its ledger, and so can't know that it has a past. From now on its relay says so. That also asks again
+// for what its open records lack, which its logs may have or know to be lost.
+func (s *session) noteRefounded(config int) error {
+	if config != 0 || s.steward.record.Config == 0 {
+		return nil
+	}
 	var open []*index.Row
 	if err := index.Each(s.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
 		for _, row := range rows {

@@ -181,8 +181,8 @@ func (s *session) greeted(hello *records.Hello) error {
 		s.log.Error("a farm runs a configuration that headquarters has lost", "farm", s.farm, "version", hello.Config)
 		t.record.Lost, t.record.LostAt, t.storedAt = hello.Config, sample.Now(), 0
 	}
-	if hello.Config == 0 && t.record.Config != 0 {
-		if err := s.refound(); err != nil {
+	if t.statusAt == 0 {
+		if err := s.noteRefounded(hello.Config); err != nil {
 			return err
 		}
 	}
@@ -200,6 +200,9 @@ func (s *session) status(status *records.Status, durable bool) error {
 	t := &s.steward
 	var b archive.Batch
 	if status.At >= t.statusAt {
+		if err := s.noteRefounded(status.Config); err != nil { // A status can overtake the hello.
+			return err
+		}
 		durable = durable || status.Config != t.record.Config
 		t.statusAt, t.record.Config = status.At, status.Config
 	}
