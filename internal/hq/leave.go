@@ -68,7 +68,7 @@ func (h *HQ) MayReplace(ctx context.Context, farm int, name string, register *ac
 	return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return min(staying, (staying+1)/2+1) })
 }
 
-// mayReplaceEdge asks the farm. One that can't answer may be dead, and must then be able to get new machines.
+// mayReplaceEdge asks the farm.
 func (h *HQ) mayReplaceEdge(ctx context.Context, farm int, name string, loseData bool) error {
 	if loseData {
 		return nil
@@ -78,7 +78,7 @@ func (h *HQ) mayReplaceEdge(ctx context.Context, farm int, name string, loseData
 		return fmt.Errorf("%w: %s; --lose-data goes ahead", web.ErrRefused, answer.Objection)
 	}
 	if errors.Is(err, web.ErrRefused) {
-		return nil
+		return web.ErrUnasked
 	}
 	return err
 }

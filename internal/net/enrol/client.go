@@ -114,9 +114,14 @@ func Join(ctx context.Context, code Code, hq []string, request JoinRequest) (*tr
 	}
 	request.Secret, request.Request = code.Secret(), key.DER
 	client := newClient(pinned(code.pin, nil), hq)
-	admission, err := call[Admission](ctx, client, PathJoin, request)
-	if err != nil { // An answer that the link has lost must not cost the code.
-		admission, err = call[Admission](ctx, client, PathJoin, request)
+	request.CanLook = request.Replace && request.Farm != 0
+	admission, err := client.join(ctx, request)
+	if err == nil && admission.LookAt != "" {
+		if err := lookFor(ctx, &request, admission.LookAt); err != nil {
+			return nil, Admission{}, err
+		}
+		request.CanLook = false
+		admission, err = client.join(ctx, request)
 	}
 	if err != nil {
 		return nil, admission, err
@@ -127,6 +132,14 @@ func Join(ctx context.Context, code Code, hq []string, request JoinRequest) (*tr
 	}
 	creds.Revoke(admission.Revoked...)
 	return creds, admission, nil
+}
+
+func (c *Client) join(ctx context.Context, request JoinRequest) (Admission, error) {
+	admission, err := call[Admission](ctx, c, PathJoin, request)
+	if err != nil { // An answer that the link has lost must not cost the code.
+		return call[Admission](ctx, c, PathJoin, request)
+	}
+	return admission, nil
 }
 
 // Status asks for headquarters' clock and revocations.
