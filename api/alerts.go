@@ -104,6 +104,9 @@ type Action struct {
 	Alerts   []string `json:"alerts,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"`
 	Note     string   `json:"note,omitempty"`
+	// Key tells a note from the same words that the account has written before. A repeat of the request has the same key.
+	// With no key, such words are taken for a repeat.
+	Key string `json:"key,omitempty"`
 }
 
 // Done says how many things a request applied to.

@@ -3,7 +3,7 @@ package api
 // Offset corrects the times that some of a turbine's sensors send by MQTT or line protocol.
 // Of a turbine's offsets, the last that has a sample's sensor and source time counts.
 type Offset struct {
-	// Offset is farm time minus source time. It is all that a request gives. Zero ends an earlier offset.
+	// Offset is farm time minus source time. Zero ends an earlier offset.
 	Offset int64 `json:"offset_ns,string"`
 	// From is the first source time that it is for.
 	From Time `json:"from,omitempty"`
@@ -11,4 +11,12 @@ type Offset struct {
 	// By is the admin who set it, for all sensors. Otherwise the farm did, for Sensors, whose samples were dated after their arrival.
 	By      string   `json:"by,omitempty"`
 	Sensors []string `json:"sensors,omitempty"`
+}
+
+// OffsetRequest sets an admin's offset for all of a turbine's sensors.
+type OffsetRequest struct {
+	Offset *int64 `json:"offset_ns,string"` // As in Offset.
+	// With Check, it is refused unless Seen is the Set of the last offset that an admin gave, or is left out and there is none.
+	Check bool `json:"check,omitempty"`
+	Seen  Time `json:"seen,omitempty"`
 }

@@ -16,13 +16,19 @@ func apiGet[T any](ctx context.Context, a *API, path string, query url.Values) (
 	return apiCall[T](ctx, a, apiRequest{method: http.MethodGet, path: path, query: query})
 }
 
-// apiOnce makes a request that must not be made twice, and apiSafe one that may.
+// apiOnce makes a request that must not be made twice, and apiSafe one that may. A request that sets
+// something is not safe: the copy that a frozen machine has may be carried out after a later change.
 func apiOnce[T any](ctx context.Context, a *API, method, path string, body any) (T, error) {
 	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body})
 }
 
 func apiSafe[T any](ctx context.Context, a *API, method, path string, body any) (T, error) {
 	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body, repeatable: true})
+}
+
+// apiSet makes a request that sets something. It is safe only if it names the state that it replaces, or changes nothing.
+func apiSet[T any](ctx context.Context, a *API, method, path string, body any, safe bool) (T, error) {
+	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body, repeatable: safe})
 }
 
 func (a *API) remove(ctx context.Context, path, name string) error {
@@ -74,12 +80,12 @@ func (a *API) Catalog(ctx context.Context) (*api.Catalog, error) {
 
 // SetCatalog replaces the catalogue, and checks every rule against the new one.
 func (a *API) SetCatalog(ctx context.Context, c *api.Catalog) (api.CatalogChange, error) {
-	return apiSafe[api.CatalogChange](ctx, a, http.MethodPut, "/catalog", c)
+	return apiOnce[api.CatalogChange](ctx, a, http.MethodPut, "/catalog", c)
 }
 
 // ImportCatalog makes the next catalogue from a site's spreadsheets.
 func (a *API) ImportCatalog(ctx context.Context, files api.CatalogImport) (api.CatalogChange, error) {
-	return apiSafe[api.CatalogChange](ctx, a, http.MethodPost, "/catalog/import", files)
+	return apiSet[api.CatalogChange](ctx, a, http.MethodPost, "/catalog/import", files, files.DryRun)
 }
 
 // CheckRule says what a rule's text means. A wrong rule is not an error.
@@ -102,7 +108,7 @@ func (a *API) TryRule(ctx context.Context, req api.TryRequest) (all api.Tried, e
 
 // AddRule adds a rule. If the same one is in force, it returns that.
 func (a *API) AddRule(ctx context.Context, req api.RuleRequest) (api.Rule, error) {
-	return apiSafe[api.Rule](ctx, a, http.MethodPost, "/rules", req)
+	return apiOnce[api.Rule](ctx, a, http.MethodPost, "/rules", req)
 }
 
 // Rules lists the rules in force, with their coverage.
@@ -122,7 +128,7 @@ func (a *API) Rule(ctx context.Context, id int) (api.Rule, error) {
 
 // ChangeRule changes the fields that are set.
 func (a *API) ChangeRule(ctx context.Context, id int, req api.RuleRequest) (api.Rule, error) {
-	return apiSafe[api.Rule](ctx, a, http.MethodPatch, fmt.Sprint("/rules/", id), req)
+	return apiSet[api.Rule](ctx, a, http.MethodPatch, fmt.Sprint("/rules/", id), req, req.Version != 0)
 }
 
 // RemoveRule takes a rule out of force. UndoRule brings it back.
@@ -213,12 +219,14 @@ func (a *API) Alert(ctx context.Context, id string) (api.Alert, error) {
 
 // Acknowledge acknowledges alerts, and says how many weren't so already.
 func (a *API) Acknowledge(ctx context.Context, action api.Action) (api.Done, error) {
+	action.Key = cmp.Or(action.Key, rand.Text())
 	return apiSafe[api.Done](ctx, a, http.MethodPost, "/alerts/ack", action)
 }
 
 // Clear clears alerts by hand, and says how many were still active.
 func (a *API) Clear(ctx context.Context, action api.Action) (api.Done, error) {
-	return apiSafe[api.Done](ctx, a, http.MethodPost, "/alerts/clear", action)
+	action.Key = cmp.Or(action.Key, rand.Text())
+	return apiOnce[api.Done](ctx, a, http.MethodPost, "/alerts/clear", action)
 }
 
 // Shelves lists the shelves that have not expired, or whose end has not reached every farm.
@@ -246,12 +254,12 @@ func (a *API) Snapshot(ctx context.Context, id string) (api.Snapshot, error) {
 
 // ReviewAlerts sets the verdict, note or hold of some alerts.
 func (a *API) ReviewAlerts(ctx context.Context, req api.AlertsReview) (api.Done, error) {
-	return apiSafe[api.Done](ctx, a, http.MethodPatch, "/alerts/review", req)
+	return apiSet[api.Done](ctx, a, http.MethodPatch, "/alerts/review", req, req.Check)
 }
 
 // Review sets the verdict, note or hold of all of a snapshot's alerts.
 func (a *API) Review(ctx context.Context, snapshot string, req api.ReviewRequest) (api.Review, error) {
-	return apiSafe[api.Review](ctx, a, http.MethodPatch, "/snapshots/"+url.PathEscape(snapshot)+"/review", req)
+	return apiSet[api.Review](ctx, a, http.MethodPatch, "/snapshots/"+url.PathEscape(snapshot)+"/review", req, req.Check)
 }
 
 // Fleet returns the health of machines and links.
@@ -281,8 +289,19 @@ func (a *API) Offsets(ctx context.Context, turbine string) ([]api.Offset, error)
 }
 
 // SetOffset has a farm add an offset to the times that a turbine sends by MQTT or line protocol from now on.
+// It is refused if another admin's offset comes between its look at those in force and its own.
 func (a *API) SetOffset(ctx context.Context, turbine string, offset time.Duration) ([]api.Offset, error) {
-	return apiSafe[[]api.Offset](ctx, a, http.MethodPost, "/turbines/"+url.PathEscape(turbine)+"/offsets", api.Offset{Offset: int64(offset)})
+	offsets, err := a.Offsets(ctx, turbine)
+	if err != nil {
+		return nil, err
+	}
+	req := api.OffsetRequest{Offset: new(int64(offset)), Check: true}
+	for _, o := range offsets {
+		if o.By != "" {
+			req.Seen = o.Set
+		}
+	}
+	return apiSafe[[]api.Offset](ctx, a, http.MethodPost, "/turbines/"+url.PathEscape(turbine)+"/offsets", req)
 }
 
 // Inject starts a fault on the edge that answers, so use an API with one address.
@@ -303,7 +322,7 @@ func (a *API) AddUser(ctx context.Context, user api.User) (api.User, error) {
 
 // ChangeUser sets the role, the password or both of the person with user.Name.
 func (a *API) ChangeUser(ctx context.Context, user api.User) (api.User, error) {
-	return apiSafe[api.User](ctx, a, http.MethodPatch, "/users/"+url.PathEscape(user.Name), user)
+	return apiOnce[api.User](ctx, a, http.MethodPatch, "/users/"+url.PathEscape(user.Name), user)
 }
 
 // RemoveUser removes a person, and ends their sessions.
@@ -353,5 +372,5 @@ func (a *API) Retention(ctx context.Context) (api.Retention, error) {
 
 // SetRetention sets how long snapshots are kept.
 func (a *API) SetRetention(ctx context.Context, r api.Retention) (api.Retention, error) {
-	return apiSafe[api.Retention](ctx, a, http.MethodPut, "/retention", r)
+	return apiOnce[api.Retention](ctx, a, http.MethodPut, "/retention", r)
 }

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -206,6 +207,9 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 	}
 	byFarm, count := map[int][]records.Action{}, 0
 	ack := records.Ack{By: c.who.Name, Note: strings.TrimSpace(req.Note), At: sample.Now()}
+	if ack.Note != "" {
+		ack.Key = req.Key
+	}
 	for _, a := range alerts {
 		if a.ByHand != nil {
 			return nil, conflict("%s is a snapshot by hand, so there is no alert to acknowledge or clear", a.Snapshot)
@@ -242,7 +246,7 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 }
 
 func (s *Server) targets(c *call, req *api.Action) ([]Alert, error) {
-	if err := short("note", req.Note, maxNote); err != nil {
+	if err := cmp.Or(short("note", req.Note, maxNote), short("key", req.Key, maxKey)); err != nil {
 		return nil, err
 	}
 	if (req.Snapshot == "") == (len(req.Alerts) == 0) {

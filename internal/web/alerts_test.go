@@ -181,9 +181,9 @@ func TestAcknowledgeAndClear(t *testing.T) {
 	equal(t, "the rest", must.Get(site.Acknowledge(ctx, api.Action{Snapshot: "s1"})).Count, 99)
 	a := must.Get(site.Alert(ctx, one.Alerts[0]))
 	equal(t, "the first note stays, and the alert is active", fmt.Sprint(a.Ack.By, " ", a.Ack.Note, " ", a.Active), "setup crew sent true")
-	one.Note = "crew is late"
+	one.Note, one.Key = "crew is late", "second"
 	equal(t, "a second note", must.Get(site.Acknowledge(ctx, one)).Count, 1)
-	equal(t, "the same again", must.Get(site.Acknowledge(ctx, one)).Count, 0)
+	equal(t, "the same request again", must.Get(site.Acknowledge(ctx, one)).Count, 0)
 	one.Note = "fixed"
 	must.Get(site.Clear(ctx, one))
 	var notes string

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -63,19 +64,28 @@ func (s *Server) setOffset(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var request struct {
-		Offset *sample.Time `json:"offset_ns,string"`
-	}
+	var request api.OffsetRequest
 	if err := c.read(&request); err != nil {
 		return nil, err
 	}
-	if request.Offset == nil || *request.Offset > maxOffset || *request.Offset < -maxOffset {
+	if request.Offset == nil || *request.Offset > int64(maxOffset) || *request.Offset < -int64(maxOffset) {
 		return nil, badRequest("give offset_ns, of no more than 100 years")
 	}
-	clock := records.AdminClock(t.Clocks(t.turbine), t.turbine, *request.Offset, c.who.Name, sample.Now())
+	clock := records.AdminClock(t.Clocks(t.turbine), t.turbine, sample.Time(*request.Offset), c.who.Name, sample.Now())
+	if request.Check {
+		clock.Replaces = new(sample.Time(request.Seen))
+	}
 	if err := t.SetClock(c.Context(), clock); err != nil {
 		return nil, err
 	}
-	s.audit(c, "set the offset of turbine %d to %s", t.turbine, time.Duration(clock.Offset))
+	clocks := t.Clocks(t.turbine)
+	taken := slices.ContainsFunc(clocks, func(other records.Clock) bool { return other.At == clock.At && other.By == clock.By })
+	// The same offset by the same admin is this request's own, through another machine.
+	switch last := records.LastAdminClock(clocks); {
+	case taken:
+		s.audit(c, "set the offset of turbine %d to %s", t.turbine, time.Duration(clock.Offset))
+	case last.Offset != clock.Offset || last.By != clock.By:
+		return nil, conflict("turbine %d's offset has been set meanwhile: look at that first", t.turbine)
+	}
 	return t.offsets(), nil
 }

@@ -19,17 +19,24 @@ type Clock struct {
 	Offset  sample.Time // Farm time minus source time. Zero ends an earlier one.
 	At      sample.Time // When it was set.
 	By      string      `cbor:",omitempty"` // The admin who set it.
+	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
+	Replaces *sample.Time `cbor:",omitempty"`
+}
+
+// LastAdminClock returns the last of a turbine's clocks that an admin has set, or a zero one.
+func LastAdminClock(clocks []Clock) Clock {
+	for _, c := range slices.Backward(clocks) {
+		if c.ForAll() {
+			return c
+		}
+	}
+	return Clock{}
 }
 
 // AdminClock returns the clock that gives an admin's offset to all that a turbine sends from now on.
 func AdminClock(clocks []Clock, turbine int, offset sample.Time, by string, now sample.Time) Clock {
 	// It must reach back to the source's present time, which this offset or the last admin's may tell.
-	behind := max(offset, 0)
-	for _, c := range clocks {
-		if c.ForAll() {
-			behind = max(offset, c.Offset, 0)
-		}
-	}
+	behind := max(offset, LastAdminClock(clocks).Offset, 0)
 	return Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by}
 }
 
@@ -132,7 +139,10 @@ func FastSince(clocks []Clock, sensor SensorID) sample.Time {
 // AddClock returns a turbine's clocks with one more, and doesn't change the list that it is given.
 // When two edges have measured one error, the first wins.
 func AddClock(clocks []Clock, c Clock) []Clock {
-	clocks = slices.Clone(clocks)
+	if c.Replaces != nil && *c.Replaces != LastAdminClock(clocks).At {
+		return clocks
+	}
+	clocks, c.Replaces = slices.Clone(clocks), nil
 	if c.ForAll() {
 		return bounded(append(clocks, c))
 	}

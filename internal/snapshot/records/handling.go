@@ -11,6 +11,7 @@ import (
 type Ack struct {
 	By, Note string
 	At       sample.Time
+	Key      string `cbor:",omitempty"` // Of the request that brought the note, if that had one.
 }
 
 // Action is a person's handling of an alert. Applying it twice changes nothing.
@@ -41,9 +42,11 @@ func (a *Alert) Shows(action Action) bool {
 	return slices.ContainsFunc(a.Notes(), action.repeats)
 }
 
-// repeats reports whether the same person has said the same again.
+// repeats reports whether an action is another over again. With no key, the same person's same words are.
+// The time tells an action's own copy, if a machine of an earlier release has kept that without its key.
 func (action Action) repeats(other Action) bool {
-	return action.Clear == other.Clear && action.By == other.By && action.Note == other.Note
+	sameRequest := action.Key == "" || action.Key == other.Key || other.Key == "" && action.At == other.At
+	return sameRequest && action.Clear == other.Clear && action.By == other.By && action.Note == other.Note
 }
 
 // Take records an action in the alert. No note is lost, in whatever order actions come.

@@ -1,0 +1,99 @@
+package web_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/webtest"
+)
+
+// withFailingFirst returns a client whose first machine answers reads, and keeps each change's body without an answer.
+func withFailingFirst(t *testing.T, site *webtest.Site) (c *client.API, kept <-chan string) {
+	bodies, proxy := make(chan string, 1), httputil.NewSingleHostReverseProxy(must.Get(url.Parse(site.URL)))
+	first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		bodies <- string(must.Get(io.ReadAll(r.Body)))
+		panic(http.ErrAbortHandler)
+	}))
+	t.Cleanup(first.Close)
+	return webtest.Client(t, webtest.Token, first.URL, site.URL), bodies
+}
+
+func TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne(t *testing.T) {
+	b, _ := headquarters(t)
+	ctx, farm := t.Context(), webtest.Serve(t, b, web.Options{Farm: 1})
+	c, kept := withFailingFirst(t, farm)
+	must.Get(c.SetOffset(ctx, "1", -time.Hour))
+	abandoned := <-kept
+	equal(t, "its repeat", asAdmin(t, farm, "POST", "/turbines/1/offsets", abandoned).status, http.StatusOK)
+	must.Get(c.SetOffset(ctx, "1", 0))
+	equal(t, "its repeat after a later one", asAdmin(t, farm, "POST", "/turbines/1/offsets", abandoned).status, http.StatusConflict)
+	var offsets []time.Duration
+	for _, o := range must.Get(farm.Offsets(ctx, "1")) {
+		offsets = append(offsets, time.Duration(o.Offset))
+	}
+	equal(t, "offsets", fmt.Sprint(offsets), "[-1h0m0s 0s]")
+}
+
+func TestNoSetterSucceedsWhileAnotherMachineHasACopy(t *testing.T) {
+	b, site := headquarters(t)
+	ctx, a := t.Context(), stormAt(t, site, 1)[0]
+	b.Put(a)
+	ids, hold := []string{a.ID().String()}, api.ReviewRequest{Hold: new(false)}
+	must.Get(site.AddUser(ctx, api.User{Name: "ann", Role: api.Viewer, Password: "correct horse battery"}))
+	for what, set := range map[string]func(*client.API) error{
+		"catalogue": func(c *client.API) error { return errOf(c.SetCatalog(ctx, catalog.Reference(2, 90))) },
+		"import":    func(c *client.API) error { return errOf(c.ImportCatalog(ctx, api.CatalogImport{})) },
+		"new rule":  func(c *client.API) error { return errOf(c.AddRule(ctx, api.RuleRequest{Text: hot})) },
+		"rule":      func(c *client.API) error { return errOf(c.ChangeRule(ctx, a.Rule, api.RuleRequest{Name: "x"})) },
+		"clear":     func(c *client.API) error { return errOf(c.Clear(ctx, api.Action{Alerts: ids})) },
+		"review":    func(c *client.API) error { return errOf(c.Review(ctx, a.Snapshot, hold)) },
+		"reviews": func(c *client.API) error {
+			return errOf(c.ReviewAlerts(ctx, api.AlertsReview{Alerts: ids, ReviewRequest: hold}))
+		},
+		"role":      func(c *client.API) error { return errOf(c.ChangeUser(ctx, api.User{Name: "ann", Role: api.Admin})) },
+		"retention": func(c *client.API) error { return errOf(c.SetRetention(ctx, api.Retention{Days: 30})) },
+	} {
+		c, _ := withFailingFirst(t, site)
+		if err := set(c); err == nil || !strings.Contains(err.Error(), "may still take effect") {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+}
+
+func TestTheSameWordsAgainAreASecondNote(t *testing.T) {
+	b, site := headquarters(t)
+	ctx, a := t.Context(), stormAt(t, site, 1)[0]
+	b.Put(a)
+	note := api.Action{Alerts: []string{a.ID().String()}, Note: "called the crew"}
+	must.Get(site.Acknowledge(ctx, note))
+	c, kept := withFailingFirst(t, site)
+	must.Get(c.Acknowledge(ctx, note))
+	asAdmin(t, site, "POST", "/alerts/ack", <-kept)
+	asAdmin(t, site, "POST", "/alerts/ack", fmt.Sprintf(`{"alerts":[%q],"note":%q}`, a.ID(), note.Note))
+	equal(t, "notes, after a repeat and a request with no key", len(must.Get(site.Alert(ctx, note.Alerts[0])).Notes), 2)
+}
+
+func TestANoteThatAnOlderFarmKeptWithoutItsKeyHasArrived(t *testing.T) {
+	sent := records.Action{Ack: records.Ack{By: "ann", Note: "called", At: 5, Key: "k"}}
+	atFarm := records.Alert{Ack: &records.Ack{By: "ann", Note: "called", At: 5}}
+	equal(t, "shown", atFarm.Shows(sent), true)
+	sent.At++
+	equal(t, "a later one shown", atFarm.Shows(sent), false)
+}
