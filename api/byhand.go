@@ -30,6 +30,8 @@ type SnapshotOrder struct {
 	Alert  *Alert `json:"alert,omitempty"`
 	Farm   int    `json:"farm"`
 	Window Span   `json:"window"`
+	// At is the moment of interest. Give it in the request that follows a dry run, to get the same window.
+	At Time `json:"at"`
 	// Cost is by the declared rates, and counts even what headquarters already has.
 	Cost Cost `json:"cost"`
 	// ReadySeconds estimates the time until it is saved. It is left out while the link is down.
@@ -37,7 +39,7 @@ type SnapshotOrder struct {
 	// LogFrom is how far back the farm's log reaches, if that is known.
 	LogFrom  Time     `json:"log_from,omitempty"`
 	ReadBack string   `json:"read_back"`          // All of the above in plain words.
-	Warnings []string `json:"warnings,omitempty"` // Why it may be partial or late.
+	Warnings []string `json:"warnings,omitempty"` // Why it may be partial or late, and what it leaves out.
 }
 
 // ByHand marks an Alert that is none, but stands for a snapshot that a person asked for.

@@ -30,6 +30,8 @@ type TriedPlace struct {
 	Tested bool         `json:"tested"`
 	Alerts int          `json:"alerts"`
 	First  []TriedAlert `json:"first,omitempty"` // The first ten.
+	// AlreadyActive counts the alerts that would have been active when the span began. Alerts lacks them.
+	AlreadyActive int `json:"already_active,omitempty"`
 }
 
 // TriedAlert is an alert that a rule would have raised.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -96,11 +97,16 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		link, rules, upload := "up", "current", api.Size(f.BacklogBytes)
 		switch {
 		case !f.LinkUp && f.LastContact != 0:
-			link = fmt.Sprint("DOWN for ", between(f.LastContact, fleet.Now))
+			link = fmt.Sprint("NO CONTACT for ", between(f.LastContact, fleet.Now))
 		case !f.LinkUp:
-			link = "DOWN"
+			link = "NO CONTACT"
 		case f.LinkBits > 0:
 			link = fmt.Sprintf("up, %.1f Mbps", f.LinkBits/1e6)
+		}
+		isLed := slices.ContainsFunc(f.Edges, func(m api.Machine) bool { return m.Leader })
+		isCurrent := f.LinkUp || isLed && len(fleet.HQ) == 0
+		if !isCurrent && f.BacklogBytes == 0 {
+			upload = "not known"
 		}
 		if f.Config < fleet.Config {
 			rules = "behind"

@@ -28,11 +28,15 @@ func rulesTry() *cobra.Command {
 }
 
 func (s *Session) tried(tried *api.Tried) {
-	alerts := 0
+	alerts, active := 0, 0
 	for _, place := range tried.Places {
 		alerts += place.Alerts
+		active += place.AlreadyActive
 	}
 	s.say("On farm %d it would have raised %s.\n", tried.Farm, api.Count(alerts, "alert"))
+	if active > 0 {
+		s.say("Besides, %s would have been active already when the span began.\n", api.Count(active, "alert"))
+	}
 	slices.SortStableFunc(tried.Places, func(a, b api.TriedPlace) int { return b.Alerts - a.Alerts })
 	columns(s, tried.Places, "It watches none of that farm's turbines.", "WHERE|TRIED ON|INPUT|ALERTS|THE FIRST", func(p *api.TriedPlace) []any {
 		where, first := "the farm", ""
@@ -43,6 +47,8 @@ func (s *Session) tried(tried *api.Tried) {
 		case len(p.First) > 0:
 			a := p.First[0]
 			first = fmt.Sprintf("%s, %s: %s %s %s", when(a.Time), a.Severity, a.SensorName, a.Value, a.Unit)
+		case p.AlreadyActive > 0:
+			first = "before the span began"
 		case !p.Tested:
 			first = "it had nothing to judge"
 		}

@@ -106,14 +106,28 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 				health.State, health.Since = string(state.Down), 0
 			}
 			out.Health.Edges = append(out.Health.Edges, health)
-			// With no leader, the edge that last heard headquarters knows best.
-			if link := answer.Link; link != nil && (health.Leader || link.LastContact > out.LastContact) {
-				out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
-				out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest
-			}
 		}
 	})
+	link := bestLink(answers)
+	out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
+	out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest
 	return out
+}
+
+// bestLink returns the leader's account of the link. With none, or two, the edge that last heard
+// headquarters knows best, and one that never has still knows what its ledger has waiting.
+func bestLink(answers map[string]inspection) uplink.Link {
+	var best inspection
+	for _, name := range slices.Sorted(maps.Keys(answers)) {
+		switch answer := answers[name]; {
+		case answer.Link == nil:
+		case best.Link == nil, answer.Health.Leader && !best.Health.Leader:
+			best = answer
+		case answer.Health.Leader == best.Health.Leader && answer.Link.LastContact > best.Link.LastContact:
+			best = answer
+		}
+	}
+	return *cmp.Or(best.Link, &uplink.Link{})
 }
 
 // ruleStatuses adds up the edges' coverage. A turbine that none of them accounts for is blind.

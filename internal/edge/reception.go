@@ -36,6 +36,7 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 		return nil, fmt.Errorf("%w: the farm's catalogue has no turbine %d yet", web.ErrNotFound, turbine)
 	}
 	out := e.gatherRefusals(ctx, table, turbine)
+	out.At = sample.Now()
 	kindsBy := map[sample.Time][]sample.KindID{}
 	for _, kind := range table.Catalog.Kinds {
 		back := lately(table.Shape(sample.Group{Turbine: turbine, Kind: kind.ID}))

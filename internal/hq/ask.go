@@ -86,7 +86,7 @@ func (h *HQ) askIfUp(ctx context.Context, farm int, ask records.Ask) (*records.A
 		return nil, errCatchingUp
 	}
 	if !v.farms[farm].linkUp(sample.Now()) {
-		return nil, fmt.Errorf("%w: farm %d's link is down, so only the farm's own page can show its values", web.ErrRefused, farm)
+		return nil, fmt.Errorf("%w: farm %d is out of reach, so only its own pages can show its values: either its link is down, or half or more of its edge machines are", web.ErrRefused, farm)
 	}
 	return h.ask(ctx, farm, ask)
 }

@@ -41,13 +41,17 @@ func (s *Server) takeSnapshot(c *call) (any, error) {
 	}
 	number := s.numberOf(c, req)
 	asked, err := s.Backend.Alert(c.Context(), records.AlertID(number))
+	var leftOut []int
 	if errors.Is(err, ErrNotFound) {
-		asked, err = s.takeNew(c, &req, number)
+		asked, leftOut, err = s.takeNew(c, &req, number)
 	}
 	if err != nil {
 		return nil, err
 	}
 	order, err := s.orderOf(c, &asked)
+	for _, farm := range leftOut {
+		order.Warnings = append(order.Warnings, fmt.Sprintf("This leaves out the earlier snapshot's sensors on farm %d, since a snapshot by hand is of one farm.", farm))
+	}
 	if !req.DryRun {
 		order.Alert = new(s.alertOf(&asked))
 	}
@@ -63,21 +67,33 @@ func (s *Server) numberOf(c *call, req api.SnapshotRequest) uint64 {
 }
 
 // takeNew works out a request that this machine has not had before, and stores it unless it is a dry run.
-func (s *Server) takeNew(c *call, req *api.SnapshotRequest, number uint64) (asked Alert, err error) {
-	err = s.compute(c, func() (err error) {
-		asked.Alert, err = s.resolve(c, req, number)
+// It also returns the other farms of the snapshot that the request adds to.
+func (s *Server) takeNew(c *call, req *api.SnapshotRequest, number uint64) (asked Alert, leftOut []int, err error) {
+	err = s.compute(c, func() error {
+		now := sample.Now()
+		from, err := s.originOf(c, req.MoreOf, now)
+		if err != nil {
+			return err
+		}
+		asked.Alert, err = s.resolve(c, req, number, from, now)
+		leftOut = from.farmsBesides(asked.Farm)
 		return err
 	})
-	if err != nil {
-		return asked, err
+	if err == nil {
+		asked, err = s.store(c, asked, req.DryRun)
 	}
+	return asked, leftOut, err
+}
+
+// store keeps a request if its farm has room for one more, unless it is a dry run.
+func (s *Server) store(c *call, asked Alert, dryRun bool) (Alert, error) {
 	collecting, err := s.Backend.Alerts(c.Context(), Query{ByHand: true, Farm: asked.Farm, State: api.Collecting, Limit: mostCollecting})
 	switch {
 	case err != nil:
 		return asked, err
 	case len(collecting) == mostCollecting:
 		return asked, throttled("farm %d already has %d snapshots by hand that are not yet saved: wait for one of them", asked.Farm, mostCollecting)
-	case req.DryRun:
+	case dryRun:
 		return asked, nil
 	}
 	if err := s.Backend.TakeSnapshot(c.Context(), asked.Alert); err != nil {
@@ -103,17 +119,24 @@ func (o *origin) losesGroupsIn(cat *catalog.Catalog) bool {
 	})
 }
 
+// farmsBesides lists the other farms that the snapshot has streams of.
+func (o *origin) farmsBesides(farm int) (others []int) {
+	for _, part := range o.parts {
+		if part.Farm != farm && len(part.Turbines) > 0 {
+			others = append(others, part.Farm)
+		}
+	}
+	slices.Sort(others)
+	return slices.Compact(others)
+}
+
 // resolve fixes a request's window and streams.
-func (s *Server) resolve(c *call, req *api.SnapshotRequest, number uint64) (records.Alert, error) {
+func (s *Server) resolve(c *call, req *api.SnapshotRequest, number uint64, from origin, now sample.Time) (records.Alert, error) {
 	config, err := s.config()
 	if err != nil {
 		return records.Alert{}, err
 	}
-	cat, now := config.Catalog, sample.Now()
-	from, err := s.originOf(c, req.MoreOf, now)
-	if err != nil {
-		return records.Alert{}, err
-	}
+	cat := config.Catalog
 	if from.losesGroupsIn(cat) {
 		cat = from.catalog
 	}
@@ -228,14 +251,11 @@ func (s *Server) streamsOf(req *api.SnapshotRequest, from origin, cat *catalog.C
 }
 
 // added gives a snapshot's own turbine the kinds that are named, and the turbines that are named both those and
-// the snapshot's kinds. If it is about no one turbine and none is named, all of its turbines get them.
+// the snapshot's kinds. If it is about no one turbine, all of its turbines get the kinds that are named.
 func added(parts []plan.Part, named plan.Part, from origin, farm int) []plan.Part {
-	own := plan.Part{Kinds: slices.Clone(named.Kinds)}
-	switch {
-	case from.turbine != 0 && from.farm == farm:
+	own := plan.Part{Kinds: slices.Clone(named.Kinds), Turbines: turbinesOf(parts)}
+	if from.turbine != 0 && from.farm == farm {
 		own.Turbines = []int{from.turbine}
-	case len(named.Turbines) == 0:
-		own.Turbines = turbinesOf(parts)
 	}
 	for _, part := range parts {
 		named.Kinds = append(named.Kinds, part.Kinds...)

@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -43,7 +44,11 @@ func (s *Server) diagnose(f *api.Farm) {
 	default:
 		f.Alerting = api.AlertingYes
 	}
-	if s.hq == nil && !f.LinkUp {
+	switch {
+	case s.hq != nil || f.LinkUp:
+	case len(f.Edges) > 0 && !slices.ContainsFunc(f.Edges, func(m api.Machine) bool { return m.Leader }):
+		problem("With no leader the farm can't use its link to headquarters, or tell whether that is up. Snapshots wait here.")
+	default:
 		problem("There is no link to headquarters. Snapshots wait here.")
 	}
 }

@@ -68,9 +68,10 @@ func (s *Server) orderOf(c *call, asked *Alert) (api.SnapshotOrder, error) {
 		return api.SnapshotOrder{}, err
 	}
 	farm, window := fleet.farm(asked.Farm), scope.Window
-	order := api.SnapshotOrder{Farm: farm.ID, Window: spanOf(window), Cost: costOf(scope.Catalog, scope.Parts), LogFrom: api.Time(logFrom(&farm.Health))}
+	order := api.SnapshotOrder{Farm: farm.ID, Window: spanOf(window), At: api.Time(asked.Time), Cost: costOf(scope.Catalog, scope.Parts), LogFrom: api.Time(logFrom(&farm.Health))}
 	order.ReadBack = fmt.Sprintf("Farm %d, %s: %s, from %s for %s. That is about %s.", farm.ID, api.Turbines(scope.Catalog, farm.ID, turbinesOf(scope.Parts)...),
 		sensorsIn(scope, order.Cost.Sensors), utc(window.From+1), roughly(window.Len()-1), api.Size(order.Cost.Bytes))
+	order.ReadBack += unevenWords(scope, farm.ID)
 	if hasRecord(asked) {
 		return order, nil
 	}
@@ -113,11 +114,37 @@ func sensorsIn(scope *assemble.Scope, count int) string {
 	return fmt.Sprintf("%s (%s)", api.Count(count, "sensor"), strings.Join(names, ", "))
 }
 
+// unevenWords names the turbines that get more kinds of sensor than others, if any do.
+func unevenWords(scope *assemble.Scope, farm int) string {
+	var all sample.Kinds
+	kindsOn := map[int]sample.Kinds{}
+	for _, part := range scope.Parts {
+		for _, g := range part.Groups(scope.Catalog) {
+			kindsOn[g.Turbine] = kindsOn[g.Turbine].Or(sample.KindsOf(g.Kind))
+			all = all.Or(sample.KindsOf(g.Kind))
+		}
+	}
+	var whole []int
+	for _, turbine := range turbinesOf(scope.Parts) {
+		if kindsOn[turbine] == all {
+			whole = append(whole, turbine)
+		}
+	}
+	switch len(whole) {
+	case len(kindsOn):
+		return ""
+	case 0:
+		return " No turbine has all of those kinds."
+	}
+	return fmt.Sprintf(" It has all of those kinds only on %s.", api.Turbines(scope.Catalog, farm, whole...))
+}
+
 func (s *Server) linkWarning(farm int) string {
 	if s.hq == nil {
 		return "The link is down. The farm keeps the samples, and sends them when it returns."
 	}
-	return fmt.Sprintf("Farm %d's link is down. The request waits for it, and meanwhile the farm's log moves on. Asked at the farm itself, the samples are kept at once.", farm)
+	return fmt.Sprintf("Farm %d's link is down, or half or more of its edge machines are. The request waits for it, and meanwhile the farm's log moves on. "+
+		"If it is the link, ask at the farm itself, where the samples are kept at once.", farm)
 }
 
 // readyIn estimates the seconds until a farm has sent some bytes of a window, behind all else that it has waiting.

@@ -18,6 +18,8 @@ const (
 	rateTolerance = 0.1
 	// lateSeconds is how long rules wait for a source that is usually on time.
 	lateSeconds = 2
+	// silentSeconds without a sample are remarked on. It is less than a farm takes to say that it hears no sensor.
+	silentSeconds = 4
 )
 
 func (s *Server) showReception(c *call) (any, error) {
@@ -44,7 +46,7 @@ func (s *Server) showReception(c *call) (any, error) {
 	}
 	out := api.Reception{
 		Farm: farm, Turbine: turbine.ID, Now: api.Time(sample.Now()),
-		Sensors: sensorStates(config.Catalog, farm, turbine, got.Sensors), Refusals: refusalsOf(got.Refusals),
+		Sensors: sensorStates(config.Catalog, farm, turbine, got), Refusals: refusalsOf(got.Refusals),
 	}
 	if len(got.Away) > 0 {
 		out.Problem = fmt.Sprintf("%s did not answer, so some samples or refusals may be left out", strings.Join(got.Away, ", "))
@@ -52,10 +54,10 @@ func (s *Server) showReception(c *call) (any, error) {
 	return out, nil
 }
 
-func sensorStates(cat *catalog.Catalog, farm int, turbine *catalog.Turbine, heard []records.Heard) []api.SensorState {
+func sensorStates(cat *catalog.Catalog, farm int, turbine *catalog.Turbine, got *records.Reception) []api.SensorState {
 	byKey := map[api.Key]*records.Heard{}
-	for i, h := range heard {
-		byKey[api.Key{Turbine: turbine.ID, Kind: int(h.Kind), Sensor: h.Sensor + 1}] = &heard[i]
+	for i, h := range got.Sensors {
+		byKey[api.Key{Turbine: turbine.ID, Kind: int(h.Kind), Sensor: h.Sensor + 1}] = &got.Sensors[i]
 	}
 	states := []api.SensorState{}
 	for _, id := range cat.Models[turbine.Model].Kinds {
@@ -69,20 +71,22 @@ func sensorStates(cat *catalog.Catalog, farm int, turbine *catalog.Turbine, hear
 			if sensor < len(kind.Tags) {
 				state.Tag = kind.Tags[sensor]
 			}
+			var silence float64
 			if h := byKey[key]; h != nil {
 				state.Time, state.Value, state.Quality, state.Hz = api.Time(h.Time), new(api.Float(h.Value)), uint8(h.Quality), h.Hz
 				if h.Arrived != 0 {
 					state.Delay = new((h.Arrived - h.Time).Seconds())
+					silence = (got.At - h.Arrived).Seconds()
 				}
 			}
-			state.Problems = sensorProblems(kind, &state)
+			state.Problems = sensorProblems(kind, &state, silence)
 			states = append(states, state)
 		}
 	}
 	return states
 }
 
-func sensorProblems(kind *catalog.Kind, s *api.SensorState) (problems []string) {
+func sensorProblems(kind *catalog.Kind, s *api.SensorState, silence float64) (problems []string) {
 	if s.Value == nil {
 		return []string{"not heard"}
 	}
@@ -101,6 +105,9 @@ func sensorProblems(kind *catalog.Kind, s *api.SensorState) (problems []string) 
 		problems = append(problems, "slower than declared")
 	case s.Hz > s.DeclaredHz*(1+rateTolerance):
 		problems = append(problems, "faster than declared")
+	}
+	if silence > max(silentSeconds, 3/s.DeclaredHz) {
+		problems = append(problems, fmt.Sprintf("nothing for %.0f s", silence))
 	}
 	if s.Delay != nil && *s.Delay > lateSeconds {
 		problems = append(problems, "late, or its clock is behind")

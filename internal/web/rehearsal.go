@@ -66,7 +66,7 @@ func spanToTry(req *api.TryRequest) (sample.Span, error) {
 }
 
 func triedPlaceOf(found *records.RehearsedPlace, p *plan.Plan, cat *catalog.Catalog) api.TriedPlace {
-	place := api.TriedPlace{Turbine: found.Turbine, Span: spanOf(found.Span), InputShare: found.Input, Tested: found.Tested, Alerts: found.Alerts}
+	place := api.TriedPlace{Turbine: found.Turbine, Span: spanOf(found.Span), InputShare: found.Input, Tested: found.Tested, Alerts: found.Alerts, AlreadyActive: found.Active}
 	for _, a := range found.First {
 		place.First = append(place.First, api.TriedAlert{
 			Key: keyOf(a.Key), SensorName: sensorName(cat, a.Key), Severity: a.Severity.String(),

@@ -219,6 +219,7 @@ func (s *Server) removeRule(c *call) (any, error) {
 func (s *Server) undoRule(c *call) (any, error) {
 	p := c.params()
 	seen, remove := p.number("version", math.MaxInt32), p.flag("remove")
+	name := p.text("name")
 	if err := p.done(); err != nil {
 		return nil, err
 	}
@@ -241,6 +242,7 @@ func (s *Server) undoRule(c *call) (any, error) {
 		rule, what := latest, RuleRemoved
 		if n := len(history); n > 1 && history[n-2].What != RuleRemoved {
 			rule, what = history[n-2].Rule, RuleRestored
+			rule.Name = cmp.Or(name, rule.Name)
 			if _, err := compile(&rule, s.names.of(config.Catalog), true); err != nil {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
 			}

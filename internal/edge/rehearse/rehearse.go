@@ -13,6 +13,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -30,7 +31,19 @@ const (
 )
 
 // ErrTooLarge means that not even a short span of a rule can be tried.
-var ErrTooLarge = errors.New(`the rule reads too much to be tried on the past: narrow it with "only turbines", or start it as a trial`)
+var ErrTooLarge = errors.New("the rule reads too much to be tried on the past")
+
+// tooLarge says what would help. Fewer turbines do only if they are tried together.
+func (r *rehearsal) tooLarge(partitions []stage.Partition) error {
+	turbines := map[int]bool{}
+	for _, g := range r.inputs(partitions) {
+		turbines[g.Turbine] = true
+	}
+	if len(turbines) > 1 {
+		return fmt.Errorf(`%w: narrow it with "only turbines", read fewer sensors, or start it as a trial`, ErrTooLarge)
+	}
+	return fmt.Errorf("%w, even on one turbine: read fewer sensors, or start it as a trial", ErrTooLarge)
+}
 
 // Fetch returns a span of a group's channel, or as much of its start as there is.
 type Fetch func(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
@@ -54,7 +67,7 @@ func Run(ctx context.Context, table *route.Table, fetch Fetch, ask *records.Rehe
 	}
 	turbines = slices.Compact(turbines)
 	if stage.Estimate(&ask.Condition, table.Catalog, table.Farm).Bytes > mostBytes*float64(len(turbines)) {
-		return nil, ErrTooLarge
+		return nil, r.tooLarge(partitions[turbines[0]])
 	}
 
 	out, left := &records.Rehearsed{}, mostWork
@@ -83,18 +96,24 @@ func Run(ctx context.Context, table *route.Table, fetch Fetch, ask *records.Rehe
 // affordable returns the latest part of the span that one call can try some partitions on, and what that takes.
 func (r *rehearsal) affordable(partitions []stage.Partition) (span sample.Span, work float64, err error) {
 	var perSecond float64
-	for _, p := range partitions {
-		for _, g := range stage.New(&r.Condition, r.table.Catalog, r.table.Farm, p, r.Span.From).Inputs() {
-			perSecond += groupWork + r.table.Rate(g)*float64(r.table.Catalog.Kinds[g.Kind].Count)
-		}
+	for _, g := range r.inputs(partitions) {
+		perSecond += groupWork + r.table.Rate(g)*float64(r.table.Catalog.Kinds[g.Kind].Count)
 	}
 	warmUp := r.Condition.WarmUp()
 	longest := sample.Time(mostWork/perSecond)*sample.Second - warmUp
 	if longest < stride {
-		return span, 0, ErrTooLarge
+		return span, 0, r.tooLarge(partitions)
 	}
 	span = sample.Span{From: min(max(r.Span.From, r.Span.To-longest, r.began()), r.Span.To), To: r.Span.To}
 	return span, (span.Len() + warmUp).Seconds() * perSecond, nil
+}
+
+// inputs lists what some partitions read.
+func (r *rehearsal) inputs(partitions []stage.Partition) (groups []sample.Group) {
+	for _, p := range partitions {
+		groups = append(groups, stage.New(&r.Condition, r.table.Catalog, r.table.Farm, p, r.Span.From).Inputs()...)
+	}
+	return groups
 }
 
 // began returns when the farm first listened.
@@ -111,10 +130,12 @@ type player struct {
 	*rehearsal
 	place    records.RehearsedPlace
 	due, had sample.Time // Of all inputs together.
+	// open has the keys whose episodes began before the span, and had not ended by its start.
+	open map[plan.Key]bool
 }
 
 func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span sample.Span) (records.RehearsedPlace, error) {
-	p := player{rehearsal: r, place: records.RehearsedPlace{Turbine: partitions[0].Turbine, Span: span}}
+	p := player{rehearsal: r, place: records.RehearsedPlace{Turbine: partitions[0].Turbine, Span: span}, open: map[plan.Key]bool{}}
 	done := span.From - r.Condition.WarmUp()
 	var tasks []*stage.Task
 	for _, partition := range partitions {
@@ -134,6 +155,7 @@ func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span
 		done = min(part.To, p.place.Span.To)
 		p.advance(tasks, done)
 	}
+	p.place.Active = len(p.open)
 	if p.due > 0 {
 		p.place.Input = float64(p.had) / float64(p.due)
 	}
@@ -198,7 +220,12 @@ func (p *player) advance(tasks []*stage.Task, to sample.Time) {
 	var raised []records.WouldRaise
 	for _, task := range tasks {
 		for _, e := range task.Advance(to, nil) {
-			if e.Type == stage.Raised && p.place.Span.Has(e.Time) {
+			switch early := e.Time <= p.place.Span.From; {
+			case early && e.Type == stage.Raised:
+				p.open[e.Key] = true
+			case early && e.Type == stage.Cleared:
+				delete(p.open, e.Key)
+			case e.Type == stage.Raised && p.place.Span.Has(e.Time):
 				raised = append(raised, records.WouldRaise{Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value})
 			}
 		}

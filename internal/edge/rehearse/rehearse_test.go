@@ -2,8 +2,11 @@ package rehearse
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/base/must"
@@ -58,5 +61,45 @@ func TestSpanIsCutToTheWorkAndTheFarmsAge(t *testing.T) {
 	}
 	if _, err := try(t, "read power | rolling mean 1 hour | group by farm | take total | alert if below 1 MW", sample.Hour, 0); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a huge rule gave %v", err)
+	}
+}
+
+// highUntil is a farm whose sensors read 100 at 10 Hz until a time, and 0 afterwards.
+func highUntil(end sample.Time) Fetch {
+	const step = 100 * sample.Millisecond
+	return func(_ context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+		first := span.From/step + 1
+		run := sample.Run{Kind: g.Kind, Sensors: 1, Seq: uint64(first), Start: first * step, Step: step}
+		for at := run.Start; at <= span.To; at += step {
+			var value float32
+			if at < end {
+				value = 100
+			}
+			run.Values = binary.LittleEndian.AppendUint32(run.Values, math.Float32bits(value))
+			run.Count++
+		}
+		return series.Stretch{Span: span, Runs: run.Append(nil)}, nil
+	}
+}
+
+func TestAFaultFromBeforeTheSpanIsToldOf(t *testing.T) {
+	condition := lang.Check("read gearbox oil temp | only turbines 3 | alert if above 95 for 10s | clear below 90", table.Catalog, nil).Plan.Condition
+	ask := &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - sample.Minute, To: now}}
+	for end, want := range map[sample.Time]int{sample.Forever: 1, now - 30*sample.Second: 1, now - 2*sample.Minute: 0} {
+		if got := must.Get(Run(t.Context(), table, highUntil(end), ask)).Places[0]; got.Active != want || got.Alerts != 0 {
+			t.Errorf("a fault that ends at %v gave %+v, want %d active", end, got, want)
+		}
+	}
+}
+
+func TestFewerTurbinesAreAdvisedOnlyWhereTheyHelp(t *testing.T) {
+	for text, helps := range map[string]bool{
+		"read all sensors | group by turbine | alert if silent for 10s":                       false,
+		"read all sensors | only turbines 1 | group by farm | alert if silent for 10s":        false,
+		"read power | rolling mean 1 hour | group by farm | take total | alert if below 1 MW": true,
+	} {
+		if _, err := try(t, text, sample.Hour, 0); !errors.Is(err, ErrTooLarge) || strings.Contains(err.Error(), "only turbines") != helps {
+			t.Errorf("%s: got %v", text, err)
+		}
 	}
 }

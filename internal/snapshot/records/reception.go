@@ -8,6 +8,8 @@ type Reception struct {
 	Refusals []Refusal // The latest first.
 	// Away names the edges that could not be asked.
 	Away []string `cbor:",omitempty"`
+	// At is when the farm was asked, by the clock that dates arrivals. A farm of release 0.2.0 gives none.
+	At sample.Time `cbor:",omitempty"`
 }
 
 // Heard is one sensor's last sample, and how its samples have been coming.

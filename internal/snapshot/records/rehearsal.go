@@ -31,6 +31,8 @@ type RehearsedPlace struct {
 	Input float64
 	// Tested says that the rule's tests had something to judge.
 	Tested bool
+	// Active counts the episodes that were open when the span began. Alerts lacks them.
+	Active int `cbor:",omitempty"`
 }
 
 // WouldRaise is an alert of a Rehearsal.
