@@ -1,4 +1,5 @@
 // The Fleet page: links, backlog and machines.
+import type { ComponentChildren, VNode } from "preact";
 import { useState } from "preact/hooks";
 import { Card, Meter, Tag, Twisty } from "./lib/parts";
 import { useTitle } from "./lib/router";
@@ -77,12 +78,29 @@ function Edges({ edges }: { edges: Machine[] }) {
   );
 }
 
+/** Only a farm's leader holds its link, and counts what waits for it. */
+const isLed = (farm: Farm): boolean => farm.edges.some((m) => m.leader && m.state !== "down");
+
+/** Whether this machine has a farm's figures as they are now. */
+const isCurrent = (farm: Farm, atHQ: boolean): boolean => (atHQ ? farm.link_up : isLed(farm));
+
+/** Headquarters can't tell a link that is down from a farm that has no leader to use it, and nor can such a farm. */
+function LinkState({ farm, fleet }: { farm: Farm; fleet: Fleet }): VNode {
+  const { atHQ } = useSite();
+  const silence = farm.last_contact && `for ${duration(between(farm.last_contact, fleet.now))}`;
+  if (farm.link_up) return <><Tag tone="good">Up</Tag> {farm.link_bits_per_s > 0 && `${number(farm.link_bits_per_s / 1e6, 2)} Mbps`}</>;
+  if (atHQ) return <><Tag tone="bad">No contact</Tag> {silence ?? "never heard from"}</>;
+  return isLed(farm) ? <><Tag tone="bad">Down</Tag> {silence}</> : <><Tag tone="warn">Not known</Tag> with no leader</>;
+}
+
 function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
   const { atHQ } = useSite();
   const [chosen, choose] = useState<boolean>();
   const open = chosen ?? (fleet.farms.length <= 2 || machineTroubles(farm.edges).length > 0);
   const live = farm.edges.filter((m) => m.state === "live").length;
   const old = atHQ && !farm.link_up ? "old" : "";
+  const current = isCurrent(farm, atHQ);
+  const figure = (value: ComponentChildren, zero: string): VNode => <td class={`num ${current ? "" : "old"}`}>{value || (current ? zero : "Not known")}</td>;
   // Without its link, a farm can't know what has been changed at headquarters.
   const upToDate = atHQ || farm.link_up ? "Current" : <Tag tone="warn">As last heard</Tag>;
   return (
@@ -90,17 +108,13 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
       <tr>
         <td class="nowrap"><Twisty open={open} label={`Machines of farm ${farm.id}`} toggle={() => choose(!open)} /> <b>Farm {farm.id}</b> {farm.name} <span class="quiet">{count(farm.turbines, "turbine")}</span></td>
         <td>{alertingTags[farm.alerting]}</td>
-        <td>
-          {farm.link_up
-            ? <><Tag tone="good">Up</Tag> {farm.link_bits_per_s > 0 && `${number(farm.link_bits_per_s / 1e6, 2)} Mbps`}</>
-            : <><Tag tone="bad">Down</Tag> {farm.last_contact ? `for ${duration(between(farm.last_contact, fleet.now))}` : "never heard from"}</>}
-        </td>
+        <td><LinkState farm={farm} fleet={fleet} /></td>
         <td class={old}>{live < farm.edges.length ? <Tag tone="bad">{live} of {farm.edges.length} live</Tag> : `${live} live`}</td>
         <td class={`num ${old}`}><a href={`/sensors?farm=${farm.id}`} title="See each sensor">{count(farm.sensors_seen)}</a> <span class="quiet">of {count(farm.sensors_due)}</span></td>
-        <td class={`num ${old}`}>{farm.backlog_bytes ? bytes(farm.backlog_bytes) : "none"}</td>
-        <td class={`num ${old}`}>{farm.oldest_unsent ? duration(between(farm.oldest_unsent, fleet.now)) : "–"}</td>
-        <td class={`num ${old}`}>{count(farm.open_cuts)}</td>
-        <td class={`num ${old}`}><Lag seconds={lagOf(farm)} /></td>
+        {figure(farm.backlog_bytes && bytes(farm.backlog_bytes), "none")}
+        {figure(farm.oldest_unsent && duration(between(farm.oldest_unsent, fleet.now)), "–")}
+        {figure(farm.open_cuts && count(farm.open_cuts), "0")}
+        {figure(lagOf(farm) && <Lag seconds={lagOf(farm)} />, duration(0))}
         <td>{farm.config >= fleet.config ? upToDate : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
       {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
@@ -124,17 +138,21 @@ export function FleetPage() {
   // The figures of a farm without its link are old, and would pass for good news.
   const heard = fleet.farms.filter((f) => f.link_up || !atHQ);
   const live = heard.flatMap((f) => f.edges).filter((m) => m.state === "live");
-  const ifHeard = (value: string): string => (heard.length ? value : "Not known");
+  const current = fleet.farms.filter((f) => isCurrent(f, atHQ));
+  const overAll = (value: number, words: (n: number) => string): string => {
+    if (current.length === fleet.farms.length) return words(value);
+    return value ? `At least ${words(value)}` : "Not known";
+  };
   const figure = (label: string, value: string) => <div><dt>{label}</dt><dd>{value}</dd></div>;
   return (
     <>
       <div class="title"><h1>Fleet</h1></div>
       <dl class="card figures">
         {figure("Farms known to be watching", `${fleet.farms.filter((f) => f.alerting === "yes").length} of ${fleet.farms.length}`)}
-        {figure("Links up", `${fleet.farms.filter((f) => f.link_up).length} of ${fleet.farms.length}`)}
+        {figure("Links known up", `${fleet.farms.filter((f) => f.link_up).length} of ${fleet.farms.length}`)}
         {figure("Edge machines known live", `${live.length} of ${edges.length}`)}
-        {figure("Waiting to be sent", ifHeard(bytes(heard.reduce((sum, f) => sum + f.backlog_bytes, 0))))}
-        {figure("Longest rule lag", ifHeard(duration(Math.max(0, ...heard.map(lagOf)))))}
+        {figure("Waiting to be sent", overAll(current.reduce((sum, f) => sum + f.backlog_bytes, 0), bytes))}
+        {figure("Longest rule lag", overAll(Math.max(0, ...heard.map(lagOf)), duration))}
       </dl>
       <Card title="Farms" aside="Rule lag is how far the slowest rule is behind the clock. A full sample log is normal: it drops its oldest.">
         <table>

@@ -5,8 +5,11 @@ import { useState } from "preact/hooks";
 import { query, useLoad } from "./lib/api";
 import { Card, Field, fieldsOf, Problem, Tag, useMore } from "./lib/parts";
 import { go, useTitle } from "./lib/router";
-import type { Reception, Refusal, SensorState } from "./lib/types";
-import { capital, count, duration, number, place, sentence, when } from "./lib/words";
+import type { Reception, Refusal, SensorState, Time } from "./lib/types";
+import { between, capital, count, duration, number, place, sentence, when } from "./lib/words";
+
+/** An answer that is this many seconds old says so. */
+const oldSeconds = 6;
 
 const hertz = (hz: number): string => `${number(hz, 3)} Hz`;
 
@@ -24,14 +27,14 @@ function SensorRow({ sensor: s }: { sensor: SensorState }): VNode {
   );
 }
 
-function Sensors({ sensors }: { sensors: SensorState[] }): VNode {
+function Sensors({ sensors, at }: { sensors: SensorState[]; at: Time }): VNode {
   const [words, setWords] = useState("");
   const troubled = sensors.filter((s) => s.problems);
   const matches = (s: SensorState): boolean => `${s.name} ${s.tag ?? ""}`.toLowerCase().includes(words.trim().toLowerCase());
   const [shown, more] = useMore([...troubled, ...sensors.filter((s) => !s.problems)].filter(matches), 100);
   const find = <input type="search" aria-label="Find a sensor" placeholder="Find a name or tag" onInput={(e) => setWords(e.currentTarget.value)} />;
   return (
-    <Card title={`${count(troubled.length)} of ${count(sensors.length, "sensor")} have a problem`} aside={find}>
+    <Card title={`${count(troubled.length)} of ${count(sensors.length, "sensor")} had a problem at ${when(at)} UTC`} aside={find}>
       <table>
         <thead>
           <tr><th>Sensor</th><th class="num">Last value</th><th class="num">At</th><th class="num">Rate</th><th class="num">Declared</th><th class="num">Delay</th><th>Problems</th></tr>
@@ -63,13 +66,15 @@ function Refusals({ refusals }: { refusals: Refusal[] }): VNode {
 /** Asks once, since each answer crosses the farm's link. */
 function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
   const { data, error } = useLoad<Reception>(`/turbines/${encodeURIComponent(turbine)}/sensors${query({ farm })}`);
+  const { fleet } = useSite();
   if (!data) return error ? <Problem error={error} /> : <p class="quiet">Asking the farm…</p>;
+  const age = fleet ? between(data.now, fleet.now) : 0;
   return (
     <>
-      <p class="quiet">{place(data)}, as it was at {when(data.now)} UTC.</p>
+      <p class="quiet">{place(data)}, as it was at {when(data.now)} UTC. {age > oldSeconds && <Tag tone="warn">{duration(age)} old: press Show now</Tag>}</p>
       {data.problem && <p class="problem">{data.problem}.</p>}
       {data.refusals.length > 0 && <Refusals refusals={data.refusals} />}
-      <Sensors sensors={data.sensors} />
+      <Sensors sensors={data.sensors} at={data.now} />
     </>
   );
 }

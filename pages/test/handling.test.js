@@ -208,7 +208,7 @@ test("a farm that has lost most of its machines never says that alerts ring", as
   await see("This list may lack alerts.", farm);
   assert.doesNotMatch(await banner(farm).innerText(), /still ring/);
   await farm.getByRole("link", { name: "Fleet", exact: true }).click();
-  await shows(farm.locator(".figures"), /Links up\s+1 of 1.*known live\s+1 of 3/s);
+  await shows(farm.locator(".figures"), /Links known up\s+1 of 1.*known live\s+1 of 3/s);
   await farm.goBack();
   await banner().waitFor();
   assert.doesNotMatch(await banner().innerText(), /ring on site/);

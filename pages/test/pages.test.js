@@ -103,7 +103,7 @@ test("a search narrows the list, and survives a reload", async () => {
   await page.getByLabel("Severity").selectOption("Critical");
   await page.getByLabel("Turbine").selectOption("3");
   await page.reload();
-  await see("Flood of 64 alerts");
+  await see("Flood of 64 matching alerts");
   await rows(1);
   const [sheet] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "CSV" }).click()]);
   assert.equal(readFileSync(await sheet.path(), "utf8").trim().split("\n").length, 1 + 64);

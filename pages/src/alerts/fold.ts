@@ -6,16 +6,17 @@ import { millis } from "../lib/words";
 export const flood = 10;
 const calmMs = 60_000;
 
-/** One alert, or a flood's. Oldest first. */
-export type Row = Alert[];
+/** One alert, or a flood's. Oldest first. With cut, alerts that are not loaded may belong to it. */
+export type Row = Alert[] & { cut?: boolean };
 
 export const byTime = (a: Alert, b: Alert) => (a.time < b.time ? -1 : a.time > b.time ? 1 : a.id < b.id ? -1 : 1);
 
 /**
  * Gives the latest row first. Only a rule that floods by itself is folded, so an unrelated alert
  * in the middle of a storm keeps its own row. Floods that begin in one snapshot are one.
+ * Only the alerts after loadedFrom, in milliseconds, are known to be all there.
  */
-export function fold(alerts: Iterable<Alert>): Row[] {
+export function fold(alerts: Iterable<Alert>, loadedFrom = -Infinity): Row[] {
   const runs: Row[] = [];
   const open = new Map<string, { run: Row; last: number }>();
   for (const a of [...alerts].sort(byTime)) {
@@ -31,12 +32,14 @@ export function fold(alerts: Iterable<Alert>): Row[] {
   const rows: Row[] = [];
   const floods = new Map<string, Row>();
   for (const run of runs) {
+    const cut = millis(run[0].time) - loadedFrom <= calmMs;
     if (run.length <= flood) {
-      rows.push(...run.map((a) => [a]));
+      rows.push(...run.map((a) => Object.assign([a], { cut })));
       continue;
     }
     const key = `${run[0].snapshot ?? run[0].id} ${run[0].shelved}`;
-    floods.set(key, (floods.get(key) ?? []).concat(run).sort(byTime));
+    const others: Row = floods.get(key) ?? [];
+    floods.set(key, Object.assign(others.concat(run).sort(byTime), { cut: cut || others.cut }));
   }
   return rows.concat([...floods.values()]).sort((a, b) => byTime(b.at(-1)!, a.at(-1)!));
 }

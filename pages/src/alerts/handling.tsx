@@ -1,5 +1,5 @@
 // What a person can do about alerts.
-import { call } from "../lib/api";
+import { call, newKey } from "../lib/api";
 import { Field, FormDialog } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Alert } from "../lib/types";
@@ -19,7 +19,8 @@ export async function changeAlerts(method: "POST" | "PATCH", verb: "ack" | "clea
 export function Handling({ alerts, done }: { alerts: Alert[]; done(): void }) {
   const { showDialog } = useSite();
   const ask = (title: string, word: string, verb: "ack" | "clear", some: Alert[], required = false) => () => showDialog(
-    <FormDialog title={`${title} ${count(some.length, "alert")}`} verb={word} act={({ note }) => changeAlerts("POST", verb, some, { note }).then(done)}>
+    <FormDialog title={`${title} ${count(some.length, "alert")}`} verb={word} act={({ note, key }) => changeAlerts("POST", verb, some, { note, key }).then(done)}>
+      <input type="hidden" name="key" value={newKey()} />
       {verb === "clear" && <p class="quiet">This ends the alert by hand, whatever the sensors say.</p>}
       <Field label={required ? "Note" : "Note (optional)"}><input name="note" maxLength={2000} required={required} autofocus /></Field>
     </FormDialog>,

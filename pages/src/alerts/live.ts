@@ -25,8 +25,17 @@ const tests: Record<string, (a: Alert, want: string) => boolean> = {
   shelved: (a, want) => String(!!a.shelved) === want,
 };
 
+/** Reads a typed value as the API does, since both must find the same alerts. */
+function tidy(name: string, typed: string): string {
+  const value = typed.trim();
+  // A zone's "+" that was not escaped arrives as a space.
+  if (name === "since" || name === "until") return value.replaceAll(" ", "+").replace(",", ".");
+  return name === "snapshot" ? value : value.toLowerCase();
+}
+
 export function searchOf(params: URLSearchParams): Search {
-  const search = Object.fromEntries([...params].filter(([name, value]) => value && Object.hasOwn(tests, name)));
+  const tidied = [...params].map(([name, value]) => [name, tidy(name, value)]);
+  const search: Search = Object.fromEntries(tidied.filter(([name, value]) => value && Object.hasOwn(tests, name)));
   // As in the API, a search that ends on a day includes all of it.
   if (/^\d{4}-\d\d-\d\d$/.test(search.until)) search.until += "T23:59:59.999999999Z";
   return search;
@@ -37,6 +46,8 @@ const redrawMs = 150;
 const screenful = 50;
 const maxLoad = 20_000;
 const maxHeld = 100_000;
+
+const endOf = (row: Row): number => millis(row.at(-1)!.time);
 
 export interface Live {
   rows?: Row[];
@@ -55,6 +66,12 @@ class Session {
   private feed = new EventSource(`${prefix}/feed`);
   private stop = new AbortController();
   private next?: string;
+  /** The time of the oldest alert that paging has reached, while there are older ones. */
+  private loadedFrom = -Infinity;
+  /** Rows that end before this wait for the next load, since they may be the rest of a flood. */
+  private shownFrom = -Infinity;
+  /** Alerts that are shown however old they are: the active ones, and those that the feed has told of. */
+  private news = new Set<string>();
   private loaded = false;
   private problem?: string;
   private redraw?: number;
@@ -66,7 +83,10 @@ class Session {
     this.feed.onmessage = (message) => {
       const { events, problem } = JSON.parse(message.data) as Batch;
       this.heard = Date.now();
-      for (const { alert } of events) this.alerts.set(alert.id, alert);
+      for (const { alert } of events) {
+        this.alerts.set(alert.id, alert);
+        this.news.add(alert.id);
+      }
       if (events.length || problem !== this.problem) this.changed();
       this.problem = problem;
       // Searching only once the feed is open leaves no gap between the two.
@@ -91,7 +111,7 @@ class Session {
 
   private rows() {
     const wanted = Object.entries(this.search);
-    return fold([...this.alerts.values()].filter((a) => wanted.every(([name, want]) => tests[name](a, want))));
+    return fold([...this.alerts.values()].filter((a) => wanted.every(([name, want]) => tests[name](a, want))), this.loadedFrom);
   }
 
   private changed() {
@@ -103,28 +123,27 @@ class Session {
   }
 
   private publish() {
-    this.show({ rows: this.rows(), problem: this.problem, older: this.next ? () => this.load(false) : undefined });
+    const rows = this.rows().filter((row) => endOf(row) >= this.shownFrom || row.some((a) => this.news.has(a.id)));
+    this.show({ rows, problem: this.problem, older: this.next ? () => this.load(false) : undefined });
   }
 
   private async fetch(search: Search, limit: number, page?: string) {
     const got = await call<AlertPage>("GET", `/alerts${query({ ...search, limit, page })}`, undefined, this.stop.signal);
     // What the feed has said is newer, or will be followed by something that is.
     for (const a of got.alerts) if (!this.alerts.has(a.id)) this.alerts.set(a.id, a);
-    return got.next;
+    return got;
   }
 
-  /** Fetches until there is another screenful of rows, however many alerts each has. */
+  /** Fetches until there is another screenful of whole rows, however many alerts each has. */
   private async load(first: boolean) {
     try {
-      const before = first ? 0 : this.rows().length;
+      const before = first ? 0 : this.rows().filter((row) => endOf(row) >= this.shownFrom).length;
       // An alert that is still active belongs on the screen, however old it is.
-      if (first && !this.search.active) await this.fetch({ ...this.search, active: "true" }, maxLoad);
-      for (let limit = 200, total = 0; total < maxLoad; total += limit, limit = 4000) {
-        this.next = await this.fetch(this.search, limit, this.next);
-        const rows = this.rows();
-        // A flood at the end may go on in the next page.
-        if (!this.next || (rows.length >= before + screenful && rows.at(-1)!.length === 1)) break;
+      if (first && this.search.active !== "false") {
+        const active = await this.fetch({ ...this.search, active: "true" }, maxLoad);
+        for (const a of active.alerts) this.news.add(a.id);
       }
+      this.shownFrom = await this.pageTo(before + screenful);
       this.loaded = true;
       this.publish();
     } catch (error) {
@@ -132,6 +151,21 @@ class Session {
       this.show({ error: error as Error });
       if ((error as { status?: number }).status !== 400) this.feed.close();
     }
+  }
+
+  /** Pages back until so many of the latest rows are whole, or it has had its fill. Gives the time from which to show rows. */
+  private async pageTo(wanted: number): Promise<number> {
+    for (let limit = 200, total = 0; total < maxLoad; total += limit, limit = 4000) {
+      const { alerts, next } = await this.fetch(this.search, limit, this.next);
+      this.next = next;
+      this.loadedFrom = next ? millis(alerts.at(-1)!.time) : -Infinity;
+      if (!next) break;
+      const rows = this.rows(), firstCut = rows.findIndex((row) => row.cut);
+      // A flood that the first page has reached is finished, even beyond the screenful.
+      if (total === 0) wanted = Math.max(wanted, 1 + rows.findLastIndex((row) => row.length > 1 && endOf(row) >= this.loadedFrom));
+      if (firstCut >= wanted) return endOf(rows[firstCut]) + 1;
+    }
+    return this.loadedFrom;
   }
 }
 

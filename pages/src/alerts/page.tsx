@@ -18,11 +18,12 @@ interface ListProps {
   /** Which of the rows' alerts the heading counts: a flood that is still active may have cleared in part. */
   counts?(alert: Alert): boolean;
   empty: string;
+  narrowed: boolean;
   older?(): void;
   changed(): void;
 }
 
-function List({ title, rows, counts = () => true, empty, older, changed }: ListProps) {
+function List({ title, rows, counts = () => true, empty, narrowed, older, changed }: ListProps) {
   const [shown, more] = useMore(rows, 200, 200);
   const total = rows.reduce((sum, row) => sum + row.filter(counts).length, 0);
   return (
@@ -30,7 +31,7 @@ function List({ title, rows, counts = () => true, empty, older, changed }: ListP
       {rows.length === 0 ? <p class="empty">{empty}</p> : (
         <table class="alerts">
           <thead><tr><th>Severity</th><th>Time (UTC)</th><th>Where</th><th>What</th><th class="num">Value</th><th>Now</th><th>Snapshot</th><th /></tr></thead>
-          {shown.map((row) => <AlertRow key={row[0].id} row={row} changed={changed} />)}
+          {shown.map((row) => <AlertRow key={row[0].id} row={row} narrowed={narrowed} changed={changed} />)}
         </table>
       )}
       {more || (older && <button class="more" onClick={older}>Load older alerts</button>)}
@@ -39,9 +40,11 @@ function List({ title, rows, counts = () => true, empty, older, changed }: ListP
 }
 
 /** An empty list is an all-clear only if every farm in the search is known to be watching. */
-function calmWords(search: Search, { fleet, dead }: Site, doubted: boolean): string {
-  const searching = !!query(search);
-  const doubtful = fleet?.farms.filter((f) => f.alerting !== "yes" && (!search.farm || f.id === Number(search.farm))) ?? [];
+function calmWords(search: Search, { fleet, dead, node }: Site, doubted: boolean): string {
+  const searching = !!query(search), farm = Number(search.farm);
+  if (farm && node.farm && farm !== node.farm) return `This is farm ${node.farm}, which knows nothing of farm ${farm}'s alerts. Ask headquarters.`;
+  if (farm && fleet && !fleet.farms.some((f) => f.id === farm)) return `There is no farm ${farm}.`;
+  const doubtful = fleet?.farms.filter((f) => f.alerting !== "yes" && (!farm || f.id === farm)) ?? [];
   if (fleet && !dead && !doubted && !doubtful.length) return searching ? "No active alert matches." : "No active alerts.";
   const why = doubtful.length ? ` That is no all-clear for ${numbered("farm", doubtful.map((f) => f.id))}: see the warning above.` : "";
   return `This machine knows of no active alert${searching ? " that matches" : ""}.${why}`;
@@ -59,6 +62,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
+  const narrowed = Object.keys(search).some((name) => name !== "farm" && name !== "rule");
   const searched = { farm: Number(search.farm) || 0, turbine: Number(search.turbine) || 0, rule: Number(search.rule) || 0 };
   const shelve = (): void => site.showDialog(<ShelveAny rules={rules!} from={searched} done={shelves.reload} />);
   useTitle(unseen?.length ? `(${unseen.length}) Alerts` : "Alerts", !!deadSince || !!problem);
@@ -78,9 +82,9 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
       <Problem error={error} />
       {rows && (
         <div class={deadSince ? "stale" : ""}>
-          <List title="Active" rows={rows.filter(ringing)} counts={rings} empty={calmWords(search, site, !!problem || !!deadSince)} changed={shelves.reload} />
+          <List title="Active" rows={rows.filter(ringing)} counts={rings} empty={calmWords(search, site, !!problem || !!deadSince)} narrowed={narrowed} changed={shelves.reload} />
           <Shelves shelves={shelves} rules={everyRule ?? []} />
-          <List title="Cleared or shelved" rows={rows.filter((row) => !ringing(row))} empty={searching ? "No other alert matches." : "None yet."} older={older} changed={shelves.reload} />
+          <List title="Cleared or shelved" rows={rows.filter((row) => !ringing(row))} empty={older ? "None of those loaded." : searching ? "No other alert matches." : "None yet."} narrowed={narrowed} older={older} changed={shelves.reload} />
         </div>
       )}
     </>

@@ -85,7 +85,17 @@ function RulesOfFlood({ byRule }: { byRule: Row[] }): VNode {
   );
 }
 
-export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
+/** A row's words, which say so where it may be only part of a flood. */
+function wordsOf(row: Row, narrowed: boolean): Record<"size" | "first" | "seen", string> {
+  const first = row.some((a) => tied(row[0], a, between(row[0].time, a.time))) ? "Tied for first" : "First";
+  const size = `${row.cut ? "at least " : ""}${count(row.length, narrowed ? "matching alert" : "alert")}`;
+  const seers = [...new Set(row.flatMap((a) => a.ack?.by ?? []))].join(", ");
+  const isPart = row.length > 1 && (row.cut || narrowed);
+  return { size, first: isPart ? `${first} of these` : first, seen: isPart ? `These were seen by ${seers}` : `Seen by ${seers}` };
+}
+
+/** narrowed says that the search may have left out some of a flood. */
+export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boolean; changed(): void }) {
   const { operates } = useSite();
   const [open, setOpen] = useState(false);
   const { busy, error, run } = useAction();
@@ -95,6 +105,7 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
   const byRule = [...Map.groupBy(row, (a) => a.rule).values()];
   const rules = byRule.map((some) => ruleName(some[0])).join(", ");
   const subject = first.value_name ?? first.sensor_name;
+  const words = wordsOf(row, narrowed);
   const lastNote = notesOf(row).findLast((n) => n.note);
   return (
     <tbody class={`alert-row ${worst.severity} ${unacked.length && !first.shelved ? "new" : ""}`}>
@@ -103,9 +114,9 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
         <td>{when(first.time)}<div><Late alert={first} /></div></td>
         <td><a href={`/alerts/${first.id}`}>{flood ? floodPlace(row) : place(first)}</a></td>
         <td class="what">
-          <a href={`/alerts/${first.id}`}>{flood && `Flood of ${count(row.length, "alert")}: `}{rules}</a>
+          <a href={`/alerts/${first.id}`}>{flood && `Flood of ${words.size}: `}{rules}</a>
           {flood
-            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {row.some((a) => tied(first, a, between(first.time, a.time))) ? "Tied for first" : "First"}: {within(first)}{subject && `, ${subject}`}</p>
+            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {words.first}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}
           {!flood && <StandingReason alert={first} />}
           {byRule.length > 1 ? <RulesOfFlood byRule={byRule} /> : first.message && <p class="instruction">{first.message}</p>}
@@ -116,7 +127,7 @@ export function AlertRow({ row, changed }: { row: Row; changed(): void }) {
         <td><Condition alerts={row} /></td>
         <td><SnapshotState state={worstState(row)} /></td>
         <td class="num">
-          {!unacked.length ? <span class="quiet">Seen by {first.ack!.by}</span>
+          {!unacked.length ? <span class="quiet">{words.seen}</span>
             : operates ? <button class="small" disabled={busy} onClick={() => run(() => changeAlerts("POST", "ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>
             : "Not acknowledged"}
         </td>

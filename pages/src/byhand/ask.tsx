@@ -1,12 +1,12 @@
 // Asking for a snapshot by hand, or for more of one. What it would hold and cost shows while it is typed.
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { call } from "../lib/api";
+import { call, newKey } from "../lib/api";
 import { Field, FormDialog, Problem } from "../lib/parts";
 import { go } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Picture, SnapshotOrder, SnapshotRequest } from "../lib/types";
-import { between } from "../lib/words";
+import { between, turbinesOf } from "../lib/words";
 
 const typingMs = 250;
 
@@ -48,24 +48,30 @@ function useEstimate(request: SnapshotRequest): Estimate & { current: boolean } 
   return { ...estimate, current: estimate.asked === asked };
 }
 
+function MoreWords({ of: { alert } }: { of: Picture }): VNode {
+  const own = alert.turbine ? turbinesOf(alert.farm, [alert.turbine]) : "all of its turbines";
+  return <p class="quiet">This makes a new snapshot, with this one's sensors on farm {alert.farm}. Other sensors are added on {own}, and on the turbines that you add. This one stays as it is.</p>;
+}
+
 function AskDialog({ of }: { of?: Picture }): VNode {
   const { farms, node } = useSite();
   const [fields, setFields] = useState(() => firstFields(of?.alert.farm ?? node.farm ?? farms[0].id, of));
   // With one key for the dialog, pressing its button again after a lost answer makes no second snapshot.
-  const [key] = useState(() => crypto.getRandomValues(new Uint32Array(4)).join());
+  const [key] = useState(newKey);
   const request = requestOf(fields, of);
   const { order, error, current } = useEstimate(request);
   const bound = (name: keyof Fields): { value: string; onInput(e: Event): void } => ({
     value: fields[name], onInput: (e) => setFields({ ...fields, [name]: (e.target as HTMLInputElement).value }),
   });
   const take = async (): Promise<void> => {
-    const { alert } = await call<SnapshotOrder>("POST", "/snapshots", { ...request, key, note: fields.note });
+    // "Now" is the moment that the estimate shows, however long ago that was.
+    const { alert } = await call<SnapshotOrder>("POST", "/snapshots", { ...request, at: order!.at, key, note: fields.note });
     go(`/alerts/${alert!.id}`);
   };
   const usualSensors = fields.turbines.trim() ? "Everything" : "What an alert saves by default";
   return (
     <FormDialog title={of ? "More of this snapshot" : "Take a snapshot"} verb="Take it" act={take} disabled={!current || !order}>
-      {of && <p class="quiet">This makes a new snapshot, with all of this one's sensors and those that you add, on its turbine and on those that you add. This one stays as it is.</p>}
+      {of && <MoreWords of={of} />}
       {!of && farms.length > 1 && (
         <Field label="Farm"><select {...bound("farm")}>{farms.map((f) => <option key={f.id} value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>
       )}

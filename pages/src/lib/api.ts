@@ -26,6 +26,9 @@ export async function call<T>(method: string, path: string, body?: unknown, sign
   return answer;
 }
 
+/** Tells a request from all but its own repeats. */
+export const newKey = (): string => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /** Makes a query string, without the values that are empty. A list repeats its parameter. */
 export function query(values: Record<string, string | number | string[] | undefined>): string {
   const pairs = Object.entries(values).flatMap(([name, value]) => [value ?? ""].flat().filter((v) => v !== "").map((v) => [name, String(v)]));

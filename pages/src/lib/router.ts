@@ -1,5 +1,5 @@
 // The address bar as state. Links within the pages change it without a reload.
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { useSite } from "./site";
 
 export function go(to: string, replace = false) {
@@ -9,8 +9,25 @@ export function go(to: string, replace = false) {
   if (moved) scrollTo(0, 0);
 }
 
-/** Notes part of a page's state in the address, so that a link or a reload has it too. Undefined takes a parameter out. */
-export function remember(values: Record<string, string | number | undefined>): void {
+type Values = Record<string, string | number | undefined>;
+
+/**
+ * Keeps part of a page's state in the address, so that a link or a reload has it too. Undefined takes a parameter out.
+ * It is put back after Back, or a link to the same page, since those change the address and not the state.
+ */
+export function useRemembered(values: Values): void {
+  const [path] = useState(location.pathname);
+  useLayoutEffect(() => {
+    const restate = (): void => {
+      if (location.pathname === path) remember(values);
+    };
+    restate();
+    addEventListener("popstate", restate);
+    return () => removeEventListener("popstate", restate);
+  }, [JSON.stringify(values)]);
+}
+
+function remember(values: Values): void {
   const address = new URL(location.href);
   for (const [name, value] of Object.entries(values)) {
     if (value === undefined) address.searchParams.delete(name);

@@ -1,7 +1,7 @@
 // Who changed a rule, and taking the last change back.
 import type { VNode } from "preact";
 import { call, query } from "../lib/api";
-import { Card, FormDialog, Tag, useMore } from "../lib/parts";
+import { Card, Field, FormDialog, Tag, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { RuleChange } from "../lib/types";
 import { capital, when } from "../lib/words";
@@ -15,7 +15,7 @@ function Undo({ changes, undone }: Props): VNode {
   // A check against a new catalogue is nobody's change, and is never undone.
   const [last, before] = changes.filter((c) => c.what !== "rechecked").toReversed();
   const removes = !before || before.what === "removed";
-  const undo = (): Promise<void> => call("POST", `/rules/${id}/undo${query({ version, remove: removes ? "true" : "" })}`).then(undone);
+  const undo = ({ name }: Record<string, string>): Promise<void> => call("POST", `/rules/${id}/undo${query({ version, name, remove: removes ? "true" : "" })}`).then(undone);
   const what = `${last.by} ${last.what} it at ${when(last.at)} UTC.`;
   if (removes) {
     return <FormDialog title="Remove this rule?" verb="Remove" act={undo}><p>{what} Undoing that removes the rule, and the farms stop watching for it.</p></FormDialog>;
@@ -23,8 +23,9 @@ function Undo({ changes, undone }: Props): VNode {
   const verb = last.what === "removed" ? "Bring back" : "Undo";
   return (
     <FormDialog title={`Go back to version ${before.version}?`} verb={verb} act={undo}>
-      <p>{what} It will be named “{before.name}”, {before.trial ? "be on trial" : "run"}, and read:</p>
+      <p>{what} It will {before.trial ? "be on trial" : "run"}, and read:</p>
       <pre>{before.text}</pre>
+      <Field label="It will be named"><input name="name" defaultValue={before.name} maxLength={100} required /></Field>
     </FormDialog>
   );
 }

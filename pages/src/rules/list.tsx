@@ -54,7 +54,7 @@ function Removed({ rules }: { rules: Rule[] }): VNode | null {
 }
 
 function Drafts({ rules }: { rules: Rule[] }): VNode | null {
-  const drafts = [...useDrafts<RuleDraft>("/rules/")];
+  const drafts = useDrafts<RuleDraft>("/rules/");
   if (!drafts.length) return null;
   const title = (address: string, draft: RuleDraft): string => {
     const rule = rules.find((r) => address === `/rules/${r.id}`);
@@ -64,7 +64,7 @@ function Drafts({ rules }: { rules: Rule[] }): VNode | null {
     <Card title="Not saved" id="drafts" aside="Your drafts in this browser. No farm runs them.">
       <table>
         <tbody>
-          {drafts.map(([address, draft]) => <tr key={address}><td class="what wide"><a href={address}>{title(address, draft)}</a><OneLine text={draft.text} /></td></tr>)}
+          {drafts.map(({ key, address, draft, choose }) => <tr key={key}><td class="what wide"><a href={address} onClick={choose}>{title(address, draft)}</a><OneLine text={draft.text} /></td></tr>)}
         </tbody>
       </table>
     </Card>

@@ -30,18 +30,21 @@ function useTried(text: string, farm: number): Progress {
 function firstOf(place: TriedPlace): string {
   const a = place.first?.[0];
   if (a) return `${when(a.time)} UTC: ${a.sensor_name ?? ""} ${number(a.value)} ${a.unit ?? ""}`;
+  if (place.already_active) return "Before the span began";
   return place.tested ? "–" : "It had nothing to judge";
 }
 
 function Result({ text, farm }: { text: string; farm: number }): VNode {
   const { places, done, error } = useTried(text, farm);
-  const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts), 5);
+  const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts || (b.already_active ?? 0) - (a.already_active ?? 0)), 5);
   const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), "alert");
+  const active = places.reduce((sum, place) => sum + (place.already_active ?? 0), 0);
   const sofar = `${alerts} so far, on ${count(places.length, "turbine")}`;
   const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on farm ${farm}.`;
   return (
     <div class="stack">
       <p role="status"><b>{done ? `On farm ${farm} it would have raised ${alerts}.` : error ? stopped : `Trying: ${sofar}.`}</b></p>
+      {active > 0 && <p><b>Besides, {count(active, "alert")} would have been active already when the span began.</b></p>}
       <Problem error={error} />
       {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}
       {places.length > 0 && (

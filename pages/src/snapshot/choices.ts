@@ -1,6 +1,6 @@
 // The plots that a person has chosen, which are kept in the address.
 import { useState } from "preact/hooks";
-import { remember } from "../lib/router";
+import { useRemembered } from "../lib/router";
 import type { Picture } from "../lib/types";
 import { firstChoices, kindsOn, sameGroup, type Choice } from "./streams";
 
@@ -26,10 +26,8 @@ function linked(p: Picture): Choice[] | undefined {
 }
 
 export function useChoices(p: Picture): [Choice[], (choices: Choice[]) => void] {
-  const [choices, setChoices] = useState(() => linked(p) ?? firstChoices(p));
-  const choose = (next: Choice[]): void => {
-    setChoices(next);
-    remember({ plots: next.map(write).join("_") });
-  };
-  return [choices, choose];
+  const [first] = useState(() => firstChoices(p));
+  const [chosen, choose] = useState(() => linked(p));
+  useRemembered({ plots: chosen?.map(write).join("_") });
+  return [chosen ?? first, choose];
 }

@@ -1,6 +1,6 @@
 // The one time axis that all of a snapshot's plots share: its zoom and its cursor.
 import { useEffect, useState } from "preact/hooks";
-import { remember } from "../lib/router";
+import { useRemembered } from "../lib/router";
 import type { Picture } from "../lib/types";
 import { between, clock, instant, millis, offset } from "../lib/words";
 import { Chart, type Range } from "./chart";
@@ -45,10 +45,8 @@ export function useTimeline(picture: Picture): Timeline {
   const linked: Range = [Number(search.get("from")), Number(search.get("to"))];
   const [view, setView] = useState(linked[0] < linked[1] && linked.every(Number.isFinite) ? fit(linked) : window);
   const [cursor] = useState(() => new Cursor());
-  useEffect(() => {
-    const [from, to] = String(view) === String(window) ? [] : view;
-    remember({ from, to });
-  }, [view]);
+  const [from, to] = String(view) === String(window) ? [] : view;
+  useRemembered({ from, to });
   return { picture, view, window, all, cursor, zoom: (to) => setView(to ? fit(to) : window) };
 }
 
