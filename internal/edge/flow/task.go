@@ -107,10 +107,10 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 		began: entry.Began, strays: slices.Clone(entry.Strays), unfit: rule.Plan.Check(cat) != nil, warmUp: condition.WarmUp(),
 	}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
+	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm) })
 	if t.unfit {
 		return t
 	}
-	t.findInputs(farm)
 
 	waiver := farm.WaiverOf(slot)
 	if waiver.Through > sample.Now()+farAhead {
