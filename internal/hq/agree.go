@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -127,9 +125,16 @@ func (s *session) noteMending(m mending, mended sample.Time, version int) error 
 // mend adds to a batch the versions that will replace all that the farm has wrong.
 // confirmed is the version that headquarters had seen the farm reach.
 func (s *session) mend(b *archive.Batch, config *records.Config, said *records.Recital, confirmed int) (mending, error) {
-	kinds, clashes, err := config.Catalog.Adopt(said.Kinds)
+	lost, err := s.lostKinds(said)
+	if err != nil {
+		return mending{}, err
+	}
+	kinds, clashes, err := config.Catalog.Adopt(lost)
 	if err != nil {
 		return mending{}, fmt.Errorf("the farm's catalogue: %w", err)
+	}
+	if err := s.noteLostMembers(b, kinds, lost); err != nil {
+		return mending{}, err
 	}
 	ahead, differs, err := s.overlap(config, said)
 	if err != nil {
@@ -203,27 +208,6 @@ func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs 
 	}
 	return fmt.Sprintf("farm %d gets no change of rules, catalogue or users, since it has sensors that headquarters has lost: %s. "+
 		"Import the sensor sheet without the first of each pair, wait until this message has gone, and import it whole again", farm, strings.Join(pairs, ", and "))
-}
-
-// mayAddKinds refuses to give out sensors' ids while a farm may know them from before a restore. A farm
-// that stays away can't hold that up for ever: it is compared when it comes.
-func (h *HQ) mayAddKinds(next *catalog.Catalog) error {
-	v := h.view()
-	if v == nil || len(next.Kinds) <= len(v.config.Catalog.Kinds) || !h.restoredLately() {
-		return nil
-	}
-	var farms []int
-	for id, farm := range v.farms {
-		if next.Farm(id) != nil && farm.Compared != v.lineage.Floor {
-			farms = append(farms, id)
-		}
-	}
-	if farms == nil {
-		return nil
-	}
-	slices.Sort(farms)
-	return fmt.Errorf("%w: headquarters was restored, and has not heard which sensors %s had since the backup, so a new one could get the id of one of those. "+
-		"Try again once the link is up, and the edges run this release, or after %s", web.ErrRefused, api.Numbered("farm", farms), clock(v.lineage.At+lossShown))
 }
 
 // withheld says why a farm of an earlier release doesn't run some rules.

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,7 +149,7 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 		}
 	}
 	if e.Catalog != nil {
-		if err := h.mayAddKinds(e.Catalog); err != nil {
+		if err := cmp.Or(h.mayAddSensors(e.Catalog), h.keepsLostMembers(config.Catalog, e.Catalog)); err != nil {
 			return err
 		}
 	}

@@ -262,6 +262,9 @@ func (g *group) points(span sample.Span) ([][]sample.Point, []Hole) {
 	wider := sample.Span{From: span.From - NudgeRoom, To: span.To}
 	points, fieldHoles := g.fieldPoints(wider)
 	for i, numbered := range g.batches.points(wider, g.shape.Sensors) {
+		if g.shape.OnChange {
+			points[i] = withoutBatched(points[i], numbered)
+		}
 		merged := merge(append(numbered, points[i]...))
 		points[i] = slices.DeleteFunc(merged, func(p sample.Point) bool { return !span.Has(p.Time) })
 	}

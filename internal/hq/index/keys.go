@@ -33,6 +33,7 @@ const (
 	Access        Table = 'u' // report.Config.Access.
 	Rules         Table = 'r' // id, version: web.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
+	LostMembers   Table = 't' // kind id: the tags of a set that a farm has had with more members than headquarters.
 	Lineage       Table = 'b' // Which life of the archive this is, and where numbering went on after a restore.
 	Policy        Table = 'p' // web.Policy.
 	Web           Table = 'w' // Package web's own key.

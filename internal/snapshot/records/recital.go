@@ -26,9 +26,14 @@ func (r *Rule) Print() Print {
 	return Print{ID: r.ID, Version: r.Version, Digest: xxhash.Sum64(Marshal(r))}
 }
 
+// PrintOf returns a catalogue's.
+func PrintOf(cat *catalog.Catalog) Print {
+	return Print{Version: cat.Version, Digest: xxhash.Sum64(Marshal(cat))}
+}
+
 // Recite describes a configuration.
 func (c *Config) Recite() *Recital {
-	r := &Recital{Catalog: Print{Version: c.Catalog.Version, Digest: xxhash.Sum64(Marshal(c.Catalog))}, Kinds: c.Catalog.Kinds}
+	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds}
 	for i := range c.Rules {
 		r.Rules = append(r.Rules, c.Rules[i].Print())
 	}
