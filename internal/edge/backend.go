@@ -182,6 +182,9 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 }
 
 func (b backend) commit(ctx context.Context, e entry) error {
+	if e.Records == nil { // Those are sessions, or the audit log itself.
+		e.Records = web.AuditOf(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, commitPatience)
 	defer cancel()
 	return b.ledger.Commit(ctx, e.encode())

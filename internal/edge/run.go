@@ -10,6 +10,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/mtls"
@@ -19,6 +20,10 @@ import (
 
 // Run runs an edge on this machine's disk and network until ctx ends.
 func Run(ctx context.Context, set settings.Edge) error {
+	return setback.Rerun(ctx, func(ctx context.Context) error { return runOnce(ctx, set) })
+}
+
+func runOnce(ctx context.Context, set settings.Edge) error {
 	creds, err := trust.Load(set.Data)
 	if err != nil {
 		return err

@@ -16,14 +16,17 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/mtls"
@@ -88,6 +91,10 @@ type HQ struct {
 
 // Run runs a machine on the real disk and network until ctx ends.
 func Run(ctx context.Context, s settings.HQ) error {
+	return setback.Rerun(ctx, func(ctx context.Context) error { return runOnce(ctx, s) })
+}
+
+func runOnce(ctx context.Context, s settings.HQ) error {
 	creds, err := trust.Load(s.Data)
 	if err != nil {
 		return err
@@ -171,6 +178,12 @@ func (h *HQ) Close() error {
 func (h *HQ) write(ctx context.Context, b *archive.Batch) error {
 	if len(b.Set)+len(b.Delete)+len(b.Clear)+len(b.Drop)+len(b.Pieces)+len(b.Note) == 0 {
 		return nil
+	}
+	// The API's own records are sessions, and the audit log itself.
+	if slices.ContainsFunc(b.Set, func(p archive.Pair) bool { return index.Table(p.Key[0]) != index.Web }) {
+		for _, entry := range web.AuditOf(ctx) {
+			b.Set = append(b.Set, archive.Pair{Key: index.Web.Named(entry.Key), Value: entry.Value})
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeLimit)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"strings"
 	"time"
 
@@ -18,6 +19,28 @@ const (
 	farmAuditSize = 5000
 )
 
+type auditKey struct{}
+
+// withAudit lets a Backend find the entry that must go with a request's change.
+func (s *Server) withAudit(ctx context.Context, c *call) context.Context {
+	if c.Method == http.MethodGet {
+		return ctx
+	}
+	return context.WithValue(ctx, auditKey{}, func() Record {
+		c.changedAt.CompareAndSwap(0, s.auditTime())
+		return s.auditRecord(c, c.changedAt.Load(), fmt.Sprintf("made a change by %s %.200s, of which no more was recorded", c.Method, c.URL.Path))
+	})
+}
+
+// AuditOf returns the record that a Backend must store in one step with a request's change, if the context
+// is a request's. It says who asked for what, and stays only if the machine fails before it has said more.
+func AuditOf(ctx context.Context) []Record {
+	if record, ok := ctx.Value(auditKey{}).(func() Record); ok {
+		return []Record{record()}
+	}
+	return nil
+}
+
 // audit records a change that has been made. The process's log gets it too, so
 // that it is not lost if the group can't take it.
 func (s *Server) audit(c *call, format string, args ...any) {
@@ -28,19 +51,26 @@ func (s *Server) audit(c *call, format string, args ...any) {
 	}
 }
 
-// auditRecords returns the writes that add an entry. Keys fall as time rises, so
-// that a scan gives the newest first.
-func (s *Server) auditRecords(c *call, what string) []Record {
-	at := time.Now().UnixNano()
+// auditTime returns the present, and never the same time twice.
+func (s *Server) auditTime() int64 {
 	for {
 		last := s.lastAudit.Load()
-		if at = max(at, last+1); s.lastAudit.CompareAndSwap(last, at) {
-			break
+		if at := max(time.Now().UnixNano(), last+1); s.lastAudit.CompareAndSwap(last, at) {
+			return at
 		}
 	}
+}
+
+// auditRecord makes an entry. Keys fall as time rises, so that a scan gives the newest first.
+func (s *Server) auditRecord(c *call, at int64, what string) Record {
 	entry := api.AuditEntry{At: api.Time(at), Who: c.who.Name, From: c.address(), Machine: s.Node.Name, What: what}
-	s.Log.Info("audit", "who", entry.Who, "from", entry.From, "what", what)
-	stored := []Record{{fmt.Sprintf("%s%016x-%s", auditPrefix, math.MaxInt64-at, s.Node.Name), records.Marshal(entry)}}
+	return Record{Key: fmt.Sprintf("%s%016x-%s", auditPrefix, math.MaxInt64-at, s.Node.Name), Value: records.Marshal(entry)}
+}
+
+// auditRecords returns the writes that add an entry, in place of the one that went with the change.
+func (s *Server) auditRecords(c *call, what string) []Record {
+	s.Log.Info("audit", "who", c.who.Name, "from", c.address(), "what", what)
+	stored := []Record{s.auditRecord(c, cmp.Or(c.changedAt.Swap(0), s.auditTime()), what)}
 	if s.hq == nil {
 		// If the scan fails, the next entry trims for both.
 		all, _ := s.Backend.Scan(auditPrefix, auditPrefix+"~", 2*farmAuditSize)

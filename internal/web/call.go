@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -32,6 +33,8 @@ type call struct {
 	w       http.ResponseWriter
 	who     api.Caller
 	started bool // The answer has begun, so an error can only break it off.
+	// changedAt dates the audit entry that has gone with the request's change, until that gets its words.
+	changedAt atomic.Int64
 }
 
 // handler returns what to send as JSON, or nil for nothing.
@@ -41,7 +44,7 @@ func (s *Server) json(h handler) http.Handler {
 	return s.stream(func(c *call) error {
 		ctx, cancel := context.WithTimeout(c.Context(), callTimeout)
 		defer cancel()
-		c.Request = c.WithContext(ctx)
+		c.Request = c.WithContext(s.withAudit(ctx, c))
 		answer, err := h(c)
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/durable"
 )
 
@@ -42,13 +43,18 @@ type failure struct {
 }
 
 // openDB opens a database whose tables are written only after beforeTable succeeds.
-func openDB(disk vfs.FS, dir string, log *slog.Logger, beforeTable func() error, onDamage func()) (*index, error) {
+// While the disk has no room for its manifest, it tries again for as long as pause reports true.
+func openDB(disk vfs.FS, dir string, log *slog.Logger, beforeTable func() error, onDamage func(), pause func() bool) (*index, error) {
 	if err := durable.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
 	ix := &index{}
+	patient := patientManifest{disk, func(err error) bool {
+		ix.failure.Store(&failure{err, time.Now()})
+		return pause()
+	}}
 	options := &pebble.Options{
-		FS: tableGate{disk, func() error {
+		FS: tableGate{patient, func() error {
 			if ix.failing() != nil {
 				time.Sleep(retryAfter) // Pebble repeats a failed flush at once.
 			}
@@ -124,7 +130,7 @@ func (l pebbleLog) Fatalf(format string, args ...any) {
 // openIndex opens the machine's index. Packs are synced before each flush, so the
 // index on disk never points at data that a crash could take.
 func (a *Archive) openIndex() error {
-	ix, err := openDB(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, indexDir), a.log, a.packs.sync, a.rouse)
+	ix, err := openDB(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, indexDir), a.log, a.packs.sync, a.rouse, a.pause)
 	if err != nil {
 		return err
 	}
@@ -134,6 +140,16 @@ func (a *Archive) openIndex() error {
 	}
 	a.locked(func() { a.index, a.state = ix, s })
 	return nil
+}
+
+// pause waits a moment, and reports whether the machine is still at work.
+func (a *Archive) pause() bool {
+	select {
+	case <-a.opened:
+		return chans.Sleep(a.ctx, retryAfter)
+	default:
+		return false
+	}
 }
 
 func (a *Archive) closeIndex() {
@@ -178,7 +194,7 @@ func draftIndex(ctx context.Context, disk vfs.FS, parent string, log *slog.Logge
 	if err := disk.RemoveAll(dir); err != nil {
 		return err
 	}
-	ix, err := openDB(disk, dir, log, func() error { return nil }, func() {})
+	ix, err := openDB(disk, dir, log, func() error { return nil }, func() {}, func() bool { return false })
 	if err != nil {
 		return err
 	}
