@@ -56,6 +56,22 @@ func shiftOf(rule *records.Rule, old, next *lang.Vocabulary, now lang.Result) (s
 	return s
 }
 
+// keepsMeaning refuses to bring back an earlier version of a rule whose words mean something else under today's catalogue.
+func (s *Server) keepsMeaning(earlier *records.Rule, cat *catalog.Catalog) error {
+	if earlier.Catalog == cat.Version {
+		return nil
+	}
+	then, err := s.Backend.Catalog(earlier.Catalog)
+	if err != nil {
+		return err
+	}
+	names := s.names.of(cat)
+	if fault := shiftOf(earlier, lang.NewVocabulary(then), names, names.Check(earlier.Text, nil)).fault; fault != "" {
+		return conflict("the catalogue has changed since the earlier text: %s", fault)
+	}
+	return nil
+}
+
 // The roles that a sensor can have in a rule.
 const (
 	tested = iota

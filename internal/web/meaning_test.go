@@ -54,3 +54,13 @@ func TestMoreOfASnapshotHasTheSensorsOfItsOwnTime(t *testing.T) {
 	more := must.Get(site.TakeSnapshot(t.Context(), api.SnapshotRequest{MoreOf: first.Snapshot, BeforeSeconds: new(120.0)}))
 	equal(t, more.ReadBack, strings.Contains(more.ReadBack, "2 sensors"), true)
 }
+
+func TestAnUndoMovesNoLimitToAnotherUnit(t *testing.T) {
+	_, site := headquarters(t)
+	ctx := t.Context()
+	must.Get(importSensors(t, site, gearboxSheet))
+	rule := must.Get(site.AddRule(ctx, api.RuleRequest{Text: "read gearbox temps | alert if above 95", Confirm: true}))
+	must.Get(site.ChangeRule(ctx, rule.ID, api.RuleRequest{Text: "read gearbox temps | alert if above 96°C", Confirm: true}))
+	must.Get(importSensors(t, site, strings.ReplaceAll(gearboxSheet, "°C", "°F")))
+	refused(t, errOf(site.UndoRule(ctx, rule.ID)), api.CodeConflict, "95°F")
+}

@@ -246,6 +246,9 @@ func (s *Server) undoRule(c *call) (any, error) {
 			if _, err := compile(&rule, s.names.of(config.Catalog), true); err != nil {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
 			}
+			if err := s.keepsMeaning(&history[n-2].Rule, config.Catalog); err != nil {
+				return err
+			}
 		}
 		if what == RuleRemoved && !mayRemove {
 			return conflict("undoing would remove rule %d, since its last change put it in force: say remove=true to go ahead", id)
