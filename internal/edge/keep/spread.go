@@ -16,8 +16,8 @@ import (
 const (
 	// One call asks about mostAsked entries, or gives about mostGiven bytes, so that it holds up no alert's.
 	mostAsked, mostGiven = 2048, 256 << 10
-	// censusRate is the bytes a second that one edge's census sends.
-	censusRate = 4 << 20
+	// One edge's census sends so many bytes a second. Asking costs far more processor time for each.
+	askRate, giveRate = 2 << 20, 4 << 20
 	// adoptedFor is how long an entry that a census has brought is told from those that came the usual way.
 	adoptedFor = time.Minute
 )
@@ -96,7 +96,7 @@ func (k *Keeper) askAbout(ctx context.Context, edge string, headers []log.Header
 	for i := range headers {
 		encoded = headers[i].Append(encoded)
 	}
-	defer pace(ctx, len(encoded))
+	defer pace(ctx, len(encoded), askRate)
 	return k.ask.Call(ctx, edge, encoded)
 }
 
@@ -114,13 +114,13 @@ func (k *Keeper) giveTo(ctx context.Context, edge string, entries []log.Header) 
 		k.audit.lone.given(entries[:n])
 		k.mu.Unlock()
 		entries = entries[n:]
-		pace(ctx, len(encoded))
+		pace(ctx, len(encoded), giveRate)
 	}
 	return nil
 }
 
-func pace(ctx context.Context, bytes int) {
-	chans.Sleep(ctx, time.Duration(bytes)*time.Second/censusRate)
+func pace(ctx context.Context, bytes int, rate time.Duration) {
+	chans.Sleep(ctx, time.Duration(bytes)*time.Second/rate)
 }
 
 // answerAsk names only entries that survive a power cut.
