@@ -51,3 +51,12 @@ func TestAFindingFromAStaleReplicaTakesBackNoDecision(t *testing.T) {
 		t.Errorf("the alert is %s", got)
 	}
 }
+
+func TestAnEditDoesNotWaitForAVersionThatAWrongClockDated(t *testing.T) {
+	l := newLedger(t, hot, "a")
+	l.setRules(state.LateLimit, smoothed)
+	l.setRules(10*second, smoothed)
+	if span := l.Running()[0].Span; span.From != t0+10*second {
+		t.Errorf("the rule is in force for %v", span)
+	}
+}

@@ -164,12 +164,16 @@ func (a *applier) afterAlerts(c *records.Config, running map[int]int) sample.Tim
 		if isChanged && len(t.Alerts) > 0 {
 			from = max(from, t.Alerts[len(t.Alerts)-1].Time)
 		}
-		if isChanged && a.Level >= Level3 { // Versions follow one another, whatever their proposers' clocks say.
-			from = max(from, a.Lines[slot.Line].Since()+1)
+		// Versions follow one another, though their proposers' clocks differ a little.
+		if line := a.Lines[slot.Line]; isChanged && a.Level >= Level3 && !a.isMisdated(line) {
+			from = max(from, line.Since()+1)
 		}
 	}
 	return from
 }
+
+// isMisdated reports whether a line's newest version was dated by a clock that was far ahead. The next must not wait for that time.
+func (a *applier) isMisdated(line *Line) bool { return line.Since() > a.now+sample.Minute }
 
 func (a *applier) takeCatalog(c *records.Config) {
 	if known := a.Catalogs[c.Catalog.Version]; known != nil {
@@ -223,7 +227,7 @@ func (a *applier) compareWatch(line *Line) (goesOn bool, isSameWork func(turbine
 	if a.Level < Level3 {
 		return sameCondition(old.Rule, next.Rule), all
 	}
-	return next.continues(old), sameWork(old, next)
+	return next.continues(old) && !a.isMisdated(line), sameWork(old, next)
 }
 
 func (a *applier) newLine(rule *records.Rule, replaces *Line) *Line {
