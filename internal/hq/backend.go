@@ -40,8 +40,8 @@ func noAlert(id records.AlertID) error {
 func (h *HQ) deleted(id records.AlertID) error {
 	record, err := index.Get[web.Review](h.archive, index.Remains.Key(uint64(id)))
 	if review := record.Value; review != nil {
-		return fmt.Errorf("%w: retention has deleted alert %s. Its review, by %s at %s, has the verdict %q and the note %q",
-			web.ErrNotFound, id, review.By, clock(review.At), review.Verdict, review.Note)
+		return fmt.Errorf("%w. The review of alert %s, by %s at %s, has the verdict %q and the note %q",
+			web.ErrDeleted, id, review.By, clock(review.At), review.Verdict, review.Note)
 	}
 	return cmp.Or(err, noAlert(id))
 }

@@ -29,7 +29,7 @@ func TestAFullHeadquartersTakesRetentionAndKeepsReviews(t *testing.T) {
 		r.edit(web.Edit{Access: (&access.State{}).Encode()})
 		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 1}))
 		time.Sleep(2 * time.Minute)
-		if _, err := r.any().Alert(r.Context(), old.Alert.ID()); !errors.Is(err, web.ErrNotFound) || !strings.Contains(err.Error(), "cracked bearing") {
+		if _, err := r.any().Alert(r.Context(), old.Alert.ID()); !errors.Is(err, web.ErrDeleted) || !strings.Contains(err.Error(), "cracked bearing") {
 			r.Errorf("asking for the alert: %v", err)
 		}
 	})

@@ -127,7 +127,7 @@ func (s *Server) findAlert(c *call, text string) (Alert, error) {
 		return Alert{}, notFound("%q is not an alert's id, which is \"a\" and 16 hexadecimal digits", text)
 	}
 	a, err := s.Backend.Alert(c.Context(), id)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDeleted) {
 		err = s.absent("alert", text)
 	}
 	return a, err

@@ -9,6 +9,7 @@ package web
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -27,6 +28,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	ErrConflict = errors.New("changed meanwhile")
 	ErrRefused  = errors.New("refused")
+	// ErrDeleted is an ErrNotFound whose text says what is left.
+	ErrDeleted = fmt.Errorf("%w: retention has deleted it", ErrNotFound)
 	// ErrAtHQ says that a farm no longer holds a snapshot's samples.
 	ErrAtHQ = errors.New("headquarters has this snapshot, and the farm no longer holds its samples")
 )

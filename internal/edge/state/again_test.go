@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -13,5 +14,21 @@ func TestANoticeFromBeforeTheLedgerIsNotWithdrawn(t *testing.T) {
 	l.apply(second, state.Command{Notices: []state.Notice{state.NoticeOf(&alert)}})
 	if got := l.Alerts[alert.ID()]; got.Standing != records.Provisional || got.Cleared == 0 || got.Snapshot == "" {
 		t.Errorf("it is %+v", got)
+	}
+}
+
+func TestTheLedgerIsTurnedBackAfterItsClocksWereAhead(t *testing.T) {
+	l := newLedger(t, hot, "a")
+	l.waive(sample.Hour, "a")
+	l.setRules(sample.Hour, hot, smoothed)
+	l.apply(20*second, state.Command{TurnBack: true})
+	future := between(20*second, 2*sample.Hour)
+	if l.Now != future.From || l.SeemsDeaf(sample.Spans{future}, l.Now).Meets(future) {
+		t.Errorf("its time is %v, and it is deaf in %v", l.Now, l.Deaf)
+	}
+	for slot, task := range l.Tasks {
+		if !task.Span.Has(future.From+1) || !l.Lines[slot.Line].Span.Has(future.From+1) {
+			t.Errorf("%v judges only %v", slot, task.Span)
+		}
 	}
 }

@@ -180,3 +180,21 @@ func (c *chance) wantAlertsInTheirOwnTime() {
 		}
 	}
 }
+
+func TestTurningBackStopsNoLedger(t *testing.T) {
+	for seed := range *seeds {
+		c := &chance{ledger: &ledger{State: state.New(1), t: t}, Rand: rand.New(rand.NewPCG(seed, 3))}
+		view := &state.ViewChange{Edges: map[string]state.Member{"a": edgetest.Live("a")}, Incarnation: "x"}
+		c.apply(0, state.Command{Level: state.Level3, View: view, Config: c.drawConfig()})
+		for i := range 45 {
+			command := c.drawCommand()
+			switch c.now += second; i {
+			case 15:
+				c.now += sample.Hour
+			case 30:
+				c.now, command = c.now-sample.Hour, state.Command{TurnBack: true}
+			}
+			c.apply(c.now, command)
+		}
+	}
+}

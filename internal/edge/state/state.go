@@ -128,6 +128,8 @@ type Command struct {
 	Actions  []records.Action  `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
+	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
+	TurnBack bool `cbor:",omitempty"`
 }
 
 // Changes tells what a command changed.
@@ -154,6 +156,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
 	s.Level = max(s.Level, c.Level)
+	if c.TurnBack {
+		a.turnBack()
+	}
 	if s.trustsClockOf(c) {
 		a.noteTime(c)
 	}

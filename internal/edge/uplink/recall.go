@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -107,4 +108,11 @@ func (s *session) sendOffsets(ctx context.Context) error {
 		told = offsets
 	}
 	return ctx.Err()
+}
+
+// isAhead reports whether the ledger's time is well ahead of a clock that headquarters' agrees with.
+func isAhead(farm *state.State, atHQ sample.Time) bool {
+	const agrees, ahead = 10 * sample.Second, 30 * sample.Second
+	now := sample.Now()
+	return max(now-atHQ, atHQ-now) < agrees && farm.Now > now+ahead
 }

@@ -115,7 +115,10 @@ func (s *session) tellLedger(ctx context.Context) error {
 		s.mu.Unlock()
 		if relay := command.Relay; relay != nil {
 			// Its time orders it only within its connection: an earlier one's clock may have been ahead.
-			s.Farm.Read(func(farm *state.State) { relay.At = max(relay.At, farm.RelayAt+1) })
+			s.Farm.Read(func(farm *state.State) {
+				command.TurnBack = isAhead(farm, relay.At)
+				relay.At = max(relay.At, farm.RelayAt+1)
+			})
 		}
 		if err := s.Farm.Commit(ctx, command); err != nil {
 			return err
