@@ -6,6 +6,6 @@
 
 **Cause.** The loss was dated at the arrival of the message before it, which was after the window. And at headquarters, a later gap never displaced restated rows.
 
-**Fix.** The loss is also logged at that message's source time.
+**Fix.** The loss is also logged at that message's source time. A doubted gap in a higher edition withdraws restated rows.
 
 **Tests.** The row "a delayed one" of `TestALostMessageIsAHoleFromTheOneBefore`.

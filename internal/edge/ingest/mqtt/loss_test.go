@@ -105,11 +105,11 @@ func TestARefusedMessageEndsTheValuesThatItMayHaveChanged(t *testing.T) {
 func TestAGapAfterHistoryMayHaveHeldLiveChanges(t *testing.T) {
 	onBench(t, func(b *bench) {
 		const historical = "\x28\x01"
-		b.node("NBIRTH", 0, wholeMetric("stop command", nowMillis(), 0), wholeMetric("power", nowMillis(), 0))
+		b.node("NBIRTH", 0, wholeMetric("stop command", nowMillis(), 0))
 		time.Sleep(10 * time.Second)
-		b.node("NDATA", 1, wholeMetric("power", nowMillis()-300_000, 1, []byte(historical)...))
+		b.node("NDATA", 1, wholeMetric("stop command", nowMillis()-300_000, 1, []byte(historical)...))
 		time.Sleep(10 * time.Second)
-		b.node("NDATA", 4, wholeMetric("power", nowMillis(), 1))
+		b.node("NDATA", 4)
 		if b.knownAt(sample.Now() - 5*sample.Second) {
 			t.Error("the value is restated across the gap")
 		}
