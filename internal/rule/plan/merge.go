@@ -9,6 +9,11 @@ import (
 // Adds reports whether the step is a total or a count.
 func (s *Step) Adds() bool { return s.Func == Total || s.Func == CountAbove || s.Func == CountBelow }
 
+// TakesExtreme reports whether the step merges a group so that one member may decide its output.
+func (s *Step) TakesExtreme() bool {
+	return s.Group != "" && (s.Func == Max || s.Func == Min || s.Func == Peak || s.Func == Spread)
+}
+
 // Merge returns the first step that merges a group other than by adding it up:
 // len(Steps) if only the tests do, and -1 if nothing does.
 func (c *Condition) Merge() int {
@@ -20,19 +25,20 @@ func (c *Condition) Merge() int {
 }
 
 // Doubt returns how long a limit waits after a member left the rule's Merge, or came
-// to it. It is zero unless that alone could take an extreme across the limit.
+// to it. It is zero unless that alone could take an extreme, there or in a later merge, across the limit.
 func (c *Condition) Doubt(test *Test) (left, came sample.Time) {
 	i := c.Merge()
 	if i < 0 || i == len(c.Steps) || !test.HasLimit() {
 		return 0, 0
 	}
-	var opposed bool
-	switch c.Steps[i].Func {
-	case Max, Peak, Spread:
-		opposed = test.Check != Above
-	case Min:
-		opposed = test.Check != Below
-	default:
+	var extreme, opposed bool
+	for _, s := range c.Steps[i:] {
+		if s.TakesExtreme() {
+			extreme = true
+			opposed = opposed || s.Func == Min && test.Check != Below || s.Func != Min && test.Check != Above
+		}
+	}
+	if !extreme {
 		return 0, 0
 	}
 	windows, changes := Tick, false

@@ -1,6 +1,8 @@
 package stage
 
 import (
+	"slices"
+
 	"cmp"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -182,7 +184,9 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		*e, d.unchecked[key] = Episode{Key: e.Key, Time: e.Time}, false
 	}
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
-	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || some&moving != 0 && every&recovered != 0)
+	// Restatements don't make a key stuck, so they keep no other test's episode open.
+	isFree := some&moving != 0 || some != 0 && every&restating != 0 && !d.raisedAsStuck(e)
+	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || isFree && every&recovered != 0)
 	mayEnd := settled && t >= e.lasts && !d.leftAtFault(key, t)
 	d.restless[key] = min(d.restless[key], t)
 	if mayEnd {
@@ -193,7 +197,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	waits := d.unchecked[key] && d.lacks(key, e.Missing, t, 0) && (d.gates == nil || d.gates[key].openSince(t) <= t-plan.Tick)
 	for i := len(d.cond.Tests) - 1; i >= 0; i-- {
 		test, bit := &d.cond.Tests[i], verdict(1)<<i
-		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&bit == 0 || d.doubts(test, key, t) {
+		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&(bit<<unchanged) == 0 || d.doubts(test, key, t) {
 			continue
 		}
 		d.unchecked[key] = d.unchecked[key] && !warming
@@ -213,6 +217,10 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		e.Severity = 0
 	}
 	return false
+}
+
+func (d *detector) raisedAsStuck(e *Episode) bool {
+	return slices.ContainsFunc(d.cond.Tests, func(test plan.Test) bool { return test.Severity == e.Severity && test.Check == plan.Stuck })
 }
 
 // raise raises a key's alert for one of the tests.

@@ -7,13 +7,17 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// verdict is what an instance's latest sample says. Bit i is set if it meets Tests[i].
+// verdict is what an instance's latest sample says. Bit i is set if it meets Tests[i], and bit unchanged+i
+// if that tests for "stuck" and the value is so, whether it was sent again or only restated.
 type verdict uint32
 
 const (
 	judged    verdict = 1 << (31 - iota) // The value was known, and the gate open.
 	recovered                            // It has been within the limits for as long as clearing takes.
 	moving                               // It has not been stuck for as long as clearing takes.
+	restating                            // It is a restatement of a value that has not changed for as long as a "stuck" test asks.
+
+	unchanged = 8
 
 	calm = judged | recovered | moving
 )
@@ -127,6 +131,9 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 			met, outside = met && reached, outside || reached
 		}
 		if test.Check == plan.Stuck {
+			if met {
+				now |= 1 << (unchanged + i)
+			}
 			met, stuck = met && !restated, stuck || outside
 		} else {
 			inside = inside && !outside
@@ -153,6 +160,9 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	}
 	if m.moving.lasted(!stuck, t, ending.For) {
 		now |= moving
+	}
+	if stuck && restated {
+		now |= restating
 	}
 	was := m.verdict
 	m.verdict, m.resting = now, m.resting && now == calm

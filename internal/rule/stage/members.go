@@ -155,6 +155,10 @@ func (r *roll) call(t sample.Time) {
 			}
 			some = some || known(r.now[column])
 		}
+		if r.wait > 0 && (left || came) && !r.cond.Steps[r.step].TakesExtreme() {
+			// The extreme is a later merge's, whose members are whole turbines.
+			left, came = r.turbineGoes(k.columns, r.was, r.now), r.turbineGoes(k.columns, r.now, r.was)
+		}
 		if r.wait == 0 || !left && !came {
 			continue
 		}
@@ -167,6 +171,22 @@ func (r *roll) call(t sample.Time) {
 		}
 		k.jumps = append(slices.DeleteFunc(k.jumps, func(j jump) bool { return t-j.at >= r.wait }), j)
 	}
+}
+
+// turbineGoes reports whether some turbine, or merged feeder, has a known member in one row and none in another.
+func (r *roll) turbineGoes(columns []int, from, to []float64) bool {
+	had, has := map[plan.Key]bool{}, map[plan.Key]bool{}
+	for _, column := range columns {
+		turbine := plan.Key{Feeder: r.in.keys[column].Feeder, Turbine: r.in.keys[column].Turbine}
+		had[turbine] = had[turbine] || known(from[column])
+		has[turbine] = has[turbine] || known(to[column])
+	}
+	for turbine := range had {
+		if had[turbine] && !has[turbine] {
+			return true
+		}
+	}
+	return false
 }
 
 // moved returns how far the merge of some values is from that of the members that are

@@ -13,7 +13,9 @@ type finding struct {
 	sample.Point
 	known, joined     bool
 	met               []bool // By test.
+	still             []bool // By test of "stuck": the value has not changed for that long.
 	recovered, moving bool
+	restating         bool        // It is still, and only restated.
 	stirred           sample.Time // The last sample so far that was not back.
 }
 
@@ -54,7 +56,7 @@ func (r *reference) enough(key plan.Key, test *plan.Test, list []finding, outsid
 func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 	list, joined, changed := make([]finding, len(points)), make([]bool, len(points)), make([]sample.Time, len(points))
 	for i, p := range points {
-		list[i] = finding{Point: p, known: good(p) && r.opened(key, p.Time) <= p.Time, met: make([]bool, len(r.c.Tests))}
+		list[i] = finding{Point: p, known: good(p) && r.opened(key, p.Time) <= p.Time, met: make([]bool, len(r.c.Tests)), still: make([]bool, len(r.c.Tests))}
 		joined[i] = i > 0 && list[i-1].known && p.Time-points[i-1].Time <= staleAfter(key, len(r.c.Steps)) && r.opened(key, p.Time) <= points[i-1].Time
 		if changed[i] = p.Time; joined[i] && p.Value == points[i-1].Value {
 			changed[i] = changed[i-1]
@@ -89,6 +91,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 		}
 		for i, p := range points {
 			list[i].met[n] = met[i] && enough[i] && (test.Check != plan.Stuck || real(p))
+			list[i].still[n] = test.Check == plan.Stuck && met[i] && enough[i]
 			into[i] = into[i] || outside[i] || maybe[i] || test.Times > 0 && enough[i]
 		}
 	}
@@ -119,6 +122,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 		if list[i].known && !isBack(i) {
 			stirred = list[i].Time
 		}
+		list[i].restating = stuck[i] && !real(points[i])
 		list[i].joined, list[i].recovered, list[i].moving, list[i].stirred = joined[i], recovered[i], moving, stirred
 	}
 	return list
@@ -200,7 +204,8 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		findings[k] = r.judge(k, tested[k])
 		was := finding{}
 		for _, f := range findings[k] {
-			if f.known != was.known || f.known && (!f.joined || f.recovered != was.recovered || f.moving != was.moving || !slices.Equal(f.met, was.met)) {
+			if f.known != was.known || f.known && (!f.joined || f.recovered != was.recovered || f.moving != was.moving || !slices.Equal(f.met, was.met) ||
+				!slices.Equal(f.still, was.still) || f.restating != was.restating) {
 				moments = append(moments, moment{f.Time, 0})
 			}
 			was = f
@@ -244,11 +249,13 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 			case calls.doubts(r.c, &test, m.t, now):
 			case isSilent(test) && m.tick == 1 && quiet.met[n]:
 				event.Severity, event.Value = test.Severity, r.silentFor(test).Seconds()
-			case first >= 0 && (test.Check != plan.Stuck || !slices.ContainsFunc(now, func(f *finding) bool { return !f.met[n] })):
+			case first >= 0 && (test.Check != plan.Stuck || !slices.ContainsFunc(now, func(f *finding) bool { return !f.still[n] })):
 				event.Severity, event.Value = test.Severity, now[first].Value
 			}
 		}
-		recovered := slices.ContainsFunc(now, func(f *finding) bool { return f.moving }) && !slices.ContainsFunc(now, func(f *finding) bool { return !f.recovered })
+		wasStuck := slices.ContainsFunc(r.c.Tests, func(test plan.Test) bool { return test.Severity == severity && test.Check == plan.Stuck })
+		onlyRestated := len(now) > 0 && !wasStuck && !slices.ContainsFunc(now, func(f *finding) bool { return !f.restating })
+		recovered := (onlyRestated || slices.ContainsFunc(now, func(f *finding) bool { return f.moving })) && !slices.ContainsFunc(now, func(f *finding) bool { return !f.recovered })
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
 		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
 		held := ends && severity != 0 && (lacksOne || calls.lacks(excused, m.t-r.c.Clear.For))

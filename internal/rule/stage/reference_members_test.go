@@ -160,15 +160,23 @@ func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
 	period := points[1].Time - points[0].Time
 	o := &operands{in: r.inputs[step], step: step}
 	out.moved = func(at sample.Time, came bool) float64 {
+		with, without := at-period, at
+		if came {
+			with, without = without, with
+		}
+		isThere := func(k plan.Key, t sample.Time) bool { return t > r.span.From && !math.IsNaN(r.gated(o, k, t)) }
+		goesWhole := func(k plan.Key) bool {
+			stays := func(m plan.Key) bool { return m.Turbine == k.Turbine && m.Feeder == k.Feeder && isThere(m, without) }
+			return isThere(k, with) && !slices.ContainsFunc(o.members, stays)
+		}
+		if !r.c.Steps[step].TakesExtreme() && !slices.ContainsFunc(o.members, goesWhole) {
+			return 0
+		}
 		later := r.c.Steps[step+1:]
 		if r.c.Steps[step].Op != plan.Take || r.c.Tests[0].Group != "" || slices.ContainsFunc(later, func(s plan.Step) bool {
 			return !changes(s) && (s.Op != plan.Rolling || s.Group != "")
 		}) || len(slices.DeleteFunc(slices.Clone(later), func(s plan.Step) bool { return !changes(s) })) > 1 {
 			return math.Inf(1)
-		}
-		with, without := at-period, at
-		if came {
-			with, without = without, with
 		}
 		var all, stayed []float64
 		for _, k := range o.members {

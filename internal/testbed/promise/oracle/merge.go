@@ -45,11 +45,39 @@ func (r *Run) merge(key api.Key) *merge {
 			}
 		}
 		if j := (jump{t, m.jumpSize(was, now, bounded), m.jumpSize(now, was, bounded), !slices.ContainsFunc(now, known)}); j.left > 0 || j.came > 0 {
+			if falls, rises := extremes(m.steps[:1]); !falls && !rises {
+				j.left, j.came = wholeTurbine(keys, was, now), wholeTurbine(keys, now, was)
+			}
 			m.jumps = append(m.jumps, j)
 		}
 		was, now = now, was
 	}
 	return m
+}
+
+// extremes reports whether some merge among steps can fall, or rise, because a member leaves.
+func extremes(steps []plan.Step) (falls, rises bool) {
+	for _, s := range steps {
+		falls = falls || s.Group != "" && (s.Func == plan.Max || s.Func == plan.Peak || s.Func == plan.Spread)
+		rises = rises || s.Group != "" && s.Func == plan.Min
+	}
+	return falls, rises
+}
+
+// wholeTurbine is the jump of a later merge: without bound if a turbine has values and none in other, and else zero.
+func wholeTurbine(keys []api.Key, values, other []float64) float64 {
+	stays := map[[2]int]bool{}
+	for i, key := range keys {
+		if known(other[i]) {
+			stays[[2]int{key.Feeder, key.Turbine}] = true
+		}
+	}
+	for i, key := range keys {
+		if known(values[i]) && !stays[[2]int{key.Feeder, key.Turbine}] {
+			return math.Inf(1)
+		}
+	}
+	return 0
 }
 
 // onlySmoothed reports whether some steps are only rolling ones that merge nothing, and at most one change or rate.
@@ -91,8 +119,7 @@ func (m *merge) doubt(test *plan.Test, t sample.Time) (size float64) {
 	if m == nil || !test.HasLimit() {
 		return 0
 	}
-	f := m.steps[0].Func
-	falls, rises := f == plan.Max || f == plan.Peak || f == plan.Spread, f == plan.Min
+	falls, rises := extremes(m.steps)
 	lasts, change := recall, slices.IndexFunc(m.steps, changes)
 	if change >= 0 {
 		lasts = tick
