@@ -210,8 +210,11 @@ type Review struct {
 	Verdict string `json:"verdict"`
 	Note    string `json:"note"`
 	Hold    bool   `json:"hold"` // Retention never deletes it.
-	By      string `json:"by"`
+	By      string `json:"by"`   // Who last changed any of it.
 	At      Time   `json:"at"`
+	// VerdictBy and NoteBy gave the verdict and wrote the note, if there is one.
+	VerdictBy string `json:"verdict_by,omitempty"`
+	NoteBy    string `json:"note_by,omitempty"`
 }
 
 // ReviewRequest changes the fields that are set.

@@ -212,10 +212,17 @@ func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) 
 
 func reviewWords(r *api.Review) string {
 	words := cmp.Or(r.Verdict, "no verdict")
+	if r.VerdictBy != "" && r.VerdictBy != r.By {
+		words += " by " + r.VerdictBy
+	}
 	if r.Hold {
 		words += ", on hold"
 	}
-	return strings.TrimSuffix(fmt.Sprintf("%s (%s, %s): %s", words, r.By, when(r.At), r.Note), ": ")
+	words += fmt.Sprintf(" (%s, %s)", r.By, when(r.At))
+	if r.NoteBy != "" && r.NoteBy != r.By {
+		words += ", with a note by " + r.NoteBy
+	}
+	return strings.TrimSuffix(words+": "+r.Note, ": ")
 }
 
 // sampleFlags chooses samples, and the file for them.

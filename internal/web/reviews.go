@@ -15,7 +15,14 @@ func reviewOf(r Review) *api.Review {
 	if r == (Review{}) {
 		return nil
 	}
-	return &api.Review{Verdict: r.Verdict, Note: r.Note, Hold: r.Hold, By: r.By, At: api.Time(r.At)}
+	out := &api.Review{Verdict: r.Verdict, Note: r.Note, Hold: r.Hold, By: r.By, At: api.Time(r.At)}
+	if r.Verdict != "" {
+		out.VerdictBy = cmp.Or(r.VerdictBy, r.By)
+	}
+	if r.Note != "" {
+		out.NoteBy = cmp.Or(r.NoteBy, r.By)
+	}
+	return out
 }
 
 func sameJudgement(a, b Review) bool {
@@ -119,6 +126,12 @@ func revised(old Review, req *api.ReviewRequest, by string, now sample.Time) (Re
 	r := Review{
 		Verdict: *cmp.Or(req.Verdict, &old.Verdict), Note: *cmp.Or(req.Note, &old.Note), Hold: *cmp.Or(req.Hold, &old.Hold),
 		By: by, At: max(now, old.At+1),
+	}
+	if r.Verdict == old.Verdict && r.Verdict != "" {
+		r.VerdictBy = cmp.Or(old.VerdictBy, old.By)
+	}
+	if r.Note == old.Note && r.Note != "" {
+		r.NoteBy = cmp.Or(old.NoteBy, old.By)
 	}
 	switch {
 	case old.At != 0 && sameJudgement(r, old):

@@ -71,3 +71,18 @@ func TestARuleWhoseNameIsTakenComesBackUnderAnother(t *testing.T) {
 	asAdmin(t, site, "POST", fmt.Sprintf("/rules/%d/undo?name=hot+at+once", old.ID), "")
 	equal(t, "it is back", slices.ContainsFunc(must.Get(site.Rules(ctx)), func(r api.Rule) bool { return r.ID == old.ID && r.Name == "hot at once" }), true)
 }
+
+func TestAVerdictAndANoteKeepTheirAuthors(t *testing.T) {
+	b, site := headquarters(t)
+	ctx, a := t.Context(), stormAt(t, site, 1)[0]
+	b.Put(a)
+	authors := func(who string, req api.ReviewRequest) string {
+		c := webtest.Client(t, must.Get(site.AddToken(ctx, api.Token{Name: who, Role: api.Operator})).Secret, site.URL)
+		r := must.Get(c.Review(ctx, a.Snapshot, req))
+		return fmt.Sprint(r.VerdictBy, " ", r.NoteBy, " ", r.By)
+	}
+	equal(t, "at first", authors("ann", api.ReviewRequest{Verdict: new("test"), Note: new("a bearing")}), "ann ann ann")
+	equal(t, "with a new verdict", authors("bob", api.ReviewRequest{Verdict: new("real fault")}), "bob ann bob")
+	equal(t, "with a hold", authors("cy", api.ReviewRequest{Hold: new(true)}), "bob ann cy")
+	equal(t, "with a new note", authors("di", api.ReviewRequest{Note: new("the fan")}), "bob di di")
+}

@@ -6,4 +6,4 @@
 
 **Fix.** A note has its request's key. One with no key is treated as before, which also keeps the replay of older ledgers the same. A farm of an earlier release drops the second note, so it shows at headquarters as not yet told until that farm is upgraded. A review keeps who gave its verdict and who wrote its note.
 
-**Test.** `TestTheSameWordsAgainAreASecondNote`, and "the same note twice is two notes" in `pages/test/truth.test.js`. `TestAcknowledgeAndClear` wanted a second call with the same words dropped, and now wants that of a call with the same key.
+**Test.** `TestTheSameWordsAgainAreASecondNote`, `TestAVerdictAndANoteKeepTheirAuthors`, and the two tests of notes in `pages/test/truth.test.js`. `TestAcknowledgeAndClear` wanted a second call with the same words dropped, and now wants that of a call with the same key.

@@ -119,6 +119,18 @@ test("the same note twice is two notes", async () => {
   await shows(page.locator(".notes"), /called the crew\n.*called the crew$/);
 });
 
+test("a note stays its writer's when someone else changes the verdict", async () => {
+  await site.api("PATCH", "/alerts/review", { alerts: [hot.id], verdict: "test", note: "a bearing" });
+  await see("Saved by setup");
+  await page.getByText("Real fault").click();
+  await press("Save verdict");
+  await see("The note is by setup");
+  await page.goto(`${site.hq}/alerts`);
+  await press("Details", row("hot"));
+  await shows(row("hot"), /Real fault by ann, with a note by setup: a bearing/);
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
+});
+
 test("a copied link is of the view, after a link to the same page and after Back", async () => {
   const copied = async () => {
     await press(/Copy link|Link copied/);

@@ -31,8 +31,10 @@ type Alert struct {
 type Review struct {
 	Verdict, Note string
 	Hold          bool // Retention must not delete it.
-	By            string
+	By            string // Who last changed any of it.
 	At            sample.Time
+	// VerdictBy and NoteBy are empty where they are By.
+	VerdictBy, NoteBy string `cbor:",omitempty"`
 }
 
 // Query selects alerts. A field that is zero selects all.

@@ -27,13 +27,18 @@ function agreed(alerts: Alert[]): Partial<Judgement> {
   return Object.fromEntries(fields.map((field) => [field, first[field]]));
 }
 
+const judgeOf = (r: Review): string => r.verdict_by ?? r.by;
+
 const Said = ({ review: r }: { review: Review }): VNode => (
-  <><Tag tone="busy">{capital(r.verdict || "undecided")}</Tag> by {r.by}{r.hold && ", never deleted"}{r.note && <>: <q>{r.note}</q></>}</>
+  <>
+    <Tag tone="busy">{capital(r.verdict || "undecided")}</Tag> by {judgeOf(r)}{r.hold && ", never deleted"}
+    {r.note && <>{r.note_by !== judgeOf(r) && `, with a note by ${r.note_by}`}: <q>{r.note}</q></>}
+  </>
 );
 
 /** A line for each different review of some alerts. */
 export function Reviews({ alerts }: { alerts: Alert[] }): VNode {
-  const alike = Map.groupBy(alerts.flatMap((a) => a.review ?? []), (r) => JSON.stringify([r.verdict, r.note, r.hold, r.by]));
+  const alike = Map.groupBy(alerts.flatMap((a) => a.review ?? []), (r) => JSON.stringify([r.verdict, r.note, r.hold, judgeOf(r), r.note_by]));
   return <>{[...alike.values()].map((same) => <p><Said review={same[0]} /> {alerts.length > 1 && <span class="quiet">({count(same.length)} of {count(alerts.length, "alert")})</span>}</p>)}</>;
 }
 
@@ -101,6 +106,8 @@ export function ReviewForm({ alert, saved }: { alert: Alert; saved(): void }): V
         <div class="buttons">
           {operates && <button disabled={busy || !ready}>Save verdict</button>}
           {review && <span class="quiet">Saved by {review.by} at {when(review.at)} UTC</span>}
+          {review?.verdict && review.verdict_by !== review.by && <span class="quiet">The verdict is by {review.verdict_by}</span>}
+          {review?.note && review.note_by !== review.by && <span class="quiet">The note is by {review.note_by}</span>}
         </div>
       </fieldset>
     </form>
