@@ -113,6 +113,7 @@ const (
 	CodeForbidden    = "forbidden"
 	CodeNotFound     = "not_found"
 	CodeConflict     = "conflict"
+	CodeOutdated     = "outdated" // Something has changed since the request's SeenHeader.
 	CodeTooLarge     = "too_large"
 	CodeThrottled    = "throttled"
 	CodeRuleRefused  = "rule_refused"

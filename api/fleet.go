@@ -4,14 +4,19 @@ package api
 // What it answers is then all that it knows, and another machine may know more.
 const ProblemHeader = "Windsnap-Problem"
 
+// SeenHeader may come with a change of rules, catalogue, access, webhooks or retention, as "CONFIG.POLICY" of a Node.
+// The change is refused if the version that it belongs to has moved on.
+const SeenHeader = "Windsnap-Seen"
+
 // Node says which machine answered, and to whom.
 type Node struct {
 	Role    string `json:"role"` // "hq" or "edge".
 	Farm    int    `json:"farm,omitempty"`
 	Name    string `json:"name"`
 	Now     Time   `json:"now"`
-	Config  int    `json:"config"`  // The version of rules, catalogue and access together.
-	Catalog int    `json:"catalog"` // Zero until a farm has first heard from headquarters.
+	Config  int    `json:"config"`           // The version of rules, catalogue and access together.
+	Catalog int    `json:"catalog"`          // Zero until a farm has first heard from headquarters.
+	Policy  int    `json:"policy,omitempty"` // At headquarters, the version of webhooks and retention together.
 	Faults  bool   `json:"faults,omitempty"`
 	You     Caller `json:"you"`
 }

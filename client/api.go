@@ -105,6 +105,7 @@ type apiRequest struct {
 	// repeatable says that doing it twice is as good as once. Any other request
 	// moves on to another machine only if it has not been sent.
 	repeatable bool
+	seen       string // For api.SeenHeader.
 }
 
 // open returns the body of the first good answer. When reading, it prefers a machine that is ready.
@@ -188,6 +189,9 @@ func (a *API) openAt(ctx context.Context, at int, r apiRequest) (*apiBody, error
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	if r.seen != "" {
+		req.Header.Set(api.SeenHeader, r.seen)
+	}
 	if a.token != "" {
 		req.Header.Set("Authorization", "Bearer "+a.token)
 	}
@@ -279,6 +283,22 @@ func apiCall[T any](ctx context.Context, a *API, r apiRequest) (out T, err error
 		return out, fmt.Errorf("read the answer to %s %s: %w", r.method, r.path, err)
 	}
 	return out, nil
+}
+
+// apiEdit makes a change at headquarters that applies only to the state that it has just seen. It looks again and
+// repeats the change if another came first. A copy that is left in a frozen machine has nobody to do that for it.
+func apiEdit[T any](ctx context.Context, a *API, r apiRequest) (out T, err error) {
+	for {
+		node, err := a.Node(ctx)
+		if err != nil {
+			return out, err
+		}
+		r.seen = fmt.Sprintf("%d.%d", node.Config, node.Policy)
+		out, err = apiCall[T](ctx, a, r)
+		if refusal, refused := errors.AsType[*api.Error](err); !refused || refusal.Code != api.CodeOutdated {
+			return out, err
+		}
+	}
 }
 
 // Get returns the body of any route under api.Prefix, such as an export's.

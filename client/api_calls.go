@@ -16,8 +16,8 @@ func apiGet[T any](ctx context.Context, a *API, path string, query url.Values) (
 	return apiCall[T](ctx, a, apiRequest{method: http.MethodGet, path: path, query: query})
 }
 
-// apiOnce makes a request that must not be made twice, and apiSafe one that may. A request that sets
-// something is not safe: the copy that a frozen machine has may be carried out after a later change.
+// apiOnce makes a request that must not be made twice, and apiSafe one that may. A request that sets something is
+// safe only if it names what it replaces: the copy that a frozen machine has may be carried out after a later change.
 func apiOnce[T any](ctx context.Context, a *API, method, path string, body any) (T, error) {
 	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body})
 }
@@ -26,9 +26,20 @@ func apiSafe[T any](ctx context.Context, a *API, method, path string, body any) 
 	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body, repeatable: true})
 }
 
-// apiSet makes a request that sets something. It is safe only if it names the state that it replaces, or changes nothing.
-func apiSet[T any](ctx context.Context, a *API, method, path string, body any, safe bool) (T, error) {
-	return apiCall[T](ctx, a, apiRequest{method: method, path: path, body: body, repeatable: safe})
+// apiSet is apiEdit of a request that changes nothing the second time, and so may move on to another machine.
+func apiSet[T any](ctx context.Context, a *API, method, path string, body any) (T, error) {
+	return apiEdit[T](ctx, a, apiRequest{method: method, path: path, body: body, repeatable: true})
+}
+
+// apiReview is safe to repeat only if it names the review that it replaces.
+func apiReview[T any](ctx context.Context, a *API, path string, body any, checked bool) (T, error) {
+	return apiCall[T](ctx, a, apiRequest{method: http.MethodPatch, path: path, body: body, repeatable: checked})
+}
+
+// removeAtHQ is remove of something that apiEdit guards.
+func (a *API) removeAtHQ(ctx context.Context, path, name string) error {
+	_, err := apiEdit[struct{}](ctx, a, apiRequest{method: http.MethodDelete, path: path + url.PathEscape(name)})
+	return err
 }
 
 func (a *API) remove(ctx context.Context, path, name string) error {
@@ -80,12 +91,12 @@ func (a *API) Catalog(ctx context.Context) (*api.Catalog, error) {
 
 // SetCatalog replaces the catalogue, and checks every rule against the new one.
 func (a *API) SetCatalog(ctx context.Context, c *api.Catalog) (api.CatalogChange, error) {
-	return apiOnce[api.CatalogChange](ctx, a, http.MethodPut, "/catalog", c)
+	return apiSet[api.CatalogChange](ctx, a, http.MethodPut, "/catalog", c)
 }
 
 // ImportCatalog makes the next catalogue from a site's spreadsheets.
 func (a *API) ImportCatalog(ctx context.Context, files api.CatalogImport) (api.CatalogChange, error) {
-	return apiSet[api.CatalogChange](ctx, a, http.MethodPost, "/catalog/import", files, files.DryRun)
+	return apiSet[api.CatalogChange](ctx, a, http.MethodPost, "/catalog/import", files)
 }
 
 // CheckRule says what a rule's text means. A wrong rule is not an error.
@@ -108,7 +119,7 @@ func (a *API) TryRule(ctx context.Context, req api.TryRequest) (all api.Tried, e
 
 // AddRule adds a rule. If the same one is in force, it returns that.
 func (a *API) AddRule(ctx context.Context, req api.RuleRequest) (api.Rule, error) {
-	return apiOnce[api.Rule](ctx, a, http.MethodPost, "/rules", req)
+	return apiSet[api.Rule](ctx, a, http.MethodPost, "/rules", req)
 }
 
 // Rules lists the rules in force, with their coverage.
@@ -128,12 +139,12 @@ func (a *API) Rule(ctx context.Context, id int) (api.Rule, error) {
 
 // ChangeRule changes the fields that are set.
 func (a *API) ChangeRule(ctx context.Context, id int, req api.RuleRequest) (api.Rule, error) {
-	return apiSet[api.Rule](ctx, a, http.MethodPatch, fmt.Sprint("/rules/", id), req, req.Version != 0)
+	return apiSet[api.Rule](ctx, a, http.MethodPatch, fmt.Sprint("/rules/", id), req)
 }
 
 // RemoveRule takes a rule out of force. UndoRule brings it back.
 func (a *API) RemoveRule(ctx context.Context, id int) error {
-	return a.remove(ctx, "/rules/", fmt.Sprint(id))
+	return a.removeAtHQ(ctx, "/rules/", fmt.Sprint(id))
 }
 
 // RuleHistory lists the changes of one rule, or with zero of all, oldest first.
@@ -143,7 +154,7 @@ func (a *API) RuleHistory(ctx context.Context, id int) ([]api.RuleChange, error)
 
 // UndoRule takes back a rule's last change, and returns the change that does so.
 func (a *API) UndoRule(ctx context.Context, id int) (api.RuleChange, error) {
-	return apiOnce[api.RuleChange](ctx, a, http.MethodPost, fmt.Sprint("/rules/", id, "/undo"), nil)
+	return apiEdit[api.RuleChange](ctx, a, apiRequest{method: http.MethodPost, path: fmt.Sprint("/rules/", id, "/undo")})
 }
 
 // UndoRuleAt is UndoRule, but is refused unless the rule is still at a version. It takes
@@ -254,12 +265,12 @@ func (a *API) Snapshot(ctx context.Context, id string) (api.Snapshot, error) {
 
 // ReviewAlerts sets the verdict, note or hold of some alerts.
 func (a *API) ReviewAlerts(ctx context.Context, req api.AlertsReview) (api.Done, error) {
-	return apiSet[api.Done](ctx, a, http.MethodPatch, "/alerts/review", req, req.Check)
+	return apiReview[api.Done](ctx, a, "/alerts/review", req, req.Check)
 }
 
 // Review sets the verdict, note or hold of all of a snapshot's alerts.
 func (a *API) Review(ctx context.Context, snapshot string, req api.ReviewRequest) (api.Review, error) {
-	return apiSet[api.Review](ctx, a, http.MethodPatch, "/snapshots/"+url.PathEscape(snapshot)+"/review", req, req.Check)
+	return apiReview[api.Review](ctx, a, "/snapshots/"+url.PathEscape(snapshot)+"/review", req, req.Check)
 }
 
 // Fleet returns the health of machines and links.
@@ -322,12 +333,12 @@ func (a *API) AddUser(ctx context.Context, user api.User) (api.User, error) {
 
 // ChangeUser sets the role, the password or both of the person with user.Name.
 func (a *API) ChangeUser(ctx context.Context, user api.User) (api.User, error) {
-	return apiOnce[api.User](ctx, a, http.MethodPatch, "/users/"+url.PathEscape(user.Name), user)
+	return apiSet[api.User](ctx, a, http.MethodPatch, "/users/"+url.PathEscape(user.Name), user)
 }
 
 // RemoveUser removes a person, and ends their sessions.
 func (a *API) RemoveUser(ctx context.Context, name string) error {
-	return a.remove(ctx, "/users/", name)
+	return a.removeAtHQ(ctx, "/users/", name)
 }
 
 // Tokens lists the tokens, without their secrets.
@@ -342,7 +353,7 @@ func (a *API) AddToken(ctx context.Context, token api.Token) (api.Token, error) 
 
 // RevokeToken ends a token.
 func (a *API) RevokeToken(ctx context.Context, name string) error {
-	return a.remove(ctx, "/tokens/", name)
+	return a.removeAtHQ(ctx, "/tokens/", name)
 }
 
 // Audit returns part of this group's audit log. The first page is "".
@@ -372,5 +383,5 @@ func (a *API) Retention(ctx context.Context) (api.Retention, error) {
 
 // SetRetention sets how long snapshots are kept.
 func (a *API) SetRetention(ctx context.Context, r api.Retention) (api.Retention, error) {
-	return apiOnce[api.Retention](ctx, a, http.MethodPut, "/retention", r)
+	return apiSet[api.Retention](ctx, a, http.MethodPut, "/retention", r)
 }

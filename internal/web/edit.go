@@ -66,6 +66,9 @@ func (s *Server) edit(c *call, fill func(*records.Config, *Edit) error) error {
 		if err != nil {
 			return err
 		}
+		if err := c.saw(func(seen versions) bool { return seen.config == config.Version }); err != nil {
+			return err
+		}
 		e := Edit{Base: config.Version}
 		if err := fill(config, &e); err != nil || e.Catalog == nil && e.Rules == nil && e.Access == nil {
 			return err

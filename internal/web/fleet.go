@@ -12,7 +12,7 @@ import (
 func (s *Server) node(c *call) (any, error) {
 	node := api.Node{Role: "edge", Farm: s.Farm, Name: s.Node.Name, Now: api.Time(sample.Now()), Faults: s.Faults, You: c.who}
 	if s.hq != nil {
-		node.Role = "hq"
+		node.Role, node.Policy = "hq", s.hq.Policy().Version
 	}
 	if config, err := s.config(); err == nil {
 		node.Config, node.Catalog = config.Version, config.Catalog.Version

@@ -11,6 +11,9 @@ import (
 func (s *Server) editPolicy(c *call, change func(*Policy) error) error {
 	return s.retry(c, func() error {
 		p := s.hq.Policy()
+		if err := c.saw(func(seen versions) bool { return seen.policy == p.Version }); err != nil {
+			return err
+		}
 		p.Version, p.Webhooks = p.Version+1, slices.Clone(p.Webhooks)
 		if err := change(&p); err != nil {
 			return err

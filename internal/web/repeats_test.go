@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,19 +21,23 @@ import (
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
-// withFailingFirst returns a client whose first machine answers reads, and keeps each change's body without an answer.
-func withFailingFirst(t *testing.T, site *webtest.Site) (c *client.API, kept <-chan string) {
-	bodies, proxy := make(chan string, 1), httputil.NewSingleHostReverseProxy(must.Get(url.Parse(site.URL)))
+// withFailingFirst returns a client whose first machine answers reads, and keeps a change without an answer.
+// What it keeps carries the change out, and returns the status.
+func withFailingFirst(t *testing.T, site *webtest.Site) (c *client.API, kept <-chan func() int) {
+	changes, proxy := make(chan func() int, 1), httputil.NewSingleHostReverseProxy(must.Get(url.Parse(site.URL)))
 	first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
 			proxy.ServeHTTP(w, r)
 			return
 		}
-		bodies <- string(must.Get(io.ReadAll(r.Body)))
+		method, path, body, seen := r.Method, r.URL.Path, string(must.Get(io.ReadAll(r.Body))), r.Header.Get(api.SeenHeader)
+		changes <- func() int {
+			return newBrowser(t).do(method, site.URL+path, body, "Authorization", "Bearer "+webtest.Token, api.SeenHeader, seen).status
+		}
 		panic(http.ErrAbortHandler)
 	}))
 	t.Cleanup(first.Close)
-	return webtest.Client(t, webtest.Token, first.URL, site.URL), bodies
+	return webtest.Client(t, webtest.Token, first.URL, site.URL), changes
 }
 
 func TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne(t *testing.T) {
@@ -41,9 +46,9 @@ func TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne(t *testing.T) {
 	c, kept := withFailingFirst(t, farm)
 	must.Get(c.SetOffset(ctx, "1", -time.Hour))
 	abandoned := <-kept
-	equal(t, "its repeat", asAdmin(t, farm, "POST", "/turbines/1/offsets", abandoned).status, http.StatusOK)
+	equal(t, "its repeat", abandoned(), http.StatusOK)
 	must.Get(c.SetOffset(ctx, "1", 0))
-	equal(t, "its repeat after a later one", asAdmin(t, farm, "POST", "/turbines/1/offsets", abandoned).status, http.StatusConflict)
+	equal(t, "its repeat after a later one", abandoned(), http.StatusConflict)
 	var offsets []time.Duration
 	for _, o := range must.Get(farm.Offsets(ctx, "1")) {
 		offsets = append(offsets, time.Duration(o.Offset))
@@ -51,24 +56,57 @@ func TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne(t *testing.T) {
 	equal(t, "offsets", fmt.Sprint(offsets), "[-1h0m0s 0s]")
 }
 
-func TestNoSetterSucceedsWhileAnotherMachineHasACopy(t *testing.T) {
+func TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne(t *testing.T) {
+	_, site := headquarters(t)
+	ctx := t.Context()
+	rule := must.Get(site.AddRule(ctx, api.RuleRequest{Text: hot}))
+	must.Get(site.AddUser(ctx, api.User{Name: "ann", Password: password}))
+	for what, set := range map[string]func(c *client.API, n int) error{
+		"catalogue": func(c *client.API, n int) error { return errOf(c.SetCatalog(ctx, catalog.Reference(2, 90+n))) },
+		"new rule": func(c *client.API, n int) error {
+			return errOf(c.AddRule(ctx, api.RuleRequest{Text: fmt.Sprintf("%s for %ds", hot, n)}))
+		},
+		"rule": func(c *client.API, n int) error {
+			return errOf(c.ChangeRule(ctx, rule.ID, api.RuleRequest{Name: fmt.Sprint("name ", n)}))
+		},
+		"password": func(c *client.API, n int) error {
+			return errOf(c.ChangeUser(ctx, api.User{Name: "ann", Password: fmt.Sprint(password, n)}))
+		},
+		"retention": func(c *client.API, n int) error { return errOf(c.SetRetention(ctx, api.Retention{Days: n})) },
+	} {
+		c, kept := withFailingFirst(t, site)
+		equal(t, what+", through the second machine", set(c, 1), nil)
+		equal(t, what+", later", set(c, 2), nil)
+		equal(t, what+", when the first wakes", (<-kept)(), http.StatusPreconditionFailed)
+	}
+}
+
+func TestAnEditThatAnotherGotAheadOfIsSentAgain(t *testing.T) {
+	_, site := headquarters(t)
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(site.URL)))
+	getAhead := sync.OnceFunc(func() { must.Get(site.SetRetention(t.Context(), api.Retention{Days: 5})) })
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			getAhead()
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer slow.Close()
+	must.Get(webtest.Client(t, webtest.Token, slow.URL).SetRetention(t.Context(), api.Retention{Days: 7}))
+	equal(t, "days", must.Get(site.Retention(t.Context())).Days, 7)
+}
+
+func TestNoClearOrReviewSucceedsWhileAnotherMachineHasACopy(t *testing.T) {
 	b, site := headquarters(t)
 	ctx, a := t.Context(), stormAt(t, site, 1)[0]
 	b.Put(a)
 	ids, hold := []string{a.ID().String()}, api.ReviewRequest{Hold: new(false)}
-	must.Get(site.AddUser(ctx, api.User{Name: "ann", Role: api.Viewer, Password: "correct horse battery"}))
 	for what, set := range map[string]func(*client.API) error{
-		"catalogue": func(c *client.API) error { return errOf(c.SetCatalog(ctx, catalog.Reference(2, 90))) },
-		"import":    func(c *client.API) error { return errOf(c.ImportCatalog(ctx, api.CatalogImport{})) },
-		"new rule":  func(c *client.API) error { return errOf(c.AddRule(ctx, api.RuleRequest{Text: hot})) },
-		"rule":      func(c *client.API) error { return errOf(c.ChangeRule(ctx, a.Rule, api.RuleRequest{Name: "x"})) },
-		"clear":     func(c *client.API) error { return errOf(c.Clear(ctx, api.Action{Alerts: ids})) },
-		"review":    func(c *client.API) error { return errOf(c.Review(ctx, a.Snapshot, hold)) },
+		"clear":  func(c *client.API) error { return errOf(c.Clear(ctx, api.Action{Alerts: ids})) },
+		"review": func(c *client.API) error { return errOf(c.Review(ctx, a.Snapshot, hold)) },
 		"reviews": func(c *client.API) error {
 			return errOf(c.ReviewAlerts(ctx, api.AlertsReview{Alerts: ids, ReviewRequest: hold}))
 		},
-		"role":      func(c *client.API) error { return errOf(c.ChangeUser(ctx, api.User{Name: "ann", Role: api.Admin})) },
-		"retention": func(c *client.API) error { return errOf(c.SetRetention(ctx, api.Retention{Days: 30})) },
 	} {
 		c, _ := withFailingFirst(t, site)
 		if err := set(c); err == nil || !strings.Contains(err.Error(), "may still take effect") {
@@ -85,7 +123,7 @@ func TestTheSameWordsAgainAreASecondNote(t *testing.T) {
 	must.Get(site.Acknowledge(ctx, note))
 	c, kept := withFailingFirst(t, site)
 	must.Get(c.Acknowledge(ctx, note))
-	asAdmin(t, site, "POST", "/alerts/ack", <-kept)
+	(<-kept)()
 	asAdmin(t, site, "POST", "/alerts/ack", fmt.Sprintf(`{"alerts":[%q],"note":%q}`, a.ID(), note.Note))
 	equal(t, "notes, after a repeat and a request with no key", len(must.Get(site.Alert(ctx, note.Alerts[0])).Notes), 2)
 }
