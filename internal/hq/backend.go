@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -151,13 +152,20 @@ func (h *HQ) Revisions(_ context.Context, id records.AlertID) ([]assemble.Revisi
 func (h *HQ) Write(ctx context.Context, records ...web.Record) error {
 	var b archive.Batch
 	for _, r := range records {
-		if key := index.Web.Named(r.Key); len(r.Value) == 0 {
+		key := index.Web.Named(r.Key)
+		if r.New {
+			b.If = append(b.If, archive.Condition{Key: key, Absent: true})
+		}
+		if len(r.Value) == 0 {
 			b.Delete = append(b.Delete, key)
 		} else {
 			b.Set = append(b.Set, archive.Pair{Key: key, Value: r.Value})
 		}
 	}
-	return h.write(ctx, &b)
+	if err := h.write(ctx, &b); !errors.Is(err, archive.ErrConflict) {
+		return err
+	}
+	return nil
 }
 
 // Scan implements web.Records.

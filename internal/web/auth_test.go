@@ -19,6 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/webtest"
@@ -161,7 +162,9 @@ func TestNoSecretIsLoggedStoredOrListed(t *testing.T) {
 		listed += asAdmin(t, site, "GET", path, "").body
 	}
 	site.Server.Close()
-	backend.With(func(s *webtest.State) { fmt.Fprintf(&seen, "%s %s %s", s.Config.Access, s.Records, listed) })
+	backend.With(func(s *webtest.State) {
+		fmt.Fprintf(&seen, "%s %s %s", s.Config.Access, records.Marshal(s.Records), listed)
+	})
 	for _, secret := range []string{webtest.Token, password, token.Secret, hook.Secret, "PASS@", "PATHSECRET", link[strings.LastIndex(link, "/")+1:], cookie} {
 		equal(t, "shows "+secret, strings.Contains(seen.String(), secret), false)
 	}

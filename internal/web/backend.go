@@ -95,6 +95,8 @@ type Records interface {
 type Record struct {
 	Key   string
 	Value []byte
+	// New, in a write, makes all of that do nothing if the key is there already. That is no error.
+	New bool `cbor:",omitempty"`
 }
 
 // Headquarters is what only headquarters serves. Its Backend implements this too.

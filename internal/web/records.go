@@ -16,6 +16,12 @@ func (s RecordSet) find(key string) (int, bool) {
 // Apply does what Records.Write asks.
 func (s *RecordSet) Apply(records []Record) {
 	for _, r := range records {
+		if _, found := s.find(r.Key); found && r.New {
+			return
+		}
+	}
+	for _, r := range records {
+		r.New = false
 		switch i, found := s.find(r.Key); {
 		case found && len(r.Value) == 0:
 			*s = slices.Delete(*s, i, i+1)

@@ -21,8 +21,8 @@ import (
 const (
 	sessionLife = 16 * sample.Hour // A long shift and its handover.
 	linkLife    = sample.Hour
-	// sessionsEach bounds one account's sessions and links. The oldest goes first.
-	sessionsEach = 20
+	// These bound one account's sessions and links, and everyone's. One more is refused, so that none ends early.
+	sessionsEach, sessionsInAll = 1000, 40_000
 	// shareTimeout is how long signing in waits for the other machines.
 	shareTimeout = 3 * time.Second
 )
@@ -37,6 +37,7 @@ type session struct {
 
 func sessionKey(secret string) string { return fmt.Sprintf("session/c%x", access.Digest(secret)) }
 func linkKey(code string) string      { return fmt.Sprintf("session/l%x", access.Digest(code)) }
+func usedKey(code string) string      { return fmt.Sprintf("session/u%x", access.Digest(code)) }
 
 // unsharedSessions are those that began while this machine was cut off from its
 // group. People must be able to see its alerts then, most of all.
@@ -51,9 +52,16 @@ func (u *unsharedSessions) apply(stored []Record) {
 	u.set.Apply(stored)
 }
 
+func (u *unsharedSessions) has(key string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_, found := u.set.find(key)
+	return found
+}
+
 // sessions returns the sessions whose keys start with a prefix.
 func (s *Server) sessions(prefix string) (map[string]session, error) {
-	const limit = (access.MaxAccounts + 1) * sessionsEach
+	const limit = 2 * sessionsInAll // Several machines may each add the last.
 	stored, err := s.Backend.Scan(prefix, prefix+"~", limit)
 	if err != nil {
 		return nil, err
@@ -87,40 +95,59 @@ func (s *Server) sessionAccount(state *access.State, key string) (*access.Accoun
 	return nil, mustSignIn("the session has ended: sign in again")
 }
 
-// keep stores a session under a new secret, and drops those that have expired or are too many.
-func (s *Server) keep(ctx context.Context, keyOf func(secret string) string, fresh session, also ...Record) (secret string, err error) {
+// makeRoom returns the deletions of sessions that have ended, or refuses one more.
+func (s *Server) makeRoom(fresh session) ([]Record, error) {
 	all, err := s.sessions("session/")
+	if err != nil {
+		return nil, err
+	}
+	var own int
+	var dropped, underOldSecrets []Record
+	for key, one := range all {
+		switch {
+		case one.Expires <= sample.Now():
+			dropped = append(dropped, Record{Key: key})
+		case one.Name != fresh.Name:
+		case bytes.Equal(one.Stamp, fresh.Stamp):
+			own++
+		default:
+			underOldSecrets = append(underOldSecrets, Record{Key: key})
+		}
+	}
+	// Those go only when they must, since it may be this machine's secret that is old.
+	if own+len(underOldSecrets) >= sessionsEach {
+		dropped = append(dropped, underOldSecrets...)
+	}
+	switch {
+	case own >= sessionsEach:
+		return nil, throttled("%s already has %d sessions and links: sign out of one, wait for one to end, or end all with a new password. A script should use a token", fresh.Name, sessionsEach)
+	case len(all)-len(dropped) >= sessionsInAll:
+		return nil, throttled("there are already %d sessions and links here: sign out of one, or wait for one to end", sessionsInAll)
+	}
+	return dropped, nil
+}
+
+// keep stores a session under a new secret, and drops those that have ended.
+func (s *Server) keep(ctx context.Context, keyOf func(secret string) string, fresh session, also ...Record) (secret string, err error) {
+	dropped, err := s.makeRoom(fresh)
 	if err != nil {
 		return "", err
 	}
-	var own []string
-	var dropped []Record
-	for key, one := range all {
-		if one.Expires <= sample.Now() {
-			dropped = append(dropped, Record{Key: key})
-		} else if one.Name == fresh.Name {
-			own = append(own, key)
-		}
-	}
-	slices.SortFunc(own, func(a, b string) int { return cmp.Compare(all[b].Expires, all[a].Expires) })
-	for _, key := range own[min(len(own), sessionsEach-1):] {
-		dropped = append(dropped, Record{Key: key})
-	}
 	s.unshared.apply(dropped)
 	secret = rand.Text()
-	added := []Record{{keyOf(secret), records.Marshal(fresh)}}
+	added := []Record{{Key: keyOf(secret), Value: records.Marshal(fresh)}}
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	if err := s.Backend.Write(ctx, slices.Concat(dropped, added, also)...); err != nil {
 		s.Log.Warn("a session is valid on this machine only", "who", fresh.Name, "err", err)
 		// That write may yet be applied, also after a sign-out. So nobody gets its secret.
 		secret = rand.Text()
-		s.unshared.apply([]Record{{keyOf(secret), added[0].Value}})
+		s.unshared.apply([]Record{{Key: keyOf(secret), Value: added[0].Value}})
 	}
 	return secret, nil
 }
 
-// forget ends a session or link on every machine.
+// forget ends a session on every machine.
 func (s *Server) forget(ctx context.Context, key string) error {
 	s.unshared.apply([]Record{{Key: key}})
 	if shared, err := s.Backend.Scan(key, key+"~", 1); err != nil || len(shared) == 0 {
@@ -229,38 +256,54 @@ func (s *Server) makeLink(c *call) (any, error) {
 	return api.SignInLink{Next: next, Path: "/signin/" + code, Expires: api.Time(link.Expires)}, err
 }
 
+// useLink ends a link, and reports whether this request is the one that has used it. Another machine may be
+// using it at the same moment, so each tries to store a mark that only the first can. That expires with the link.
+func (s *Server) useLink(ctx context.Context, code string, link session) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	if s.unshared.has(linkKey(code)) {
+		s.unshared.apply([]Record{{Key: linkKey(code)}})
+		return true, nil
+	}
+	mark := Record{Key: usedKey(code), Value: records.Marshal(session{Stamp: []byte(rand.Text()), Expires: link.Expires}), New: true}
+	if err := s.Backend.Write(ctx, mark, Record{Key: linkKey(code)}); err != nil {
+		return false, err
+	}
+	stored, err := s.Backend.Scan(mark.Key, mark.Key+"~", 1)
+	return len(stored) == 1 && bytes.Equal(stored[0].Value, mark.Value), err
+}
+
 func (s *Server) followLink(c *call) error {
 	state, err := s.accessState()
 	if err != nil {
 		return err
 	}
-	// Taking turns keeps two requests from both using one link.
+	// Taking turns keeps two requests from both using a link that only this machine has.
 	leave, err := s.hashing.enter(c)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	key := linkKey(c.PathValue("code"))
-	found, err := s.sessions(key)
+	code := c.PathValue("code")
+	found, err := s.sessions(linkKey(code))
 	if err != nil {
 		return err
 	}
-	account, err := s.sessionAccount(state, key)
-	if err != nil {
-		if _, err := s.authenticate(c.Request); err != nil {
-			http.Error(c.w, "This sign-in link has been used or has expired. \"windsnap open\" makes a new one.", http.StatusUnauthorized)
-			return nil
-		}
-	} else {
-		ctx, cancel := context.WithTimeout(c.Context(), shareTimeout)
-		defer cancel()
-		if err := s.forget(ctx, key); err != nil {
-			return err
-		}
-		if err := s.startSession(c, account, "signed in by a link"); err != nil {
+	link, isFirst := found[linkKey(code)], false
+	account, err := s.sessionAccount(state, linkKey(code))
+	if err == nil {
+		if isFirst, err = s.useLink(c.Context(), code, link); err != nil {
 			return err
 		}
 	}
-	http.Redirect(c.w, c.Request, cmp.Or(found[key].Next, "/"), http.StatusSeeOther)
+	if isFirst {
+		if err := s.startSession(c, account, "signed in by a link"); err != nil {
+			return err
+		}
+	} else if _, err := s.authenticate(c.Request); err != nil {
+		http.Error(c.w, "This sign-in link has been used or has expired. \"windsnap open\" makes a new one.", http.StatusUnauthorized)
+		return nil
+	}
+	http.Redirect(c.w, c.Request, cmp.Or(link.Next, "/"), http.StatusSeeOther)
 	return nil
 }

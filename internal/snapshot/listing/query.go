@@ -30,7 +30,7 @@ type Alert struct {
 // Review is an engineer's judgement of an alert and its snapshot.
 type Review struct {
 	Verdict, Note string
-	Hold          bool // Retention must not delete it.
+	Hold          bool   // Retention must not delete it.
 	By            string // Who last changed any of it.
 	At            sample.Time
 	// VerdictBy and NoteBy are empty where they are By.
