@@ -22,6 +22,9 @@ const (
 	// quietAfter is how long a machine may go unheard before the others are dialled. It
 	// sends every 250 ms, so one lost packet is not enough.
 	quietAfter = 600 * time.Millisecond
+	// On a slow link, another machine's answer itself keeps the current one from being heard. What that
+	// has sent meanwhile comes within behindAnswer.
+	behindAnswer = 60 * time.Millisecond
 	// handicap delays the dialling of the machine whose connection has just ended. It may
 	// answer first, and refuse again.
 	handicap = 300 * time.Millisecond
@@ -120,7 +123,10 @@ func (u *Uplink) relief(ctx context.Context, current *line) *line {
 			continue
 		}
 		if next := u.dial(ctx, others, "", needed, func(error) {}); next != nil {
-			return next
+			if chans.Sleep(ctx, behindAnswer); needed() {
+				return next
+			}
+			_ = next.Close()
 		}
 		wait = quietAfter
 	}

@@ -112,7 +112,10 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		if err := records.Unmarshal(message, &up); err != nil {
 			r.t.Error(err)
 		}
-		down := records.Down{Saved: []uint64{up.N}}
+		var down records.Down
+		if up.N != 0 {
+			down.Saved = []uint64{up.N}
+		}
 		r.mu.Lock()
 		if up.Hello != nil {
 			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{}

@@ -105,6 +105,9 @@ func (d *dialler) connect(ctx context.Context, creds *trust.Credentials, opts Op
 	if err != nil {
 		return nil, err
 	}
+	if time.Since(start) < slowHandshake { // The link has room, and the next dial may be for a machine that has just died.
+		opts.Turns.renew()
+	}
 	if !opts.Scout {
 		s.sound()
 	}

@@ -16,6 +16,8 @@ const (
 	// A packet with a body is acknowledged within ackDelay, or with ackEvery-1 others.
 	ackDelay = 25 * time.Millisecond
 	ackEvery = 8
+	// slowHandshake is longer than one takes over a satellite, unless the link is slow or a hello was lost.
+	slowHandshake = time.Second
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -62,6 +64,12 @@ func newSession(id uint32, write, read *key, roundTrip time.Duration, opts Optio
 // sound fills the next probe with padding where data is lacking, so that the rate is
 // known before the first burst needs it.
 func (s *session) sound() { s.sounds, s.padding = true, s.pacer.probeSize() }
+
+// pads reports whether padding may go now. A slow handshake may mean a slow link, on which a copy of a lost
+// finish would wait behind a probe for longer than the connection lasts. So that probe waits until the peer has answered.
+func (s *session) pads() bool {
+	return s.padding > 0 && (s.heard() || s.pacer.roundTrip() < slowHandshake)
+}
 
 func (s *session) heard() bool { return s.arrivals.bytes > 0 }
 
@@ -180,7 +188,7 @@ func (s *session) takeAck(now time.Duration) *ack {
 
 // wantedAt is when a class next has something to send.
 func (s *session) wantedAt(class Class) time.Duration {
-	if s.queue.has(class) || class == Bulk && s.padding > 0 {
+	if s.queue.has(class) || class == Bulk && s.pads() {
 		return 0
 	}
 	return s.protector[class].dueAt(class, s.pacer.roundTrip(), true)
@@ -219,7 +227,7 @@ func (s *session) nextOf(now time.Duration, buf []byte, class Class) []byte {
 		p.body, parts = s.queue.fill(class, room)
 		guard.cover(now, s.flight.number(), p.body)
 		s.pingAt = now + 2*s.pacer.reordering()
-	case class == Bulk && s.padding > 0:
+	case class == Bulk && s.pads():
 		s.pacer.offer(now, s.padding)
 		p.body = make([]byte, s.pacer.bodySize())
 	default:

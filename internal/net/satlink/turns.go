@@ -46,3 +46,10 @@ func (t *Turns) take(within time.Duration) (wait time.Duration, booked bool) {
 	t.next = t.next.Add(helloEvery)
 	return wait, true
 }
+
+// renew frees all turns, as after a rest.
+func (t *Turns) renew() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.next = time.Time{}
+}
