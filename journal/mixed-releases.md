@@ -32,3 +32,6 @@ The ledger's log takes version 2 as soon as an edge starts, so an earlier releas
 ## Across the link
 
 A hello has the farm's release. HQ keeps from 0.1.0 the rules that it would misread, and [puts right](bugs/upgrade-3.md) what it dropped once it is upgraded.
+
+A farm that is upgraded too early sends its alerts, and no samples until a welcome says that all of HQ has this release: an earlier one would drop their notes, and could call a record complete that isn't.
+Its alerts are not held back, so an earlier HQ takes a twin for the withdrawn alert whose time and key it shares.

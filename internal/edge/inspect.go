@@ -60,6 +60,9 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	if out.Health.Leader || !e.Led() {
 		out.Link = new(e.uplink.Link())
 	}
+	if out.Link != nil && out.Link.Outdated {
+		out.Health.Problems = append(out.Health.Problems, "Headquarters runs an earlier release, so snapshots' samples wait here. Upgrade all its machines.")
+	}
 	if out.Health.Leader {
 		out.Health.Problems = append(out.Health.Problems, e.unjudged()...)
 	}

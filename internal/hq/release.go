@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
@@ -52,4 +53,14 @@ func (h *HQ) needUpgrade(ctx context.Context, change string) error {
 			web.ErrRefused, change, strings.Join(waitingFor, " and "))
 	}
 	return err
+}
+
+// awaitUpgrade holds back the welcome, and so the pieces, of a farm that was upgraded before all of headquarters.
+func (s *session) awaitUpgrade(level int) error {
+	for level >= records.Release && !s.archive.Upgraded() {
+		if !chans.Sleep(s.ctx, stewardEvery) {
+			return context.Cause(s.ctx)
+		}
+	}
+	return nil
 }

@@ -313,6 +313,9 @@ func (s *session) welcome(hello *records.Hello) error {
 			s.end(fmt.Errorf("compare configurations: %w", err))
 		}
 	})
+	if err := s.awaitUpgrade(hello.Level()); err != nil {
+		return err
+	}
 	have, err := s.have(hello.Wanted)
 	if err != nil {
 		return err
@@ -321,7 +324,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := s.reopenWanted(have); err != nil {
 		return err
 	}
-	s.send(&records.Down{Welcome: &records.Welcome{Have: have}})
+	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
 	v := s.view()
 	restored := v != nil && s.restoredLately() && before.LastContact < v.lineage.At
 	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets()); err != nil {

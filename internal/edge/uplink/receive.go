@@ -54,7 +54,10 @@ func (s *session) sendDiffering(numbers []uint64) error {
 func (s *session) take(down *records.Down) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if down.Welcome != nil && s.scheduler == nil {
+	if down.Welcome != nil {
+		s.outdated.Store(down.Welcome.Release < records.Release)
+	}
+	if down.Welcome != nil && s.scheduler == nil && !s.outdated.Load() {
 		s.scheduler, s.newCuts = newScheduler(down.Welcome.Have, s.Farm.Rate), true
 		s.scheduler.known = s.greeted
 		chans.Signal(s.pump)

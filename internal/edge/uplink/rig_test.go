@@ -118,7 +118,7 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		}
 		r.mu.Lock()
 		if up.Hello != nil {
-			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{}
+			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{Release: records.Release}
 		}
 		if up.Status != nil && up.Status.Health != nil {
 			r.healths = append(r.healths, sample.Now())

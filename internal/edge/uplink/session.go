@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +40,9 @@ type session struct {
 	work  *errgroup.Group
 	pump  chan struct{}
 	learn chan struct{}
-	notes chan struct{}
+	// outdated says that headquarters runs an earlier release. It gets no pieces.
+	outdated atomic.Bool
+	notes    chan struct{}
 
 	mu         sync.Mutex
 	scheduler  *scheduler // Nil until the Welcome.

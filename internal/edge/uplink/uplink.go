@@ -91,6 +91,7 @@ func (u *Uplink) Changed() { chans.Signal(u.changed) }
 // Link is the state of the link, as the edge that runs it knows it.
 type Link struct {
 	Up           bool
+	Outdated     bool // Headquarters runs an earlier release.
 	LastContact  sample.Time
 	Bits         float64
 	OpenCuts     int
@@ -120,6 +121,7 @@ func (u *Uplink) Link() Link {
 	saved := func(sample.Group) sample.Spans { return nil }
 	if s != nil {
 		link.Up, link.LastContact, link.Bits, saved = true, s.lastHeard(), s.conn.Rate(), s.saved
+		link.Outdated = s.outdated.Load()
 	}
 	cuts, groups := u.cuts()
 	link.OpenCuts = len(cuts)

@@ -150,6 +150,8 @@ type Down struct {
 // Welcome answers Hello.
 type Welcome struct {
 	Have []Have // What is durable and has no gap, within Hello.Wanted.
+	// Release is missing from a machine before 0.3.0, which would drop parts of a piece.
+	Release int `cbor:",omitempty"`
 }
 
 // Holdings is a Welcome for other times.

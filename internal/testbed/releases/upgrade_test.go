@@ -121,3 +121,27 @@ func TestAFarmIsUpgradedAfterChangesThatItsReleaseLacks(t *testing.T) {
 		f.refusesToGoBack(f.edges[0], release)
 	})
 }
+
+func TestAFarmThatIsUpgradedFirstKeepsItsSamplesForHeadquarters(t *testing.T) {
+	eachRelease(t, 1, func(f *fleet, _ string) {
+		hq := f.hq[0]
+		for _, m := range f.edges {
+			m.run(today)
+		}
+		f.ready(f.edges...)
+		began := time.Now()
+		f.send(func() string {
+			if time.Since(began) > 40*time.Second {
+				return "oil_temp=120,alarm_code=0"
+			}
+			return sound
+		})
+		f.alerts(hq, 1, func(api.Alert) bool { return true })
+		f.eventually("the farm says what it waits for", func() bool {
+			got, _ := hq.Fleet(f.Context())
+			return strings.Contains(fmt.Sprint(got), "Headquarters runs an earlier release")
+		})
+		hq.run(today)
+		f.alerts(hq, 1, complete)
+	})
+}
