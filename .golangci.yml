@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [release, replay]
+  build-tags: [known, release, releases, replay]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, unconvert, usetesting]

@@ -83,5 +83,5 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [scale](scale.md) | What happened on a fleet of real machines? |
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
-| [open-faults](open-faults.md) | Which promises are still broken, and when? |
+| [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |

@@ -1,0 +1,173 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, its fix and its test. "Mended in part" means that the file names something that is left.
+Open ones come first. The README's [known issues](../../README.md#known-issues) also has older ones that have no file yet.
+
+| Bug | What goes wrong | State |
+|---|---|---|
+| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Open |
+| [conn-11](conn-11.md) | `replay` misreads five ordinary recordings | Open |
+| [conn-17](conn-17.md) | after a gap, exports lose a report-on-change value | Open |
+| [core-4](core-4.md) | a rolling step forgets report-on-change values that are in force | Open |
+| [core-5](core-5.md) | `for` on a report-on-change sensor is looked at only on whole seconds | Open |
+| [core-8](core-8.md) | an alert says that input did not come, after it has | Open |
+| [core-9](core-9.md) | a partial record skips a number between neighbouring samples | Open |
+| [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
+| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Open |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
+| [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Open |
+| [K17](K17.md) | a revision gives an untrue `cause_missing` | Open |
+| [K56](K56.md) | with no quorum, some alerts and their records wait for it | Open |
+| [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Open |
+| [K69](K69.md) | alerts are late under several faults at once | Open |
+| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Open |
+| [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
+| [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
+| [alert-3](alert-3.md) | clearing a warning also clears the critical alert before it | Mended |
+| [alert-4](alert-4.md) | one refused recipient stops all mail | Mended |
+| [alert-5](alert-5.md) | one closing of `only while` blinds `take highest` with `below` for a minute | Mended |
+| [alert-6](alert-6.md) | `replay` lets a report-on-change value go stale | Mended |
+| [alert-7](alert-7.md) | `alerts watch` garbles the alerts of its failover | Mended |
+| [alert-8](alert-8.md) | a confirmed alert becomes provisional again | Mended |
+| [alert-9](alert-9.md) | on slow disks, headquarters showed a cleared alert as active again | Mended |
+| [alert-10](alert-10.md) | a hang-up during doctor's test left its rule for good | Mended |
+| [api-1](api-1.md) | one viewer's downloads run headquarters out of memory | Mended in part |
+| [api-2](api-2.md) | two read requests stop a machine's live feed | Mended |
+| [api-3](api-3.md) | a change that the client gave up on is carried out over a later one | Mended in part |
+| [api-4](api-4.md) | unknown parameters are ignored | Mended |
+| [api-5](api-5.md) | a sign-in link that works once gives a session at each machine | Mended |
+| [api-6](api-6.md) | a download hangs for ever if its machine freezes | Mended |
+| [api-7](api-7.md) | a steady reader of a long download is cut off | Mended |
+| [api-8](api-8.md) | a cut-off edge says 404 for what it has not heard of | Mended |
+| [api-9](api-9.md) | `verify` passes an added Parquet file in a subfolder | Mended |
+| [api-10](api-10.md) | an account's 21st sign-in ends its oldest session | Mended |
+| [change-1](change-1.md) | one edge's restart or pause loses an acknowledged change for good | Mended |
+| [change-2](change-2.md) | a change that was lost with its disks left the old value good | Mended |
+| [change-3](change-3.md) | a change that the edge refuses leaves the old value good | Mended |
+| [change-4](change-4.md) | the Go client restates a value after a change that it knows to be lost | Mended |
+| [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
+| [change-6](change-6.md) | a gap in Sparkplug's `seq` after a message of history is not listed | Mended |
+| [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended in part |
+| [change-8](change-8.md) | a woken edge dates an old will "now" | Mended in part |
+| [check-1](check-1.md) | after a restore, a sensor that was added to a set took over a lost member's samples | Mended |
+| [clock-1](clock-1.md) | in the Go client, a 20 ms correction and one old value shift a turbine by an hour | Mended |
+| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended |
+| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended |
+| [clock-4](clock-4.md) | samples dated 1970 are acknowledged and dropped, even with an admin's offset | Mended |
+| [clock-5](clock-5.md) | an admin's offset skips samples that were sent after it | Mended |
+| [clock-6](clock-6.md) | beginning a farm's ledger again dropped admins' offsets | Mended |
+| [conn-1](conn-1.md) | a comment that begins with a number becomes part of the rule | Mended |
+| [conn-3](conn-3.md) | `except farm 1 feeder 2 turbine 5` leaves out the whole feeder | Mended |
+| [conn-4](conn-4.md) | a will is undone by its gateway's last message if that clock is 50 ms fast | Mended |
+| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended |
+| [conn-6](conn-6.md) | a gap in Sparkplug's `seq` is dated by arrival | Mended |
+| [conn-7](conn-7.md) | a birth that a woken edge reads late makes a connected node unknown for good | Mended |
+| [conn-8](conn-8.md) | a clock that is set twice gets its old, huge offset back | Mended |
+| [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | Mended in part |
+| [conn-10](conn-10.md) | a sensor whose tag is `TS` or `Quality` is acknowledged and dropped | Mended |
+| [conn-12](conn-12.md) | each complete revision sends `snapshot_saved` with the same id and other bytes | Mended |
+| [conn-13](conn-13.md) | four small writes with one wild time make an edge eat all memory | Mended |
+| [conn-14](conn-14.md) | a sensor that was added while its gateway was connected is not recalled | Mended |
+| [conn-15](conn-15.md) | the Go client ignores an import that makes a sensor report on change | Mended |
+| [conn-16](conn-16.md) | a restarted gateway's first, old-dated change makes the farm blame the source for lost disks | Mended |
+| [conn-18](conn-18.md) | one `nan` drops every other sensor in its line or record | Mended |
+| [copies-1](copies-1.md) | a lost disk's samples were not all copied again | Mended |
+| [copies-2](copies-2.md) | `fleet retire` took the only copy while a replacement was filling | Mended |
+| [copies-3](copies-3.md) | retiring a farm's first edge lost what it had taken alone | Mended |
+| [copies-4](copies-4.md) | two `fleet retire` commands at once both passed the guard | Mended |
+| [copies-5](copies-5.md) | the standby's good copy was never read | Mended in part |
+| [copies-6](copies-6.md) | `fleet retire` took the only HQ machine that had the samples | Mended |
+| [copies-7](copies-7.md) | `wipe` deleted a hand-made HQ's archive with no `--lose-data` | Mended |
+| [copies-8](copies-8.md) | `join --replace` cost HQ its quorum | Mended |
+| [copies-9](copies-9.md) | a full outbox dropped an alert's causes, and kept a snapshot by hand | Mended |
+| [core-1](core-1.md) | a sector such as `between -30 and 30` doesn't wrap, and is not questioned | Mended in part |
+| [core-2](core-2.md) | a farm's highest rings when one gateway pauses, if an earlier step merged each turbine's sensors | Mended in part |
+| [core-3](core-3.md) | a report-on-change sensor blinds a group's `stuck` test, and keeps a passed fault's alert active | Mended in part |
+| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended |
+| [core-7](core-7.md) | late input that moves a cleared alert also ends later alerts that nobody cleared | Mended in part |
+| [damaged-notices](damaged-notices.md) | an edge's file of pending alerts had no checksum | Mended |
+| [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
+| [import-2](import-2.md) | after a turbine moves to a new feeder, a record is complete with no samples | Mended |
+| [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
+| [import-4](import-4.md) | late input is judged by the new layout | Mended |
+| [import-5](import-5.md) | another farm's share of a waiting snapshot is dropped for good | Mended in part |
+| [import-6](import-6.md) | an import silently changes what running rules mean | Mended |
+| [import-7](import-7.md) | reordering a set's tags gives each sensor another's value | Mended |
+| [import-8](import-8.md) | an import that changes nothing in a rule clears its latched alerts | Mended |
+| [import-9](import-9.md) | an alert stays active for ever once its feeder or turbine is gone | Mended |
+| [import-10](import-10.md) | growing a set raises `silent` alerts from before the sensor existed | Mended |
+| [import-11](import-11.md) | a cut-off edge's alert is kept under its rule's next version | Mended |
+| [input-1](input-1.md) | many samples with one time stall an edge | Mended |
+| [input-2](input-2.md) | Sparkplug data that a bridge queued during a failover is thrown away | Mended |
+| [input-3](input-3.md) | one open quote loses the rest of a write | Mended |
+| [input-4](input-4.md) | a JSON time or turbine that is not at the record's top is passed over | Mended |
+| [input-5](input-5.md) | a backlog whose samples are over 3 s apart is never acknowledged | Mended |
+| [input-6](input-6.md) | the batch server hangs up on an unknown message type | Mended |
+| [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
+| [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
+| [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
+| [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
+| [K33](K33.md) | a piece could leave before its samples had a second disk | Mended |
+| [K37](K37.md) | with two edges dead, Fleet says that the link is down | Mended |
+| [K39](K39.md) | an alert that its farm had forgotten stayed active at HQ | Mended |
+| [K47](K47.md) | a full disk could end the HQ process | Mended |
+| [K53](K53.md) | a crash between a change and its audit entry lost the entry | Mended |
+| [K77](K77.md) | the story of triggering streams failed when the link did well | Mended |
+| [K126](K126.md) | the test of a feed's failover hangs now and then | Mended |
+| [K127](K127.md) | on a 20 kbit/s link, an alert's record came late behind snapshots by hand | Mended |
+| [K128](K128.md) | a false `silent` alert is confirmed as parted edges come back | Mended |
+| [link-1](link-1.md) | a slow link stayed full of the farm's own handshakes | Mended |
+| [link-2](link-2.md) | a leader with no route cut off its whole farm | Mended in part |
+| [link-3](link-3.md) | notes on a storm broke every connection | Mended |
+| [link-4](link-4.md) | a large piece never crossed | Mended |
+| [link-5](link-5.md) | triggering streams missed their deadline, though they fitted | Mended |
+| [link-6](link-6.md) | after a lost route, the farm waited up to 20 s to dial | Mended |
+| [ops-1](ops-1.md) | one start with the date ahead locked HQ out | Mended |
+| [ops-2](ops-2.md) | after a restore was cut short, HQ started empty, and swallowed the farms' snapshots | Mended |
+| [ops-3](ops-3.md) | an early disk image made the first machine found a second HQ or farm | Mended |
+| [ops-4](ops-4.md) | a restore that was made again on another machine left an empty HQ | Mended |
+| [ops-5](ops-5.md) | after a restore, the others never found a machine that had a new address | Mended |
+| [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Mended |
+| [ops-7](ops-7.md) | a signed-out session worked again when the quorum returned | Mended |
+| [ops-8](ops-8.md) | a full HQ refused the retention that would have made room | Mended |
+| [ops-9](ops-9.md) | retention deleted reviews, which are kept for ever | Mended |
+| [ops-10](ops-10.md) | in HQ's rolling upgrade, an old machine stripped every webhook's format and filters | Mended |
+| [ops-11](ops-11.md) | a farm never started if its first edge was joined twice | Mended |
+| [ops-13](ops-13.md) | after its clocks had been ahead, a farm missed alerts for as long as they were | Mended |
+| [ops-14](ops-14.md) | after HQ's clock had been ahead, farms ignored its requests for their share of snapshots | Mended |
+| [page-1](page-1.md) | a flood is cut at the list's first 200 alerts, and shown as whole | Mended |
+| [page-2](page-2.md) | Fahrenheit limits become Celsius with no question | Mended |
+| [page-3](page-3.md) | a snapshot by hand saves a later window than its dialog shows | Mended |
+| [page-4](page-4.md) | Get more saves less than it says | Mended |
+| [page-5](page-5.md) | notes are dropped, or shown as someone else's | Mended |
+| [page-6](page-6.md) | Fleet shows an empty backlog that it can't know | Mended |
+| [page-7](page-7.md) | "true on N turbines right now" ignores a rule's window | Mended |
+| [page-8](page-8.md) | three false all-clears | Mended |
+| [page-9](page-9.md) | drafts are lost between two tabs | Mended |
+| [page-10](page-10.md) | Copy link copies another view | Mended |
+| [page-11](page-11.md) | advice that can't be followed | Mended |
+| [record-1](record-1.md) | a late sensor's backlog erased saved samples | Mended in part |
+| [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
+| [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | Mended in part |
+| [record-4](record-4.md) | after a long outage, records were partial with nothing missing | Mended |
+| [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended in part |
+| [record-6](record-6.md) | an alert that retention had deleted came back | Mended |
+| [record-7](record-7.md) | a marker that was held for 15 minutes was given up | Mended |
+| [record-8](record-8.md) | a source's own silence was relabelled `hold_full` | Mended |
+| [record-9](record-9.md) | a farm showed an old revision for good | Mended in part |
+| [record-10](record-10.md) | an old gap keeps an alert's value from being checked | Mended |
+| [restore-1](restore-1.md) | after a restore, a new sensor got a lost one's id | Mended |
+| [restore-2](restore-2.md) | after a restore, a revocation did nothing | Mended |
+| [restore-3](restore-3.md) | a backup after a disk image ruined the good one in its folder | Mended |
+| [restore-4](restore-4.md) | after a restore, `join --replace` founded a second farm | Mended |
+| [restore-5](restore-5.md) | a farm that was put back from a disk image gave a snapshot's id again | Mended |
+| [restore-6](restore-6.md) | after a restore, doctor's test rule took a lost rule's id | Mended |
+| [restore-7](restore-7.md) | after a restore, a withdrawn alert stood at HQ | Mended |
+| [restore-8](restore-8.md) | `backup` on the first HQ machine ignored the others' copies | Mended |
+| [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
+| [upgrade-1](upgrade-1.md) | a hold that was set during HQ's rolling upgrade was lost | Mended |
+| [upgrade-2](upgrade-2.md) | a rule with `is` crashed a farm's edges once they were upgraded | Mended |
+| [upgrade-3](upgrade-3.md) | an import before a farm's upgrade stayed half applied | Mended |
+| [upgrade-4](upgrade-4.md) | one snapshot by hand stopped every record under a leader of 0.1.0 | Mended |
+| [upgrade-5](upgrade-5.md) | going back to 0.1.0 at HQ was not refused | Mended |
+| [upgrade-6](upgrade-6.md) | the upgrade from 0.1.0 doubled a switch's last change | Mended |

@@ -1,0 +1,115 @@
+//go:build known && linux
+
+package known
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+)
+
+var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick, slow or heavy")
+
+// A command ends with one of these.
+const right, wrong, setUpFailed = 0, 1, 2
+
+// bug is a line of INDEX.txt.
+type bug struct {
+	id, group string
+	command   []string
+	// reason matches a line of the command's output when it has shown the bug.
+	reason *regexp.Regexp
+}
+
+func readIndex(t *testing.T) (bugs []bug) {
+	for line := range strings.Lines(string(must.Get(os.ReadFile("INDEX.txt")))) {
+		if strings.HasPrefix(line, "#") || strings.TrimSpace(line) == "" {
+			continue
+		}
+		what, reason, ok := strings.Cut(strings.TrimSpace(line), " => ")
+		words := strings.Fields(what)
+		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "slow", "heavy"}, words[1]) {
+			t.Fatalf("INDEX.txt has the line %q", line)
+		}
+		bugs = append(bugs, bug{words[0], words[1], words[2:], regexp.MustCompile("(?m)^.*(?:" + reason + ").*$")})
+	}
+	return bugs
+}
+
+func TestEveryCaseIsAKnownIssue(t *testing.T) {
+	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile("../README.md"))), "\n## Known issues\n")
+	for _, b := range readIndex(t) {
+		if !strings.Contains(issues, "`"+b.id+"`") {
+			t.Errorf("the README's known issues lack %s", b.id)
+		}
+		if _, err := os.Stat("../journal/bugs/" + b.id + ".md"); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestKnownBugs(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("each case needs a network namespace, so run this as root")
+	}
+	program := filepath.Join(t.TempDir(), "windsnap")
+	if out, err := exec.Command("go", "build", "-o", program, "../cmd/windsnap").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, b := range readIndex(t) {
+		if b.group != *group {
+			continue
+		}
+		t.Run(b.id, func(t *testing.T) {
+			if b.group != "heavy" {
+				t.Parallel()
+			}
+			b.judge(t, program)
+		})
+	}
+}
+
+func (b *bug) judge(t *testing.T, program string) {
+	status, output := b.play(t, program)
+	if status == setUpFailed { // It has given no verdict on the product, such as when a busy machine started too slowly.
+		t.Logf("the first set-up failed:\n%s", output)
+		status, output = b.play(t, program)
+	}
+	switch figure := b.reason.FindString(output); {
+	case status == right:
+		t.Log("NOT SHOWN this time. If it is mended, delete its case")
+	case status == wrong && figure != "":
+		t.Skipf("EXPECTED FAILURE: %.300s", strings.TrimSpace(figure))
+	default:
+		t.Errorf("it ended with status %d, and not for its stated reason:\n%s", status, output)
+	}
+}
+
+// play runs the command with a network and mounts of its own.
+func (b *bug) play(t *testing.T, program string) (status int, output string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Minute)
+	defer cancel()
+	isolated := []string{"-nm", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
+	cmd := exec.CommandContext(ctx, "unshare", append(isolated, b.command...)...)
+	cmd.Env = append(os.Environ(), "WINDSNAP="+program, "WINDSNAP_SOURCE="+must.Get(filepath.Abs("..")), "TMPDIR="+t.TempDir(),
+		"PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+must.Get(filepath.Abs("lib")))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.WaitDelay = 10 * time.Second
+	out, err := cmd.CombinedOutput()
+	if _, ended := errors.AsType[*exec.ExitError](err); err != nil && !ended && !errors.Is(err, exec.ErrWaitDelay) {
+		t.Fatal(err)
+	}
+	return cmd.ProcessState.ExitCode(), strings.TrimSpace(string(out))
+}
