@@ -70,7 +70,7 @@ func (h *HQ) judgeWhileLeading(ctx context.Context) {
 	for ok := true; ok; ok = chans.Sleep(ctx, watchEvery) {
 		j := judge.New(ctx, judge.Config{
 			Archive: h.archive, Scope: h.scope, Explain: h.explain, CPU: h.cpu, Log: h.log,
-			Saving: func(b *archive.Batch, rows []*index.Row) { hook.QueueSaved(b, h.Policy(), rows) },
+			Saving: func(b *archive.Batch, rows []*index.Row) { hook.QueueSaved(b, h.audience(), rows) },
 		})
 		h.judge.Store(j)
 		err := j.Run()

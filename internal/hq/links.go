@@ -39,11 +39,11 @@ func (h *HQ) queueLinks(b *archive.Batch) error {
 		case told.Value == nil && link != nil && now-link.LastContact > lostAfter:
 			b.If = append(b.If, told.Unchanged())
 			index.Set(b, told.Key, link.LastContact)
-			hook.QueueLink(b, v.policy, api.HookLinkLost, farm.ID, link.LastContact)
+			hook.QueueLink(b, h.audience(), api.HookLinkLost, farm.ID, link.LastContact)
 		case told.Value != nil && link.linkUp(now):
 			b.If = append(b.If, told.Unchanged())
 			b.Delete = append(b.Delete, told.Key)
-			hook.QueueLink(b, v.policy, api.HookLinkRestored, farm.ID, *told.Value)
+			hook.QueueLink(b, h.audience(), api.HookLinkRestored, farm.ID, *told.Value)
 		}
 	}
 	return nil

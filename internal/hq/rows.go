@@ -6,20 +6,23 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
 )
 
 // rowWriter adds changed alerts to one batch, with what follows from each change:
 // whether the alert is shelved, and whom to tell.
 type rowWriter struct {
 	shelves records.Shelves
-	policy  web.Policy
+	to      hook.Audience
 	now     sample.Time
 	news    hook.News
 }
 
+func (h *HQ) audience() hook.Audience {
+	return hook.Audience{Webhooks: h.Policy().Webhooks, Apart: h.archive.Upgraded()}
+}
+
 func (h *HQ) newRowWriter() *rowWriter {
-	return &rowWriter{shelves: h.Shelves(), policy: h.Policy(), now: sample.Now(), news: hook.News{}}
+	return &rowWriter{shelves: h.Shelves(), to: h.audience(), now: sample.Now(), news: hook.News{}}
 }
 
 // put stores after, which nobody else may have yet, in place of before.
@@ -36,5 +39,5 @@ func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after 
 // finish completes the batch.
 func (w *rowWriter) finish(b *archive.Batch) {
 	index.SortLists(b)
-	w.news.Queue(b, w.policy)
+	w.news.Queue(b, w.to)
 }

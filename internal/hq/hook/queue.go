@@ -29,9 +29,20 @@ type event struct {
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
 
+// Audience is whom events are queued for.
+type Audience struct {
+	Webhooks []web.Webhook
+	// Apart gives each recipient of mail a queue of its own. A leader of an earlier release would not deliver those.
+	Apart bool
+}
+
 // store adds the event to a webhook's queues. The number tells it from others of the same moment.
-func (e event) store(b *archive.Batch, hook web.Webhook, number uint64) {
-	for _, lane := range lanesOf(hook) {
+func (e event) store(b *archive.Batch, hook web.Webhook, apart bool, number uint64) {
+	lanes := []web.Webhook{hook}
+	if apart {
+		lanes = lanesOf(hook)
+	}
+	for _, lane := range lanes {
 		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
 	}
 }
@@ -76,16 +87,16 @@ func (n News) Note(before, after *index.Row) {
 }
 
 // Queue adds the news to a batch, in the order in which things happen to an alert.
-func (n News) Queue(b *archive.Batch, policy web.Policy) {
+func (n News) Queue(b *archive.Batch, to Audience) {
 	now := sample.Now()
 	for order, kind := range api.HookEvents() {
-		queue(b, policy, event{Type: kind, At: now + sample.Time(order)}, n[kind])
+		queue(b, to, event{Type: kind, At: now + sample.Time(order)}, n[kind])
 	}
 }
 
 // QueueSaved adds to a batch the event for rows with a new revision. Only an alert's
 // first record and its complete ones are news.
-func QueueSaved(b *archive.Batch, policy web.Policy, rows []*index.Row) {
+func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 	var saved []subject
 	for _, row := range rows {
 		n := len(row.Revisions)
@@ -94,11 +105,11 @@ func QueueSaved(b *archive.Batch, policy web.Policy, rows []*index.Row) {
 			saved = append(saved, subject{row, n - 1})
 		}
 	}
-	queue(b, policy, event{Type: api.HookSnapshotSaved, At: sample.Now()}, saved)
+	queue(b, to, event{Type: api.HookSnapshotSaved, At: sample.Now()}, saved)
 }
 
-func queue(b *archive.Batch, policy web.Policy, e event, subjects []subject) {
-	for _, hook := range policy.Webhooks {
+func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
+	for _, hook := range to.Webhooks {
 		if !slices.Contains(hook.Events, e.Type) {
 			continue
 		}
@@ -110,17 +121,17 @@ func queue(b *archive.Batch, policy web.Policy, e event, subjects []subject) {
 			}
 		}
 		if len(e.Alerts) > 0 {
-			e.store(b, hook, uint64(e.Alerts[0]))
+			e.store(b, hook, to.Apart, uint64(e.Alerts[0]))
 		}
 	}
 }
 
 // QueueLink adds to a batch api.HookLinkLost or api.HookLinkRestored, for a link that went down at a time.
-func QueueLink(b *archive.Batch, policy web.Policy, kind string, farm int, since sample.Time) {
+func QueueLink(b *archive.Batch, to Audience, kind string, farm int, since sample.Time) {
 	e := event{Type: kind, At: sample.Now(), Farm: farm, Since: since}
-	for _, hook := range policy.Webhooks {
+	for _, hook := range to.Webhooks {
 		if slices.Contains(hook.Events, kind) && selects(hook.Farms, farm) {
-			e.store(b, hook, uint64(farm))
+			e.store(b, hook, to.Apart, uint64(farm))
 		}
 	}
 }
