@@ -166,20 +166,3 @@ func saveGateway(key *trust.Request, cert api.Certificate, out string) (file, wh
 	}
 	return trust.NodeFile(out), "its certificate and secret key", err
 }
-
-// checkUnsent refuses to retire an edge that may hold snapshots which headquarters lacks.
-func (s *Session) checkUnsent(name string) error {
-	fleet, err := s.Fleet(s.Ctx)
-	if err != nil || fleet.HQ != nil {
-		return err
-	}
-	for _, f := range fleet.Farms {
-		for _, m := range f.Edges {
-			if m.Name == name && f.BacklogBytes > 0 {
-				return fmt.Errorf("nothing was retired: the farm has %s of snapshots still to send, and %s may hold one of the two copies. "+
-					"Wait until \"windsnap fleet\" shows nothing to upload; --lose-data goes ahead", api.Size(f.BacklogBytes), name)
-			}
-		}
-	}
-	return nil
-}

@@ -33,11 +33,6 @@ func fleetCommand() *cobra.Command {
 	cmd.Flags().IntVar(&farm, "farm", 0, "only this farm, with each of its machines")
 	var yes, lose bool
 	retire := Command("retire MACHINE", "Remove a machine from its farm or from headquarters for good", cobra.ExactArgs(1), func(s *Session) error {
-		if !lose {
-			if err := s.checkUnsent(s.Args[0]); err != nil {
-				return err
-			}
-		}
 		if !yes && !s.confirm(fmt.Sprintf("Retire %s? Anything that only it holds is lost.", s.Args[0])) {
 			return errors.New("nothing was retired; --yes goes ahead without asking")
 		}
