@@ -42,10 +42,11 @@ func (t *task) seemsActive(f *finding, have *state.Alert) bool {
 	return have.Ended == 0 && !shownEnded
 }
 
-// mayEnd reports whether the farm can know that an alert's fault had passed by some time. It can't
+// mayEnd reports whether the farm can know that an alert's fault had passed by its end. It can't
 // while input that bears on that is out of reach, or has changed since the front read it.
-func (t *task) mayEnd(ended sample.Time) bool {
-	ending := t.bearsOn(ended, ended)
+func (t *task) mayEnd(f *finding) bool {
+	ending := t.bearsOn(f.Ended, f.Ended)
 	isAway := func(hole series.Hole) bool { return hole.Open && series.LostByFarm(hole.Reason) }
-	return t.front.holes.through(ending, isAway) == 0 && !t.outdated(ending)
+	bearing := t.condition().Ending(sample.Span{From: f.Time, To: f.Ended})
+	return t.front.holes.through(bearing, isAway) == 0 && !t.outdated(ending)
 }

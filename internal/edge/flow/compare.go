@@ -123,7 +123,7 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, seen uin
 		want.Ended, want.Unchecked = have.Ended, false // The run that saw it end may yet prove right.
 		return want, false
 	}
-	if f.Ended != 0 && t.seemsActive(f, have) && !t.mayEnd(f.Ended) {
+	if f.Ended != 0 && t.seemsActive(f, have) && !t.mayEnd(f) {
 		want.Ended = 0
 		return want, false
 	}

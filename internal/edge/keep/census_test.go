@@ -103,6 +103,18 @@ func TestWhatAStandInHeldIsCopiedAgain(t *testing.T) {
 	})
 }
 
+func TestWhatAnEdgeHadNotAuditedWhenItDiedIsCopiedToo(t *testing.T) {
+	story(t, func(f *farm) {
+		s := f.send("c", 1)
+		time.Sleep(time.Second)
+		f.lose("a")
+		f.run(30)
+		f.want(s, 1, "b")
+		f.run(60)
+		f.want(s, 1, "b", "c")
+	})
+}
+
 func TestTwoDisksLostTogetherAreRememberedForGood(t *testing.T) {
 	story(t, func(f *farm) {
 		s := f.send("c", 1)

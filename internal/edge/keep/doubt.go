@@ -29,6 +29,8 @@ type doubt struct {
 	away, uncovered int
 	// begun is when each log was replaced or retired that no census has made up for. It took what came before.
 	begun []sample.Time
+	// left is when each of the uncovered ones went down, or sample.Forever if the ledger has not seen that.
+	left []sample.Time
 	// lostThrough is the census's.
 	lostThrough sample.Time
 	// unpaired is up to when a log's loss may be of the last copy: the other's disk has gone since, or there was none.
@@ -68,12 +70,21 @@ func doubtOf(table *route.Table, disks map[string]disk) doubt {
 		case !answered:
 			d.away += weight
 			d.uncovered += weight
+			d.left = append(d.left, slices.Repeat([]sample.Time{leftAt(member)}, weight)...)
 		case isNew(table, edge, disk):
 			d.begun = append(d.begun, slices.Repeat([]sample.Time{disk.Born}, weight)...)
 		}
 	}
 	slices.Sort(d.begun)
 	return d
+}
+
+func leftAt(member state.Member) sample.Time {
+	const fastClock = 2 * sample.Second // A sample may be dated so long after its arrival.
+	if member.Role != state.Down {
+		return sample.Forever
+	}
+	return member.Since + fastClock
 }
 
 // isNew reports whether an edge's log has replaced another since the last census.
@@ -102,6 +113,23 @@ func (d *doubt) MayHaveLostThrough() sample.Time {
 		through = max(through, d.begun[len(d.begun)-needed])
 	}
 	return through
+}
+
+// MayLackChangesThrough is MayHaveLostThrough for report-on-change values, which nothing ever puts right but a report.
+// It takes edges that the ledger has as down to have had nothing new since. If they have, they list it as late on their return.
+func (d *doubt) MayLackChangesThrough() sample.Time {
+	if !d.Blind() {
+		return d.MayHaveLostThrough()
+	}
+	gone := slices.Concat(d.left, d.begun)
+	if d.lostThrough != 0 {
+		gone = append(gone, d.lostThrough, d.lostThrough)
+	}
+	if len(gone) < copies {
+		return -sample.Forever
+	}
+	slices.Sort(gone)
+	return gone[len(gone)-copies]
 }
 
 // nextCensus is for when every live edge has found all its entries on a second disk.

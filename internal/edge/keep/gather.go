@@ -67,7 +67,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 	}
 	table := k.table.Load()
 	if table == nil {
-		return &Gathered{Away: []string{k.Self}, doubt: doubt{away: copies}}
+		return &Gathered{Away: []string{k.Self}, doubt: doubt{away: copies, lostThrough: sample.Forever}}
 	}
 	edges := table.Edges()
 	replies, errs := make([]readReply, len(edges)), make([]error, len(edges))

@@ -62,10 +62,10 @@ func (g *Gathered) Doubts(kind sample.KindID) (doubts []Missing) {
 			batched = batched.Add(e.Span)
 		}
 	}
-	if g.Blind() {
+	through := g.MayLackChangesThrough()
+	if through == sample.Forever {
 		return appendMissing(nil, batched.Holes(allTime), Missing{Reason: records.EdgesAway})
 	}
-	through := g.MayHaveLostThrough()
 	if len(g.Lost) == 0 && through == -sample.Forever {
 		return nil
 	}

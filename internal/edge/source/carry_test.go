@@ -108,3 +108,24 @@ func TestAValueIsNotRestatedWhileItsChangesMayBeOnEdgesThatAreAway(t *testing.T)
 		}
 	})
 }
+
+func TestAChangeThatCameAfterTwoEdgesWentDownIsKnown(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.change(f.at(5), 1)
+		f.runUntil(30)
+		for _, edge := range []string{"a", "b"} {
+			f.machines[edge].Stop()
+			f.Evict(edge)
+		}
+		f.route("c")
+		f.runUntil(60)
+		f.change(f.at(60), 2)
+		f.runUntil(80)
+		f.wantValue(70, 2)
+		if got := f.fetch(f.span(40, 50)); len(got.Runs) > 0 || len(got.Holes) != 1 || got.Holes[0].Reason != records.EdgesAway {
+			f.t.Errorf("before it, it reads %+v", got)
+		}
+	})
+}

@@ -97,7 +97,7 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 		return had
 	}
 	had := gather()
-	if len(had.stale) == 0 || had.Blind() {
+	if len(had.stale) == 0 || had.MayLackChangesThrough() == sample.Forever {
 		return had
 	}
 	// The entries from the carry before the span to the one after it may show that a log was at work all along.

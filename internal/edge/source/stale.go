@@ -35,7 +35,9 @@ func (f *found) doubt(shape series.Shape, span sample.Span) {
 	if n, _ := slices.BinarySearch(carries, span.From+1); n > 0 {
 		since.From = carries[n-1]
 	}
-	f.unsure = f.Blind()
+	f.unsure = f.MayLackChangesThrough() == sample.Forever
+	// While both copies are away, a feed goes on by the last values that it has, so that alerting does.
+	hasValues = hasValues && (!f.Blind() || span.To != sample.Forever)
 	for _, d := range doubts {
 		d.Span = d.Span.Clip(since)
 		if d.Span.Empty() {

@@ -113,6 +113,20 @@ func (c *Condition) WarmUp() sample.Time {
 	return c.LookBack() + c.timers() + c.Clear.For + 3*StaleAfter(c.Read) + Tick
 }
 
+// Ending returns the input that bears on the end of an alert: no more than its warm-up, nor than its start looked back.
+// A test of codes remembers old ones only to tell a new episode.
+func (c *Condition) Ending(alert sample.Span) sample.Span {
+	plain := *c
+	plain.Tests = slices.Clone(c.Tests)
+	for i := range plain.Tests {
+		if t := &plain.Tests[i]; t.Match != nil && t.Times == 0 {
+			t.Match, t.For = nil, t.For+t.Within
+		}
+	}
+	from := max(alert.To-min(c.WarmUp(), plain.WarmUp()), alert.From-c.LookBack()-plain.timers())
+	return sample.Span{From: from, To: alert.To}
+}
+
 // timers is the longest that a test looks back.
 func (c *Condition) timers() (timers sample.Time) {
 	for _, t := range c.Tests {

@@ -135,6 +135,35 @@ func TestAChangeIsLostWithItsDisks(t *testing.T) {
 	}
 }
 
+// The edges that are left have all of the input, whatever those that died once held.
+func TestAnAlertOnASwitchEndsWhileTwoEdgesAreDown(t *testing.T) {
+	for name, apart := range map[string]sample.Time{"together": 0, "in turn": 75 * second} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rule{name: "code", text: "read tap position | alert if it is 3 | snapshot only power"})
+			opens := 60*second + apart
+			s.edges, s.turbines, s.taps = 5, 5, []tap{{second, 1}, {opens, 3}, {opens + 10*second, 1}}
+			s.gateways = []habit{{protocol: line, components: append(slices.Clone(components), tapComponent), every: 500 * milli}}
+			s.add(
+				fault{kind: kill, at: 30 * second, length: opens + 10*second, farm: 1, machine: 4},
+				fault{kind: kill, at: 30*second + apart, length: opens + 10*second - apart, farm: 1, machine: 5},
+			)
+			play(t, s, func(r *run) {
+				r.at(opens+35*second, func() {
+					alerts := r.list(r.groups[1])
+					if len(alerts) != s.turbines {
+						r.Errorf("the farm shows %d alerts", len(alerts))
+					}
+					for _, a := range alerts {
+						if a.Active {
+							r.Errorf("25 s after its switch went back, %s is active", r.describe(a))
+						}
+					}
+				})
+			}, nil)
+		})
+	}
+}
+
 // hold_mb = 0 stands for an outage that is longer than the log.
 func TestTheOutboxShowsThatAWindowsEndsAreWhole(t *testing.T) {
 	s := small(rawLimit)
