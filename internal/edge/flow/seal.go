@@ -24,23 +24,28 @@ const (
 	repeatAfter = 900 * sample.Millisecond
 	// forgetAfter is how long after its window, or its last marker, an alert is forgotten here.
 	forgetAfter = sample.Minute
+	// mostSeals is how many alerts' seals go in one ledger entry. New alerts wait for that entry.
+	mostSeals = 500
 )
 
 // sealer follows markers through the stages of this edge's tasks. When the opening marker has come on every channel
 // that a step descends from, it records that step's window up to the alert, as a checksum. With the closing
 // ones, it records the whole. It learns of cuts from markers alone.
+//
+// Alerts need the ledger's lock and mu, so it holds neither for more than one alert's work.
 type sealer struct {
-	runner       *Runner
-	wake, sealed chan struct{}
-	waiting      atomic.Bool // Some step has its markers, and awaits its task.
-	// Each of these bounds some work that is under way.
-	recomputing, collecting chan struct{}
+	runner     *Runner
+	markers    *chans.Inbox[source.Marker]
+	sealed     chan struct{}
+	waiting    atomic.Bool // Some step has its markers, and awaits its task.
+	resumsWait chan struct{}
+	collecting chan struct{} // It bounds that work.
 
 	mu      sync.Mutex
-	markers []source.Marker
 	alerts  map[records.AlertID]*sealing
 	stirred map[records.AlertID]*sealing // Those that have had a marker since they were last sealed.
-	out     []state.Seals
+	out     []*sealing                   // Those whose seals the ledger should be told of.
+	resums  []resum
 }
 
 // sealing is one alert whose markers are arriving.
@@ -58,45 +63,48 @@ type sealing struct {
 	opened, closed    map[sample.Group]sample.Time
 	firstClosed, last sample.Time
 
-	busy     bool
-	seals    []records.Seal
-	sealedAt sample.Time
+	busy, isOut bool
+	seals       []records.Seal
+	sealedAt    sample.Time
 }
 
 func newSealer(r *Runner) *sealer {
 	return &sealer{
-		runner: r, wake: make(chan struct{}, 1), sealed: make(chan struct{}, 1),
-		recomputing: make(chan struct{}, 2), collecting: make(chan struct{}, 16),
+		runner: r, markers: chans.NewInbox[source.Marker](source.MostWaiting), sealed: make(chan struct{}, 1),
+		resumsWait: make(chan struct{}, 1), collecting: make(chan struct{}, 16),
 		alerts: map[records.AlertID]*sealing{}, stirred: map[records.AlertID]*sealing{},
 	}
 }
 
 // see takes markers, once the data before them has gone to its tasks.
 func (s *sealer) see(markers []source.Marker) {
-	if len(markers) == 0 {
-		s.poke()
-		return
+	for _, marker := range markers {
+		s.markers.Put(marker, len(marker.Marks))
 	}
-	s.mu.Lock()
-	s.markers = append(s.markers, markers...)
-	s.mu.Unlock()
-	chans.Signal(s.wake)
+	s.poke()
 }
 
 // poke says that some task has come further.
 func (s *sealer) poke() {
 	if s.waiting.Load() {
-		chans.Signal(s.wake)
+		chans.Signal(s.markers.Wake)
 	}
 }
 
-// take returns the seals that the ledger should be told of.
-func (s *sealer) take() []state.Seals {
+// take returns the next seals that the ledger should be told of.
+func (s *sealer) take() (seals []state.Seals) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	out := s.out
-	s.out = nil
-	return out
+	count := min(len(s.out), mostSeals)
+	for _, a := range s.out[:count] {
+		a.isOut = false
+		seals = append(seals, state.Seals{Alert: a.Alert, Seals: a.seals})
+	}
+	s.out = slices.Delete(s.out, 0, count)
+	if len(s.out) > 0 {
+		chans.Signal(s.sealed)
+	}
+	return seals
 }
 
 // pins returns, by task, the start of the earliest window that is open, if wanted. It also forgets old alerts.
@@ -132,25 +140,16 @@ func (t *task) setPin(pins map[state.Slot]sample.Time) {
 }
 
 func (s *sealer) run() {
+	for range resummers {
+		s.runner.work.Go(s.runResums)
+	}
 	for {
 		select {
 		case <-s.runner.ctx.Done():
 			return
-		case <-s.wake:
+		case <-s.markers.Wake:
 		}
-		s.mu.Lock()
-		markers := s.markers
-		s.markers = nil
-		s.mu.Unlock()
-		s.runner.farm.Read(func(farm *state.State) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			for _, marker := range markers {
-				for _, mark := range marker.Marks {
-					s.note(farm, marker.Group, mark)
-				}
-			}
-		})
+		s.noteAll(s.markers.Take())
 		s.waiting.Store(true)
 		if !s.sealDue() {
 			s.waiting.Store(false)
@@ -158,14 +157,50 @@ func (s *sealer) run() {
 	}
 }
 
-// note takes one mark. Of the ledger it reads only the rule.
-func (s *sealer) note(farm *state.State, g sample.Group, mark source.Mark) {
+// sealedRule is all that the sealer reads of the ledger.
+type sealedRule struct {
+	farm    int
+	rule    *records.Rule
+	catalog *catalog.Catalog
+	split   func() *stage.Prefix
+}
+
+// readRule returns nil for a rule that the ledger doesn't have.
+func (s *sealer) readRule(watch int) (r *sealedRule) {
+	s.runner.farm.Read(func(farm *state.State) {
+		if farm.Rules[watch] != nil {
+			r = &sealedRule{farm: farm.Farm}
+			r.rule, r.catalog = farm.RuleOf(watch)
+			r.split = sync.OnceValue(func() *stage.Prefix { return stage.Split(&r.rule.Plan.Condition, r.catalog, r.farm) })
+		}
+	})
+	return r
+}
+
+func (s *sealer) noteAll(markers []source.Marker) {
+	rules := map[int]*sealedRule{}
+	for _, marker := range markers {
+		for _, mark := range marker.Marks {
+			if _, isRead := rules[mark.Watch]; !isRead {
+				rules[mark.Watch] = s.readRule(mark.Watch)
+			}
+			if rule := rules[mark.Watch]; rule != nil {
+				s.note(rule, marker.Group, mark)
+			}
+		}
+	}
+}
+
+// note takes one mark.
+func (s *sealer) note(rule *sealedRule, g sample.Group, mark source.Mark) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	a := s.alerts[mark.Alert]
-	if farm.Rules[mark.Watch] == nil || a != nil && a.Edition > mark.Edition {
+	if a != nil && a.Edition > mark.Edition {
 		return
 	}
 	if a == nil || a.Edition < mark.Edition || a.Prefix != mark.Prefix {
-		a = newSealing(farm, mark)
+		a = newSealing(rule, mark)
 		s.alerts[mark.Alert] = a
 		delete(s.stirred, mark.Alert)
 	}
@@ -180,11 +215,11 @@ func (s *sealer) note(farm *state.State, g sample.Group, mark source.Mark) {
 	s.stirred[mark.Alert] = a
 }
 
-func newSealing(farm *state.State, mark source.Mark) *sealing {
+func newSealing(rule *sealedRule, mark source.Mark) *sealing {
 	a := &sealing{Mark: mark, opened: map[sample.Group]sample.Time{}, closed: map[sample.Group]sample.Time{}}
-	a.rule, a.catalog = farm.RuleOf(mark.Watch)
+	a.rule, a.catalog = rule.rule, rule.catalog
 	condition := &a.rule.Plan.Condition
-	a.causes = condition.Causes(a.catalog, farm.Farm, mark.Key, plan.Window(mark.Time), mark.DataFrom)
+	a.causes = condition.Causes(a.catalog, rule.farm, mark.Key, plan.Window(mark.Time), mark.DataFrom)
 	for step := range condition.Steps {
 		part := a.causes
 		part.Kinds = condition.InputKinds(mark.Key, step+1)
@@ -192,7 +227,7 @@ func newSealing(farm *state.State, mark source.Mark) *sealing {
 	}
 	a.inputs = slices.Clone(a.raw)
 	if mark.Prefix != 0 {
-		a.split(farm.Farm)
+		a.split(rule.split())
 	}
 	return a
 }
@@ -239,6 +274,7 @@ func (s *sealer) sealDue() (waits bool) {
 	s.mu.Lock()
 	due := slices.Collect(maps.Values(s.stirred))
 	s.mu.Unlock()
+	var resums []resum
 	for _, a := range due {
 		seals := s.claim(a)
 		if seals == nil {
@@ -251,9 +287,10 @@ func (s *sealer) sealDue() (waits bool) {
 			waits = true
 			s.finish(a, nil)
 		case notKept:
-			s.runner.work.Go(func() { s.recompute(a, seals) })
+			resums = append(resums, resum{a, seals})
 		}
 	}
+	s.queueResums(resums)
 	return waits
 }
 
@@ -286,11 +323,14 @@ func (s *sealer) finish(a *sealing, seals []records.Seal) {
 	if seals != nil {
 		a.seals = seals
 		s.send(a)
+		chans.Signal(s.markers.Wake) // Its closing markers may have come meanwhile.
 	}
 }
 
 func (s *sealer) send(a *sealing) {
 	a.sealedAt = sample.Now()
-	s.out = append(s.out, state.Seals{Alert: a.Alert, Seals: a.seals})
+	if !a.isOut {
+		a.isOut, s.out = true, append(s.out, a)
+	}
 	chans.Signal(s.sealed)
 }

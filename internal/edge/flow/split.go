@@ -155,9 +155,9 @@ func (r *Runner) probePrefix(t *task, turbine int) func() ([]records.Probe, erro
 }
 
 // split makes a sealing wait for the markers of its prefix's stages, in place of those of the raw channels that they read.
-func (a *sealing) split(farm int) {
+func (a *sealing) split(prefix *stage.Prefix) {
 	condition := &a.rule.Plan.Condition
-	a.prefix = stage.Split(condition, a.catalog, farm)
+	a.prefix = prefix
 	a.leading = len(a.prefix.Steps)
 	for step := range a.inputs {
 		a.inputs[step] = nil

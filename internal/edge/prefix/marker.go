@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/source"
@@ -38,27 +39,42 @@ type way struct {
 	group sample.Group
 }
 
-// passOn takes markers, once the data before them has been worked through. Each step sends its own
-// down the derived channel, when all the channels that it descends from have shown one.
-func (s *Stages) passOn(markers []source.Marker) {
-	if len(markers) == 0 {
-		return
-	}
-	placed, due := s.placed.Load(), map[way][]source.Mark{}
-	s.Farm.Read(func(farm *state.State) {
-		for _, marker := range markers {
-			for _, mark := range marker.Marks {
-				in := placed.stages[route.StageID{Prefix: mark.Prefix, Turbine: marker.Group.Turbine}]
-				if in == nil || farm.Rules[mark.Watch] == nil {
-					continue
-				}
-				for step, next := range in.note(farm, marker.Group, mark) {
-					to := way{edge: placed.table.SealerOf(mark.Slot), group: stage.Derived(in.id.Turbine, step)}
-					due[to] = append(due[to], next)
-				}
-			}
+func (s *Stages) runMarkers() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.behindData.Wake:
 		}
-	})
+		for _, marker := range s.behindData.Take() {
+			s.passOn(marker)
+		}
+	}
+}
+
+// ruleOf returns nil for a rule that the ledger doesn't have. It is all that a stage reads of the ledger.
+func (s *Stages) ruleOf(watch int) (rule *records.Rule) {
+	s.Farm.Read(func(farm *state.State) { rule = farm.Rules[watch] })
+	return rule
+}
+
+// passOn takes a marker, once the data before it has been worked through. Each step sends its own
+// down the derived channel, when all the channels that it descends from have shown one.
+func (s *Stages) passOn(marker source.Marker) {
+	placed, due, rules := s.placed.Load(), map[way][]source.Mark{}, map[int]*records.Rule{}
+	for _, mark := range marker.Marks {
+		if _, isRead := rules[mark.Watch]; !isRead {
+			rules[mark.Watch] = s.ruleOf(mark.Watch)
+		}
+		in := placed.stages[route.StageID{Prefix: mark.Prefix, Turbine: marker.Group.Turbine}]
+		if in == nil || rules[mark.Watch] == nil {
+			continue
+		}
+		for step, next := range in.note(&rules[mark.Watch].Plan.Condition, marker.Group, mark) {
+			to := way{edge: placed.table.SealerOf(mark.Slot), group: stage.Derived(in.id.Turbine, step)}
+			due[to] = append(due[to], next)
+		}
+	}
 	for to, marks := range due {
 		marker := source.Marker{Group: to.group, Marks: marks}
 		if to.edge == s.Self {
@@ -69,8 +85,8 @@ func (s *Stages) passOn(markers []source.Marker) {
 	}
 }
 
-// note takes one mark, and returns the marks that its leading steps now pass on. Of the ledger it reads only the rule.
-func (in *instance) note(farm *state.State, g sample.Group, mark source.Mark) (next []source.Mark) {
+// note takes one mark, and returns the marks that its leading steps now pass on.
+func (in *instance) note(c *plan.Condition, g sample.Group, mark source.Mark) (next []source.Mark) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	w := in.windows[mark.Alert]
@@ -78,7 +94,7 @@ func (in *instance) note(farm *state.State, g sample.Group, mark source.Mark) (n
 		return nil
 	}
 	if w == nil || w.Edition < mark.Edition {
-		w = in.newWindow(&farm.Rules[mark.Watch].Plan.Condition, mark)
+		w = in.newWindow(c, mark)
 		in.windows[mark.Alert] = w
 	}
 	w.last = sample.Now() / sample.Millisecond * sample.Millisecond
@@ -200,18 +216,29 @@ func (s *Stages) answerSeal(ctx context.Context, request sealRequest) ([]records
 }
 
 // passWith returns a pass whose history has a window as it now stands, as far as some of its causes go. If none
-// has kept that, a new one works it out again. The caller holds in.mu, which this may let go of meanwhile.
+// has kept that, one for seals works it out again. The caller holds in.mu, which this may let go of meanwhile.
 func (s *Stages) passWith(ctx context.Context, in *instance, w *window, causes sample.Span) (*pass, error) {
 	i := slices.IndexFunc(in.passes, func(p *pass) bool { return p.has(w, causes) })
 	if i >= 0 && in.seen >= w.Edition {
 		return in.passes[i], nil
 	}
-	p := s.newPass(in, causes.From, w.Edition)
-	p.wanted = p.start
 	in.mu.Unlock()
-	defer in.mu.Lock()
+	select {
+	case in.sealing <- struct{}{}:
+		defer func() { <-in.sealing }()
+	case <-ctx.Done():
+	}
+	in.mu.Lock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	p := s.passForSeals(in, w, causes)
+	p.busy = true
+	defer func() { p.busy, p.wantedAt = false, sample.Now() }()
 	for p.done < causes.To {
-		short, err := s.replay(ctx, in, p, causes.To)
+		in.mu.Unlock()
+		short, err := s.replay(turns.Patiently(ctx), in, p, causes.To)
+		in.mu.Lock()
 		if short {
 			err = source.ErrNotYet
 		}
@@ -222,9 +249,34 @@ func (s *Stages) passWith(ctx context.Context, in *instance, w *window, causes s
 	return p, nil
 }
 
+// passForSeals returns a pass that has a window, or can go on to its end. Windows of about the same time
+// share one, so a storm reads its causes once. The caller holds in.mu and in.sealing.
+func (s *Stages) passForSeals(in *instance, w *window, causes sample.Span) *pass {
+	for _, p := range in.passes {
+		isCurrent := max(p.seen, in.seen) >= w.Edition && !p.outdated.Meets(causes)
+		if p.forSeals && isCurrent && p.readsAs(w, causes) && causes.From-p.start <= 2*plan.After {
+			return p
+		}
+	}
+	start := causes.From
+	for _, other := range in.windows {
+		if other.DataFrom == w.DataFrom && causes.From-other.causes.From <= plan.After {
+			start = min(start, other.causes.From)
+		}
+	}
+	p := s.newPass(in, start, w.Edition)
+	p.forSeals, p.wanted = true, start
+	in.passes = append(in.passes, p)
+	return p
+}
+
 func (p *pass) has(w *window, causes sample.Span) bool {
-	// While an alert's causes reach back to its rule's start, a pass must not reach beyond that.
-	sameInput := p.start == causes.From || p.start < causes.From && causes.From > w.DataFrom
 	kept := p.kept <= max(p.start, w.spans[0].From) && p.done >= causes.To
-	return sameInput && kept && !p.outdated.Meets(causes) && !p.lost.Meets(causes)
+	return !p.forSeals && p.readsAs(w, causes) && kept && !p.outdated.Meets(causes) && !p.lost.Meets(causes)
+}
+
+// readsAs reports whether a pass starts where it gives a window's outputs. While an alert's
+// causes reach back to its rule's start, a pass must not reach beyond that.
+func (p *pass) readsAs(w *window, causes sample.Span) bool {
+	return p.start == causes.From || p.start < causes.From && causes.From > w.DataFrom
 }

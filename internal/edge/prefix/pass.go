@@ -34,7 +34,9 @@ type pass struct {
 	outdated, lost sample.Spans
 
 	live bool
-	busy bool // Somebody is fetching its input.
+	// forSeals says that it only works out windows again, and that no task reads it.
+	forSeals bool
+	busy     bool // Somebody is fetching its input.
 	// wanted is from when a fetch needs its outputs, and wantedAt when that last asked.
 	wanted, wantedAt sample.Time
 }
@@ -129,9 +131,13 @@ func (in *instance) stretch(p *pass, span sample.Span, holesFrom sample.Time) se
 // replay fetches one stride of a busy pass's input, no further than to, and works through it.
 // It reports whether some channel has not come as far as was asked.
 func (s *Stages) replay(ctx context.Context, in *instance, p *pass, to sample.Time) (short bool, err error) {
+	room := s.replays
+	if p.forSeals {
+		room = s.sealReplays
+	}
 	select {
-	case s.replays <- struct{}{}:
-		defer func() { <-s.replays }()
+	case room <- struct{}{}:
+		defer func() { <-room }()
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}

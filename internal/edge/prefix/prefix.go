@@ -67,7 +67,11 @@ type Stages struct {
 	lastPass atomic.Uint64
 	sent     atomic.Int64
 	// replays bounds the steps over raw history that are under way, so that they leave cores for live alerts.
-	replays chan struct{}
+	// Those that only seals need are counted apart, so that no task waits for them.
+	replays, sealReplays chan struct{}
+
+	// behindData has the markers whose channels' data has been worked through. No push waits for those.
+	behindData *chans.Inbox[source.Marker]
 
 	wake    chan struct{}
 	mu      sync.Mutex
@@ -88,7 +92,8 @@ type instance struct {
 	prefix  *stage.Prefix
 	inputs  []sample.Group
 	sources uint64
-	stride  sample.Time // How much raw history it reads at once.
+	stride  sample.Time   // How much raw history it reads at once.
+	sealing chan struct{} // Full while a pass for seals is at work.
 
 	mu      sync.Mutex // Guards what follows, and orders the channel's pushes.
 	placed  *route.Stage
@@ -102,7 +107,8 @@ type instance struct {
 
 // New registers the stages with their mesh. They work until ctx ends.
 func New(ctx context.Context, opts Options) *Stages {
-	s := &Stages{Options: opts, ctx: ctx, wake: make(chan struct{}, 1), replays: make(chan struct{}, 8)}
+	s := &Stages{Options: opts, ctx: ctx, wake: make(chan struct{}, 1), replays: make(chan struct{}, 8), sealReplays: make(chan struct{}, 2)}
+	s.behindData = chans.NewInbox[source.Marker](source.MostWaiting)
 	s.placed.Store(&placement{})
 	s.Mesh.Handle(mesh.PrefixPush, s.receivePush)
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.PrefixFetch, s.answerFetch)
@@ -142,7 +148,7 @@ func newInstance(id route.StageID, placed *route.Stage, seen uint64) *instance {
 	}
 	stride := sample.Time(min(max(strideSamples/max(rate, 1), 1), 3600) * float64(sample.Second))
 	return &instance{
-		id: id, prefix: placed.Prefix, inputs: placed.Inputs, sources: placed.Sources, stride: stride,
+		id: id, prefix: placed.Prefix, inputs: placed.Inputs, sources: placed.Sources, stride: stride, sealing: make(chan struct{}, 1),
 		seen: seen, pin: sample.Forever, windows: map[records.AlertID]*window{},
 	}
 }
@@ -221,6 +227,7 @@ func (s *Stages) Marker(m source.Marker) {
 // Run works through what the channels bring, in their order, until the stages' context ends.
 func (s *Stages) Run() {
 	defer s.work.Wait()
+	s.work.Go(s.runMarkers)
 	seconds := chans.Every(s.ctx, time.Second)
 	for {
 		select {
@@ -236,7 +243,9 @@ func (s *Stages) Run() {
 			s.pushes, s.markers = nil, nil
 			s.mu.Unlock()
 			s.deliver(pushes)
-			s.passOn(markers)
+			for _, marker := range markers {
+				s.behindData.Put(marker, len(marker.Marks))
+			}
 		}
 	}
 }

@@ -1,12 +1,23 @@
 package source
 
 import (
+	"context"
+
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// mostRepeated is about how many marks an edge sends again in a second, however many it owes.
+	mostRepeated = 8192
+	// MostWaiting bounds the marks that wait in one queue. Closing ones that are dropped come again.
+	MostWaiting = 1 << 20
+	// markBytes is about the size of an encoded Mark.
+	markBytes = 64
 )
 
 // Marker goes down a group's channel to the stages that read it. It carries every cut that is due.
@@ -48,55 +59,6 @@ type reader struct {
 	prefix bool
 }
 
-// SetUnsealed tells the source stages of the alerts for which they owe markers to tasks.
-func (s *Stages) SetUnsealed(farm *state.State) {
-	s.mu.Lock()
-	table := s.table
-	s.mu.Unlock()
-	if table == nil {
-		return
-	}
-	owed, byWatch := map[sample.Group][]mark{}, map[int]*ways{}
-	for id, edition := range farm.Unsealed {
-		alert := farm.Alerts[id]
-		if byWatch[alert.Watch] == nil {
-			byWatch[alert.Watch] = waysOf(farm, table, alert.Watch)
-		}
-		m := Mark{Alert: id, Slot: alert.Slot, Watch: alert.Watch, Key: alert.Key, Time: alert.Time, DataFrom: alert.DataFrom, Edition: edition}
-		_, cat := farm.RuleOf(alert.Watch)
-		causes := farm.CausesOf(alert)
-		for _, g := range causes.Groups(cat) {
-			if table.LaneOf(g).Primary == s.Self {
-				owed[g] = append(owed[g], byWatch[alert.Watch].marks(m, g, table)...)
-			}
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, c := range s.channels(func(c *channel) bool { return len(c.marks) > 0 || owed[c.group] != nil }) {
-		c.owe(owed[c.group])
-		s.markPassed(c)
-	}
-}
-
-// owe replaces a channel's marks, and remembers what it has sent of those that stay.
-func (c *channel) owe(marks []mark) {
-	type debt struct {
-		alert records.AlertID
-		to    reader
-	}
-	had := make(map[debt]mark, len(c.marks))
-	for _, m := range c.marks {
-		had[debt{m.Alert, m.to}] = m
-	}
-	for i := range marks {
-		if old := had[debt{marks[i].Alert, marks[i].to}]; old.Mark == marks[i].Mark {
-			marks[i] = old
-		}
-	}
-	c.marks = marks
-}
-
 // markPassed sends the marks that are due, right behind the channel's data.
 func (s *Stages) markPassed(c *channel) {
 	if len(c.marks) == 0 {
@@ -132,14 +94,48 @@ func (s *Stages) markPassed(c *channel) {
 	}
 }
 
-// repeatMarkers sends the closing markers again whose seals the ledger still lacks.
+// repeatMarkers sends closing markers again whose seals the ledger still lacks. If there are many, they take turns.
+// An alert's turn follows from its id and the clock, so it comes on all its channels together.
 func (s *Stages) repeatMarkers() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range s.channels(func(c *channel) bool { return len(c.marks) > 0 && !s.stalled(c) }) {
+	channels := s.channels(func(c *channel) bool { return len(c.marks) > 0 && !s.stalled(c) })
+	owed := 0
+	for _, c := range channels {
+		owed += len(c.marks)
+	}
+	// With powers of two, the turns of edges that owe more fall on turns of those that owe less.
+	turns := 1
+	for owed > turns*mostRepeated {
+		turns *= 2
+	}
+	second := uint64(sample.Now() / sample.Second)
+	for _, c := range channels {
 		for i := range c.marks {
-			c.marks[i].closed = false
+			if m := &c.marks[i]; (uint64(m.Alert)+second)%uint64(turns) == 0 {
+				m.closed = false
+			}
 		}
 		s.markPassed(c)
+	}
+}
+
+// receiveMarker leaves the decoding to runReceiving, since samples follow on the same connection.
+// A marker may fall further behind its channel's data, but never gets ahead.
+func (s *Stages) receiveMarker(_ string, body []byte) { s.received.Put(body, 1+len(body)/markBytes) }
+
+func (s *Stages) runReceiving(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.received.Wake:
+		}
+		for _, body := range s.received.Take() {
+			var m Marker
+			if records.Unmarshal(body, &m) == nil {
+				s.reader.Marker(m)
+			}
+		}
 	}
 }

@@ -81,10 +81,3 @@ func (s *Stages) receivePush(from string, body []byte) {
 		s.reader.Push(from, p)
 	}
 }
-
-func (s *Stages) receiveMarker(_ string, body []byte) {
-	var m Marker
-	if records.Unmarshal(body, &m) == nil {
-		s.reader.Marker(m)
-	}
-}

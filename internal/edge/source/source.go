@@ -17,6 +17,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -66,7 +67,10 @@ type Stages struct {
 	recorder *recorder.Recorder
 	encoding chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
 	// Each of these wakes one of the loops.
-	starting, startingRecorded, recording, suspected, listed chan struct{}
+	starting, startingRecorded, recording, suspected, listed, owing chan struct{}
+
+	unsealed atomic.Pointer[[]unsealed]
+	received *chans.Inbox[[]byte] // Other edges' markers.
 
 	fetch *mesh.Method[fetchRequest, series.Stretch]
 	pull  *mesh.Method[pullRequest, pullReply]
@@ -111,6 +115,7 @@ func New(opts Options) *Stages {
 		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
 		misdated: map[int]*misdated{},
 		encoding: signal(), starting: signal(), startingRecorded: signal(), recording: signal(), suspected: signal(), listed: signal(),
+		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting),
 	}
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
@@ -222,7 +227,9 @@ func (s *Stages) channels(test func(*channel) bool) (list []*channel) {
 func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	for _, run := range []func(context.Context){s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating} {
+	for _, run := range []func(context.Context){
+		s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving,
+	} {
 		work.Go(func() { run(ctx) })
 	}
 	beats := chans.Every(ctx, mesh.Beat)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/route"
-	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -16,14 +15,13 @@ type ways struct {
 }
 
 // waysOf finds the ways of a rule's markers. A prefix that no task has any more runs nowhere, so the rule is then sealed as one task.
-func waysOf(farm *state.State, table *route.Table, watch int) *ways {
-	rule, cat := farm.RuleOf(watch)
-	condition := &rule.Plan.Condition
-	prefix := stage.Split(condition, cat, farm.Farm)
+func waysOf(alert *unsealed, table *route.Table) *ways {
+	condition := &alert.rule.Plan.Condition
+	prefix := stage.Split(condition, alert.catalog, alert.farm)
 	if prefix == nil {
 		return &ways{}
 	}
-	for _, turbine := range condition.Watched(cat, farm.Farm) {
+	for _, turbine := range condition.Watched(alert.catalog, alert.farm) {
 		if table.Stages[route.StageID{Prefix: prefix.ID, Turbine: turbine}] == nil {
 			return &ways{}
 		}
@@ -31,11 +29,11 @@ func waysOf(farm *state.State, table *route.Table, watch int) *ways {
 	return &ways{prefix: prefix, raw: prefix.RawKinds(condition, len(condition.Steps))}
 }
 
-// marks returns what a group's channel owes for one alert.
-func (w *ways) marks(m Mark, g sample.Group, table *route.Table) (marks []mark) {
+// appendMarks adds what a group's channel owes for one alert.
+func (w *ways) appendMarks(marks []mark, m Mark, g sample.Group, table *route.Table) []mark {
 	owner := reader{edge: table.SealerOf(m.Slot)}
 	if w.prefix == nil {
-		return []mark{{Mark: m, to: owner}}
+		return append(marks, mark{Mark: m, to: owner})
 	}
 	m.Prefix = w.prefix.ID
 	if slices.Contains(w.raw, g.Kind) {

@@ -90,12 +90,26 @@ func (l *layout) addLevels(period sample.Time) {
 	}
 }
 
-// keyLayout lays out only what one alert key is calculated from.
-func keyLayout(c *plan.Condition, cat *catalog.Catalog, farm int, key plan.Key) *layout {
-	causes := c.Causes(cat, farm, key, sample.Span{}, 0)
-	return newLayout(c, cat, farm, PartitionOf(c, cat, key), func(k plan.Key) bool {
-		return (key.Sensor == 0 || k.Sensor == key.Sensor && cat.Kinds[k.Kind].Name == cat.Kinds[key.Kind].Name) &&
-			slices.Contains(causes.Turbines, k.Turbine)
+// keyLayout lays out only what some alert keys of one partition are calculated from.
+func keyLayout(c *plan.Condition, cat *catalog.Catalog, farm int, keys ...plan.Key) *layout {
+	// A cause without a sensor stands for all of its turbine's.
+	type cause struct {
+		turbine, sensor int
+		name            string
+	}
+	causes, sensors := map[cause]bool{}, map[int]bool{}
+	for _, key := range keys {
+		sensors[key.Sensor] = true
+		for _, turbine := range c.Causes(cat, farm, key, sample.Span{}, 0).Turbines {
+			if key.Sensor == 0 {
+				causes[cause{turbine: turbine}] = true
+			} else {
+				causes[cause{turbine, key.Sensor, cat.Kinds[key.Kind].Name}] = true
+			}
+		}
+	}
+	return newLayout(c, cat, farm, PartitionOf(c, cat, keys[0]), func(k plan.Key) bool {
+		return sensors[0] && causes[cause{turbine: k.Turbine}] || sensors[k.Sensor] && causes[cause{k.Turbine, k.Sensor, cat.Kinds[k.Kind].Name}]
 	})
 }
 

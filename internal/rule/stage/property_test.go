@@ -98,6 +98,7 @@ func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Conditi
 			}
 			checkRestart(t, rng, live, keys)
 			checkRecompute(t, rng, live, oneOf(rng, keys...))
+			checkRerun(t, rng, live, keys)
 		})
 	}
 }

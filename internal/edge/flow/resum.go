@@ -1,0 +1,165 @@
+package flow
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// This file runs steps again for the alerts whose task has not kept their outputs. A task's alerts
+// of about the same time share one run, so a storm reads its causes a few times, and not once for each.
+
+// resummers is how many such runs go on at once.
+const resummers = 2
+
+// resum is seals that await their sums.
+type resum struct {
+	*sealing
+	due []records.Seal
+}
+
+// sharesWith reports whether two alerts can be worked out in one run.
+func (a *sealing) sharesWith(other *sealing) bool {
+	apart := max(a.Time-other.Time, other.Time-a.Time)
+	return a.Slot == other.Slot && a.rule == other.rule && a.DataFrom == other.DataFrom && apart <= plan.After
+}
+
+func (s *sealer) queueResums(list []resum) {
+	if len(list) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resums = append(s.resums, list...)
+	chans.Signal(s.resumsWait)
+}
+
+// takeResums returns the one that has waited longest, and all that can share its run.
+func (s *sealer) takeResums() (shared []resum) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resums = slices.DeleteFunc(s.resums, func(one resum) bool {
+		if s.alerts[one.Alert] != one.sealing {
+			return true // A later edition has taken its place.
+		}
+		shares := len(shared) == 0 || one.sharesWith(shared[0].sealing)
+		if shares {
+			shared = append(shared, one)
+		}
+		return shares
+	})
+	if len(s.resums) > 0 {
+		chans.Signal(s.resumsWait)
+	}
+	return shared
+}
+
+func (s *sealer) runResums() {
+	for {
+		select {
+		case <-s.runner.ctx.Done():
+			return
+		case <-s.resumsWait:
+		}
+		if shared := s.takeResums(); len(shared) > 0 {
+			s.resum(shared)
+		}
+	}
+}
+
+// resum runs some alerts' steps over their causes, and completes their seals.
+func (s *sealer) resum(shared []resum) {
+	var keys []plan.Key
+	var windows, causes sample.Span
+	read := &causesRead{wanted: map[sample.Group]sample.Time{}, got: map[sample.Group]sample.Time{}, lost: map[sample.Group]sample.Spans{}}
+	for _, a := range shared {
+		keys, windows = append(keys, a.Key), windows.Hull(plan.Window(a.Time))
+		causes = causes.Hull(sample.Span{From: a.causes.Span.From, To: a.due[0].Through})
+		for step, seal := range a.due {
+			for _, g := range a.raw[step] {
+				read.wanted[g] = max(read.wanted[g], seal.Through)
+			}
+		}
+	}
+	first := shared[0]
+	rerun := stage.NewRerun(&first.rule.Plan.Condition, first.catalog, first.causes.Farm, keys, windows, first.DataFrom)
+	s.runner.feedRerun(rerun, first.sealing, causes, read)
+	for _, a := range shared {
+		had, lost := read.has(a)
+		if !had {
+			s.finish(a.sealing, nil) // The next marker tries again.
+			continue
+		}
+		for step := a.leading; step < len(a.due); step++ {
+			seal := &a.due[step]
+			seal.Sum = stage.Sum(rerun.Outputs(a.Key, step, sample.Span{From: plan.Window(a.Time).From, To: seal.Through}))
+			seal.Rebuilt = lost // Headquarters may have samples that the farm has since lost, and would then get another sum.
+		}
+		s.complete(a.sealing, a.due)
+	}
+}
+
+// causesRead has, by channel, how far its markers have come, how far it has been read, and what the farm no longer has of that.
+type causesRead struct {
+	wanted, got map[sample.Group]sample.Time
+	lost        map[sample.Group]sample.Spans
+}
+
+// has reports whether all of an alert's causes were read, and whether the farm has lost some.
+func (c *causesRead) has(a resum) (had, lost bool) {
+	for step, seal := range a.due {
+		for _, g := range a.raw[step] {
+			if c.got[g] < seal.Through {
+				return false, false
+			}
+			lost = lost || c.lost[g].Meets(sample.Span{From: a.causes.Span.From, To: seal.Through})
+		}
+	}
+	return true, lost
+}
+
+// feedRerun works through a span of the wanted channels. One that can't be had is left out from there on.
+func (r *Runner) feedRerun(rerun *stage.Rerun, of *sealing, span sample.Span, read *causesRead) {
+	groups := slices.Collect(maps.Keys(read.wanted))
+	var fastest float64
+	for _, g := range groups {
+		fastest = max(fastest, state.Rate(of.catalog, of.causes.Farm, g))
+		read.got[g] = span.From
+	}
+	get := func(ctx context.Context, i int, part sample.Span, seen uint64) (series.Stretch, error) {
+		return r.farm.Fetch(turns.Patiently(ctx), groups[i], part, false, seen)
+	}
+	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
+		to, parts := min(span.To, span.From+step), make([]sample.Span, len(groups))
+		for i, g := range groups {
+			if read.got[g] == span.From {
+				parts[i] = sample.Span{From: span.From, To: min(to, read.wanted[g])}
+			}
+		}
+		for i, stretch := range r.fetch(r.ctx, get, r.sealFetches, 0, parts) {
+			if stretch != nil {
+				read.note(groups[i], stretch)
+				eachRun(stretch.Runs, parts[i], groups[i].Turbine, rerun.Feed)
+			}
+		}
+		rerun.Advance(to)
+	}
+}
+
+func (c *causesRead) note(g sample.Group, stretch *series.Stretch) {
+	c.got[g] = stretch.Span.To
+	for _, hole := range stretch.Holes {
+		if series.LostByFarm(hole.Reason) {
+			c.lost[g] = c.lost[g].Add(hole.Span)
+		}
+	}
+}
