@@ -52,6 +52,8 @@ type Revision struct {
 	Basis *Basis `cbor:"6,keyasint,omitempty"`
 	// Pending says that the alert had no snapshot id yet, so that the revision has no samples.
 	Pending bool `cbor:"7,keyasint,omitempty"`
+	// Unchecked says that it was due before the alert's steps and value had been recomputed, and so has none of them.
+	Unchecked bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Committed reports whether there is a row, and its alert has a snapshot id. Until then the
@@ -93,7 +95,7 @@ func (r *Row) View() listing.Alert {
 
 // Findings reads what a revision found.
 func (v *Revision) Findings(from Reader, parts int) (assemble.Findings, error) {
-	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts)}
+	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts), Unchecked: v.Unchecked}
 	var err error
 	for i := range found.Sheets {
 		found.Sheets[i] = &assemble.Sheet{}

@@ -29,7 +29,6 @@ type derived struct {
 func (j *judge) derive(jobs []*job) {
 	byCauses, byFarm := map[*block][]*job{}, map[int]int{}
 	for _, job := range jobs {
-		job.busy = true
 		byFarm[job.blocks[0].part.Farm]++
 		byCauses[job.blocks[0]] = append(byCauses[job.blocks[0]], job)
 	}
@@ -93,7 +92,11 @@ func (j *judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 			if err == nil {
 				job.derived = results[i]
 			}
-			j.release(job)
+			if !job.recordNext { // A record has gone ahead, and may have more of the causes.
+				results[i].causes = nil
+			}
+			job.deriving = 0
+			j.touch(job)
 		}
 	})
 }

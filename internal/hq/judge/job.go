@@ -29,8 +29,9 @@ type job struct {
 	// restated counts the changes to the alert that bear on its record: to its seals, value or standing.
 	restated int
 
-	busy bool        // Its steps are being recomputed, or its record written.
-	wake sample.Time // When to consider it again, if nothing else happens.
+	busy     bool        // Its record is being written.
+	deriving sample.Time // Since when its steps are being recomputed, or zero.
+	wake     sample.Time // When to consider it again, if nothing else happens.
 
 	standing  standing    // As decide last found it.
 	gapsSince sample.Time // When nothing but gaps was first left.
@@ -90,9 +91,9 @@ func (j *judge) open(id records.AlertID, row index.Record[index.Row]) {
 	j.jobs[id], j.touched[fresh] = fresh, struct{}{}
 }
 
-// release ends a job's work in the background.
-func (j *judge) release(done *job) {
-	if done.busy = false; j.jobs[done.id] == done {
+// touch has a job considered again, unless it has been dropped.
+func (j *judge) touch(done *job) {
+	if j.jobs[done.id] == done {
 		j.touched[done] = struct{}{}
 	}
 }

@@ -148,14 +148,19 @@ func (j *judge) round(now sample.Time) sample.Time {
 		if job.wake = sample.Forever; job.busy {
 			continue
 		}
-		switch next, at := job.decide(now, int(j.unrecorded.Load())); next {
+		waiting := int(j.unrecorded.Load())
+		next, at := job.decide(now, waiting)
+		if job.deriving != 0 {
+			next, at = job.decideUnchecked(now, waiting)
+		}
+		switch next {
 		case deriveSteps:
-			job.recordNext, derive = at <= now, append(derive, job)
+			job.recordNext, job.deriving, derive = at <= now, now, append(derive, job)
+			j.wakeAt(job, job.lastCall(waiting))
 		case saveRecord:
 			save = append(save, job)
 		case wait:
-			job.wake = (at + grain - 1) / grain * grain
-			j.next = min(j.next, job.wake)
+			j.wakeAt(job, at)
 		}
 	}
 	if len(j.touched) > 0 {
@@ -164,6 +169,11 @@ func (j *judge) round(now sample.Time) sample.Time {
 	j.derive(derive)
 	j.save(save, now)
 	return min(j.next, putOff)
+}
+
+func (j *judge) wakeAt(job *job, at sample.Time) {
+	job.wake = (at + grain - 1) / grain * grain
+	j.next = min(j.next, job.wake)
 }
 
 // start runs work beside the judge, and then done in it. After a failure it pauses first.

@@ -57,6 +57,10 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
 			r.revision.State = records.Complete
 		}
+		if job.deriving != 0 {
+			job.derived, job.recordNext, r.version = nil, false, -1
+			r.revision.State, r.revision.Awaits, r.revision.Unchecked = records.Partial, true, true
+		}
 		if job.derived != nil {
 			r.revision.Derived, r.derived, r.basis = job.derived.Key, job.derived.Value, job.derived.basis
 		}
@@ -72,7 +76,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 			}
 			r.sheets[part] = sheets[b]
 		}
-		if job.needsDeriving() { // The record shows the causes as its steps found them, and another follows.
+		if job.needsDeriving() && !r.revision.Unchecked { // The record shows the causes as its steps found them, and another follows.
 			causes := job.derived.causes
 			if earlier[causes] == nil {
 				earlier[causes] = encodeOnce(job.blocks[0], causes)
@@ -133,11 +137,12 @@ func (j *judge) write(due []record) {
 			}
 			if err == nil {
 				r.job.saved, r.job.recordNext, r.job.newsSince = r.version, false, 0
-				if d := r.job.derived; d != nil {
+				if d := r.job.derived; d != nil && !r.revision.Unchecked {
 					d.Value, d.causes = nil, nil
 				}
 			}
-			j.release(r.job)
+			r.job.busy = false
+			j.touch(r.job)
 		}
 	})
 }
@@ -203,6 +208,8 @@ func (r *record) repeatsLatest(stored index.Reader) bool {
 	last := row.Latest()
 	switch {
 	case !row.Recorded() || last.State != r.revision.State || !bytes.Equal(last.Derived, r.revision.Derived):
+		return false
+	case last.Unchecked != r.revision.Unchecked:
 		return false
 	case last.Pending:
 		return true

@@ -18,6 +18,7 @@ const (
 	SealMismatch    records.Reason = "seal_mismatch"      // Recomputing gave other samples than the farm's.
 	DigestMismatch  records.Reason = "digest_mismatch"    // A piece has other samples than its markers stand for.
 	ValueMismatch   records.Reason = "value_mismatch"     // The samples don't give the alert's value.
+	NotChecked      records.Reason = "not_checked"        // The record was due before its steps and its value had been recomputed.
 	NoQuorum        records.Reason = "no_quorum"          // The farm could not yet commit the alert, and so has made no cut.
 )
 
@@ -36,6 +37,7 @@ var words = map[records.Reason]string{
 	MarkerMissing:          "The snapshot's marker has not arrived, so nothing has been recorded for this span.",
 	DigestMismatch:         "The samples that came are not those that the snapshot's markers stand for. Some were lost or changed after their source stage.",
 	NoQuorum:               "The farm has had no quorum since it raised the alert: too few of its edge machines can reach one another. It records the snapshot when they can.",
+	NotChecked:             "The record was due before headquarters had recalculated this from the saved samples. The next revision will have it.",
 	SealMismatch:           "Recalculating this step from the saved samples does not give what the farm calculated.",
 }
 

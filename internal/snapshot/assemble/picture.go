@@ -49,6 +49,8 @@ func (f PieceFunc) Summaries(place Place, span sample.Span) ([]*Summary, error) 
 type Findings struct {
 	Sheets  []*Sheet // One for each of Scope.Parts.
 	Derived *Derived // Nil if it would be empty.
+	// Unchecked says that Derive had not been done.
+	Unchecked bool
 }
 
 // Picture is one alert's snapshot at one moment. It is safe for concurrent use.
@@ -95,6 +97,9 @@ func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
 
 // Open gives the picture that was found earlier. It reads nothing yet.
 func Open(scope *Scope, source Source, found Findings) *Picture {
+	if found.Unchecked {
+		found.Derived = unchecked(scope)
+	}
 	p := &Picture{
 		Scope: scope, source: source, groups: scope.Groups(), derived: found.Derived,
 		choices: map[Place]Choice{}, lacks: map[Place][]Missing{},

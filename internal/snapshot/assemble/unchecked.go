@@ -1,0 +1,29 @@
+package assemble
+
+import (
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// unchecked stands in for Derive in a record that could not wait for it. It lists all of every step as missing.
+// A rule without steps only has its value checked, so that moment is listed.
+func unchecked(scope *Scope) *Derived {
+	a, cond := scope.Alert, &scope.Rule.Plan.Condition
+	missing := Missing{Streams: 1, Reason: NotChecked, Detail: Words(NotChecked), Open: true}
+	if len(cond.Steps) == 0 {
+		missing.StreamID, missing.Span = StreamID{a.Farm, 0, a.Key}, sample.Span{From: a.Time, To: a.Time}
+		return &Derived{Missing: []Missing{missing}}
+	}
+	var out Derived
+	nothing := func(sample.Group) []byte { return nil }
+	for step, streams := range stage.Recompute(cond, scope.Catalog, a.Farm, a.Key, scope.Window, a.DataFrom, nothing, nil) {
+		missing.Span = stage.Span(cond, step, scope.Window)
+		missing.Span.From = max(missing.Span.From, a.DataFrom)
+		for _, s := range streams {
+			missing.StreamID = StreamID{a.Farm, step + 1, s.Key}
+			out.Streams = append(out.Streams, DerivedStream{Stream: Stream{missing.StreamID, missing.Span, true}})
+			out.Missing = append(out.Missing, missing)
+		}
+	}
+	return &out
+}
