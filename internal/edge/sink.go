@@ -43,6 +43,8 @@ func (s sink) Healthy() bool {
 	return table != nil && table.Member.Role != state.Down && s.inTouch.Load()
 }
 
+func (s sink) CanKeep(turbine int, kinds sample.Kinds) bool { return s.keeper.CanKeep(turbine, kinds) }
+
 func (s sink) Reached(ctx context.Context, g sample.Group) (through sample.Time) {
 	ctx, cancel := context.WithTimeout(ctx, reachedPatience)
 	defer cancel()

@@ -248,7 +248,8 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		refusal.Batch = g.batches
 		return refusal
 	}
-	if err := g.window.admit(ctx, b.Span); err != nil {
+	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, g.kinds) }
+	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
 		return sinkError(err)
 	}
 	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: now, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
@@ -286,8 +287,7 @@ func (g *gateway) beat() {
 		g.refill.notice()
 	}
 	now := g.uptime()
-	acked, _, _ := g.window.state()
-	s := batchproto.Status{Acked: acked, Clock: sample.Now(), Healthy: g.sink.Healthy()}
+	s := batchproto.Status{Acked: g.window.ackedCount(), Clock: sample.Now(), Healthy: g.sink.Healthy()}
 	if p := g.ping.Load(); p != nil {
 		s.Ping, s.Held = p.number, now-p.came
 	}

@@ -28,6 +28,8 @@ type Sink interface {
 	// Healthy is false while this machine is out of touch with most of its farm.
 	// A gateway should then prefer another, and stay only if there is none.
 	Healthy() bool
+	// CanKeep is false while some of a turbine's kinds lack a second disk, or have one that has stalled.
+	CanKeep(turbine int, kinds sample.Kinds) bool
 	// Reached returns the end of the batches that the farm has of a group, or zero.
 	Reached(ctx context.Context, g sample.Group) sample.Time
 	// Lacking returns the spans that a gateway may still have, and of which every copy of a group's batches may be gone.

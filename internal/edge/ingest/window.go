@@ -15,7 +15,10 @@ const (
 	// queue, the acknowledgements come too late, and the gateways move and start again.
 	replayBytes = 512 << 10
 	replayAge   = 2 * sample.Second
-	// replayPatience is how long acknowledgements may stand still before a replay goes on regardless.
+	// Slow disks need more under way, or a replay would never gain on the clock. So it may also run ahead
+	// by half as much time again as its last acknowledgement took, up to longestLead.
+	longestLead = 10 * sample.Second
+	// replayPatience is how long acknowledgements stand still before a replay asks whether any can come.
 	replayPatience = 500 * time.Millisecond
 	// An edge stops looking for a second disk for a connection's batches when they come to maxUnacked,
 	// or none has found one for keepPatience. Their gateway still has them.
@@ -36,6 +39,7 @@ type window struct {
 	waiting []*unacked
 	bytes   int
 	moved   time.Time // When acked last rose, or a batch began to wait.
+	lead    sample.Time
 	// keeping ends when the waiting batches are forgotten.
 	keeping            context.Context
 	forget             context.CancelFunc
@@ -43,7 +47,8 @@ type window struct {
 }
 
 type unacked struct {
-	end   sample.Time
+	span  sample.Span
+	added time.Time
 	bytes int
 	kept  bool
 }
@@ -62,7 +67,7 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 	if w.safe.From == 0 {
 		w.safe.From = span.From
 	}
-	batch := &unacked{end: span.To, bytes: bytes}
+	batch := &unacked{span: span, added: time.Now(), bytes: bytes}
 	w.waiting, w.bytes = append(w.waiting, batch), w.bytes+bytes
 	return w.keepingFor(connection), func() {
 		w.mu.Lock()
@@ -70,7 +75,8 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 		batch.kept, w.keepsAgain = true, w.lapsed
 		for !w.lapsed && len(w.waiting) > 0 && w.waiting[0].kept {
 			w.acked++
-			w.safe.To = w.waiting[0].end
+			w.safe.To = w.waiting[0].span.To
+			w.lead = min(sample.Time(time.Since(w.waiting[0].added))*3/2, longestLead)
 			w.bytes -= w.waiting[0].bytes
 			w.waiting, w.moved = w.waiting[1:], time.Now()
 		}
@@ -78,10 +84,10 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 	}
 }
 
-func (w *window) state() (acked, bytes int, moved time.Time) {
+func (w *window) ackedCount() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.acked, w.bytes, w.moved
+	return w.acked
 }
 
 // untilLapse returns for how long to try to keep an entry that the gateway expects no answer to.
@@ -119,19 +125,27 @@ func (w *window) ackedThrough() sample.Time {
 	return w.safe.To
 }
 
-// admit slows a replay to the pace of the disks. A live batch never waits.
-func (w *window) admit(ctx context.Context, span sample.Span) error {
-	for {
-		_, bytes, moved := w.state()
-		wait := replayPatience - time.Since(moved)
-		if bytes < replayBytes || span.To > sample.Now()-replayAge || wait <= 0 {
+// hasRoom reports whether a replay may send a span, and else for how long acknowledgements have stood still.
+func (w *window) hasRoom(span sample.Span) (bool, time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lapsed || w.bytes < replayBytes || span.To-w.waiting[0].span.From <= w.lead, time.Since(w.moved)
+}
+
+// admit slows a replay to the pace of the farm. A live batch never waits. Nor does a replay that can't be kept,
+// since the rules must still hear what follows it. A farm that is only slow is given no more than it has taken.
+func (w *window) admit(ctx context.Context, span sample.Span, canKeep func() bool) error {
+	for span.To <= sample.Now()-replayAge {
+		hasRoom, still := w.hasRoom(span)
+		if hasRoom || still > keepPatience || still >= replayPatience && !canKeep() {
 			return nil
 		}
 		select {
 		case <-w.room:
-		case <-time.After(wait):
+		case <-time.After(replayPatience - still%replayPatience):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+	return nil
 }

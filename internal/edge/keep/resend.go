@@ -9,6 +9,10 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// resendBacklog is how many bytes may wait for an edge before resends to it are put off. All at once could
+// overflow the mesh's queue, which would lose them and have them all sent again.
+const resendBacklog = 8 << 20
+
 // resend sends again, in their order, the tickets whose receivers have changed. If an answer is only overdue, it
 // sends a reminder. The entry may still be in a queue, and copies of it would swamp an edge that is merely slow.
 func (k *Keeper) resend() {
@@ -62,11 +66,19 @@ func (k *Keeper) sendAgain(numbers []uint64) {
 		k.mu.Lock()
 		t, to := k.tickets[number], ""
 		if t != nil {
-			to = k.address(t)
+			to = k.addressAgain(t)
 		}
 		k.mu.Unlock()
 		k.send(number, t, to)
 	}
+}
+
+// addressAgain is address, unless too much waits for the receiver. The next beat then finds the ticket unsent.
+func (k *Keeper) addressAgain(t *ticket) string {
+	if k.Mesh.Backlog(k.address(t)) > resendBacklog {
+		t.to = ""
+	}
+	return t.to
 }
 
 func (k *Keeper) sendNumbers(edge string, kind mesh.Kind, numbers []uint64) {

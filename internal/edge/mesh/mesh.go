@@ -303,6 +303,14 @@ func (m *Mesh) SendRecord(to string, kind Kind, record any) {
 	m.Send(to, kind, Now, func(dst []byte) []byte { return append(dst, body...) })
 }
 
+// Backlog returns the bytes of messages that wait to be sent to a peer.
+func (m *Mesh) Backlog(to string) int64 {
+	if p := (*m.peers.Load())[to]; p != nil {
+		return p.lanes[0].size.Load()
+	}
+	return 0
+}
+
 // Generation changes whenever a message to a peer may have been lost, before any later one arrives.
 func (m *Mesh) Generation(to string) uint64 {
 	if p := (*m.peers.Load())[to]; p != nil {

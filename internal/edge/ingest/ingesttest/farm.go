@@ -58,6 +58,9 @@ type Edge struct {
 // Healthy implements ingest.Sink.
 func (e *Edge) Healthy() bool { return !e.Unhealthy.Load() }
 
+// CanKeep implements ingest.Sink. An edge that is unhealthy is taken to be alone.
+func (e *Edge) CanKeep(int, sample.Kinds) bool { return e.Healthy() }
+
 // Lacking implements ingest.Sink.
 func (e *Edge) Lacking(context.Context, sample.Group) sample.Spans {
 	e.mu.Lock()
