@@ -16,6 +16,9 @@ const (
 	fetchRetry = 100 * time.Millisecond
 	// stepSamples is about how much a run takes at once, which bounds how long it keeps its task.
 	stepSamples = 250_000
+	// A step of more samples than largeStep takes a turn. Otherwise all of a failed edge's tasks would
+	// read and work through theirs at once, and live samples would wait for a processor behind them all.
+	largeStep = stepSamples / 5
 )
 
 // stride is how far a replay goes at once. It grows while there is nothing to read, so a long silence takes few steps.
@@ -107,6 +110,10 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))
 	t.mu.Unlock()
 
+	isLarge := t.samplesIn(spans) > largeStep
+	if isLarge && !r.largeSteps.Take(t.ctx, rank) {
+		return true // The task has stopped, as the next step finds.
+	}
 	fetched := r.fetch(t.ctx, get, r.fetches, rank, spans)
 	step.after(fetched)
 
@@ -117,11 +124,22 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	}
 	stuck := front.done == before && t.front == front && t.behind()
 	t.mu.Unlock()
+	if isLarge {
+		r.largeSteps.Leave()
+	}
 	r.sealer.poke()
 	if stuck {
 		chans.Sleep(r.ctx, fetchRetry/4)
 	}
 	return true
+}
+
+// samplesIn returns about how many samples a span of each input comes to.
+func (s *spec) samplesIn(spans []sample.Span) (samples float64) {
+	for _, span := range spans {
+		samples += max(0, span.To-span.From).Seconds() * s.rate / float64(len(spans))
+	}
+	return samples
 }
 
 func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch) {

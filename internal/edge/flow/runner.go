@@ -64,7 +64,7 @@ type Runner struct {
 	// Rules that read much have a queue of their own, so that they delay only one another.
 	light, heavy *queue
 	// Each of these bounds some work that is under way.
-	fetches, sealFetches, reviews *turns.Ranked
+	fetches, sealFetches, reviews, largeSteps *turns.Ranked
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -85,7 +85,7 @@ type placement struct {
 func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
-		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2),
+		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2), largeSteps: turns.NewRanked(2),
 		stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)

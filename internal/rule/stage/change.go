@@ -5,19 +5,30 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// delay holds a row of values for each tick of a window.
+// pageRows is how many of a delay's rows are allocated together. That is whole pages of memory, so none is wasted.
+const pageRows = 1024
+
+// delay holds a row of values for each tick of a window. An hour's can take 100 MB, so
+// its pages are made as time reaches them, and starting a task holds nothing up.
 type delay struct {
 	ticks, width int
-	rows         []float64
+	pages        [][]float64
 }
 
 func newDelay(window sample.Time, width int) delay {
 	ticks := int(window / plan.Tick)
-	return delay{ticks, width, filled(ticks*width, unknown)}
+	return delay{ticks, width, make([][]float64, (ticks+pageRows-1)/pageRows)}
 }
 
 // row returns the values of a window before t. The caller replaces them with those of t.
-func (d *delay) row(t sample.Time) []float64 { return d.rows[slot(t, d.ticks)*d.width:][:d.width] }
+func (d *delay) row(t sample.Time) []float64 {
+	at := slot(t, d.ticks)
+	page := &d.pages[at/pageRows]
+	if *page == nil {
+		*page = filled(min(pageRows, d.ticks-at/pageRows*pageRows)*d.width, unknown)
+	}
+	return (*page)[at%pageRows*d.width:][:d.width]
+}
 
 // change gives the latest value less the one a window ago, or the rate of that.
 type change struct {

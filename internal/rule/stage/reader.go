@@ -143,6 +143,17 @@ func (r *reader) prepare(now sample.Time) {
 	}
 }
 
+// shrink gives back the room that a backlog took. If each sensor has its own runs, that is many times its samples' bytes.
+func (r *reader) shrink() {
+	const usualRoom = 8192
+	for _, in := range r.inlets {
+		if waiting := in.queue[in.head:]; cap(in.queue) > max(usualRoom, 4*len(waiting)) {
+			in.queue, in.head = append([]queued(nil), waiting...), 0
+			r.due = nil // It points into the queue.
+		}
+	}
+}
+
 // nextRow returns the time of the earliest queued row.
 func (r *reader) nextRow() sample.Time {
 	next := sample.Forever

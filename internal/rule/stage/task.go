@@ -250,6 +250,9 @@ func (t *Task) run(to sample.Time) {
 			}
 		}
 	}
+	for _, r := range t.readers {
+		r.shrink()
+	}
 }
 
 func (t *Task) calculate() {
