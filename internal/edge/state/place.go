@@ -86,7 +86,7 @@ func deal(edges []string, n int) []string {
 	return slices.Concat(edges[first:first+1], rest[turn:], rest[:turn])
 }
 
-// placeLanes deals the turbines out, busiest first. A turbine's lanes start at different places of one order.
+// placeLanes deals the turbines out, busiest first. A turbine's lanes have different first choices.
 func (a *applier) placeLanes() {
 	edges := slices.Sorted(maps.Keys(a.View.Edges))
 	for n, turbine := range a.turbinesByLoad() {
@@ -97,7 +97,11 @@ func (a *applier) placeLanes() {
 		}
 		for i := range lanes {
 			start := i % len(order)
-			a.placeLane(&lanes[i], slices.Concat(order[start:], order[:start]))
+			own := slices.Concat(order[start:], order[:start])
+			if a.Level >= Level3 { // That order's second choice is nearly always the next edge by name.
+				own = deal(edges, n-n%len(edges)+slices.Index(edges, order[start]))
+			}
+			a.placeLane(&lanes[i], own)
 		}
 		a.Lanes[turbine] = lanes
 	}
