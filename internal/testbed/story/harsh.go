@@ -93,9 +93,14 @@ func (t *teller) chatter(length, period sample.Time) {
 	kinds := []string{"gearbox vibration", "generator vibration", "main bearing vibration"}
 	rule := Rule{Name: "mistaken limit", Class: Flapper, Repeats: true, Text: "read " + strings.Join(kinds, ", ") + " | alert if above 20 | clear below 20"}
 	t.rule(rule)
+	within := 2 * slowestSample
+	if period/2 < slowestSample {
+		// A slow sensor sees a 60 ms wave at phases 40 ms apart. Two samples in a row can be in its low half, but not three.
+		within = 3 * slowestSample
+	}
 	for _, kind := range kinds {
 		t.Events = append(t.Events, sim.Event{Type: sim.Flap, Farm: 1, Kind: kind, Value: 30, For: length, Period: period})
-		t.onEverySensor(rule, kind, 0, 2*slowestSample)
+		t.onEverySensor(rule, kind, 0, within)
 	}
 }
 
