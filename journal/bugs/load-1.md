@@ -17,3 +17,6 @@ An edge repeats about 8,192 marks a second at most. Beyond that, alerts take tur
 **Cost.** In that storm a lost marker comes again within 8 s, not 1 s. A new alert's opening marker can wait 0.2 s, and at most 1 s.
 
 **Test.** `TestMarkersAreTakenInWithoutTheLedgersLock` and `TestAStormsSealsGoOnceAndInSmallEntries` in `internal/edge/flow`, `TestAStormsMarkersAreRepeatedInTurns` in `internal/edge/source`, and `TestNoPushWaitsForMarkers` in `internal/edge/prefix`.
+
+**Left.** On real processes no unrelated alert now took over 0.6 s at the farm. A few took up to 1.55 s to reach HQ, where 0.35 s is usual, in the seconds when HQ began to recompute the storm's steps.
+The machine then had half a core idle. The cause is not proved. A lead: each turn of recomputing decodes on eight goroutines (`readCauses` in `internal/snapshot/assemble`).
