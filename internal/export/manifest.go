@@ -8,7 +8,10 @@ import (
 )
 
 // Version is that of the manifest and of every file that it lists.
-const Version = 1
+const Version = 2
+
+// restatesAfterGaps is the first Version whose views show the value that stood when a gap ended.
+const restatesAfterGaps = 2
 
 const (
 	manifestFile = "manifest.json"

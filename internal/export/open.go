@@ -116,7 +116,7 @@ func OpenFS(files fs.FS) (_ *Export, err error) {
 
 func (m *Manifest) wellFormed() error {
 	switch {
-	case m.Version != Version || views[m.Options.Format] == nil:
+	case m.Version < 1 || views[m.Options.Format] == nil:
 		return errors.New("it is not that of a windsnap export")
 	case (m.Picture == nil) == (m.Snapshot == nil) || m.Picture == nil && len(m.Snapshot.Members) == 0:
 		return errors.New("it describes neither one alert nor one snapshot")

@@ -23,6 +23,8 @@ type track struct {
 	*Stream
 	gaps sample.Spans // Those that the manifest declares.
 	runs []sample.Run
+
+	breaks sample.Spans // The gaps after which a view shows a restated value again.
 }
 
 // point is a sample with the width that it was sent in.
@@ -35,6 +37,9 @@ func newSheet(m *Manifest, table *Table, gaps gapIndex) *sheet {
 	s := &sheet{Table: table, manifest: m, tracks: make([]track, len(table.Streams))}
 	for i := range s.tracks {
 		s.tracks[i] = track{Stream: &table.Streams[i], gaps: gaps.of(table.Streams[i].ID)}
+		if m.Version >= restatesAfterGaps {
+			s.tracks[i].breaks = s.tracks[i].gaps
+		}
 	}
 	return s
 }
@@ -113,9 +118,10 @@ type cursor struct {
 	point
 	sensor, row int
 	runs        []sample.Run
+	breaks      sample.Spans
 }
 
-func (t *track) cursor() cursor { return cursor{sensor: t.sensor(), runs: t.runs} }
+func (t *track) cursor() cursor { return cursor{sensor: t.sensor(), runs: t.runs, breaks: t.breaks} }
 
 // next moves to the next sample. After the last, the time is sample.Forever.
 func (c *cursor) next() bool {
@@ -137,11 +143,11 @@ func (c *cursor) next() bool {
 	return true
 }
 
-// nextNew is next, but passes over rows that only restate the sample before them.
+// nextNew is next, but passes over rows that only restate the sample before them, with no gap between.
 func (c *cursor) nextNew() bool {
 	last := c.point
 	for c.next() {
-		if last.Time == 0 || !c.restates(&last) {
+		if last.Time == 0 || !c.restates(&last) || c.breaks.Meets(sample.Span{From: last.Time, To: c.Time}) {
 			return true
 		}
 	}
