@@ -27,6 +27,7 @@ type Clock struct {
 	epoch   sample.Time
 	order   string
 	unclear bool // The numbers could be seconds or dates.
+	strange bool // The heading's unit is no unit of time.
 
 	date           string // The last date read, and its midnight.
 	midnight, last sample.Time
@@ -36,8 +37,7 @@ var (
 	timeHeading    = regexp.MustCompile(`(?i)^(t|ts|utc|zeit\w*|datum|seconds?|secs?|elapsed.*|date|(.*[ _])?(date[ _/]?)?time([ _]?stamp)?([ _](utc|s|sec|ms|us|ns|min|h))?)$`)
 	dateHeading    = regexp.MustCompile(`date|datum|^days?$`)
 	secondsHeading = regexp.MustCompile(`sec|elapsed`)
-	timeUnits      = map[string]sample.Time{"ns": 1, "us": 1e3, "µs": 1e3, "ms": sample.Millisecond, "s": sample.Second, "sec": sample.Second,
-		"min": sample.Minute, "minutes": sample.Minute, "h": sample.Hour, "hours": sample.Hour, "d": day, "days": day}
+	namesClock     = regexp.MustCompile(`(?i)^(|local|utc|gmt|unix|epoch)$`) // In place of a unit.
 )
 
 // Clock finds the times: in the column that is named as such, or else the first.
@@ -102,7 +102,7 @@ func (c *Clock) judgeNumbers(first float64) {
 	const unixSince = 1e9 // September 2001, in seconds.
 	column := c.r.Columns[c.Columns[0]]
 	name := strings.ToLower(column.Name)
-	c.unit = max(timeUnits[strings.ToLower(column.Unit)], timeUnits[name[strings.LastIndexAny(name, " _")+1:]])
+	c.unit = timeUnitOf(column)
 	for _, unit := range []sample.Time{sample.Second, sample.Millisecond, 1e3, 1} {
 		if s := first * unit.Seconds(); s >= unixSince && s < 4*unixSince && (c.unit == 0 || c.unit == unit) {
 			c.unit, c.Absolute = unit, true
@@ -116,7 +116,7 @@ func (c *Clock) judgeNumbers(first float64) {
 		}
 	}
 	if c.unit == 0 {
-		c.unit = sample.Second
+		c.unit, c.strange = sample.Second, !namesClock.MatchString(column.Unit)
 	}
 }
 
@@ -168,6 +168,9 @@ func (c *Clock) Time() (sample.Time, error) {
 	if c.unclear {
 		return 0, c.r.Errorf(column, `%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
 	}
+	if c.strange {
+		return 0, c.r.Errorf(column, `%.40q is not a known unit of time: write s, ms, min or h, as in "time (s)"`, c.r.Columns[column].Unit)
+	}
 	if c.unit != 0 {
 		t, err := c.number(column, cell)
 		if err != nil || c.epoch == 0 {
@@ -188,6 +191,9 @@ func (c *Clock) Time() (sample.Time, error) {
 	}
 	if date != c.date {
 		t, fault := parseDate(date, c.order)
+		if fault == "" && c.r.options.Dates == "" {
+			fault = doubtYear(date, t, c.date, c.midnight)
+		}
 		if fault != "" {
 			return 0, c.r.Errorf(column, "%s", fault)
 		}

@@ -108,6 +108,13 @@ func unitOf(symbol string) unit {
 	return u
 }
 
+// SameUnit reports whether two symbols, as a catalogue or a header has them, spell one unit.
+func SameUnit(a, b string) bool {
+	x, y := unitOf(a), unitOf(b)
+	x.symbol, y.symbol = "", ""
+	return x == y
+}
+
 // measure is the unit of a value at some point of a rule.
 type measure struct {
 	unit

@@ -4,23 +4,24 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// assumedHz is the rate of a column with too few samples to tell.
+// assumedHz is the rate of a recording with only one row.
 const assumedHz = 10
 
 // describe makes the recording's catalogue, and gives each column its sensor.
-func describe(columns []*column, fleet *catalog.Catalog) *catalog.Catalog {
+// A kind with too few samples to show its rate gets that of the rows.
+func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Catalog {
 	cat := &catalog.Catalog{
 		Version: 1, Kinds: slices.Clone(fleet.Kinds), Models: []catalog.Model{{Name: "recording"}},
 		Farms: []catalog.Farm{{ID: Farm, Turbines: []catalog.Turbine{{ID: Turbine, Feeder: 1}}}},
 	}
 	names, byName := fleet.Names(), map[string]*column{}
-	taken, used := map[catalog.Sensor]bool{}, map[sample.KindID]bool{}
+	taken, firstOf := map[catalog.Sensor]bool{}, map[sample.KindID]*column{}
 	for _, c := range columns {
 		if twin := byName[c.Name]; twin != nil {
 			c.sensor = twin.sensor
@@ -32,8 +33,16 @@ func describe(columns []*column, fleet *catalog.Catalog) *catalog.Catalog {
 		found := names.Find(c.Name)
 		if len(found) > 0 {
 			c.sensor = catalog.Sensor{Kind: found[0].Kind, Index: max(0, found[0].Index)}
+			if unit := cat.Kinds[c.sensor.Kind].Unit; c.Unit == "" || lang.SameUnit(c.Unit, unit) {
+				c.Unit = unit
+			}
 		}
-		if len(found) == 0 || taken[c.sensor] || used[c.sensor.Kind] && c.Unit != "" && c.Unit != cat.Kinds[c.sensor.Kind].Unit {
+		isOwn := len(found) == 0 || taken[c.sensor]
+		if first := firstOf[c.sensor.Kind]; !isOwn && first != nil && c.Unit != first.Unit {
+			isOwn = true
+			first.fault = fmt.Errorf("columns %q and %q are sensors of one set, in different units: convert or rename one", first.Heading, c.Heading)
+		}
+		if isOwn {
 			own := catalog.Kind{ID: sample.KindID(len(cat.Kinds)), Name: c.Name, Component: "recorded"}
 			if len(found) > 0 {
 				like := &cat.Kinds[c.sensor.Kind]
@@ -43,8 +52,8 @@ func describe(columns []*column, fleet *catalog.Catalog) *catalog.Catalog {
 			c.sensor, cat.Kinds = catalog.Sensor{Kind: own.ID}, append(cat.Kinds, own)
 		}
 		k := &cat.Kinds[c.sensor.Kind]
-		if !used[k.ID] {
-			k.Count, k.Hz = 0, 0
+		if firstOf[k.ID] == nil {
+			k.Count, k.Hz, firstOf[k.ID] = 0, 0, c
 			cat.Models[0].Kinds = append(cat.Models[0].Kinds, k.ID)
 		}
 		if c.Unit != "" && c.Unit != k.Unit {
@@ -53,28 +62,17 @@ func describe(columns []*column, fleet *catalog.Catalog) *catalog.Catalog {
 		if k.Component == "recorded" && k.LooksLikeDirection() {
 			k.Class = catalog.Direction
 		}
-		k.Count, k.Hz = max(k.Count, c.sensor.Index+1), max(k.Hz, c.hz())
-		taken[c.sensor], used[k.ID] = true, true
+		k.Count, k.Hz = max(k.Count, c.sensor.Index+1), max(k.Hz, rateOf(c.sampleTimes()))
+		taken[c.sensor] = true
 	}
-	for id := range used {
+	rowTimes := make([]sample.Time, len(rows))
+	for i := range rows {
+		rowTimes[i] = rows[i].Time
+	}
+	for id := range firstOf {
 		k := &cat.Kinds[id]
-		k.Hz, k.Tags = cmp.Or(k.Hz, assumedHz), k.Tags[:min(len(k.Tags), k.Count)]
+		k.Hz, k.Tags = cmp.Or(k.Hz, rateOf(rowTimes), assumedHz), k.Tags[:min(len(k.Tags), k.Count)]
 	}
 	slices.Sort(cat.Models[0].Kinds)
 	return cat
-}
-
-// hz is the column's usual rate to three digits, or 0 if it has no two samples.
-func (c *column) hz() float64 {
-	run := c.run()
-	var gaps []sample.Time
-	for row := 1; row < run.Count; row++ {
-		gaps = append(gaps, run.Time(row)-run.Time(row-1))
-	}
-	if len(gaps) == 0 {
-		return 0
-	}
-	slices.Sort(gaps)
-	hz, _ := strconv.ParseFloat(fmt.Sprintf("%.3g", 1/gaps[(len(gaps)-1)/2].Seconds()), 64)
-	return hz
 }

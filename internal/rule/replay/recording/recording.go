@@ -71,6 +71,7 @@ type column struct {
 
 	seq           uint64
 	times, values []byte
+	firstTimes    []sample.Time // Of its samples, until two have shown its rate.
 }
 
 // Open reads the first rows, to learn the columns and their rates. A column that is
@@ -99,7 +100,7 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 	if len(r.rows) == 0 || len(r.columns) == 0 {
 		return nil, errors.New("the recording has no samples: it needs a column of times, and a column of numbers for each sensor")
 	}
-	r.Start, r.Absolute, r.Catalog = r.rows[0].Time, r.clock.Absolute, describe(r.columns, fleet)
+	r.Start, r.Absolute, r.Catalog = r.rows[0].Time, r.clock.Absolute, describe(r.columns, r.rows, fleet)
 	r.ready <- nil
 	return r, nil
 }
@@ -118,11 +119,12 @@ func (r *Recording) Next() (*Batch, error) {
 		err = io.EOF
 	}
 	b := &Batch{Rows: r.rows}
+	isFirst := len(r.rows) > 0 && r.rows[0].Number == 1
 	for _, c := range r.columns {
 		if run := c.run(); run.Count > 0 {
 			b.Runs, c.seq = append(b.Runs, run), c.seq+uint64(run.Count)
 		}
-		err = cmp.Or(err, c.fault)
+		err = cmp.Or(err, c.fault, c.checkRate(&r.Catalog.Kinds[c.sensor.Kind], isFirst))
 	}
 	if err != nil {
 		r.ready <- err

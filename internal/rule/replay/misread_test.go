@@ -1,0 +1,57 @@
+package replay_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
+	const oil = "read gearbox oil temp | alert if above 95 for "
+	// late has 300 columns, so that the oil's starts after the first batch.
+	late := func(seconds, every int) string {
+		header := "time (s),gearbox oil temp"
+		for i := range 298 {
+			header += fmt.Sprint(",c", i)
+		}
+		return rows(header, 500, func(i int) string {
+			cell := ""
+			if i >= 300 && i%every == 0 {
+				cell = "120"
+			}
+			return fmt.Sprint(i*seconds, ",", cell, strings.Repeat(",1", 298))
+		})
+	}
+	const spike = ",gearbox oil temp\n0,120\n100,120\n200,60\n"
+	overMidnight := func(first, second string) string {
+		return "time,gearbox oil temp\n" + first + " 23:40,120\n" + first + " 23:50,120\n" + second + " 00:00,120\n"
+	}
+	for _, c := range []struct{ name, rule, file, want string }{
+		{"a late column has the rows' rate", oil + "1 h", late(600, 1), "1 alert"},
+		{"a late and sparse column", oil + "1 min", late(1, 10), "starts late, and has a sample only every 10 s"},
+		{"two spellings in a set", "read gearbox bearing temps | alert if above 95",
+			"time,gearbox bearing temp 1 (°C),gearbox bearing temp 2 (degC)\n0,60,60\n1,60,250\n", "is 250 °C\n1 alert"},
+		{"two units in a set", "read gearbox bearing temps | alert if above 95",
+			"time,gearbox bearing temp 1 (°C),gearbox bearing temp 2 (°F)\n0,60,60\n1,60,250\n", "in different units"},
+		{"another spelling keeps the range", "read yaw error | rolling mean 2s | alert if above 15",
+			rows("time,yaw error (deg)", 9, func(i int) string { return fmt.Sprint(i, ",-5") }), "0 alerts"},
+		{"msec", oil + "10s", "time (msec)" + spike, "0 alerts in 200ms"},
+		{"a unit in the name", oil + "10s", "time_milliseconds" + spike, "0 alerts in 200ms"},
+		{"a day that is no unit", oil + "10s", "time of day" + spike, "1 alert in 3m20s"},
+		{"an unknown unit", oil + "10s", "time (ticks)" + spike, `"ticks" is not a known unit of time`},
+		{"the year first", oil + "20 min", overMidnight("24-01-15", "24-01-16"), "could have its year first"},
+		{"the year first, with slashes", oil + "20 min", overMidnight("24/01/15", "24/01/16"), "could have its year first"},
+		{"the year last", oil + "20 min", overMidnight("15/01/24", "16/01/24"), "1 alert"},
+		{"the year last, at its turn", oil + "20 min", overMidnight("31.12.23", "01.01.24"), "1 alert"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var out strings.Builder
+			if err := newJob(c.rule, strings.NewReader(c.file), &out, &out).Run(t.Context()); err != nil {
+				out.WriteString(err.Error())
+			}
+			if !strings.Contains(out.String(), c.want) {
+				t.Errorf("got:\n%s\nwant it to hold:\n%s", &out, c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,49 @@
+package recording
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// rateOf is the usual rate of some rising times to three digits, or 0 if there are no two.
+func rateOf(times []sample.Time) float64 {
+	var gaps []sample.Time
+	for i := 1; i < len(times); i++ {
+		gaps = append(gaps, times[i]-times[i-1])
+	}
+	if len(gaps) == 0 {
+		return 0
+	}
+	slices.Sort(gaps)
+	hz, _ := strconv.ParseFloat(fmt.Sprintf("%.3g", 1/gaps[(len(gaps)-1)/2].Seconds()), 64)
+	return hz
+}
+
+// sampleTimes lists the times of the column's samples in the batch.
+func (c *column) sampleTimes() []sample.Time {
+	run := c.run()
+	times := make([]sample.Time, run.Count)
+	for row := range times {
+		times[row] = run.Time(row)
+	}
+	return times
+}
+
+// checkRate refuses a column that shows its rate only after the first batch, if its values would go stale between samples.
+func (c *column) checkRate(kind *catalog.Kind, isFirstBatch bool) error {
+	if len(c.firstTimes) > 1 || kind.OnChange {
+		return nil
+	}
+	c.firstTimes = append(c.firstTimes, c.sampleTimes()...)
+	hz := rateOf(c.firstTimes)
+	if isFirstBatch || hz == 0 || 1/hz <= max(plan.Stale.Seconds(), 1.5/kind.Hz) {
+		return nil
+	}
+	return fmt.Errorf("column %q starts late, and has a sample only every %.0f s, which the first rows don't show: "+
+		"leave out the rows before it starts, or save it in a file of its own", c.Heading, 1/hz)
+}
