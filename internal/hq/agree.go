@@ -212,7 +212,7 @@ func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs 
 
 // withheld says why a farm of an earlier release doesn't run some rules.
 func withheld(config *records.Config, farm, release int) (statuses []records.RuleStatus) {
-	const why = "the farm runs release 0.1.0, which can't run this rule: upgrade its edges"
+	why := fmt.Sprintf("the farm runs release 0.%d.0, which can't run this rule: upgrade its edges", release)
 	for _, rule := range config.Rules {
 		if release == 0 || rule.RunsOn(release) {
 			continue

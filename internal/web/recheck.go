@@ -135,7 +135,9 @@ func (d *draft) fill(c *call, config *records.Config, e *Edit) (questions []stri
 		for _, note := range result.notes {
 			questions = append(questions, about+note)
 		}
-		rule.Version, rule.Plan, rule.Catalog = rule.Version+1, *result.Plan, d.next.Version
+		checked := *result.Plan
+		checked.KeepArithmetic(&rule.Plan.Condition, d.old) // Or an import would take the rule from farms of earlier releases.
+		rule.Version, rule.Plan, rule.Catalog = rule.Version+1, checked, d.next.Version
 		e.add(c, RuleRechecked, rule)
 	}
 	if broken != nil {

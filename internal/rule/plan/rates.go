@@ -50,7 +50,8 @@ func (c *Condition) Samplers(cat *catalog.Catalog) (out []*catalog.Turbine) {
 	return out
 }
 
-// AllowForRates keeps each slow sensor's value fresh for one and a half of its intervals.
+// AllowForRates keeps each slow sensor's value fresh for one and a half of its intervals,
+// and has a rolling step count the values that stay in force between samples.
 func (c *Condition) AllowForRates(cat *catalog.Catalog) {
 	lists := [][]Sensors{c.Read}
 	for _, g := range c.While {
@@ -64,6 +65,9 @@ func (c *Condition) AllowForRates(cat *catalog.Catalog) {
 		for i := range list {
 			list[i].allowForRates(cat, turbines)
 		}
+	}
+	if len(c.Steps) > 0 {
+		c.Steps[0].Holds = c.needsHolding(cat, turbines)
 	}
 }
 

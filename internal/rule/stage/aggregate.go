@@ -29,11 +29,12 @@ type aggregate struct {
 	fn     plan.Func
 	form   form
 	signed bool // Directions run from -180 to 180.
+	holds  bool // A value counts for as long as it is in force, as in plan.Step.
 }
 
 func newAggregate(l *layout, step int) aggregate {
 	s := &l.cond.Steps[step]
-	g := aggregate{fn: s.Func, signed: l.signed(step)}
+	g := aggregate{fn: s.Func, signed: l.signed(step), holds: s.Holds}
 	g.form = map[plan.Func]form{
 		plan.RMS: squares, plan.Max: highest, plan.Min: lowest, plan.Peak: largest, plan.StdDev: moments,
 	}[s.Func]

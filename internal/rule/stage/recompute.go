@@ -72,7 +72,7 @@ func Consumed(c *plan.Condition, cat *catalog.Catalog, farm, step int, key plan.
 	}
 	back, earlier := s.Window, always
 	switch {
-	case s.Op == plan.Rolling:
+	case s.Op == plan.Rolling && !s.Holds:
 		earlier = onlyIfNone
 	case !onTicks(s) && preferenceOf(s) == farthest:
 		back, earlier = level.period, unlessOne

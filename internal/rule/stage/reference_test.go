@@ -245,6 +245,11 @@ func (r *reference) value(s *plan.Step, key plan.Key, o *operands, t sample.Time
 		var held []float64
 		for _, k := range o.members {
 			values, held = append(values, r.counted(o, k, sample.Span{From: t - s.Window, To: t})...), append(held, r.gated(o, k, t))
+			for tick := t; s.Holds && tick > t-s.Window; tick -= plan.Tick {
+				if v := r.gated(o, k, tick); !math.IsNaN(v) && r.counted(o, k, sample.Span{From: tick - plan.Tick, To: tick}) == nil {
+					values = append(values, v)
+				}
+			}
 		}
 		if values == nil {
 			values = knownOnly(held)

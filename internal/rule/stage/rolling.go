@@ -78,6 +78,9 @@ func (r *rolling) sumRows(run *sample.Run, lo, hi, sensor, column, n int) {
 func (r *rolling) calculate(t sample.Time) {
 	at, keys := slot(t, r.panes), len(r.head)
 	panes, wasLive := r.ring[at*keys:][:keys], r.live[at*keys:][:keys]
+	if r.holds {
+		r.fillPane(t)
+	}
 	if !r.merges {
 		copy(panes, r.pane)
 	} else {
@@ -114,6 +117,15 @@ func (r *rolling) calculate(t sample.Time) {
 	}
 	if at+1 == r.panes {
 		r.endBlock()
+	}
+}
+
+// fillPane counts the value in force of each input that had no sample in the tick up to t.
+func (r *rolling) fillPane(t sample.Time) {
+	for i := range r.pane {
+		if v := r.in.latest(i, t); r.pane[i].n == 0 && known(v) {
+			r.aggregate.add(&r.pane[i], v)
+		}
 	}
 }
 

@@ -23,6 +23,9 @@ func (h *Hello) Level() int {
 
 // RunsOn reports whether a farm of some Release keeps all that decides what the rule tests.
 func (r *Rule) RunsOn(release int) bool {
+	if r.Plan.Holds() {
+		return release > 2
+	}
 	newTest := func(t plan.Test) bool { return t.Match != nil || t.Check == plan.Between }
 	newGate := func(g plan.Gate) bool { return g.Mask != 0 || len(g.InByKind) > 0 }
 	return release > 1 || !slices.ContainsFunc(r.Plan.Tests, newTest) && !slices.ContainsFunc(r.Plan.While, newGate)

@@ -100,6 +100,13 @@ func rolling(s *plan.Step, members []*stream, gate sample.Spans, span sample.Spa
 				*pane = pane.with(one(p.Value, s.Wraps))
 			}
 		}
+		for i := 1; s.Holds && i < len(panes); i++ {
+			t := first + sample.Time(i)*tick
+			sampled := slices.ContainsFunc(m.points[m.through(t-tick):m.through(t)], func(p Point) bool { return known(p.Value) })
+			if v := m.latest(t); known(v) && !sampled {
+				panes[i] = panes[i].with(one(v, s.Wraps))
+			}
+		}
 	}
 	// In blocks as long as the window, any window is the end of one block and the start of the next.
 	length, starts, ends := int(s.Window/tick), slices.Clone(panes), panes

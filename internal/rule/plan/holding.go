@@ -1,0 +1,32 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+// Holds reports whether the rule has a step that Holds. Only the first can: steps give an output at every tick.
+func (c *Condition) Holds() bool { return len(c.Steps) > 0 && c.Steps[0].Holds }
+
+// needsHolding reports whether a window could have samples, and still lack a value that is in force.
+func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbine) bool {
+	if len(c.Steps) == 0 || c.Steps[0].Op != Rolling {
+		return false
+	}
+	step := &c.Steps[0]
+	return slices.ContainsFunc(c.Read, func(s Sensors) bool {
+		return slices.ContainsFunc(samplers, func(t *catalog.Turbine) bool {
+			return cat.Has(t, s.Kind) && (cat.Kinds[s.Kind].OnChange || step.Group != "" && Interval(cat, t, s.Kind) > step.Window)
+		})
+	})
+}
+
+// KeepArithmetic gives a rule that has been checked again the arithmetic that it had under the
+// catalogue before. That differs only if a release without Step.Holds stored it.
+func (c *Condition) KeepArithmetic(old *Condition, cat *catalog.Catalog) {
+	if c.Holds() && !old.Holds() && old.needsHolding(cat, old.Samplers(cat)) {
+		c.Steps = slices.Clone(c.Steps)
+		c.Steps[0].Holds = false
+	}
+}
