@@ -6,7 +6,7 @@
 
 **Cause.** Changes with one time are ordered by arrival, and the copy arrived on waking.
 
-**Fix.** Changes that are read just after a stall, on a connection from before it, count as having arrived at their own time, within the stall.
+**Fix.** Changes that are read just after a stall, on a connection from before it, count as having arrived at their own time, within the stall. [check-12](check-12.md) narrowed that.
 
 **Not chosen:** taking such a change for a resend of any earlier one with its time, which would drop a true second pulse.
 

@@ -32,7 +32,7 @@ type Sender struct {
 	heard  sample.Time
 	pause  sample.Span // The last long one.
 	looks  map[look]series.Names
-	// latest has the farm time of each sensor's last change that came with a time.
+	// latest has the farm time of each sensor's last change.
 	latest map[turbineSensor]sample.Time
 }
 
@@ -68,14 +68,14 @@ func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
 	}
 	for _, kind := range onChange {
 		for _, r := range p.readings[kind] {
-			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.HasTime() {
+			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.IsSample() {
 				s.latest[key] = max(s.latest[key], r.Farm())
 			}
 		}
 	}
 }
 
-// after returns the first time from t on that follows the changes of a sensor that it has sent with times. A clock may be a little fast.
+// after returns the first time from t on that follows the changes of a sensor that it has sent. A clock may be a little fast, and a will is dated before a stall.
 func (s *Sender) after(p *Part, sensor catalog.Sensor, t sample.Time) sample.Time {
 	if s == nil {
 		return t

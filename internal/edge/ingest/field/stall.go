@@ -14,6 +14,9 @@ const (
 	lookEvery, leastStall = 100 * time.Millisecond, 500 * sample.Millisecond
 	// catchUp is how long it may then take to read what came meanwhile.
 	catchUp = 2 * sample.Second
+	// onWaking is how soon after it a change must be read to count as having waited. To take a
+	// new one for that would put it before those that it followed.
+	onWaking = 250 * sample.Millisecond
 )
 
 // Stalls notices when this process has stood still.
@@ -48,7 +51,7 @@ func (s *Stalls) Watch(ctx context.Context) (stop func()) {
 // the gateway may have given it up and gone on at another edge. Nothing in the write may then outrank what it has sent there.
 func (w *Write) ReadOn(connected sample.Time) {
 	if since := w.in.Stalls.UnreadSince(); since >= connected {
-		w.Came = min(since, w.Arrived)
+		w.Came, w.woke = min(since, w.Arrived), w.in.Stalls.woke()
 	}
 }
 
@@ -57,17 +60,28 @@ func (w *Write) CameAt(sent sample.Time) sample.Time { return min(max(sent, w.Ca
 
 // changesCame returns when a part's changes came, which orders those that share a time. The caller holds t.mu.
 func (t *turbine) changesCame(w *Write, p *Part, onChange []sample.KindID) sample.Time {
-	if w.Came == w.Arrived {
+	if w.Came == w.Arrived || w.Arrived-w.woke > onWaking {
 		return w.Arrived
 	}
 	for _, kind := range onChange {
 		for _, r := range p.readings[kind] {
-			if r.IsSample() {
+			switch {
+			case !r.IsSample():
+			case r.Farm() > w.woke: // It was not yet sent when the stall ended.
+				t.staleCame = max(t.staleCame, w.Arrived)
+			default:
 				t.staleCame = max(t.staleCame, w.CameAt(r.Farm()))
 			}
 		}
 	}
 	return w.CameAt(t.staleCame)
+}
+
+// woke returns when the last stall ended.
+func (s *Stalls) woke() sample.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last.To
 }
 
 // UnreadSince returns the earliest time at which what is read now may have come.

@@ -42,6 +42,7 @@ type Write struct {
 	count    int
 	refused  map[records.Refused]*tally
 	problems map[int]Problem
+	woke     sample.Time // When the stall ended, if Came is from before one.
 	untimed  sample.Time // The time for samples that have none.
 	message  *Message    // The one at hand, if it has a name.
 	sender   *Sender     // Its connection, if that outlasts it.

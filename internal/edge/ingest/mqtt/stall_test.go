@@ -82,3 +82,39 @@ func TestATagMayBeOneOfARecordsOwnKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestAWillFollowsAnUntimedChangeThatIsReadOnWaking(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = &packet{topic: "windsnap/1/stop_command", payload: []byte("0")}
+		b.inputs.Stalls.UnreadSince()
+		time.Sleep(3 * time.Second)
+		b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1")})
+		must(b, b.hangUp(b.Context(), nil)())
+		if b.lastValue() != 0 {
+			t.Errorf("it has %+v", b.farm.Points(1, stopCommand, 0))
+		}
+	})
+}
+
+func TestAChangeThatCameAfterAStallKeepsItsPlace(t *testing.T) {
+	for name, c := range map[string]struct{ dated, sent time.Duration }{
+		"dated after it":     {dated: 10 * time.Millisecond, sent: 100 * time.Millisecond},
+		"read well after it": {dated: -100 * time.Millisecond, sent: 400 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				frozen := b.freeze()
+				frozen.inputs.Stalls.UnreadSince()
+				second := nowMillis() + c.dated.Milliseconds()
+				time.Sleep(c.sent / 2)
+				b.deliver(change(second, 1))
+				time.Sleep(c.sent / 2)
+				b.session = frozen
+				b.deliver(change(second, 0))
+				if b.lastValue() != 0 {
+					t.Errorf("it has %+v", b.farm.Points(1, stopCommand, 0))
+				}
+			})
+		})
+	}
+}
