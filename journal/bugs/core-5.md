@@ -4,6 +4,8 @@
 
 **Cause,** from reading the code. A hold is tested at samples and restatements, and the change that ends it doesn't ask whether it had run out (`rule/stage/limit.go`).
 
-**State.** Open.
+**State.** Open. The likely fix is to judge a report-on-change value once more at the instant when its hold runs out, as if restated then.
+That puts an alert at a time with no sample. So the check of an alert's value against its record, the order of a group's events, the passing over of steady time,
+and the oracles must all change with it. It needs a new field of the plan, so that a review of older input finds the alerts that were raised.
 
 **Test.** `known/cases/hold_on_a_switch_misses_the_last_second.py`, an expected failure.
