@@ -279,8 +279,13 @@ func (c *Catalog) Follows(previous *Catalog) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	for i := range previous.Kinds {
-		if old := &previous.Kinds[i]; i >= len(c.Kinds) || !c.Kinds[i].continues(old) {
+	// Nothing was ever sent or stored under the catalogue that headquarters starts with, since it has no farm.
+	unused := previous.Version <= 1 && len(previous.Farms) == 0
+	for i, old := range previous.Kinds {
+		if unused && i < len(c.Kinds) {
+			old.OnChange = c.Kinds[i].OnChange
+		}
+		if i >= len(c.Kinds) || !c.Kinds[i].continues(&old) {
 			return fmt.Errorf("kind %d must stay %q, or list that under \"former\", with the same component, unit and \"on_change\" and at least %d sensors: take it out of its models and append a new kind instead",
 				i, old.Name, old.Count)
 		}
