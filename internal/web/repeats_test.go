@@ -57,23 +57,27 @@ func TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne(t *testing.T) {
-	_, site := headquarters(t)
 	ctx := t.Context()
-	rule := must.Get(site.AddRule(ctx, api.RuleRequest{Text: hot}))
-	must.Get(site.AddUser(ctx, api.User{Name: "ann", Password: password}))
 	for what, set := range map[string]func(c *client.API, n int) error{
 		"catalogue": func(c *client.API, n int) error { return errOf(c.SetCatalog(ctx, catalog.Reference(2, 90+n))) },
+		"import": func(c *client.API, n int) error {
+			layout := fmt.Sprintf("farm,turbine,turbine name\n1,1,NH_A%d\n", n)
+			return errOf(c.ImportCatalog(ctx, api.CatalogImport{Layout: []byte(layout)}))
+		},
 		"new rule": func(c *client.API, n int) error {
 			return errOf(c.AddRule(ctx, api.RuleRequest{Text: fmt.Sprintf("%s for %ds", hot, n)}))
 		},
 		"rule": func(c *client.API, n int) error {
-			return errOf(c.ChangeRule(ctx, rule.ID, api.RuleRequest{Name: fmt.Sprint("name ", n)}))
+			return errOf(c.ChangeRule(ctx, 1, api.RuleRequest{Name: fmt.Sprint("name ", n)}))
 		},
 		"password": func(c *client.API, n int) error {
 			return errOf(c.ChangeUser(ctx, api.User{Name: "ann", Password: fmt.Sprint(password, n)}))
 		},
 		"retention": func(c *client.API, n int) error { return errOf(c.SetRetention(ctx, api.Retention{Days: n})) },
 	} {
+		_, site := headquarters(t)
+		must.Get(site.AddRule(ctx, api.RuleRequest{Text: hot}))
+		must.Get(site.AddUser(ctx, api.User{Name: "ann", Password: password}))
 		c, kept := withFailingFirst(t, site)
 		equal(t, what+", through the second machine", set(c, 1), nil)
 		equal(t, what+", later", set(c, 2), nil)
