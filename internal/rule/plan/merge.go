@@ -9,11 +9,6 @@ import (
 // Adds reports whether the step is a total or a count.
 func (s *Step) Adds() bool { return s.Func == Total || s.Func == CountAbove || s.Func == CountBelow }
 
-// TakesExtreme reports whether the step merges a group so that one member may decide its output.
-func (s *Step) TakesExtreme() bool {
-	return s.Group != "" && (s.Func == Max || s.Func == Min || s.Func == Peak || s.Func == Spread)
-}
-
 // Merge returns the first step that merges a group other than by adding it up:
 // len(Steps) if only the tests do, and -1 if nothing does.
 func (c *Condition) Merge() int {
@@ -31,16 +26,11 @@ func (c *Condition) Doubt(test *Test) (left, came sample.Time) {
 	if i < 0 || i == len(c.Steps) || !test.HasLimit() {
 		return 0, 0
 	}
-	var extreme, opposed bool
-	for _, s := range c.Steps[i:] {
-		if s.TakesExtreme() {
-			extreme = true
-			opposed = opposed || s.Func == Min && test.Check != Below || s.Func != Min && test.Check != Above
-		}
-	}
-	if !extreme {
+	drift := c.Drift(false).Or(c.Drift(true))
+	if drift == (Drift{}) {
 		return 0, 0
 	}
+	opposed := drift.Down && test.Check != Above || drift.Up && test.Check != Below
 	windows, changes := Tick, false
 	for _, s := range c.Steps[i:] {
 		windows, changes = windows+s.Window, changes || s.Op == Change || s.Op == Rate

@@ -243,9 +243,9 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 
 // doubts reports whether a key's value may meet a test only because its members changed.
 func (d *detector) doubts(test *plan.Test, key int, t sample.Time) bool {
-	size := d.roll.doubt(test, key, t)
+	over, under := d.roll.doubt(test, key, t)
 	v := d.instances[d.members[key][0]].value // A key with several has no doubt, or an infinite one.
-	return size > 0 && !surelyBeyond(test, v-size, v+size)
+	return over+under > 0 && !surelyBeyond(test, v-over, v+under)
 }
 
 // firstWith returns the key's first member whose verdict has a bit, or the zero one.

@@ -99,6 +99,8 @@ type jump struct {
 	at         sample.Time
 	left, came float64
 	allLeft    bool
+	drift      plan.Drift // Of those that left.
+	gone       Members    // Those that were missing before.
 }
 
 // newRoll returns nil if the rule has no such merge.
@@ -155,38 +157,47 @@ func (r *roll) call(t sample.Time) {
 			}
 			some = some || known(r.now[column])
 		}
-		if r.wait > 0 && (left || came) && !r.cond.Steps[r.step].TakesExtreme() {
-			// The extreme is a later merge's, whose members are whole turbines.
-			left, came = r.turbineGoes(k.columns, r.was, r.now), r.turbineGoes(k.columns, r.now, r.was)
-		}
 		if r.wait == 0 || !left && !came {
 			continue
 		}
-		j := jump{at: t, allLeft: !some}
-		if left {
+		j := jump{at: t, allLeft: !some, drift: r.drift(k.columns, r.was, r.now)}
+		for place, column := range k.columns {
+			if !known(r.was[column]) {
+				j.gone = j.gone.with(place)
+			}
+		}
+		if j.drift != (plan.Drift{}) {
 			j.left = r.moved(k.columns, r.was, r.now)
 		}
-		if came {
+		if r.drift(k.columns, r.now, r.was) != (plan.Drift{}) {
 			j.came = r.moved(k.columns, r.now, r.was)
 		}
 		k.jumps = append(slices.DeleteFunc(k.jumps, func(j jump) bool { return t-j.at >= r.wait }), j)
 	}
 }
 
-// turbineGoes reports whether some turbine, or merged feeder, has a known member in one row and none in another.
-func (r *roll) turbineGoes(columns []int, from, to []float64) bool {
-	had, has := map[plan.Key]bool{}, map[plan.Key]bool{}
+// drift returns how the tested value can move for the members that are known in one row, and not in another.
+func (r *roll) drift(columns []int, from, to []float64) (drift plan.Drift) {
+	loses, keeps := map[plan.Key]bool{}, map[plan.Key]bool{}
 	for _, column := range columns {
 		turbine := plan.Key{Feeder: r.in.keys[column].Feeder, Turbine: r.in.keys[column].Turbine}
-		had[turbine] = had[turbine] || known(from[column])
-		has[turbine] = has[turbine] || known(to[column])
-	}
-	for turbine := range had {
-		if had[turbine] && !has[turbine] {
-			return true
+		if known(to[column]) {
+			keeps[turbine] = true
+		} else if known(from[column]) {
+			loses[turbine] = true
 		}
 	}
-	return false
+	var some, whole bool
+	for turbine := range loses {
+		some, whole = some || keeps[turbine], whole || !keeps[turbine]
+	}
+	if some {
+		drift = r.cond.Drift(false)
+	}
+	if whole {
+		drift = drift.Or(r.cond.Drift(true))
+	}
+	return drift
 }
 
 // moved returns how far the merge of some values is from that of the members that are
@@ -235,24 +246,29 @@ func (r *roll) lacks(key int, excused Members, after sample.Time) bool {
 	return false
 }
 
-// doubt returns how much of a key's value, as a test sees it, may be due only to
-// members leaving or coming.
-func (r *roll) doubt(test *plan.Test, key int, t sample.Time) (size float64) {
+// doubt returns how much too high, and how much too low, a key's value may be as a test sees it,
+// only because members left or came.
+func (r *roll) doubt(test *plan.Test, key int, t sample.Time) (over, under float64) {
 	if r == nil || len(r.keys[key].jumps) == 0 {
-		return 0
+		return 0, 0
 	}
 	left, came := r.cond.Doubt(test)
+	isChange := came > 0 // A step in the merge then shows both ways in turn.
 	for _, j := range r.keys[key].jumps {
-		// When all leave at once, as at a closed gate, the merge has no value. Nothing is in doubt once all are back.
-		if t-j.at < left && (!j.allLeft || r.lacks(key, "", t)) {
-			size += j.left
+		// When all leave at once, as at a closed gate, the merge has no value. Nothing is in doubt once those are back.
+		lasts := t-j.at < left && (!j.allLeft || r.lacks(key, j.gone, t))
+		if lasts && (j.drift.Up || isChange) {
+			over += j.left
+		}
+		if lasts && (j.drift.Down || isChange) {
+			under += j.left
 		}
 		if t-j.at < came {
-			size += j.came
+			over, under = over+j.came, under+j.came
 		}
 	}
 	for i := r.step; i < len(r.cond.Steps); i++ {
-		size = inUnit(&r.cond.Steps[i], size)
+		over, under = inUnit(&r.cond.Steps[i], over), inUnit(&r.cond.Steps[i], under)
 	}
-	return size
+	return over, under
 }

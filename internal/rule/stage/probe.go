@@ -86,7 +86,7 @@ func (t *Task) whyHeld(column int) string {
 		if !test.HasLimit() {
 			continue
 		}
-		if size := d.roll.doubt(test, key, t.now); straddles(test, v-size, v+size) {
+		if over, under := d.roll.doubt(test, key, t.now); straddles(test, v-over, v+under) {
 			return "part of the group has just lost or regained its value"
 		}
 		if straddles(test, low, high) {

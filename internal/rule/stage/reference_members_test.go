@@ -148,7 +148,8 @@ func (r *reference) bounds(key plan.Key, points []sample.Point) (low, high []flo
 // rollCalls has, for each member of a merge, the times at which it came and left by turns.
 type rollCalls struct {
 	turns [][]sample.Time
-	moved func(at sample.Time, came bool) float64 // How far those that left, or came, moved the tested value.
+	moved func(at sample.Time, came bool) float64    // How far those that left, or came, moved the tested value.
+	drift func(at sample.Time, came bool) plan.Drift // And which way.
 }
 
 func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
@@ -159,19 +160,25 @@ func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
 	points := r.inputs[step+1][r.keys(step + 1)[0]]
 	period := points[1].Time - points[0].Time
 	o := &operands{in: r.inputs[step], step: step}
-	out.moved = func(at sample.Time, came bool) float64 {
-		with, without := at-period, at
+	around := func(at sample.Time, came bool) (with, without sample.Time) {
 		if came {
-			with, without = without, with
+			return at, at - period
 		}
-		isThere := func(k plan.Key, t sample.Time) bool { return t > r.span.From && !math.IsNaN(r.gated(o, k, t)) }
-		goesWhole := func(k plan.Key) bool {
+		return at - period, at
+	}
+	isThere := func(k plan.Key, t sample.Time) bool { return t > r.span.From && !math.IsNaN(r.gated(o, k, t)) }
+	out.drift = func(at sample.Time, came bool) (drift plan.Drift) {
+		with, without := around(at, came)
+		for _, k := range o.members {
 			stays := func(m plan.Key) bool { return m.Turbine == k.Turbine && m.Feeder == k.Feeder && isThere(m, without) }
-			return isThere(k, with) && !slices.ContainsFunc(o.members, stays)
+			if isThere(k, with) && !isThere(k, without) {
+				drift = drift.Or(r.c.Drift(!slices.ContainsFunc(o.members, stays)))
+			}
 		}
-		if !r.c.Steps[step].TakesExtreme() && !slices.ContainsFunc(o.members, goesWhole) {
-			return 0
-		}
+		return drift
+	}
+	out.moved = func(at sample.Time, came bool) float64 {
+		with, without := around(at, came)
 		later := r.c.Steps[step+1:]
 		if r.c.Steps[step].Op != plan.Take || r.c.Tests[0].Group != "" || slices.ContainsFunc(later, func(s plan.Step) bool {
 			return !changes(s) && (s.Op != plan.Rolling || s.Group != "")
@@ -210,7 +217,7 @@ func (r *reference) roll(key plan.Key, limits bool) (out rollCalls) {
 
 // until drops what is not yet known at t.
 func (c rollCalls) until(t sample.Time) (out rollCalls) {
-	out.moved = c.moved
+	out.moved, out.drift = c.moved, c.drift
 	for _, turns := range c.turns {
 		n, _ := slices.BinarySearch(turns, t+1)
 		out.turns = append(out.turns, turns[:n])
@@ -249,19 +256,27 @@ func (c rollCalls) lacks(excused stage.Members, after sample.Time) bool {
 // doubts reports whether members that left or came could be all that puts the findings beyond a test's limit.
 func (c rollCalls) doubts(cond *plan.Condition, test *plan.Test, t sample.Time, now []*finding) bool {
 	left, came := cond.Doubt(test)
-	var size float64
+	var over, under float64
 	for side, wait := range [...]sample.Time{came, left} {
 		var times []sample.Time
 		for _, turns := range c.turns {
 			for i, at := range turns {
-				isUndone := side == 1 && c.until(at).count() == 0 && c.count() == len(c.turns)
-				if i%2 == side && t-at < wait && !slices.Contains(times, at) && !isUndone {
-					times, size = append(times, at), size+c.moved(at, side == 0)
+				isUndone := side == 1 && c.until(at).count() == 0 && !c.lacks(c.until(at-1).missing(), t)
+				if i%2 != side || t-at >= wait || slices.Contains(times, at) || isUndone {
+					continue
+				}
+				times = append(times, at)
+				drift := c.drift(at, side == 0)
+				if drift.Up || drift.Down && came > 0 {
+					over += c.moved(at, side == 0)
+				}
+				if drift.Down || drift.Up && came > 0 {
+					under += c.moved(at, side == 0)
 				}
 			}
 		}
 	}
-	return size > 0 && !slices.ContainsFunc(now, func(f *finding) bool {
-		return test.Check != plan.Below && f.Value-size > test.High || test.Check != plan.Above && f.Value+size < test.Low
+	return over+under > 0 && !slices.ContainsFunc(now, func(f *finding) bool {
+		return test.Check != plan.Below && f.Value-over > test.High || test.Check != plan.Above && f.Value+under < test.Low
 	})
 }

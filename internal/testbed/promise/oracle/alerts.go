@@ -316,8 +316,8 @@ func (r *Run) judge(members []*member, merged *merge, t, quiet sample.Time, onTi
 		for _, m := range members {
 			if test.Check != plan.Silent && known(m.last.Value) && t-m.last.Time < m.stale && opened(m.gate, t) <= m.last.Time {
 				isMet, isBack := m.judge(test, &m.tests[i], r.Clear)
-				if doubt := merged.doubt(test, t); doubt > 0 && isMet {
-					isMet, _ = beyond(test.Check, test.Low, test.High, m.last.Value-doubt, m.last.Value+doubt)
+				if over, under := merged.doubt(test, t); over+under > 0 && isMet {
+					isMet, _ = beyond(test.Check, test.Low, test.High, m.last.Value-over, m.last.Value+under)
 				}
 				isBack = isBack && (test.Check == plan.Stuck || !r.Clear.TooSoon(m.last.Time-m.left))
 				if judged++; isMet {

@@ -25,6 +25,8 @@ type jump struct {
 	at         sample.Time
 	left, came float64
 	allLeft    bool
+	// falls and rises say which way those that left can have moved the tested value.
+	falls, rises bool
 }
 
 // merge calls the roll at each output of a rule's first such step, if it has one.
@@ -44,10 +46,14 @@ func (r *Run) merge(key api.Key) *merge {
 				m.there[i] = m.there[i].Add(sample.Span{From: t - 1, To: t + spacing - 1})
 			}
 		}
-		if j := (jump{t, m.jumpSize(was, now, bounded), m.jumpSize(now, was, bounded), !slices.ContainsFunc(now, known)}); j.left > 0 || j.came > 0 {
-			if falls, rises := extremes(m.steps[:1]); !falls && !rises {
-				j.left, j.came = wholeTurbine(keys, was, now), wholeTurbine(keys, now, was)
-			}
+		j := jump{at: t, allLeft: !slices.ContainsFunc(now, known)}
+		if j.falls, j.rises = m.ways(keys, was, now); j.falls || j.rises {
+			j.left = m.jumpSize(was, now, bounded)
+		}
+		if falls, rises := m.ways(keys, now, was); falls || rises {
+			j.came = m.jumpSize(now, was, bounded)
+		}
+		if j.left > 0 || j.came > 0 {
 			m.jumps = append(m.jumps, j)
 		}
 		was, now = now, was
@@ -55,17 +61,8 @@ func (r *Run) merge(key api.Key) *merge {
 	return m
 }
 
-// extremes reports whether some merge among steps can fall, or rise, because a member leaves.
-func extremes(steps []plan.Step) (falls, rises bool) {
-	for _, s := range steps {
-		falls = falls || s.Group != "" && (s.Func == plan.Max || s.Func == plan.Peak || s.Func == plan.Spread)
-		rises = rises || s.Group != "" && s.Func == plan.Min
-	}
-	return falls, rises
-}
-
-// wholeTurbine is the jump of a later merge: without bound if a turbine has values and none in other, and else zero.
-func wholeTurbine(keys []api.Key, values, other []float64) float64 {
+// ways reports whether the tested value can fall, and rise, for want of the members that have a value and none in other.
+func (m *merge) ways(keys []api.Key, values, other []float64) (falls, rises bool) {
 	stays := map[[2]int]bool{}
 	for i, key := range keys {
 		if known(other[i]) {
@@ -73,11 +70,28 @@ func wholeTurbine(keys []api.Key, values, other []float64) float64 {
 		}
 	}
 	for i, key := range keys {
-		if known(values[i]) && !stays[[2]int{key.Feeder, key.Turbine}] {
-			return math.Inf(1)
+		if known(values[i]) && !known(other[i]) {
+			down, up := m.follow(!stays[[2]int{key.Feeder, key.Turbine}])
+			falls, rises = falls || down, rises || up
 		}
 	}
-	return 0
+	return falls, rises
+}
+
+// follow takes a member's leaving through the merges. whole says that its turbine has no other left.
+func (m *merge) follow(whole bool) (falls, rises bool) {
+	merges := slices.DeleteFunc(slices.Clone(m.steps), func(s plan.Step) bool { return s.Group == "" })
+	for i, s := range merges {
+		if !slices.Contains([]plan.Func{plan.Mean, plan.Max, plan.Min, plan.Total, plan.CountAbove}, s.Func) {
+			falls, rises = falls || rises, falls || rises
+		}
+		vanishes := whole && s.Group == plan.Turbine && len(merges) > 1
+		if (i == 0 || whole) && !vanishes {
+			falls = falls || s.Func == plan.Max || s.Func == plan.Peak || s.Func == plan.Spread
+			rises = rises || s.Func == plan.Min
+		}
+	}
+	return falls, rises
 }
 
 // onlySmoothed reports whether some steps are only rolling ones that merge nothing, and at most one change or rate.
@@ -114,12 +128,11 @@ func constant(v float64) *stream {
 	return &stream{points: []Point{{1, v}}, gate: sample.Spans{{From: 0, To: sample.Forever}}, stale: usualStale}
 }
 
-// doubt returns how much of the value at t may be due to jumps, as far as a test cares.
-func (m *merge) doubt(test *plan.Test, t sample.Time) (size float64) {
+// doubt returns how much too high, and too low, the value at t may be because of jumps.
+func (m *merge) doubt(test *plan.Test, t sample.Time) (over, under float64) {
 	if m == nil || !test.HasLimit() {
-		return 0
+		return 0, 0
 	}
-	falls, rises := extremes(m.steps)
 	lasts, change := recall, slices.IndexFunc(m.steps, changes)
 	if change >= 0 {
 		lasts = tick
@@ -127,18 +140,23 @@ func (m *merge) doubt(test *plan.Test, t sample.Time) (size float64) {
 			lasts += s.Window
 		}
 	}
-	onThatSide := falls && test.Check != plan.Above || rises && test.Check != plan.Below
 	for _, j := range m.jumps {
+		stillAway := func(there sample.Spans) bool { return opened(there, j.at-1) < j.at && opened(there, t) > t }
 		switch {
 		case j.at > t || t-j.at >= lasts:
-		case j.allLeft && !slices.ContainsFunc(m.there, func(there sample.Spans) bool { return opened(there, t) > t }):
-		case change >= 0 && (falls || rises):
-			size += perWindow(&m.steps[change], j.left+j.came)
-		case onThatSide:
-			size += j.left
+		case j.allLeft && !slices.ContainsFunc(m.there, stillAway):
+		case change >= 0:
+			size := perWindow(&m.steps[change], j.left+j.came)
+			over, under = over+size, under+size
+		case j.falls && j.rises:
+			over, under = over+j.left, under+j.left
+		case j.falls:
+			under += j.left
+		case j.rises:
+			over += j.left
 		}
 	}
-	return size
+	return over, under
 }
 
 // raise notes who is there as an alert is raised.
