@@ -3,6 +3,7 @@ package hq_test
 import (
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,7 +27,15 @@ func (choosyMailbox) Rcpt(to string, _ *smtp.RcptOptions) error {
 func TestARefusedRecipientDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	box, listener := make(mailbox, 8), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return choosyMailbox{box}, nil }))
+	var sending atomic.Int32
+	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) {
+		if sending.Add(1) > 1 {
+			t.Error("it has two connections at once")
+		}
+		time.Sleep(100 * time.Millisecond)
+		sending.Add(-1)
+		return choosyMailbox{box}, nil
+	}))
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 

@@ -164,7 +164,7 @@ func (s *Server) showRule(c *call) (any, error) {
 	}
 	return s.costly(func(*call) (any, error) {
 		out := s.coverage(fleet, config).describe(rule)
-		out.Check = checkOf(rule.Text, s.names.of(config.Catalog).Check(rule.Text, nil))
+		out.Check = checkOfRunning(rule, s.names.of(config.Catalog).Check(rule.Text, nil))
 		return out, nil
 	})(c)
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Queued    <-chan struct{}   // Signalled when events are stored.
 	Transport http.RoundTripper // Nil uses the real network.
 	Log       *slog.Logger
+
+	mailServers *sync.Map // A mutex for each address. Servers limit how many connections one sender may have.
 }
 
 // Deliver posts every webhook's messages until ctx ends. A slow one delays no other.
@@ -46,6 +48,7 @@ func Deliver(ctx context.Context, c Config) {
 	if c.Transport == nil {
 		c.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
 	}
+	c.mailServers = &sync.Map{}
 	var work sync.WaitGroup
 	defer work.Wait()
 	again := map[string]bool{} // By webhook that is being served: whether events have come since.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -22,6 +23,11 @@ var errAddress = errors.New("the address is not valid")
 
 // send makes one attempt to deliver a message, in the webhook's format.
 func (c *Config) send(ctx context.Context, hook web.Webhook, message *post) error {
+	if hook.Format == api.FormatMail {
+		server, _ := c.mailServers.LoadOrStore(hook.URL, &sync.Mutex{})
+		server.(*sync.Mutex).Lock()
+		defer server.(*sync.Mutex).Unlock()
+	}
 	ctx, cancel := context.WithTimeout(ctx, postLimit)
 	defer cancel()
 	var m api.Delivery
