@@ -137,3 +137,23 @@ func TestARecalledFirstBatchSpeaksForNoKindBeforeItsFirstSample(t *testing.T) {
 		}
 	})
 }
+
+func TestAPolledValueOutlastsAStepOfTheClock(t *testing.T) {
+	var wrong time.Duration
+	clock := func() time.Time { return time.Now().Add(wrong) }
+	withProbe(t, PublishOptions{Clock: clock}, func(p *probe) {
+		s, opened := p.switchSensor(), clock()
+		for poll := range 150 {
+			if poll == 50 {
+				wrong = -300 * time.Millisecond
+			}
+			_ = p.Add(s, opened, 1) // All but the first are late.
+			time.Sleep(100 * time.Millisecond)
+			_ = p.Flush(clock())
+		}
+		points := p.site.Points(1, onChange, 0)
+		if age := sample.Now() - points[len(points)-1].Time; age > 2*sample.Second {
+			t.Errorf("it was last restated %.1f s ago", age.Seconds())
+		}
+	})
+}

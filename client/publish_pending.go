@@ -39,7 +39,9 @@ type pendingKind struct {
 type pendingSensor struct {
 	next   uint64
 	latest sample.Point // The last that was added, in source time.
-	held   sample.Point // The last sample sent or restated, of a report-on-change sensor.
+	// dated is the time that latest was given. A step of the clock takes that out of latest, and not out of this.
+	dated sample.Time
+	held  sample.Point // The last sample sent or restated, of a report-on-change sensor.
 	// knownFrom is the number after the last change that was lost. No sample from before it is restated.
 	knownFrom uint64
 }
@@ -54,7 +56,7 @@ func (s *pendingSensor) lose(n uint64) {
 
 // refuse skips the numbers of some samples, up to a last one. If that is old or a repeat, the latest value still holds.
 func (s *pendingSensor) refuse(last sample.Point, n uint64) {
-	repeats := last.Time == s.latest.Time && last.Value == s.latest.Value && last.Quality == s.latest.Quality
+	repeats := last.Time == s.dated && last.Value == s.latest.Value && last.Quality == s.latest.Quality
 	if repeats || last.Time < s.latest.Time {
 		s.next += n
 	} else {
@@ -119,6 +121,7 @@ func (p *pendingSamples) forgetTimes() {
 func (p *pendingSamples) addPoint(k *pendingKind, sensor int, at sample.Time, value float64, quality sample.Quality) {
 	s := &k.sensors[sensor]
 	s.latest = sample.Point{Time: at, Seq: s.next, Value: value, Incarnation: p.incarnation, Quality: quality}
+	s.dated = at
 	k.points[sensor] = append(k.points[sensor], s.latest)
 	s.next, k.loose = s.next+1, true
 	p.size += pointSize
@@ -143,6 +146,7 @@ func (p *pendingSamples) addTable(k *pendingKind, r *sample.Run, values []float3
 	next, end := r.Seq+uint64(r.Count), r.End()
 	for i, v := range values[len(values)-r.Sensors:] {
 		sensors[i].next, sensors[i].latest = next, sample.Point{Time: end, Seq: next - 1, Value: float64(v), Incarnation: p.incarnation}
+		sensors[i].dated = end
 	}
 }
 

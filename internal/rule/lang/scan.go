@@ -86,7 +86,7 @@ func (c *checker) scan() []token {
 		switch {
 		case r == '\n' || r == '\r':
 			kind = newline
-		case blank(r), r == '#' && midLine && numberPattern.MatchString(rest[1:]) && c.endsInName(out):
+		case blank(r), r == '#' && midLine && numberPattern.MatchString(rest[1:]) && !beginsTiming(rest[1:]) && c.endsInName(out):
 			at += size
 			continue
 		case r == '#':
@@ -124,6 +124,13 @@ func (c *checker) scan() []token {
 		}
 	}
 	return out
+}
+
+// beginsTiming reports whether a text begins with a time or a count, such as "30 min" or "3 times". No name's number is one.
+func beginsTiming(text string) bool {
+	after := strings.TrimLeft(text[len(numberPattern.FindString(text)):], " \t")
+	word := strings.ToLower(after[:strings.IndexFunc(after+" ", func(r rune) bool { return !unicode.IsLetter(r) })])
+	return word == "times" || timeUnits[word] != 0
 }
 
 // endsInName reports whether the last token is a word that "#3" could number, as in "turbine #3". After a unit, that is a comment.
