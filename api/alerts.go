@@ -109,6 +109,9 @@ type Action struct {
 	Key string `json:"key,omitempty"`
 }
 
+// KeyHeader stands in for Action.Key. Releases before 0.3.0 refuse that field, and pass over a header.
+const KeyHeader = "Windsnap-Key"
+
 // Done says how many things a request applied to.
 type Done struct {
 	Count int `json:"count"`

@@ -13,10 +13,11 @@ type Offset struct {
 	Sensors []string `json:"sensors,omitempty"`
 }
 
-// OffsetRequest sets an admin's offset for all of a turbine's sensors.
+// NoOffset is the SeenHeader of someone who saw no admin's offset.
+const NoOffset = "none"
+
+// OffsetRequest sets an admin's offset for all of a turbine's sensors. With SeenHeader, it is refused unless
+// that is the Set of the last offset that an admin gave, or NoOffset and there is none.
 type OffsetRequest struct {
 	Offset *int64 `json:"offset_ns,string"` // As in Offset.
-	// With Check, it is refused unless Seen is the Set of the last offset that an admin gave, or is left out and there is none.
-	Check bool `json:"check,omitempty"`
-	Seen  Time `json:"seen,omitempty"`
 }

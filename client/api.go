@@ -105,7 +105,8 @@ type apiRequest struct {
 	// repeatable says that doing it twice is as good as once. Any other request
 	// moves on to another machine only if it has not been sent.
 	repeatable bool
-	seen       string // For api.SeenHeader.
+	// These go in api.SeenHeader and api.KeyHeader, which a machine of an earlier release passes over.
+	seen, key string
 }
 
 // open returns the body of the first good answer. When reading, it prefers a machine that is ready.
@@ -191,6 +192,9 @@ func (a *API) openAt(ctx context.Context, at int, r apiRequest) (*apiBody, error
 	req.Header.Set("Content-Type", "application/json")
 	if r.seen != "" {
 		req.Header.Set(api.SeenHeader, r.seen)
+	}
+	if r.key != "" {
+		req.Header.Set(api.KeyHeader, r.key)
 	}
 	if a.token != "" {
 		req.Header.Set("Authorization", "Bearer "+a.token)

@@ -230,14 +230,18 @@ func (a *API) Alert(ctx context.Context, id string) (api.Alert, error) {
 
 // Acknowledge acknowledges alerts, and says how many weren't so already.
 func (a *API) Acknowledge(ctx context.Context, action api.Action) (api.Done, error) {
-	action.Key = cmp.Or(action.Key, rand.Text())
-	return apiSafe[api.Done](ctx, a, http.MethodPost, "/alerts/ack", action)
+	return a.act(ctx, "/alerts/ack", action, true)
 }
 
 // Clear clears alerts by hand, and says how many were still active.
 func (a *API) Clear(ctx context.Context, action api.Action) (api.Done, error) {
-	action.Key = cmp.Or(action.Key, rand.Text())
-	return apiOnce[api.Done](ctx, a, http.MethodPost, "/alerts/clear", action)
+	return a.act(ctx, "/alerts/clear", action, false)
+}
+
+func (a *API) act(ctx context.Context, path string, action api.Action, repeatable bool) (api.Done, error) {
+	key := cmp.Or(action.Key, rand.Text())
+	action.Key = ""
+	return apiCall[api.Done](ctx, a, apiRequest{method: http.MethodPost, path: path, body: action, key: key, repeatable: repeatable})
 }
 
 // Shelves lists the shelves that have not expired, or whose end has not reached every farm.
@@ -306,13 +310,16 @@ func (a *API) SetOffset(ctx context.Context, turbine string, offset time.Duratio
 	if err != nil {
 		return nil, err
 	}
-	req := api.OffsetRequest{Offset: new(int64(offset)), Check: true}
+	r := apiRequest{
+		method: http.MethodPost, path: "/turbines/" + url.PathEscape(turbine) + "/offsets",
+		body: api.OffsetRequest{Offset: new(int64(offset))}, seen: api.NoOffset, repeatable: true,
+	}
 	for _, o := range offsets {
 		if o.By != "" {
-			req.Seen = o.Set
+			r.seen = o.Set.String()
 		}
 	}
-	return apiSafe[[]api.Offset](ctx, a, http.MethodPost, "/turbines/"+url.PathEscape(turbine)+"/offsets", req)
+	return apiCall[[]api.Offset](ctx, a, r)
 }
 
 // Inject starts a fault on the edge that answers, so use an API with one address.

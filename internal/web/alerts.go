@@ -201,6 +201,7 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 	if err := c.read(&req); err != nil {
 		return nil, err
 	}
+	req.Key = cmp.Or(req.Key, c.Header.Get(api.KeyHeader))
 	alerts, err := s.targets(c, &req)
 	if err != nil {
 		return nil, err

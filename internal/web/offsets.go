@@ -72,8 +72,12 @@ func (s *Server) setOffset(c *call) (any, error) {
 		return nil, badRequest("give offset_ns, of no more than 100 years")
 	}
 	clock := records.AdminClock(t.Clocks(t.turbine), t.turbine, sample.Time(*request.Offset), c.who.Name, sample.Now())
-	if request.Check {
-		clock.Replaces = new(sample.Time(request.Seen))
+	if text := c.Header.Get(api.SeenHeader); text != "" {
+		var seen api.Time
+		if text != api.NoOffset && seen.UnmarshalText([]byte(text)) != nil {
+			return nil, badRequest("%s must be the time at which the last admin's offset was set, or %s", api.SeenHeader, api.NoOffset)
+		}
+		clock.Replaces = new(sample.Time(seen))
 	}
 	if err := t.SetClock(c.Context(), clock); err != nil {
 		return nil, err

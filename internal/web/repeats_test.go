@@ -30,9 +30,10 @@ func withFailingFirst(t *testing.T, site *webtest.Site) (c *client.API, kept <-c
 			proxy.ServeHTTP(w, r)
 			return
 		}
-		method, path, body, seen := r.Method, r.URL.Path, string(must.Get(io.ReadAll(r.Body))), r.Header.Get(api.SeenHeader)
+		method, path, body, header := r.Method, r.URL.Path, string(must.Get(io.ReadAll(r.Body))), r.Header.Clone()
 		changes <- func() int {
-			return newBrowser(t).do(method, site.URL+path, body, "Authorization", "Bearer "+webtest.Token, api.SeenHeader, seen).status
+			return newBrowser(t).do(method, site.URL+path, body, "Authorization", "Bearer "+webtest.Token,
+				api.SeenHeader, header.Get(api.SeenHeader), api.KeyHeader, header.Get(api.KeyHeader)).status
 		}
 		panic(http.ErrAbortHandler)
 	}))
@@ -130,6 +131,24 @@ func TestTheSameWordsAgainAreASecondNote(t *testing.T) {
 	(<-kept)()
 	asAdmin(t, site, "POST", "/alerts/ack", fmt.Sprintf(`{"alerts":[%q],"note":%q}`, a.ID(), note.Note))
 	equal(t, "notes, after a repeat and a request with no key", len(must.Get(site.Alert(ctx, note.Alerts[0])).Notes), 2)
+}
+
+// Release 0.2.0 refuses any other field.
+func TestActionsAndOffsetsHaveOnlyFieldsThatOlderMachinesKnow(t *testing.T) {
+	bodies := make(chan string, 3)
+	old := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			bodies <- string(must.Get(io.ReadAll(r.Body)))
+		}
+	}))
+	defer old.Close()
+	c, action := webtest.Client(t, webtest.Token, old.URL), api.Action{Snapshot: "s1", Note: "seen", Key: "k"}
+	must.Get(c.Acknowledge(t.Context(), action))
+	must.Get(c.Clear(t.Context(), action))
+	must.Get(c.SetOffset(t.Context(), "1", 5))
+	for _, want := range []string{`{"snapshot":"s1","note":"seen"}`, `{"snapshot":"s1","note":"seen"}`, `{"offset_ns":"5"}`} {
+		equal(t, "body", <-bodies, want)
+	}
 }
 
 func TestANoteThatAnOlderFarmKeptWithoutItsKeyHasArrived(t *testing.T) {
