@@ -6,9 +6,8 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | Bug | What goes wrong | State |
 |---|---|---|
 | [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Open |
-| [conn-11](conn-11.md) | `replay` misreads five ordinary recordings | Open |
-| [conn-17](conn-17.md) | after a gap, exports lose a report-on-change value | Open |
-| [core-4](core-4.md) | a rolling step forgets report-on-change values that are in force | Open |
+| [check-16](check-16.md) | a fast clock that is set back part of the way gets its old offset again | Open |
+| [check-17](check-17.md) | a birth that a woken edge reads late still blinds a Sparkplug node whose clock is fast | Open |
 | [core-5](core-5.md) | `for` on a report-on-change sensor is looked at only on whole seconds | Open |
 | [core-8](core-8.md) | an alert says that input did not come, after it has | Open |
 | [core-9](core-9.md) | a partial record skips a number between neighbouring samples | Open |
@@ -20,6 +19,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K56](K56.md) | with no quorum, some alerts and their records wait for it | Open |
 | [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Open |
 | [K69](K69.md) | alerts are late under several faults at once | Open |
+| [load-1](load-1.md) | sealing a storm stalled unrelated alerts | Open |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Open |
 | [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
@@ -50,6 +50,15 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended in part |
 | [change-8](change-8.md) | a woken edge dates an old will "now" | Mended in part |
 | [check-1](check-1.md) | after a restore, a sensor that was added to a set took over a lost member's samples | Mended |
+| [check-11](check-11.md) | after a stall, a will lost to its own connection's untimed value | Mended |
+| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended |
+| [check-18](check-18.md) | in the Go client, a step of the clock makes a polled report-on-change value unknown | Mended |
+| [check-21](check-21.md) | the first fix of core-2 blinded rules with two merges | Mended |
+| [check-22](check-22.md) | after the upgrade, a rule that 0.2.0 misread is shown with the right meaning, and runs with the wrong one | Mended in part |
+| [check-23](check-23.md) | during HQ's rolling upgrade, mail to several recipients waited for the leader's turn | Mended |
+| [check-26](check-26.md) | mail to many recipients is late on a server that limits connections | Mended |
+| [check-27](check-27.md) | the new command can't acknowledge or clear at a machine of 0.2.0 | Mended |
+| [check-28](check-28.md) | `if it is on #30 min` still waits 30 minutes | Mended |
 | [clock-1](clock-1.md) | in the Go client, a 20 ms correction and one old value shift a turbine by an hour | Mended |
 | [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended |
 | [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended |
@@ -65,11 +74,13 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [conn-8](conn-8.md) | a clock that is set twice gets its old, huge offset back | Mended |
 | [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | Mended in part |
 | [conn-10](conn-10.md) | a sensor whose tag is `TS` or `Quality` is acknowledged and dropped | Mended |
+| [conn-11](conn-11.md) | `replay` misreads five ordinary recordings, and says nothing | Mended |
 | [conn-12](conn-12.md) | each complete revision sends `snapshot_saved` with the same id and other bytes | Mended |
 | [conn-13](conn-13.md) | four small writes with one wild time make an edge eat all memory | Mended |
 | [conn-14](conn-14.md) | a sensor that was added while its gateway was connected is not recalled | Mended |
 | [conn-15](conn-15.md) | the Go client ignores an import that makes a sensor report on change | Mended |
 | [conn-16](conn-16.md) | a restarted gateway's first, old-dated change makes the farm blame the source for lost disks | Mended |
+| [conn-17](conn-17.md) | after a gap, exports lose a report-on-change value until its next change | Mended |
 | [conn-18](conn-18.md) | one `nan` drops every other sensor in its line or record | Mended |
 | [copies-1](copies-1.md) | a lost disk's samples were not all copied again | Mended |
 | [copies-2](copies-2.md) | `fleet retire` took the only copy while a replacement was filling | Mended |
@@ -83,9 +94,11 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [core-1](core-1.md) | a sector such as `between -30 and 30` doesn't wrap, and is not questioned | Mended in part |
 | [core-2](core-2.md) | a farm's highest rings when one gateway pauses, if an earlier step merged each turbine's sensors | Mended in part |
 | [core-3](core-3.md) | a report-on-change sensor blinds a group's `stuck` test, and keeps a passed fault's alert active | Mended in part |
+| [core-4](core-4.md) | a rolling step forgets values that are in force | Mended |
 | [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended |
 | [core-7](core-7.md) | late input that moves a cleared alert also ends later alerts that nobody cleared | Mended in part |
 | [damaged-notices](damaged-notices.md) | an edge's file of pending alerts had no checksum | Mended |
+| [demo-1](demo-1.md) | the demo never starts | Mended |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
 | [import-2](import-2.md) | after a turbine moves to a new feeder, a record is complete with no samples | Mended |
 | [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
@@ -104,6 +117,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [input-5](input-5.md) | a backlog whose samples are over 3 s apart is never acknowledged | Mended |
 | [input-6](input-6.md) | the batch server hangs up on an unknown message type | Mended |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
+| [K10](K10.md) | `flood` reported 52 alerts as not raised | Mended |
 | [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
 | [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
 | [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
@@ -122,6 +136,13 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [link-4](link-4.md) | a large piece never crossed | Mended |
 | [link-5](link-5.md) | triggering streams missed their deadline, though they fitted | Mended |
 | [link-6](link-6.md) | after a lost route, the farm waited up to 20 s to dial | Mended |
+| [load-2](load-2.md) | a storm of comparisons had no records at 5 minutes, and then partial ones | Mended |
+| [load-3](load-3.md) | a farm stayed down after a short lack of processor time | Mended |
+| [load-4](load-4.md) | an edge that took over delayed its own turbines' alerts | Mended |
+| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended in part |
+| [load-6](load-6.md) | with several gateways a turbine, a failed edge's load landed on one neighbour | Mended |
+| [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | Mended in part |
+| [open-gap-blocks-retire](open-gap-blocks-retire.md) | one dead sensor kept `fleet retire` from working | Mended |
 | [ops-1](ops-1.md) | one start with the date ahead locked HQ out | Mended |
 | [ops-2](ops-2.md) | after a restore was cut short, HQ started empty, and swallowed the farms' snapshots | Mended |
 | [ops-3](ops-3.md) | an early disk image made the first machine found a second HQ or farm | Mended |
@@ -165,6 +186,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [restore-7](restore-7.md) | after a restore, a withdrawn alert stood at HQ | Mended |
 | [restore-8](restore-8.md) | `backup` on the first HQ machine ignored the others' copies | Mended |
 | [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
+| [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
 | [upgrade-1](upgrade-1.md) | a hold that was set during HQ's rolling upgrade was lost | Mended |
 | [upgrade-2](upgrade-2.md) | a rule with `is` crashed a farm's edges once they were upgraded | Mended |
 | [upgrade-3](upgrade-3.md) | an import before a farm's upgrade stayed half applied | Mended |
