@@ -125,7 +125,7 @@ func TestNotesOnAStormCrossInBoundedMessages(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		r.wantAllSavedOnOneConnection()
-		if r.largest > 5<<20 {
+		if r.largest > 4<<20+200_000 {
 			t.Errorf("a message had %d bytes", r.largest)
 		}
 	})
