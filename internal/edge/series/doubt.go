@@ -38,7 +38,9 @@ func (s *sensor) isAbout(doubt, change *logged, gateways *lives) bool {
 		return false
 	}
 	if doubt.Mode == Lost {
-		return doubt.Farm() > min(change.arrived, change.Farm())
+		// A Lost is dated just after the change that was refused. One with that time which came later takes its place.
+		replaces := change.Farm() == doubt.Farm()-1 && change.arrived > doubt.arrived
+		return doubt.Farm() > min(change.arrived, change.Farm()) && !replaces
 	}
 	return doubt.Farm() > change.arrived && gateways.of(doubt.Gateway).replayOf(doubt.Farm()) == nil
 }

@@ -182,13 +182,15 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, newe
 		return 0, false
 	}
 	seen := w.sensors[sensor]
+	wentBack := newest < seen.pace.highest
 	seen.pace.note(newest, arrived, c.From)
 	isTimely := seen.noteLead(newest-arrived, -c.Offset, arrived)
 	w.sensors[sensor] = seen
 	if isTimely && onChange {
 		// A change may have been delayed by just the clock's error. Its gateway's periodic samples can tell.
+		// But a delay puts no change before the last one, as a clock that has been set back does.
 		others := w.gateways[gateway]
-		return 0, arrived-others.seen > steadyFor || !c.Agrees(others.offset)
+		return 0, wentBack || arrived-others.seen > steadyFor || !c.Agrees(others.offset)
 	}
 	// So may a periodic sample, unless the clock was ahead a moment ago.
 	tooSoonForDelay := arrived-seen.ahead < -c.Offset/4

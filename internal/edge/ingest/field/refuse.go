@@ -82,8 +82,11 @@ func (p *Part) datedLosses() []loss {
 		seenFrom[l.sensor.Kind] = l.place
 		if t, follows := next[l.sensor]; follows {
 			l.followed = true
-			if l.time == NoTime {
+			switch l.time {
+			case NoTime:
 				l.time = t - sample.Millisecond
+			case t: // The sample came after it, so the loss is not of a later change.
+				l.time--
 			}
 		}
 	}
