@@ -24,6 +24,8 @@ const (
 	answerBytes = 256
 	// lastWords is how long a connection that is taken over is still read, for what its client sent before it left.
 	lastWords = 100 * time.Millisecond
+	// quietAfter is how often a Sparkplug connection that brings nothing is checked for births that are needed.
+	quietAfter = 250 * time.Millisecond
 )
 
 var errTakenOver = errors.New("another connection has come with this client id: give each client its own")
@@ -69,7 +71,7 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	id := clientID{c.who.Name, c.hello.clientID}
 	connected.enter(id, c)
 	defer connected.leave(id, c)
-	c.commits <- commit{wait: func() error { return nil }, answers: c.appendPacket(nil, accepted)}
+	c.tell(c.appendPacket(nil, accepted))
 
 	var readErr error
 	var others sync.WaitGroup
@@ -151,7 +153,11 @@ func (c *connection) takeOver() {
 }
 
 func (c *connection) decodeGroups(ctx context.Context) error {
-	for g := range c.groups {
+	for {
+		g, ok := c.nextGroup()
+		if !ok {
+			return nil
+		}
 		began := time.Now()
 		if err := c.decodeGroup(ctx, g); err != nil {
 			return err
@@ -160,7 +166,29 @@ func (c *connection) decodeGroups(ctx context.Context) error {
 			time.Sleep(gatherFor - time.Since(began))
 		}
 	}
-	return nil
+}
+
+// nextGroup asks for the births that are needed while it waits: a node that reports only changes may send nothing for long.
+func (c *connection) nextGroup() (g group, ok bool) {
+	for {
+		var quiet <-chan time.Time
+		if len(c.sparkplug.nodes) > 0 {
+			quiet = time.After(quietAfter)
+		}
+		select {
+		case g, ok = <-c.groups:
+			return g, ok
+		case <-quiet:
+		}
+		if requests := c.handleQuiet(); len(requests) > 0 {
+			c.tell(requests)
+		}
+	}
+}
+
+// tell sends packets that wait for no disk of their own, after the answers that are due.
+func (c *connection) tell(packets []byte) {
+	c.commits <- commit{wait: func() error { return nil }, answers: packets}
 }
 
 func (c *connection) decodeGroup(ctx context.Context, g group) error {

@@ -150,8 +150,16 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 		err = s.take(w, place, &packets[place])
 		place++
 	}
-	s.sparkplug.askForBirths(s)
+	s.sparkplug.askForBirths(s, s.heard)
 	return packets[place:], err
+}
+
+// handleQuiet returns what is to be sent though no packet has come.
+func (s *session) handleQuiet() []byte {
+	s.out = nil
+	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
+	s.sparkplug.askForBirths(s, sample.Now())
+	return s.out
 }
 
 func (s *session) take(w *field.Write, place int, p *packet) error {

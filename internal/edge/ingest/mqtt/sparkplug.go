@@ -30,7 +30,7 @@ type sparkplug struct {
 	held       int // Metrics.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
-	standing      sample.Time // This edge's, when the connection was last read.
+	standing      sample.Time // This edge's, when it was last looked at.
 }
 
 type edgeNode struct {
@@ -440,14 +440,14 @@ func (sp *sparkplug) noteStanding(standing sample.Time) {
 }
 
 // askForBirths asks the nodes that need one.
-func (sp *sparkplug) askForBirths(s *session) {
+func (sp *sparkplug) askForBirths(s *session, now sample.Time) {
 	for key, node := range sp.nodes {
-		if !node.needed || s.heard-node.asked < askEvery {
+		if !node.needed || now-node.asked < askEvery {
 			continue
 		}
-		command := packet{topic: sparkplugRoot + "/" + key[0] + "/NCMD/" + key[1], payload: rebirthCommand(s.heard)}
+		command := packet{topic: sparkplugRoot + "/" + key[0] + "/NCMD/" + key[1], payload: rebirthCommand(now)}
 		if s.publish(command) {
-			node.asked = s.heard
+			node.asked = now
 		}
 	}
 }
