@@ -97,6 +97,7 @@ type gateway struct {
 	booted sample.Time
 	host   *memnet.Host
 	sender sender // Nil while it is down.
+	stays  stays  // Of a Sparkplug node.
 }
 
 func gatewayAddr(farm, turbine, gateway int) string {

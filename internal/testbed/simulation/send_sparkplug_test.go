@@ -39,6 +39,7 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 		return nil, err
 	}
 	if isNew {
+		w.stays.begin(addr)
 		commands := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: w.topic("NCMD")}}, Properties: &packets.Properties{}}
 		if _, err := w.ask(ctx, commands); err != nil {
 			return nil, err
@@ -66,11 +67,11 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 }
 
 // wasInDoubt reports whether a span lies between a Sparkplug node's last message before an outage and its first after it,
-// or around the moment that an edge failed which may have had its connection. The farm can't know that it has all the changes of that time.
+// or around the moment that an edge failed which had its connection. The farm can't know that it has all the changes of that time.
 func (g *gateway) wasInDoubt(span sample.Span) bool {
 	cutOff := g.during(sim.Outage)
 	for _, f := range g.run.faults {
-		if f.farm == g.farm && f.is(kill, powerOff, wipe, oldDisk, pause, isolate, blackout) {
+		if g.isStruckBy(f) {
 			// The others last knew it to be alive up to 2 s earlier.
 			at := g.run.origin + f.at
 			cutOff = cutOff.Add(sample.Span{From: at - 2*second, To: at + sample.Time(patience) + second})
@@ -79,6 +80,15 @@ func (g *gateway) wasInDoubt(span sample.Span) bool {
 	return g.protocol == sparkplug && slices.ContainsFunc(cutOff, func(outage sample.Span) bool {
 		return outage.From-g.every <= span.From && span.To <= outage.To+g.every
 	})
+}
+
+// isStruckBy reports whether a fault began at an edge that had the node's connection.
+func (g *gateway) isStruckBy(f fault) bool {
+	if f.farm != g.farm || !f.is(kill, powerOff, wipe, oldDisk, pause, isolate, blackout) {
+		return false
+	}
+	addr := g.stays.at(g.run.origin + f.at)
+	return addr != "" && (f.is(blackout) || slices.Index(g.edges, addr)+1 == f.machine)
 }
 
 func (w *sparkplugWire) topic(typ string) string {
@@ -139,6 +149,7 @@ func (w *sparkplugWire) publish(typ string, readings []*reading) *packets.Publis
 
 func (w *sparkplugWire) hangUp() (again []*reading) {
 	w.close()
+	w.stays.end()
 	for _, a := range w.arrived {
 		again = append(again, a.readings...)
 	}
