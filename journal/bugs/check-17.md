@@ -1,9 +1,13 @@
-# check-17: a birth that a woken edge reads late still blinds a Sparkplug node whose clock is fast
+# check-17: a fast clock's birth that a woken edge reads late makes a connected node unknown for good
 
-**Found by** an independent test of the fix of [conn-7](conn-7.md).
+**Found by** an independent test of the fixes. It is [conn-7](conn-7.md) with a clock that is 10 s fast.
 
-**Cause,** from reading the code. The stale birth is dated by its own timestamp, with no offset, so it seems the newest (`edge/ingest/mqtt/sparkplug.go`).
+**How it showed.** A node sent a birth to a frozen edge, and was born at another 4 s later. From the waking its values were unknown, and a gated rule missed its alert.
 
-**State.** Open.
+**Cause.** The old birth was dated by its raw timestamp, so it seemed the newest, and the end of its connection doubted the values.
 
-**Test.** `known/cases/woken_birth_of_fast_clock.py`, an expected failure.
+**Fix.** A connection remembers the most that its timestamps have been ahead of their reading, and takes that off. It errs early, which is how a message with no timestamp is dated: at the start of the stall.
+
+**Not mended.** A birth that is its connection's first Sparkplug message, with the stall between the CONNACK and it. Nothing has then shown how fast the clock is.
+
+**Tests.** `TestAFastClocksBirthThatIsReadOnWakingEndsNoLaterOne`.

@@ -27,7 +27,8 @@ type sparkplug struct {
 	metrics int
 	// came is when its last message did. That is before it was read, if this process had stood still.
 	came, read sample.Time
-	held       int // Metrics.
+	ahead      sample.Time // The most that a message's timestamp has been ahead of its reading.
+	held       int         // Metrics.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
 	standing      sample.Time // This edge's, when it was last looked at.
@@ -104,7 +105,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		sp.loseOf(w, place, t)
 		return err
 	}
-	sp.came, sp.read = max(sp.came, w.CameAt(timeOf(m.millis))), w.Arrived
+	sp.noteArrival(w, timeOf(m.millis))
 	if t.typ == "NDEATH" {
 		sp.bury(w, place, t, m.bdSeq())
 		return nil
@@ -129,6 +130,16 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		return nil
 	}
 	return sp.readMetrics(w, place, t, node, &m)
+}
+
+// noteArrival dates a message. That of a fast clock must not seem to follow a birth that was sent after it.
+func (sp *sparkplug) noteArrival(w *field.Write, stamp sample.Time) {
+	sent := w.Came
+	if stamp != field.NoTime {
+		sp.ahead = max(sp.ahead, stamp-w.Arrived)
+		sent = stamp - sp.ahead
+	}
+	sp.came, sp.read = max(sp.came, w.CameAt(sent)), w.Arrived
 }
 
 func (sp *sparkplug) node(t topic) (*edgeNode, error) {

@@ -1,0 +1,34 @@
+package mqtt
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestAFastClocksBirthThatIsReadOnWakingEndsNoLaterOne(t *testing.T) {
+	for _, fast := range []time.Duration{0, 4 * time.Second, 10 * time.Second, time.Hour} {
+		t.Run(fast.String(), func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				on := wholeMetric("stop command", nowMillis(), 1)
+				birth := func() []byte {
+					return slices.Concat(appendNumber(nil, payloadTimestamp, nowMillis()+fast.Milliseconds()), on)
+				}
+				b.node("NBIRTH", 0, birth())
+				time.Sleep(5 * time.Second)
+				unread := birth()
+				frozen := b.freeze()
+				b.node("NBIRTH", 0, birth())
+				time.Sleep(4 * time.Second)
+				b.session = frozen
+				b.node("NBIRTH", 0, unread)
+				must(b, frozen.hangUp(b.Context(), nil)())
+				if !b.knownAt(sample.Now()+sample.Minute) || b.knownAt(sample.Now()-5*sample.Second) {
+					t.Errorf("it has the holes %+v", b.farm.Read(1, stopCommand, sample.Span{From: frozen.connected, To: sample.Now() + sample.Minute}).Holes)
+				}
+			})
+		})
+	}
+}
