@@ -28,7 +28,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
 		v.unjudged = v.unjudged.Union(t.front.unjudged)
 		t.front.unjudged = v.unjudged
-		t.mendHoles(v)
+		t.mendHoles(v, settled.To)
 	}
 	t.blind, v.blind = t.blind.Minus(sample.Spans{}.Add(settled)).Union(v.blind), nil
 	if v.agrees {
@@ -47,17 +47,23 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 
 // mendHoles gives the front, and its alerts that are not final, those that a review has found in their place.
 // The late span may begin before the task's own time, in its warm-up.
-func (t *task) mendHoles(v *review) {
+// An alert that the review has not judged again keeps the holes from after settled, or all if it came before the review's time.
+func (t *task) mendHoles(v *review, settled sample.Time) {
 	read := sample.Span{From: max(v.start, min(t.reviewing.From, v.since)), To: v.done}
 	if read.From <= t.front.start { // The front has started at the present, and read none of that.
 		read.From = v.start
 	}
 	t.front.holes.replace(read, v.holes)
 	for _, f := range t.front.changed {
-		if f.assessed {
-			f.holes.replace(read, v.holes)
-			t.front.weigh(f, f.holes)
+		if !f.assessed || f.Time <= v.since {
+			continue
 		}
+		mended := read
+		if f.Time > v.done {
+			mended.To = max(read.From, settled)
+		}
+		f.holes.replace(mended, v.holes)
+		t.front.weigh(f, f.holes)
 	}
 }
 

@@ -92,7 +92,7 @@ func (r *run) passStart(believed *finding) {
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
 // that were cut off from each other have each raised their own.
 func (r *run) repeats(f, last *finding) bool {
-	if last == nil || f.Standing != records.Provisional || f.Severity > last.Severity || r.testsCodes() {
+	if last == nil || f.confirmed || f.Severity > last.Severity || r.testsCodes() {
 		return false
 	}
 	between := sample.Span{From: last.Time, To: f.Time}
