@@ -153,6 +153,7 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 			return err
 		}
 	}
+	e.Rules = h.suitOldFarms(e.Rules, cmp.Or(e.Catalog, config.Catalog))
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)

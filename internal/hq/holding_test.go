@@ -2,6 +2,7 @@ package hq_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -32,6 +33,20 @@ func TestARuleThatCountsValuesInForceWaitsForItsFarmsUpgrade(t *testing.T) {
 		f.running(had)
 		if got := f.awaitDown("the configuration", isConfig).Config; len(got.Rules) != 2 || got.Version <= had.Version || !got.Rules[1].Plan.Holds() {
 			r.Errorf("after its upgrade, it got %+v", got.Rules)
+		}
+	})
+}
+
+func TestAnEditTakesNoRuleFromAFarmThatIsNotUpgraded(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.farm(1)
+		f.connect(r.any(), records.Hello{Marks: true})
+		f.wait(5 * time.Second)
+		holding := snapshottest.Rule(r, r.cat, 1, "read gearbox temps | rolling max 10s | alert if above 95")
+		holding.Plan.Steps[0].Holds = true
+		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *holding, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
+		if got := r.any().Config().For(2).Rules; len(got) != 1 {
+			r.Errorf("release 0.2.0 gets %+v", got)
 		}
 	})
 }

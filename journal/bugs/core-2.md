@@ -11,6 +11,4 @@ The reference evaluator and the checker's oracle were changed with it.
 
 That first fix was too wide: see [check-21](check-21.md).
 
-**Left.** A step between that turns a fall into a rise, such as `difference from`, is not followed.
-
 **Test.** "A turbine that leaves is no fall in a farm's highest mean", in the stages' `missing.txt`.

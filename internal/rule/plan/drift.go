@@ -13,9 +13,9 @@ func (s *Step) drift() Drift {
 	return Drift{Down: s.Func == Max || s.Func == Peak || s.Func == Spread, Up: s.Func == Min}
 }
 
-// carry returns how a merge moves when some of its members do.
+// carry returns how a step's output moves when some of its input does.
 func (s *Step) carry(d Drift) Drift {
-	keepsOrder := slices.Contains([]Func{Max, Min, Mean, Total, CountAbove}, s.Func)
+	keepsOrder := s.Op != Difference && !slices.Contains([]Func{Spread, CountBelow, RMS, Peak, StdDev}, s.Func)
 	if keepsOrder || d == (Drift{}) {
 		return d
 	}
@@ -29,13 +29,14 @@ func (c *Condition) Drift(whole bool) (d Drift) {
 	if first < 0 || first == len(c.Steps) {
 		return d
 	}
-	later := slices.DeleteFunc(slices.Clone(c.Steps[first+1:]), func(s Step) bool { return s.Group == "" })
-	if !whole || len(later) == 0 || c.Steps[first].Group != Turbine {
+	later := c.Steps[first+1:]
+	mergesAgain := slices.ContainsFunc(later, func(s Step) bool { return s.Group != "" })
+	if !whole || !mergesAgain || c.Steps[first].Group != Turbine {
 		d = c.Steps[first].drift()
 	}
 	for _, s := range later {
 		d = s.carry(d)
-		if whole {
+		if whole && s.Group != "" {
 			d = d.Or(s.drift())
 		}
 	}

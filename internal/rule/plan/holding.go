@@ -17,7 +17,7 @@ func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbi
 	step := &c.Steps[0]
 	return slices.ContainsFunc(c.Read, func(s Sensors) bool {
 		return slices.ContainsFunc(samplers, func(t *catalog.Turbine) bool {
-			return cat.Has(t, s.Kind) && (cat.Kinds[s.Kind].OnChange || step.Group != "" && Interval(cat, t, s.Kind) > step.Window)
+			return cat.Has(t, s.Kind) && (cat.Kinds[s.Kind].OnChange || step.Group != "" && 2*Interval(cat, t, s.Kind) > step.Window)
 		})
 	})
 }
@@ -26,7 +26,12 @@ func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbi
 // catalogue before. That differs only if a release without Step.Holds stored it.
 func (c *Condition) KeepArithmetic(old *Condition, cat *catalog.Catalog) {
 	if c.Holds() && !old.Holds() && old.needsHolding(cat, old.Samplers(cat)) {
-		c.Steps = slices.Clone(c.Steps)
-		c.Steps[0].Holds = false
+		c.StopHolding()
 	}
+}
+
+// StopHolding gives a rule that Holds the arithmetic of the releases before 0.3.0.
+func (c *Condition) StopHolding() {
+	c.Steps = slices.Clone(c.Steps)
+	c.Steps[0].Holds = false
 }

@@ -81,12 +81,12 @@ func (m *merge) ways(keys []api.Key, values, other []float64) (falls, rises bool
 // follow takes a member's leaving through the merges. whole says that its turbine has no other left.
 func (m *merge) follow(whole bool) (falls, rises bool) {
 	merges := slices.DeleteFunc(slices.Clone(m.steps), func(s plan.Step) bool { return s.Group == "" })
-	for i, s := range merges {
-		if !slices.Contains([]plan.Func{plan.Mean, plan.Max, plan.Min, plan.Total, plan.CountAbove}, s.Func) {
+	for i, s := range m.steps {
+		if s.Op == plan.Difference || !slices.Contains([]plan.Func{"", plan.Mean, plan.Max, plan.Min, plan.Total, plan.CountAbove}, s.Func) {
 			falls, rises = falls || rises, falls || rises
 		}
 		vanishes := whole && s.Group == plan.Turbine && len(merges) > 1
-		if (i == 0 || whole) && !vanishes {
+		if s.Group != "" && (i == 0 || whole) && !vanishes {
 			falls = falls || s.Func == plan.Max || s.Func == plan.Peak || s.Func == plan.Spread
 			rises = rises || s.Func == plan.Min
 		}
