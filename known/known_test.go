@@ -19,7 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 )
 
-var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick, slow or heavy")
+var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick or slow")
 
 // A command ends with one of these.
 const right, wrong, setUpFailed = 0, 1, 2
@@ -39,7 +39,7 @@ func readIndex(t *testing.T) (bugs []bug) {
 		}
 		what, reason, ok := strings.Cut(strings.TrimSpace(line), " => ")
 		words := strings.Fields(what)
-		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "slow", "heavy"}, words[1]) {
+		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "slow"}, words[1]) {
 			t.Fatalf("INDEX.txt has the line %q", line)
 		}
 		bugs = append(bugs, bug{words[0], words[1], words[2:], regexp.MustCompile("(?m)^.*(?:" + reason + ").*$")})
@@ -72,9 +72,7 @@ func TestKnownBugs(t *testing.T) {
 			continue
 		}
 		t.Run(b.id, func(t *testing.T) {
-			if b.group != "heavy" {
-				t.Parallel()
-			}
+			t.Parallel()
 			b.judge(t, program)
 		})
 	}

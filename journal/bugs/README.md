@@ -7,7 +7,8 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 |---|---|---|
 | [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Open |
 | [check-16](check-16.md) | a fast clock that is set back part of the way gets its old offset again | Open |
-| [check-17](check-17.md) | a birth that a woken edge reads late still blinds a Sparkplug node whose clock is fast | Open |
+| [check-29](check-29.md) | a recipient for whom the mail server is slow delays the others by 10 s | Open |
+| [check-34](check-34.md) | `replay` still misreads two recordings | Open |
 | [core-5](core-5.md) | `for` on a report-on-change sensor is looked at only on whole seconds | Open |
 | [core-8](core-8.md) | an alert says that input did not come, after it has | Open |
 | [core-9](core-9.md) | a partial record skips a number between neighbouring samples | Open |
@@ -19,7 +20,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K56](K56.md) | with no quorum, some alerts and their records wait for it | Open |
 | [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Open |
 | [K69](K69.md) | alerts are late under several faults at once | Open |
-| [load-1](load-1.md) | sealing a storm stalled unrelated alerts | Open |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Open |
 | [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
@@ -52,6 +52,10 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-1](check-1.md) | after a restore, a sensor that was added to a set took over a lost member's samples | Mended |
 | [check-11](check-11.md) | after a stall, a will lost to its own connection's untimed value | Mended |
 | [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended |
+| [check-13](check-13.md) | a refusal outranked a good change with the same time | Mended |
+| [check-14](check-14.md) | a change just after its clock was put right landed before the last one | Mended |
+| [check-15](check-15.md) | a quiet Sparkplug node is asked for its birth only at its next packet | Mended |
+| [check-17](check-17.md) | a fast clock's birth that a woken edge reads late makes a connected node unknown for good | Mended in part |
 | [check-18](check-18.md) | in the Go client, a step of the clock makes a polled report-on-change value unknown | Mended |
 | [check-21](check-21.md) | the first fix of core-2 blinded rules with two merges | Mended |
 | [check-22](check-22.md) | after the upgrade, a rule that 0.2.0 misread is shown with the right meaning, and runs with the wrong one | Mended in part |
@@ -59,6 +63,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-26](check-26.md) | mail to many recipients is late on a server that limits connections | Mended |
 | [check-27](check-27.md) | the new command can't acknowledge or clear at a machine of 0.2.0 | Mended |
 | [check-28](check-28.md) | `if it is on #30 min` still waits 30 minutes | Mended |
+| [check-31](check-31.md) | during an upgrade, renaming a rule takes it off a farm that is still on 0.2.0 | Mended |
+| [check-32](check-32.md) | core-4 remains when a sensor's interval equals the window | Mended |
+| [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | Mended in part |
 | [clock-1](clock-1.md) | in the Go client, a 20 ms correction and one old value shift a turbine by an hour | Mended |
 | [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended |
 | [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended |
@@ -92,7 +99,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [copies-8](copies-8.md) | `join --replace` cost HQ its quorum | Mended |
 | [copies-9](copies-9.md) | a full outbox dropped an alert's causes, and kept a snapshot by hand | Mended |
 | [core-1](core-1.md) | a sector such as `between -30 and 30` doesn't wrap, and is not questioned | Mended in part |
-| [core-2](core-2.md) | a farm's highest rings when one gateway pauses, if an earlier step merged each turbine's sensors | Mended in part |
+| [core-2](core-2.md) | a farm's highest rings when one gateway pauses, if an earlier step merged each turbine's sensors | Mended |
 | [core-3](core-3.md) | a report-on-change sensor blinds a group's `stuck` test, and keeps a passed fault's alert active | Mended in part |
 | [core-4](core-4.md) | a rolling step forgets values that are in force | Mended |
 | [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended |
@@ -136,6 +143,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [link-4](link-4.md) | a large piece never crossed | Mended |
 | [link-5](link-5.md) | triggering streams missed their deadline, though they fitted | Mended |
 | [link-6](link-6.md) | after a lost route, the farm waited up to 20 s to dial | Mended |
+| [load-1](load-1.md) | sealing a storm stalled unrelated alerts | Mended in part |
 | [load-2](load-2.md) | a storm of comparisons had no records at 5 minutes, and then partial ones | Mended |
 | [load-3](load-3.md) | a farm stayed down after a short lack of processor time | Mended |
 | [load-4](load-4.md) | an edge that took over delayed its own turbines' alerts | Mended |
@@ -186,6 +194,8 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [restore-7](restore-7.md) | after a restore, a withdrawn alert stood at HQ | Mended |
 | [restore-8](restore-8.md) | `backup` on the first HQ machine ignored the others' copies | Mended |
 | [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
+| [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
+| [seed-213050](seed-213050.md) | one silence gives two confirmed alerts | Mended |
 | [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
 | [upgrade-1](upgrade-1.md) | a hold that was set during HQ's rolling upgrade was lost | Mended |
 | [upgrade-2](upgrade-2.md) | a rule with `is` crashed a farm's edges once they were upgraded | Mended |
