@@ -5,3 +5,4 @@
 **State.** Open, and not diagnosed.
 
 **Test.** The seed is an expected failure in `known/INDEX.txt`.
+It did not show in the last run of those. A change to the code changes a seed's order of events, so that is no sign of a fix.

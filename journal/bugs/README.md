@@ -21,6 +21,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Open |
 | [K69](K69.md) | alerts are late under several faults at once | Open |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Open |
+| [story-1](story-1.md) | after a blackout, a Sparkplug value is unknown from too early | Open |
 | [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
 | [alert-3](alert-3.md) | clearing a warning also clears the critical alert before it | Mended |
