@@ -28,7 +28,7 @@ import (
 
 var (
 	jobs   = flag.Int("j", runtime.GOMAXPROCS(0), "how many seeds to play at a time")
-	order  = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines")
+	order  = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines; from 1000 on, they are interrupted too")
 	memory = flag.String("memory", "off", "a run that needs more than this, such as 4GiB, collects its garbage at once, and then does not repeat exactly")
 	story  = flag.String("run", "", "play the test of this name, in place of a seed")
 	kinds  = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits")

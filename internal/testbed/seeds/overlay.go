@@ -15,7 +15,7 @@ import (
 var added embed.FS
 
 // extended are the packages of Go that each get one file from the folder "added".
-var extended = []string{"runtime", "internal/runtime/maps", "crypto/internal/sysrand"}
+var extended = []string{"runtime", "internal/runtime/maps", "crypto/internal/sysrand", "sync"}
 
 // edit replaces every match of a regular expression in the files of Go that a glob names.
 type edit struct{ files, find, put string }
@@ -47,6 +47,12 @@ var edits = []edit{
 	// Real time neither preempts a goroutine nor hands over a mutex.
 	first("runtime/proc.go", "retake", "return 0"),
 	first("runtime/sema.go", "internal_sync_nanotime", "return 1"),
+
+	// The stream does, where goroutines meet.
+	first("sync/mutex.go", `\(m \*Mutex\) Lock`, "replayInterrupt()"),
+	first("sync/mutex.go", `\(m \*Mutex\) Unlock`, "defer replayInterrupt()"),
+	first("sync/rwmutex.go", `\(rw \*RWMutex\) RLock`, "replayInterrupt()"),
+	first("runtime/select.go", "selectgo", "replayInterrupt()"),
 
 	// A map's order depends on neither the process nor addresses.
 	{"runtime/alg.go", `\bbootstrapRand\(`, "rand("},

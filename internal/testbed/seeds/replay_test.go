@@ -98,6 +98,16 @@ func TestTheRuntime(t *testing.T) {
 		}
 	})
 
+	t.Run("interrupts goroutines from order 1000 on, and repeats that", func(t *testing.T) {
+		if run := played(t, p, 999, "-test.run=Gap"); run.failed {
+			t.Errorf("order 999 interrupted:\n%s", run.trace)
+		}
+		one, other := played(t, p, 1000, "-test.run=Gap"), played(t, p, 1000, "-test.run=Gap")
+		if !bytes.Contains(one.trace, []byte("a count was lost")) || !bytes.Equal(one.trace, other.trace) {
+			t.Errorf("order 1000 gave:\n%s\nand then:\n%s", one.trace, other.trace)
+		}
+	})
+
 	t.Run("refuses a name that selects no test", func(t *testing.T) {
 		if _, err := p.play(t.Context(), 0, "-test.run=Missing"); err == nil {
 			t.Error("it passed")

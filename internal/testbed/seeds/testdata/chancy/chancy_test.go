@@ -60,6 +60,27 @@ func TestFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { t.Error("a violation", rand.Uint64()) })
 }
 
+// Each goroutine reads under a lock, and writes under it again. Only an interruption loses a count.
+func TestGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		count := 0
+		finish(func() {
+			for range many {
+				mu.Lock()
+				seen := count
+				mu.Unlock()
+				mu.Lock()
+				count = seen + 1
+				mu.Unlock()
+			}
+		})
+		if count != many*many {
+			t.Error("a count was lost", count)
+		}
+	})
+}
+
 func TestSpin(*testing.T) {
 	for {
 		compute(time.Second)
