@@ -97,7 +97,7 @@ func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now
 	if had.unsure {
 		return false // It would hide the values that it lacks.
 	}
-	doubted, undecided := s.doubtOrphans(ctx, c, had.Entries)
+	doubted, undecided := s.doubtOrphans(ctx, c, had.Entries, span)
 	if isRoutine := span.Len() == 1; undecided && isRoutine {
 		return false // It would hide when the birth was last known to hold.
 	}

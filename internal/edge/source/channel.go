@@ -45,8 +45,9 @@ type channel struct {
 	served sample.Time
 	// elsewhere is the times for which other edges may have entries that this one lacks.
 	elsewhere sample.Spans
-	// blind says that a report-on-change group's last values may be on edges that are away.
-	blind bool
+	// blind says that a report-on-change group's last values may be on edges that are away: those that came by blindThrough.
+	blind        bool
+	blindThrough sample.Time
 	carries
 	// changedThrough is how far changes that landed behind a frontier, of this stage or an earlier one, may bear. A carry may hide those.
 	changedThrough sample.Time
@@ -151,6 +152,9 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 		}
 		if len(stretch.Holes) > 0 && (c.blind || !s.Ledger.Led()) {
 			outOfReach(stretch.Holes)
+		}
+		if c.blind && c.feed.HoldsOlder(c.blindThrough) {
+			mistrust(&stretch)
 		}
 		s.push(c, stretch)
 		s.recordLive(c, &stretch)
@@ -286,7 +290,7 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 		}
 	}
 	c.feed = feed
-	c.blind = had.unsure
+	c.blind, c.blindThrough = had.unsure, min(had.staleThrough(), began)
 	t := s.turbines[c.group.Turbine]
 	t.fed = append(t.fed, c)
 	// The frontier has jumped, and may not move again for long. An empty push tells readers how far they can now fetch.

@@ -82,13 +82,9 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 			return &found{Gathered: local}
 		}
 	}
-	needsFrom := span.From
-	if c.shape.OnChange {
-		needsFrom -= carryEvery + 5*sample.Second
-	}
 	gather := func() *found {
 		had := &found{Gathered: s.Keeper.Gather(ctx, query)}
-		if needsFrom >= c.heldFrom {
+		if had.restsOn(c.shape, span) >= c.heldFrom {
 			had.Vouch()
 		}
 		if c.shape.OnChange {

@@ -45,43 +45,60 @@ func (t *takers) inView(boot uint64) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.view.Edges)), works)
 }
 
-// doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has.
-// undecided says that one is out of reach, and the ledger has yet to drop it.
-func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry) (logged, undecided bool) {
+// orphans is what a read shows of the births whose processes have gone.
+type orphans struct {
+	doubts  []series.Reading
+	carried sample.Time // The time of the last carry.
+	// undecided says that a process is out of reach, and the ledger has yet to drop it.
+	undecided bool
+}
+
+func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (found orphans) {
 	var births []series.Birth
-	var carried sample.Time
-	s.Background.Do(ctx, func() { births, carried = series.Births(had, c.shape) })
+	s.Background.Do(ctx, func() { births, found.carried = series.Births(had, c.shape) })
 	if len(births) == 0 {
-		return false, false
+		return found
 	}
-	now, led := sample.Now(), s.Ledger.Led()
+	led := s.Ledger.Led()
 	s.mu.Lock()
-	s.watchTakers(now)
+	s.watchTakers(sample.Now())
 	t := s.takers
 	s.mu.Unlock()
-	var doubts []series.Reading
-	var span sample.Span
 	for _, b := range births {
 		alive, known := t.alive[b.Taker]
 		if !known {
-			alive = carried - reachOutlasts // Or that carry would have doubted it.
+			alive = found.carried - reachOutlasts // Or that carry would have doubted it.
 		}
 		switch {
 		case t.inReach[b.Taker]:
 		case t.inView(b.Taker) || !led:
-			undecided = true
+			found.undecided = true
 		default:
-			doubt := b.Doubt(alive)
-			doubts, span = append(doubts, doubt), span.Hull(sample.Span{From: doubt.Time - 1, To: doubt.Time})
+			found.doubts = append(found.doubts, b.Doubt(alive))
 		}
 	}
-	if len(doubts) == 0 {
-		return false, undecided
+	return found
+}
+
+// doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has. It is given the entries of a span.
+func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, read sample.Span) (logged, undecided bool) {
+	found := s.findOrphans(ctx, c, had)
+	if len(found.doubts) > 0 && found.carried < read.From {
+		// A doubt begins after the last that its process took, which may be at any time since the carry.
+		read.From = found.carried
+		found = s.findOrphans(ctx, c, s.entries(ctx, c, read, false).Entries)
+	}
+	if len(found.doubts) == 0 {
+		return false, found.undecided
+	}
+	var span sample.Span
+	for _, doubt := range found.doubts {
+		span = span.Hull(sample.Span{From: doubt.Time - 1, To: doubt.Time})
 	}
 	e := log.Entry{
-		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Changes, Arrived: now, Span: span,
-		Kinds: sample.KindsOf(c.group.Kind), Data: log.AppendSection(nil, c.group.Kind, series.AppendReadings(nil, doubts)),
+		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Span: span,
+		Kinds: sample.KindsOf(c.group.Kind), Data: log.AppendSection(nil, c.group.Kind, series.AppendReadings(nil, found.doubts)),
 	}
 	err := s.Keeper.Keep(ctx, e, func() {})
-	return err == nil, undecided || err != nil
+	return err == nil, found.undecided || err != nil
 }

@@ -23,6 +23,18 @@ type found struct {
 	goneAt sample.Time
 }
 
+// restsOn returns from when entries bear on a span. For a report-on-change group, that is the last carry before it.
+func (f *found) restsOn(shape series.Shape, span sample.Span) sample.Time {
+	if !shape.OnChange {
+		return span.From
+	}
+	carries, _ := carriesIn(f.Entries, shape.Kind)
+	if n, _ := slices.BinarySearch(carries, span.From+1); n > 0 {
+		return carries[n-1]
+	}
+	return -sample.Forever
+}
+
 // doubt works out what a report-on-change group's missing entries mean for a span.
 // A change that may be missing bears on all later times, up to the next carry. With no such carry, it adds a notice.
 func (f *found) doubt(shape series.Shape, span sample.Span) {
@@ -31,10 +43,7 @@ func (f *found) doubt(shape series.Shape, span sample.Span) {
 		return
 	}
 	carries, hasValues := carriesIn(f.Entries, shape.Kind)
-	since := sample.Span{From: -sample.Forever, To: sample.Forever}
-	if n, _ := slices.BinarySearch(carries, span.From+1); n > 0 {
-		since.From = carries[n-1]
-	}
+	since := sample.Span{From: f.restsOn(shape, span), To: sample.Forever}
 	f.unsure = f.MayLackChangesThrough() == sample.Forever
 	// While both copies are away, a feed goes on by the last values that it has, so that alerting does.
 	hasValues = hasValues && (!f.Blind() || span.To != sample.Forever)
@@ -65,6 +74,26 @@ func (f *found) addNotice(shape series.Shape, d keep.Missing) {
 	if d.Reason != records.EdgesAway && (f.goneAt == 0 || d.Span.To < f.goneAt) {
 		f.goneAt = d.Span.To
 	}
+}
+
+// staleThrough returns the end of the last span in which a change may be missing.
+func (f *found) staleThrough() (through sample.Time) {
+	for _, stale := range f.stale {
+		through = max(through, stale.Span.To)
+	}
+	return through
+}
+
+// mistrust leaves a stretch its values, so that alerting goes on, and has all that comes of them count as provisional.
+func mistrust(stretch *series.Stretch) {
+	var holes sample.Spans
+	for _, hole := range stretch.Holes {
+		holes = holes.Add(hole.Span)
+	}
+	for _, span := range holes.Holes(stretch.Span) {
+		stretch.Holes = append(stretch.Holes, series.Hole{Span: span, Reason: records.EdgesAway, Open: true, Some: true})
+	}
+	slices.SortFunc(stretch.Holes, byStart)
 }
 
 // revise is for a read that is sure of a channel's last values. A feed that was begun without them begins again,

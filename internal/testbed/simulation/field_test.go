@@ -204,3 +204,23 @@ func TestStandInRecordsNoOldValue(t *testing.T) {
 		})
 	}
 }
+
+// The holders die one just after the other. So edge 3 is the standby for a moment, and is never given the gate's new value.
+func TestStandbyOfAMomentVouchesForNoOldValue(t *testing.T) {
+	s := small(whileTapped, savesSwitch)
+	s.edges, s.turbines, s.taps = 5, 1, []tap{{-minute, 1}, {30 * second, 0}}
+	s.gateways = []habit{{protocol: line, components: append([]string{tapComponent}, components...)}}
+	s.add(fault{kind: kill, at: 5 * second, length: 10 * second, farm: 1, machine: 1})
+	s.add(fault{kind: kill, at: 80 * second, length: 110 * second, farm: 1, machine: 1})
+	s.add(fault{kind: kill, at: 80*second + 300*milli, length: 110 * second, farm: 1, machine: 2})
+	s.trip(whileTapped, 1, 1, 140*second)
+	s.trip(savesSwitch, 1, 1, 145*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(1)(r)
+		for _, alert := range r.listed {
+			if alert.Standing == api.Withdrawn && r.feeds.alerts[alert.ID].vouched {
+				r.Errorf("%s was confirmed on the gate's old value", alert.ID)
+			}
+		}
+	})
+}
