@@ -46,7 +46,7 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 	if err != nil {
 		return err
 	}
-	if err := enrol.Recall(&s.Node); err != nil {
+	if err := enrol.Recall(&s.Node, creds); err != nil {
 		return err
 	}
 	addrs := []string{s.Listen}
@@ -74,9 +74,6 @@ func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) e
 		return err
 	}
 	fmt.Fprintf(out, "Restored every record and %.1f MB of samples.\n", float64(made.PieceBytes)/1e6)
-	recallErr := enrol.Recall(&s.Node)
-	if len(s.Peers) > 1 {
-		fmt.Fprintln(out, "Stop the other headquarters machines, move their archive folders away, then start them all.")
-	}
-	return errors.Join(err, recallErr)
+	fmt.Fprintln(out, "If there are other headquarters machines, stop them and move their archive folders away. Then start them all.")
+	return err
 }

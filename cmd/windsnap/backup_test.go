@@ -16,7 +16,7 @@ import (
 func TestBackupAsksTheMachinesThatJoinedLater(t *testing.T) {
 	const own, fellow = "127.0.0.1:0", "127.0.0.2:0" // Nothing can listen there.
 	data := t.TempDir()
-	must.Do(must.Get(must.Get(trust.NewAuthority()).Issue(trust.Identity{Role: trust.HQ, Name: "hq1"})).Save(data))
+	must.Do(must.Get(must.Get(trust.NewAuthority()).Issue(trust.Identity{Role: trust.HQ, Name: "hq1", Serial: 1})).Save(data))
 	must.Do(os.WriteFile(filepath.Join(data, "credentials", "fellows.json"), []byte(`{"version":1,"peers":{"hq1":"`+own+`","hq2":"`+fellow+`"}}`), 0o600))
 	node := settings.Node{Name: "hq1", Data: data, Listen: own, Peers: map[string]string{"hq1": own}}
 	if err := backUp(t.Context(), io.Discard, settings.HQ{Node: node}, t.TempDir()); err == nil || !strings.Contains(err.Error(), fellow) {

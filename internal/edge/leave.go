@@ -38,15 +38,12 @@ func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
 	return err
 }
 
-// ObjectToReplacing says why an edge's disk is still needed, or is "". A farm that can't count its copies
-// objects only if the edge runs, since it may be the lack of that edge that stops it.
+// ObjectToReplacing says why an edge's disk may still be needed, or is "".
 func (e *Edge) ObjectToReplacing(ctx context.Context, name string) string {
-	err := e.awaitLeave(ctx, name)
-	_, runs := e.mesh.Statuses()[name]
-	if err == nil || !runs && !errors.Is(err, keep.ErrOnlyCopy) {
-		return ""
+	if err := e.awaitLeave(ctx, name); err != nil {
+		return err.Error()
 	}
-	return err.Error()
+	return ""
 }
 
 // awaitLeave has the ledger name an edge as the one that may go with its disk.

@@ -31,7 +31,7 @@ func runOnce(ctx context.Context, set settings.Edge) error {
 	if id := creds.Identity(); id.Role != trust.Edge || id.Farm != set.Farm || id.Name != set.Name {
 		return fmt.Errorf("the certificate in %s is for %v, but the settings are for edge %s of farm %d", set.Data, id, set.Name, set.Farm)
 	}
-	if err := enrol.Recall(&set.Node); err != nil {
+	if err := enrol.Recall(&set.Node, creds); err != nil {
 		return err
 	}
 	network, err := mtls.NewTLS(set.Listen, creds)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -48,7 +50,7 @@ func (h *HQ) provedWithin(period time.Duration) bool {
 func (h *HQ) Ready() error {
 	switch {
 	case h.view() == nil:
-		return errCatchingUp
+		return h.whyCatchingUp()
 	case h.archive.Full():
 		return errDiskFull
 	case h.archive.Leader() == "":
@@ -59,11 +61,19 @@ func (h *HQ) Ready() error {
 	return nil
 }
 
+// whyCatchingUp adds what the machine waits for, since it has no health to show yet.
+func (h *HQ) whyCatchingUp() error {
+	if problems := h.archive.Status().Problems; len(problems) > 0 {
+		return fmt.Errorf("%w: %s", errCatchingUp, strings.Join(problems, "; "))
+	}
+	return errCatchingUp
+}
+
 // Current implements web.Headquarters.
 func (h *HQ) Current(ctx context.Context) error {
 	for {
 		if h.view() == nil {
-			return errCatchingUp
+			return h.whyCatchingUp()
 		}
 		// A lone machine has all that there is, and people must be able to reach it to make room.
 		if h.provedWithin(currentFor) || len(h.archive.Members()) == 1 {

@@ -39,7 +39,7 @@ func (h *HQ) heartbeat() {
 			continue
 		}
 		var b archive.Batch
-		record.At, record.Problems = sample.Now(), h.archive.Status().Problems
+		record.At, record.Problems = sample.Now(), h.problems()
 		index.Set(&b, index.Machines.Named(h.opts.Settings.Name), record)
 		_ = h.write(h.ctx, &b)        // The others see the failure by this record's age.
 		_, _ = h.finishUpgrade(h.ctx) // It is tried again at the next beat.
@@ -47,6 +47,15 @@ func (h *HQ) heartbeat() {
 			h.load()
 		}
 	}
+}
+
+// problems lists this machine's own.
+func (h *HQ) problems() []string {
+	problems := h.archive.Status().Problems
+	if misread := h.misread.Load(); misread != nil {
+		problems = append(problems, *misread...)
+	}
+	return problems
 }
 
 // Fleet returns the latest health of headquarters and of every farm.
@@ -64,7 +73,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 		machine := records.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
-			machine.State, machine.Problems = "live", append(h.archive.Status().Problems, v.losses(now)...)
+			machine.State, machine.Problems = "live", append(h.problems(), v.losses(now)...)
 			if r != nil {
 				machine.Since = r.Started
 			}

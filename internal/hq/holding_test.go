@@ -11,11 +11,13 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
+// holdingRule has a window so short that it can lack a member of the group.
+const holdingRule = "read gearbox temps | group by turbine | rolling max 0.1s | alert if above 95"
+
 func TestARuleThatCountsValuesInForceWaitsForItsFarmsUpgrade(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		plain := r.rule(gearboxRule)
-		holding := snapshottest.Rule(r, r.cat, plain.ID+1, "read gearbox temps | rolling max 10s | alert if above 95")
-		holding.Plan.Steps[0].Holds = true
+		holding := snapshottest.Rule(r, r.cat, plain.ID+1, holdingRule)
 		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *holding, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
 		f := r.farm(1)
 		f.connect(r.any(), records.Hello{Marks: true})
@@ -42,8 +44,7 @@ func TestAnEditTakesNoRuleFromAFarmThatIsNotUpgraded(t *testing.T) {
 		f := r.farm(1)
 		f.connect(r.any(), records.Hello{Marks: true})
 		f.wait(5 * time.Second)
-		holding := snapshottest.Rule(r, r.cat, 1, "read gearbox temps | rolling max 10s | alert if above 95")
-		holding.Plan.Steps[0].Holds = true
+		holding := snapshottest.Rule(r, r.cat, 1, holdingRule)
 		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *holding, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
 		if got := r.any().Config().For(2).Rules; len(got) != 1 {
 			r.Errorf("release 0.2.0 gets %+v", got)

@@ -80,6 +80,8 @@ type HQ struct {
 	currentAt atomic.Pointer[time.Time]
 	// misshelved says that an active alert may be out of step with the shelves.
 	misshelved atomic.Bool
+	// misread has the leader's problems with rules that still run as an earlier release read them.
+	misread atomic.Pointer[[]string]
 	// hookEvents wakes the delivery of webhooks.
 	hookEvents chan struct{}
 
@@ -102,13 +104,12 @@ func runOnce(ctx context.Context, s settings.HQ) error {
 	if id := creds.Identity(); id.Role != trust.HQ || id.Name != s.Name {
 		return fmt.Errorf("the credentials in %s are for %s, and not for headquarters machine %s", s.Data, id, s.Name)
 	}
-	if err := enrol.Recall(&s.Node); err != nil {
-		return err
-	}
 	if restored, err := archive.Restored(vfs.Default, filepath.Join(s.Data, "archive")); err != nil {
 		return err
 	} else if restored {
-		enrol.BeginAlone(&s.Node, creds)
+		enrol.BeginAgain(&s.Node, creds)
+	} else if err := enrol.Recall(&s.Node, creds); err != nil {
+		return err
 	}
 	network, err := mtls.NewTLS(s.Listen, creds)
 	if err != nil {

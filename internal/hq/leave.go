@@ -10,7 +10,6 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/ledger"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
 )
@@ -59,28 +58,13 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 // MayReplace implements web.Headquarters.
 func (h *HQ) MayReplace(ctx context.Context, farm int, name string, register *access.State, loseData bool) error {
 	if farm != 0 {
-		return h.mayReplaceEdge(ctx, farm, name, loseData)
+		return h.mayReplaceEdge(ctx, farm, name, register, loseData)
 	}
 	if _, found := h.member(name); !found {
 		return nil
 	}
 	// The old machine keeps its seat until a majority has admitted the new one. Of two, either can do that alone.
 	return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return min(staying, (staying+1)/2+1) })
-}
-
-// mayReplaceEdge asks the farm.
-func (h *HQ) mayReplaceEdge(ctx context.Context, farm int, name string, loseData bool) error {
-	if loseData {
-		return nil
-	}
-	answer, err := h.askIfUp(ctx, farm, records.Ask{Replace: name})
-	if err == nil && answer.Objection != "" {
-		return fmt.Errorf("%w: %s; --lose-data goes ahead", web.ErrRefused, answer.Objection)
-	}
-	if errors.Is(err, web.ErrRefused) {
-		return web.ErrUnasked
-	}
-	return err
 }
 
 // mayLeave refuses unless enough of the other voters work, and those have every sample.

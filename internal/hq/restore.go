@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -38,6 +39,29 @@ type lineage struct {
 // lost reports whether a version of the configuration is one that headquarters no longer has.
 func (v *view) lost(version int) bool {
 	return version > v.config.Version || v.lineage.Had < version && version < v.lineage.Floor
+}
+
+// hasLostFarm reports whether a farm runs a configuration of which headquarters has lost even the farm's turbines.
+func (v *view) hasLostFarm(id int, record *farmRecord) bool {
+	return record.Lost != 0 && record.Config == record.Lost && v.config.Catalog.Farm(id) == nil
+}
+
+// awaitOwnFarm holds back the welcome, and so the pieces, of a farm that headquarters has lost. This
+// archive may be an empty one that a restore is about to replace, and the farm lets go of what is acknowledged.
+func (s *session) awaitOwnFarm() error {
+	for {
+		var isLost bool
+		if err := s.tell(func() error {
+			v := s.view()
+			isLost = v != nil && v.hasLostFarm(s.farm, &s.steward.record)
+			return nil
+		}); err != nil || !isLost {
+			return err
+		}
+		if !chans.Sleep(s.ctx, stewardEvery) {
+			return context.Cause(s.ctx)
+		}
+	}
 }
 
 // floorAt counts seconds, so it outruns any real rate of edits, and fits 32 bits until 2068.
@@ -136,8 +160,8 @@ func (v *view) losses(now sample.Time) []string {
 		case f.Clash != "":
 			out = append(out, f.Clash)
 		case f.Lost == 0:
-		case f.Config == f.Lost && v.config.Catalog.Farm(id) == nil:
-			out = append(out, fmt.Sprintf(ran+"It keeps that until the catalogue here has the farm", id, f.Lost))
+		case v.hasLostFarm(id, f):
+			out = append(out, fmt.Sprintf(ran+"It keeps that, and the samples of its snapshots, until the catalogue here has the farm", id, f.Lost))
 		case f.Config == f.Lost || now-f.LostAt < lossShown:
 			out = append(out, fmt.Sprintf(ran+"It goes back to what headquarters has: make the later changes again, and above all revocations", id, f.Lost))
 		}

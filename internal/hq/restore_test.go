@@ -124,18 +124,27 @@ func TestAFarmThatIsAheadOfAnOldDiskIsOvertaken(t *testing.T) {
 	})
 }
 
-func TestAnEmptyHeadquartersLeavesAFarmItsRules(t *testing.T) {
+func TestAnEmptyHeadquartersLeavesAFarmItsRulesAndSamples(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		r.rule(oilRule)
 		ran := r.any().Config().Version
 		time.Sleep(time.Minute)
 		r.startOn(memdisk.New())
 		f := r.farm(1)
-		f.connect(r.any(), records.Hello{Config: ran})
+		f.dial(r.any())
+		f.post(records.Up{Hello: &records.Hello{Config: ran}})
 		time.Sleep(time.Minute)
-		if said := r.problems(); slices.ContainsFunc(f.forget(), isConfig) || !strings.Contains(said, "until the catalogue here has the farm") {
+		heard, isWelcome := f.forget(), func(d *records.Down) bool { return d.Welcome != nil }
+		if said := r.problems(); slices.ContainsFunc(heard, isConfig) || !strings.Contains(said, "until the catalogue here has the farm") {
 			r.Errorf("the farm got a configuration without it, or health says %q", said)
 		}
+		if slices.ContainsFunc(heard, isWelcome) {
+			r.Fatal("the farm was asked for its samples")
+		}
+		cat := *r.cat
+		cat.Version = r.any().Config().Catalog.Version + 1
+		r.edit(web.Edit{Catalog: &cat})
+		f.awaitDown("the welcome", isWelcome)
 	})
 }
 

@@ -316,6 +316,9 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := s.awaitUpgrade(hello.Level()); err != nil {
 		return err
 	}
+	if err := s.awaitOwnFarm(); err != nil {
+		return err
+	}
 	have, err := s.have(hello.Wanted)
 	if err != nil {
 		return err

@@ -270,8 +270,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if compared := t.record.Release >= records.Release || t.record.LostAt < v.lineage.At; compared && t.record.Compared != v.lineage.Floor {
 		t.record.Compared, t.storedAt = v.lineage.Floor, 0
 	}
-	// A headquarters that has lost even the farm's turbines must not end its alerting.
-	spared := t.record.Lost != 0 && t.record.Config == t.record.Lost && v.config.Catalog.Farm(s.farm) == nil
+	spared := v.hasLostFarm(s.farm, &t.record) // Its alerting must go on.
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {

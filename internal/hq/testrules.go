@@ -2,9 +2,7 @@ package hq
 
 import (
 	"context"
-	"time"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
@@ -13,13 +11,7 @@ import (
 // testLife is longer than "windsnap doctor --test-alert" waits for its alert and that one's record.
 const testLife = 6 * sample.Minute
 
-// endTests removes the test rules that nobody has, as after a lost connection, until ctx ends.
-func (h *HQ) endTests(ctx context.Context) {
-	for chans.Sleep(ctx, 2*time.Second) {
-		_ = h.removeOldTests(ctx) // It is tried again.
-	}
-}
-
+// removeOldTests removes the test rules that nobody has, as after a lost connection.
 func (h *HQ) removeOldTests(ctx context.Context) error {
 	config, now := h.Config(), sample.Now()
 	if config == nil {

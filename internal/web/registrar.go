@@ -25,9 +25,6 @@ import (
 // maxRegistrarConns keeps strangers from using up the files that the archive needs.
 const maxRegistrarConns = 1024
 
-// ErrUnasked is from MayReplace, for a farm that has not answered. It may be dead, and must then be able to get new machines.
-var ErrUnasked = errors.New("the farm could not be asked")
-
 // registrar is the only HTTP service that farms reach. Package enrol is its client.
 type registrar struct {
 	*Server
@@ -160,9 +157,6 @@ func (r registrar) join(c *call) (any, error) {
 		}
 		return err
 	})
-	if errors.Is(err, ErrUnasked) {
-		return enrol.Admission{LookAt: holder.Address}, nil
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +165,6 @@ func (r registrar) join(c *call) (any, error) {
 	return out, nil
 }
 
-// admit returns the earlier holder with ErrUnasked, if the machine is first to look whether that still runs.
 func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet, req *enrol.JoinRequest) (*access.Holder, error) {
 	code, err := findCode(state, req.Secret)
 	if err != nil {
@@ -202,12 +195,7 @@ func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet,
 		}
 	}
 	if req.Replace {
-		err := r.hq.MayReplace(ctx, code.Farm, req.Name, state, req.LoseData)
-		old, unasked := state.FindHolder(code.Farm, req.Name), errors.Is(err, ErrUnasked)
-		if unasked && req.CanLook && old != nil && old.Address != "" && !state.IsRevoked(old.Identity) {
-			return old, err
-		}
-		if err != nil && !unasked {
+		if err := r.hq.MayReplace(ctx, code.Farm, req.Name, state, req.LoseData); err != nil {
 			return nil, err
 		}
 	}

@@ -165,7 +165,7 @@ func (s *Server) changeRule(c *call) (any, error) {
 		if rule.Text != old.Text && req.Name == "" && s.hasDefaultName(config, old) {
 			rule.Name = defaultName(without(config, old.ID), check.Tidy, rule.ID)
 		}
-		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial || !sameCondition(&rule.Plan, &old.Plan) {
+		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial || !old.HasCondition(&rule.Plan) {
 			if err := stillAt(old, req.Version); err != nil {
 				return err
 			}

@@ -36,7 +36,7 @@ func TestAMachineThatHasHadAGroupFoundsNoOther(t *testing.T) {
 	s.noted(s.hq, "hq1")
 	s.hq.stop()
 	node := must.Get(install.Find(s.hq.Dir)).Node
-	if must.Do(enrol.Recall(&node)); !node.Join {
+	if must.Do(enrol.Recall(&node, s.hq.creds())); !node.Join {
 		t.Error("with its archive gone, it would begin an empty headquarters")
 	}
 }

@@ -331,6 +331,7 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 	if left := must.Get(filepath.Glob(filepath.Join(filepath.Dir(edge.Data), "*", "*"))); !slices.Equal(left, []string{other}) {
 		t.Errorf("left: %v", left)
 	}
+	edge.LoseData = true
 	if err := s.join(edge, s.code(api.JoinCode{Farm: 1}), true); err != nil {
 		t.Errorf("join after a wipe: %v", err)
 	}

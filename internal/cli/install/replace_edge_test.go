@@ -21,7 +21,7 @@ func TestAWorkingEdgeIsNotReplacedWhileAnotherIsDown(t *testing.T) {
 	s.refused(s.join(s.machine("e2", 1), s.code(api.JoinCode{Farm: 1}), true), "may have the only copy")
 }
 
-func TestAWorkingEdgeIsNotReplacedWhileItsFarmCannotBeAsked(t *testing.T) {
+func TestNoEdgeIsReplacedWhileItsFarmCannotBeAsked(t *testing.T) {
 	s := newSite(t)
 	edges := []*machine{s.add("e1", 1), s.add("e2", 1)}
 	s.start(edges...)
@@ -32,8 +32,10 @@ func TestAWorkingEdgeIsNotReplacedWhileItsFarmCannotBeAsked(t *testing.T) {
 		return !farm.LinkUp
 	})
 	code := s.code(api.JoinCode{Farm: 1})
-	s.refused(s.join(s.machine("e2", 1), code, true), "e2 is still running")
-	if err := s.join(s.machine("e1", 1), code, true); err != nil {
-		t.Errorf("replacing the one that is down: %v", err)
-	}
+	s.refused(s.join(s.machine("e2", 1), code, true), "e2 may have the only copy")
+	edges[1].stop()
+	s.refused(s.join(s.machine("e2", 1), code, true), "e2 may have the only copy")
+	edges[0], _ = s.replace("e1")
+	s.start(edges...)
+	s.ready(edges...)
 }

@@ -52,6 +52,7 @@ func TestAFarmThatARestoreHasLostIsNotFoundedAgain(t *testing.T) {
 	s.empty(s.hq)
 	s.restore(backup)
 	unheard := s.machine("e1", 2)
+	unheard.LoseData = true
 	result := must.Get(install.Join(t.Context(), unheard.Machine, s.code(api.JoinCode{Farm: 2}), []string{s.hq.at(0)}, true))
 	if result.Founder || !result.Unguided {
 		t.Errorf("at a farm that has not reported: %+v", result)

@@ -75,7 +75,7 @@ func call[T any](ctx context.Context, c *Client, path string, request any) (answ
 			return answer, err
 		}
 		err = c.post(ctx, addr, path, body, &answer)
-		if refusal, refused := errors.AsType[*api.Error](err); err == nil || refused && refusal.Status < http.StatusInternalServerError {
+		if isFinal(err) {
 			return answer, err
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", addr, err))
@@ -113,16 +113,7 @@ func Join(ctx context.Context, code Code, hq []string, request JoinRequest) (*tr
 		return nil, Admission{}, err
 	}
 	request.Secret, request.Request = code.Secret(), key.DER
-	client := newClient(pinned(code.pin, nil), hq)
-	request.CanLook = request.Replace && request.Farm != 0
-	admission, err := client.join(ctx, request)
-	if err == nil && admission.LookAt != "" {
-		if err := lookFor(ctx, &request, admission.LookAt); err != nil {
-			return nil, Admission{}, err
-		}
-		request.CanLook = false
-		admission, err = client.join(ctx, request)
-	}
+	admission, err := newClient(pinned(code.pin, nil), hq).join(ctx, request)
 	if err != nil {
 		return nil, admission, err
 	}
@@ -136,10 +127,16 @@ func Join(ctx context.Context, code Code, hq []string, request JoinRequest) (*tr
 
 func (c *Client) join(ctx context.Context, request JoinRequest) (Admission, error) {
 	admission, err := call[Admission](ctx, c, PathJoin, request)
-	if err != nil { // An answer that the link has lost must not cost the code.
-		return call[Admission](ctx, c, PathJoin, request)
+	if isFinal(err) {
+		return admission, err
 	}
-	return admission, nil
+	return call[Admission](ctx, c, PathJoin, request) // An answer that the link has lost must not cost the code.
+}
+
+// isFinal reports whether a call has succeeded, or been refused.
+func isFinal(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return err == nil || refused && refusal.Status < http.StatusInternalServerError
 }
 
 // Status asks for headquarters' clock and revocations.

@@ -39,7 +39,8 @@ func saveFellows(data string, peers map[string]string) error {
 
 // Recall brings a machine's Peers and Join up to date. The settings of a group's first machine list
 // only itself. But one that has belonged to a group must not begin another, empty one when it has lost its ledger.
-func Recall(node *settings.Node) error {
+// Peers that were written by hand stay as they are.
+func Recall(node *settings.Node, creds *trust.Credentials) error {
 	text, err := os.ReadFile(fellowsFile(node.Data))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -49,6 +50,10 @@ func Recall(node *settings.Node) error {
 	var known fellows
 	if json.Unmarshal(text, &known) != nil || known.Version != 1 || len(known.Peers) == 0 {
 		return fmt.Errorf("%s is damaged, or from a newer release: delete it, set join = true, and list another machine under peers", fellowsFile(node.Data))
+	}
+	node.Join = true
+	if isHandMade(creds) {
+		return nil
 	}
 	// The settings have the others as they were at the installation, and only this machine as it is now.
 	peers := map[string]string{node.Name: node.Peers[node.Name]}
@@ -60,14 +65,17 @@ func Recall(node *settings.Node) error {
 			peers[name] = addr
 		}
 	}
-	node.Peers, node.Join = peers, true
+	node.Peers = peers
 	return nil
 }
 
-// BeginAlone makes a restored machine begin a new group, which the others then join.
-// Machines whose settings were written by hand begin it together.
-func BeginAlone(node *settings.Node, creds *trust.Credentials) {
-	if creds.Identity().Serial != 0 {
-		node.Peers, node.Join = map[string]string{node.Name: node.Peers[node.Name]}, false
+// BeginAgain takes the place of Recall for a restored machine. That begins a new group, which the others then join.
+// If its settings were written by hand, it waits until those that they list are running.
+func BeginAgain(node *settings.Node, creds *trust.Credentials) {
+	node.Join = false
+	if !isHandMade(creds) {
+		node.Peers = map[string]string{node.Name: node.Peers[node.Name]}
 	}
 }
+
+func isHandMade(creds *trust.Credentials) bool { return creds.Identity().Serial == 0 }

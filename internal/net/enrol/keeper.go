@@ -42,11 +42,13 @@ func (k Keeper) Run(ctx context.Context) {
 	defer work.Wait()
 	client, news := NewClient(k.Creds, k.HQ...), make(chan []trust.Revocation)
 	work.Go(func() { k.renew(ctx, client) })
-	if k.Creds.Identity().Serial != 0 { // Without a serial, it was set up by hand.
+	isEdge, hasJoined := k.LinkUp != nil, !isHandMade(k.Creds)
+	// Edges that were set up by hand may begin their ledger again, since headquarters tells them of their past.
+	if hasJoined || !isEdge {
 		work.Go(func() { k.remember(ctx) })
-		if k.LinkUp != nil {
-			work.Go(func() { k.ask(ctx, client, news) })
-		}
+	}
+	if hasJoined && isEdge {
+		work.Go(func() { k.ask(ctx, client, news) })
 	}
 	ticks := chans.Every(ctx, followEvery)
 	for version := 0; ; {

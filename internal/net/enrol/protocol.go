@@ -53,8 +53,6 @@ type JoinRequest struct {
 	Replace bool     `json:"replace,omitempty"`
 	// LoseData replaces a machine although it may have the only copy of some samples.
 	LoseData bool `json:"lose_data,omitempty"`
-	// CanLook offers to look whether the edge that is replaced still runs, if its farm can't be asked.
-	CanLook bool `json:"can_look,omitempty"`
 }
 
 // Admission is all that a machine needs to start.
@@ -67,8 +65,6 @@ type Admission struct {
 	HQ      map[string]string `json:"hq"`
 	Founder bool              `json:"founder,omitempty"`
 	Status
-	// LookAt, in place of all the rest, takes up CanLook. It is that edge's address.
-	LookAt string `json:"look_at,omitempty"`
 }
 
 // RenewRequest asks for a certificate like the one that the connection showed.

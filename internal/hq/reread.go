@@ -1,0 +1,110 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strconv"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web"
+)
+
+// Farms run a rule's stored plan, and an earlier release may have made that from a misreading of
+// its text. So the leader reads every text again, and gives such a rule a new version as soon as its farms can run it.
+
+// readings has what this release makes of each rule, by id and version. It lacks a plan where the text is refused.
+type readings map[[2]int]reading
+
+type reading struct {
+	isSame bool
+	plan   *plan.Plan
+}
+
+// update reads the rules that are new, and forgets those that have gone.
+func (known readings) update(ctx context.Context, config *records.Config) error {
+	maps.DeleteFunc(known, func(key [2]int, _ reading) bool {
+		rule := findRule(config, key[0])
+		return rule == nil || rule.Version != key[1]
+	})
+	names := sync.OnceValue(func() *lang.Vocabulary { return lang.NewVocabulary(config.Catalog) })
+	for _, rule := range config.Rules {
+		key := [2]int{rule.ID, rule.Version}
+		if _, isRead := known[key]; isRead {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if today := names().Check(rule.Text, nil).Plan; today != nil && rule.HasCondition(today) {
+			known[key] = reading{isSame: true}
+		} else {
+			known[key] = reading{plan: today}
+		}
+	}
+	return nil
+}
+
+func (h *HQ) rereadRules(ctx context.Context, known readings) error {
+	v := h.view()
+	if v == nil {
+		return errCatchingUp
+	}
+	if err := known.update(ctx, v.config); err != nil {
+		return err
+	}
+	e := web.Edit{Base: v.config.Version}
+	var refused, waiting []string
+	for _, rule := range v.config.Rules {
+		today := known[[2]int{rule.ID, rule.Version}]
+		if today.isSame {
+			continue
+		}
+		if today.plan == nil {
+			refused = append(refused, strconv.Itoa(rule.ID))
+			continue
+		}
+		next, release := rule, v.oldestRelease(today.plan)
+		next.Version, next.Plan, next.Catalog = rule.Version+1, *today.plan, v.config.Catalog.Version
+		if release < records.Release && next.Plan.Holds() {
+			next.Plan.StopHolding()
+		}
+		if !h.archive.Upgraded() || !next.RunsOn(release) || rule.HasCondition(&next.Plan) {
+			waiting = append(waiting, strconv.Itoa(rule.ID))
+			continue
+		}
+		e.Rules = append(e.Rules, web.RuleChange{Rule: next, What: web.RuleRechecked, By: "upgrade", At: sample.Now()})
+	}
+	h.misread.Store(new(misreadProblems(refused, waiting)))
+	if e.Rules == nil {
+		return nil
+	}
+	return h.Edit(ctx, e)
+}
+
+// oldestRelease returns the lowest release of the farms that a plan watches. One that has not said may have any.
+func (v *view) oldestRelease(p *plan.Plan) int {
+	oldest := records.Release
+	for farm, record := range v.farms {
+		if record.Release < oldest && len(p.Watched(v.config.Catalog, farm)) > 0 {
+			oldest = record.Release
+		}
+	}
+	return oldest
+}
+
+func misreadProblems(refused, waiting []string) (problems []string) {
+	const misread = "some rules (%s) run as an earlier release read them, and may miss or invent alerts"
+	if refused != nil {
+		problems = append(problems, fmt.Sprintf(misread+`. This release refuses their text: see "windsnap rules show", and reword them`, catalog.SomeOf(refused)))
+	}
+	if waiting != nil {
+		problems = append(problems, fmt.Sprintf(misread+", until headquarters and all their farms are upgraded", catalog.SomeOf(waiting)))
+	}
+	return problems
+}
