@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ const (
 // it was at a flush, and the ledger replays the rest.
 type index struct {
 	db      *pebble.DB
+	disk    *patientDisk
 	users   sync.WaitGroup
 	damaged atomic.Bool
 	failure atomic.Pointer[failure] // The latest of its background work.
@@ -43,25 +45,25 @@ type failure struct {
 }
 
 // openDB opens a database whose tables are written only after beforeTable succeeds.
-// While the disk has no room for its manifest, it tries again for as long as pause reports true.
+// While its manifest can't be written, it tries again for as long as pause reports true.
 func openDB(disk vfs.FS, dir string, log *slog.Logger, beforeTable func() error, onDamage func(), pause func() bool) (*index, error) {
 	if err := durable.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
 	ix := &index{}
-	patient := patientManifest{disk, func(err error) bool {
+	ix.disk = &patientDisk{FS: disk, wait: func(err error) bool {
 		ix.failure.Store(&failure{err, time.Now()})
 		return pause()
 	}}
 	options := &pebble.Options{
-		FS: tableGate{patient, func() error {
+		FS: tableGate{ix.disk, func() error {
 			if ix.failing() != nil {
 				time.Sleep(retryAfter) // Pebble repeats a failed flush at once.
 			}
 			return beforeTable()
 		}},
 		Logger: pebbleLog{log}, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: 256 << 20, MemTableSize: 16 << 20,
+		CacheSize: 256 << 20, MemTableSize: 16 << 20, MaxManifestFileSize: manifestBytes,
 		// A stalled write could not be cancelled. Callers wait for flushes instead.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
 		EventListener: &pebble.EventListener{
@@ -76,15 +78,17 @@ func openDB(disk vfs.FS, dir string, log *slog.Logger, beforeTable func() error,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
-	ix.db, err = pebble.Open(dir, options)
-	return ix, err
+	if ix.db, err = pebble.Open(dir, options); err == nil && ix.disk.err() != nil {
+		err = ix.db.Close()
+	}
+	return ix, cmp.Or(ix.disk.err(), err)
 }
 
 func (ix *index) failing() error {
 	if f := ix.failure.Load(); f != nil && time.Since(f.at) < 3*retryAfter {
 		return f.err
 	}
-	return nil
+	return ix.disk.err()
 }
 
 // flush makes all changes so far durable. It gives up when the disk fails.
@@ -93,7 +97,7 @@ func (ix *index) flush(ctx context.Context) error {
 	for err == nil {
 		select {
 		case <-flushed:
-			return nil
+			return ix.disk.err()
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-time.After(retryAfter):
