@@ -1,6 +1,7 @@
 package hq_test
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -30,7 +31,7 @@ func TestARefusedRecipientDelaysNoOther(t *testing.T) {
 	var sending atomic.Int32
 	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) {
 		if sending.Add(1) > 1 {
-			t.Error("it has two connections at once")
+			t.Error("two connections are being opened at once")
 		}
 		time.Sleep(100 * time.Millisecond)
 		sending.Add(-1)
@@ -55,4 +56,40 @@ func TestARefusedRecipientDelaysNoOther(t *testing.T) {
 			t.Fatalf("no mail came of turbine %d", turbine)
 		}
 	}
+}
+
+// ponderingMailbox answers for some recipients only when it is told to.
+type ponderingMailbox struct {
+	mailbox
+	pondering *atomic.Int32
+	answer    <-chan struct{}
+}
+
+func (m ponderingMailbox) Rcpt(to string, _ *smtp.RcptOptions) error {
+	if strings.HasPrefix(to, "gone") {
+		m.pondering.Add(1)
+		<-m.answer
+	}
+	return nil
+}
+
+func TestASlowRecipientDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	const slow = 9 // One after another, they would take longer than the test waits.
+	box, listener := make(mailbox, slow+1), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	var pondering atomic.Int32
+	answer := make(chan struct{})
+	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return ponderingMailbox{box, &pondering, answer}, nil }))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	defer close(answer)
+
+	r, c := withAPI(t)
+	to := []string{"duty@example.com"}
+	for i := range slow {
+		to = append(to, fmt.Sprintf("gone%d@example.com", i))
+	}
+	must.Get(c.AddWebhook(t.Context(), api.Webhook{URL: "smtp://" + listener.Addr().String(), From: "windsnap@example.com", To: to}))
+	r.connected(1).raise(r.alert(r.rule(oilRule), 1, 1, sample.Now()))
+	r.await("all to be tried", time.Minute, func() bool { return pondering.Load() >= slow && len(box) > 0 })
 }

@@ -40,7 +40,7 @@ type Config struct {
 	Transport http.RoundTripper // Nil uses the real network.
 	Log       *slog.Logger
 
-	mailServers *sync.Map // A mutex for each address. Servers limit how many connections one sender may have.
+	mailServers *sync.Map // By address.
 }
 
 // Deliver posts every webhook's messages until ctx ends. A slow one delays no other.

@@ -17,7 +17,7 @@ import (
 // subjectLength is the most characters of a message's text that go in its subject.
 const subjectLength = 150
 
-func sendMail(ctx context.Context, hook web.Webhook, m *api.Delivery, lines []string) error {
+func sendMail(ctx context.Context, server *mailServer, hook web.Webhook, m *api.Delivery, lines []string) error {
 	message := mail.NewMsg()
 	if err := errors.Join(message.From(hook.From), message.To(hook.To...)); err != nil {
 		return err
@@ -30,11 +30,16 @@ func sendMail(ctx context.Context, hook web.Webhook, m *api.Delivery, lines []st
 	message.SetMessageIDWithValue(m.ID + "@windsnap.invalid")
 	message.SetGenHeader("Auto-Submitted", "auto-generated")
 	message.SetBodyString(mail.TypeTextPlain, strings.Join(lines, "\n")+"\n\n"+m.Link+"\n")
-	server, err := mailClient(hook.URL)
+	client, err := mailClient(hook.URL)
 	if err != nil {
 		return err
 	}
-	err = server.DialAndSendWithContext(ctx, message)
+	conn, err := server.dial(ctx, client)
+	if err != nil {
+		return err
+	}
+	defer server.hangUp(client, conn)
+	err = client.SendWithSMTPClient(conn, message)
 	if message.IsDelivered() { // A server may hang up once it has taken one.
 		return nil
 	}

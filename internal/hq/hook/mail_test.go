@@ -4,6 +4,8 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/emersion/go-smtp"
@@ -26,7 +28,7 @@ func TestAMailPasswordNeedsTLS(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	hook := web.Webhook{URL: "smtp://ada:hush@" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
-	err := sendMail(t.Context(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
+	err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
 	if err == nil || !strings.Contains(err.Error(), "STARTTLS") || strings.Contains(err.Error(), "hush") {
 		t.Errorf("sending gave %v", err)
 	}
@@ -60,7 +62,46 @@ func TestAMailThatWasTakenIsDeliveredWhateverFollows(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
-	if err := sendMail(t.Context(), hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
+	if err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
 		t.Errorf("it would be sent again: %v", err)
 	}
+}
+
+// heldMail is a session that answers for its recipient once the server has refused another connection.
+type heldMail struct {
+	oneMail
+	refused <-chan struct{}
+	open    *atomic.Int32
+}
+
+func (m *heldMail) Rcpt(string, *smtp.RcptOptions) error {
+	<-m.refused
+	m.open.Store(0)
+	return nil
+}
+
+func TestAMailWaitsItsTurnAtAServerThatLimitsConnections(t *testing.T) {
+	listener, refused := must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})
+	var open atomic.Int32
+	refuse := sync.OnceFunc(func() { close(refused) })
+	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) {
+		if open.Add(1) > 1 {
+			defer refuse()
+			_ = c.Conn().Close()
+		}
+		return &heldMail{oneMail{conn: c}, refused, &open}, nil
+	}))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+	shared := newMailServer()
+	var sending sync.WaitGroup
+	for range 2 {
+		sending.Go(func() {
+			if err := sendMail(t.Context(), shared, hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sending.Wait()
 }

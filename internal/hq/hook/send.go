@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -23,20 +22,14 @@ var errAddress = errors.New("the address is not valid")
 
 // send makes one attempt to deliver a message, in the webhook's format.
 func (c *Config) send(ctx context.Context, hook web.Webhook, message *post) error {
-	if hook.Format == api.FormatMail {
-		server, _ := c.mailServers.LoadOrStore(hook.URL, &sync.Mutex{})
-		server.(*sync.Mutex).Lock()
-		defer server.(*sync.Mutex).Unlock()
-	}
-	ctx, cancel := context.WithTimeout(ctx, postLimit)
-	defer cancel()
 	var m api.Delivery
 	if err := json.Unmarshal(message.Body, &m); err != nil {
 		return err
 	}
 	switch hook.Format {
 	case api.FormatMail:
-		return sendMail(ctx, hook, &m, c.lines(&m))
+		server, _ := c.mailServers.LoadOrStore(hook.URL, newMailServer())
+		return sendMail(ctx, server.(*mailServer), hook, &m, c.lines(&m))
 	case api.FormatSlack:
 		return c.post(ctx, hook.URL, http.Header{}, slackBody(c.lines(&m), m.Link))
 	case api.FormatTeams:
@@ -63,6 +56,8 @@ func signed(hook web.Webhook, message *post) http.Header {
 }
 
 func (c *Config) post(ctx context.Context, address string, header http.Header, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, postLimit)
+	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return errAddress
