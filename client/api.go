@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -64,7 +63,7 @@ func NewAPI(o APIOptions) (*API, error) {
 		o.Transport = &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 			TLSClientConfig:     &tls.Config{RootCAs: o.RootCAs},
-			TLSHandshakeTimeout: 5 * time.Second, ResponseHeaderTimeout: 2 * time.Minute,
+			TLSHandshakeTimeout: 5 * time.Second, ResponseHeaderTimeout: 2 * time.Minute, ExpectContinueTimeout: 2 * time.Minute,
 			MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute, ReadBufferSize: 64 << 10,
 		}
 	}
@@ -120,9 +119,9 @@ func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
 	first := int(a.current.Load())
 	for try := range a.addresses {
 		at := (first + try) % len(a.addresses)
-		var sent atomic.Bool
-		trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }}
-		body, err := a.openAt(httptrace.WithClientTrace(ctx, trace), at, r)
+		var handover handover
+		body, err := a.openAt(ctx, at, r, &handover)
+		sent := handover.end()
 		refusal, refused := errors.AsType[*api.Error](err)
 		switch {
 		case refused && refusal.Status < http.StatusInternalServerError:
@@ -135,12 +134,12 @@ func (a *API) open(ctx context.Context, r apiRequest) (io.ReadCloser, error) {
 			doubtful = body
 		case err == nil:
 			body.discard()
-		case once && sent.Load() && !refused:
+		case once && sent && !refused:
 			err = fmt.Errorf("%w; the change may still take effect", err)
 		}
 		a.leave(at)
 		failures = append(failures, err)
-		if ctx.Err() != nil || once && (sent.Load() || refused) {
+		if ctx.Err() != nil || once && (sent || refused) {
 			break
 		}
 	}
@@ -170,21 +169,13 @@ func (a *API) leave(at int) { a.current.CompareAndSwap(int64(at), int64((at+1)%l
 
 // openAt asks one machine. While it waits, it checks that the machine is alive: a
 // frozen one accepts connections, and would look like a slow answer for ever.
-func (a *API) openAt(ctx context.Context, at int, r apiRequest) (*apiBody, error) {
-	var body io.Reader
-	if r.body != nil {
-		data, err := json.Marshal(r.body)
-		if err != nil {
-			return nil, err
-		}
-		body = bytes.NewReader(data)
-	}
+func (a *API) openAt(ctx context.Context, at int, r apiRequest, handover *handover) (*apiBody, error) {
 	target := a.addresses[at] + api.Prefix + r.path
 	if len(r.query) > 0 {
 		target += "?" + r.query.Encode()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	req, err := http.NewRequestWithContext(ctx, r.method, target, body)
+	req, err := handover.request(ctx, r.method, target, r.body)
 	if err != nil {
 		cancel(nil)
 		return nil, err

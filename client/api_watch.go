@@ -62,7 +62,7 @@ func (w *apiWatch) follow(ctx context.Context, at int) error {
 	defer cancel(nil)
 	silence := time.AfterFunc(apiPatience, func() { cancel(errAPISilent) })
 	defer silence.Stop()
-	body, err := w.openAt(ctx, at, apiRequest{method: http.MethodGet, path: "/feed", query: w.filter.query("cursor", w.cursor)})
+	body, err := w.openAt(ctx, at, apiRequest{method: http.MethodGet, path: "/feed", query: w.filter.query("cursor", w.cursor)}, &handover{})
 	if err != nil {
 		return err
 	}

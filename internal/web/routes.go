@@ -114,7 +114,7 @@ func (s *Server) routes() []Route {
 func (s *Server) mux() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range s.routes() {
-		mux.Handle(route.Pattern, s.require(route.Role, route.Handler))
+		mux.Handle(route.Pattern, s.require(route.Role, s.awaitBody(route.Handler)))
 	}
 	for pattern, handler := range pages.Routes() {
 		mux.Handle(pattern, handler)
