@@ -57,6 +57,8 @@ func (h *HQ) Ready() error {
 		return errNoMajority
 	case !h.provedWithin(currentFor):
 		return errBehind
+	case !h.hasSaidRelease.Load() && !h.archive.Upgraded(): // Until then, the others refuse changes for its sake.
+		return errCatchingUp
 	}
 	return nil
 }

@@ -41,7 +41,9 @@ func (h *HQ) heartbeat() {
 		var b archive.Batch
 		record.At, record.Problems = sample.Now(), h.problems()
 		index.Set(&b, index.Machines.Named(h.opts.Settings.Name), record)
-		_ = h.write(h.ctx, &b)        // The others see the failure by this record's age.
+		if h.write(h.ctx, &b) == nil { // The others see a failure by this record's age.
+			h.hasSaidRelease.Store(true)
+		}
 		_, _ = h.finishUpgrade(h.ctx) // It is tried again at the next beat.
 		if pause = time.Duration(recordEvery); h.view() == nil {
 			h.load()

@@ -78,6 +78,8 @@ type HQ struct {
 	judge  atomic.Pointer[judge.Panel] // Nil unless this machine leads.
 	// currentAt is the latest moment at which this machine is known to have had every change.
 	currentAt atomic.Pointer[time.Time]
+	// hasSaidRelease is set once the others can read which release this process is of.
+	hasSaidRelease atomic.Bool
 	// misshelved says that an active alert may be out of step with the shelves.
 	misshelved atomic.Bool
 	// misread has the leader's problems with rules that still run as an earlier release read them.
