@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
@@ -56,5 +57,27 @@ func TestAFarmHearsOfARevisionThatItMissed(t *testing.T) {
 		next := r.farm(1)
 		next.connect(r.any(), records.Hello{Oldest: scope.Alert.Time})
 		next.awaitVerdict(scope, records.Complete, 2, promptly)
+	})
+}
+
+func TestAnOldTimeByHandIsPartialUntilTheFarmHasCheckedIt(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f, old := r.connected(1), r.alert(r.rule(oilRule), 1, 1, sample.Now()-30*sample.Hour)
+		f.send(records.Up{Pieces: r.pieces(old, 1, always)})
+		asked := byHand(1, old)
+		r.check(r.any().TakeSnapshot(r.Context(), *asked.Alert))
+		f.awaitVerdict(asked, records.Partial, 1, 5*time.Minute)
+		f.raise(asked)
+		f.wait(time.Hour)
+		asked.Alert.Checking, asked.Alert.Rev = false, 1
+		f.raise(asked)
+		f.awaitVerdict(asked, records.Complete, 2, time.Second)
+		first, second := r.picture(r.any(), asked, 1), r.picture(r.any(), asked, 2)
+		if len(first.Missing) != len(asked.Groups()) || first.Missing[0].Reason != assemble.NotChecked || !first.Missing[0].Open {
+			r.Errorf("the first revision lacks %+v", first.Missing)
+		}
+		if !second.Complete() || r.served(first) != r.served(second) {
+			r.Errorf("the first has %d samples. The second has %d, and lacks %+v", r.served(first), r.served(second), second.Missing)
+		}
 	})
 }

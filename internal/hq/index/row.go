@@ -54,6 +54,8 @@ type Revision struct {
 	Pending bool `cbor:"7,keyasint,omitempty"`
 	// Unchecked says that it was due before the alert's steps and value had been recomputed, and so has none of them.
 	Unchecked bool `cbor:"12,keyasint,omitempty"`
+	// Uncompared says that it was due while its alert was Checking.
+	Uncompared bool `cbor:"13,keyasint,omitempty"`
 }
 
 // Committed reports whether there is a row, and its alert has a snapshot id. Until then the
@@ -95,7 +97,7 @@ func (r *Row) View() listing.Alert {
 
 // Findings reads what a revision found.
 func (v *Revision) Findings(from Reader, parts int) (assemble.Findings, error) {
-	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts), Unchecked: v.Unchecked}
+	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts), Unchecked: v.Unchecked, Uncompared: v.Uncompared}
 	var err error
 	for i := range found.Sheets {
 		found.Sheets[i] = &assemble.Sheet{}

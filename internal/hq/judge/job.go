@@ -54,7 +54,7 @@ func (j *judge) row(row index.Record[index.Row]) {
 		j.unrecorded.Add(1)
 	}
 	if old != nil && row.Value.Open && old.row.Value.Committed() == row.Value.Committed() {
-		if !index.SameVerdict(&old.row.Value.Alert, &row.Value.Alert) {
+		if !index.SameVerdict(&old.row.Value.Alert, &row.Value.Alert) || old.row.Value.Alert.Checking != row.Value.Alert.Checking {
 			old.restated++
 		}
 		old.row, j.touched[old] = row, struct{}{}
@@ -173,7 +173,7 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 			causes = job.standing
 		}
 	}
-	if d := job.derived; d != nil && d.awaits && !job.needsDeriving() {
+	if d := job.derived; d != nil && d.awaits && !job.needsDeriving() || job.row.Value.Alert.Checking {
 		job.standing = max(job.standing, mayCome)
 	}
 	sealed := job.sealed()

@@ -53,6 +53,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 		job.busy = true
 		r := record{job: job, version: job.version(), substance: job.substance(), row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
 		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost, Pending: job.scope == nil}
+		r.revision.Uncompared = job.row.Value.Alert.Checking
 		r.givenUp = job.row.Value.Recorded() && now >= job.row.Value.Latest().Saved+giveUp
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
 			r.revision.State = records.Complete
@@ -209,7 +210,7 @@ func (r *record) repeatsLatest(stored index.Reader) bool {
 	switch {
 	case !row.Recorded() || last.State != r.revision.State || !bytes.Equal(last.Derived, r.revision.Derived):
 		return false
-	case last.Unchecked != r.revision.Unchecked:
+	case last.Unchecked != r.revision.Unchecked || last.Uncompared != r.revision.Uncompared:
 		return false
 	case last.Pending:
 		return true

@@ -23,7 +23,7 @@ func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Der
 		return nil, nil
 	}
 	d := &deriver{
-		Scope: scope, cond: &scope.Rule.Plan.Condition,
+		Scope: scope, cond: &scope.Rule.Plan.Condition, byRate: causes.ByRate,
 		runs: map[sample.Group][]byte{}, holes: map[sample.Group][]*Hole{}, inputs: map[StreamID]*input{},
 	}
 	for i := range causes.Holes {
@@ -58,6 +58,7 @@ type deriver struct {
 	runs   map[sample.Group][]byte
 	holes  map[sample.Group][]*Hole
 	skips  []records.Skip
+	byRate bool
 	inputs map[StreamID]*input
 	out    Derived
 }
@@ -221,7 +222,7 @@ func (d *deriver) input(of *stage.Input) *input {
 		}
 	}
 	in.points = within(appendPoints(nil, d.runs[group], id.Key.Sensor-1), unread.Holes(d.Parts[0].Span))
-	numbers := newCounter(id, shapeOf(d.Catalog, id.Place()), missing)
+	numbers := newCounter(id, shapeOf(d.Catalog, id.Place()), missing, d.byRate)
 	for i := range in.points {
 		if p := &in.points[i]; unnumbered(p.Incarnation) {
 			p.Seq = numbers.number(*p)

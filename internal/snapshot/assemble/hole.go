@@ -18,7 +18,7 @@ const (
 	SealMismatch    records.Reason = "seal_mismatch"      // Recomputing gave other samples than the farm's.
 	DigestMismatch  records.Reason = "digest_mismatch"    // A piece has other samples than its markers stand for.
 	ValueMismatch   records.Reason = "value_mismatch"     // The samples don't give the alert's value.
-	NotChecked      records.Reason = "not_checked"        // The record was due before its steps and its value had been recomputed.
+	NotChecked      records.Reason = "not_checked"        // The record was due before its steps and its value had been recomputed, or an old time compared.
 	NoQuorum        records.Reason = "no_quorum"          // The farm could not yet commit the alert, and so has made no cut.
 )
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // unnumbered reports whether an incarnation's samples came with no sequence numbers.
@@ -15,16 +16,23 @@ func unnumbered(incarnation uint32) bool { return incarnation >= sample.Stepped 
 type counter struct {
 	shape
 	lost          sample.Spans
+	sure          sample.Spans // The part of lost that takes a number however short it is.
 	last          sample.Point // The latest that was not Stepped, or a zero one.
 	next, stepped uint64
 }
 
-// newCounter takes all that a stream's group lacks.
-func newCounter(id StreamID, want shape, missing []Missing) *counter {
+// newCounter takes all that a stream's group lacks, and its sheet's ByRate.
+func newCounter(id StreamID, want shape, missing []Missing, byRate bool) *counter {
 	c := &counter{shape: want}
 	for i := range missing {
-		if m := &missing[i]; m.Covers(id) && m.Reason != SourceRestarted {
-			c.lost = c.lost.Add(m.Span)
+		m := &missing[i]
+		if !m.Covers(id) || m.Reason == SourceRestarted {
+			continue
+		}
+		c.lost = c.lost.Add(m.Span)
+		// A silence is found by the sensor's real spacing, so a sample was due in it.
+		if !byRate || m.Reason == records.SourceSilent {
+			c.sure = c.sure.Add(m.Span)
 		}
 	}
 	return c
@@ -42,12 +50,20 @@ func (c *counter) number(p sample.Point) uint64 {
 	case restates(p, c.last):
 		c.next--
 	case !c.onChange && c.lost.Meets(sample.Span{From: c.last.Time, To: p.Time - 1}):
-		steps := (p.Time - c.last.Time + c.period/2) / c.period
-		c.next += uint64(max(1, steps-1))
+		c.next += c.passedOver(p.Time)
 	}
 	c.last = p
 	c.next++
 	return c.next - 1
+}
+
+// passedOver returns how many samples are missing between the last and one at some time.
+func (c *counter) passedOver(t sample.Time) uint64 {
+	steps := (t - c.last.Time + c.period/2) / c.period
+	if c.sure.Meets(sample.Span{From: c.last.Time, To: t - 1}) {
+		return uint64(max(1, steps-1))
+	}
+	return uint64(max(0, steps-1))
 }
 
 func restates(p, last sample.Point) bool {
@@ -57,7 +73,7 @@ func restates(p, last sample.Point) bool {
 
 // numberRuns gives sequence numbers to a group's runs that have none. Sensors go on sharing
 // a run as long as they share their numbers.
-func numberRuns(runs []byte, place Place, want shape, missing []Missing) []byte {
+func numberRuns(runs []byte, place Place, want shape, missing []Missing, byRate bool) []byte {
 	var some bool
 	for r := range sample.Runs(runs) {
 		some = some || unnumbered(r.Incarnation)
@@ -77,7 +93,7 @@ func numberRuns(runs []byte, place Place, want shape, missing []Missing) []byte 
 		for column := range numbers {
 			sensor := r.First + column
 			if counters[sensor] == nil {
-				counters[sensor] = newCounter(sensorID(place, sensor), want, missing)
+				counters[sensor] = newCounter(sensorID(place, sensor), want, missing, byRate)
 			}
 			points = r.AppendPoints(points[:0], sensor)
 			for _, p := range points {

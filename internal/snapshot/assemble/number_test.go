@@ -250,3 +250,30 @@ func BenchmarkManySmallPieces(b *testing.B) {
 		l.save(s)
 	}
 }
+
+func TestAMissingSpanTakesOnlyTheNumbersThatWereDueInIt(t *testing.T) {
+	l := newLone(t, false)
+	rows := regular(100*ms, l.Window)
+	for i := range rows {
+		rows[i].incarnation = sample.Unnumbered
+	}
+	without := func(span sample.Span) store {
+		before, after := sample.Span{From: l.Window.From, To: span.From}, sample.Span{From: span.To, To: l.Window.To}
+		return store{l.place: {l.piece(before, rows), l.piece(after, rows)}}
+	}
+	for due, span := range []sample.Span{rel(20*ms, 60*ms), rel(20*ms, 160*ms), rel(20*ms, 260*ms)} {
+		p := l.save(without(span))
+		points := l.points(p, 2)
+		if skipped := int(points[len(points)-1].Seq) + 1 - len(points); p.Complete() || skipped != due {
+			t.Errorf("%d samples were due, %d numbers are skipped, and the record lacks %q", due, skipped, describe(p.Missing))
+		}
+	}
+
+	s, old := without(rel(20*ms, 60*ms)), &assemble.Sheet{}
+	must.Get(assemble.LoadTrack(s.source(), l.place, l.Window)).Survey(old, l.Catalog, l.place, l.Window)
+	old.ByRate = false
+	p := assemble.Open(l.Scope, s.source(), assemble.Findings{Sheets: []*assemble.Sheet{old}})
+	if got := jumps(l.points(p, 2)); !slices.Equal(got, []uint64{1}) {
+		t.Errorf("a revision that 0.2.0 saved skipped one number, and now skips %v", got)
+	}
+}

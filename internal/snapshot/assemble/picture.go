@@ -51,6 +51,8 @@ type Findings struct {
 	Derived *Derived // Nil if it would be empty.
 	// Unchecked says that Derive had not been done.
 	Unchecked bool
+	// Uncompared says that the farm had yet to compare the pieces of an old time with its logs.
+	Uncompared bool
 }
 
 // Picture is one alert's snapshot at one moment. It is safe for concurrent use.
@@ -66,6 +68,7 @@ type Picture struct {
 	index   map[Place]int
 	choices map[Place]Choice
 	lacks   map[Place][]Missing // Of raw streams.
+	byRate  bool                // As its sheets have it.
 	derived *Derived
 }
 
@@ -112,6 +115,9 @@ func Open(scope *Scope, source Source, found Findings) *Picture {
 		p.takeHoles(part, sheet.Holes)
 		p.takeRemarks(part, sheet)
 	}
+	if found.Uncompared {
+		p.Missing = append(p.Missing, p.uncompared()...)
+	}
 	if p.derived != nil {
 		p.Missing = append(p.Missing, p.derived.Missing...)
 	}
@@ -147,6 +153,7 @@ func (p *Picture) takeRemarks(part int, sheet *Sheet) {
 			p.Clocks = addClock(p.Clocks, c)
 		}
 	}
+	p.byRate = p.byRate || sheet.ByRate
 	for _, k := range sheet.Unnumbered {
 		for _, kind := range k.Kinds {
 			p.Unnumbered = addKind(p.Unnumbered, Place{k.Farm, sample.Group{Turbine: k.Turbine, Kind: kind}})

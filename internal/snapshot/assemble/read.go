@@ -71,7 +71,7 @@ func (p *Picture) Runs(place Place) ([]byte, error) {
 		return nil, ErrNoStream
 	}
 	runs, err := ReadRuns(p.source, place, p.groups[i].Span, p.choices[place])
-	return numberRuns(runs, place, shapeOf(p.Catalog, place), p.lacks[place]), err
+	return numberRuns(runs, place, shapeOf(p.Catalog, place), p.lacks[place], p.byRate), err
 }
 
 // Reader reads a picture's streams. It decodes a group once for all its sensors if

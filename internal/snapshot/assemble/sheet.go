@@ -14,6 +14,9 @@ type Sheet struct {
 	Clocks     []Clock       `cbor:",omitempty"`
 	Replaced   []Replacement `cbor:",omitempty"`
 	Unnumbered []Kinds       `cbor:",omitempty"` // The groups whose samples came with no sequence numbers.
+	// ByRate says that a missing span takes no number from those groups unless a sample was due in it.
+	// Sheets from before 0.3.0 lack it, and their revisions keep their numbers.
+	ByRate bool `cbor:",omitempty"`
 }
 
 // Kinds is some of one turbine's groups.

@@ -254,7 +254,7 @@ func (t *Track) remark(sheet *Sheet, place Place, span sample.Span) {
 		}
 	}
 	if ownNumbers {
-		sheet.Unnumbered = addKind(sheet.Unnumbered, place)
+		sheet.Unnumbered, sheet.ByRate = addKind(sheet.Unnumbered, place), true
 	}
 	for _, r := range t.replaced {
 		if r.Place, r.Span = place, r.Span.Clip(span); !r.Span.Empty() {

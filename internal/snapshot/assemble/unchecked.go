@@ -27,3 +27,16 @@ func unchecked(scope *Scope) *Derived {
 	}
 	return &out
 }
+
+const uncomparedWords = "The farm may have samples of this time that came over a day late. It has not yet compared its logs with what headquarters has."
+
+// uncompared lists each group that has samples from before the request. None is known to be missing, so the span is empty.
+func (p *Picture) uncompared() (list []Missing) {
+	for _, g := range p.groups {
+		if !p.choices[g.Place].Unfilled.Covers(g.Span) {
+			span := sample.Span{From: g.Span.To, To: g.Span.To}
+			list = append(list, Missing{sensorID(g.Place, 0), p.Catalog.Kinds[g.Kind].Count, span, NotChecked, uncomparedWords, true})
+		}
+	}
+	return list
+}
