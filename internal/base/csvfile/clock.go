@@ -57,7 +57,7 @@ func (r *Reader) Clock() *Clock {
 		case cell == "":
 		case isDate(cell):
 			score = 5
-		case timeHeading.MatchString(c.Name) && (strings.HasPrefix(strings.ToLower(c.Name), "time") || i < 2):
+		case namesTime(c.Name) && (strings.HasPrefix(strings.ToLower(c.Name), "time") || i < 2):
 			score = 4
 		case strings.Contains(cell, ":") && isValue(cell):
 			score = 3
@@ -116,7 +116,7 @@ func (c *Clock) judgeNumbers(first float64) {
 		}
 	}
 	if c.unit == 0 {
-		c.unit, c.strange = sample.Second, !namesClock.MatchString(column.Unit)
+		c.unit, c.strange = sample.Second, !namesClock.MatchString(writtenUnit(column))
 	}
 }
 
@@ -169,7 +169,7 @@ func (c *Clock) Time() (sample.Time, error) {
 		return 0, c.r.Errorf(column, `%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
 	}
 	if c.strange {
-		return 0, c.r.Errorf(column, `%.40q is not a known unit of time: write s, ms, min or h, as in "time (s)"`, c.r.Columns[column].Unit)
+		return 0, c.r.Errorf(column, `%.40q is not a known unit of time: write s, ms, min or h, as in "time (s)"`, writtenUnit(c.r.Columns[column]))
 	}
 	if c.unit != 0 {
 		t, err := c.number(column, cell)

@@ -1,7 +1,11 @@
 package csvfile
 
 import (
+	"cmp"
+	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -24,16 +28,62 @@ var timeUnits = func() map[string]sample.Time {
 	return all
 }()
 
+var (
+	humps = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+	// runOn is a unit that is joined to its heading, as in "timems". A lone s may be a plural.
+	runOn = regexp.MustCompile(`^(timestamp|time|zeit|t)(\pL{2,})$`)
+	// overUnit is how physicists write a unit.
+	overUnit = regexp.MustCompile(`(?i)^(?:time|zeit|t) */ *(.+)$`)
+)
+
+// wordsOf splits a heading into words in lower case, at marks and at capitals.
+func wordsOf(heading string) []string {
+	words := strings.FieldsFunc(strings.ToLower(humps.ReplaceAllString(heading, "$1 $2")), func(r rune) bool { return !unicode.IsLetter(r) })
+	if len(words) != 1 {
+		return words
+	}
+	if m := runOn.FindStringSubmatch(words[0]); m != nil && timeUnits[m[2]] != 0 {
+		return m[1:]
+	}
+	return words
+}
+
+// splitUnit parts a name such as "Time/ms" or "minute of day" into the words before its unit, and that unit or zero.
+func splitUnit(name string) (rest string, unit sample.Time) {
+	words := wordsOf(name)
+	if len(words) == 0 {
+		return "", 0
+	}
+	last := len(words) - 1
+	for i := 1; i < len(words); i++ {
+		if slices.Contains([]string{"of", "since", "from", "after", "elapsed"}, words[i]) && timeUnits[words[i-1]] != 0 {
+			last = i - 1
+			break
+		}
+	}
+	if timeUnits[words[last]] == 0 || last > 0 && words[last-1] == "of" { // As in "time of day".
+		return strings.Join(words, " "), 0
+	}
+	return strings.TrimSuffix(strings.Join(words[:last], " "), " in"), timeUnits[words[last]]
+}
+
+// writtenUnit returns what a column's heading has in the place of a unit, known or not.
+func writtenUnit(column Column) string {
+	if m := overUnit.FindStringSubmatch(column.Name); m != nil && column.Unit == "" && !dateHeading.MatchString(strings.ToLower(m[1])) {
+		return m[1]
+	}
+	return column.Unit
+}
+
 // timeUnitOf returns the unit that a column's heading gives its times, or zero.
 func timeUnitOf(column Column) sample.Time {
-	unit, _, _ := strings.Cut(strings.ToLower(column.Unit), " ") // As in "s since start".
-	if length := timeUnits[unit]; length != 0 {
-		return length
-	}
-	words := strings.Fields(strings.ToLower(strings.ReplaceAll(column.Name, "_", " ")))
-	n := len(words)
-	if n == 0 || n > 1 && words[n-2] == "of" { // As in "second of day".
-		return 0
-	}
-	return timeUnits[words[n-1]]
+	written, _, _ := strings.Cut(strings.ToLower(writtenUnit(column)), " ") // As in "s since start".
+	_, named := splitUnit(column.Name)
+	return cmp.Or(timeUnits[strings.TrimSuffix(written, ".")], named)
+}
+
+// namesTime reports whether a heading is that of a column of times.
+func namesTime(name string) bool {
+	rest, unit := splitUnit(name)
+	return timeHeading.MatchString(name) || unit != 0 && slices.Contains([]string{"time", "timestamp", "time stamp"}, rest)
 }

@@ -23,6 +23,15 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 		})
 	}
 	const spike = ",gearbox oil temp\n0,120\n100,120\n200,60\n"
+	const bearings = "read gearbox bearing temps | alert if above 95 for 1 min"
+	twoRates := func(step, every int) string {
+		return rows("time (s),gearbox bearing temp 1,gearbox bearing temp 2", 400, func(i int) string {
+			if i*step%every != 0 {
+				return fmt.Sprint(i*step, ",60,")
+			}
+			return fmt.Sprint(i*step, ",60,120")
+		})
+	}
 	overMidnight := func(first, second string) string {
 		return "time,gearbox oil temp\n" + first + " 23:40,120\n" + first + " 23:50,120\n" + second + " 00:00,120\n"
 	}
@@ -37,6 +46,19 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 			rows("time,yaw error (deg)", 9, func(i int) string { return fmt.Sprint(i, ",-5") }), "0 alerts"},
 		{"msec", oil + "10s", "time (msec)" + spike, "0 alerts in 200ms"},
 		{"a unit in the name", oil + "10s", "time_milliseconds" + spike, "0 alerts in 200ms"},
+		{"a unit after a slash", oil + "10s", "Time/ms" + spike, "0 alerts in 200ms"},
+		{"a unit after a dash", oil + "10s", "time-ms" + spike, "0 alerts in 200ms"},
+		{"a unit after a point", oil + "10s", "time.ms" + spike, "0 alerts in 200ms"},
+		{"a unit with a capital", oil + "10s", "TimeMs" + spike, "0 alerts in 200ms"},
+		{"a unit that is run on", oil + "10s", "TIMEMS" + spike, "0 alerts in 200ms"},
+		{"a unit that comes first", oil + "10s", "ms since start" + spike, "0 alerts in 200ms"},
+		{"a unit of a day", oil + "10s", "minute of day" + spike, "1 alert in 3h20m"},
+		{"a unit with a point", oil + "10s", "Time [sec.]" + spike, "1 alert in 3m20s"},
+		{"a unit in the second column", oil + "10s", "row,Time/ms,gearbox oil temp\n10,0,120\n20,100,120\n30,200,60\n", "0 alerts in 200ms"},
+		{"an unknown unit after a slash", oil + "10s", "Time/ticks" + spike, `"ticks" is not a known unit of time`},
+		{"a slow sensor in a set", bearings, twoRates(1, 10), `"gearbox bearing temp 2" has a sample only every 10 s`},
+		{"a slow set", bearings, twoRates(10, 10), "1 alert"},
+		{"two rates that both stay fresh", bearings, twoRates(1, 2), "1 alert"},
 		{"a day that is no unit", oil + "10s", "time of day" + spike, "1 alert in 3m20s"},
 		{"an unknown unit", oil + "10s", "time (ticks)" + spike, `"ticks" is not a known unit of time`},
 		{"the year first", oil + "20 min", overMidnight("24-01-15", "24-01-16"), "could have its year first"},

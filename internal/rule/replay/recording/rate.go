@@ -34,15 +34,20 @@ func (c *column) sampleTimes() []sample.Time {
 	return times
 }
 
-// checkRate refuses a column that shows its rate only after the first batch, if its values would go stale between samples.
+// checkRate refuses a column whose values would go stale between samples. Its kind has the rate of
+// its fastest sensor in the first batch.
 func (c *column) checkRate(kind *catalog.Kind, isFirstBatch bool) error {
 	if len(c.firstTimes) > 1 || kind.OnChange {
 		return nil
 	}
 	c.firstTimes = append(c.firstTimes, c.sampleTimes()...)
 	hz := rateOf(c.firstTimes)
-	if isFirstBatch || hz == 0 || 1/hz <= max(plan.Stale.Seconds(), 1.5/kind.Hz) {
+	if hz == 0 || hz >= kind.Hz || 1/hz <= max(plan.Stale.Seconds(), 1.5/kind.Hz) {
 		return nil
+	}
+	if isFirstBatch {
+		return fmt.Errorf("column %q has a sample only every %.0f s, and another sensor of its set has one every %.3g s: "+
+			"rename it and read it by that name, or save it in a file of its own", c.Heading, 1/hz, 1/kind.Hz)
 	}
 	return fmt.Errorf("column %q starts late, and has a sample only every %.0f s, which the first rows don't show: "+
 		"leave out the rows before it starts, or save it in a file of its own", c.Heading, 1/hz)
