@@ -79,7 +79,13 @@ func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *repl
 // setCurrent notes whether the ledger has caught up. The alerts that it goes through on
 // its way there are not news, so the feed's listeners have them restated instead.
 func (r *replica) setCurrent(current bool) {
-	if r.current.Swap(current) != current && current {
+	if r.current.Load() == current {
+		return
+	}
+	r.mu.Lock() // So that no restatement ends before the break.
+	defer r.mu.Unlock()
+	r.current.Store(current)
+	if current {
 		r.feed.Break()
 	}
 }
@@ -128,7 +134,7 @@ func (r *replica) announce(change state.AlertChange) {
 		delete(r.pending, change.After.ID())
 		chans.Signal(r.pendingChanged)
 	}
-	if r.current.Load() {
+	if r.current.Load() || p != nil { // Its notice has been published, and must not be the last word.
 		r.feed.Publish(before, shown(change.After, p))
 	}
 }

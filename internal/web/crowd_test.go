@@ -28,9 +28,14 @@ type counting struct {
 	*webtest.Backend
 	read atomic.Int64
 	over <-chan struct{} // Closed when the test is.
+
+	beforeReading func()
 }
 
 func (b *counting) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
+	if b.beforeReading != nil {
+		b.beforeReading()
+	}
 	alerts, err := b.Backend.Alerts(ctx, q)
 	b.read.Add(int64(len(alerts)))
 	return alerts, err

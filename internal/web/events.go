@@ -125,15 +125,21 @@ func (l *listener) restate() error {
 	q := l.query
 	q.Limit = maxPage
 	// A slice may be older than what the listener has had of these.
-	told := map[records.AlertID]bool{}
+	told := map[records.AlertID]*event{}
+	rest := Position{Time: sample.Forever}
 	for found, err := range l.slices(l.call, q) {
 		if err != nil {
+			return err
+		}
+		// What came while the slice was read may be older than the slice, so it can't follow that.
+		if err := l.sendNews(rest, told); err != nil {
 			return err
 		}
 		if err := l.sendSlice(found, told); err != nil {
 			return err
 		}
-		if err := l.sendNews(found.next, told); err != nil {
+		rest = found.next
+		if err := l.sendNews(rest, told); err != nil {
 			return err
 		}
 	}
@@ -141,7 +147,7 @@ func (l *listener) restate() error {
 }
 
 // sendNews sends the events that have come, while a restatement has yet to go on from rest.
-func (l *listener) sendNews(rest Position, told map[records.AlertID]bool) error {
+func (l *listener) sendNews(rest Position, told map[records.AlertID]*event) error {
 	for rest.Time != 0 {
 		events, wake, err := l.read()
 		if err != nil || wake != nil {
@@ -149,7 +155,7 @@ func (l *listener) sendNews(rest Position, told map[records.AlertID]bool) error 
 		}
 		for _, e := range events {
 			if e.alert.Time <= rest.Time {
-				told[e.alert.ID()] = true
+				told[e.alert.ID()] = e
 			}
 		}
 		if len(events) == 0 {
@@ -162,18 +168,19 @@ func (l *listener) sendNews(rest Position, told map[records.AlertID]bool) error 
 	return nil
 }
 
-// sendSlice sends a slice's alerts, oldest first, apart from those already told of.
-func (l *listener) sendSlice(found *slice, told map[records.AlertID]bool) error {
+// sendSlice sends a slice's alerts, oldest first. One that has been told of goes as its last event had it.
+func (l *listener) sendSlice(found *slice, told map[records.AlertID]*event) error {
 	const opening = `{"type":"` + api.EventCurrent + `","alert":`
-	l.open("")
-	empty := len(l.buffer)
-	for i, id := range slices.Backward(found.ids) {
-		if !told[id] {
-			l.buffer = append(append(append(l.buffer, opening...), found.alert(i)...), "},"...)
-		}
-	}
-	if len(l.buffer) == empty {
+	if len(found.ids) == 0 {
 		return nil
+	}
+	l.open("")
+	for i, id := range slices.Backward(found.ids) {
+		alert := found.alert(i)
+		if e := told[id]; e != nil {
+			alert = mustJSON(l.alertOf(&e.alert))
+		}
+		l.buffer = append(append(append(l.buffer, opening...), alert...), "},"...)
 	}
 	return l.flush()
 }
