@@ -80,6 +80,13 @@ func (f farm) suffer(fault record.Fault, from, to int) {
 	f.Faults = append(f.Faults, fault)
 }
 
+// sendToFrozenEdge has one of turbine 1's messages go to an edge that wakes at tick 450, and delays the limit's alert.
+func (f farm) sendToFrozenEdge(tick int, delay record.Time) {
+	f.Gateways[0].Messages[tick].Sends[0].Edge = edges(2)[0]
+	f.suffer(record.Fault{Type: record.Pause, Machines: edges(2)}, 398, 450)
+	f.delay("limit", delay)
+}
+
 // listForAWhile gives the silence's record a first revision with an open gap.
 func (f farm) listForAWhile(reason string) {
 	first := *f.download("silent")
@@ -181,6 +188,9 @@ var plants = []plant{
 		f.delay("limit", 20)
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 399, 450)
 	}},
+	{"an alert's sample waits in a frozen edge", "", func(f farm) { f.sendToFrozenEdge(400, 50) }},
+	{"an alert is late after the frozen edge with its sample woke", "7 late-at-farm", func(f farm) { f.sendToFrozenEdge(400, 60) }},
+	{"an alert waits for a frozen edge that has only an earlier sample", "7 late-at-farm", func(f farm) { f.sendToFrozenEdge(399, 50) }},
 	{"an alert waits for a dead edge's return", "7 late-at-farm", func(f farm) {
 		f.delay("limit", 50)
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 399, 450)

@@ -66,12 +66,27 @@ func (j *judge) lastSent(rule record.Rule, key api.Key, through record.Time) rec
 	var sent record.Time
 	for _, stream := range j.members(rule, key) {
 		for _, m := range j.gateways[stream.Turbine].Messages {
-			if m.Time <= through && len(m.Sends) > 0 {
-				sent = max(sent, m.Sends[len(m.Sends)-1].At)
+			if m.Time > through || len(m.Sends) == 0 {
+				continue
+			}
+			last := m.Sends[len(m.Sends)-1]
+			sent = max(sent, last.At)
+			if m.Time >= through-rule.Window-rule.Hold { // The rule can't do without it.
+				sent = max(sent, j.readAt(last))
 			}
 		}
 	}
 	return sent
+}
+
+// readAt is when a message could first be read: as it was sent or, at a frozen edge, when that woke.
+func (j *judge) readAt(send record.Send) record.Time {
+	for _, f := range j.Faults {
+		if f.Type == record.Pause && slices.Contains(f.Machines, send.Edge) && f.From <= send.At && send.At < f.To {
+			return f.To
+		}
+	}
+	return send.At
 }
 
 // extend moves a due time past each fault that began before the alert was shown, and before it was already late.

@@ -85,13 +85,22 @@ func (c *checker) checkValue(subject any, a *alert, p *api.Picture, outputs []or
 	recomputed, isLast := p.Provenance.RecomputedValue, p.Alert.Revision == a.picture.Alert.Revision
 	showsBoth := recomputed != nil && same(*recomputed)
 	listsMismatch := slices.ContainsFunc(p.Missing, func(m api.Missing) bool { return m.Reason == "value_mismatch" })
-	awaitsCause := slices.ContainsFunc(p.Missing, func(m api.Missing) bool { return m.Open && m.Stream.Step == 0 })
 	switch {
-	case awaitsCause && !isLast: // Only some of the late input had reached headquarters, or been judged.
+	case !isLast && c.awaitsCause(a, p):
 	case showsBoth && (a.Standing == api.Withdrawn || listsMismatch):
 	case !same(p.Alert.Value):
 		c.broken(NoMissingCause, subject, "has the value %v, and its last step has %v then", float64(p.Alert.Value), given)
 	case isLast && !same(a.Value):
 		c.broken(NoMissingCause, subject, "was last shown with the value %v, and its last step has %v then", float64(a.Value), given)
 	}
+}
+
+// awaitsCause reports whether a partial record lists, as still to come, samples that the alert's value may depend on.
+func (c *checker) awaitsCause(a *alert, p *api.Picture) bool {
+	rule := c.on(a.rule, a.Farm)
+	kinds, read := inputKinds(rule, a.Key), sample.Span{From: a.time() - rule.WarmUp(), To: a.time()}
+	return slices.ContainsFunc(p.Missing, func(m api.Missing) bool {
+		isInput := m.Stream.Step == 0 && m.Stream.Farm == a.Farm && slices.Contains(kinds, m.Stream.Kind)
+		return m.Open && isInput && (rule.AcrossTurbines() || m.Stream.Turbine == a.Turbine) && !spanOf(m.Span).Clip(read).Empty()
+	})
 }

@@ -85,12 +85,22 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	return false
 }
 
-// awayAfterWipe reports whether one copy of a span may have gone with a disk, and another edge was then away.
+// lookAgain is the longest that a farm leaves an open gap without looking at it.
+const lookAgain = 30 * second
+
+// awayAfterWipe reports whether one copy of a span may have gone with a disk, and another edge was away when the farm
+// can last have spoken of it: shortly before the record was saved, or before the link that was then down.
 func (c *checker) awayAfterWipe(farm int, span, sofar sample.Span) bool {
+	spoken := sample.Span{From: sofar.To - lookAgain - reconnect, To: sofar.To}
+	for _, f := range slices.Backward(c.rec.Faults) {
+		if f.Farm == farm && disconnects(f) && !lasted(f).Clip(spoken).Empty() {
+			spoken.From = min(spoken.From, lasted(f).From-lookAgain)
+		}
+	}
 	return slices.ContainsFunc(c.rec.Faults, func(wipe record.Fault) bool {
-		since := sample.Span{From: lasted(wipe).From, To: sofar.To}
+		since := spoken.Clip(sample.Span{From: lasted(wipe).From, To: sample.Forever})
 		isOther := func(f record.Fault) bool { return stopsMachine(f) && !slices.Equal(f.Nodes, wipe.Nodes) }
-		return wipe.Type == story.Wipe && wipe.Farm == farm && span.From < since.From && c.struck(farm, since, isOther)
+		return wipe.Type == story.Wipe && wipe.Farm == farm && span.From < lasted(wipe).From && c.struck(farm, since, isOther)
 	})
 }
 

@@ -43,7 +43,8 @@ func (l *logbook) of(name string) *slog.Logger {
 
 // history is what the live feeds have shown of one alert.
 type history struct {
-	first api.Alert
+	first   api.Alert
+	firstOn *machine
 	// When it was first seen at its farm and at headquarters, and there as saved.
 	atFarm, atHQ, saved sample.Time
 	// clearedAtFarm is when it was first seen cleared there. revivedAtHQ says that headquarters showed it cleared, and then active.
@@ -75,7 +76,7 @@ func (r *run) follow(m *machine) {
 				if a := e.Alert; e.Type != api.EventCurrent {
 					log.Info("feed", "event", e.Type, "alert", r.describe(a), "state", a.State, "revision", a.Revision)
 				}
-				r.feeds.see(m.farm == 0, e.Alert)
+				r.feeds.see(m, e.Alert)
 				r.feeds.noteLast(m, e.Alert)
 				if e.Alert.Revision < revisions[e.Alert.ID] {
 					r.feeds.mu.Lock()
@@ -89,12 +90,13 @@ func (r *run) follow(m *machine) {
 	})
 }
 
-func (f *feeds) see(atHQ bool, a api.Alert) {
+func (f *feeds) see(on *machine, a api.Alert) {
+	atHQ := on.farm == 0
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	h := f.alerts[a.ID]
 	if h == nil {
-		h = &history{first: a}
+		h = &history{first: a, firstOn: on}
 		f.alerts[a.ID], f.inOrder = h, append(f.inOrder, h)
 	}
 	note := func(at *sample.Time, now bool) {

@@ -79,23 +79,56 @@ func (a *audit) checkTimes() {
 		if stands(alert) && !a.unjudged[[2]int{alert.Farm, alert.Rule}].Meets(instant(sample.Time(alert.Time))) {
 			a.checkShownInTime(alert, h)
 		}
-		from := sample.Time(alert.Raised)
-		for _, f := range faults {
-			if f.disconnects(alert.Farm) && a.origin+f.at < from+deadline {
-				from = max(from, a.origin+f.at+f.length)
-			}
-		}
+		from := a.connectedFrom(alert, h, faults)
 		if h.saved == 0 || h.saved > from+deadline {
 			a.fail("promise 3, late: %s was shown saved at %s, and its farm was connected from %s", a.describe(alert), a.when(h.saved), a.when(from))
 		}
 	}
 }
 
-// disconnects reports whether a fault can come, for a while, between a farm's alert and headquarters.
-// An edge that is away may be the only one that knows of it. One that never returns earns no time.
-func (f fault) disconnects(farm int) bool {
-	isOnItsWay := f.farm == 0 || f.farm == farm
-	return isOnItsWay && f.length != never && (f.is(linkDown, linkDeaf, linkMute) || f.is(hurts...))
+// redial is how long docs/promises.md gives an alert to reach headquarters, when a machine that held the link has failed.
+const redial = 11300 * milli
+
+// connectedFrom returns when an alert's five minutes begin. They begin again when its farm's link, or headquarters as a whole, returns.
+// Any other fault counts only until headquarters has the alert: while it stops the edge that showed it, or else for one redial.
+// So a lost quorum earns no more time than that, and a machine that never returns earns none. faults must be sorted by time.
+func (a *audit) connectedFrom(alert api.Alert, h *history, faults []fault) sample.Time {
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.farm != 0 && f.farm != alert.Farm || f.length == never })
+	from := sample.Time(alert.Raised)
+	for _, f := range faults {
+		if (f.is(linkDown, linkDeaf, linkMute) || a.stopsHeadquarters(f)) && a.origin+f.at < from+deadline {
+			from = max(from, a.origin+f.at+f.length)
+		}
+	}
+	for _, f := range faults {
+		if !f.is(hurts...) || a.origin+f.at >= h.atHQ {
+			continue
+		}
+		until := min(h.atHQ, a.origin+f.at+f.length)
+		if !a.mayStop(f, h.firstOn) {
+			until = min(until, max(from, a.origin+f.at)+redial)
+		}
+		from = max(from, until)
+	}
+	return from
+}
+
+// stopsHeadquarters reports whether a fault can leave headquarters without a sound majority.
+func (r *run) stopsHeadquarters(f fault) bool {
+	if f.farm != 0 || !f.is(hurts...) {
+		return false
+	}
+	return r.hq < 3 || !f.is(ofOneEdge...) || slices.ContainsFunc(r.faults, func(other fault) bool {
+		return other != f && other.farm == 0 && other.is(hurts...) && other.at <= f.at+f.length && f.at <= other.at+other.length
+	})
+}
+
+// mayStop reports whether a fault can keep an edge from using the link.
+func (r *run) mayStop(f fault, edge *machine) bool {
+	if f.farm == 0 || f.is(isolate, deaf, mute, cutPair, addEdge) {
+		return false
+	}
+	return f.machine <= 0 || slices.Index(r.groups[f.farm].machines, edge) == f.machine-1
 }
 
 // checkShownInTime wants an alert at its farm within a second of its input, or two if one of the farm's edges has a fault.
