@@ -2,8 +2,13 @@
 
 **Found by** an independent test of the fix of [conn-11](conn-11.md).
 
-**Cause,** from reading the code. The unit in `Time/ms` is not seen, and the members of a set share one rate, so a slower one goes stale.
+| Recording | Cause | Now |
+|---|---|---|
+| Times headed `Time/ms`, `TimeMs` or `minute of day` | The heading was split only at spaces and `_`, and only its last word could be a unit | It is split at every mark and capital, and a unit may come before "of" or "since". An unknown one after a slash is refused |
+| A set with one sensor logged each second, and one every 10 s | A set has one rate, its fastest member's, so the slow one's values went stale | Refused, with the column's name |
 
-**State.** Open.
+Giving the set its slowest rate was not taken: the fast sensor's last value would then outlast a pause, and meet a `for` that it had not.
 
-**Test.** `known/cases/replay_still_guesses.py`, an expected failure.
+Whole-day spreadsheet dates under a plain heading (K43) were already refused, and `TestASpreadsheetsDatesAreNeverTakenForSeconds` holds that.
+
+**Test.** `TestARecordingIsReadRightlyOrRefused`. The tester's script passes.

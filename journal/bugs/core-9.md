@@ -2,9 +2,13 @@
 
 **Found by** an independent test of the core.
 
-**Cause,** from reading the code. Any listed span skips at least one number, also if no sample was due in it (`snapshot/assemble/number.go`).
+**It showed** as the numbers 0, 1, 2, 4, 5, 6 on all six samples of a slow sensor, where 2 s between two of them had not crossed the link.
 
-**State.** Open. Dropping the `max(1, ...)` is not enough. Numbers are worked out at each read, while a saved revision stores its consumed ranges in those numbers.
-So saved revisions would be renumbered under their ranges. A fix needs a mark on each new revision, which `Picture.Runs` and the deriver both follow.
+**Cause.** Any listed span skipped at least one number, also if no sample was due in it (`snapshot/assemble/number.go`).
 
-**Test.** `known/cases/empty_gap_skips_a_number.py`, an expected failure.
+**Fix.** A span takes as many numbers as the declared rate gives. Only a silence takes at least one, since that is found by the sensor's real spacing.
+
+Numbers are worked out at each read, while a saved revision stores its consumed ranges in those numbers, so old revisions must keep the old rule.
+The mark that tells them apart is in the sheet, and not in the alert's row: a machine of 0.2.0 would drop it from a row that it rewrote, and nobody rewrites a sheet.
+
+**Test.** `TestAMissingSpanTakesOnlyTheNumbersThatWereDueInIt`. The tester's script passes.

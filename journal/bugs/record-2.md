@@ -10,6 +10,9 @@
 
 **Not taken.** Reopening for samples of any age needs the farm to remember every snapshot for as long as headquarters keeps it.
 
-**Left.** If the link is down until the deadline, the first record is made of what headquarters has, and a revision follows. The earlier snapshot is revised only when a new one covers its time.
+That left a record which fell due before the farm had answered: it said complete of what headquarters had. Such a revision is now marked, stays open, and lists each group as `not_checked`.
+The span is empty, since no sample is known to be missing, and all that headquarters has is served.
 
-**Tests.** `TestAnOldTimeIsCheckedAgainstTheLogs`, `TestWhatHeadquartersHoldsOfADoubtedTimeIsCheckedFirst` and `TestAnOldTimeByHandWaitsForTheFarmsCheck`.
+**Left.** The earlier snapshot is revised only when a new one covers its time.
+
+**Tests.** `TestAnOldTimeIsCheckedAgainstTheLogs`, `TestWhatHeadquartersHoldsOfADoubtedTimeIsCheckedFirst`, `TestAnOldTimeByHandWaitsForTheFarmsCheck` and `TestAnOldTimeByHandIsPartialUntilTheFarmHasCheckedIt`.
