@@ -72,6 +72,7 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 	front := t.front
 	v.expect(farm, spoken)
 	v.expectUncommitted(front.changed, spoken)
+	v.noteRepeats()
 	for _, alerts := range v.open {
 		for _, f := range alerts {
 			// How it ends is for the front to say, which has gone further.
@@ -125,6 +126,7 @@ func (t *task) replaceFront(v *review, farm *state.State) {
 		}
 		v.pin = old.pin
 	}
+	v.noteRepeats()
 	t.front, t.staleThrough = v.run, 0
 	t.secured = min(t.secured, max(v.done, v.since))
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -33,6 +34,8 @@ const (
 	operator = "ada"
 	// Things go wrong until eventful, and have all come right by settled. Both are in seconds.
 	eventful, settled = 200, 320
+	// slowestCall is the most that a call to the farm takes.
+	slowestCall = 700 * sample.Millisecond
 )
 
 // chance is a story in which things go wrong, and come right, at random.
@@ -40,19 +43,29 @@ type chance struct {
 	*farm
 	*rand.Rand
 	rule string
-	// unforeseen is, by turbine, the earliest sample that has come though nothing had shown its absence. Zero stands for the farm.
-	unforeseen [3]sample.Time
+	// unforeseen is the samples that have come though nothing had shown their absence.
+	unforeseen []surprise
+}
+
+// surprise is a turbine's sample of some time, and when it came.
+type surprise struct {
+	turbine  int
+	at, came sample.Time
 }
 
 // playByChance plays each seed with some of the mishaps that a function offers.
 func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), check func(*chance)) {
+	played := []uint64{131, 272} // These once failed.
 	for seed := range *seeds {
+		played = append(played, seed)
+	}
+	slices.Sort(played)
+	for _, seed := range slices.Compact(played) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rule := rulesOfChance[seed%uint64(len(rulesOfChance))]
 			storyOn(t, []string{"a", "b"}, rule, func(f *farm) {
 				c := &chance{farm: f, Rand: rand.New(rand.NewPCG(seed, 1)), rule: rule}
-				c.unforeseen = [3]sample.Time{sample.Forever, sample.Forever, sample.Forever}
 				c.play(offer(c))
 				check(c)
 			})
@@ -131,13 +144,32 @@ func TestWhateverIsLostEachAlertIsDecidedAndEnds(t *testing.T) {
 }
 
 // wantNoneWithdrawnWithoutCause checks that a confirmed alert was withdrawn only if it had named missing input,
-// or an earlier sample of its own turbines came unforeseen.
+// or a sample that bears on it came unforeseen after it was raised.
 func (c *chance) wantNoneWithdrawnWithoutCause() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, alert := range c.betrayed {
-		if alert.Time < c.unforeseen[alert.Key.Turbine] {
-			c.t.Errorf("the alert at %v s was confirmed with nothing missing, and then withdrawn", (alert.Time - c.t0).Seconds())
+	betrayed := c.betrayed
+	c.mu.Unlock()
+	for _, b := range betrayed {
+		bearing := c.bearingOn(b.Alert)
+		isCause := func(s surprise) bool {
+			isOwn := b.Key.Turbine == 0 || b.Key.Turbine == s.turbine
+			return isOwn && bearing.Has(s.at) && b.Raised <= s.came+slowestCall && s.came <= b.at
+		}
+		if !slices.ContainsFunc(c.unforeseen, isCause) {
+			c.t.Errorf("the alert at %v s was confirmed with nothing missing, and then withdrawn", (b.Time - c.t0).Seconds())
 		}
 	}
+}
+
+// bearingOn returns an alert's look-back, with those of the episodes that lead up to it with no calm between.
+func (c *chance) bearingOn(alert *state.Alert) sample.Span {
+	var warmUp sample.Time
+	c.Read(func(s *state.State) { warmUp = s.Rules[alert.Watch].Plan.WarmUp() })
+	bearing := sample.Span{From: alert.Time - warmUp, To: alert.Time}
+	for _, earlier := range slices.Backward(c.alerts()) {
+		if earlier.Key == alert.Key && earlier.Time < alert.Time && (earlier.Cleared == 0 || earlier.Cleared > bearing.From) {
+			bearing.From = min(bearing.From, earlier.Time-warmUp)
+		}
+	}
+	return bearing
 }

@@ -31,15 +31,24 @@ func (r *run) give(believed, clears []*finding) {
 		r.cleared[f.id] = &clearing{finding: f}
 	}
 	for _, f := range believed {
-		r.givens = append(r.givens, given{f.Time, f, (*run).passStart}, given{f.Ended, f, (*run).passEnd})
 		if c := r.cleared[f.id]; c != nil {
 			c.believed, c.stands = true, f.Time <= r.since
 		}
 	}
-	for _, f := range clears {
+	r.clears = clears
+	r.believe(believed, r.since)
+}
+
+// believe sets what the run must take as given after some time, which it has not passed.
+func (r *run) believe(believed []*finding, after sample.Time) {
+	r.givens = nil
+	for _, f := range believed {
+		r.givens = append(r.givens, given{f.Time, f, (*run).passStart}, given{f.Ended, f, (*run).passEnd})
+	}
+	for _, f := range r.clears {
 		r.givens = append(r.givens, given{f.stopped, f, (*run).passClear})
 	}
-	r.givens = slices.DeleteFunc(r.givens, func(g given) bool { return g.at <= r.since })
+	r.givens = slices.DeleteFunc(r.givens, func(g given) bool { return g.at <= after })
 	slices.SortStableFunc(r.givens, func(a, b given) int { return cmp.Compare(a.at, b.at) })
 }
 
@@ -78,13 +87,13 @@ func (r *run) passStart(believed *finding) {
 	last := r.last(believed.Key)
 	found := last != nil && last.id == believed.id
 	// An alert that nothing bears out must not displace one that was confirmed on whole input.
-	displaced := last != nil && last.unproven && believed.Standing == records.Confirmed && len(believed.Without) == 0
+	displaced := last != nil && last.Unproven && believed.whole
 	lacking := r.lacksCauseThrough(believed)
 	if found || lacking == 0 && !displaced || r.repeats(believed, last) {
 		return
 	}
-	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, unproven: true}
-	f.Ended, f.Unchecked = 0, false
+	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
+	f.Ended, f.Unchecked, f.Unproven = 0, false, true
 	r.raise(f)
 	r.stages.Begin(f.episode(), max(r.done, lacking))
 }

@@ -86,6 +86,7 @@ func (r *run) assess(f *finding) { r.weigh(f, r.holes) }
 func (r *run) weigh(f *finding, all holes) {
 	f.lack, f.Without = lack{assessed: true}, nil
 	back := r.bearsOn(f.restless, f.Time)
+	back.From = max(back.From, f.moot)
 	// That nothing was heard stays true, whatever comes later.
 	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
 	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {

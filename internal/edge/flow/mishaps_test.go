@@ -92,9 +92,7 @@ func (c *chance) sendLateFault(now sample.Time) {
 	turbine, from := c.turbine(), max(0, now-c.upTo(80))
 	c.heatUp(turbine, from, from+1)
 	c.report(turbine, c.span(from, from+1))
-	for _, key := range []int{0, turbine} {
-		c.unforeseen[key] = min(c.unforeseen[key], c.at(from))
-	}
+	c.unforeseen = append(c.unforeseen, surprise{turbine, c.at(from) + period, sample.Now()})
 	c.note("turbine %d turns out to have been hot at %d s", turbine, from)
 }
 
@@ -183,7 +181,7 @@ func (c *chance) showFalseAlert(now sample.Time) {
 
 func (c *chance) changeFaults(sample.Time) {
 	rare := func() bool { return c.IntN(5) == 0 }
-	lag := pick(c, 0, 0, 30*time.Millisecond, 700*time.Millisecond)
+	lag := pick(c, 0, 0, 30*time.Millisecond, time.Duration(slowestCall))
 	c.inject(faults{noPushes: rare(), noFetches: rare(), oneDisk: rare(), noQuorum: rare(), lag: lag})
 	c.note("the faults are %+v", c.current())
 }

@@ -29,6 +29,8 @@ type review struct {
 	// believed is the alerts that stood when it began, as far as the front had then come: believedThrough.
 	believed        []*finding
 	believedThrough sample.Time
+	// givenThrough is how far the front had come when the review last took its alerts as given.
+	givenThrough sample.Time
 	// agrees says that it stopped short of the front, whose later findings it would only repeat.
 	agrees bool
 	took   sample.Time // With its waits for a turn, and without those for a source stage.
@@ -58,6 +60,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	for _, f := range list {
 		alert := farm.Alerts[f.id]
 		f.confirmed = alert != nil && alert.Standing == records.Confirmed
+		f.whole = f.confirmed && len(alert.Without) == 0
 	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
 	return list
@@ -99,7 +102,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 		return
 	}
 	t.dirty, t.reviewing = t.dirty.Minus(sample.Spans{late}), late
-	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough()}
+	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough(), givenThrough: t.judgedThrough()}
 	if t.front == nil {
 		v.believedThrough = 0 // There is no front to agree with, so it runs to the task's end.
 	}
@@ -117,7 +120,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	r.work.Go(func() {
 		v.run = newRun(&t.spec, since, v.believed, clears)
 		v.recall(known)
-		if !r.runReview(t, v, max(late.To, since)+t.warmUp) {
+		if !r.runReview(t, v, max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))) {
 			return
 		}
 		t.mu.Lock()
@@ -125,6 +128,17 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 		t.mu.Unlock()
 		r.stirred.add(t)
 	})
+}
+
+// lastWithout returns the time of the last alert that was judged without some of a span, or zero.
+func lastWithout(alerts []*finding, span sample.Span) sample.Time {
+	isInSpan := func(skip records.Skip) bool { return !skip.Span.Clip(span).Empty() }
+	for _, f := range slices.Backward(alerts) {
+		if slices.ContainsFunc(f.Without, isInSpan) {
+			return f.Time
+		}
+	}
+	return 0
 }
 
 func (t *task) openAlerts() [][]*finding {
@@ -161,7 +175,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
 		before := v.done
-		r.reviewStep(t.ctx, v, spans, v.rank(goal), &step, &turn)
+		r.reviewStep(t, v, spans, v.rank(goal), &step, &turn)
 		if v.guard.Failure != nil {
 			t.mu.Lock()
 			t.failure = v.guard.Failure
@@ -205,22 +219,34 @@ func (turn *reviewTurn) leave() {
 }
 
 // reviewStep works through some spans.
-func (r *Runner) reviewStep(ctx context.Context, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
+func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
 	began, before := sample.Now(), v.done
-	if !turn.take(ctx, rank) {
+	if !turn.take(t.ctx, rank) {
 		return
 	}
-	fetched := r.fetch(ctx, r.fetcherOf(v.run), r.fetches, rank, spans)
+	fetched := r.fetch(t.ctx, r.fetcherOf(v.run), r.fetches, rank, spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
 		if stretch != nil {
 			v.feedFetched(i, stretch, r.placed.Load().table.Deaf)
 		}
 	}
+	r.believeAfresh(t, v)
 	v.advance()
 	if v.done > before {
 		v.took += sample.Now() - began
 	}
+}
+
+// believeAfresh gives a review the alerts that the front has found meanwhile, if it may lack samples that the front had.
+func (r *Runner) believeAfresh(t *task, v *review) {
+	if slices.Min(v.cursors) <= v.givenThrough || !v.holes.lostIn(sample.Span{To: sample.Forever}) {
+		return
+	}
+	r.withTask(t, func(farm *state.State, _ *state.Task) {
+		v.believe(t.believed(farm), max(v.done, v.since))
+		v.givenThrough = t.judgedThrough()
+	})
 }
 
 // sameEpisodes reports whether the alerts that are active are those that were believed to be, and wait for the same members.

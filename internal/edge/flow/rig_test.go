@@ -56,7 +56,13 @@ type farm struct {
 	unlisted []state.Late    // What has come late since then.
 	shown    []state.Notice
 	history  map[records.AlertID][]records.Standing
-	betrayed []*state.Alert // Those that were withdrawn after being confirmed with nothing missing.
+	betrayed []betrayal
+}
+
+// betrayal is an alert that was withdrawn after being confirmed with nothing missing.
+type betrayal struct {
+	*state.Alert
+	at sample.Time
 }
 
 type faults struct {
@@ -264,7 +270,7 @@ func (f *farm) noteStandings(changes state.Changes) {
 		f.history[id] = slices.Compact(append(f.history[id], change.After.Standing))
 		sure := change.Before != nil && change.Before.Standing == confirmed && len(change.Before.Without) == 0
 		if sure && change.After.Standing == withdrawn {
-			f.betrayed = append(f.betrayed, change.After)
+			f.betrayed = append(f.betrayed, betrayal{change.After, sample.Now()})
 		}
 	}
 }

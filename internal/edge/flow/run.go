@@ -32,6 +32,7 @@ type run struct {
 	changed map[records.AlertID]*finding
 	// givens is what it has yet to pass of what is known besides its input, by rising time.
 	givens  []given
+	clears  []*finding
 	cleared map[records.AlertID]*clearing
 	events  []stage.Event
 
@@ -50,10 +51,10 @@ type finding struct {
 	absent bool
 	// inherited says that it was raised before the run's time. The run can only say how it ends.
 	inherited bool
-	// confirmed says that the ledger had it as confirmed when the run began.
-	confirmed bool
-	// unproven says that the run has taken it as given.
-	unproven bool
+	// confirmed says that the ledger had it as confirmed when it was believed, and whole that it then named no missing input.
+	confirmed, whole bool
+	// moot, if it is absent, is the time up to which no input could bring it back. It may be zero.
+	moot sample.Time
 	// after is the task's count of securings from before it was found by a review.
 	after int
 	// final says that it was the task's last word, when last compared with the ledger.

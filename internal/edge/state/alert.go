@@ -19,6 +19,8 @@ type Alert struct {
 	Slot    Slot
 	Trial   bool   `cbor:",omitempty"` // It is only counted, and shown to nobody.
 	Missing []byte `cbor:",omitempty"` // As in its Finding.
+	// Unproven is as in its Finding. A change of that alone makes no revision.
+	Unproven bool `cbor:",omitempty"`
 	// Ended is when its value recovered. Stopped is when a person, or the end of its rule, cleared it.
 	// The record's Cleared and ClearedBy follow from these.
 	Ended     sample.Time `cbor:",omitempty"`
@@ -42,7 +44,7 @@ type Sent struct {
 func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
-		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without,
+		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven,
 	}
 }
 
@@ -67,7 +69,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		}
 		return
 	}
-	a.Value, a.Missing, a.Without = f.Value, f.Missing, f.Without
+	a.Value, a.Missing, a.Without, a.Unproven = f.Value, f.Missing, f.Without, f.Unproven
 	a.Ended, a.Unchecked = f.Ended, f.Unchecked
 	a.showEnd()
 }

@@ -64,6 +64,8 @@ type Finding struct {
 	Without   []records.Skip   `cbor:"11,keyasint,omitempty"`
 	// Sampled is the time of the sample that gave Value, if that is before the alert's window, as a slow sensor's can be.
 	Sampled sample.Time `cbor:"12,keyasint,omitempty"`
+	// Unproven says that no run has found it: it is taken as given, since the samples that could disprove it are lost.
+	Unproven bool `cbor:"13,keyasint,omitempty"`
 }
 
 // Alert returns the alert that a finding raises, as yet with no snapshot.
