@@ -12,8 +12,8 @@
 - A machine whose clock is stepped back by over 5 s starts afresh, which costs a restart's few seconds.
 - When HQ's clock agrees with the farm's, and the ledger's time is over 30 s ahead of both, a command takes the ledger's dates out of the future. Until the link is up, silences and new rules still wait.
 
-A rule whose condition was changed, or that was removed, while the clocks were ahead keeps its old meaning until that time comes.
+That command at first left a rule that was changed or removed meanwhile with its old meaning until the wrong time came. It now brings every start and end of a rule forward. A rule is left as it is only if its earlier version has an alert that is itself dated in the future, since an alert must lie within its task's time.
 
 **Not taken.** Turning the ledger back on the farm's own word. Edges that start in 1970 look the same, and would have had a day's silences withdrawn.
 
-**Test.** `TestAWaiverFromAClockThatWasAheadHidesNothing` in `internal/edge/flow`, `TestTheLedgerIsTurnedBackAfterItsClocksWereAhead` in `internal/edge/state`, and `TestOnlyALargeStepBackStartsTheWorkAgain` in `internal/base/setback`.
+**Test.** `TestAWaiverFromAClockThatWasAheadHidesNothing` in `internal/edge/flow`, `TestTheLedgerIsTurnedBackAfterItsClocksWereAhead` and `TestAChangeThatWasDatedAheadTakesEffectWhenTheLedgerIsTurnedBack` in `internal/edge/state`, and `TestOnlyALargeStepBackStartsTheWorkAgain` in `internal/base/setback`.

@@ -32,3 +32,27 @@ func TestTheLedgerIsTurnedBackAfterItsClocksWereAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatWasDatedAheadTakesEffectWhenTheLedgerIsTurnedBack(t *testing.T) {
+	for name, next := range map[string][]string{"changed": {smoothed}, "removed": nil} {
+		t.Run(name, func(t *testing.T) {
+			l, active := newLedger(t, hot, "a"), found(1, 5*second)
+			l.tell(5*second, active)
+			l.waive(sample.Hour, "a")
+			l.setRules(sample.Hour, next...)
+			l.apply(20*second, state.Command{TurnBack: true})
+			var judging int
+			for slot, task := range l.Tasks {
+				if !task.Span.Has(t0 + 21*second) {
+					continue
+				}
+				if judging++; slot.Line == 1 || !l.Lines[slot.Line].Span.Has(t0+21*second) {
+					t.Errorf("%v judges %v", slot, task.Span)
+				}
+			}
+			if got := l.alert(active).Cleared; judging != 6*len(next) || got != t0+20*second {
+				t.Errorf("%d tasks judge the present, and the alert was cleared at %v", judging, got-t0)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // turnBack takes out of the future what the ledger dated by clocks that were ahead. The farm alone can't tell
@@ -20,36 +21,57 @@ func (a *applier) turnBack() {
 			times[edge] = min(t, a.now)
 		}
 	}
-	for id, line := range a.Lines {
-		if a.awaitsItsStart(id, line) {
-			a.startNow(id, line)
-		}
-	}
+	a.turnBackRules()
 	a.Changes.Routing = true
 }
 
-// awaitsItsStart reports whether a line begins in the future, and nothing judges in its place until then.
-func (a *applier) awaitsItsStart(id int, line *Line) bool {
-	if line.Span.From <= a.now || line.Span.To != sample.Forever {
-		return false
-	}
+// turnBackRules brings forward, to now, each start, change and end of a rule that lies in the future.
+func (a *applier) turnBackRules() {
+	// An alert's time must stay within its task's span, so a task that has one in the future keeps its rule's dates.
+	isHeld := map[int]bool{}
 	for slot, t := range a.Tasks {
-		sameRule := a.Lines[slot.Line].Rule == line.Rule
-		if sameRule && slot.Line != id && t.Span.To > a.now && t.Span.From <= a.now {
-			return false
+		if n := len(t.Alerts); n > 0 && t.Span.To != sample.Forever && t.Alerts[n-1].Time > a.now {
+			isHeld[a.Lines[slot.Line].Rule] = true
 		}
 	}
-	return true
+	for _, line := range a.Lines {
+		if isHeld[line.Rule] {
+			continue
+		}
+		if line.Span.From > a.now {
+			line.DataFrom = min(line.DataFrom, a.now-headStart)
+		}
+		line.Span = a.turnedBack(line.Span)
+		for i := range line.Watches {
+			line.Watches[i].From = min(line.Watches[i].From, a.now)
+		}
+	}
+	var outlasting []records.AlertID
+	for slot, t := range a.Tasks {
+		if isHeld[a.Lines[slot.Line].Rule] || a.turnedBack(t.Span) == t.Span {
+			continue
+		}
+		if t.Began > a.now {
+			a.Waivers[slot] = Waiver{Through: a.now, Seen: a.Index}
+		}
+		t.Span, t.Began = a.turnedBack(t.Span), min(t.Began, a.now)
+		a.restart(t)
+		for _, dated := range t.Alerts {
+			if alert := a.Alerts[dated.ID]; alert.StoppedBy == RuleGone && alert.Stopped > a.now {
+				outlasting = append(outlasting, dated.ID)
+			}
+		}
+	}
+	slices.Sort(outlasting)
+	for _, id := range slices.Compact(outlasting) {
+		a.revise(id, func(alert *Alert) { alert.stop(a.now, RuleGone) })
+	}
 }
 
-// startNow widens a line, and its first tasks, back to the present.
-func (a *applier) startNow(id int, line *Line) {
-	for slot, t := range a.Tasks {
-		if slot.Line == id && t.Began == line.Span.From {
-			t.Span.From, t.Began = a.now, a.now
-			a.Waivers[slot] = Waiver{Through: a.now, Seen: a.Index}
-			a.restart(t)
-		}
+func (a *applier) turnedBack(span sample.Span) sample.Span {
+	span.From = min(span.From, a.now)
+	if span.To != sample.Forever {
+		span.To = min(span.To, a.now)
 	}
-	line.Span.From, line.Watches[0].From, line.DataFrom = a.now, a.now, min(line.DataFrom, a.now-headStart)
+	return span
 }
