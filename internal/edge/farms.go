@@ -2,8 +2,6 @@ package edge
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -64,8 +62,18 @@ func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 func (f uplinkFarm) Stranded() bool {
 	// Leaders that come and go may never commit a notice.
 	unheard := f.unled.Load() > stranded || f.replica.hasNoticeOlderThan(2*adoptAfter)
-	return unheard && slices.Min(slices.Collect(maps.Keys(f.mesh.Statuses()))) == f.name
+	if !unheard {
+		return false
+	}
+	for name, status := range f.mesh.Statuses() {
+		if name < f.name && !status.Unrouted {
+			return false
+		}
+	}
+	return true
 }
+
+func (f uplinkFarm) SetUnrouted(unrouted bool) { f.mesh.SetUnrouted(unrouted) }
 
 func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {
 	f.replica.mu.RLock()

@@ -10,6 +10,8 @@
 
 **What failed.** At first the leader gave the fellow its own address to try. That passed in the simulation, and failed on real processes where each edge had its own. A test of revocation also broke, since a farm now got its link back before a revoked leader had learnt why it was refused.
 
-**Left.** With no quorum, the messenger is the edge with the lowest name, whether or not it has a route. A deadline counts from the new connection, so it is about 10 s later than it could be.
+With no quorum, the messenger was the edge with the lowest name, whether or not it had a route. One whose dial fails now says so in its status, and the next tries too. Having all of them dial at once would have sent a storm's alerts once for each.
 
-**Tests.** `TestOnlyTheLeaderHasNoRoute` and `TestAnOutageOfTheLinkMovesNoLead`.
+**Left.** A deadline counts from the new connection, so it is about 10 s later than it could be.
+
+**Tests.** `TestOnlyTheLeaderHasNoRoute`, `TestWithNoQuorumTheFirstEdgeHasNoRoute` and `TestAnOutageOfTheLinkMovesNoLead`.

@@ -95,6 +95,8 @@ type Status struct {
 	Hearing int
 	// Heard is the latest time in which gateways' entries kept coming into its log.
 	Heard sample.Span
+	// Unrouted says that it has alerts for headquarters, and has failed to get through.
+	Unrouted bool `cbor:",omitempty"`
 }
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -393,6 +395,13 @@ func (m *Mesh) SetHearing(hearing int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Hearing = hearing
+}
+
+// SetUnrouted sets that part of this edge's status.
+func (m *Mesh) SetUnrouted(unrouted bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Unrouted = unrouted
 }
 
 // Steady returns when a peer last came or went, or this machine last stood still.

@@ -28,7 +28,8 @@ func (u *Uplink) hasNews() (news bool) {
 // carryNews tells headquarters of alerts while the farm has no leader. The connection carries nothing else,
 // and replaces no other, since this edge may only be cut off from a farm that is well.
 func (u *Uplink) carryNews(ctx context.Context) error {
-	conn := u.dial(ctx, u.HQ, "", func() bool { return u.Farm.Stranded() && u.hasNews() }, func(error) {})
+	conn := u.dial(ctx, u.HQ, "", func() bool { return u.Farm.Stranded() && u.hasNews() }, func(error) { u.Farm.SetUnrouted(true) })
+	u.Farm.SetUnrouted(false)
 	if conn == nil {
 		return nil
 	}

@@ -182,6 +182,8 @@ func (r *rig) Hearing() int { return int(r.hearing.Load()) }
 
 func (r *rig) Stranded() bool { return false }
 
+func (r *rig) SetUnrouted(bool) {}
+
 func (r *rig) Read(f func(*state.State)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

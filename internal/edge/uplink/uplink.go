@@ -25,6 +25,8 @@ type Farm interface {
 	Leader() string
 	// Stranded reports whether the farm has had no leader for a while, and this edge speaks for those in its reach.
 	Stranded() bool
+	// SetUnrouted says whether it is failing to get through, so that the next edge tries too.
+	SetUnrouted(bool)
 	// Fellows lists the other edges that could lead, by name.
 	Fellows() []string
 	// Scout has a fellow call its Uplink.Scout.

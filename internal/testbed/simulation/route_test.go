@@ -90,3 +90,18 @@ func TestWrongRatesOnASlowLink(t *testing.T) {
 		})
 	}
 }
+
+func TestWithNoQuorumTheFirstEdgeHasNoRoute(t *testing.T) {
+	s := small(rawLimit)
+	s.edges = 4
+	s.trip(rawLimit, 1, 1, 10*second)
+	s.add(fault{kind: pause, at: 2 * second, length: minute, farm: 1, machine: 3}, fault{kind: pause, at: 2 * second, length: minute, farm: 1, machine: 4})
+	play(t, s, func(r *run) {
+		r.at(3*second, func() { r.loseRoute(r.groups[1].machines[0]) })
+		r.at(50*second, func() {
+			if alerts := r.list(r.groups[0]); len(alerts) != 1 {
+				r.Errorf("headquarters has %+v", alerts)
+			}
+		})
+	}, completeAlerts(1))
+}
