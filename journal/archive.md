@@ -58,6 +58,6 @@ flush, and packs deleted during a backup.
 
 ## Known limits
 
-- The test disk never fails Pebble's manifest. A write to it [waits for room](bugs/K47.md); any other failure ends the process.
+- The test disk never fails Pebble's manifest. That has [tests of its own](bugs/K47.md).
 - One bad block costs a copy of the whole index.
-- If every copy of the index is damaged, each in a different place, only a backup helps.
+- If every copy of the index is damaged, each in a different place, [only a backup helps](bugs/K5.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A clean stop notes how far it had synced. The log also keeps a roll of its blocks, so one whose file has gone is a known loss, at its samples' own times.
 
-**Left.** After a crash, a damaged last commit and a torn one are the same bytes, and telling them apart would take a second sync for every commit. The census restores the entry from the other disk. On a farm of one edge, the ledger's stamp shows the loss if the edge had reported it, which it does every second.
+**What can't be mended.** After a power cut, take a last commit that fails its checksum. It may have been synced and then damaged, or never have been written whole, and the disk has the same bytes in both cases. Only a later write can tell them apart, and that write is then the last. So there is always one such commit, unless each acknowledgement waits for a second sync. Its samples are gone from this disk either way, and the census restores them from the other. On a farm of one edge only the reason in a record can differ, and the ledger's stamp shows the loss if the edge had reported it, which it does every second.
 
 **Test.** `TestDamageToTheLastCommitBeforeAStopIsNoTornWrite` and `TestABlockThatHasGoneIsMissed`, in `internal/edge/log`.

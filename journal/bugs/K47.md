@@ -6,6 +6,10 @@
 
 **Cause.** Pebble ends the process if a write to its manifest fails.
 
-**Fix.** A write to it that finds no room now waits and tries again, and health says that the index can't be written. The process still ends on any other error there, which is right after a failed fsync, and if the disk is that full as it starts, stops or copies an index.
+**What failed.** The first fix only had a write that found no room wait for some. Any other error still ended the process, and so did a full disk while it started, stopped or copied an index.
 
-**Test.** `TestTheIndexOutlastsAFullDiskAtItsManifest`, in `internal/hq/archive`.
+**Fix.** Pebble never hears of such a failure. The manifest is kept in memory too, and after a failed write or fsync the file is written anew, as the ledger's log is. Health says meanwhile that the index can't be written. A machine that can't wait gives up: nothing more is added to the manifest and no file is deleted, so the folder is as a crash would leave it, and the flush or the start returns the error.
+
+**Cost.** About 4 MB of memory, since a new manifest is now begun at that size.
+
+**Tests.** `TestTheIndexOutlastsFailuresOfItsManifest` and `TestAnIndexThatGivesUpItsManifestSaysSoAndLosesNothingDurable`, in `internal/hq/archive`.

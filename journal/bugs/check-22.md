@@ -4,8 +4,12 @@
 
 **Cause.** A rule's read-back was made from its text by today's language, and farms run the plan that was stored. Saving the same text again changed nothing.
 
-**Fix.** If the text no longer gives the stored condition, the rule says so in place of a read-back, and saving it makes a new version.
+**What failed.** The first fix only had such a rule say so, in place of its read-back. It ran wrongly until somebody looked at it and saved it again.
 
-**Left.** Nobody is told until they look at that rule, and the next import gives it today's meaning with no note.
+**Fix.** Headquarters' leader reads each rule's text again. If that gives another condition than the stored one, it commits a new version, by "upgrade", as soon as all of headquarters is upgraded and the rule's farms can run it. That includes the arithmetic of [core-4](core-4.md). The text is the same, so an upgraded farm carries active alerts on, as across an import.
 
-**Test.** `TestARuleThatAnEarlierReleaseReadOtherwiseSaysSoUntilItIsSaved`.
+A text that is now refused as ambiguous, such as `for 10s 20s`, has no right meaning to give it. It runs as its read-back said when it was saved, since stopping it would miss every alert. Health names it, and each rule that waits for a farm.
+
+**Cost.** On a farm that is not yet upgraded, the new version ends that rule's active alerts, and a fault that lasts raises a new one.
+
+**Tests.** `TestARuleThatAnEarlierReleaseMisreadIsPutRight` in `internal/hq`, and `TestARuleThatAnEarlierReleaseReadOtherwiseSaysSoUntilItIsSaved` in `internal/web`.

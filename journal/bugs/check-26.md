@@ -4,6 +4,6 @@
 
 **Cause.** Each recipient's queue dialled at once.
 
-**Fix.** A mail server gets one connection at a time.
+**Fix.** A mail server got one connection at a time, until [check-29](check-29.md).
 
 **Test.** `TestARefusedRecipientDelaysNoOther` counts connections.

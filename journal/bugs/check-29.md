@@ -2,8 +2,10 @@
 
 **Found by** an independent test of the fix of [check-26](check-26.md), which caused it. Release 0.2.0 sent those others nothing.
 
-**Cause,** from reading the code. One connection at a time is held through a whole attempt (`hq/hook/send.go`).
+**Cause.** One connection at a time was held through a whole attempt.
 
-**State.** Open.
+**Fix.** Only the opening of connections takes turns. If the server refuses one while others are open, it waits for one of those to close, which also serves a server with a limit.
 
-**Test.** `known/cases/slow_recipient_delays_the_others.py`, an expected failure.
+**Not taken.** Letting the next attempt begin after a second. Each slow recipient would still cost that, and a slow server with a limit would refuse the rest into their back-off.
+
+**Tests.** `TestASlowRecipientDelaysNoOther` in `internal/hq`, and `TestAMailWaitsItsTurnAtAServerThatLimitsConnections` in `internal/hq/hook`.

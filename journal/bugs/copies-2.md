@@ -6,6 +6,6 @@
 
 **Cause.** The guard knew of edges that were down and of earlier retirements, and not of what disks held.
 
-**Fix.** An edge may go only when the [census](../census.md) has found all its entries on another disk. One that is down may go only if it is the sole disk missing since the last census. `join --replace` asks the farm the same through HQ. A dead farm must be able to get machines, so at first one that didn't answer was not guarded. An independent test then replaced the survivor of two edges. Now the joining machine looks, in that case, whether the old one still answers, and refuses if so. It costs a refusal until copying ends, which takes over an hour for a full log.
+**Fix.** An edge may go only when the [census](../census.md) has found all its entries on another disk. One that is down may go only if it is the sole disk missing since the last census. `join --replace` asks the farm the same through HQ. If the farm doesn't answer, see [check-3](check-3.md). It costs a refusal until copying ends, which takes over an hour for a full log.
 
 **Test.** `TestWhatAStandInHeldIsCopiedAgain` and `TestAnEdgeThatIsDownMayGoOnlyIfTheRestHaveItsEntries` in `internal/edge/keep`, `TestAnEdgeWithTheOnlyCopyIsNotRetired` in the simulation, and `TestAWorkingEdgeIsNotReplacedWhileAnotherIsDown` in `internal/cli/install`.

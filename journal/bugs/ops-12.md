@@ -8,4 +8,6 @@
 
 **Fix.** Not fixed. The manual now gives the way that works, and loses nothing: back up the survivor, restore it there, and join the new machine. A certificate that is issued with no quorum would not be in the register, and would revoke nobody.
 
-**Test.** None.
+**Not taken.** Two ways were designed. The survivor could issue a certificate with no quorum, and enter it in the register afterwards. But making the code needs a sign-in, which needs the quorum too, so this takes a second way to the fleet's authority that no audit log sees. Or the survivor could be told to retire the other alone. If both were told so across a broken network, there would be two headquarters. Either risks more than the minutes that a restore takes.
+
+**Test.** `known/cases/two_hq_machines_cannot_replace.py`, an expected failure.
