@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 // Token belongs to Gateway on every edge.
@@ -25,33 +27,51 @@ func (l *Log) Field() *field.Inputs {
 	})
 }
 
-// Port is a field protocol's server on loopback.
+// Port is a field protocol's server.
 type Port struct {
 	*Log
-	Addr     string
+	Addr string
+	// Dial makes a connection to it, without TLS.
+	Dial     func(context.Context) (net.Conn, error)
 	Counters *ingest.Counters
 	// Credentials are Gateway's, and Client trusts the server without showing them.
 	Credentials *trust.Credentials
 	Client      *tls.Config
 }
 
-// ServeField runs a server until the test ends.
-func (l *Log) ServeField(serve func(context.Context, net.Listener, *tls.Config, *field.Inputs)) *Port {
-	check := func(err error) {
-		if err != nil {
-			l.t.Fatal(err)
-		}
+// FieldServer is a field protocol's Serve.
+type FieldServer func(context.Context, net.Listener, *tls.Config, *field.Inputs)
+
+const loopback = "127.0.0.1"
+
+var firstEdge = trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge-1"}
+
+// ServeField runs a server on a network in memory until the test ends. Use it in virtual time,
+// since a server has time limits, restates values each second, and notices when it has stood still.
+func (l *Log) ServeField(serve FieldServer) *Port {
+	world := memnet.New(1)
+	edge, gateway := world.Host(loopback, firstEdge), world.Host("gateway", Gateway)
+	l.t.Cleanup(edge.Close)
+	l.t.Cleanup(gateway.Close)
+	p := l.serveOn(edge.Listen(service, anyone), serve)
+	p.Dial = func(ctx context.Context) (net.Conn, error) { return gateway.Dial(ctx, loopback, service, anyone) }
+	return p
+}
+
+// ServeFieldOnLoopback runs a server on a real socket until the test ends, for others' programs and for benchmarks.
+func (l *Log) ServeFieldOnLoopback(serve FieldServer) *Port {
+	p := l.serveOn(must.Get(net.Listen("tcp", loopback+":0")), serve)
+	p.Dial = func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", p.Addr) }
+	return p
+}
+
+func (l *Log) serveOn(listener net.Listener, serve FieldServer) *Port {
+	authority, in := must.Get(trust.NewAuthority()), l.Field()
+	edge := must.Get(authority.Issue(firstEdge, loopback))
+	p := &Port{
+		Log: l, Counters: in.Counters, Addr: listener.Addr().String(),
+		Credentials: must.Get(authority.Issue(Gateway)), Client: &tls.Config{RootCAs: edge.Pool(), ServerName: loopback},
 	}
-	authority, err := trust.NewAuthority()
-	check(err)
-	edge, err := authority.Issue(trust.Identity{Role: trust.Edge, Farm: 1, Name: "edge-1"}, "127.0.0.1")
-	check(err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(err)
-	in := l.Field()
-	p := &Port{Log: l, Counters: in.Counters, Addr: listener.Addr().String(), Client: &tls.Config{RootCAs: edge.Pool()}}
-	p.Credentials, err = authority.Issue(Gateway)
-	check(err)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

@@ -22,7 +22,7 @@ import (
 
 func TestShapesOfJSON(t *testing.T) {
 	t.Parallel()
-	at := time.Now().Add(-time.Minute).Truncate(time.Second)
+	at := begins.Add(-time.Minute).Truncate(time.Second)
 	times := strings.NewReplacer(
 		"$MS", fmt.Sprint(at.UnixMilli()), "$S", fmt.Sprint(at.Unix()), "$US", fmt.Sprint(at.UnixMicro()), "$NS", fmt.Sprint(at.UnixNano()),
 		"$DATE", at.UTC().Format(time.DateTime), "$EARLIER", fmt.Sprint(at.UnixMilli()-500),
@@ -50,21 +50,22 @@ func TestShapesOfJSON(t *testing.T) {
 		{"Kepware's failed read", "windsnap", `{"values":[{"id":"T2.PLC.power","v":"","q":false,"t":$MS}]}`, bad, ""},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			port := start(t)
-			reason := connect5(t, port, errorsTopic).send(c.topic, []byte(times.Replace(c.payload)))
-			if !strings.Contains(reason, c.says) || (reason == "") != (c.says == "") {
-				t.Errorf("the answer is %q", reason)
-			}
-			var got []string
-			for _, p := range port.Points(2, power, 0) {
-				got = append(got, fmt.Sprintf("%v/%d", p.Value, p.Quality))
-				if p.Time != sample.At(at) {
-					t.Errorf("the time is %v, not %v", p.Time.UTC(), at)
+			onServer(t, func(t *testing.T, port *ingesttest.Port) {
+				reason := connect5(t, port, errorsTopic).send(c.topic, []byte(times.Replace(c.payload)))
+				if !strings.Contains(reason, c.says) || (reason == "") != (c.says == "") {
+					t.Errorf("the answer is %q", reason)
 				}
-			}
-			if fmt.Sprint(got) != c.want {
-				t.Errorf("got %v, want %s", got, c.want)
-			}
+				var got []string
+				for _, p := range port.Points(2, power, 0) {
+					got = append(got, fmt.Sprintf("%v/%d", p.Value, p.Quality))
+					if p.Time != sample.At(at) {
+						t.Errorf("the time is %v, not %v", p.Time.UTC(), at)
+					}
+				}
+				if fmt.Sprint(got) != c.want {
+					t.Errorf("got %v, want %s", got, c.want)
+				}
+			})
 		})
 	}
 }
@@ -93,22 +94,22 @@ func qualityProperty(written string) []byte {
 }
 
 func TestQualities(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c := connect5(t, port, errorsTopic)
-	first := time.Now().Add(-time.Minute).UnixMilli()
-	for i, q := range ingesttest.Qualities {
-		millis := first + 1000*int64(i)
-		reason := c.send("windsnap/1", fmt.Appendf(nil, `{"time":%d,"quality":%s,"power":1}`, millis, q.Written))
-		reason += c.send("spBv1.0/farm/NBIRTH/T2", wholeMetric("power", millis, 1, qualityProperty(q.Written)...))
-		if reason != "" {
-			t.Fatalf("%s: %s", q.Written, reason)
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connect5(t, port, errorsTopic)
+		first := time.Now().Add(-time.Minute).UnixMilli()
+		for i, q := range ingesttest.Qualities {
+			millis := first + 1000*int64(i)
+			reason := c.send("windsnap/1", fmt.Appendf(nil, `{"time":%d,"quality":%s,"power":1}`, millis, q.Written))
+			reason += c.send("spBv1.0/farm/NBIRTH/T2", wholeMetric("power", millis, 1, qualityProperty(q.Written)...))
+			if reason != "" {
+				t.Fatalf("%s: %s", q.Written, reason)
+			}
+			inJSON, inSparkplug := port.Points(1, power, 0)[i].Quality, port.Points(2, power, 0)[i].Quality
+			if inJSON != q.Means || inSparkplug != q.Means {
+				t.Errorf("%s reads as %d in JSON and %d in Sparkplug, not %d", q.Written, inJSON, inSparkplug, q.Means)
+			}
 		}
-		inJSON, inSparkplug := port.Points(1, power, 0)[i].Quality, port.Points(2, power, 0)[i].Quality
-		if inJSON != q.Means || inSparkplug != q.Means {
-			t.Errorf("%s reads as %d in JSON and %d in Sparkplug, not %d", q.Written, inJSON, inSparkplug, q.Means)
-		}
-	}
+	})
 }
 
 // stillKnown reports whether turbine 1's stop command has a value a minute from now.
@@ -118,41 +119,41 @@ func stillKnown(port *ingesttest.Port) bool {
 }
 
 func TestOnlyItsOwnDeathEndsASession(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c, millis := connect5(t, port, errorsTopic), time.Now().UnixMilli()
-	for i, m := range []struct {
-		topic string
-		bdSeq int64
-		known bool
-	}{
-		{"farm/NBIRTH/T1", 255, true}, {"farm/NBIRTH/T1", 0, true}, {"farm/NDEATH/T1", 255, true},
-		{"farm/NCMD/T1", 0, true}, {"STATE/scada", 0, true}, {"farm/NDEATH/T2", 0, true}, {"farm/NDEATH/T1", 0, false},
-	} {
-		payload := wholeMetric("bdSeq", millis, m.bdSeq)
-		if strings.Contains(m.topic, "BIRTH") {
-			payload = append(payload, wholeMetric("stop command", millis+int64(i), 1)...)
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c, millis := connect5(t, port, errorsTopic), time.Now().UnixMilli()
+		for i, m := range []struct {
+			topic string
+			bdSeq int64
+			known bool
+		}{
+			{"farm/NBIRTH/T1", 255, true}, {"farm/NBIRTH/T1", 0, true}, {"farm/NDEATH/T1", 255, true},
+			{"farm/NCMD/T1", 0, true}, {"STATE/scada", 0, true}, {"farm/NDEATH/T2", 0, true}, {"farm/NDEATH/T1", 0, false},
+		} {
+			payload := wholeMetric("bdSeq", millis, m.bdSeq)
+			if strings.Contains(m.topic, "BIRTH") {
+				payload = append(payload, wholeMetric("stop command", millis+int64(i), 1)...)
+			}
+			if reason := c.send("spBv1.0/"+m.topic, payload); reason != "" || stillKnown(port) != m.known {
+				t.Errorf("%+v: the answer is %q, and known is %v", m, reason, stillKnown(port))
+			}
 		}
-		if reason := c.send("spBv1.0/"+m.topic, payload); reason != "" || stillKnown(port) != m.known {
-			t.Errorf("%+v: the answer is %q, and known is %v", m, reason, stillKnown(port))
-		}
-	}
+	})
 }
 
 func TestAQuietNodeIsKnownUntilItsLastPing(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c, born := dial(t, port, hello{version: 4}), sample.Now()
-	c.publish(0, "", "spBv1.0/farm/NBIRTH/T1", string(wholeMetric("stop command", int64(born/sample.Millisecond), 1)))
-	c.ping()
-	time.Sleep(1100 * time.Millisecond) // Values are restated on whole seconds.
-	alive := sample.Now()
-	c.ping()
-	c.send(0xE0, "")
-	c.expectEnd("")
-	if holes := port.Read(1, stopCommand, sample.Span{From: born, To: alive}).Holes; len(holes) > 0 || stillKnown(port) {
-		t.Errorf("while it was connected: %+v. Afterwards known: %v", holes, stillKnown(port))
-	}
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c, born := dial(t, port, hello{version: 4}), sample.Now()
+		c.publish(0, "", "spBv1.0/farm/NBIRTH/T1", string(wholeMetric("stop command", int64(born/sample.Millisecond), 1)))
+		c.ping()
+		time.Sleep(1100 * time.Millisecond) // Values are restated on whole seconds.
+		alive := sample.Now()
+		c.ping()
+		c.send(0xE0, "")
+		c.expectEnd("")
+		if holes := port.Read(1, stopCommand, sample.Span{From: born, To: alive}).Holes; len(holes) > 0 || stillKnown(port) {
+			t.Errorf("while it was connected: %+v. Afterwards known: %v", holes, stillKnown(port))
+		}
+	})
 }
 
 func TestALostMessageIsAHoleFromTheOneBefore(t *testing.T) {
@@ -207,37 +208,37 @@ func TestALostMessageIsAHoleFromTheOneBefore(t *testing.T) {
 }
 
 func TestDataWithNamesNeedsNoBirth(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c := connect5(t, port, "spBv1.0/farm/NCMD/T1/#")
-	if reason := c.send("spBv1.0/farm/NDATA/T1", wholeMetric("power", time.Now().UnixMilli(), -7)); reason != "" {
-		t.Fatal(reason)
-	}
-	checkValues(t, port.Points(1, power, 0), -7)
-	if command := <-c.got; !bytes.Contains(command.Payload, []byte("Node Control/Rebirth")) {
-		t.Errorf("the command is %q", command.Payload)
-	}
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connect5(t, port, "spBv1.0/farm/NCMD/T1/#")
+		if reason := c.send("spBv1.0/farm/NDATA/T1", wholeMetric("power", time.Now().UnixMilli(), -7)); reason != "" {
+			t.Fatal(reason)
+		}
+		checkValues(t, port.Points(1, power, 0), -7)
+		if command := <-c.got; !bytes.Contains(command.Payload, []byte("Node Control/Rebirth")) {
+			t.Errorf("the command is %q", command.Payload)
+		}
+	})
 }
 
 func TestCompressedPayloads(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c := connect5(t, port, errorsTopic)
-	var packed bytes.Buffer
-	compress := func(w io.WriteCloser, payload []byte) []byte {
-		packed.Reset()
-		_, err := w.Write(payload)
-		must(t, err)
-		must(t, w.Close())
-		return appendBytes(appendBytes(nil, payloadUUID, []byte(compressedUUID)), payloadBody, packed.Bytes())
-	}
-	reason := c.send("spBv1.0/farm/NBIRTH/T1", compress(zlib.NewWriter(&packed), tahuBirth))
-	reason += c.send("spBv1.0/farm/NDATA/T1", compress(gzip.NewWriter(&packed), tahuData))
-	if reason != "" {
-		t.Fatal(reason)
-	}
-	checkValues(t, port.Points(1, reactivePower, 0), -7, -8)
-	if reason := c.send("spBv1.0/farm/NDATA/T1", compress(gzip.NewWriter(&packed), make([]byte, field.MaxMessage+1))); !strings.Contains(reason, "4 MiB") {
-		t.Errorf("past the limit: %q", reason)
-	}
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connect5(t, port, errorsTopic)
+		var packed bytes.Buffer
+		compress := func(w io.WriteCloser, payload []byte) []byte {
+			packed.Reset()
+			_, err := w.Write(payload)
+			must(t, err)
+			must(t, w.Close())
+			return appendBytes(appendBytes(nil, payloadUUID, []byte(compressedUUID)), payloadBody, packed.Bytes())
+		}
+		reason := c.send("spBv1.0/farm/NBIRTH/T1", compress(zlib.NewWriter(&packed), tahuBirth))
+		reason += c.send("spBv1.0/farm/NDATA/T1", compress(gzip.NewWriter(&packed), tahuData))
+		if reason != "" {
+			t.Fatal(reason)
+		}
+		checkValues(t, port.Points(1, reactivePower, 0), -7, -8)
+		if reason := c.send("spBv1.0/farm/NDATA/T1", compress(gzip.NewWriter(&packed), make([]byte, field.MaxMessage+1))); !strings.Contains(reason, "4 MiB") {
+			t.Errorf("past the limit: %q", reason)
+		}
+	})
 }

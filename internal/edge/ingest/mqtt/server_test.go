@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -28,10 +30,30 @@ import (
 
 const oilTemp, cableTwist, power, reactivePower, stopCommand, windSpeed sample.KindID = 1, 32, 44, 45, 47, 50
 
-func start(t testing.TB) *ingesttest.Port {
+func newFarm(t testing.TB) *ingesttest.Log {
 	cat := catalog.Reference(1, 3)
 	cat.Kinds[stopCommand].OnChange = true
-	return ingesttest.NewLog(t, cat).ServeField(Serve)
+	return ingesttest.NewLog(t, cat)
+}
+
+// begins is when each test against a server begins: long after Tahu's payloads, and between two restatements.
+var begins = time.Date(2027, 1, 5, 12, 0, 0, 1e8, time.UTC)
+
+// onServer runs a test against a server, in virtual time.
+func onServer(t *testing.T, test func(*testing.T, *ingesttest.Port)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(begins))
+		test(t, newFarm(t).ServeField(Serve))
+	})
+}
+
+func startOnLoopback(t testing.TB) *ingesttest.Port { return newFarm(t).ServeFieldOnLoopback(Serve) }
+
+func connect(t testing.TB, port *ingesttest.Port) *tls.Conn {
+	conn, err := port.Dial(t.Context())
+	must(t, err)
+	return tls.Client(conn, port.Client)
 }
 
 func must(t testing.TB, err error) {
@@ -49,14 +71,13 @@ type client5 struct {
 }
 
 func connect5(t testing.TB, port *ingesttest.Port, filter string) client5 {
-	conn, err := tls.Dial("tcp", port.Addr, port.Client)
-	must(t, err)
+	conn := connect(t, port)
 	c := client5{TB: t, got: make(chan *paho.Publish, 100)}
 	// Paho writes a packet in several parts, and its first ping at once. On TLS it needs a lock to keep them apart.
 	c.Client = paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(conn), OnPublishReceived: []func(paho.PublishReceived) (bool, error){
 		func(p paho.PublishReceived) (bool, error) { c.got <- p.Packet; return true, nil },
 	}})
-	_, err = c.Connect(t.Context(), &paho.Connect{CleanStart: true, KeepAlive: 30, Password: []byte(ingesttest.Token), PasswordFlag: true})
+	_, err := c.Connect(t.Context(), &paho.Connect{CleanStart: true, KeepAlive: 30, Password: []byte(ingesttest.Token), PasswordFlag: true})
 	must(t, err)
 	t.Cleanup(func() { _ = c.Disconnect(&paho.Disconnect{}) })
 	_, err = c.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: filter}}})
@@ -77,80 +98,81 @@ func (c client5) send(topic string, payload []byte) string {
 }
 
 func TestJSON(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c, now := connect5(t, port, errorsTopic), time.Now().Truncate(time.Second)
-	stamp := func(ms int) string { return fmt.Sprint(now.UnixMilli() + int64(ms)) }
-	for _, m := range []struct{ topic, payload, says string }{
-		{"windsnap/1", `{"time":` + stamp(0) + `,"values":{"power":0.1,"nonsense":1}}`, `no sensor with the name or tag "nonsense"`},
-		{"windsnap/T1", "\ufeff[{\"values\":{\"p\\u006fwer\":2},\"time\":" + stamp(20) + `.5,"quality":"uncertain"}, 7]`, "only objects"},
-		{"windsnap/1/WTUR_W", `{"value":null,"time":"` + now.Add(40*time.Millisecond).Format(time.RFC3339Nano) + `"}`, ""},
-		{"windsnap/1/Gear_Oil_Temp", "61.5\n", ""},
-		{"windsnap/1", `{"recorded":` + stamp(0) + `,"values":{"power":3}}`, `"recorded" is no sensor, and looks like the record's time`},
-		{"windsnap/1", `{"time":86400000,"values":{"power":3}}`, "check its unit"},
-		{"windsnap/1", `{"values":{"power":"3"}}`, "needs a number"},
-		{"windsnap/1", `{"values":{"power":3}`, "not JSON"},
-		{"windsnap/1", "[ ]", ""},
-		{"windsnap/1", `[{"values":{"power":3 "wind speed":4}}]`, "comma"},
-		{"windsnap/1", `[{"values":{"power":3}`, "not JSON"},
-		{"windsnap/1", `{"values":{"power":3x}}`, "needs a number"},
-		{"windsnap/1", `[{"when":{"a":"}"}},{"values":{"power":4},"time":` + stamp(60) + `}]`, `"when": it needs a number`},
-		{"windsnap/2", `[{"values":{"power":3}} ]`, ""},
-		{"windsnap/2", `[{"values":{"power":3}}][`, "more after"},
-		{"windsnap/1/power", "3,5", "not JSON"},
-		{"windsnap/1", "3", "tag in the topic"},
-		{"windsnap/3/power", "3", "may not send"},
-		{"elsewhere", "3", "must start with"},
-		{"windsnap/1/power", strings.Repeat(" ", 2*field.MaxMessage), "4 MiB"},
-	} {
-		if reason := c.send(m.topic, []byte(m.payload)); !strings.Contains(reason, m.says) || (reason == "") != (m.says == "") {
-			t.Errorf("%s %.60s: %q", m.topic, m.payload, reason)
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c, now := connect5(t, port, errorsTopic), time.Now().Truncate(time.Second)
+		stamp := func(ms int) string { return fmt.Sprint(now.UnixMilli() + int64(ms)) }
+		for _, m := range []struct{ topic, payload, says string }{
+			{"windsnap/1", `{"time":` + stamp(0) + `,"values":{"power":0.1,"nonsense":1}}`, `no sensor with the name or tag "nonsense"`},
+			{"windsnap/T1", "\ufeff[{\"values\":{\"p\\u006fwer\":2},\"time\":" + stamp(20) + `.5,"quality":"uncertain"}, 7]`, "only objects"},
+			{"windsnap/1/WTUR_W", `{"value":null,"time":"` + now.Add(40*time.Millisecond).Format(time.RFC3339Nano) + `"}`, ""},
+			{"windsnap/1/Gear_Oil_Temp", "61.5\n", ""},
+			{"windsnap/1", `{"recorded":` + stamp(0) + `,"values":{"power":3}}`, `"recorded" is no sensor, and looks like the record's time`},
+			{"windsnap/1", `{"time":86400000,"values":{"power":3}}`, "check its unit"},
+			{"windsnap/1", `{"values":{"power":"3"}}`, "needs a number"},
+			{"windsnap/1", `{"values":{"power":3}`, "not JSON"},
+			{"windsnap/1", "[ ]", ""},
+			{"windsnap/1", `[{"values":{"power":3 "wind speed":4}}]`, "comma"},
+			{"windsnap/1", `[{"values":{"power":3}`, "not JSON"},
+			{"windsnap/1", `{"values":{"power":3x}}`, "needs a number"},
+			{"windsnap/1", `[{"when":{"a":"}"}},{"values":{"power":4},"time":` + stamp(60) + `}]`, `"when": it needs a number`},
+			{"windsnap/2", `[{"values":{"power":3}} ]`, ""},
+			{"windsnap/2", `[{"values":{"power":3}}][`, "more after"},
+			{"windsnap/1/power", "3,5", "not JSON"},
+			{"windsnap/1", "3", "tag in the topic"},
+			{"windsnap/3/power", "3", "may not send"},
+			{"elsewhere", "3", "must start with"},
+			{"windsnap/1/power", strings.Repeat(" ", 2*field.MaxMessage), "4 MiB"},
+		} {
+			if reason := c.send(m.topic, []byte(m.payload)); !strings.Contains(reason, m.says) || (reason == "") != (m.says == "") {
+				t.Errorf("%s %.60s: %q", m.topic, m.payload, reason)
+			}
 		}
-	}
-	p, t0 := port.Await(1, power, 0, 4), sample.At(now)
-	if len(p) != 4 || p[3].Value != 4 || p[0].Value != 0.1 || p[0].Time != t0 || p[1].Time != t0+20_500_000 || p[1].Quality != sample.Uncertain ||
-		!math.IsNaN(p[2].Value) || p[2].Quality != sample.Bad {
-		t.Errorf("power is %+v", p)
-	}
-	if p := port.Await(1, oilTemp, 0, 1); p[0].Value != 61.5 {
-		t.Errorf("oil temp is %+v", p)
-	}
+		p, t0 := port.Await(1, power, 0, 4), sample.At(now)
+		if len(p) != 4 || p[3].Value != 4 || p[0].Value != 0.1 || p[0].Time != t0 || p[1].Time != t0+20_500_000 || p[1].Quality != sample.Uncertain ||
+			!math.IsNaN(p[2].Value) || p[2].Quality != sample.Bad {
+			t.Errorf("power is %+v", p)
+		}
+		if p := port.Await(1, oilTemp, 0, 1); p[0].Value != 61.5 {
+			t.Errorf("oil temp is %+v", p)
+		}
+	})
 }
 
 func TestVersion3HearsOfErrorsOnATopic(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	options := paho3.NewClientOptions().AddBroker("ssl://" + port.Addr).SetTLSConfig(port.Client).SetProtocolVersion(4).SetUsername("any")
-	wait := func(token paho3.Token) error { token.Wait(); return token.Error() }
-	if err := wait(paho3.NewClient(options.SetPassword("wrong")).Connect()); err == nil || !strings.Contains(err.Error(), "password") {
-		t.Errorf("with a wrong token: %v", err)
-	}
-	c, errs := paho3.NewClient(options.SetPassword(ingesttest.Token)), make(chan string, 1)
-	must(t, wait(c.Connect()))
-	defer c.Disconnect(0)
-	must(t, wait(c.Subscribe("windsnap/#", 1, func(_ paho3.Client, m paho3.Message) { errs <- string(m.Payload()) })))
-	var tokens []paho3.Token
-	for i, start := 0, time.Now().UnixMilli()-2000; i < 200; i++ {
-		tokens = append(tokens, c.Publish("windsnap/2/power", byte(i%3), false, fmt.Sprintf(`{"time":%d,"value":%d}`, start+int64(20*i), i)))
-	}
-	for _, token := range append(tokens, c.Publish("windsnap/2/nonsense", 0, false, "1")) {
-		must(t, wait(token))
-	}
-	if text := <-errs; !strings.Contains(text, `"reason":"unknown_sensor"`) {
-		t.Errorf("heard %s", text)
-	}
-	if p := port.Await(2, power, 0, 200); len(p) != 200 || p[199].Value != 199 {
-		t.Errorf("the last is %+v", p[199])
-	}
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		options := paho3.NewClientOptions().AddBroker("ssl://" + port.Addr).SetProtocolVersion(4).SetUsername("any")
+		options.SetCustomOpenConnectionFn(func(*url.URL, paho3.ClientOptions) (net.Conn, error) { return connect(t, port), nil })
+		wait := func(token paho3.Token) error { token.Wait(); return token.Error() }
+		if err := wait(paho3.NewClient(options.SetPassword("wrong")).Connect()); err == nil || !strings.Contains(err.Error(), "password") {
+			t.Errorf("with a wrong token: %v", err)
+		}
+		c, errs := paho3.NewClient(options.SetPassword(ingesttest.Token)), make(chan string, 1)
+		must(t, wait(c.Connect()))
+		defer c.Disconnect(0)
+		must(t, wait(c.Subscribe("windsnap/#", 1, func(_ paho3.Client, m paho3.Message) { errs <- string(m.Payload()) })))
+		var tokens []paho3.Token
+		for i, start := 0, time.Now().UnixMilli()-2000; i < 200; i++ {
+			tokens = append(tokens, c.Publish("windsnap/2/power", byte(i%3), false, fmt.Sprintf(`{"time":%d,"value":%d}`, start+int64(20*i), i)))
+		}
+		for _, token := range append(tokens, c.Publish("windsnap/2/nonsense", 0, false, "1")) {
+			must(t, wait(token))
+		}
+		if text := <-errs; !strings.Contains(text, `"reason":"unknown_sensor"`) {
+			t.Errorf("heard %s", text)
+		}
+		if p := port.Await(2, power, 0, 200); len(p) != 200 || p[199].Value != 199 {
+			t.Errorf("the last is %+v", p[199])
+		}
+	})
 }
 
+// It runs alone, since the server gives a handshake only so much real time.
 func TestMosquittoPub(t *testing.T) {
-	t.Parallel()
 	const program = "mosquitto_pub"
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skip("needs", program)
 	}
-	port, dir := start(t), t.TempDir()
+	port, dir := startOnLoopback(t), t.TempDir()
 	must(t, port.Credentials.Save(dir))
 	host, number, _ := net.SplitHostPort(port.Addr)
 	for i, args := range [][]string{
@@ -179,26 +201,26 @@ var (
 )
 
 func TestSparkplugValues(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c := connect5(t, port, "spBv1.0/STATE/scada")
-	if state := <-c.got; !bytes.Contains(state.Payload, []byte(`"online":true`)) {
-		t.Errorf("the host's state is %s", state.Payload)
-	}
-	if reason := c.send("spBv1.0/farm/NBIRTH/T1", tahuBirth) + c.send("spBv1.0/farm/NDATA/T1", tahuData); reason != "" {
-		t.Fatal(reason)
-	}
-	for kind, want := range map[sample.KindID]string{
-		power: "[1499/0 1500.5/0]", reactivePower: "[-7/0 -8/0]", stopCommand: "[1/0]", cableTwist: "[-300/0]", oilTemp: "[61.23/2]", windSpeed: "[NaN/1]",
-	} {
-		var got []string
-		for _, p := range port.Await(1, kind, 0, strings.Count(want, "/")) {
-			got = append(got, fmt.Sprintf("%v/%d", p.Value, p.Quality))
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connect5(t, port, "spBv1.0/STATE/scada")
+		if state := <-c.got; !bytes.Contains(state.Payload, []byte(`"online":true`)) {
+			t.Errorf("the host's state is %s", state.Payload)
 		}
-		if fmt.Sprint(got) != want {
-			t.Errorf("kind %d: got %v, want %s", kind, got, want)
+		if reason := c.send("spBv1.0/farm/NBIRTH/T1", tahuBirth) + c.send("spBv1.0/farm/NDATA/T1", tahuData); reason != "" {
+			t.Fatal(reason)
 		}
-	}
+		for kind, want := range map[sample.KindID]string{
+			power: "[1499/0 1500.5/0]", reactivePower: "[-7/0 -8/0]", stopCommand: "[1/0]", cableTwist: "[-300/0]", oilTemp: "[61.23/2]", windSpeed: "[NaN/1]",
+		} {
+			var got []string
+			for _, p := range port.Await(1, kind, 0, strings.Count(want, "/")) {
+				got = append(got, fmt.Sprintf("%v/%d", p.Value, p.Quality))
+			}
+			if fmt.Sprint(got) != want {
+				t.Errorf("kind %d: got %v, want %s", kind, got, want)
+			}
+		}
+	})
 }
 
 func appendNumber(dst []byte, id protowire.Number, v int64) []byte {
@@ -215,51 +237,51 @@ func appendMetric(dst []byte, name string, alias int, millis int64, value float3
 }
 
 func TestSparkplugSequenceAndDeaths(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c, millis := connect5(t, port, "spBv1.0/farm/NCMD/+"), time.Now().UnixMilli()
-	for i, m := range []struct {
-		topic string
-		seq   int64
-		name  string
-		says  string
-	}{
-		{"NBIRTH/gateway", 254, "bdSeq", ""},
-		{"DBIRTH/gateway/T2", 255, "stop command", ""},
-		{"DDATA/gateway/T2", 0, "", ""}, // It wraps.
-		{"DDATA/gateway/T2", 2, "", ""}, // One was lost.
-		{"DDEATH/gateway/T2", 3, "", ""},
-		{"DDATA/gateway/T2", 4, "", "no DBIRTH"},
-		{"DBIRTH/gateway/T2", 5, "stop command", ""},
-		{"NDEATH/gateway", 0, "bdSeq", ""},
-		{"DDATA/gateway/T2", 6, "", "no NBIRTH"},
-	} {
-		value := float32(i)
-		if m.name == "bdSeq" {
-			value = 0 // The death is that of the birth's session.
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c, millis := connect5(t, port, "spBv1.0/farm/NCMD/+"), time.Now().UnixMilli()
+		for i, m := range []struct {
+			topic string
+			seq   int64
+			name  string
+			says  string
+		}{
+			{"NBIRTH/gateway", 254, "bdSeq", ""},
+			{"DBIRTH/gateway/T2", 255, "stop command", ""},
+			{"DDATA/gateway/T2", 0, "", ""}, // It wraps.
+			{"DDATA/gateway/T2", 2, "", ""}, // One was lost.
+			{"DDEATH/gateway/T2", 3, "", ""},
+			{"DDATA/gateway/T2", 4, "", "no DBIRTH"},
+			{"DBIRTH/gateway/T2", 5, "stop command", ""},
+			{"NDEATH/gateway", 0, "bdSeq", ""},
+			{"DDATA/gateway/T2", 6, "", "no NBIRTH"},
+		} {
+			value := float32(i)
+			if m.name == "bdSeq" {
+				value = 0 // The death is that of the birth's session.
+			}
+			reason := c.send("spBv1.0/farm/"+m.topic, appendMetric(appendNumber(nil, payloadSeq, m.seq), m.name, 7, millis+int64(i), value))
+			if !strings.Contains(reason, m.says) || (reason == "") != (m.says == "") {
+				t.Errorf("%+v: %q", m, reason)
+			}
+			if i == 3 && !bytes.Contains((<-c.got).Payload, []byte("Node Control/Rebirth")) {
+				t.Error("no rebirth was asked for")
+			}
 		}
-		reason := c.send("spBv1.0/farm/"+m.topic, appendMetric(appendNumber(nil, payloadSeq, m.seq), m.name, 7, millis+int64(i), value))
-		if !strings.Contains(reason, m.says) || (reason == "") != (m.says == "") {
-			t.Errorf("%+v: %q", m, reason)
+		var got []float64
+		for _, p := range port.Await(2, stopCommand, 0, 4) {
+			if p.Quality&sample.Restated == 0 {
+				got = append(got, p.Value)
+			}
 		}
-		if i == 3 && !bytes.Contains((<-c.got).Payload, []byte("Node Control/Rebirth")) {
-			t.Error("no rebirth was asked for")
+		if want := []float64{1, 2, 3, 6}; !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
 		}
-	}
-	var got []float64
-	for _, p := range port.Await(2, stopCommand, 0, 4) {
-		if p.Quality&sample.Restated == 0 {
-			got = append(got, p.Value)
+		now := sample.Now()
+		later := port.Read(2, stopCommand, sample.Span{From: now + sample.Minute, To: now + 2*sample.Minute})
+		if len(later.Runs) > 0 || len(later.Holes) != 1 {
+			t.Errorf("after the node's death, the farm still has a value: %+v", later)
 		}
-	}
-	if want := []float64{1, 2, 3, 6}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-	now := sample.Now()
-	later := port.Read(2, stopCommand, sample.Span{From: now + sample.Minute, To: now + 2*sample.Minute})
-	if len(later.Runs) > 0 || len(later.Holes) != 1 {
-		t.Errorf("after the node's death, the farm still has a value: %+v", later)
-	}
+	})
 }
 
 func FuzzPayloads(f *testing.F) {
@@ -300,7 +322,7 @@ func BenchmarkPublish(b *testing.B) {
 	run := func(name string, prepare func(client5, ingesttest.Batch) (topic string, payload func(number int64) []byte)) {
 		for _, rows := range ingesttest.BatchLengths {
 			b.Run(fmt.Sprintf("%s/%dms", name, 10*rows), func(b *testing.B) {
-				port := start(b)
+				port := startOnLoopback(b)
 				port.Discard = true
 				c, batch, number := connect5(b, port, errorsTopic), port.Batch(rows), time.Now().Add(-24*time.Hour).UnixMilli()/int64(10*rows)
 				topic, payload := prepare(c, batch)

@@ -36,8 +36,7 @@ type hello struct {
 func text(s string) string { return string(binary.BigEndian.AppendUint16(nil, uint16(len(s)))) + s }
 
 func dial(t *testing.T, port *ingesttest.Port, h hello) *wire {
-	conn, err := tls.Dial("tcp", port.Addr, port.Client)
-	must(t, err)
+	conn := connect(t, port)
 	t.Cleanup(func() { conn.Close() })
 	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	c := &wire{t: t, conn: conn, in: bufio.NewReader(conn)}
@@ -100,8 +99,7 @@ func inBothVersions(t *testing.T, test func(t *testing.T, port *ingesttest.Port,
 	t.Parallel()
 	for _, version := range []byte{4, 5} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			t.Parallel()
-			test(t, start(t), version)
+			onServer(t, func(t *testing.T, port *ingesttest.Port) { test(t, port, version) })
 		})
 	}
 }
@@ -282,12 +280,12 @@ func TestNoAnswerWithoutTwoDisks(t *testing.T) {
 }
 
 func TestMosquittosBridge(t *testing.T) {
-	t.Parallel()
-	port := start(t)
-	c := dial(t, port, hello{version: 0x84, id: "site.windsnap"})
-	c.publish(1, "\x00\x01", "$SYS/broker/connection/site.windsnap/state", "1")
-	c.expect("\x40\x00\x01")
-	if counts := port.Counters.Read(); len(counts) > 0 {
-		t.Errorf("refused: %v", counts)
-	}
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := dial(t, port, hello{version: 0x84, id: "site.windsnap"})
+		c.publish(1, "\x00\x01", "$SYS/broker/connection/site.windsnap/state", "1")
+		c.expect("\x40\x00\x01")
+		if counts := port.Counters.Read(); len(counts) > 0 {
+			t.Errorf("refused: %v", counts)
+		}
+	})
 }
