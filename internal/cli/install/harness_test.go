@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -72,12 +73,33 @@ func (m *machine) at(offset int) string { return fmt.Sprint(m.Address, ":", m.Po
 
 func (m *machine) creds() *trust.Credentials { return must.Get(trust.Load(m.Data)) }
 
+// notCurrent is how headquarters puts a request off, before it has looked at it. It does so for
+// a moment after each election, and whenever its process or its disk has stood still for 2 s.
+var notCurrent = regexp.MustCompile("this headquarters machine (is not keeping up with|cannot reach most of) the others")
+
+// answerTo returns the first answer to a request that headquarters did not put off.
+func answerTo[T any](s *site, request func() (T, error)) (answer T, err error) {
+	s.Helper()
+	s.eventually("headquarters is current", func() bool {
+		answer, err = request()
+		return err == nil || !notCurrent.MatchString(err.Error())
+	})
+	return answer, err
+}
+
 func (s *site) code(request api.JoinCode) enrol.Code {
-	return must.Get(enrol.ParseCode(must.Get(s.hq.api.AddJoinCode(s.Context(), request)).Code))
+	made := must.Get(answerTo(s, func() (api.JoinCode, error) { return s.hq.api.AddJoinCode(s.Context(), request) }))
+	return must.Get(enrol.ParseCode(made.Code))
+}
+
+func (s *site) admit(m *machine, code enrol.Code, replace bool) (install.Result, error) {
+	return answerTo(s, func() (install.Result, error) {
+		return install.Join(s.Context(), m.Machine, code, []string{s.hq.at(0)}, replace)
+	})
 }
 
 func (s *site) join(m *machine, code enrol.Code, replace bool) error {
-	_, err := install.Join(s.Context(), m.Machine, code, []string{s.hq.at(0)}, replace)
+	_, err := s.admit(m, code, replace)
 	return err
 }
 

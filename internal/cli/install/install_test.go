@@ -70,7 +70,8 @@ func TestACodeAdmitsOnlyWhatItWasMadeFor(t *testing.T) {
 	foreign := enrol.NewCode(must.Get(trust.NewAuthority()).Certificate())
 	s.refused(s.join(s.machine("e3", 1), foreign, false), "The code was not sent")
 
-	_, err := enrol.NewClient(first.creds(), s.hq.at(0)).StartTest(t.Context(), enrol.TestRequest{Farm: 2})
+	registrar := enrol.NewClient(first.creds(), s.hq.at(0))
+	_, err := answerTo(s, func() (enrol.Test, error) { return registrar.StartTest(t.Context(), enrol.TestRequest{Farm: 2}) })
 	s.refused(err, "may not test farm 2")
 }
 
@@ -94,7 +95,8 @@ func TestTheAuthorityOutlivesTheFirstMachine(t *testing.T) {
 	s := newSite(t)
 	all := s.grow()
 	first, second, third := all[0], all[1], all[2]
-	s.refused(second.api.RevokeCertificate(t.Context(), 0, "hq1"), "fleet retire")
+	_, err := answerTo(s, func() (any, error) { return nil, second.api.RevokeCertificate(t.Context(), 0, "hq1") })
+	s.refused(err, "fleet retire")
 	first.stop()
 	s.hq = second
 	s.eventually("the others take changes", func() bool {
@@ -115,7 +117,8 @@ func TestTheAuthorityOutlivesTheFirstMachine(t *testing.T) {
 
 func (s *site) hasCatalogue(m *machine) {
 	s.Helper()
-	if s.ready(m); must.Get(m.api.Catalog(s.Context())).Farm(2) == nil {
+	s.ready(m)
+	if must.Get(answerTo(s, func() (*api.Catalog, error) { return m.api.Catalog(s.Context()) })).Farm(2) == nil {
 		s.Errorf("%s has begun an empty headquarters", m.Name)
 	}
 }

@@ -39,7 +39,7 @@ func (s *site) restore(folder string) {
 func (s *site) replace(name string) (*machine, install.Result) {
 	m := s.machine(name, 1)
 	m.LoseData = true
-	return m, must.Get(install.Join(s.Context(), m.Machine, s.code(api.JoinCode{Farm: 1}), []string{s.hq.at(0)}, true))
+	return m, must.Get(s.admit(m, s.code(api.JoinCode{Farm: 1}), true))
 }
 
 func TestAFarmThatARestoreHasLostIsNotFoundedAgain(t *testing.T) {
@@ -53,7 +53,7 @@ func TestAFarmThatARestoreHasLostIsNotFoundedAgain(t *testing.T) {
 	s.restore(backup)
 	unheard := s.machine("e1", 2)
 	unheard.LoseData = true
-	result := must.Get(install.Join(t.Context(), unheard.Machine, s.code(api.JoinCode{Farm: 2}), []string{s.hq.at(0)}, true))
+	result := must.Get(s.admit(unheard, s.code(api.JoinCode{Farm: 2}), true))
 	if result.Founder || !result.Unguided {
 		t.Errorf("at a farm that has not reported: %+v", result)
 	}
