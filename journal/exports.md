@@ -73,7 +73,7 @@ The table above comes from separate processes.
 pyarrow, DuckDB and Python's `csv` give back every sample that was sent. LibreOffice, in English and in German, sees numbers and dates in every cell but the headers,
 and no formula in the alerts; a control file shows that it would have run one. Excel itself was not tried.
 
-**No COMTRADE reader could be installed,** so that test has never run. The layout, the line order and the missing-value marker were checked by reading python-comtrade 0.3.1's source,
+**python-comtrade reads every time and value back,** but CI does not run that test ([K82](bugs/K82.md)). The layout, the line order and the missing-value marker were checked by reading python-comtrade 0.3.1's source,
 and the first lines' limits against an excerpt of a translation of the standard. The other fields' lengths, `NONE` for no unit and the time quality code were not checked against the standard's text.
 
 The tampering tests forge every checksum and count before they expect a catch. What they can't catch is a changed value in a stream that the rule does not read: nothing signs an export.

@@ -102,7 +102,12 @@ func TestPythonReadsCSV(t *testing.T) {
 func TestPythonComtradeReadsCOMTRADE(t *testing.T) {
 	j := scene(t, voltage)
 	j.Format = COMTRADE
-	same(t, python(t, "comtrade", j, "comtrade/farm1-turbine1-100Hz.cfg"), expect(j, voltage, float32Line))
+	same(t, python(t, "comtrade", j, "comtrade/farm1-turbine1-100Hz.cfg"), expect(j, voltage, func(sensor int, p sample.Point) string {
+		if p.Value == 0 {
+			p.Value = 0 // A channel's value is a·x + b, which takes the sign from a zero.
+		}
+		return float32Line(sensor, p)
+	}))
 }
 
 func TestLibreOfficeSeesNumbersAndNoFormula(t *testing.T) {
