@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,8 +25,10 @@ import (
 const (
 	// fullEvery is how many readings pass between two that have a node's files and goroutines.
 	fullEvery = 10
-	// answerWithin keeps a frozen node from holding up the readings of the others.
-	answerWithin = 200 * time.Millisecond
+	// linkWithin keeps a count of a link's bytes near to its reading's time.
+	linkWithin = 200 * time.Millisecond
+	// metricsWithin gives up on a frozen node, and not on a busy one.
+	metricsWithin = 5 * time.Second
 )
 
 // Reading is what the operating system says of a node, and what the node says of its goroutines or traffic.
@@ -75,22 +78,29 @@ func (c *Cluster) monitor(host string) error {
 	}
 	c.monitoring.Go(func() {
 		defer file.Close()
-		ticks := time.NewTicker(time.Second)
-		defer ticks.Stop()
-		for round := 0; ; round++ {
-			select {
-			case <-c.ctx.Done():
-				return
-			case <-ticks.C:
-			}
-			for _, n := range c.nodes {
-				if err := json.NewEncoder(file).Encode(c.read(n, round%fullEvery == 0)); err != nil {
-					c.fail(err)
-				}
-			}
+		var nodes sync.WaitGroup
+		for _, n := range c.nodes {
+			nodes.Go(func() { c.monitorNode(n, file) })
 		}
+		nodes.Wait()
 	})
 	return nil
+}
+
+// monitorNode runs beside the others, so that a frozen node holds up none of their readings. Each is one write.
+func (c *Cluster) monitorNode(n *Node, file *os.File) {
+	ticks := time.NewTicker(time.Second)
+	defer ticks.Stop()
+	for round := 0; ; round++ {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticks.C:
+		}
+		if err := json.NewEncoder(file).Encode(c.read(n, round%fullEvery == 0)); err != nil {
+			c.fail(err)
+		}
+	}
 }
 
 func (c *Cluster) read(n *Node, full bool) Reading {
@@ -108,16 +118,16 @@ func (c *Cluster) read(n *Node, full bool) Reading {
 			r.CPU, r.RSS, r.PeakRSS = r.CPU+stat.CPUTime(), status.VmRSS, status.VmHWM
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, answerWithin)
-	defer cancel()
 	if n.Role == Satellite {
+		ctx, cancel := context.WithTimeout(c.ctx, linkWithin)
+		defer cancel()
 		if stats, err := c.Control(n.Farm).Stats(ctx); err == nil {
 			r.Link = &stats
 		}
 	}
 	if full {
 		if n.Role == Edge || n.Role == HQ {
-			r.Goroutines, _ = c.goroutines(ctx, n) // A node that is down has none.
+			r.Goroutines, _ = c.goroutines(c.ctx, n) // A node that is down has none.
 		}
 		r.DiskBytes, r.LedgerBytes = folderBytes(c.Path(n, dataDir))
 	}
@@ -126,6 +136,8 @@ func (c *Cluster) read(n *Node, full bool) Reading {
 
 // goroutines reads their number from a node's metrics.
 func (l *Layout) goroutines(ctx context.Context, n *Node) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, metricsWithin)
+	defer cancel()
 	options, err1 := l.Profile(n).Options()
 	request, err2 := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/metrics", nil)
 	if err := errors.Join(err1, err2); err != nil {
