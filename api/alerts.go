@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // Key is what an alert or a derived stream is about: one sensor, or a merged
 // turbine, feeder or (with nothing set) farm.
 type Key struct {
@@ -157,4 +159,13 @@ type Shelf struct {
 	// WaitingFarms have not yet confirmed the shelf or, if it has Ended, still apply it. Only at headquarters.
 	WaitingFarms []int `json:"waiting_farms,omitempty"`
 	Ended        bool  `json:"ended,omitempty"`
+}
+
+// ThatStand returns the alerts that speak for a group: those that are not withdrawn, or all if every one is.
+func ThatStand(alerts []Alert) []Alert {
+	standing := slices.DeleteFunc(slices.Clone(alerts), func(a Alert) bool { return a.Standing == Withdrawn })
+	if len(standing) == 0 {
+		return alerts
+	}
+	return standing
 }

@@ -72,7 +72,8 @@ func fold(alerts []api.Alert) []row {
 		case len(flood) <= floodSize:
 			rows = append(rows, row{Alert: a})
 		case flood[0].ID == a.ID:
-			rows = append(rows, row{slices.MinFunc(flood, func(a, b api.Alert) int { return cmp.Compare(a.Time, b.Time) }), flood})
+			first := slices.MinFunc(api.ThatStand(flood), func(a, b api.Alert) int { return cmp.Compare(a.Time, b.Time) })
+			rows = append(rows, row{first, flood})
 		}
 	}
 	return rows
@@ -83,10 +84,10 @@ func (r *row) what() string {
 		return r.describe()
 	}
 	turbines := map[int]bool{}
-	for _, a := range r.flood {
+	for _, a := range api.ThatStand(r.flood) {
 		turbines[a.Turbine] = true
 	}
-	return fmt.Sprintf("%s on %s; first: %s", api.Count(len(r.flood), "alert"), api.Count(len(turbines), "turbine"), r.describe())
+	return fmt.Sprintf("%s on %s; first: %s", api.Count(len(api.ThatStand(r.flood)), "alert"), api.Count(len(turbines), "turbine"), r.describe())
 }
 
 func (r *row) describe() string {

@@ -18,8 +18,8 @@ type watcher struct {
 	problem string
 	heard   api.Time // The server's time at the last good batch.
 	now     api.Time // And at the last of any.
-	// active has the alerts that it has told of, and whether each was active then.
-	active map[string]bool
+	// said has the alerts that it has told of, and the status of each then.
+	said map[string]string
 	// After floodSize lines in one second, events wait for the next and are folded.
 	second api.Time
 	lines  int
@@ -62,15 +62,15 @@ func (w *watcher) take(batch api.Batch) error {
 func (w *watcher) hold(e api.Event) {
 	const remembered = 100_000
 	a, lostTouch := &e.Alert, w.heard-lateAfter
-	wasActive, told := w.active[a.ID]
-	isNews := max(a.Raised, a.Received, a.Cleared, a.Saved) > lostTouch || told && wasActive != a.Active
+	was, told := w.said[a.ID]
+	isNews := max(a.Raised, a.Received, a.Cleared, a.Saved) > lostTouch || told && was != status(a)
 	if e.Type == api.EventCurrent && !isNews {
 		return
 	}
-	if w.active == nil || len(w.active) == remembered {
-		w.active = map[string]bool{}
+	if w.said == nil || len(w.said) == remembered {
+		w.said = map[string]string{}
 	}
-	w.active[a.ID] = a.Active
+	w.said[a.ID] = status(a)
 	if e.Type == api.EventCurrent && !told && max(a.Raised, a.Received) > lostTouch {
 		w.held = append(w.held, api.Event{Type: api.EventRaised, Alert: *a})
 		if a.Active {

@@ -39,3 +39,29 @@ func TestWatchTellsWhatHappenedDuringItsFailover(t *testing.T) {
 		t.Errorf("a second failover printed %q", again)
 	}
 }
+
+func TestWatchTellsOfAnyNewStatusAfterItsFailover(t *testing.T) {
+	for word, change := range map[string]func(*api.Alert){
+		"cleared, withdrawn": func(a *api.Alert) { a.Standing = api.Withdrawn },
+		"cleared  ":          func(a *api.Alert) { a.Standing = api.Confirmed },
+		"acked":              func(a *api.Alert) { a.Ack = &api.Ack{} },
+	} {
+		var out strings.Builder
+		cmd := &cobra.Command{}
+		cmd.SetOut(&out)
+		w := watcher{Session: &Session{cmd: cmd}}
+		alert, later := api.Alert{ID: "old", Standing: api.Provisional}, api.Time(time.Minute)
+		told := api.Event{Type: api.EventCleared, Alert: alert}
+		change(&alert)
+		restated := api.Event{Type: api.EventCurrent, Alert: alert}
+		for _, events := range [][]api.Event{{told}, nil, {restated}} {
+			out.Reset()
+			if err := w.take(api.Batch{Cursor: "a-1", Now: later, Events: events}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !strings.Contains(out.String(), word) {
+			t.Errorf("want %q, got %q", word, &out)
+		}
+	}
+}

@@ -267,3 +267,12 @@ func TestExportHasTheSitesNamesAndTheRule(t *testing.T) {
 	wantIn(t, f.text(streamsFile), ",oil temp,°C,farm1-turbine1-10Hz,", ",GeOilTmp_Value,Hill of Towie,HOT_T01\n")
 	wantIn(t, f.text(readmeFile), "Farm 1 is Hill of Towie.", hotRule)
 }
+
+func TestAWithdrawnAlertIsNotASnapshotsFirst(t *testing.T) {
+	members := []api.Alert{{Farm: 1, Key: api.Key{Turbine: 1}, Standing: api.Withdrawn}, {Farm: 1, Key: api.Key{Turbine: 7}}}
+	var m Manifest
+	m.Snapshot = &api.Snapshot{ID: "s1", Members: members}
+	wantIn(t, m.headline(), "1 alert. The first was on farm 1, turbine 7", "leaves out 1 withdrawn alert")
+	m.Snapshot.Members = members[:1]
+	wantIn(t, m.headline(), "No alert stands")
+}

@@ -20,7 +20,17 @@ func (m *Manifest) headline() string {
 	if m.Picture != nil {
 		return fmt.Sprintf("%s. Alert %s, at %s.", m.Picture.Headline, a.ID, a.Time)
 	}
-	return fmt.Sprintf("Snapshot %s: %s. The first was on %s, at %s.", m.Snapshot.ID, api.Count(len(m.Snapshot.Members), "alert"), a.Place(), a.Time)
+	standing := api.ThatStand(m.Snapshot.Members)
+	first := &standing[0]
+	text := fmt.Sprintf("Snapshot %s: %s. The first was on %s, at %s.", m.Snapshot.ID, api.Count(len(standing), "alert"), first.Place(), first.Time)
+	withdrawn := len(m.Snapshot.Members) - len(standing)
+	switch {
+	case first.Standing == api.Withdrawn:
+		text += " No alert stands: each was withdrawn."
+	case withdrawn > 0:
+		text += fmt.Sprintf(" That leaves out %s. Seconds are counted from %s.", api.Count(withdrawn, "withdrawn alert"), a.Time)
+	}
+	return text
 }
 
 // Status says in a sentence or two whether anything is missing.

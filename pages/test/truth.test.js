@@ -84,6 +84,27 @@ test("part of a flood says that it is", async () => {
   await narrowed.close();
 });
 
+test("a flood is not led by a withdrawn alert", async () => {
+  const [first, ...rest] = flood(14, 300).map((a) => ({ ...a, rule: 8, severity: "warn" }));
+  const tab = await tabWith([{ ...first, standing: "withdrawn", severity: "critical" }, ...rest]);
+  await shows(row("Flood", tab), /warn.*Farm 2, turbine 2.*irst: turbine 2.*1 withdrawn/is);
+  await tab.close();
+});
+
+test("each plot of a trigger has its own unit, and not the alert's", async () => {
+  await page.goto(`${site.hq}/alerts`);
+  await amend(/\/snapshot(\?|$)/, (picture) => {
+    const [input] = picture.trigger.inputs, power = picture.kinds.find((k) => k.name === "power");
+    const stream = input.replace("farm", "step1.farm");
+    picture.alert.unit = "s";
+    picture.derived = [{ stream, text: "rolling mean 5s", unit: "°C" }];
+    Object.assign(picture.trigger, { tested: [stream], inputs: [input, input.replace(/kind\d+/, `kind${power.id}`)] });
+  });
+  await page.goto(`${site.hq}/alerts/${hot.id}`);
+  await shows(page.locator(".plots"), /Tested value\s+°C.*Raw input\s+°C.*Raw input\s+kW/s);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("an alert whose end is taken back is active again on an open page", async () => {
   const ended = madeUp(100, 1);
   const tab = await tabWith([ended]);

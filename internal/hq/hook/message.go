@@ -69,11 +69,18 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 }
 
 // keepWorst adds a row to those that are listed. The worst come first, so that a flood
-// cannot hide an unrelated critical alert.
+// cannot hide an unrelated critical alert. Withdrawn ones come last.
 func keepWorst(rows []*index.Row, row *index.Row) []*index.Row {
 	at, _ := slices.BinarySearchFunc(rows, row, func(a, b *index.Row) int {
-		return cmp.Or(cmp.Compare(b.Alert.Severity, a.Alert.Severity), cmp.Compare(a.Alert.Time, b.Alert.Time))
+		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(b.Alert.Severity, a.Alert.Severity), cmp.Compare(a.Alert.Time, b.Alert.Time))
 	})
 	rows = slices.Insert(rows, at, row)
 	return rows[:min(len(rows), listed)]
+}
+
+func weight(row *index.Row) int {
+	if row.Alert.Standing == records.Withdrawn {
+		return 0
+	}
+	return 1
 }

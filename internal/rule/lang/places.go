@@ -105,8 +105,10 @@ func (s *step) places() places {
 	out := places{}
 	var farms []int
 	var adjoining places // The part before, if nothing stands between it and the next.
+	mayTakeFarm := false // The part before had no farm of its own, and at most a comma follows it.
 	for {
 		named := s.farms()
+		hadFarms := farms != nil
 		if named != nil {
 			farms = named
 			s.noteFarmNamed()
@@ -114,24 +116,33 @@ func (s *step) places() places {
 				s.at++
 			}
 		}
+		what, _ := s.match(placeWords, 0)
+		isWhole := named != nil && (what == "farms" || !s.seesPart(farms))
+		if named != nil && mayTakeFarm && (isWhole || !hadFarms || adjoining != nil) {
+			s.questionFarmAfter(named[0])
+		}
 		var part places
-		if what, _ := s.match(placeWords, 0); named != nil && (what == "farms" || !s.seesPart(farms)) {
+		hasFarm := named != nil
+		if isWhole {
 			part = s.where(farms, func(*catalog.Turbine) bool { return true })
 		} else {
-			part, farms = s.part(farms, named == nil)
+			part, farms, hasFarm = s.part(farms, hasFarm)
 		}
 		if shared := adjoining.filter(part, true); named == nil && len(shared) > 0 {
 			s.ask(s.span(), noFix, "Places that follow one another add up, so this means all of both. For only those that are in both, name just the turbines. Is it all of both that you mean?")
 		}
 		for farm, turbines := range part {
-			if len(out[farm]) == len(s.cat.Farm(farm).Turbines) && len(turbines) < len(out[farm]) {
-				s.ask(s.span(), noFix, "This names all of farm %d, so naming some of its turbines too adds nothing. For just those, write them straight after the farm: 'farm %[1]d turbine %d'. Is it the whole farm that you mean?", farm, turbines[0])
+			s.questionWholeFarm(farm, out[farm], turbines)
+			if isWhole && !mayTakeFarm {
+				s.questionWholeFarm(farm, turbines, out[farm])
 			}
 			out[farm] = sortedSet(append(out[farm], turbines...))
 		}
 		from := s.at
+		s.skip(",")
+		afterCommas := s.at
 		s.skip(",", ";", "and", "&")
-		adjoining = nil
+		adjoining, mayTakeFarm = nil, !hasFarm && s.at == afterCommas
 		if s.at == from {
 			adjoining = part
 		}
@@ -139,6 +150,22 @@ func (s *step) places() places {
 			s.at = from
 			return out
 		}
+	}
+}
+
+// questionFarmAfter asks about "turbine 3 farm 1", which names two places.
+func (s *step) questionFarmAfter(farm int) {
+	s.ask(s.span(), noFix, "Here farm %d is a place of its own, and adds to what stands before it. For some turbines of that farm, put the farm first: 'farm %[1]d turbine %d'. Is it two places that you mean?",
+		farm, s.cat.Farm(farm).Turbines[0].ID)
+	if s.everyFarm == s {
+		s.everyFarm = nil
+	}
+}
+
+// questionWholeFarm asks if all is a whole farm, and some is only a part of it.
+func (s *step) questionWholeFarm(farm int, all, some []int) {
+	if len(all) == len(s.cat.Farm(farm).Turbines) && 0 < len(some) && len(some) < len(all) {
+		s.ask(s.span(), noFix, "This names all of farm %d, so naming some of its turbines too adds nothing. For just those, write them straight after the farm: 'farm %[1]d turbine %d'. Is it the whole farm that you mean?", farm, some[0])
 	}
 }
 
@@ -150,8 +177,9 @@ func (s *step) seesPart(farms []int) bool {
 }
 
 // part reads turbines, feeders or models among some farms, which are nil if none was named.
-// If mayFollow, the farms may come after it instead. It returns the farms for the next part.
-func (s *step) part(farms []int, mayFollow bool) (places, []int) {
+// Unless they stood just before it, the farms may come after it instead. It returns the farms for the next part,
+// and whether this one had its own.
+func (s *step) part(farms []int, hasFarm bool) (places, []int, bool) {
 	what := ""
 	if _, n := s.turbineAhead(farms); n > 0 && !s.sees(placeWords) {
 		what = "turbines"
@@ -163,8 +191,8 @@ func (s *step) part(farms []int, mayFollow bool) (places, []int) {
 		what = s.need(placeWords)
 	}
 	end := 0
-	if after, to := s.farmsAfter(); mayFollow && after != nil {
-		farms, end = after, to
+	if after, to := s.farmsAfter(); !hasFarm && after != nil {
+		farms, end, hasFarm = after, to, true
 		s.noteFarmNamed()
 	}
 	among := farms
@@ -184,7 +212,7 @@ func (s *step) part(farms []int, mayFollow bool) (places, []int) {
 		}
 	}
 	s.at = max(s.at, end)
-	return part, farms
+	return part, farms, hasFarm
 }
 
 // where lists the turbines of some farms that pass a test.

@@ -43,3 +43,9 @@ export function fold(alerts: Iterable<Alert>, loadedFrom = -Infinity): Row[] {
   }
   return rows.concat([...floods.values()]).sort((a, b) => byTime(b.at(-1)!, a.at(-1)!));
 }
+
+/** The alerts that speak for a group: those that are not withdrawn, or all if every one is. */
+export function thatStand(alerts: Alert[]): Alert[] {
+  const standing = alerts.filter((a) => a.standing !== "withdrawn");
+  return standing.length ? standing : alerts;
+}

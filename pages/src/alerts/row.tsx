@@ -7,7 +7,7 @@ import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
 import { between, clock, count, duration, place, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
 import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
-import type { Row } from "./fold";
+import { type Row, thatStand } from "./fold";
 import { changeAlerts, Handling } from "./handling";
 import { rank } from "./live";
 import { ReviewDialog, Reviews } from "./review";
@@ -38,7 +38,7 @@ function Members({ row }: { row: Row }) {
 
 function Detail({ row, changed }: { row: Row; changed(): void }) {
   const { operates, atHQ, showDialog } = useSite();
-  const first = row[0];
+  const [first] = thatStand(row);
   const picture = useLoad<Picture>(atHQ && first.snapshot ? `/alerts/${first.id}/snapshot` : undefined).data;
   return (
     <div class="alert-detail stack">
@@ -58,11 +58,11 @@ function Detail({ row, changed }: { row: Row; changed(): void }) {
 const worstState = (row: Row) => (["pending", "collecting", "partial", "complete"] as State[]).find((state) => row.some((a) => a.state === state))!;
 
 function floodPlace(row: Row): string {
-  const turbines = new Set(row.flatMap((a) => a.turbine ?? []));
+  const turbines = new Set(thatStand(row).flatMap((a) => a.turbine ?? []));
   return `Farm ${row[0].farm}${turbines.size ? `, ${turbines.size > 2 ? count(turbines.size, "turbine") : turbinesOf(row[0].farm, turbines)}` : ""}`;
 }
 
-const gravest = (alerts: Alert[]): Alert => alerts.reduce((a, b) => (rank[b.severity] > rank[a.severity] ? b : a));
+const gravest = (alerts: Alert[]): Alert => thatStand(alerts).reduce((a, b) => (rank[b.severity] > rank[a.severity] ? b : a));
 
 /** Gives each rule of a shared row a line, so that none of them, and no instruction, is lost behind the first. */
 function RulesOfFlood({ byRule }: { byRule: Row[] }): VNode {
@@ -87,7 +87,8 @@ function RulesOfFlood({ byRule }: { byRule: Row[] }): VNode {
 
 /** A row's words, which say so where it may be only part of a flood. */
 function wordsOf(row: Row, narrowed: boolean): Record<"size" | "first" | "seen", string> {
-  const first = row.some((a) => tied(row[0], a, between(row[0].time, a.time))) ? "Tied for first" : "First";
+  const standing = thatStand(row);
+  const first = standing.some((a) => tied(standing[0], a, between(standing[0].time, a.time))) ? "Tied for first" : "First";
   const size = `${row.cut ? "at least " : ""}${count(row.length, narrowed ? "matching alert" : "alert")}`;
   const seers = [...new Set(row.flatMap((a) => a.ack?.by ?? []))].join(", ");
   const isPart = row.length > 1 && (row.cut || narrowed);
@@ -99,7 +100,8 @@ export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boole
   const { operates } = useSite();
   const [open, setOpen] = useState(false);
   const { busy, error, run } = useAction();
-  const first = row[0], flood = row.length > 1;
+  const standing = thatStand(row);
+  const first = standing[0], flood = row.length > 1;
   const worst = gravest(row);
   const unacked = row.filter((a) => !a.ack);
   const byRule = [...Map.groupBy(row, (a) => a.rule).values()];
@@ -116,7 +118,7 @@ export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boole
         <td class="what">
           <a href={`/alerts/${first.id}`}>{flood && `Flood of ${words.size}: `}{rules}</a>
           {flood
-            ? <p class="quiet">In {duration(between(first.time, row.at(-1)!.time))}. {words.first}: {within(first)}{subject && `, ${subject}`}</p>
+            ? <p class="quiet">In {duration(between(first.time, standing.at(-1)!.time))}. {words.first}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}
           {!flood && <StandingReason alert={first} />}
           {byRule.length > 1 ? <RulesOfFlood byRule={byRule} /> : first.message && <p class="instruction">{first.message}</p>}

@@ -1,7 +1,7 @@
 // The Snapshot page: one alert's picture, from the headline down to the verdict.
 import { useEffect } from "preact/hooks";
 import { Condition, Late, Notes, StandingReason } from "../alerts/condition";
-import { flood } from "../alerts/fold";
+import { flood, thatStand } from "../alerts/fold";
 import { Handling } from "../alerts/handling";
 import { ReviewForm } from "../alerts/review";
 import { AskButton } from "../byhand/ask";
@@ -31,7 +31,7 @@ const membersPath = (snapshot: string | undefined, limit: number) => snapshot &&
 /** A snapshot's address opens its first alert. */
 export function FirstAlert({ snapshot }: { snapshot: string }) {
   const { data, error } = useLoad<AlertPage>(membersPath(snapshot, maxMembers));
-  const first = data?.alerts.at(-1);
+  const first = data && thatStand(data.alerts).at(-1);
   useEffect(() => first && go(`/alerts/${first.id}`, true), [first]);
   return <Problem error={data && !first ? new Error(`there is no snapshot ${snapshot} here`) : error} />;
 }
@@ -47,7 +47,7 @@ function Plots({ picture, choices, choose }: Choosing) {
   return (
     <section class="card plots" aria-label="Plots">
       <ZoomBar timeline={timeline} />
-      {triggerPlots(picture).map((spec, i) => <Plot key={spec.title} spec={spec} timeline={timeline} height={i ? 120 : 210} />)}
+      {triggerPlots(picture).map((spec, i) => <Plot key={`${spec.title} ${spec.unit}`} spec={spec} timeline={timeline} height={i ? 120 : 210} />)}
       {choices.map((c) => (
         <Plot
           key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline}

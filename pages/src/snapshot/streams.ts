@@ -133,12 +133,13 @@ export function triggerPlots(p: Picture): PlotSpec[] {
     return { stream, label: label(s), colour: colour(i), kind: kindOf(p, s.kind), weight: overlaid ? "faint" : inputs.length === 1 ? "strong" : undefined };
   });
   const note = inputs.length > shown ? `${shown} of ${inputs.length} inputs` : undefined;
-  const input = { title: "Raw input", unit: raw[0]?.kind!.unit, lines: raw, note };
-  if (!steps.length) return [same_scale ? { ...input, limits, hold } : input];
+  const byUnit = [...Map.groupBy(raw, (line) => line.kind!.unit)];
+  const input = byUnit.map(([unit, lines]): PlotSpec => ({ title: "Raw input", unit, lines, note }));
+  if (!steps.length) return same_scale ? input.map((plot) => ({ ...plot, limits, hold })) : input;
   const computed = steps.map((d, i): Line => (steps.length > 1
     ? { stream: d.stream, label: label(parse(d.stream)), colour: colour(i), weight: "strong" }
     : { stream: d.stream, label: d.text, colour: "var(--ink)", weight: "strong" }));
-  const result = { title: "Tested value", unit: p.alert.unit, lines: computed, limits, hold };
-  if (overlaid) return [{ ...result, lines: [...computed, ...raw], note }];
-  return [result, input];
+  const result = { title: "Tested value", unit: steps[0].unit, lines: computed, limits, hold };
+  if (overlaid && byUnit.length <= 1) return [{ ...result, lines: [...computed, ...raw], note }];
+  return [result, ...input];
 }
