@@ -199,7 +199,8 @@ func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert)
 
 // compareAlert checks an alert's value, and that it is active only while its episode lasts.
 func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong []string) {
-	if !math.IsNaN(want.Value) && !o.Agree(len(o.Steps), want.Value, float64(got.Value)) {
+	hasValue := !math.IsNaN(want.Value) && a.isJudged(got.Farm, got.Rule, want.Time)
+	if hasValue && !o.Agree(len(o.Steps), want.Value, float64(got.Value)) {
 		wrong = append(wrong, fmt.Sprintf("promise 8, value: %s has the value %v, and the samples kept give %v%s", a.describe(got), float64(got.Value), want.Value, want.why))
 	}
 	hasEnded := want.Until < a.horizon-5*second

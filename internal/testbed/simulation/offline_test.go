@@ -115,20 +115,44 @@ func (g *gateway) restated(changes []oracle.Point, holding []float64, end sample
 	return points
 }
 
-// seenToStop returns when a gateway is stopped. For a field gateway, that is from the last periodic sample that the farm has.
+// seenToStop returns when a gateway is stopped, as far as the farm can tell.
 func (g *gateway) seenToStop() (seen sample.Spans) {
+	const aliveGap = 3 * second
 	for _, stop := range g.during(sim.Reboot, sim.Silence, sim.Death) {
-		var last sample.Time
-		for _, s := range slices.Concat(g.kinds...) {
-			for _, x := range s.readings {
-				if g.protocol != batch && !s.kind.OnChange && x.taken <= stop.From && x.kept() {
-					last = max(last, x.taken)
+		isSilence := slices.Contains(g.during(sim.Silence), stop)
+		if g.protocol == batch {
+			for _, outage := range g.during(sim.Outage) {
+				if outage.Has(stop.From) && !isSilence { // What it had restated since is lost with its backlog.
+					stop.From = outage.From
 				}
 			}
+			seen = seen.Add(stop)
+			continue
 		}
-		seen = seen.Add(sample.Span{From: cmp.Or(last, stop.From), To: stop.To})
+		// Nothing shows a short pause, unless the connection ends with a will.
+		pause := g.pauseAround(stop.From)
+		if pause.Len() > aliveGap || !isSilence && g.protocol != line {
+			seen = seen.Add(sample.Span{From: cmp.Or(pause.From, stop.From), To: stop.To})
+		}
 	}
 	return seen
+}
+
+// pauseAround returns the span from the gateway's last periodic sample that the farm has up to a time, or zero, to the next.
+func (g *gateway) pauseAround(at sample.Time) sample.Span {
+	pause := sample.Span{To: sample.Forever}
+	for _, s := range slices.Concat(g.kinds...) {
+		for _, x := range s.readings {
+			switch {
+			case s.kind.OnChange || !x.kept():
+			case x.taken <= at:
+				pause.From = max(pause.From, x.taken)
+			default:
+				pause.To = min(pause.To, x.taken)
+			}
+		}
+	}
+	return pause
 }
 
 // inputs lists the sensors on which a key's alerts depend.
