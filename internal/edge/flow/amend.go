@@ -50,7 +50,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 // An alert that the review has not judged again keeps the holes from after settled, or all if it came before the review's time.
 func (t *task) mendHoles(v *review, settled sample.Time) {
 	read := sample.Span{From: max(v.start, min(t.reviewing.From, v.since)), To: v.done}
-	if read.From <= t.front.start { // The front has started at the present, and read none of that.
+	if v.since <= t.front.since { // No other review may ever read the front's warm-up.
 		read.From = v.start
 	}
 	t.front.holes.replace(read, v.holes)

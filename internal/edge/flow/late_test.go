@@ -1,6 +1,12 @@
 package flow
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
 
 func TestAnAlertNoLongerNamesInputThatHasCome(t *testing.T) {
 	story(t, hot+" for 20s", func(f *farm) {
@@ -42,5 +48,37 @@ func TestAnAlertIsNotTakenForARepeatOfOneThatAHoleMayOverturn(t *testing.T) {
 		f.list(1, 25, 28)
 		f.runUntil(37)
 		f.want(life{provisional}, life{provisional})
+	})
+}
+
+func TestInputThatWasAwayInATasksWarmUpIsNoLongerAwaited(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 42, 200)
+		f.runUntil(40)
+		f.lack(1, series.Hole{Span: f.span(28, 35), Reason: records.EdgesAway, Open: true})
+		f.restart()
+		f.runUntil(45)
+		f.want(life{provisional})
+		f.lack(1)
+		f.runUntil(80)
+		if alert := f.want(life{provisional, confirmed})[0]; len(alert.Without) != 0 {
+			f.t.Errorf("it still names %v", alert.Without)
+		}
+	})
+}
+
+func TestAnAlertIsWithdrawnThoughTheTaskThatFoundItsEpisodesStartHasStopped(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.heatUp(1, 60, 61)
+		f.runUntil(70)
+		f.stop()
+		f.heatUp(1, 5, 6)
+		f.list(1, 5, 6)
+		shown := f.want(life{confirmed})[0].Finding()
+		shown.Time = f.at(5) + period
+		f.Apply(state.Command{Notices: []state.Notice{{Finding: shown, Alert: shown.Alert(1, &records.Rule{ID: 1}, 0)}}})
+		f.start()
+		f.runUntil(80)
+		f.want(life{provisional, confirmed}, life{confirmed, withdrawn})
 	})
 }

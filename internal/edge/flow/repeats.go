@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -29,4 +31,23 @@ func (r *run) noteRepeats() {
 			}
 		}
 	}
+}
+
+// awaitsRepeat reports whether an alert is believed to lie ahead, within the episode of one that the review has raised.
+// The ledger may have been told of the earlier one, by a task that stopped before it could withdraw the later.
+func (v *review) awaitsRepeat() bool {
+	own := map[plan.Key][]*finding{}
+	for _, f := range v.believed { // By rising time.
+		if f.Time <= v.done {
+			if f.Time > v.since && f.activeAt(v.done) {
+				own[f.Key] = append(own[f.Key], f)
+			}
+			continue
+		}
+		covers := func(first *finding) bool { return first.Severity >= f.Severity && first.activeAt(f.Time) }
+		if f.Time <= v.believedThrough && slices.ContainsFunc(own[f.Key], covers) {
+			return true
+		}
+	}
+	return false
 }

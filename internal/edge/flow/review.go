@@ -159,7 +159,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 		t.mu.Lock()
 		target, stopped := t.judgedThrough(), t.stopped
 		t.mu.Unlock()
-		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear()
+		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear() && !v.awaitsRepeat()
 		switch {
 		case stopped || r.ctx.Err() != nil:
 			return false

@@ -79,6 +79,7 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.stages = s.newStages(r.start)
 	r.stages.InForceAt(s.inForce)
 	r.stages.AddedAt(s.added)
+	r.stages.ExpireAfter(s.levelledAt)
 	r.stages.HearApart()
 	var episodes []stage.Episode
 	for _, alerts := range r.open {
@@ -98,7 +99,7 @@ func (r *run) takeOn(f *finding) {
 
 // episode returns a key's state, if this is its last alert.
 func (f *finding) episode() stage.Episode {
-	return stage.Episode{Key: f.Key, Severity: f.Severity, Unchecked: f.Unchecked, Time: f.Time, Missing: stage.Members(f.Missing)}
+	return stage.Episode{Key: f.Key, Severity: f.Severity, Unchecked: f.Unchecked, Time: f.Time, Value: f.Value, Missing: stage.Members(f.Missing)}
 }
 
 func (f *finding) activeAt(t sample.Time) bool {

@@ -36,6 +36,8 @@ type State struct {
 	Now   sample.Time
 	// Level is the highest that any command bore.
 	Level Level `cbor:",omitempty"`
+	// LevelledAt is when its tasks went over to Level3, if it had any before.
+	LevelledAt sample.Time `cbor:",omitempty"`
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
 	// Deaf is when no edge heard a gateway or another edge, and the ledger stood still. That is nobody's silence.
@@ -155,7 +157,7 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
-	s.Level = max(s.Level, c.Level)
+	a.raiseLevel(c.Level)
 	if c.TurnBack {
 		a.turnBack()
 	}

@@ -15,6 +15,7 @@ type codes struct {
 	recent  []sample.Time // Of the last few new codes.
 	verdict verdict       // Of latest.
 	fresh   verdict       // The tests for which the latest value is a new code.
+	unseen  verdict       // Those that it meets with nothing remembered to tell that by.
 }
 
 type reading struct {
@@ -40,7 +41,7 @@ func (c *codes) take(t sample.Time, v float64, forgetBefore sample.Time) (before
 // judge reports whether the value just taken is a new code, given its verdict and the value before.
 func (c *codes) judge(tests []plan.Test, now verdict, before float64) bool {
 	lastCode, was := c.met.value, c.verdict
-	c.verdict, c.fresh = now, 0
+	c.verdict, c.fresh, c.unseen = now, 0, 0
 	for i := range tests {
 		test, bit := &tests[i], verdict(1)<<i
 		if test.Match == nil || test.Times > 0 || now&bit == 0 {
@@ -52,8 +53,10 @@ func (c *codes) judge(tests []plan.Test, now verdict, before float64) bool {
 			isNew = true
 		case known(lastCode):
 			isNew = test.Match.Masked(c.latest.value) != test.Match.Masked(lastCode)
-		default: // It is new only if it was seen to begin.
-			isNew = known(before) && was&bit == 0
+		case known(before): // It is new if it was seen to begin.
+			isNew = was&bit == 0
+		default:
+			c.unseen |= bit
 		}
 		if isNew {
 			c.fresh |= bit
@@ -76,15 +79,22 @@ func (c *codes) judge(tests []plan.Test, now verdict, before float64) bool {
 	return c.fresh != 0
 }
 
-// newCode returns the new code that a member of a key gave for a test at t, if one did.
-func (d *detector) newCode(key int, t sample.Time, test verdict) (code float64, ok bool) {
+// newCode returns the new code that a member of a key gave for one of the tests at t, if one did.
+func (d *detector) newCode(key int, t sample.Time, i int) (code float64, ok bool) {
 	if d.codes == nil {
 		return 0, false
 	}
 	for _, column := range d.members[key] {
-		if c := &d.codes[column]; c.latest.at == t && c.fresh&test != 0 {
+		if c := &d.codes[column]; c.latest.at == t && (c.fresh&(1<<i) != 0 || c.unseen&(1<<i) != 0 && d.rangForAnother(key, i, c.latest.value)) {
 			return c.latest.value, true
 		}
 	}
 	return 0, false
+}
+
+// rangForAnother reports whether a key of one sensor has an open episode, whose last alert was for another code.
+func (d *detector) rangForAnother(key, i int, code float64) bool {
+	e, match := &d.episodes[key], d.cond.Tests[i].Match
+	isItsTest := func(test plan.Test) bool { return test.Severity == e.Severity && test.Check == plan.Is }
+	return len(d.members[key]) == 1 && slices.ContainsFunc(d.cond.Tests, isItsTest) && match.Masked(e.Value) != match.Masked(code)
 }

@@ -47,6 +47,7 @@ type Episode struct {
 	Unchecked bool
 	Time      sample.Time
 	Missing   Members // As in its last event. The episode may end without these.
+	Value     float64 // Of its last alert.
 	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
 	Ends sample.Time
 	// lasts is the time before which it can't end by itself.
@@ -57,10 +58,11 @@ type Episode struct {
 // of its members changes, and at ticks while anything could come of it.
 type detector struct {
 	judge
-	silence *silence // Nil without a "silent" test.
-	roll    *roll    // Nil unless limits are judged on a step's merge.
-	judging bool     // There is a test other than "silent".
-	grouped bool     // Such tests see each member of a group, as no step merges them.
+	silence  *silence  // Nil without a "silent" test.
+	roll     *roll     // Nil unless limits are judged on a step's merge.
+	expiries *expiries // Nil unless a "for" is of a report-on-change sensor.
+	judging  bool      // There is a test other than "silent".
+	grouped  bool      // Such tests see each member of a group, as no step merges them.
 
 	index    map[plan.Key]int
 	episodes []Episode
@@ -108,10 +110,19 @@ func newDetector(t *Task, in *stream) *detector {
 		d.shadows = t.steps[n-1].shadows
 	}
 	t.source.inOrder = d.judging && len(t.cond.Steps) == 0 && testGroup(t.cond) != ""
+	d.expiries = newExpiries(t)
 	return d
 }
 
 func (d *detector) add(t sample.Time, column int, values []float64, restated bool) {
+	if d.expiries != nil {
+		d.addHeld(t, column, values, restated)
+		return
+	}
+	d.take(t, column, values, restated)
+}
+
+func (d *detector) take(t sample.Time, column int, values []float64, restated bool) {
 	if t != d.changedAt {
 		d.settle()
 		d.changedAt = t
@@ -124,6 +135,17 @@ func (d *detector) add(t sample.Time, column int, values []float64, restated boo
 		} else if key := d.keyOf[column+i]; d.note(column+i, t, v, restated) && !d.isChanged[key] {
 			d.isChanged[key], d.changed = true, append(d.changed, key)
 		}
+	}
+}
+
+// reach finishes all that is due up to a time, whose samples are in.
+func (d *detector) reach(t sample.Time) {
+	if d.expiries != nil {
+		d.expire(t, 0, len(d.instances))
+	}
+	d.settle()
+	if t%plan.Tick == 0 {
+		d.tick(t)
 	}
 }
 
@@ -201,7 +223,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 			continue
 		}
 		d.unchecked[key] = d.unchecked[key] && !warming
-		if _, isNew := d.newCode(key, t, bit); !warming && (waits || isNew || test.Severity > e.Severity) {
+		if _, isNew := d.newCode(key, t, i); !warming && (waits || isNew || test.Severity > e.Severity) {
 			d.raise(key, t, i, waits || test.Severity <= e.Severity)
 		}
 		return false
@@ -226,7 +248,7 @@ func (d *detector) raisedAsStuck(e *Episode) bool {
 // raise raises a key's alert for one of the tests.
 func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	e, test, bit := &d.episodes[key], &d.cond.Tests[i], verdict(1)<<i
-	value, isNew := d.newCode(key, t, bit)
+	value, isNew := d.newCode(key, t, i)
 	sampled := t
 	switch {
 	case test.Check == plan.Silent:
@@ -235,7 +257,7 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 		m := d.firstWith(key, t, bit)
 		value, sampled = m.value, m.at
 	}
-	e.Severity, e.Missing = test.Severity, d.missing(key, t)
+	e.Severity, e.Missing, e.Value = test.Severity, d.missing(key, t), value
 	d.emit(e, Raised, t, value)
 	raised := &d.events[len(d.events)-1]
 	raised.Again, raised.Restless, raised.Sampled = again, min(d.restless[key], t), sampled

@@ -200,8 +200,11 @@ func checkRestart(t *testing.T, rng *rand.Rand, live *farmRun, keys []plan.Key) 
 			known, episode := since+oneOf(rng, 0, 5*second), stage.Episode{Key: key}
 			for len(want[key]) > 0 && want[key][0].Time <= known {
 				e := want[key][0]
-				if episode = (stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Type == stage.Unchecked, Time: e.Time, Missing: e.Missing}); e.Type == stage.Cleared {
+				if episode = (stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Type == stage.Unchecked, Time: e.Time, Missing: e.Missing, Value: episode.Value}); e.Type == stage.Cleared {
 					episode.Severity = 0
+				}
+				if e.Type == stage.Raised {
+					episode.Value = e.Value
 				}
 				want[key] = want[key][1:]
 			}

@@ -1,11 +1,13 @@
 package stage_test
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // finding is what one sample, or one tick of silence, says.
@@ -53,7 +55,43 @@ func (r *reference) enough(key plan.Key, test *plan.Test, list []finding, outsid
 	return out
 }
 
+// withExpiries restates a report-on-change value where a "for" runs out, up to 1.5 s after one of its points.
+func (r *reference) withExpiries(key plan.Key, points []sample.Point) (out []sample.Point) {
+	if len(r.c.Steps) > 0 || !r.cat.Kinds[key.Kind].OnChange {
+		return points
+	}
+	since := map[int]sample.Time{} // By test, while the value is beyond its limit.
+	for i, p := range points {
+		known := good(p) && r.opened(key, p.Time) <= p.Time
+		if n := len(out); !known || n > 0 && (p.Time-out[n-1].Time > staleAfter(key, 0) || r.opened(key, p.Time) > out[n-1].Time) {
+			clear(since)
+		}
+		out = append(out, p)
+		stands := sample.Span{From: p.Time, To: min(r.span.To, p.Time+1500*sample.Millisecond)}
+		if i+1 < len(points) {
+			stands.To = min(stands.To, points[i+1].Time-1)
+		}
+		var due []sample.Time
+		for n, test := range r.c.Tests {
+			if !known || !test.HasLimit() || !(test.Check != plan.Below && p.Value > test.High || test.Check != plan.Above && p.Value < test.Low) {
+				delete(since, n)
+				continue
+			}
+			since[n] = cmp.Or(since[n], p.Time)
+			if at := since[n] + test.For; stands.Has(at) && r.opened(key, at) <= p.Time {
+				due = append(due, at)
+			}
+		}
+		slices.Sort(due)
+		for _, at := range slices.Compact(due) {
+			out = append(out, column.Restate(p, at))
+		}
+	}
+	return out
+}
+
 func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
+	points = r.withExpiries(key, points)
 	list, joined, changed := make([]finding, len(points)), make([]bool, len(points)), make([]sample.Time, len(points))
 	for i, p := range points {
 		list[i] = finding{Point: p, known: good(p) && r.opened(key, p.Time) <= p.Time, met: make([]bool, len(r.c.Tests)), still: make([]bool, len(r.c.Tests))}

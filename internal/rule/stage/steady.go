@@ -82,6 +82,9 @@ func (d *detector) noteTimers(s *stillness) {
 		s.note(m.stirred + clearing)
 		s.note(m.left + plan.ChatterGap)
 		s.note(m.moving.since + clearing)
+		if d.expiries != nil {
+			s.note(m.at + d.in.staleAfter(column))
+		}
 		for i := range tests {
 			timer := column*len(tests) + i
 			s.note(m.changed + tests[i].For)

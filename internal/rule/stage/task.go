@@ -67,6 +67,9 @@ func New(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, from sa
 func (t *Task) addDetector() {
 	c := t.cond
 	t.detector = newDetector(t, t.input(len(t.steps)))
+	if t.detector.expiries != nil {
+		t.settling += standsFor
+	}
 	for i := range c.Tests {
 		if test := &c.Tests[i]; test.Check == plan.Silent {
 			t.settling += quietFor(c, test) + test.Within + c.Clear.For
@@ -244,10 +247,7 @@ func (t *Task) run(to sample.Time) {
 			t.calculate()
 		}
 		if t.detector != nil {
-			t.detector.settle()
-			if t.now%plan.Tick == 0 {
-				t.detector.tick(t.now)
-			}
+			t.detector.reach(t.now)
 		}
 	}
 	for _, r := range t.readers {
@@ -368,7 +368,8 @@ func (t *Task) End(key plan.Key, at sample.Time) {
 // reached, and that its episode goes on with an earlier one.
 func (t *Task) Recede(to Episode) {
 	if i, ok := t.detector.index[to.Key]; ok && t.detector.episodes[i].Severity != 0 {
-		t.detector.episodes[i].Severity, t.detector.episodes[i].Missing = to.Severity, to.Missing
+		e := &t.detector.episodes[i]
+		e.Severity, e.Missing, e.Value = to.Severity, to.Missing, to.Value
 	}
 }
 

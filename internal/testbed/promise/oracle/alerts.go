@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -69,6 +70,9 @@ type member struct {
 	calmed    sample.Time // The one after that.
 	equal     sample.Time // Since when the value has not changed.
 	tests     []excursions
+	// A report-on-change value counts as restated where a "for" runs out, up to stands. runsOut is the next such time, or zero.
+	onChange        bool
+	stands, runsOut sample.Time
 }
 
 // excursions follows one member against one limit.
@@ -78,8 +82,9 @@ type excursions struct {
 	since  sample.Time // Since when no sample has left doubt.
 	began  []sample.Time
 
-	metAt   sample.Time // The last sample that met a test of codes.
-	newCode bool        // The last known sample is one.
+	metAt     sample.Time // The last sample that met a test of codes.
+	newCode   bool        // The last known sample is one.
+	firstCode bool        // It meets an "is", and nothing before it is remembered.
 }
 
 // beyond reports whether all values from least to most are beyond a limit, and whether none is.
@@ -91,10 +96,41 @@ func beyond(check plan.Check, low, high, least, most float64) (all, none bool) {
 	return above && least > high || below && most < low, (!above || most <= high) && (!below || least >= low)
 }
 
-// see takes the member's next sample.
-func (m *member) see(r *Rule) {
-	tests := r.Tests
-	p, opening := m.points[0], opened(m.gate, m.points[0].Time)
+// next returns the time of the member's next sample, or Forever.
+func (m *member) next() sample.Time {
+	next := cmp.Or(m.runsOut, sample.Forever)
+	if len(m.points) > 0 {
+		next = min(next, m.points[0].Time)
+	}
+	return next
+}
+
+// step takes the member's next sample.
+func (m *member) step(r *Rule) {
+	p := Point{Time: m.next(), Value: m.last.Value}
+	if len(m.points) > 0 && m.points[0].Time == p.Time {
+		p, m.points, m.stands = m.points[0], m.points[1:], p.Time+usualStale/2
+	}
+	m.see(r, p)
+	m.runsOut = 0
+	for i, test := range r.Tests {
+		e := &m.tests[i]
+		if !m.onChange || !known(p.Value) || !e.beyond || test.Times > 0 {
+			continue
+		}
+		if at := m.beyondSince(e) + test.For; p.Time < at && at <= m.stands && opened(m.gate, at) <= p.Time {
+			m.runsOut = min(cmp.Or(m.runsOut, at), at)
+		}
+	}
+}
+
+// beyondSince returns when the member's present hold began.
+func (m *member) beyondSince(e *excursions) sample.Time {
+	return max(m.steady, e.since, e.began[len(e.began)-1])
+}
+
+func (m *member) see(r *Rule, p Point) {
+	tests, opening := r.Tests, opened(m.gate, p.Time)
 	if !known(m.last.Value) || p.Time-m.last.Time > m.stale || opening > m.last.Time {
 		m.steady, m.left, m.away = p.Time, 0, false
 	}
@@ -105,7 +141,7 @@ func (m *member) see(r *Rule) {
 	if before == m.stirred {
 		m.calmed = p.Time
 	}
-	m.points, m.last, m.low, m.high = m.points[1:], p, p.Value, p.Value
+	m.last, m.low, m.high = p, p.Value, p.Value
 	if !known(p.Value) {
 		return
 	}
@@ -161,7 +197,7 @@ func (m *member) judge(test *plan.Test, e *excursions, clear plan.Clear) (met, b
 		return met, !met
 	}
 	sure, often := e.sure == m.last.Time, test.Times > 0 && len(e.began) >= test.Times
-	met = sure && e.beyond && (often || test.Times == 0 && m.last.Time-max(m.steady, e.since, e.began[len(e.began)-1]) >= test.For)
+	met = sure && e.beyond && (often || test.Times == 0 && m.last.Time-m.beyondSince(e) >= test.For)
 	if clear.Check != "" {
 		back, _ = beyond(clear.Check, clear.Limit, clear.Limit, m.low, m.high)
 		return met, back
@@ -194,6 +230,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	if !r.OnlySilent() {
 		for _, k := range r.Members(len(r.Steps), key) {
 			m := &member{key: k, stream: r.stream(len(r.Steps), k), last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))}
+			m.onChange = len(r.Steps) == 0 && r.Catalog.Kinds[k.Kind].OnChange
 			for _, side := range sides {
 				m.sides = append(m.sides, side.stream(len(r.Steps), k))
 			}
@@ -231,16 +268,14 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 			t = min(t, restarts[0])
 		}
 		for _, m := range members {
-			if len(m.points) > 0 {
-				t = min(t, m.points[0].Time)
-			}
+			t = min(t, m.next())
 		}
 		if t > r.Span.To {
 			return alerts
 		}
 		for _, m := range members {
-			if len(m.points) > 0 && m.points[0].Time == t {
-				m.see(r.Rule)
+			if m.next() == t {
+				m.step(r.Rule)
 			}
 		}
 		quiet := t - max(r.Span.From, r.Since, opened(gate, t))
@@ -264,7 +299,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 				end(c.At)
 			}
 		}
-		if (met > episode && isDue || met > 0 && waits || r.hasNewCode(members, met, t)) && t > r.Since {
+		if (met > episode && isDue || met > 0 && waits || r.hasNewCode(members, met, t, alerts[first:])) && t > r.Since {
 			roll = callRoll(members, t)
 			merged.raise(t)
 			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})

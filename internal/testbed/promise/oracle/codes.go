@@ -37,7 +37,7 @@ func (m *member) noteCodes(r *Rule) {
 	anyNew := false
 	for i := range r.Tests {
 		test, e := &r.Tests[i], &m.tests[i]
-		e.newCode = false
+		e.newCode, e.firstCode = false, false
 		if test.Match == nil || test.Times > 0 {
 			continue
 		}
@@ -48,6 +48,7 @@ func (m *member) noteCodes(r *Rule) {
 		isNew := test.Check == plan.Changes || !seenCode && began || seenCode && bits(test.Match, code.Value) != bits(test.Match, m.last.Value)
 		e.metAt, e.newCode, anyNew = now, isNew && !chatters, anyNew || isNew
 		if test.Check == plan.Is {
+			e.firstCode = !seenCode && !seenBefore
 			m.codes = append(m.codes, m.last)
 		}
 	}
@@ -57,8 +58,18 @@ func (m *member) noteCodes(r *Rule) {
 	m.history = append(m.history, m.last)
 }
 
-// hasNewCode reports whether a member gave a new code at t for the test of a severity.
-func (r *Run) hasNewCode(members []*member, severity plan.Severity, t sample.Time) bool {
-	i := slices.IndexFunc(r.Tests, func(t plan.Test) bool { return t.Severity == severity })
-	return i >= 0 && slices.ContainsFunc(members, func(m *member) bool { return m.last.Time == t && known(m.last.Value) && m.tests[i].newCode })
+// hasNewCode reports whether a member gave a new code at t for the test of a severity, given the alerts of the open episode.
+func (r *Run) hasNewCode(members []*member, severity plan.Severity, t sample.Time, open []Alert) bool {
+	testOf := func(severity plan.Severity) int {
+		return slices.IndexFunc(r.Tests, func(t plan.Test) bool { return t.Severity == severity })
+	}
+	i := testOf(severity)
+	return i >= 0 && slices.ContainsFunc(members, func(m *member) bool {
+		isNew := m.tests[i].newCode
+		if m.tests[i].firstCode && len(members) == 1 && len(open) > 0 {
+			last, match := open[len(open)-1], r.Tests[i].Match
+			isNew = r.Tests[testOf(last.Severity)].Check == plan.Is && bits(match, last.Value) != bits(match, m.last.Value)
+		}
+		return m.last.Time == t && known(m.last.Value) && isNew
+	})
 }

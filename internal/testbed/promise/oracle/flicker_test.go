@@ -135,6 +135,7 @@ func TestTheStagesAgreeOnSensorsThatFlicker(t *testing.T) {
 	for text, turbines := range map[string]int{
 		"read nacelle temp | alert if above 70":                                                           1,
 		"read nacelle temp | alert if above 70 for 4s":                                                    1,
+		"read brake temp | warn if above 70 for 750ms | critical if above 90 for 4550ms":                  1,
 		"read slip ring temp | warn if above 70 | clear below 50":                                         1,
 		"read nacelle temp | only while slip ring temp below 50 | alert if above 70":                      1,
 		"read nacelle temp, slip ring temp | group by turbine | critical if above 80":                     1,
@@ -147,6 +148,9 @@ func TestTheStagesAgreeOnSensorsThatFlicker(t *testing.T) {
 		cat := catalog.Reference(1, turbines)
 		for i := range turbines {
 			cat.Farms[0].Turbines[i].Hz = 1 / flickerEvery.Seconds()
+		}
+		for i := range cat.Kinds {
+			cat.Kinds[i].OnChange = cat.Kinds[i].Name == "brake temp"
 		}
 		rule := lang.Check(text, cat, nil)
 		if rule.Plan == nil {
