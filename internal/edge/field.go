@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
 	"github.com/windsnap/windsnap/internal/edge/ingest/mqtt"
@@ -22,6 +23,7 @@ func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
 	inputs := field.New(field.Options{
 		Farm: set.Farm, Sink: sink{e}, Token: e.gatewayTokens(), Credentials: e.opts.Creds, Counters: &e.counters, Log: e.opts.Log,
+		Former: func() []catalog.Former { return e.table.Load().Former },
 	})
 	e.inputs = inputs
 	for _, server := range []struct {

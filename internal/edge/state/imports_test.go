@@ -60,3 +60,17 @@ func TestAnEditDoesNotWaitForAVersionThatAWrongClockDated(t *testing.T) {
 		t.Errorf("the rule is in force for %v", span)
 	}
 }
+
+func TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged(t *testing.T) {
+	l := newLedger(t, hot, "a")
+	first := l.Catalog()
+	l.apply(10*second, state.Command{Config: edgetest.NextCatalog(l.State, catalog.Reference(1, 2))})
+	l.setRules(20*second, smoothed)
+	if got := l.FormerCatalogs(); len(got) != 1 || got[0].Catalog != first || got[0].Through != t0+10*second {
+		t.Errorf("got %+v", got)
+	}
+	l.State.Now = t0 + state.LateLimit + 11*second
+	if got := l.FormerCatalogs(); len(got) > 0 {
+		t.Errorf("a day later, got %+v", got)
+	}
+}

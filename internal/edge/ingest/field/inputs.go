@@ -44,6 +44,8 @@ type Sink interface {
 type Options struct {
 	Farm int
 	Sink Sink
+	// Former, if set, lists the earlier catalogues whose times are still judged, oldest first.
+	Former func() []catalog.Former
 	// Token returns the gateway that a token belongs to.
 	Token func(token string) (trust.Identity, bool)
 	// Credentials, if set, know which gateways' certificates are revoked.

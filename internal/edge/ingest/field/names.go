@@ -22,6 +22,7 @@ type index struct {
 	names   *catalog.Names
 	models  []spellings
 	spelled map[string]bool // Each name and tag, as the catalogue has it.
+	eras    []era           // Only the current catalogue's index has them.
 }
 
 type spellings struct {
@@ -43,10 +44,15 @@ type spelling struct {
 func (in *Inputs) currentIndex() *index {
 	cat, x := in.Sink.Catalog(), in.index.Load()
 	if cat != nil && (x == nil || x.cat.Version != cat.Version) {
-		x = &index{cat: cat, names: cat.Names(), models: make([]spellings, len(cat.Models)), spelled: spelledIn(cat)}
+		x = newIndex(cat)
+		x.eras = in.erasOf(x)
 		in.index.Store(x)
 	}
 	return x
+}
+
+func newIndex(cat *catalog.Catalog) *index {
+	return &index{cat: cat, names: cat.Names(), models: make([]spellings, len(cat.Models)), spelled: spelledIn(cat)}
 }
 
 func spelledIn(cat *catalog.Catalog) map[string]bool {

@@ -23,6 +23,7 @@ const (
 type Part struct {
 	name    string
 	entry   *catalog.Turbine
+	index   *index // Of the newest catalogue that has the turbine.
 	last    *spelling
 	gateway uint32
 
@@ -31,6 +32,10 @@ type Part struct {
 	// replayed has a source time from each second of the samples that are flagged as a backlog.
 	replayed []sample.Time
 	losses   []loss
+
+	clocks []records.Clock // The turbine's, if there are former catalogues.
+	// reachesBack says that some readings may be of the time of one.
+	reachesBack bool
 }
 
 // reset empties the part, and keeps its buffers.

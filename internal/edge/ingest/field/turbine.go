@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -58,7 +59,12 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		p.addLosses(losses, t.currentClocks(), arrived)
 	}
 	var onChange, periodic, signs []sample.KindID
-	for _, kind := range cat.Models[p.entry.Model].Kinds {
+	kinds, gone := p.index.cat.Models[p.entry.Model].Kinds, w.goneKinds(p)
+	if gone != nil {
+		kinds = slices.AppendSeq(slices.Clone(kinds), maps.Keys(gone))
+		slices.Sort(kinds)
+	}
+	for _, kind := range kinds {
 		switch {
 		case cat.Kinds[kind].OnChange:
 			onChange = append(onChange, kind)
@@ -82,7 +88,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	}
 	followDue := len(signs) > 0 && arrived-g.followed >= series.FollowEvery
 	for _, kind := range onChange {
-		if followDue {
+		if followDue && gone[kind] == 0 {
 			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Gateway: p.gateway, Mode: series.Follow})
 		}
 		for _, at := range p.replayed {
@@ -91,11 +97,15 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	}
 	// Changes go first, since the periodic samples that came with them move their frontier on.
 	entries, _ = p.entries(onChange, log.Changes, t.changesCame(w, p, onChange))
+	onChange = slices.DeleteFunc(onChange, func(kind sample.KindID) bool { return gone[kind] != 0 })
 	periodicEntries, unbroken := p.entries(periodic, 0, arrived)
 	for _, e := range periodicEntries {
 		var followers sample.Kinds
 		if unbroken.Covers(e.Span) {
 			followers = t.followers(g, &e, signs, sample.KindsOf(onChange...))
+		}
+		if gone != nil && unbroken.Covers(e.Span) && slices.ContainsFunc(signs, e.Kinds.Has) {
+			entries = append(entries, signsForGone(&e, p.gateway, cat, gone)...)
 		}
 		alive := series.AppendReadings(nil, []series.Reading{{Time: e.Span.To, Gateway: p.gateway, Mode: series.Alive}})
 		for kind := range followers.All() {

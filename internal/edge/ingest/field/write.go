@@ -116,6 +116,11 @@ func (w *Write) TurbineNumber(name string) (int, bool) {
 	if t := w.index.names.Turbine(w.in.Farm, name); t != nil {
 		return t.ID, true
 	}
+	for _, e := range slices.Backward(w.index.eras[:len(w.index.eras)-1]) {
+		if t := e.index().names.Turbine(w.in.Farm, name); t != nil && w.index.cat.Farm(w.in.Farm).Turbine(t.ID) == nil {
+			return t.ID, true
+		}
+	}
 	return catalog.TurbineNumber(name)
 }
 
@@ -129,7 +134,7 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 	if len(name) == 0 && len(w.who.Turbines) == 1 {
 		id, ok = w.who.Turbines[0], true
 	}
-	entry := w.index.cat.Farm(w.in.Farm).Turbine(id)
+	x, entry := w.lastWith(id)
 	switch {
 	case !ok:
 		w.Refuse(place, UnknownTurbine, func() string {
@@ -138,12 +143,16 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 	case !w.who.MayPublish(w.in.Farm, id):
 		w.Refuse(place, Forbidden, func() string { return fmt.Sprintf("%s may not send for turbine %d of farm %d", w.who, id, w.in.Farm) })
 	case entry == nil:
-		w.Refuse(place, UnknownTurbine, func() string { return fmt.Sprintf("the catalogue has no turbine %d in farm %d", id, w.in.Farm) })
+		w.refuseTurbine(place, id)
 	default:
 		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
 		if i < 0 {
 			p := w.in.parts.Get().(*Part)
 			p.reset(entry, len(w.index.cat.Kinds), w.gateway())
+			p.index = x
+			if len(w.index.eras) > 1 {
+				p.clocks = w.in.turbine(id).currentClocks()
+			}
 			i, w.parts = len(w.parts), append(w.parts, p)
 		}
 		w.parts[i].name = string(name)
@@ -152,12 +161,16 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 	return nil
 }
 
+func (w *Write) refuseTurbine(place, id int) {
+	w.Refuse(place, UnknownTurbine, func() string { return fmt.Sprintf("the catalogue has no turbine %d in farm %d", id, w.in.Farm) })
+}
+
 // IsTag reports whether a key that a format reserves, such as "quality", is spelled just as some sensor's name or tag.
 func (w *Write) IsTag(key []byte) bool { return w.index.spelled[string(key)] }
 
 // Knows reports whether a name or tag is one of a turbine's sensors.
 func (w *Write) Knows(p *Part, name []byte) bool {
-	_, ok := w.index.find(p, name)
+	_, ok := p.index.find(p, name)
 	return ok
 }
 
@@ -165,40 +178,50 @@ var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost}
 
 // Add adds a reading of the sensor with a name or tag.
 func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
-	s, known := w.index.find(p, name)
-	onChange := known && w.index.cat.Kinds[s.Kind].OnChange
+	var room [2]catalog.Sensor
+	sensors := w.sensorsFor(room[:0], p, name, r)
+	lose := func(t sample.Time) {
+		for _, s := range sensors {
+			w.lose(p, s, t)
+		}
+	}
 	switch {
 	case r.Mode == Doubt || r.Mode == Lost:
-		if onChange {
-			since := min(r.Time, w.Arrived)
-			p.addNotice(s, notices[r.Mode], since, since-cmp.Or(r.Born, since))
+		since := min(r.Time, w.Arrived)
+		for _, s := range sensors {
+			if w.index.cat.Kinds[s.Kind].OnChange {
+				p.addNotice(s, notices[r.Mode], since, since-cmp.Or(r.Born, since))
+			}
 		}
 	case r.Mode == LostAfter:
-		if known {
-			w.lose(p, s, r.Time)
-		}
-	case !known:
+		lose(r.Time)
+	case len(sensors) == 0 && p.index != w.index:
+		w.refuseTurbine(place, p.entry.ID)
+	case len(sensors) == 0:
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
 		w.refuse(place, unknown, func() string { return w.index.whyUnknown(p.entry, string(name)) })
 	case w.refusing:
-		w.lose(p, s, r.Time)
-	case r.Time != NoTime && !w.isLikely(p, s, r.Time):
-		w.lose(p, s, NoTime)
+		lose(r.Time)
+	case r.Time != NoTime && !w.isLikely(p, sensors[0], r.Time):
+		lose(NoTime)
 		w.Refuse(place, Malformed, func() string {
 			return fmt.Sprintf("the time reads as %s: check its unit, and the source's clock", r.Time.UTC().Format(time.DateOnly))
 		})
 	case w.count >= MaxReadings:
-		w.lose(p, s, NoTime)
+		lose(NoTime)
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
 		w.count++
 		at := stamp{r.Time, series.Timed}
 		if r.Time == NoTime {
-			at = w.stampFor(p, s)
+			at = w.stampFor(p, sensors[0])
 		}
-		p.addSample(s, r, onChange, at)
-		if onChange && r.Mode == Birth {
-			p.addNotice(s, series.Affirm, cmp.Or(r.Born, w.Arrived), 0)
+		for _, s := range sensors {
+			onChange := w.index.cat.Kinds[s.Kind].OnChange
+			p.addSample(s, r, onChange, at)
+			if onChange && r.Mode == Birth {
+				p.addNotice(s, series.Affirm, cmp.Or(r.Born, w.Arrived), 0)
+			}
 		}
 	}
 }
@@ -207,7 +230,7 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 // reading. Otherwise it is refused, unless it is of no sensor, such as a serial number.
 func (w *Write) AddText(place int, p *Part, name []byte, r Reading) {
 	switch {
-	case !w.Knows(p, name):
+	case len(w.sensorsFor(nil, p, name, r)) == 0 && p.index == w.index:
 	case r.Quality == sample.Bad:
 		r.Value = math.NaN()
 		w.Add(place, p, name, r)

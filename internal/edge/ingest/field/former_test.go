@@ -1,0 +1,108 @@
+package field_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// reimport puts a changed catalogue in force from now on.
+func (s *site) reimport(change func(*catalog.Catalog)) {
+	old := s.farm.Catalog()
+	next := catalog.Reference(1, 3)
+	next.Version, next.Kinds = old.Version+1, slices.Clone(old.Kinds)
+	change(next)
+	former := []catalog.Former{{Catalog: old, Through: sample.Now()}}
+	for _, edge := range s.edges {
+		edge.Former = func() []catalog.Former { return former }
+	}
+	s.farm.SetCatalog(next)
+}
+
+// giveNewID imports a change of a kind that gives it a new id, and returns that.
+func (s *site) giveNewID(kind sample.KindID, change func(*catalog.Kind)) (id sample.KindID) {
+	s.reimport(func(cat *catalog.Catalog) {
+		id = sample.KindID(len(cat.Kinds))
+		k := cat.Kinds[kind]
+		k.ID = id
+		change(&k)
+		cat.Kinds = append(cat.Kinds, k)
+		cat.Models[0].Kinds = append(slices.DeleteFunc(slices.Clone(cat.Models[0].Kinds), func(k sample.KindID) bool { return k == kind }), id)
+	})
+	return id
+}
+
+func (s *site) backlog(kind sample.KindID) (readings []reading) {
+	for t := s.start + 100*ms; t <= sample.Now(); t += 100 * ms {
+		readings = append(readings, at(kind, t, 60))
+	}
+	return readings
+}
+
+func TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes(t *testing.T) {
+	for name, c := range map[string]struct {
+		change        func(*catalog.Kind)
+		before, after int
+	}{
+		"another component": {func(k *catalog.Kind) { k.Component = "lubrication" }, 100 + 310, 500},
+		"another unit":      {func(k *catalog.Kind) { k.Unit = "°F" }, 100, 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				time.Sleep(10 * time.Second)
+				id := s.giveNewID(oil, c.change)
+				time.Sleep(40 * time.Second)
+				s.keep(s.backlog(oil)...)
+				if before, after := len(s.samples(oil)), len(s.samples(id)); before != c.before || after != c.after {
+					s.Errorf("the old id has %d samples and the new one %d, want %d and %d", before, after, c.before, c.after)
+				}
+			})
+		})
+	}
+}
+
+func TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards(t *testing.T) {
+	for refusal, change := range map[string]func(*catalog.Catalog){
+		"has no turbine 1": func(cat *catalog.Catalog) { cat.Farms[0].Turbines = cat.Farms[0].Turbines[1:] },
+		"has no sensor": func(cat *catalog.Catalog) {
+			cat.Models[0].Kinds = slices.DeleteFunc(slices.Clone(cat.Models[0].Kinds), func(k sample.KindID) bool { return k == oil })
+		},
+	} {
+		withSite(t, func(s *site) {
+			time.Sleep(10 * time.Second)
+			readings, before := s.backlog(oil), s.farm.Catalog()
+			s.reimport(change)
+			time.Sleep(time.Minute)
+			s.keep(readings...)
+			for _, late := range []sample.Time{s.start + 11*second, sample.Now()} {
+				if err := s.try(at(oil, late, 60)); err == nil || !strings.Contains(err.Error(), refusal) {
+					s.Errorf("a later sample got %v, want %q", err, refusal)
+				}
+			}
+			s.farm.SetCatalog(before)
+			if got := len(s.samples(oil)); got != len(readings) {
+				s.Errorf("%s: %d samples of %d are kept", refusal, got, len(readings))
+			}
+		})
+	}
+}
+
+func TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(stop, s.start, 0), at(oil, s.start, 60))
+		time.Sleep(20 * time.Second)
+		id := s.giveNewID(stop, func(k *catalog.Kind) { k.Component = "safety" })
+		time.Sleep(20 * time.Second)
+		s.keep(append(s.backlog(oil), at(stop, s.start+8*second, 1))...)
+		if holes := s.farm.Read(1, stop, sample.Span{From: s.start, To: s.start + 20*second}).Holes; len(holes) > 0 {
+			s.Errorf("before the import, its value is not known in %+v", holes)
+		}
+		if before, after := s.samples(stop), s.samples(id); len(before) != 2 || len(after) != 1 {
+			s.Errorf("the old id has %+v, and the new one %+v", before, after)
+		}
+	})
+}
