@@ -183,10 +183,29 @@ func (t *Table) Rate(g sample.Group) float64 { return state.Rate(t.Catalog, t.Fa
 // Shape returns what the catalogue says of a group, whose kind it must have.
 func (t *Table) Shape(g sample.Group) series.Shape {
 	kind := &t.Catalog.Kinds[g.Kind]
-	shape := series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: sample.Second, OnChange: kind.OnChange}
-	turbine := cmp.Or(t.Catalog.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
-	if hz := t.Catalog.Hz(turbine, g.Kind); hz > 0 {
-		shape.Period = max(1, sample.Time(float64(sample.Second)/hz))
+	return series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: t.periodIn(t.Catalog, g), OnChange: kind.OnChange}
+}
+
+func (t *Table) periodIn(cat *catalog.Catalog, g sample.Group) sample.Time {
+	turbine := cmp.Or(cat.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
+	if hz := cat.Hz(turbine, g.Kind); hz > 0 {
+		return max(1, sample.Time(float64(sample.Second)/hz))
 	}
-	return shape
+	return sample.Second
+}
+
+// Rates returns a periodic group's declared rates through time, if the former catalogues that have it don't all agree with this one.
+func (t *Table) Rates(g sample.Group) (rates series.Rates) {
+	shape, from, differs := t.Shape(g), -sample.Forever, false
+	for _, f := range t.Former {
+		if f.Through <= from || !f.Has(f.Farm(t.Farm).Turbine(g.Turbine), g.Kind) {
+			continue
+		}
+		rate := series.Rate{Span: sample.Span{From: from, To: f.Through}, Period: t.periodIn(f.Catalog, g)}
+		rates, from, differs = append(rates, rate), f.Through, differs || rate.Period != shape.Period
+	}
+	if !differs || shape.OnChange {
+		return nil
+	}
+	return append(rates, series.Rate{Span: sample.Span{From: from, To: sample.Forever}, Period: shape.Period})
 }

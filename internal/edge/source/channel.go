@@ -34,6 +34,7 @@ const (
 type channel struct {
 	group   sample.Group
 	shape   series.Shape
+	rates   series.Rates
 	tenure  route.Tenure
 	began   time.Time
 	readers []string
@@ -66,7 +67,7 @@ type channel struct {
 func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
 	takeover := sample.Now() + s.Mesh.Ahead()
-	c := &channel{group: g, shape: s.table.Shape(g), tenure: tenure, began: time.Now(), served: takeover}
+	c := &channel{group: g, shape: s.table.Shape(g), rates: s.table.Rates(g), tenure: tenure, began: time.Now(), served: takeover}
 	c.carrying, c.carryFrom = make(chan struct{}, 1), sample.Forever
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = s.wanted[g], sample.Forever

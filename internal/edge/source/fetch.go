@@ -73,7 +73,7 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 
 // entries returns those from which a span of a channel is read. It asks other edges only if they may have some.
 func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arrived bool) *found {
-	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: series.Around(c.shape, span), Arrived: arrived}
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: series.Around(c.rates.Slowest(c.shape), span), Arrived: arrived}
 	s.mu.Lock()
 	elsewhere := c.elsewhere.Meets(query.Span)
 	s.mu.Unlock()
@@ -112,7 +112,7 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 		slices.SortFunc(unheard, byStart)
 	}
 	var stretch series.Stretch
-	s.Background.Do(ctx, func() { stretch = series.Read(had.Entries, c.shape, span, heard) })
+	s.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
 	stretch.Emptied = series.Emptied(had.Entries, c.group.Kind)
 	for _, stale := range slices.Backward(had.stale) {
 		forget(&stretch, stale)

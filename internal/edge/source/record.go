@@ -74,7 +74,7 @@ func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
 			c.tape = s.open(c, span.From)
 		}
 		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
-		s.record(c, c.tape, partOf(stretch, span), s.seen, closes)
+		s.record(c, c.tape, c.partOf(stretch, span), s.seen, closes)
 		c.marked, c.tapeAt = c.marked.Add(span), span.To
 		if closes {
 			c.tape = 0
@@ -99,11 +99,16 @@ type part struct {
 	digest uint64
 }
 
-func partOf(stretch *series.Stretch, span sample.Span) part {
+func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 	runs := clip(stretch, span)
 	gaps := gapsOf(stretch.Holes, span, sample.Now())
 	for _, emptied := range stretch.Emptied.Clip(span) {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
+	}
+	for _, rate := range c.rates {
+		if then := rate.Span.Clip(span); !then.Empty() {
+			gaps = append(gaps, records.RateNote(then, rate.Period))
+		}
 	}
 	return part{span, runs, gaps, sample.Digest(runs, span)}
 }
@@ -215,7 +220,7 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 		for !rest.Empty() {
 			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
 			stretch := s.read(ctx, c, span, false)
-			p := partOf(&stretch, span) // Not under the lock, for which live entries wait.
+			p := c.partOf(&stretch, span) // Not under the lock, for which live entries wait.
 			s.mu.Lock()
 			if ctx.Err() == nil { // Otherwise every other edge has seemed to be away.
 				s.record(c, s.open(c, span.From), p, edition, true)

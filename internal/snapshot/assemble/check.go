@@ -48,7 +48,7 @@ func (t *Track) check(place Place, want shape) {
 		if l.First >= want.sensors {
 			break
 		}
-		holes := blame(laneHoles(l.Stretches, want, t.filled, gaps), t.notes)
+		holes := blame(t.ratedHoles(l.Stretches, want, gaps), t.notes)
 		if want.onChange {
 			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)
 			holes = append(holes, outdatedHoles(l.Stretches, t.filled)...)

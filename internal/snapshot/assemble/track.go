@@ -20,6 +20,8 @@ type Track struct {
 	lost map[int]sample.Spans
 	// notes say why some sensors have no samples, where others have.
 	notes []records.Gap
+	// periods has the times of each declared period, if an import has changed the group's.
+	periods map[sample.Time]sample.Spans
 	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
 	doubted, inDoubt sample.Spans
 
@@ -146,6 +148,13 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 }
 
 func (t *Track) addNote(note records.Gap) {
+	if period, ok := note.Period(); ok {
+		if t.periods == nil {
+			t.periods = map[sample.Time]sample.Spans{}
+		}
+		t.periods[period] = t.periods[period].Add(note.Unknown.Span)
+		return
+	}
 	switch note.Reason {
 	case records.Moved:
 	case records.InDoubt:

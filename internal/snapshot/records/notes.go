@@ -2,6 +2,8 @@ package records
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -19,6 +21,21 @@ const InDoubt Reason = "in_doubt"
 // Note returns what a piece says of a span in which it has samples, and yet may lack some for a reason.
 func Note(span sample.Span, reason Reason) Gap {
 	return Gap{Reason: reason, Unknown: &Unknown{Sensor: AnySensor, Span: span}}
+}
+
+// every begins the reason of a note on a declared rate. The period follows, in nanoseconds.
+const every = "every_"
+
+// RateNote returns the note that a group's samples were declared to come with some period, in a span.
+func RateNote(span sample.Span, period sample.Time) Gap {
+	return Note(span, Reason(every+strconv.FormatInt(int64(period), 10)))
+}
+
+// Period returns that of a note which RateNote made.
+func (g Gap) Period() (sample.Time, bool) {
+	digits, ok := strings.CutPrefix(string(g.Reason), every)
+	period, err := strconv.ParseInt(digits, 10, 64)
+	return sample.Time(period), ok && err == nil && period > 0
 }
 
 // IsNote reports whether the gap was made by Note.

@@ -1,0 +1,38 @@
+package series
+
+import (
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Rate is the period that the catalogues of some time declare for a group.
+type Rate struct {
+	Span   sample.Span
+	Period sample.Time
+}
+
+// Rates covers all time in rising order, for a group whose rate an import has changed. It is nil for any other.
+type Rates []Rate
+
+// Slowest returns the shape that needs the most entries around a span.
+func (rates Rates) Slowest(shape Shape) Shape {
+	for _, r := range rates {
+		shape.Period = max(shape.Period, r.Period)
+	}
+	return shape
+}
+
+// Read is the package's Read, with each time's holes found by the rate of that time.
+func (rates Rates) Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
+	var parts []Stretch
+	for _, r := range rates {
+		if part := span.Clip(r.Span); !part.Empty() {
+			shape.Period = r.Period
+			parts = append(parts, Read(entries, shape, part, heard))
+		}
+	}
+	if parts == nil {
+		return Read(entries, shape, span, heard)
+	}
+	return joined(parts)
+}

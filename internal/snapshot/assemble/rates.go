@@ -1,0 +1,45 @@
+package assemble
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// ratedHoles is laneHoles, with each time's silences found by the rate of that time. A record has
+// one catalogue, and the farm notes where an import has given a group another rate.
+func (t *Track) ratedHoles(list []stretch, want shape, gaps sample.Spans) []Hole {
+	var otherwise sample.Spans
+	var holes []Hole
+	for _, period := range slices.Sorted(maps.Keys(t.periods)) {
+		if period == want.period {
+			continue
+		}
+		then := want
+		then.period = period
+		otherwise = otherwise.Union(t.periods[period])
+		holes = append(holes, silencesIn(laneHoles(list, then, t.filled, gaps), t.periods[period])...)
+	}
+	own := laneHoles(list, want, t.filled, gaps)
+	if otherwise == nil {
+		return own
+	}
+	holes = append(holes, silencesIn(own, otherwise.Holes(sample.Span{From: -sample.Forever, To: sample.Forever}))...)
+	return append(holes, slices.DeleteFunc(own, isSilence)...)
+}
+
+func isSilence(h Hole) bool { return h.Reason == records.SourceSilent }
+
+// silencesIn returns the parts of some holes' silences that lie in some spans, if a sample was due there.
+func silencesIn(holes []Hole, spans sample.Spans) (parts []Hole) {
+	for _, h := range holes {
+		for _, span := range spans.Clip(h.Span) {
+			if isSilence(h) && (span == h.Span || h.Test.Spoils(span)) {
+				parts = append(parts, h.within(span))
+			}
+		}
+	}
+	return parts
+}

@@ -1,0 +1,48 @@
+package assemble_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// The record's own catalogue declares 10 Hz.
+func TestEachTimeIsCheckedByTheRateOfThatTime(t *testing.T) {
+	l := newLone(t, false)
+	for name, spans := range map[string][2]sample.Span{
+		"raised":  {{From: l.Window.From, To: rel(0, 0).To}, {From: rel(0, 0).To, To: l.Window.To}},
+		"lowered": {{From: rel(0, 0).To, To: l.Window.To}, {From: l.Window.From, To: rel(0, 0).To}},
+	} {
+		for _, jitter := range []sample.Time{0, 5 * ms} {
+			slow, fast := spans[0], spans[1]
+			rows := slices.Concat(regular(second, slow), regular(100*ms, fast))
+			slices.SortFunc(rows, func(a, b row) int { return int(a.time - b.time) })
+			if jitter > 0 {
+				rows = jittered(rows, jitter)
+			}
+			for i := range rows {
+				rows[i].incarnation = sample.Unnumbered
+			}
+			lacks := func(rows []row) []sample.Span {
+				piece := l.piece(l.Window, rows)
+				piece.Gaps = []records.Gap{records.RateNote(slow, second), records.RateNote(fast, 100*ms)}
+				var list []sample.Span
+				for _, m := range assembled(t, l.Scope, store{l.place: {piece}}).Missing {
+					list = append(list, m.Span)
+				}
+				return list
+			}
+			if got := lacks(rows); got != nil {
+				t.Errorf("%s, jitter %v: nothing was lost, and it lacks %v", name, jitter, got)
+			}
+			for _, span := range spans {
+				i := slices.IndexFunc(rows, func(r row) bool { return r.time > span.From+10*second })
+				if got := lacks(slices.Delete(slices.Clone(rows), i, i+1)); len(got) != 1 || !got[0].Has(rows[i].time) {
+					t.Errorf("%s, jitter %v: the sample at %v was lost, and it lacks %v", name, jitter, rows[i].time, got)
+				}
+			}
+		}
+	}
+}
