@@ -1,30 +1,33 @@
-"""After an import raises a sensor's rate, samples from before it are judged by the new rate, and the source is blamed for gaps that never were.
+"""After an import raises a sensor's rate, a new snapshot of samples that headquarters already had blames the source for gaps that never were.
 
-Oil temp is declared and sent at 1 Hz. An import makes that 10 Hz, and the gateway follows. 15 s later it is hot. Nothing is lost. Takes 2 minutes.
-With `control`, it is 10 Hz throughout, and the import changes its range.
+Oil temp is declared and sent at 1 Hz, and a minute of it is saved by hand. An import makes that 10 Hz, and the same minute is saved again.
+With `control`, the import changes its range.
 
-Right (promise 4; "each moment is judged by the catalogue of that moment"): the record is complete.
+Right (promise 4; "each moment is judged by the catalogue of that moment"): the second record is complete too.
 """
 
 from sheets import *
 
-control = "control" in sys.argv
 sheet = lambda hz, top: SENSORS.replace("oil temp,gearbox,1,°C,10,-50,200", "oil temp,gearbox,1,°C,%d,-50,%d" % (hz, top))
-c = Cluster(sensors=sheet(10 if control else 1, 200), turbines=2)
+c = Cluster(sensors=sheet(1, 200), turbines=1)
 c.rule(HOT)
 c.settle()
-k = int(time.time()) + 30
-Gateway(
-    c,
-    [1],
-    value=lambda n, s, t: (
-        None if s != "oil_temp" else "none" if not control and t < k and round(t * 10) % 10 else 120 if k + 15 <= t < k + 16 else None
-    ),
-)
-until(k)
-load(c, sheet(10, 250))
-until(k + 65)
-a = c.saved(1, 30)[0]
+t0 = int(time.time()) - 100
+if Gateway(c, [1], sensors={}).send([(1, 0, (t0 + i) * 1000, {"oil_temp": 60}) for i in range(90)]) != "ack":
+    broken("the samples were not taken")
+
+
+def take(key):
+    ask = {"key": key, "farm": 1, "turbines": [1], "sensors": "oil temp", "at": iso(t0 + 45)}
+    path = "/alerts/" + c.must("POST", "/snapshots", ask)["alert"]["id"]
+    if not wait(lambda: (c.get(path) or {}).get("revision"), 120, 1):
+        broken("no record of " + key)
+    return c.get(path)
+
+
+if take("before")["state"] != "complete":
+    broken("the first record is not complete")
+load(c, sheet(1 if "control" in sys.argv else 10, 250))
+a = take("after")
 gaps = c.missing(a)
-say(line(a, k), gaps)
 finish(a["state"] == "complete", "the record is %s, with %d gaps %s" % (a["state"], len(gaps), sorted({m[0] for m in gaps})))

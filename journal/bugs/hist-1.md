@@ -1,0 +1,19 @@
+# hist-1: a backlog from before an import is acknowledged, and never judged or saved
+
+**Found by** an independent check of clients' records, and again by a test of the operator's tools (tools-1).
+
+**It showed** as a missed alert, with nothing declared unjudged, and a record that blamed the source for 170 acknowledged samples. An import had moved the sensor to another component while its gateway was cut off.
+
+**Cause.** The field protocols looked each name up in the newest catalogue. The backlog was logged under the new id, which the tasks and cuts of its time don't read.
+A backlog for a turbine or sensor that had gone was refused.
+
+**Fix.** The ledger's rules already say which catalogue was in force until when, so no format changes. A name is looked up by its sample's time (`edge/ingest/field/former.go`).
+Where one id has replaced another and the unit is the same, the sample goes under both: a new task looks back before the import, and an old alert's window reaches 30 s past it.
+A report-on-change kind that has gone gets its gateway's signs of life only up to the import.
+
+**Cost.** Those samples take twice the room. For 31 s after an import, and for a backlog from before it, a name takes a look-up in each catalogue.
+
+**Left.** A fast clock that is first seen in such a backlog can put samples on the wrong side of the import. That matters only where the unit or the name changed too.
+
+**Tests.** `TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes`, `TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards`, `TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog`
+and `TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged`. Both testers' scripts pass, for a new component, a new unit, a smaller count and a turbine that was taken out.
