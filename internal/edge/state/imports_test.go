@@ -69,7 +69,7 @@ func TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged(t *testing.T) {
 	if got := l.FormerCatalogs(); len(got) != 1 || got[0].Catalog != first || got[0].Through != t0+10*second {
 		t.Errorf("got %+v", got)
 	}
-	l.State.Now = t0 + state.LateLimit + 11*second
+	l.Now = t0 + state.LateLimit + 11*second
 	if got := l.FormerCatalogs(); len(got) > 0 {
 		t.Errorf("a day later, got %+v", got)
 	}
