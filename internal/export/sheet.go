@@ -63,7 +63,7 @@ func (s *sheet) load(pic *assemble.Picture) (err error) {
 		}
 		if id.Place() != place {
 			place = id.Place()
-			if runs, err = pic.Runs(place); err != nil {
+			if runs, err = pic.Runs(place, s.streamsOf(place)...); err != nil {
 				return err
 			}
 		}
@@ -74,6 +74,16 @@ func (s *sheet) load(pic *assemble.Picture) (err error) {
 		}
 	}
 	return nil
+}
+
+// streamsOf lists the sheet's raw streams of one group.
+func (s *sheet) streamsOf(place assemble.Place) (ids []assemble.StreamID) {
+	for i := range s.tracks {
+		if id := idOf(s.tracks[i].ID); id.Step == 0 && id.Place() == place {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // sensor is the track's index in its runs' kind.

@@ -121,7 +121,7 @@ type chunk struct {
 
 // writeStreams decodes a few groups ahead, makes a few passages of text ahead, and writes them in order.
 func (d *download) writeStreams(streams []assemble.StreamID, decoding, wording fair.Share) error {
-	chunks := fair.InOrder(d.Context(), decoding, byGroup(streams), d.encode)
+	chunks := fair.InOrder(d.Context(), decoding, byGroup(d.pic, streams), d.encode)
 	for text, err := range fair.InOrder(d.Context(), wording, d.passages(chunks), textOf) {
 		if err != nil {
 			return err
@@ -136,12 +136,15 @@ func (d *download) writeStreams(streams []assemble.StreamID, decoding, wording f
 	return nil
 }
 
-// byGroup yields each derived stream by itself, and the raw ones a group at a time.
-func byGroup(streams []assemble.StreamID) iter.Seq[[]assemble.StreamID] {
+// byGroup yields each derived stream by itself, and the raw ones a group at a time, or as much of one as fits in memory.
+func byGroup(pic *assemble.Picture, streams []assemble.StreamID) iter.Seq[[]assemble.StreamID] {
 	return func(yield func([]assemble.StreamID) bool) {
 		for len(streams) > 0 {
-			n := 1
-			for streams[0].Step == 0 && n < len(streams) && streams[n].Step == 0 && streams[n].Place() == streams[0].Place() {
+			n, most := 1, 1
+			if streams[0].Step == 0 {
+				most = min(len(streams), pic.AtOnce(streams[0].Place()))
+			}
+			for n < most && streams[n].Step == 0 && streams[n].Place() == streams[0].Place() {
 				n++
 			}
 			if !yield(streams[:n]) {
@@ -220,7 +223,7 @@ func (d *download) derived(id assemble.StreamID) (out chunk, err error) {
 // picture.Reader gives, with their values' bytes untouched.
 func groupRuns(pic *assemble.Picture, group []assemble.StreamID) ([]byte, error) {
 	place := group[0].Place()
-	runs, err := pic.Runs(place)
+	runs, err := pic.Runs(place, group...)
 	if err != nil {
 		return nil, err
 	}

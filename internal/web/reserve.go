@@ -1,10 +1,7 @@
 package web
 
 import (
-	"cmp"
-
 	"github.com/windsnap/windsnap/internal/base/fair"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
@@ -14,6 +11,8 @@ const (
 	maxDecoded = 1 << 30
 	// Reading a group takes decodedBytes for each of its samples, and an export tableBytes more for each of one stream's.
 	decodedBytes, tableBytes = 12, 100
+	// A sample of a group that is read in parts is copied more often, and may have a time of its own.
+	columnBytes = 36
 )
 
 // reserve sets memory aside for a request that works through some streams a group at a time, and takes extra bytes for
@@ -45,10 +44,11 @@ func largestGroup(pic *assemble.Picture, streams []assemble.StreamID, extra int6
 		if !picked[g.Place] {
 			continue
 		}
-		turbine := cmp.Or(pic.Catalog.Farm(g.Farm).Turbine(g.Turbine), &catalog.Turbine{})
-		rows := int64(pic.Catalog.Hz(turbine, g.Kind) * g.Span.Len().Seconds())
-		sensors := int64(pic.Catalog.Kinds[g.Kind].Count)
-		largest = max(largest, rows*(sensors*decodedBytes+extra))
+		sensors, each := pic.AtOnce(g.Place), int64(decodedBytes)
+		if sensors < pic.Catalog.Kinds[g.Kind].Count {
+			each = columnBytes
+		}
+		largest = max(largest, pic.Rows(g.Place)*(int64(sensors)*each+extra))
 	}
 	return largest
 }

@@ -7,6 +7,8 @@
 **Fix.** Text is made 8,192 rows at a time. Before it decodes anything, a download or export works out its largest group from the catalogue.
 That decides how many groups it has in hand, and above 64 MiB it takes its share of 1 GiB or gets 429. The twelve downloads now take 0.7 GB.
 
-**Left.** A group is still decoded whole, so the largest allowed, 200 M samples of one kind, takes more than the 1 GiB that it sets aside. The estimate trusts the declared rates.
+A group was at first still decoded whole, so the largest allowed, 200 M samples of one kind, took several times the 1 GiB that it set aside. A group of over 16 M samples is now read in slices of time, keeping only as many sensors as make 16 M. Downloads, exports and plots all read it that way.
 
-**Tests.** `TestLongDownloadsSetTheirMemoryAside` and `TestALongSensorIsSentInSmallParts`.
+**Cost.** Such a group is decoded once for each part, which is 13 times for the largest in a download, and once for each sensor in a plot. The estimate trusts the declared rates.
+
+**Tests.** `TestAVeryLongGroupIsReadInParts`, `TestLongDownloadsSetTheirMemoryAside` and `TestALongSensorIsSentInSmallParts`.

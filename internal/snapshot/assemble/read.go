@@ -65,17 +65,22 @@ func encodeRuns(rows []sample.Run) []byte {
 }
 
 // Runs returns a group's samples as encoded runs, with every restated row still in them.
-func (p *Picture) Runs(place Place) ([]byte, error) {
+// If it is told which streams are wanted, it may leave out the others.
+func (p *Picture) Runs(place Place, wanted ...StreamID) (runs []byte, err error) {
 	i, ok := p.index[place]
-	if !ok {
+	switch {
+	case !ok:
 		return nil, ErrNoStream
+	case wanted != nil && p.isLong(place):
+		runs, err = p.readColumns(place, p.groups[i].Span, wanted)
+	default:
+		runs, err = ReadRuns(p.source, place, p.groups[i].Span, p.choices[place])
 	}
-	runs, err := ReadRuns(p.source, place, p.groups[i].Span, p.choices[place])
 	return numberRuns(runs, place, shapeOf(p.Catalog, place), p.lacks[place], p.byRate), err
 }
 
 // Reader reads a picture's streams. It decodes a group once for all its sensors if
-// they are read one after another, and belongs to one goroutine.
+// they are read one after another, unless it is very long, and belongs to one goroutine.
 type Reader struct {
 	picture *Picture
 	place   Place
@@ -104,8 +109,8 @@ func (r *Reader) Points(dst []sample.Point, id StreamID) ([]sample.Point, error)
 	if !ok || id.Key.Sensor < 1 || id.Key.Sensor > p.Catalog.Kinds[place.Kind].Count {
 		return nil, ErrNoStream
 	}
-	if r.place != place {
-		runs, err := p.Runs(place)
+	if r.place != place || p.isLong(place) {
+		runs, err := p.Runs(place, id)
 		if err != nil {
 			return nil, err
 		}
