@@ -10,6 +10,8 @@
 
 **Fix.** Pebble never hears of such a failure. The manifest is kept in memory too, and after a failed write or fsync the file is written anew, as the ledger's log is. Health says meanwhile that the index can't be written. A machine that can't wait gives up: nothing more is added to the manifest and no file is deleted, so the folder is as a crash would leave it, and the flush or the start returns the error.
 
-**Cost.** About 4 MB of memory, since a new manifest is now begun at that size.
+A later test of the operator's tools found that a machine with a completely full disk then could not start, and so could not be told to make room. It now sets 16 MB aside, and gives that up at such a start.
 
-**Tests.** `TestTheIndexOutlastsFailuresOfItsManifest` and `TestAnIndexThatGivesUpItsManifestSaysSoAndLosesNothingDurable`, in `internal/hq/archive`.
+**Cost.** About 4 MB of memory, since a new manifest is now begun at that size, and those 16 MB of disk.
+
+**Tests.** `TestAMachineWithAFullDiskMakesRoomToStart`, `TestTheIndexOutlastsFailuresOfItsManifest` and `TestAnIndexThatGivesUpItsManifestSaysSoAndLosesNothingDurable`, in `internal/hq/archive`.

@@ -135,6 +135,7 @@ func (a *Archive) start() error {
 	if err := checkNotRestoring(cfg.FS, cfg.Dir); err != nil {
 		return err
 	}
+	a.dropBallast()
 	if err := a.openIndex(); err != nil {
 		if len(cfg.Peers) <= 1 || errors.Is(err, errVersion) || errors.Is(err, syscall.ENOSPC) {
 			return fmt.Errorf("open the index in %s: %w", cfg.Dir, err)

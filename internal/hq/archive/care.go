@@ -34,6 +34,8 @@ type caretaker struct {
 	lacking  map[packID]time.Time // Packs that could not be mended, and when.
 	untidy   bool
 
+	hasBallast bool
+
 	scrubAt    time.Time
 	scrubPacks []packID
 	scrubFrom  []byte // Nil once the index is done.
@@ -75,6 +77,7 @@ func (a *Archive) takeCare() {
 			wait = retryAfter / 4
 			continue
 		}
+		c.keepBallast()
 		c.repair()
 		c.scrub()
 		if c.untidy {
