@@ -29,6 +29,7 @@ func (l *Ledger) State() *state.State {
 	}
 	convertWatches(old, s)
 	convertAlerts(old, s)
+	declareWaits(s)
 	convertCuts(old, s)
 	s.Resume()
 	return s
@@ -69,6 +70,20 @@ func convertWatches(old *oldstate.State, s *state.State) {
 				t.Span.From = max(w.Span.From, w.Waivers[p.Turbine].Through)
 			}
 			t.Span.To, t.Watch = w.Span.To, w.ID
+		}
+	}
+}
+
+// declareWaits says that a rule which waits or counts may miss a fault that spans the upgrade. It begins again, without the samples before.
+func declareWaits(s *state.State) {
+	for slot, t := range s.Tasks {
+		rule, _ := s.RuleOf(t.Watch)
+		line := s.Lines[slot.Line]
+		for _, test := range rule.Plan.Tests {
+			waited := t.Span.Clip(sample.Span{From: t.Span.From, To: max(s.Now, t.Span.From) + test.For + test.Within})
+			if test.For+test.Within > 0 && !waited.Empty() {
+				line.Unjudged = line.Unjudged.Add(waited)
+			}
 		}
 	}
 }

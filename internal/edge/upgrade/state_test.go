@@ -1,0 +1,26 @@
+package upgrade
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/oldstate"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestAWaitThatTheUpgradeBeginsAgainIsDeclared(t *testing.T) {
+	const stop = 1000 * sample.Second
+	old := oldstate.New(1)
+	old.Config = edgetest.ConfigOf(1, catalog.Reference(1, 1), "read nacelle temp | alert if above 70 for 80s", "read nacelle temp | alert if above 70")
+	old.Catalogs[old.Config.Catalog.Version] = old.Config.Catalog
+	for id := 1; id <= 2; id++ {
+		old.Rules[id], old.Lines[id] = &old.Config.Rules[id-1], &oldstate.Line{}
+		old.Watches[id] = &oldstate.Watch{ID: id, Line: id, Span: sample.Span{From: 1, To: sample.Forever}, Waivers: map[int]oldstate.Waiver{1: {Through: stop}}}
+	}
+	lines := (&Ledger{Old: old}).State().Lines
+	if !slices.Equal(lines[1].Unjudged, sample.Spans{{From: stop, To: stop + 80*sample.Second}}) || len(lines[2].Unjudged) > 0 {
+		t.Errorf("unjudged: %v and %v", lines[1].Unjudged, lines[2].Unjudged)
+	}
+}
