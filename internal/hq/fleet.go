@@ -124,7 +124,7 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 	var text strings.Builder
 	fmt.Fprintf(&text, "The samples have not come from farm %d yet.", farm)
 	if h.restoredLately() {
-		fmt.Fprintf(&text, " Headquarters was restored from a backup at %s, and samples that it had taken since that backup are gone.", clock(h.view().lineage.At))
+		fmt.Fprintf(&text, " Headquarters was restored from a backup at %s, and samples that it had taken since that backup are gone unless the farm still has them.", clock(h.view().lineage.At))
 	}
 	if backlog := record.Health.BacklogBytes; backlog >= 1e6 {
 		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)

@@ -1,9 +1,14 @@
 package hq
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -33,6 +38,29 @@ func (s *session) handBackPending() error {
 		}
 		if len(alerts) > 0 {
 			s.send(&records.Down{Pending: alerts})
+		}
+	}
+	return nil
+}
+
+// adoptDeclined ends the pending alerts that their farm will never commit, gives each a snapshot of its own, and asks the farm for its samples.
+func (s *session) adoptDeclined(declined []records.AlertID) error {
+	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(declined))), rowsPerBatch) {
+		if err := s.changeRows(ids, func(i int, old index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
+			if old.Value == nil || old.Value.Committed() {
+				return nil, nil
+			}
+			a := old.Value.Alert
+			a.Snapshot = fmt.Sprintf("f%d-hq-%s", s.farm, ids[i])
+			row, err := s.newRow(&a, old.Value)
+			if err != nil {
+				return nil, err
+			}
+			return cmp.Or(withoutFarm(row), row), nil
+		}, func(b *archive.Batch, added []*index.Row) error {
+			return errors.Join(s.addCutsOf(b, added, false), s.addCutsOf(b, added, true))
+		}); err != nil {
+			return err
 		}
 	}
 	return nil

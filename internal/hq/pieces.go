@@ -66,6 +66,9 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, differs *atom
 	checked := make([]archive.FarmPiece, len(few))
 	err = s.cpu.Do(s.ctx, turn, func() error {
 		for i := range few {
+			if err := s.keepReasons(&few[i]); err != nil {
+				return err
+			}
 			summary, err := assemble.Summarize(&few[i])
 			if err != nil {
 				s.log.Error("stored a piece as a gap", "farm", s.farm, "error", err)

@@ -4,6 +4,8 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // noteRefounded takes the version of the configuration that the farm now has. One that has none any more has lost
@@ -13,15 +15,8 @@ func (s *session) noteRefounded(config int) error {
 	if config != 0 || s.steward.record.Config == 0 {
 		return nil
 	}
-	var open []*index.Row
-	if err := index.Each(s.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
-		for _, row := range rows {
-			if row.Value.Alert.Farm == s.farm && row.Value.Committed() {
-				open = append(open, row.Value)
-			}
-		}
-		return nil
-	}); err != nil {
+	open, err := s.openRows(sample.Forever)
+	if err != nil {
 		return err
 	}
 	var b archive.Batch
@@ -31,4 +26,38 @@ func (s *session) noteRefounded(config int) error {
 	s.log.Warn("a farm has begun its ledger again", "farm", s.farm, "open records", len(open))
 	s.steward.record.Refounded = true
 	return s.record(s.ctx, &b)
+}
+
+// openRows lists the farm's committed alerts that came before some time, and whose records may yet change.
+func (s *session) openRows(before sample.Time) (open []*index.Row, err error) {
+	err = index.Each(s.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
+		for _, row := range rows {
+			if row.Value.Alert.Farm == s.farm && row.Value.Committed() && row.Value.Received < before {
+				open = append(open, row.Value)
+			}
+		}
+		return nil
+	})
+	return open, err
+}
+
+// askAfterRestore asks again for what the backup's open records lack. The farm has ended their cuts, but its logs have the samples for hours.
+func (s *session) askAfterRestore() error {
+	v := s.view()
+	if v == nil || !s.restoredLately() {
+		return nil
+	}
+	open, err := s.openRows(v.lineage.At)
+	if err != nil {
+		return err
+	}
+	return s.update(s.ctx, func(b *archive.Batch) error { return s.addCutsOf(b, open, true) })
+}
+
+// keepReasons keeps a farm with a new ledger from blaming its disks for what its last one had explained.
+func (s *session) keepReasons(piece *records.Piece) error {
+	if v := s.view(); v == nil || v.farms[s.farm] == nil || !v.farms[s.farm].Refounded {
+		return nil
+	}
+	return assemble.KeepReasons(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
 }

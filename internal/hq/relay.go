@@ -23,9 +23,11 @@ type relayState struct {
 	checked sample.Time
 }
 
-// addCuts adds to the batch that stores new alerts what they ask of other farms.
+// addCuts adds to the batch that stores new alerts what they ask of other farms. Their own farm has
+// ended the cuts of those that a restore had lost, so it is asked too.
 func (s *session) addCuts(b *archive.Batch, added []*index.Row) error {
-	return s.addCutsOf(b, added, false)
+	recovered := slices.DeleteFunc(slices.Clone(added), func(row *index.Row) bool { return !row.Recovered })
+	return errors.Join(s.addCutsOf(b, added, false), s.addCutsOf(b, recovered, true))
 }
 
 // addCutsOf adds to a batch what some alerts ask of their own farm, or else of others.

@@ -216,7 +216,7 @@ func (s *session) handle(data []byte) error {
 
 // handleRest takes what only the farm's own link can bring.
 func (s *session) handleRest(up *records.Up) error {
-	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry)+len(up.Forgotten)+len(up.Offsets) == 0 &&
+	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry)+len(up.Forgotten)+len(up.Declined)+len(up.Offsets) == 0 &&
 		up.Recital == nil && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
 		return nil
 	}
@@ -243,7 +243,7 @@ func (s *session) handleRest(up *records.Up) error {
 	if err := s.confirmShelves(up.Shelves); err != nil {
 		return fmt.Errorf("confirm shelves: %w", err)
 	}
-	if err := errors.Join(s.endForgotten(up.Forgotten), s.keepOffsets(up.Offsets)); err != nil {
+	if err := errors.Join(s.endForgotten(up.Forgotten), s.adoptDeclined(up.Declined), s.keepOffsets(up.Offsets)); err != nil {
 		return fmt.Errorf("store what the farm's ledger has and lacks: %w", err)
 	}
 	if up.Recital != nil {
@@ -330,7 +330,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
 	v := s.view()
 	restored := v != nil && s.restoredLately() && before.LastContact < v.lineage.At
-	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets()); err != nil {
+	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets(), s.askAfterRestore()); err != nil {
 		return err
 	}
 	if err := s.repeatRevised(hello); err != nil {

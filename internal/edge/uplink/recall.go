@@ -81,6 +81,22 @@ func (s *session) disown(ctx context.Context, ids []records.AlertID) error {
 	return s.conn.Send(records.Pack(records.Up{Forgotten: ids}), satlink.Tail, 0)
 }
 
+// decline tells headquarters which of the pending alerts that it has handed back the ledger has turned down.
+func (s *session) decline(offered []state.Notice) error {
+	var declined []records.AlertID
+	s.Farm.Read(func(farm *state.State) {
+		for i := range offered {
+			if id := offered[i].Alert.ID(); farm.Alerts[id] == nil && farm.Forgotten[id] != 0 {
+				declined = append(declined, id)
+			}
+		}
+	})
+	if declined == nil {
+		return nil
+	}
+	return s.conn.Send(records.Pack(records.Up{Declined: declined}), satlink.Tail, 0)
+}
+
 // takeOffsets commits the admins' offsets that the ledger has lost.
 func (s *session) takeOffsets(ctx context.Context, offsets []records.Clock) error {
 	for _, offset := range offsets {

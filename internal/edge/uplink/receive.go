@@ -126,6 +126,9 @@ func (s *session) tellLedger(ctx context.Context) error {
 		if err := s.Farm.Commit(ctx, command); err != nil {
 			return err
 		}
+		if err := s.decline(command.Notices); err != nil {
+			return err
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type Up struct {
 	Recital *Recital `cbor:"30,keyasint,omitempty"`
 	// Forgotten lists the alerts that headquarters has asked about or acted on, and that the farm's ledger lacks.
 	Forgotten []AlertID `cbor:"31,keyasint,omitempty"`
+	// Declined lists those of Down.Pending that the ledger will never take, since it lacks their version of the rule.
+	Declined []AlertID `cbor:"45,keyasint,omitempty"`
 	// Offsets has the last clock that an admin has set for each turbine. It goes with each connection, and on a change.
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 }

@@ -1,0 +1,84 @@
+package hq_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func (f *farm) awaitCut(snapshot string) {
+	f.r.Helper()
+	f.awaitDown("the cut of "+snapshot, func(d *records.Down) bool {
+		return d.Relay != nil && slices.ContainsFunc(d.Relay.Cuts, func(c records.Cut) bool { return c.ID == snapshot })
+	})
+}
+
+func TestARestoreAsksAgainForSamplesThatItHasLost(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f := r.rule(oilRule), r.connected(1)
+		collecting := r.alert(rule, 1, 1, sample.Now())
+		f.raise(collecting)
+		backup := r.backup()
+		f.wait(time.Minute)
+		r.restore(backup)
+
+		f.connect(r.any(), records.Hello{})
+		f.awaitCut(collecting.Alert.Snapshot)
+		later := r.alert(rule, 1, 2, sample.Now()-10*sample.Second)
+		later.Alert.Resent = true
+		f.raise(later)
+		f.awaitCut(later.Alert.Snapshot)
+	})
+}
+
+func TestANewLedgerLeavesASilenceItsReason(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.farm(1)
+		f.connect(r.any(), records.Hello{Config: r.any().Config().Version})
+		f.send(records.Up{Status: &records.Status{At: sample.Now(), Config: r.any().Config().Version}})
+		pieces := r.pieces(scope, 1, always)
+		g, span := pieces[0].Group, pieces[0].Span
+		silence, away := sample.Span{From: span.From, To: scope.Alert.Time}, sample.Span{From: scope.Alert.Time, To: span.To}
+		pieces[0] = records.Piece{Group: g, Span: span, Gaps: []records.Gap{
+			{Span: silence, Reason: records.SourceSilent, Open: true}, {Span: away, Reason: records.EdgesAway, Open: true},
+		}}
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: pieces})
+		f.wait(5 * time.Minute)
+
+		f.connect(r.any(), records.Hello{})
+		f.awaitCut(scope.Alert.Snapshot)
+		f.send(records.Up{Pieces: []records.Piece{{Group: g, Span: span, Gaps: []records.Gap{{Span: span, Reason: records.CopiesLost}}}}})
+		f.wait(time.Minute)
+		missing := r.picture(r.any(), scope, 0).Missing
+		for span, reason := range map[sample.Span]records.Reason{silence: records.SourceSilent, away: records.CopiesLost} {
+			if !slices.ContainsFunc(missing, func(m assemble.Missing) bool { return m.Span == span && m.Reason == reason && !m.Open }) {
+				r.Errorf("no final %s among %+v", reason, missing)
+			}
+		}
+	})
+}
+
+func TestAPendingAlertThatItsFarmDeclinesGetsASnapshot(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
+		id := scope.Alert.ID()
+		scope.Alert.Snapshot = ""
+		f.raise(scope)
+		f.send(records.Up{Declined: []records.AlertID{id}})
+		adopted := must.Get(r.any().Alert(r.Context(), id))
+		if adopted.Snapshot == "" || adopted.Cleared == 0 {
+			r.Fatalf("it is %+v", adopted)
+		}
+		f.awaitCut(adopted.Snapshot)
+		f.send(records.Up{Declined: []records.AlertID{id}, Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 1, time.Minute)
+		if got := must.Get(r.any().Alert(r.Context(), id)); got.Snapshot != adopted.Snapshot || got.Cleared != adopted.Cleared {
+			r.Errorf("it has become %+v", got)
+		}
+	})
+}
