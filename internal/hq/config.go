@@ -178,7 +178,13 @@ func putEdit(b *archive.Batch, config *records.Config, e web.Edit, version int) 
 	if e.Catalog != nil {
 		index.Set(b, index.Catalogs.Key(uint64(e.Catalog.Version)), e.Catalog)
 	}
+	before := map[int]*records.Rule{}
+	for i := range config.Rules {
+		before[config.Rules[i].ID] = &config.Rules[i]
+	}
 	for _, change := range e.Rules {
+		change.Rule.Follow(before[change.Rule.ID])
+		before[change.Rule.ID] = &change.Rule
 		index.Set(b, index.Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
 	}
 	b.If = append(b.If, latest)

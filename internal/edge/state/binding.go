@@ -23,38 +23,19 @@ func (s *State) bindingOf(watch int) binding {
 }
 
 // continues reports whether a rule's episodes go on from an earlier version: it has the same
-// words under another catalogue, or calculates and tests the same.
+// words under another catalogue, or calculates and tests the same, or came from it by such steps.
 func (b binding) continues(old binding) bool {
 	if b.Trial != old.Trial || old.Plan.Check(old.cat) != nil {
 		return false
 	}
 	sameMembers := !b.Plan.AcrossTurbines() || slices.Equal(b.Plan.Watched(b.cat, b.farm), old.Plan.Watched(b.cat, b.farm))
-	return b.Text == old.Text || sameMembers && bytes.Equal(b.arithmetic(), old.arithmetic())
-}
-
-// arithmetic encodes the condition without its turbines, and without the words that only people read.
-func (b binding) arithmetic() []byte {
-	c := b.Plan.Condition
-	c.Turbines, c.While, c.Steps, c.Tests = nil, slices.Clone(c.While), slices.Clone(c.Steps), slices.Clone(c.Tests)
-	for i := range c.While {
-		c.While[i].Text = ""
-	}
-	for i := range c.Steps {
-		c.Steps[i].Text = ""
-	}
-	for i := range c.Tests {
-		if match := c.Tests[i].Match; match != nil {
-			c.Tests[i].Match = new(*match)
-			c.Tests[i].Match.Text = ""
-		}
-	}
-	return records.Marshal(c)
+	return b.SharesOrigin(old.Rule) || b.Text == old.Text || sameMembers && bytes.Equal(b.Arithmetic(), old.Arithmetic())
 }
 
 // sameWork returns a test of whether two bindings find the same alerts in the task of a turbine or, with zero, of the farm.
 func sameWork(x, y binding) func(turbine int) bool {
 	kinds := x.Plan.InputKinds(plan.Key{}, len(x.Plan.Steps))
-	if !bytes.Equal(x.arithmetic(), y.arithmetic()) || !sameKinds(x.cat, y.cat, kinds) {
+	if !bytes.Equal(x.Arithmetic(), y.Arithmetic()) || !sameKinds(x.cat, y.cat, kinds) {
 		return func(int) bool { return false }
 	}
 	byFeeder, byNeighbours := x.Plan.Uses(plan.Feeder), x.Plan.Uses(plan.Neighbours)

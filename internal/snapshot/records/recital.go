@@ -23,7 +23,9 @@ type Print struct {
 
 // Print returns the rule's.
 func (r *Rule) Print() Print {
-	return Print{ID: r.ID, Version: r.Version, Digest: xxhash.Sum64(Marshal(r))}
+	runs := *r
+	runs.Origin = 0 // A farm that dropped it before its upgrade still runs the same.
+	return Print{ID: r.ID, Version: r.Version, Digest: xxhash.Sum64(Marshal(&runs))}
 }
 
 // PrintOf returns a catalogue's.

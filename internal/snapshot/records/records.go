@@ -32,6 +32,8 @@ type Rule struct {
 	Trial       bool // Count what it would raise, and raise nothing.
 	Test        bool `cbor:",omitempty"` // Made to test an installation.
 	Plan        plan.Plan
+	// Origin is the version that last changed the condition, if that is not this one.
+	Origin int `cbor:",omitempty"`
 }
 
 // AlertID follows from what fired and when, so a replay finds the same id.
