@@ -93,6 +93,9 @@ func TestWhatAStandInHeldIsCopiedAgain(t *testing.T) {
 		f.wantSpare("b", false)
 		f.run(5)
 		f.want(s, 1, "a", "b")
+		if found := f.machines["a"].Log.Read(s.query()); !found.Entries[0].Copied {
+			t.Error("the copy passes for an entry that a was given as it came")
+		}
 		f.wantSpare("b", true)
 		f.replace("b")
 		f.run(5)

@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -112,25 +113,33 @@ func (g *Gathered) lostByOthers(except int, kind sample.KindID) (lost sample.Spa
 	return lost
 }
 
-// atWork returns the times at which a log's entries show that it was given a kind's.
+// atWork returns the times at which a log's entries show that it was given all of a kind's, as they came.
 func (l *oneLog) atWork(kind sample.KindID) (spans sample.Spans) {
-	var carries []sample.Time
+	var carries, taken []sample.Span
 	for i := range l.Entries {
 		switch e := &l.Entries[i]; {
 		case e.Form != log.Field || !e.Kinds.Has(kind):
 		case e.Flags == log.Carry: // The ledger of release 0.1.0 had every change, until it was converted to this log.
 			spans = spans.Add(sample.Span{From: e.Span.To, To: l.born})
+		case e.Copied:
 		case e.Flags&log.Carry != 0:
-			carries = append(carries, e.Span.To)
+			carries = append(carries, sample.Span{From: e.Span.To, To: e.Span.To})
 		case e.Flags&^log.Changes == 0:
-			spans = spans.Add(sample.Span{From: e.Span.From - series.AliveGap, To: e.Span.To})
+			taken = append(taken, e.Span)
 		}
 	}
-	slices.Sort(carries)
-	for i := 1; i < len(carries); i++ {
-		if carries[i]-carries[i-1] <= carryPause {
-			spans = spans.Add(sample.Span{From: carries[i-1], To: carries[i]})
+	return spans.Union(bridged(carries, carryPause)).Union(bridged(taken, series.AliveGap))
+}
+
+// bridged joins some spans with the pauses between them, where those are no longer than a limit.
+func bridged(parts []sample.Span, longest sample.Time) (spans sample.Spans) {
+	slices.SortFunc(parts, func(a, b sample.Span) int { return cmp.Compare(a.From, b.From) })
+	end := -sample.Forever
+	for _, part := range parts {
+		if end >= part.From-longest {
+			part.From = min(part.From, end)
 		}
+		spans, end = spans.Add(part), max(end, part.To)
 	}
 	return spans
 }

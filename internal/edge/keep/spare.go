@@ -79,6 +79,7 @@ func (k *Keeper) offerSpares(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sparePatience)
 	kept := afterAll(len(orphans), cancel)
 	for _, e := range orphans {
+		e.Copied = true
 		k.issue(&ticket{entry: e, ctx: ctx, kept: kept})
 	}
 }

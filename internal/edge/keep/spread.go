@@ -144,6 +144,7 @@ func (k *Keeper) answerGive(ctx context.Context, encoded []byte) (struct{}, erro
 		k.mu.Lock()
 		k.adopted.add(entries[i].ID)
 		k.mu.Unlock()
+		entries[i].Copied = true
 		if _, err := k.log.Append(entries[i].Only(holding.Lacks[i])); err != nil {
 			return struct{}{}, err
 		}

@@ -50,6 +50,8 @@ type Entry struct {
 	Turbine int
 	Form    Form
 	Flags   Flags
+	// Copied says that this log was given it afterwards, and so may lack what came beside it.
+	Copied  bool
 	Arrived sample.Time // By the clock of the edge that took it.
 	// Span holds the farm time of every sample in Data.
 	Span sample.Span
@@ -113,7 +115,7 @@ func (e *Entry) Only(kinds sample.Kinds) Entry {
 // An encoded entry is this header, its kinds and its data. Numbers are little-endian:
 //
 //	taker u64, number u64, arrived i64, from i64, to i64, turbine u32,
-//	form u8, flags u8, before u8, zero u8, size of the kinds u32, size of the data u32
+//	form u8, flags u8, before u8, copied u8, size of the kinds u32, size of the data u32
 const entryHeader = 56
 
 var beforeCodes = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
@@ -123,7 +125,10 @@ var ErrMalformed = errors.New("malformed log entry")
 
 // Append appends the entry's encoding to dst.
 func (e *Entry) Append(dst []byte) []byte {
-	var before byte
+	var before, copied byte
+	if e.Copied {
+		copied = 1
+	}
 	for code, reason := range beforeCodes {
 		if reason == e.Before {
 			before = byte(code)
@@ -133,7 +138,7 @@ func (e *Entry) Append(dst []byte) []byte {
 		dst = le.AppendUint64(dst, word)
 	}
 	dst = le.AppendUint32(dst, uint32(e.Turbine))
-	dst = append(dst, byte(e.Form), byte(e.Flags), before, 0)
+	dst = append(dst, byte(e.Form), byte(e.Flags), before, copied)
 	dst = le.AppendUint32(dst, uint32(len(e.Kinds)))
 	dst = le.AppendUint32(dst, uint32(len(e.Data)))
 	dst = append(dst, e.Kinds...)
@@ -162,6 +167,7 @@ func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 		Form:    Form(encoded[44]),
 		Flags:   Flags(encoded[45]),
 		Before:  beforeCodes[encoded[46]],
+		Copied:  encoded[47] != 0,
 		Kinds:   sample.Kinds(encoded[entryHeader:data]),
 		Data:    encoded[data:end:end],
 	}, encoded[end:], nil

@@ -23,6 +23,10 @@ type carries struct {
 	// othersThrough is the latest time of a change that only other edges may have. othersNoted counts the spans of such.
 	othersThrough sample.Time
 	othersNoted   int
+	// carriedUnder is the version of the catalogue at the last carry.
+	carriedUnder int
+	// lapsedThrough is the last of the ledger's lapses that is known to be logged. Only a carry uses it.
+	lapsedThrough sample.Time
 }
 
 // addElsewhere notes that other edges may have entries of a span that this one lacks. A change
@@ -36,8 +40,9 @@ func (c *channel) addElsewhere(span sample.Span) {
 	c.elsewhere = c.elsewhere.Add(span)
 }
 
-func (c *channel) isCarryDue(now sample.Time) bool {
-	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever)
+func (s *Stages) isCarryDue(c *channel, now sample.Time) bool {
+	isImported := c.carriedUnder != s.table.Catalog.Version
+	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || isImported)
 }
 
 func (s *Stages) runCarries(ctx context.Context) {
@@ -51,7 +56,7 @@ func (s *Stages) runCarries(ctx context.Context) {
 		now := sample.Now()
 		s.mu.Lock()
 		s.watchTakers(now)
-		due := s.channels(func(c *channel) bool { return c.isCarryDue(now) })
+		due := s.channels(func(c *channel) bool { return s.isCarryDue(c, now) })
 		s.mu.Unlock()
 		for _, c := range due {
 			s.carry(ctx, c)
@@ -73,10 +78,11 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 	// A change that lands behind the carry from now on is reported as late, which brings another carry.
 	at := max(c.frontier(now), c.carriedThrough)
 	s.serve(c, at)
-	since, noted := c.carryFrom, c.othersNoted
+	since, noted, version := c.carryFrom, c.othersNoted, s.table.Catalog.Version
 	c.carryFrom = sample.Forever
 	s.mu.Unlock()
 
+	s.logLapses(ctx, c)
 	logged := s.logCarry(ctx, c, sample.Span{From: min(since, at) - 1, To: at}, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -84,7 +90,7 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 		c.carryFrom = min(c.carryFrom, since)
 		return
 	}
-	c.carriedAt, c.carriedThrough = now, at
+	c.carriedAt, c.carriedThrough, c.carriedUnder = now, at, version
 	hasAll := at >= c.othersThrough && noted == c.othersNoted
 	if hasAll {
 		c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: at})

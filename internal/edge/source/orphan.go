@@ -91,14 +91,22 @@ func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, 
 	if len(found.doubts) == 0 {
 		return false, found.undecided
 	}
+	err := s.logNotices(ctx, c, found.doubts)
+	return err == nil, found.undecided || err != nil
+}
+
+// logNotices logs some of the farm's own about a channel's values, if there are any.
+func (s *Stages) logNotices(ctx context.Context, c *channel, notices []series.Reading) error {
+	if len(notices) == 0 {
+		return nil
+	}
 	var span sample.Span
-	for _, doubt := range found.doubts {
-		span = span.Hull(sample.Span{From: doubt.Time - 1, To: doubt.Time})
+	for _, notice := range notices {
+		span = span.Hull(sample.Span{From: notice.Time - 1, To: notice.Time})
 	}
 	e := log.Entry{
 		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Span: span,
-		Kinds: sample.KindsOf(c.group.Kind), Data: log.AppendSection(nil, c.group.Kind, series.AppendReadings(nil, found.doubts)),
+		Kinds: sample.KindsOf(c.group.Kind), Data: log.AppendSection(nil, c.group.Kind, series.AppendReadings(nil, notices)),
 	}
-	err := s.Keeper.Keep(ctx, e, func() {})
-	return err == nil, found.undecided || err != nil
+	return s.Keeper.Keep(ctx, e, func() {})
 }

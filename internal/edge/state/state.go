@@ -63,6 +63,7 @@ type State struct {
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
+	Lapses    Lapses                  `cbor:",omitempty"`
 
 	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
 	Usual   map[string]Waiver

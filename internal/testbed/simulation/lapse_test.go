@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+// For 10 s, the catalogue has no way for turbine 2's gateway to report its switch. Nothing can show whether that changed meanwhile.
+func TestASwitchIsUnknownAfterAnImportThatLeftItOut(t *testing.T) {
+	tapKind := func(cat *catalog.Catalog) *catalog.Kind { return &cat.Kinds[cat.Names().Find(switchName)[0].Kind] }
+	for name, c := range map[string]struct {
+		change  func(*catalog.Catalog)
+		unknown []int
+	}{
+		"its turbine": {func(cat *catalog.Catalog) { cat.Farms[0].Turbines = []catalog.Turbine{{ID: 1, Feeder: 1}} }, []int{2}},
+		"its tag":     {func(cat *catalog.Catalog) { tapKind(cat).Aliases = []string{"TapPs"} }, []int{1, 2}},
+		"nothing":     {func(cat *catalog.Catalog) { tapKind(cat).Aliases = []string{"TapPos", "Tap"} }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small()
+			s.turbines, s.taps = 2, []tap{{-minute, 1}}
+			s.gateways = []habit{{protocol: line, components: []string{tapComponent}}}
+			play(t, s, func(r *run) {
+				restore := func(cat *catalog.Catalog) { cat.Farms, tapKind(cat).Aliases = r.whole.Farms, []string{"TapPos"} }
+				r.reimport(5*second, func(cat *catalog.Catalog) { tapKind(cat).Aliases = []string{"TapPos"} })
+				r.reimport(10*second, c.change)
+				if c.unknown != nil {
+					r.reimport(20*second, restore)
+				}
+			}, func(r *run) {
+				r.sleepUntil(r.now() + minute)
+				asked := r.ask(1, api.SnapshotRequest{Sensors: switchName, AfterSeconds: new(1.0)})
+				r.sleepUntil(r.now() + 15*second)
+				var unknown []int
+				for _, m := range r.picture(asked).Missing {
+					unknown = append(unknown, m.Stream.Turbine)
+				}
+				if slices.Sort(unknown); !slices.Equal(slices.Compact(unknown), c.unknown) {
+					r.Errorf("the switch is unknown on turbines %v, want %v", unknown, c.unknown)
+				}
+			})
+		})
+	}
+}
