@@ -64,6 +64,8 @@ func (s *step) test() {
 		s.questionLimit(t, checkAt, limitAt)
 	case t.Check == plan.Silent:
 		s.questionSilence(t, checkAt)
+	case t.Check == plan.Stuck:
+		s.questionStuck(checkAt)
 	case t.Check == plan.Changes && t.For > 0:
 		s.stop(s.since(from), noFix, "A change takes a moment, so it has no 'for'. To count changes, write 'changes 3 times in 10 min'.")
 	}

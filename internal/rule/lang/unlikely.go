@@ -67,6 +67,14 @@ func (s *step) questionSilence(t plan.Test, at span) {
 	}
 }
 
+// questionStuck asks about sensors that send a value only when it differs, and so are never seen to repeat one.
+func (s *step) questionStuck(at span) {
+	isPeriodic := func(read plan.Sensors) bool { return !s.cat.Kinds[read.Kind].OnChange }
+	if len(s.plan.Steps) == 0 && !slices.ContainsFunc(s.plan.Read, isPeriodic) {
+		s.ask(at, noFix, "A sensor that reports on change is stuck only if its gateway sends the same value again, so this may never alert. To hear of a value that stays, use 'for' with a limit or a code. Does the gateway send unchanged values?")
+	}
+}
+
 // questionTiming asks about a hold or a count that the tested value could hardly ever meet.
 func (s *step) questionTiming(t plan.Test, at span) {
 	if s.value.swings && t.HasLimit() && !trips(t, 0) && t.For > longestSwing {
