@@ -56,7 +56,7 @@ func (s *session) adoptDeclined(declined []records.AlertID) error {
 			if err != nil {
 				return nil, err
 			}
-			return cmp.Or(withoutFarm(row), row), nil
+			return cmp.Or(withoutFarm(row, s.isRefounded()), row), nil
 		}, func(b *archive.Batch, added []*index.Row) error {
 			return errors.Join(s.addCutsOf(b, added, false), s.addCutsOf(b, added, true))
 		}); err != nil {

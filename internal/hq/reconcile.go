@@ -57,7 +57,7 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 		query.Standing = records.Provisional
 	}
 	alerts, err := index.Search(s.ctx, s.archive, query)
-	alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return a.StandingReason == forgottenReason })
+	alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return a.StandingReason == forgottenReason && !s.isRefounded() })
 	for some := range slices.Chunk(alerts, doubtsAtOnce) {
 		revs := map[records.AlertID]int{}
 		for i := range some {
@@ -77,7 +77,7 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 func (s *session) endForgotten(forgotten []records.AlertID) error {
 	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(forgotten))), rowsPerBatch) {
 		if err := s.changeRows(ids, func(_ int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-			return withoutFarm(row.Value), nil
+			return withoutFarm(row.Value, s.isRefounded()), nil
 		}, nil); err != nil {
 			return err
 		}
@@ -86,19 +86,21 @@ func (s *session) endForgotten(forgotten []records.AlertID) error {
 }
 
 // withoutFarm returns a row that waits for no word of its farm, or nil if that changes nothing.
-func withoutFarm(old *index.Row) *index.Row {
+func withoutFarm(old *index.Row, isRefounded bool) *index.Row {
 	if !old.Committed() || old.Undelivered { // It is yet to reach the farm's ledger.
 		return nil
 	}
 	a := old.View().Alert
-	undecided := a.Standing == records.Provisional && a.StandingReason != forgottenReason
+	undecided := a.Standing == records.Provisional && (isRefounded || a.StandingReason != forgottenReason)
 	if a.Cleared != 0 && len(old.Actions) == 0 && !undecided {
 		return nil
 	}
 	if a.Cleared == 0 {
 		a.Cleared, a.ClearedBy, a.Unchecked = max(sample.Now(), a.Time), forgottenBy, false
 	}
-	if undecided {
+	if undecided && isRefounded {
+		a.Standing, a.StandingReason = records.Confirmed, records.LedgerLostReason
+	} else if undecided { // Its farm has decided it, and a restore has lost that word.
 		a.StandingReason = forgottenReason
 	}
 	row := *old

@@ -54,9 +54,14 @@ func (s *session) askAfterRestore() error {
 	return s.update(s.ctx, func(b *archive.Batch) error { return s.addCutsOf(b, open, true) })
 }
 
+func (s *session) isRefounded() bool {
+	v := s.view()
+	return v != nil && v.farms[s.farm] != nil && v.farms[s.farm].Refounded
+}
+
 // keepReasons keeps a farm with a new ledger from blaming its disks for what its last one had explained.
 func (s *session) keepReasons(piece *records.Piece) error {
-	if v := s.view(); v == nil || v.farms[s.farm] == nil || !v.farms[s.farm].Refounded {
+	if !s.isRefounded() {
 		return nil
 	}
 	return assemble.KeepReasons(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
