@@ -127,7 +127,11 @@ func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices [
 		t.shown[id] = ended != 0
 		found := f.Finding
 		found.Slot, found.Standing, found.Ended = t.slot, records.Provisional, ended
-		notices = append(notices, state.Notice{Finding: found, Alert: farm.AlertOf(&found).Alert})
+		notice := state.Notice{Finding: found, Alert: farm.AlertOf(&found).Alert}
+		if have != nil {
+			notice.Committed = new(have.Alert)
+		}
+		notices = append(notices, notice)
 	}
 	return notices, more
 }

@@ -56,3 +56,14 @@ func TestAChangeThatWasDatedAheadTakesEffectWhenTheLedgerIsTurnedBack(t *testing
 		})
 	}
 }
+
+func TestANewLedgerKeepsTheIdAndStandingOfAnAlertWhoseEndItIsTold(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, -10*second)
+	committed := f.Alert(1, &l.Config.Rules[0], 0)
+	committed.Snapshot, committed.Standing, committed.Rev = "f1-earlier-7", records.Confirmed, 3
+	f = standing(ended(f, -5*second), records.Provisional)
+	l.apply(second, state.Command{Notices: []state.Notice{{Finding: f, Alert: f.Alert(1, &l.Config.Rules[0], 0), Committed: &committed}}})
+	if got := l.alert(f); got.Snapshot != committed.Snapshot || got.Standing != records.Confirmed || got.Cleared != f.Ended || got.Rev != 4 || l.Cuts[got.Snapshot] == nil {
+		t.Errorf("it is %+v", got)
+	}
+}

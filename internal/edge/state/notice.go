@@ -11,6 +11,8 @@ import (
 type Notice struct {
 	Finding Finding
 	Alert   records.Alert
+	// Committed is the ledger's record, if only the end is news. A ledger that is begun again lacks it.
+	Committed *records.Alert `cbor:",omitempty"`
 }
 
 // NoticeOf makes a notice again from the alert that it showed.
@@ -58,7 +60,7 @@ func (a *applier) takeStray(n *Notice) {
 	f.Slot, f.Standing = Slot{}, records.Withdrawn
 	alert := &Alert{Alert: n.Alert, Watch: a.LastWatch}
 	if a.Level >= Level3 && f.Time < a.Started {
-		a.takeEarlier(alert, f)
+		a.takeEarlier(alert, f, n.Committed)
 		return
 	}
 	a.raise(alert, &f)
@@ -117,10 +119,17 @@ func (s *State) isStray(alert *records.Alert, line *Line, t *Task) bool {
 }
 
 // takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing overturns it.
-func (a *applier) takeEarlier(alert *Alert, f Finding) {
+func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert) {
 	f.Standing = records.Provisional
+	if committed != nil {
+		alert.Alert = *committed
+		alert.Rev++
+		f.Standing, f.Value, f.Without = committed.Standing, committed.Value, committed.Without
+	}
 	a.raise(alert, &f)
-	alert.StandingReason = "It was raised before the farm's ledger was begun again, so it can be neither confirmed nor withdrawn."
+	if f.Standing == records.Provisional {
+		alert.StandingReason = "It was raised before the farm's ledger was begun again, so it can be neither confirmed nor withdrawn."
+	}
 	if alert.Cleared == 0 {
 		alert.stop(a.Started, "its farm's ledger was begun again")
 	}

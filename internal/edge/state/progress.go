@@ -206,10 +206,12 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 		return
 	}
 
-	alert.Snapshot = a.Open.Join(a.now, f.Time, a.Cuts, func() string {
-		a.LastSnapshot++
-		return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
-	})
+	if alert.Snapshot == "" { // An earlier ledger may have given it one.
+		alert.Snapshot = a.Open.Join(a.now, f.Time, a.Cuts, func() string {
+			a.LastSnapshot++
+			return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
+		})
+	}
 	a.Unsent[id] = true
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	window := plan.Window(f.Time)
