@@ -139,7 +139,11 @@ func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]ass
 				gaps = gaps.Add(m.Span)
 			}
 		}
-		out[i] = v.thin(points, gaps)
+		if id.Step == 0 && pic.Catalog.Kinds[id.Key.Kind].OnChange {
+			out[i] = v.thinHeld(points, gaps)
+		} else {
+			out[i] = v.thin(points, gaps)
+		}
 		out[i].Stream = streamOf(id)
 	}
 	return out, nil

@@ -19,6 +19,12 @@ type view struct {
 
 func (v view) seconds(t sample.Time) float64 { return (t - v.origin).Seconds() }
 
+func (v view) width() sample.Time { return v.span.Len()/sample.Time(v.buckets) + 1 }
+
+func isFlagged(p *sample.Point) bool {
+	return math.IsNaN(p.Value) || math.IsInf(p.Value, 0) || p.Quality&(sample.Bad|sample.Uncertain) != 0
+}
+
 // mark is a sample or, with a value of NaN, a break in the line.
 type mark struct {
 	time    sample.Time
@@ -37,7 +43,7 @@ func marksOf(points []sample.Point, gaps sample.Spans) []mark {
 		if math.IsInf(p.Value, 0) {
 			p.Value = math.NaN()
 		}
-		out = append(out, mark{p.Time, p.Value, math.IsNaN(p.Value) || p.Quality&(sample.Bad|sample.Uncertain) != 0})
+		out = append(out, mark{p.Time, p.Value, isFlagged(&p)})
 	}
 	for _, gap := range gaps {
 		out = append(out, mark{time: gap.From + 1, value: math.NaN()})
@@ -45,7 +51,7 @@ func marksOf(points []sample.Point, gaps sample.Spans) []mark {
 	return out
 }
 
-// valueAt returns the last sample at or before t, or NaN if a gap has begun since.
+// valueAt returns the last sample at or before t, or NaN if that is bad, or a gap has begun since.
 func valueAt(points []sample.Point, gaps sample.Spans, t sample.Time) float64 {
 	after := sort.Search(len(points), func(i int) bool { return points[i].Time > t })
 	if after == 0 {
@@ -53,7 +59,7 @@ func valueAt(points []sample.Point, gaps sample.Spans, t sample.Time) float64 {
 	}
 	last := points[after-1]
 	broken := slices.ContainsFunc(gaps, func(gap sample.Span) bool { return gap.From < t && gap.To > last.Time && last.Time < t })
-	if broken {
+	if broken || last.Quality&sample.Bad != 0 {
 		return math.NaN()
 	}
 	return last.Value
@@ -92,7 +98,7 @@ func (v view) thin(points []sample.Point, gaps sample.Spans) api.Series {
 	if next > 0 {
 		keep(next - 1)
 	}
-	width := v.span.Len()/sample.Time(v.buckets) + 1
+	width := v.width()
 	var chosen []int
 	for next < len(marks) && marks[next].time <= v.span.To {
 		first := next
@@ -111,6 +117,43 @@ func (v view) thin(points []sample.Point, gaps sample.Spans) api.Series {
 	}
 	if next < len(marks) {
 		keep(next)
+	}
+	return out
+}
+
+// thinHeld is thin for a report-on-change sensor, each of whose samples stands until the next or a gap.
+// So does its flag, and a bad one is drawn as no value. It changes points.
+func (v view) thinHeld(points []sample.Point, gaps sample.Spans) api.Series {
+	var flagged sample.Spans
+	for i := range points {
+		p, held := &points[i], sample.Span{From: points[i].Time - 1, To: v.span.To}
+		if i+1 < len(points) {
+			held.To = points[i+1].Time - 1
+		}
+		if after := slices.IndexFunc(gaps, func(gap sample.Span) bool { return gap.To > p.Time }); after >= 0 {
+			held.To = min(held.To, max(p.Time, gaps[after].From))
+		}
+		if isFlagged(p) {
+			flagged = flagged.Add(held.Clip(v.span))
+		}
+		if p.Quality&sample.Bad != 0 {
+			p.Value = math.NaN()
+		}
+	}
+	out := v.thin(points, gaps)
+	first := valueAt(points, gaps, v.span.From+1)
+	switch {
+	case math.IsNaN(first) || math.IsInf(first, 0):
+	case math.IsNaN(float64(out.Min)):
+		out.Min, out.Max = api.Float(first), api.Float(first)
+	default:
+		out.Min, out.Max = min(out.Min, api.Float(first)), max(out.Max, api.Float(first))
+	}
+	out.Flagged = nil
+	for from := v.span.From; v.buckets > 0 && from < v.span.To; from += v.width() {
+		if parts := flagged.Clip(sample.Span{From: from, To: from + v.width()}); len(parts) > 0 {
+			out.Flagged = append(out.Flagged, v.seconds(parts[0].From+1))
+		}
 	}
 	return out
 }

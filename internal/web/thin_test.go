@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -99,6 +100,30 @@ func TestTheValueAtTheAlertDoesNotDependOnTheView(t *testing.T) {
 			if got.String() != want {
 				t.Errorf("an alert at %d, seen over %v: got %s, want %s", alert, span, got, want)
 			}
+		}
+	}
+}
+
+func TestAReportOnChangeValueCountsForAsLongAsItStands(t *testing.T) {
+	const second = sample.Second
+	v := view{origin: 105 * second, span: sample.Span{From: 100 * second, To: 110 * second}, buckets: 10}
+	old := sample.Point{Time: 60 * second, Value: 150, Quality: sample.Restated}
+	bad := old
+	bad.Quality |= sample.Bad
+	later := sample.Point{Time: 107500 * sample.Millisecond, Value: 20}
+	for want, c := range map[string]struct {
+		points []sample.Point
+		gaps   sample.Spans
+	}{
+		"20 to 150, 150 at the alert, 0 flags, [150 20]":               {points: []sample.Point{old, later}},
+		"150 to 150, 150 at the alert, 0 flags, [150]":                 {points: []sample.Point{old}},
+		"20 to 20, unknown at the alert, 8 flags, [NaN 20]":            {points: []sample.Point{bad, later}},
+		"20 to 20, unknown at the alert, 0 flags, [NaN 20]":            {[]sample.Point{old, later}, sample.Spans{{From: 99 * second, To: later.Time - 1}}},
+		"unknown to unknown, unknown at the alert, 3 flags, [NaN NaN]": {[]sample.Point{bad}, sample.Spans{{From: 102500 * sample.Millisecond, To: v.span.To}}},
+	} {
+		s := v.thinHeld(c.points, c.gaps)
+		if got := fmt.Sprintf("%s to %s, %s at the alert, %d flags, %v", s.Min, s.Max, s.AtAlert, len(s.Flagged), []float64(s.Values)); got != want {
+			t.Errorf("got %s, want %s", got, want)
 		}
 	}
 }
