@@ -28,8 +28,10 @@ func (h *HQ) newRowWriter() *rowWriter {
 // put stores after, which nobody else may have yet, in place of before.
 func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after *index.Row) {
 	old := before.Value
-	if old == nil || old.View().Cleared == 0 {
+	if old == nil || old.View().Cleared == 0 || after.View().Cleared == 0 {
 		after.Alert.Shelved = w.shelves.Cover(new(after.View().Alert), w.now)
+	} else {
+		after.Alert.Shelved = old.Alert.Shelved
 	}
 	after.ShelvedLate = after.Alert.Shelved && old.Announced()
 	w.news.Note(old, after)

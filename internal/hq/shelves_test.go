@@ -73,3 +73,40 @@ func TestAnAlertIsShelvedOnlyWhileAShelfIsInForce(t *testing.T) {
 		want("cleared under its shelf", brief, true, 0)
 	})
 }
+
+func TestAnAlertThatClearsUnderAShelfStaysShelved(t *testing.T) {
+	for name, tell := range map[string]func(*records.Alert) []records.Alert{
+		"with no quorum": func(a *records.Alert) []records.Alert {
+			a.Cleared = a.Time + 1
+			pending := *a
+			pending.Snapshot = ""
+			return []records.Alert{pending, *a}
+		},
+		"with a slow clock": func(a *records.Alert) []records.Alert {
+			a.Time -= 2 * sample.Minute
+			active := *a
+			a.Cleared, a.Rev = a.Time+sample.Second, 1
+			return []records.Alert{active, *a}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, 1, 1, func(r *rig) {
+				hook, rule, f := r.listen(api.HookAlertRaised), r.rule(oilRule), r.connected(1)
+				now := sample.Now()
+				r.check(r.any().Shelve(r.Context(), records.Shelf{ID: "crew", Farm: 1, Turbine: 1, From: now, Until: now + sample.Hour, Changed: now}))
+				f.wait(promptly)
+				scope := r.alert(rule, 1, 1, sample.Now())
+				scope.Alert.Raised = sample.Now()
+				for _, a := range tell(scope.Alert) {
+					f.send(records.Up{Alerts: []records.Alert{a}})
+					f.wait(20 * time.Second)
+				}
+				a, err := r.any().Alert(r.Context(), scope.Alert.ID())
+				r.check(err)
+				if heard := hook.about(scope); !a.Shelved || len(heard) > 0 {
+					r.Errorf("shelved is %t, and a webhook heard %+v", a.Shelved, heard)
+				}
+			})
+		})
+	}
+}

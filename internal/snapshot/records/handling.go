@@ -103,7 +103,10 @@ type Shelves []Shelf
 // Cover reports whether an alert is shelved. An active one is while a shelf that names it
 // is in force. A cleared one stays as it was when it cleared.
 func (shelves Shelves) Cover(a *Alert, now sample.Time) bool {
-	at := cmp.Or(a.Cleared, now)
+	at := now
+	if a.Cleared != 0 {
+		at = max(a.Cleared, a.Raised) // Cleared is a sample's time, and its source's clock may be behind.
+	}
 	for i := range shelves {
 		if shelves[i].InForce(at) && shelves[i].Names(a) {
 			return true
