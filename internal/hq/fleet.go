@@ -88,7 +88,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		record := v.farms[id]
-		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
+		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()

@@ -35,9 +35,11 @@ type farmRecord struct {
 	Session     uint64 // Rises with each connection.
 	Up          bool
 	LastContact sample.Time
-	Config      int
-	Health      records.Health
-	Shelves     map[string]web.ShelfCopy `cbor:",omitempty"`
+	// Behind says that the farm may have alerts which have not crossed: it has said so, or has not yet said otherwise.
+	Behind  bool `cbor:",omitempty"`
+	Config  int
+	Health  records.Health
+	Shelves map[string]web.ShelfCopy `cbor:",omitempty"`
 	// Refounded says that it has had another ledger before.
 	Refounded bool `cbor:",omitempty"`
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
@@ -67,6 +69,7 @@ type steward struct {
 	stored   []byte // The record as last written.
 	storedAt sample.Time
 
+	statusCame         sample.Time
 	statusAt, healthAt sample.Time
 	coverage           map[int]records.RuleStatus
 	coverageAt         map[int]sample.Time
@@ -132,6 +135,7 @@ func (s *session) claim() error {
 		if old.Value != nil {
 			t.record, t.found = *old.Value, *old.Value
 		}
+		t.record.Behind, t.statusCame = t.record.Behind || !t.found.linkUp(s.opened), s.opened
 		t.record.Session, t.record.Up, t.record.LastContact = t.record.Session+1, true, s.opened
 		s.number.Store(t.record.Session)
 		t.stored, t.storedAt = records.Marshal(t.record), s.opened
@@ -203,7 +207,8 @@ func (s *session) status(status *records.Status, durable bool) error {
 		if err := s.noteRefounded(status.Config); err != nil { // A status can overtake the hello.
 			return err
 		}
-		durable = durable || status.Config != t.record.Config
+		durable = durable || status.Config != t.record.Config || status.Owes != t.record.Behind
+		t.record.Behind, t.statusCame = status.Owes, sample.Now()
 		t.statusAt, t.record.Config = status.At, status.Config
 	}
 	if status.Health != nil && status.At >= t.healthAt {
@@ -257,6 +262,9 @@ func (s *session) supply() error {
 	}
 	if err := s.supplyRelay(v, now); err != nil {
 		return err
+	}
+	if !t.record.Behind && now-t.statusCame >= silentAfter { // A status goes behind alerts, so those may be filling the link.
+		t.record.Behind, t.storedAt = true, 0
 	}
 	if now-t.storedAt >= recordEvery {
 		return s.record(s.ctx, &archive.Batch{})

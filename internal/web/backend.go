@@ -168,6 +168,7 @@ type Fleet struct {
 type Farm struct {
 	ID          int
 	LinkUp      bool
+	Behind      bool        // It may have alerts that headquarters lacks, although its link is up.
 	LastContact sample.Time // When a message last crossed the link.
 	Config      int
 	Health      records.Health

@@ -21,7 +21,7 @@ func sensorsOf(cat *catalog.Catalog, farm *catalog.Farm) (count int) {
 }
 
 // diagnose says whether a farm is alerting, and what is wrong with it. It says yes only on evidence.
-func (s *Server) diagnose(f *api.Farm) {
+func (s *Server) diagnose(f *api.Farm, isBehind bool) {
 	live := 0
 	for _, edge := range f.Edges {
 		if edge.State == "live" {
@@ -38,6 +38,8 @@ func (s *Server) diagnose(f *api.Farm) {
 		problem("The farm has not yet reported on its machines.")
 	case 2*live <= len(f.Edges):
 		problem("The farm has lost its quorum, with %d of %s in touch. Its alerts are provisional, and it may not hear every gateway.", live, api.Count(len(f.Edges), "edge machine"))
+	case isBehind:
+		problem("The link is up, but the farm may have alerts that have not crossed it yet, and so are not shown.")
 	case f.SensorsSeen == 0:
 		f.Alerting = api.AlertingNo
 		problem("The farm hears no sensor, so only a rule about silence can fire.")

@@ -80,7 +80,7 @@ func (s *Server) describeFleet(fleet Fleet) api.Fleet {
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
 			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(logFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
 		}
-		s.diagnose(&one)
+		s.diagnose(&one, f.Behind)
 		out.Farms = append(out.Farms, one)
 	}
 	return out

@@ -155,6 +155,16 @@ func TestAFarmIsHealthyOnlyOnEvidence(t *testing.T) {
 	}
 }
 
+func TestAFarmWhoseAlertsAreStillCrossingGetsNoAllClear(t *testing.T) {
+	backend, site := headquarters(t)
+	backend.With(func(s *webtest.State) {
+		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Behind: true, Health: records.Health{Edges: []records.EdgeHealth{{State: "live", SensorsSeen: 5}}}}}
+	})
+	if farm := must.Get(site.Fleet(t.Context())).Farms[0]; farm.Alerting != api.AlertingUnknown || len(farm.Problems) != 1 {
+		t.Errorf("got %s, with %q", farm.Alerting, farm.Problems)
+	}
+}
+
 func TestALostQuorumIsNotBlamedOnTheLink(t *testing.T) {
 	backend, site := headquarters(t)
 	alert := stormAt(t, site, 1)[0]

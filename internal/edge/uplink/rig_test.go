@@ -45,6 +45,7 @@ type rig struct {
 	hearing atomic.Int64  // How many groups the farm hears.
 	mute    atomic.Bool   // The machines answer nothing, as when the farm has no news.
 	noRoute atomic.Bool   // Dials fail at once.
+	owes    atomic.Bool   // As the last status had it.
 	largest int           // The largest message that arrived, before compression.
 }
 
@@ -119,6 +120,9 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		r.mu.Lock()
 		if up.Hello != nil {
 			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{Release: records.Release}
+		}
+		if up.Status != nil {
+			r.owes.Store(up.Status.Owes)
 		}
 		if up.Status != nil && up.Status.Health != nil {
 			r.healths = append(r.healths, sample.Now())

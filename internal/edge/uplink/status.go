@@ -18,6 +18,8 @@ const (
 	healthEvery = 10 // Statuses.
 	// healthAgain follows a change in what the farm hears, since rules wait a little for data before they go without.
 	healthAgain = 3
+	// owedAfter is well over the time in which headquarters acknowledges an alert on a sound link.
+	owedAfter = 5 * sample.Second
 )
 
 // sendStatus does the session's work of each second: the farm's status, and the end
@@ -26,6 +28,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
 	told, toldConfig, toldHearing, healthDue := map[int]records.RuleStatus{}, 0, 0, 1
+	began := sample.Now()
 	for count := 0; ; count++ {
 		if leader := s.Farm.Leader(); leader != "" && leader != s.Self {
 			return errDeposed
@@ -53,6 +56,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 		status.At = sample.Now()
 		unsealed := map[string]bool{}
 		s.Farm.Read(func(state *state.State) {
+			status.Owes = owes(state, max(began, status.At-owedAfter))
 			for id := range state.Unsealed {
 				unsealed[state.Alerts[id].Snapshot] = true
 			}
@@ -69,6 +73,16 @@ func (s *session) sendStatus(ctx context.Context) error {
 		case <-ticker.C:
 		}
 	}
+}
+
+// owes reports whether headquarters has yet to acknowledge an alert that was raised before some time.
+func owes(farm *state.State, before sample.Time) bool {
+	for id := range farm.Unsent {
+		if alert := farm.Alerts[id]; !alert.AtHQ && alert.ByHand == nil && alert.Raised < before {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) error {

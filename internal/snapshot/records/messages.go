@@ -70,6 +70,8 @@ type Hello struct {
 type Status struct {
 	At     sample.Time
 	Config int
+	// Owes says that headquarters may still lack an alert from before this connection, or from some seconds ago.
+	Owes bool `cbor:",omitempty"`
 	// Health and Rules are sent every ten seconds, and Rules only where it changed.
 	Health *Health      `cbor:",omitempty"`
 	Rules  []RuleStatus `cbor:",omitempty"`
