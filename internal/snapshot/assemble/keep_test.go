@@ -125,3 +125,12 @@ func TestAShortDoubtOfSomeSensorsIsListed(t *testing.T) {
 		t.Errorf("missing %q", got)
 	}
 }
+
+func TestADoubtOfSomeSensorsBetweenTwoRestatementsIsListed(t *testing.T) {
+	l := newLone(t, true)
+	piece := snapshottest.Marked(l.piece(l.Window, switched()), 1)
+	piece.Gaps = []records.Gap{records.Note(rel(10200*ms, 10700*ms), records.InDoubt)}
+	if got := describe(l.save(store{l.place: {piece}}).Missing); got != "source_silent 1+6 10200..10700" {
+		t.Errorf("missing %q", got)
+	}
+}

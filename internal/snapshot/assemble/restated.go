@@ -36,8 +36,11 @@ func outdatedHoles(list []stretch, filled sample.Spans) (holes []Hole) {
 	return holes
 }
 
+const someDoubtedWords = "The value of one or more of these sensors is not known: a change may have been missed, as one was refused or its gateway's connection was lost."
+
 // doubtedHoles finds the seconds in which a lane's value is not restated, where some sensors' are in doubt.
 // A pause so short would otherwise pass for a late restatement. It leaves out those that are listed already.
+// A doubt that holds no whole second leaves no trace in any lane, so it is listed for each.
 func doubtedHoles(list []stretch, inDoubt sample.Spans, listed []Hole) (holes []Hole) {
 	const every = column.RestateEvery
 	var known, unknown sample.Spans
@@ -48,6 +51,9 @@ func doubtedHoles(list []stretch, inDoubt sample.Spans, listed []Hole) (holes []
 		known = known.Add(h.Span)
 	}
 	for _, span := range inDoubt {
+		if span.From/every == span.To/every {
+			holes = append(holes, Hole{Missing: Missing{Span: span, Reason: records.SourceSilent, Detail: someDoubtedWords}, Test: meets(span)})
+		}
 		for t := span.From - span.From%every + every; t <= span.To; t += every {
 			if !known.Covers(sample.Span{From: t - 1, To: t}) {
 				unknown = unknown.Add(span.Clip(sample.Span{From: t - every, To: t}))
