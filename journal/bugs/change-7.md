@@ -10,6 +10,9 @@
 
 A value can also come into doubt late, and a gap never displaced samples. A doubted gap of a higher edition now takes back restated rows, and leaves real ones. A doubt of only some sensors crosses as a note, so that even a short one is listed.
 
-**Left.** A doubt of only some sensors that holds no whole second is not listed.
+One that holds no whole second takes no restatement away, so nothing shows whose it is. It is listed for all the kind's sensors, in words that say so.
 
-**Tests.** `TestEditionsThatDisagreeOnAValueAreNotComplete`, `TestALateDoubtTakesBackWhatWasRestated`, `TestAShortDoubtOfSomeSensorsIsListed` and `TestALateChangeMixesNoRevision`. The simulation wants every revision to agree with itself.
+**Left.** That lists more sensors than it must, and stays if a replay later voids the doubt. Naming them needs the farm's holes to carry their sensors.
+Such a doubt within a longer one of another sensor is listed only for that one.
+
+**Tests.** `TestEditionsThatDisagreeOnAValueAreNotComplete`, `TestALateDoubtTakesBackWhatWasRestated`, `TestAShortDoubtOfSomeSensorsIsListed`, `TestADoubtOfSomeSensorsBetweenTwoRestatementsIsListed` and `TestALateChangeMixesNoRevision`. The simulation wants every revision to agree with itself.
