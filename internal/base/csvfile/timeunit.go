@@ -34,11 +34,14 @@ var (
 	runOn = regexp.MustCompile(`^(timestamp|time|zeit|t)(\pL{2,})$`)
 	// overUnit is how physicists write a unit.
 	overUnit = regexp.MustCompile(`(?i)^(?:time|zeit|t) */ *(.+)$`)
+	// secondName is what may follow that slash and be no unit.
+	secondName = regexp.MustCompile(`(?i)date|datum|time|zeit|stamp`)
 )
 
-// wordsOf splits a heading into words in lower case, at marks and at capitals.
+// wordsOf splits a heading into words in lower case, at marks and at capitals. Digits stay, since "10min" is an interval and no unit.
 func wordsOf(heading string) []string {
-	words := strings.FieldsFunc(strings.ToLower(humps.ReplaceAllString(heading, "$1 $2")), func(r rune) bool { return !unicode.IsLetter(r) })
+	isMark := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+	words := strings.FieldsFunc(strings.ToLower(humps.ReplaceAllString(heading, "$1 $2")), isMark)
 	if len(words) != 1 {
 		return words
 	}
@@ -69,7 +72,7 @@ func splitUnit(name string) (rest string, unit sample.Time) {
 
 // writtenUnit returns what a column's heading has in the place of a unit, known or not.
 func writtenUnit(column Column) string {
-	if m := overUnit.FindStringSubmatch(column.Name); m != nil && column.Unit == "" && !dateHeading.MatchString(strings.ToLower(m[1])) {
+	if m := overUnit.FindStringSubmatch(column.Name); m != nil && column.Unit == "" && !secondName.MatchString(m[1]) {
 		return m[1]
 	}
 	return column.Unit
