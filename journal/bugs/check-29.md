@@ -4,7 +4,9 @@
 
 **Cause.** One connection at a time was held through a whole attempt.
 
-**Fix.** Only the opening of connections takes turns. If the server refuses one while others are open, it waits for one of those to close, which also serves a server with a limit.
+**Fix.** Only the opening of connections takes turns. A message that fails beside others, for any reason but its recipient, is tried again as those end, one at a time. That serves a server with a limit.
+
+**What failed.** At first only a refused connection was tried again so. An independent test had its server state the limit after the greeting, and 20 recipients then went into their back-off together: the last was told after 65 s.
 
 **Not taken.** Letting the next attempt begin after a second. Each slow recipient would still cost that, and a slow server with a limit would refuse the rest into their back-off.
 

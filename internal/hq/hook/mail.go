@@ -34,16 +34,7 @@ func sendMail(ctx context.Context, server *mailServer, hook web.Webhook, m *api.
 	if err != nil {
 		return err
 	}
-	conn, err := server.dial(ctx, client)
-	if err != nil {
-		return err
-	}
-	defer server.hangUp(client, conn)
-	err = client.SendWithSMTPClient(conn, message)
-	if message.IsDelivered() { // A server may hang up once it has taken one.
-		return nil
-	}
-	return err
+	return server.send(ctx, client, message)
 }
 
 // mailClient never sends a password unencrypted. Without one, it encrypts if the server can.

@@ -67,41 +67,50 @@ func TestAMailThatWasTakenIsDeliveredWhateverFollows(t *testing.T) {
 	}
 }
 
-// heldMail is a session that answers for its recipient once the server has refused another connection.
-type heldMail struct {
+// limitedMail is a session at a server that takes one message at a time. The first is held until another has been refused.
+type limitedMail struct {
 	oneMail
+	isOver  bool
+	refuse  func()
 	refused <-chan struct{}
 	open    *atomic.Int32
 }
 
-func (m *heldMail) Rcpt(string, *smtp.RcptOptions) error {
+func (m *limitedMail) Mail(string, *smtp.MailOptions) error {
+	if m.isOver {
+		m.refuse()
+		return &smtp.SMTPError{Code: 432, Message: "too many at once"}
+	}
 	<-m.refused
 	m.open.Store(0)
 	return nil
 }
 
 func TestAMailWaitsItsTurnAtAServerThatLimitsConnections(t *testing.T) {
-	listener, refused := must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})
-	var open atomic.Int32
-	refuse := sync.OnceFunc(func() { close(refused) })
-	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) {
-		if open.Add(1) > 1 {
-			defer refuse()
-			_ = c.Conn().Close()
-		}
-		return &heldMail{oneMail{conn: c}, refused, &open}, nil
-	}))
-	go func() { _ = server.Serve(listener) }()
-	defer server.Close()
-	hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
-	shared := newMailServer()
-	var sending sync.WaitGroup
-	for range 2 {
-		sending.Go(func() {
-			if err := sendMail(t.Context(), shared, hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
-				t.Error(err)
+	for _, hangsUp := range []bool{true, false} {
+		listener, refused := must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})
+		var open atomic.Int32
+		refuse := sync.OnceFunc(func() { close(refused) })
+		server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) {
+			isOver := open.Add(1) > 1
+			if isOver && hangsUp {
+				_ = c.Conn().Close()
+				refuse()
 			}
-		})
+			return &limitedMail{oneMail{conn: c}, isOver, refuse, refused, &open}, nil
+		}))
+		go func() { _ = server.Serve(listener) }()
+		hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+		shared := newMailServer()
+		var sending sync.WaitGroup
+		for range 2 {
+			sending.Go(func() {
+				if err := sendMail(t.Context(), shared, hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		sending.Wait()
+		server.Close()
 	}
-	sending.Wait()
 }

@@ -2,49 +2,84 @@ package hook
 
 import (
 	"context"
+	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/wneessen/go-mail"
-	"github.com/wneessen/go-mail/smtp"
-
-	"github.com/windsnap/windsnap/internal/base/chans"
 )
 
-// mailServer gives each message a connection of its own, so that a slow recipient delays no other. But a server may
-// limit how many one sender has. So they are opened in turn, and one that is refused waits for another to close.
+// mailServer gives each message a connection of its own, so that a slow recipient delays no other. But a server may limit
+// how many one sender has, and may say so at any step. So a message that fails beside others is tried again as those end.
 type mailServer struct {
-	dialling sync.Mutex
-	open     atomic.Int32
-	closed   chan struct{}
+	dialling, retrying sync.Mutex
+
+	mu    sync.Mutex
+	open  int
+	ended chan struct{} // Closed, and replaced, whenever an attempt ends.
 }
 
-func newMailServer() *mailServer { return &mailServer{closed: make(chan struct{}, 1)} }
+func newMailServer() *mailServer { return &mailServer{ended: make(chan struct{})} }
 
-func (s *mailServer) dial(ctx context.Context, client *mail.Client) (*smtp.Client, error) {
-	s.dialling.Lock()
-	defer s.dialling.Unlock()
-	for {
-		isAlone := s.open.Load() == 0
-		conn, err := client.DialToSMTPClientWithContext(ctx)
-		if err == nil {
-			s.open.Add(1)
-		}
-		if err == nil || isAlone {
-			return conn, err
-		}
+func (s *mailServer) send(ctx context.Context, client *mail.Client, message *mail.Msg) error {
+	room, err := s.attempt(ctx, client, message)
+	if room == nil {
+		return err
+	}
+	s.retrying.Lock()
+	defer s.retrying.Unlock()
+	for room != nil && ctx.Err() == nil {
 		select {
-		case <-s.closed:
+		case <-room:
+			room, err = s.attempt(ctx, client, message)
 		case <-ctx.Done():
-			return nil, err
 		}
 	}
+	return err
 }
 
-func (s *mailServer) hangUp(client *mail.Client, conn *smtp.Client) {
+// attempt sends once. If that may have failed because of others, room is closed once one of those has ended.
+func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message *mail.Msg) (room <-chan struct{}, err error) {
+	s.mu.Lock()
+	s.open++
+	room = s.ended
+	s.mu.Unlock()
+
+	err = s.converse(ctx, client, message)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	noneEnded := room == s.ended
+	s.open--
+	close(s.ended)
+	s.ended = make(chan struct{})
+	switch {
+	case err == nil, isAboutRecipient(err), noneEnded && s.open == 0:
+		return nil, err
+	case noneEnded:
+		return s.ended, err
+	}
+	return room, err
+}
+
+func (s *mailServer) converse(ctx context.Context, client *mail.Client, message *mail.Msg) error {
+	s.dialling.Lock()
+	conn, err := client.DialToSMTPClientWithContext(ctx)
+	s.dialling.Unlock()
+	if err != nil {
+		return err
+	}
+	err = client.SendWithSMTPClient(conn, message)
 	if client.CloseWithSMTPClient(conn) != nil {
 		_ = conn.Close() // The server did not answer the goodbye.
 	}
-	s.open.Add(-1)
-	chans.Signal(s.closed)
+	if message.IsDelivered() { // A server may hang up once it has taken one.
+		return nil
+	}
+	return err
+}
+
+func isAboutRecipient(err error) bool {
+	const closing, overLimit = 421, 432
+	refusal, ok := errors.AsType[*mail.SendError](err)
+	return ok && refusal.Reason == mail.ErrSMTPRcptTo && refusal.ErrorCode() != closing && refusal.ErrorCode() != overLimit
 }
