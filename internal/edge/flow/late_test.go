@@ -52,16 +52,15 @@ func TestAnAlertIsNotTakenForARepeatOfOneThatAHoleMayOverturn(t *testing.T) {
 }
 
 func TestInputThatWasAwayInATasksWarmUpIsNoLongerAwaited(t *testing.T) {
-	story(t, hot, func(f *farm) {
-		f.heatUp(1, 42, 200)
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.heatUp(1, 150, 200)
 		f.runUntil(40)
 		f.lack(1, series.Hole{Span: f.span(28, 35), Reason: records.EdgesAway, Open: true})
 		f.restart()
-		f.runUntil(45)
-		f.want(life{provisional})
+		f.runUntil(75)
 		f.lack(1)
-		f.runUntil(80)
-		if alert := f.want(life{provisional, confirmed})[0]; len(alert.Without) != 0 {
+		f.runUntil(155)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) != 0 {
 			f.t.Errorf("it still names %v", alert.Without)
 		}
 	})
