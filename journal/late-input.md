@@ -189,11 +189,8 @@ The other seeds that had been left were mended too: see [the reasons](true-reaso
 | Where | Sort |
 |---|---|
 | Seed 4005983 | A `silent` alert is 1 s over its limit when one edge is paused for 2 s. Probably because frontiers wait 2.5 s when the edge goes, and again when it returns |
-| Seed 1000066, in four orders of six | Alerts on a report-on-change sensor's backlog wait for the quorum. Without one, a read of the past drops that sensor's real changes along with its restatements |
-| Seeds 6000541, 6000691 and 240271 | A confirmed alert stays active after its episode, is withdrawn, or has another value than the samples give. Not diagnosed |
 | Seeds 6000823 and 6001657 | An untrue `value_mismatch`, and an untrue `cause_missing`. Not diagnosed |
 | Seeds 6000827, 6001156, 6001562 and 4007122 | Late alerts, the first three by 0.7 to 1.9 s. Not diagnosed |
-| The fuzz of tasks, 2 of 4,000 stories with lost samples | An alert that was confirmed on whole input is withdrawn, because an earlier one whose samples are lost for good now takes it into its episode |
 
 ## The two engines, measured
 

@@ -4,6 +4,9 @@
 
 **Cause.** A lone edge must alert within a second, and has no second disk to write to first.
 
-**State.** Open. Whether any design can keep both promises has not been shown.
+**State.** Open. No design keeps both promises. Take an edge that hears a gateway and a viewer, and no other machine. Promise 7 has it show an alert. Its disk and the gateway are then lost.
+Every other machine has seen exactly what it would have in a run with no fault on that turbine, and so can't list the alert. To show nothing while alone would lose the alert too, and break promise 7 in every such outage.
+
+The loss is narrowed already: a notice goes to every edge in reach and to headquarters, and samples that were not acknowledged raise the same alert elsewhere if the gateway sends them again.
 
 **Test.** `known/cases/k1_lone_alert_lost_with_disk.py`, an expected failure.

@@ -1,12 +1,17 @@
 # K9: three seeds give a confirmed alert a wrong end, standing or value
 
-**Found by** a sweep of the simulation.
+**Found by** a sweep of the simulation. Seed 21000196 was added later.
 
-**State.** Open. Seed 6000691 now passes in two orders, which may be chance. The other two fail in both.
+**Cause.** In three seeds the check wanted what the farm could not know. The engine is unchanged for these.
 
-- In 6000541 a switch returns to normal, and its batch gateway is cut off 3 s later and then dies. The farm hears too little to clear the alert, and the check wants it cleared.
-  The check may be at fault, for holding the value past the gateway's last batch. That is a guess from the script, and was not traced.
-- In 240271 both budgets are zero. A farm's total is confirmed while one turbine is cut off, and keeps its value when that backlog comes 46 s later. By then the other turbines' samples are probably gone,
-  so the span should have been declared unjudged. Why it was not is unknown.
+| Seed | The check's fault | It now |
+|---|---|---|
+| 6000541 | It restated a batch gateway's switch through an outage, though the gateway rebooted before it could send any of that. So it saw 10 s of calm where the farm had 3 | Stops at the outage's start |
+| 21000196 | It stopped restating in a field gateway's pause of 2.9 s, which nothing shows | Stops only for one of over 3 s, or a lost MQTT connection |
+| 240271 | It wanted an alert's exact value in a span that the farm had declared unjudged, with both budgets at zero | Compares values only outside such spans, as it does all else |
 
-**Tests.** Both seeds are expected failures in `known/INDEX.txt`.
+**A wrong guess.** That 240271's span had not been declared. It had.
+
+**Left.** Seed 6000691 passed before these changes, in two orders, and its first failure was never diagnosed.
+
+**Tests.** The three seeds, in `once_failed.txt`.

@@ -11,5 +11,6 @@ If the edges never return, it ends once the hole has left the rule's look-back.
 Holding the episode open in the detector was dropped on paper: it would hide a true second episode.
 
 **Left.** A hole that is the source's own doing does not keep an end back. Late input then takes the end back, and [listeners are told](alert-1.md).
+The end itself rests on a whole clear time of samples, so only a count or a window that reaches into the hole can be overturned. To wait a minute after every gap would delay most ends for the sake of those.
 
 **Test.** `TestAlertIsNotClearedForWantOfItsLookBack`.

@@ -7,6 +7,6 @@
 **Fix.** An unchanged restatement counts towards "all are stuck", though one member must have sent its value again. It keeps no episode open that another test raised.
 To take it for moving would have been simpler, but a sensor that is polled now and then would have rung and cleared at each poll.
 
-**Left.** A `stuck` rule that reads only report-on-change sensors which never repeat a value can't ring, and is not questioned.
+A `stuck` rule that reads only report-on-change sensors can't ring unless they repeat a value, so the editor asks about it.
 
-**Tests.** The last two scripts of the stages' `health.txt`, and `TestRandomRules`, whose reference was changed with it.
+**Tests.** The last two scripts of the stages' `health.txt`, `TestStuckIsQuestionedIfEverySensorReportsOnChange`, and `TestRandomRules`, whose reference was changed with it.

@@ -2,10 +2,17 @@
 
 **Found by** an independent test of the core. A pulse of 1.7 s missed `for 1s`.
 
-**Cause,** from reading the code. A hold is tested at samples and restatements, and the change that ends it doesn't ask whether it had run out (`rule/stage/limit.go`).
+**Cause.** A hold was tested at samples and restatements, and the change that ended it didn't ask whether it had run out.
 
-**State.** Open. The likely fix is to judge a report-on-change value once more at the instant when its hold runs out, as if restated then.
-That puts an alert at a time with no sample. So the check of an alert's value against its record, the order of a group's events, the passing over of steady time,
-and the oracles must all change with it. It needs a new field of the plan, so that a review of older input finds the alerts that were raised.
+**Fix.** The value is restated to the tests once more, at the instant when a `for` runs out (`rule/stage/expiry.go`). It must be at most 1.5 s old, so a gateway that has stopped rings nothing much later.
 
-**Test.** `known/cases/hold_on_a_switch_misses_the_last_second.py`, an expected failure.
+| Option | Why not, or why |
+|---|---|
+| Raise at the change that ends the fault | No other alert would move. But the record's value at the alert's time would not be the alert's |
+| Raise a nanosecond before that change | A review that starts there takes that instant for judged |
+| Raise when the `for` runs out, with a flag in the plan | Stored rules would go on missing alerts until they were saved again |
+| The same, from a time in the ledger | **Chosen.** Time up to 5 s after a farm's upgrade is judged as it was, so no review moves an alert of 0.2.0 |
+
+**Cost.** Such alerts are dated up to a second earlier. The ledger's state has one more field.
+
+**Tests.** `TestAForOnAValueThatReportsOnChangeRunsOutBetweenRestatements`, and random rules against the reference and the oracle, which were changed with it.

@@ -2,8 +2,10 @@
 
 **Found by** an independent test of the core.
 
-**Cause,** from reading the code. A review stops one warm-up after the late span, and a hole can bear on a later alert than that (`edge/flow/review.go`).
+**Cause.** A review stopped one warm-up after the late span, and a hole can bear on a later alert than that.
 
-**State.** Open.
+**Fix.** It runs on to the last alert that names some of the span in `without`.
 
-**Test.** `known/cases/alert_still_names_input_that_came.py`, an expected failure.
+**Cost.** Under a rule whose episodes outlast their causes, such as `clear manually`, a review may read hours more.
+
+**Test.** `TestAnAlertNoLongerNamesInputThatHasCome`.
