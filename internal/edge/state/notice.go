@@ -126,9 +126,13 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 		alert.Rev++
 		f.Standing, f.Value, f.Without = committed.Standing, committed.Value, committed.Without
 	}
+	undecided := f.Standing == records.Provisional
+	if undecided {
+		f.Standing = records.Confirmed
+	}
 	a.raise(alert, &f)
-	if f.Standing == records.Provisional {
-		alert.StandingReason = "It was raised before the farm's ledger was begun again, so it can be neither confirmed nor withdrawn."
+	if undecided {
+		alert.StandingReason = records.LedgerLostReason
 	}
 	if alert.Cleared == 0 {
 		alert.stop(a.Started, "its farm's ledger was begun again")
