@@ -12,10 +12,15 @@ import (
 // goneReasons are why the farm itself may lack a change. A Lost notice names one by a Gateway that counts down from the highest.
 var goneReasons = []records.Reason{records.EdgesAway, records.CopiesLost, records.DiskFailed}
 
+// GoneNotice returns Gone's notice, for the first sensor.
+func GoneNotice(at sample.Time, reason records.Reason) Reading {
+	return Reading{Time: at, Mode: Lost, Gateway: math.MaxUint32 - uint32(slices.Index(goneReasons, reason))}
+}
+
 // Gone returns an entry which says that the farm may lack changes from before a time.
 // Each value is then unknown until it is next reported. The reason is EdgesAway, CopiesLost or DiskFailed.
 func Gone(shape Shape, at sample.Time, reason records.Reason) log.Entry {
-	notice := logged{arrived: at, Reading: Reading{Time: at, Mode: Lost, Gateway: math.MaxUint32 - uint32(slices.Index(goneReasons, reason))}}
+	notice := logged{arrived: at, Reading: GoneNotice(at, reason)}
 	var body []byte
 	for sensor := range shape.Sensors {
 		notice.Sensor = uint16(sensor)

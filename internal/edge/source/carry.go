@@ -23,10 +23,20 @@ type carries struct {
 	// othersThrough is the latest time of a change that only other edges may have. othersNoted counts the spans of such.
 	othersThrough sample.Time
 	othersNoted   int
-	// carriedUnder is the version of the catalogue at the last carry.
-	carriedUnder int
-	// lapsedThrough is the last of the ledger's lapses that is known to be logged. Only a carry uses it.
-	lapsedThrough sample.Time
+	carriedUnder  setting
+	// lapsesLogged has the times of the lapses that the log is known to have. Only a carry uses it.
+	lapsesLogged []sample.Time
+}
+
+// setting is what a carry goes by, of which a change calls for another.
+type setting struct {
+	catalog     int
+	lostThrough sample.Time
+}
+
+// setting is called with s.mu held.
+func (s *Stages) setting() setting {
+	return setting{s.table.Catalog.Version, s.table.Census.LostThrough}
 }
 
 // addElsewhere notes that other edges may have entries of a span that this one lacks. A change
@@ -41,8 +51,7 @@ func (c *channel) addElsewhere(span sample.Span) {
 }
 
 func (s *Stages) isCarryDue(c *channel, now sample.Time) bool {
-	isImported := c.carriedUnder != s.table.Catalog.Version
-	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || isImported)
+	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || c.carriedUnder != s.setting())
 }
 
 func (s *Stages) runCarries(ctx context.Context) {
@@ -78,7 +87,7 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 	// A change that lands behind the carry from now on is reported as late, which brings another carry.
 	at := max(c.frontier(now), c.carriedThrough)
 	s.serve(c, at)
-	since, noted, version := c.carryFrom, c.othersNoted, s.table.Catalog.Version
+	since, noted, under := c.carryFrom, c.othersNoted, s.setting()
 	c.carryFrom = sample.Forever
 	s.mu.Unlock()
 
@@ -90,7 +99,7 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 		c.carryFrom = min(c.carryFrom, since)
 		return
 	}
-	c.carriedAt, c.carriedThrough, c.carriedUnder = now, at, version
+	c.carriedAt, c.carriedThrough, c.carriedUnder = now, at, under
 	hasAll := at >= c.othersThrough && noted == c.othersNoted
 	if hasAll {
 		c.elsewhere = c.elsewhere.Clip(sample.Span{From: -sample.Forever, To: at})

@@ -129,3 +129,23 @@ func TestAChangeThatCameAfterTwoEdgesWentDownIsKnown(t *testing.T) {
 		}
 	})
 }
+
+// The carries since the ledger began have restated a value from before it.
+func TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(1)
+		f.change(f.at(-30), 1)
+		f.runUntil(50)
+		f.wantValue(45, 1)
+		f.Apply(state.Command{Relay: &records.Relay{Refounded: true}})
+		f.route(edges...)
+		f.runUntil(100)
+		if got := f.fetch(f.span(90, 95)); len(got.Runs) > 0 || len(got.Holes) != 1 || got.Holes[0].Reason != records.CopiesLost {
+			f.t.Errorf("it reads %+v", got)
+		}
+		f.change(f.at(100), 2)
+		f.runUntil(150)
+		f.wantValue(145, 2)
+	})
+}

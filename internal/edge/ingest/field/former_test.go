@@ -106,3 +106,17 @@ func TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestASwitchThatAnImportAddsFollowsItsGatewayAtOnce(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(pressure, sample.Now(), 5))
+		time.Sleep(time.Second)
+		id := s.giveNewID(oil, func(k *catalog.Kind) { k.OnChange = true })
+		time.Sleep(time.Second)
+		s.keep(at(pressure, sample.Now(), 5), at(oil, sample.Now(), 60))
+		time.Sleep(30 * time.Second)
+		if got := s.farm.Read(1, id, sample.Span{From: sample.Now() - 10*sample.Second, To: sample.Now()}); len(got.Runs) > 0 {
+			s.Error("its value holds, 20 s after its gateway's last sample")
+		}
+	})
+}

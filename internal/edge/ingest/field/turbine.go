@@ -35,6 +35,7 @@ type turbine struct {
 // gateway is one of those that send a turbine's periodic samples.
 type gateway struct {
 	followed sample.Time // When a Follow notice was last kept.
+	version  int         // Of the catalogue then. A later one may have more kinds to tell.
 	told     sample.Time // The end of the last entry that spoke for all report-on-change kinds.
 }
 
@@ -86,7 +87,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		g = new(gateway)
 		t.gateways[p.gateway] = g
 	}
-	followDue := len(signs) > 0 && arrived-g.followed >= series.FollowEvery
+	followDue := len(signs) > 0 && (arrived-g.followed >= series.FollowEvery || g.version != cat.Version)
 	for _, kind := range onChange {
 		if followDue && gone[kind] == 0 {
 			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Gateway: p.gateway, Mode: series.Follow})
@@ -118,7 +119,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if followDue {
-			g.followed = arrived
+			g.followed, g.version = arrived, cat.Version
 		}
 		for sensor, r := range repeats {
 			// A later message may have brought another sample while this one waited for its disks.
