@@ -1,6 +1,6 @@
 # K24: a silence is missed while no edge hears anybody
 
-**Found by** the simulation.
+**Found by** the simulation. Seed 8100066, drawn with `batch,line,mqtt,switches,sources,backlogs,clears,faults`, is of this sort.
 
 **Cause.** An edge that hears no gateway and no other edge takes itself for cut off, and that time counts towards no silence.
 

@@ -9,7 +9,7 @@
 **Not done.** While a later code keeps the episode open, the moved alert stays active, and must be cleared again.
 
 **Left.** A clear of an alert that doesn't stand goes to the episode that is then open. If the cleared alert comes back, that episode was never ended, and the alert that rang after the clear is withdrawn, though it was confirmed.
-Seed 863 of the fuzz with lost samples shows that. To name the input that the cleared alert lacks, the task would have to keep holes for as long as any alert can be cleared. Seed 1371 of the fuzz with imports also ends other episodes than a calm run after such clears, and has not been diagnosed.
+Seed 863 of the fuzz with lost samples shows that. To name the input that the cleared alert lacks, the task would have to keep holes for as long as any alert can be cleared. In seed 1371 of the fuzz with imports, such clears are of alerts from before an import, and leave open a later episode that a calm run ends.
 Both are expected failures in `known/INDEX.txt`.
 
 **Tests.** `TestAClearThatLateInputMovesLeavesALaterCodeLatched`.
