@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -36,10 +38,15 @@ func (b backend) Ready() error {
 		return errors.New("this machine is out of touch with most of its farm")
 	case table == nil:
 		return errors.New("the farm has not yet had its catalogue from headquarters")
-	case table.Member.Role != state.Live, !b.currency.holds():
+	case table.Member.Role != state.Live, !b.currency.holds(), !b.votes():
 		return errors.New("this machine is still catching up with its farm")
 	}
 	return nil
+}
+
+// votes reports whether the machine counts in its farm's quorum. Until it does, no other can be spared for its sake.
+func (b backend) votes() bool {
+	return slices.ContainsFunc(b.ledger.Members(), func(m ledger.Member) bool { return m.Name == b.name && m.Voter })
 }
 
 func (b backend) Config() *records.Config { return b.replica.config.Load() }
