@@ -1,8 +1,15 @@
 # K17: a revision gives an untrue `cause_missing`
 
-**Found by** a sweep of the simulation, in seed 6001657. Seed 6000823, which gave an untrue `value_mismatch`, now passes in two orders.
+**Found by** a sweep of the simulation, in seeds 6000823 and 6001657. Both were played again on 0.2.0, where they fail.
 
-**State.** Open, and not diagnosed.
+| Seed | What happened on 0.2.0 |
+|---|---|
+| 6000823 | Its `value_mismatch` was true. The alert was wrong: it was raised 22 s after a blackout, with a value that no kept sample has |
+| 6001657 | A step didn't match its seal for good, after a muted edge, a blackout and an emptied disk. One of its sources had an open silence, so headquarters guessed that those samples were on their way, and said so as a fact |
 
-**Test.** The seed is an expected failure in `known/INDEX.txt`.
-It did not show in the last run of those. A change to the code changes a seed's order of events, so that is no sign of a fix.
+**Done.** The words now say that the step differs, and that such samples are only the likely reason.
+
+**State.** Open. Why the step differed was not found. Samples of the half second before the blackout, which headquarters had in several pieces, are the likeliest place.
+Both seeds pass in the orders 0 to 9 and 1001 to 1004, but a change to the code changes a seed's order of events, so that is no proof of a fix.
+
+**Test.** Seed 6001657 is an expected failure in `known/INDEX.txt`, and does not show today.

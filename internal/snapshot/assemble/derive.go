@@ -136,12 +136,15 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 	}
 }
 
-const causeWords = "Samples that this step is calculated from are missing. "
+const (
+	causeWords   = "Samples that this step is calculated from are missing. "
+	awaitedWords = "Recalculating this step does not give what the farm calculated. The farm may have had samples that are listed as missing here, and not yet sent them."
+)
 
 // differing explains a step that doesn't match its seal. If a silent source has come back,
 // the farm may have sealed the step with samples that are still on their way here.
 func (d *deriver) differing(sealed sample.Span) []Missing {
-	awaited := Missing{Span: sample.Span{From: sealed.To, To: sealed.To}, Reason: CauseMissing, Detail: causeWords + Words(NotArrived), Open: true}
+	awaited := Missing{Span: sample.Span{From: sealed.To, To: sealed.To}, Reason: CauseMissing, Detail: awaitedWords, Open: true}
 	for _, holes := range d.holes {
 		for _, h := range holes {
 			if h.Open && h.Reason == records.SourceSilent {
