@@ -6,6 +6,11 @@
 
 **Cause.** Only a known sensor's refusal logs a `Lost` notice. Nothing said that the farm had been unable to take changes.
 
-**Fix.** The ledger notes when an import takes away any way of reporting a report-on-change sensor. The group's primary logs `Lost` for that time, unless the log has it, so the value is unknown until it is next reported. That costs more "unknown": changing a switch's tag or its turbine's name blinds its rules until it reports. Noting only real refusals would be exact for tags, but a turbine that is left out has no log to note them in.
+**Fix.** The ledger notes when an import takes a report-on-change kind off a turbine, or puts it back. The group's primary logs a doubt for that time, unless the log has it, so the value is unknown until it is next reported.
+The ledger also keeps the names and tags that imports have taken away. What is sent under one is still refused, and now makes that sensor's value unknown.
 
-**Test.** `TestASwitchIsUnknownAfterAnImportThatLeftItOut`.
+**What failed.** The first fix made a value unknown at any import that took away a name or tag. That was [again-3](again-3.md).
+
+**Left.** A report with the same time and value as before is a resend, and does not end the doubt.
+
+**Test.** `TestASwitchIsUnknownAfterAnImportThatLeftItOut` and `TestAChangeThatIsRefusedForADroppedNameMakesTheValueUnknown`.

@@ -27,6 +27,7 @@ type Table struct {
 	Farm    int
 	Catalog *catalog.Catalog
 	Former  []catalog.Former
+	Dropped catalog.Dropped
 	// Since is, by edge, from when it may have held samples.
 	Since map[string]sample.Time
 	// These are the ledger's.
@@ -70,7 +71,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		Retired: s.Retired, Census: s.Census, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
-		Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(),
+		Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Dropped: s.Dropped,
 	}
 	for edge := range s.View.Edges {
 		t.Since[edge] = max(s.Started, s.Joined[edge])

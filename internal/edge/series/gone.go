@@ -38,7 +38,7 @@ func (g *group) blameFarm(holes []Hole) []Hole {
 		notices := g.sensors[i].notices
 		for n := range notices {
 			code := math.MaxUint32 - notices[n].Gateway
-			if notices[n].Mode != Lost || code >= uint32(len(goneReasons)) {
+			if notices[n].Mode == Affirm || code >= uint32(len(goneReasons)) {
 				continue
 			}
 			span := sample.Span{From: notices[n].Farm(), To: sample.Forever}

@@ -6,16 +6,17 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 )
 
-// Lapsed returns a Lost notice for each of the chosen sensors that had a value by its time, and has no such notice yet.
-func Lapsed(had []log.Entry, shape Shape, lost Reading, chosen func(sensor int) bool) (notices []Reading) {
+// Lapsed returns a Doubt for each sensor of which a value had arrived by its time, and that has no such notice yet.
+func Lapsed(had []log.Entry, shape Shape, doubt Reading) (notices []Reading) {
 	g := gather(had, shape)
+	doubt.Mode = Doubt
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		hadValue := slices.ContainsFunc(s.kept, func(l logged) bool { return min(l.arrived, l.Farm()) < lost.Time })
-		isLogged := slices.ContainsFunc(s.notices, func(l logged) bool { return l.Mode == Lost && l.Time == lost.Time })
-		if chosen(i) && hadValue && !isLogged {
-			lost.Sensor = uint16(i)
-			notices = append(notices, lost)
+		hadValue := slices.ContainsFunc(s.kept, func(l logged) bool { return l.arrived < doubt.Time })
+		isLogged := slices.ContainsFunc(s.notices, func(l logged) bool { return l.Mode == Doubt && l.Time == doubt.Time })
+		if hadValue && !isLogged {
+			doubt.Sensor = uint16(i)
+			notices = append(notices, doubt)
 		}
 	}
 	return notices

@@ -22,10 +22,12 @@ func (f *farm) reportOnChange() {
 	f.route(edges...)
 }
 
-func (f *farm) change(at sample.Time, value float64) {
+func (f *farm) change(at sample.Time, value float64) { f.changeFrom(sample.Now(), at, value) }
+
+func (f *farm) changeFrom(arrived, at sample.Time, value float64) {
 	readings := series.AppendReadings(nil, []series.Reading{{Time: at, Value: value}})
 	f.keep("c", log.Entry{
-		Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Span: sample.Span{From: at - 1, To: at},
+		Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: arrived, Span: sample.Span{From: at - 1, To: at},
 		Kinds: sample.KindsOf(nacelle.Kind), Data: log.AppendSection(nil, nacelle.Kind, readings),
 	})
 }
@@ -134,8 +136,7 @@ func TestAChangeThatCameAfterTwoEdgesWentDownIsKnown(t *testing.T) {
 func TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown(t *testing.T) {
 	story(t, func(f *farm) {
 		f.reportOnChange()
-		f.runUntil(1)
-		f.change(f.at(-30), 1)
+		f.changeFrom(f.at(-30), f.at(-30), 1)
 		f.runUntil(50)
 		f.wantValue(45, 1)
 		f.Apply(state.Command{Relay: &records.Relay{Refounded: true}})

@@ -1,55 +1,56 @@
 package state
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Lapses has when an import last took away a way of reporting each report-on-change sensor: its turbine,
-// its id, or a name or tag. The farm may have refused a change since, or kept it under another id.
-// A group's times are by sensor, and zero where there was no such import. They are replaced, and never changed.
-type Lapses map[int]map[sample.KindID][]sample.Time
-
-// Of returns a group's times.
-func (l Lapses) Of(g sample.Group) []sample.Time { return l[g.Turbine][g.Kind] }
-
-func (l *Lapses) note(turbine int, kind *catalog.Kind, sensor int, at sample.Time) {
-	if *l == nil {
-		*l = Lapses{}
-	}
-	kinds := map[sample.KindID][]sample.Time{}
-	maps.Copy(kinds, (*l)[turbine])
-	times := make([]sample.Time, max(kind.Count, len(kinds[kind.ID])))
-	copy(times, kinds[kind.ID])
-	times[sensor] = at
-	kinds[kind.ID] = times
-	(*l)[turbine] = kinds
-}
+// Lapses has, by turbine, when an import last took out a report-on-change kind, or put it back.
+// In between, the farm refuses its changes, or keeps them under another id.
+type Lapses map[int]map[sample.KindID]sample.Time
 
 // noteLapses compares the catalogue in force with the next.
 func (a *applier) noteLapses(next *catalog.Catalog) {
 	old := a.Catalog()
-	if a.Level < Level3 || old == nil || old == next || old.Farm(a.Farm) == nil {
+	if a.Level < Level3 || old == nil || old == next {
 		return
 	}
-	was, is := old.Names(), next.Names()
-	for _, before := range old.Farm(a.Farm).Turbines {
-		after := next.Farm(a.Farm).Turbine(before.ID)
-		if before.Name != "" && is.Turbine(a.Farm, before.Name) != after {
-			after = nil
+	a.Dropped = a.Dropped.With(a.Farm, old.Names(), next.Names())
+	had, has := switchesOf(old, a.Farm), switchesOf(next, a.Farm)
+	for g := range had {
+		if !has[g] {
+			a.noteLapse(g)
 		}
-		for _, id := range old.Models[before.Model].Kinds {
-			kind := &old.Kinds[id]
-			for index := 0; kind.OnChange && index < kind.Count; index++ {
-				sensor := catalog.Sensor{Kind: id, Index: index}
-				isLost := func(name string) bool { return was.Means(&before, name, sensor) && !is.Means(after, name, sensor) }
-				if after == nil || !next.Has(after, id) || slices.ContainsFunc(kind.Spellings(index), isLost) {
-					a.Lapses.note(before.ID, kind, index, a.now)
-				}
+	}
+	for g := range has {
+		if !had[g] && a.Lapses[g.Turbine][g.Kind] != 0 {
+			a.noteLapse(g)
+		}
+	}
+}
+
+func (a *applier) noteLapse(g sample.Group) {
+	if a.Lapses == nil {
+		a.Lapses = Lapses{}
+	}
+	if a.Lapses[g.Turbine] == nil {
+		a.Lapses[g.Turbine] = map[sample.KindID]sample.Time{}
+	}
+	a.Lapses[g.Turbine][g.Kind] = a.now
+}
+
+// switchesOf returns a farm's report-on-change groups.
+func switchesOf(cat *catalog.Catalog, farm int) map[sample.Group]bool {
+	groups := map[sample.Group]bool{}
+	if cat.Farm(farm) == nil {
+		return groups
+	}
+	for _, t := range cat.Farm(farm).Turbines {
+		for _, kind := range cat.Models[t.Model].Kinds {
+			if cat.Kinds[kind].OnChange {
+				groups[sample.Group{Turbine: t.ID, Kind: kind}] = true
 			}
 		}
 	}
+	return groups
 }

@@ -64,6 +64,7 @@ type State struct {
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
 	Lapses    Lapses                  `cbor:",omitempty"`
+	Dropped   catalog.Dropped         `cbor:",omitempty"`
 
 	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
 	Usual   map[string]Waiver

@@ -15,9 +15,8 @@ func TestASwitchIsUnknownAfterAnImportThatLeftItOut(t *testing.T) {
 		change  func(*catalog.Catalog)
 		unknown []int
 	}{
-		"its turbine": {func(cat *catalog.Catalog) { cat.Farms[0].Turbines = []catalog.Turbine{{ID: 1, Feeder: 1}} }, []int{2}},
-		"its tag":     {func(cat *catalog.Catalog) { tapKind(cat).Aliases = []string{"TapPs"} }, []int{1, 2}},
-		"nothing":     {func(cat *catalog.Catalog) { tapKind(cat).Aliases = []string{"TapPos", "Tap"} }, nil},
+		"its turbine":                   {func(cat *catalog.Catalog) { cat.Farms[0].Turbines = []catalog.Turbine{{ID: 1, Feeder: 1}} }, []int{2}},
+		"only a tag that is not in use": {func(cat *catalog.Catalog) { tapKind(cat).Aliases = nil }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := small()
@@ -27,9 +26,7 @@ func TestASwitchIsUnknownAfterAnImportThatLeftItOut(t *testing.T) {
 				restore := func(cat *catalog.Catalog) { cat.Farms, tapKind(cat).Aliases = r.whole.Farms, []string{"TapPos"} }
 				r.reimport(5*second, func(cat *catalog.Catalog) { tapKind(cat).Aliases = []string{"TapPos"} })
 				r.reimport(10*second, c.change)
-				if c.unknown != nil {
-					r.reimport(20*second, restore)
-				}
+				r.reimport(20*second, restore)
 			}, func(r *run) {
 				r.sleepUntil(r.now() + minute)
 				asked := r.ask(1, api.SnapshotRequest{Sensors: switchName, AfterSeconds: new(1.0)})

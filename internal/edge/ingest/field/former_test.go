@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -119,4 +120,39 @@ func TestASwitchThatAnImportAddsFollowsItsGatewayAtOnce(t *testing.T) {
 			s.Error("its value holds, 20 s after its gateway's last sample")
 		}
 	})
+}
+
+func TestAChangeThatIsRefusedForADroppedNameMakesTheValueUnknown(t *testing.T) {
+	for name, c := range map[string]struct {
+		turbine, sensor string
+		refused         bool
+	}{
+		"the turbine's": {"Anna", "StopSw", true},
+		"the sensor's":  {"T1", "Stop_Sw", true},
+		"neither":       {"T1", "StopSw", false},
+	} {
+		withSite(t, func(s *site) {
+			s.reimport(func(cat *catalog.Catalog) {
+				cat.Farms[0].Turbines[0].Name, cat.Kinds[stop].Aliases = "Anna", []string{"StopSw", "Stop Sw"}
+			})
+			s.keep(at(stop, sample.Now(), 0))
+			time.Sleep(10 * time.Second)
+			old := s.farm.Catalog()
+			s.reimport(func(cat *catalog.Catalog) { cat.Kinds[stop].Aliases = []string{"StopSw"} })
+			s.edges[0].Dropped = func() catalog.Dropped { return catalog.Dropped{}.With(1, old.Names(), s.farm.Catalog().Names()) }
+			time.Sleep(time.Minute)
+
+			w := must.Get(s.edges[0].NewWrite("test", s.who))
+			if p := w.Turbine(0, []byte(c.turbine)); p != nil {
+				w.Add(0, p, []byte(c.sensor), at(stop, sample.Now(), 1).Reading)
+			}
+			problems, _, err := w.Commit(s.Context())
+			time.Sleep(10 * time.Second)
+			before := s.farm.Read(1, stop, sample.Span{From: s.start, To: s.start + sample.Minute})
+			after := s.farm.Read(1, stop, sample.Span{From: sample.Now() - 5*second, To: sample.Now()})
+			if err != nil || (problems != nil) != c.refused || len(before.Holes) > 0 || (after.Runs == nil) != c.refused {
+				s.Errorf("%s: %v, %v; the holes are %+v, and then %+v", name, err, problems, before.Holes, after.Holes)
+			}
+		})
+	}
 }

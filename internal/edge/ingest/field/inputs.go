@@ -46,6 +46,8 @@ type Options struct {
 	Sink Sink
 	// Former, if set, lists the earlier catalogues whose times are still judged, oldest first.
 	Former func() []catalog.Former
+	// Dropped, if set, gives the names that imports have taken away.
+	Dropped func() catalog.Dropped
 	// Token returns the gateway that a token belongs to.
 	Token func(token string) (trust.Identity, bool)
 	// Credentials, if set, know which gateways' certificates are revoked.

@@ -22,7 +22,10 @@ type index struct {
 	names   *catalog.Names
 	models  []spellings
 	spelled map[string]bool // Each name and tag, as the catalogue has it.
-	eras    []era           // Only the current catalogue's index has them.
+	eras    []era           // Only the current catalogue's index has them, and what follows.
+	dropped catalog.Dropped
+	// byDropped finds sensors by the names in dropped.
+	byDropped *catalog.Names
 }
 
 type spellings struct {
@@ -46,6 +49,10 @@ func (in *Inputs) currentIndex() *index {
 	if cat != nil && (x == nil || x.cat.Version != cat.Version) {
 		x = newIndex(cat)
 		x.eras = in.erasOf(x)
+		if in.Dropped != nil {
+			x.dropped = in.Dropped()
+		}
+		x.byDropped = x.dropped.Names(cat)
 		in.index.Store(x)
 	}
 	return x
@@ -92,11 +99,9 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 	if s := known.found[string(name)]; s != nil {
 		return s
 	}
-	sensor, ok := x.names.Lookup(t, string(name))
+	sensor, ok := lookUp(x.names, t, string(name))
 	if !ok {
-		if sensor, ok = x.names.Lookup(t, strings.ReplaceAll(string(name), "_", " ")); !ok {
-			return nil
-		}
+		return nil
 	}
 	if known.found == nil || len(known.found) >= maxSpellings {
 		known.found = map[string]*spelling{}
@@ -108,6 +113,13 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 	s.name, s.sensor = append(known.text[:0:len(name)], name...), sensor
 	known.found[string(name)], known.slab, known.text = s, known.slab[1:], known.text[len(name):]
 	return s
+}
+
+func lookUp(names *catalog.Names, t *catalog.Turbine, name string) (catalog.Sensor, bool) {
+	if sensor, ok := names.Lookup(t, name); ok {
+		return sensor, true
+	}
+	return names.Lookup(t, strings.ReplaceAll(name, "_", " "))
 }
 
 // whyUnknown explains a name that find did not know.

@@ -21,11 +21,12 @@ const (
 
 // Part is one turbine's share of a Write.
 type Part struct {
-	name    string
-	entry   *catalog.Turbine
-	index   *index // Of the newest catalogue that has the turbine.
-	last    *spelling
-	gateway uint32
+	name     string
+	misnamed bool // The name is one that the turbine no longer has.
+	entry    *catalog.Turbine
+	index    *index // Of the newest catalogue that has the turbine.
+	last     *spelling
+	gateway  uint32
 
 	readings [][]series.Reading // By kind, each sensor's in the order in which they were sent.
 	times    sample.Span        // Holds the source time of each sample that came with one.

@@ -135,11 +135,15 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 		id, ok = w.who.Turbines[0], true
 	}
 	x, entry := w.lastWith(id)
+	was, isDropped := w.index.dropped.Turbines[catalog.Fold(string(name))]
+	misnamed := entry == nil && isDropped
+	if misnamed {
+		id, ok = was, true
+		x, entry = w.lastWith(id)
+	}
 	switch {
 	case !ok:
-		w.Refuse(place, UnknownTurbine, func() string {
-			return fmt.Sprintf("name the turbine by its number, such as 17 or T17, or by its name in the catalogue, not %.40q", name)
-		})
+		w.refuseName(place, string(name))
 	case !w.who.MayPublish(w.in.Farm, id):
 		w.Refuse(place, Forbidden, func() string { return fmt.Sprintf("%s may not send for turbine %d of farm %d", w.who, id, w.in.Farm) })
 	case entry == nil:
@@ -155,10 +159,16 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 			}
 			i, w.parts = len(w.parts), append(w.parts, p)
 		}
-		w.parts[i].name = string(name)
+		w.parts[i].name, w.parts[i].misnamed = string(name), misnamed
 		return w.parts[i]
 	}
 	return nil
+}
+
+func (w *Write) refuseName(place int, name string) {
+	w.Refuse(place, UnknownTurbine, func() string {
+		return fmt.Sprintf("name the turbine by its number, such as 17 or T17, or by its name in the catalogue, not %.40q", name)
+	})
 }
 
 func (w *Write) refuseTurbine(place, id int) {
@@ -180,6 +190,12 @@ var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost}
 func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	var room [2]catalog.Sensor
 	sensors := w.sensorsFor(room[:0], p, name, r)
+	isKnown := len(sensors) > 0
+	if !isKnown && p.index == w.index {
+		if s, ok := lookUp(w.index.byDropped, p.entry, string(name)); ok {
+			sensors = append(sensors, s)
+		}
+	}
 	lose := func(t sample.Time) {
 		for _, s := range sensors {
 			w.lose(p, s, t)
@@ -195,9 +211,13 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		}
 	case r.Mode == LostAfter:
 		lose(r.Time)
-	case len(sensors) == 0 && p.index != w.index:
+	case p.misnamed:
+		lose(r.Time)
+		w.refuseName(place, p.name)
+	case !isKnown && p.index != w.index:
 		w.refuseTurbine(place, p.entry.ID)
-	case len(sensors) == 0:
+	case !isKnown:
+		lose(r.Time)
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
 		w.refuse(place, unknown, func() string { return w.index.whyUnknown(p.entry, string(name)) })
 	case w.refusing:
