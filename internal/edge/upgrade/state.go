@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade/oldstate"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -120,10 +121,26 @@ func convertAlerts(old *oldstate.State, s *state.State) {
 		slot := state.SlotOf(line, stage.PartitionOf(&rule.Plan.Condition, cat, was.Key))
 		if t := s.Tasks[slot]; t != nil {
 			alert.Slot = slot
+			if active && len(old.Lines[line].Episodes[was.Key].Alerts) > 0 {
+				alert.Missing = excusedUnder(old, t.Watch, old.Lines[line].Episodes[was.Key], was.Key)
+			}
 			t.Alerts = append(t.Alerts, state.Dated{Time: was.Time, ID: id})
 			t.Span.From = min(max(t.Span.From, was.Time, alert.Ended), t.Span.To)
 		}
 	}
+}
+
+// excusedUnder returns the members that an episode may end without, among those of a later watch. An import may have added some.
+func excusedUnder(old *oldstate.State, watch int, episode oldstate.Episode, key plan.Key) []byte {
+	rose := old.Alerts[episode.Alerts[len(episode.Alerts)-1]]
+	if rose == nil || rose.Watch == watch {
+		return episode.Missing
+	}
+	membersIn := func(watch int) []plan.Key {
+		rule, cat := old.RuleOf(watch)
+		return stage.MembersOf(&rule.Plan.Condition, cat, old.Farm, key)
+	}
+	return []byte(stage.Members(episode.Missing).Among(membersIn(rose.Watch), membersIn(watch)))
 }
 
 // convertCuts copies the open cuts. They also stay on record, for what gateways send once the farm is back.
