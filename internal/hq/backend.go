@@ -120,6 +120,8 @@ func (h *HQ) Picture(ctx context.Context, id records.AlertID, revision int) (*as
 		return nil, err
 	case revision == 0:
 		return h.Survey(ctx, scope)
+	case saved.IsVoid():
+		return nil, fmt.Errorf("%w: revision %d of alert %s was saved while headquarters lacked its rule, and has no streams", web.ErrNotFound, revision, id)
 	case saved.Pending:
 		return assemble.Unrecorded(scope)
 	}

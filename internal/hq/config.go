@@ -26,6 +26,9 @@ type ruleCache struct {
 	mu       sync.RWMutex
 	rules    map[[2]int]*records.Rule
 	catalogs map[int]*catalog.Catalog
+	// These are the ones that farms have given back.
+	lostRules    map[[2]int]*records.Rule
+	lostCatalogs map[int]*catalog.Catalog
 }
 
 // Config returns the configuration, or nil while the machine is catching up.
@@ -67,6 +70,9 @@ func (h *HQ) rule(id, version int) (*records.Rule, *catalog.Catalog, error) {
 		return nil, nil, err
 	}
 	if change.Value == nil {
+		if rule, cat, err := h.lostRule(id, version); rule != nil || err != nil {
+			return rule, cat, err
+		}
 		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", web.ErrNotFound, version, id)
 	}
 	rule = &change.Value.Rule

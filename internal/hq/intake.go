@@ -116,7 +116,11 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 			}, s.addCuts)
 		})
 	}
-	return batches.Wait()
+	err := batches.Wait()
+	if slices.ContainsFunc(alerts, s.lacksRuleOf) {
+		s.hasRules.Store(false)
+	}
+	return err
 }
 
 func supersedes(a, old *records.Alert) bool {

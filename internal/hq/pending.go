@@ -23,6 +23,7 @@ const (
 // handBackPending reminds the farm of its alerts that stay pending here. No edge that still runs may know of them.
 func (s *session) handBackPending() error {
 	for chans.Sleep(s.ctx, handBackEvery) {
+		s.tendLostRules()
 		var alerts []records.Alert
 		due := sample.Now() - sample.Time(handBackEvery)
 		err := index.Each(s.archive, index.Pending, sample.Forever, func(rows []index.Record[index.Row]) error {

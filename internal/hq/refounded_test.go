@@ -82,3 +82,27 @@ func TestAPendingAlertThatItsFarmDeclinesGetsASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarmGivesBackTheRuleThatARestoreHasLost(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		backup := r.backup()
+		lost := r.rule(oilRule)
+		r.restore(backup)
+		f, scope := r.farm(1), r.alert(lost, 1, 1, sample.Now())
+		f.connect(r.any(), records.Hello{Release: records.Release})
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Partial, 1, promptly)
+		f.wait(9 * time.Second)
+		for _, answer := range []records.Answer{{Rule: lost}, {Catalog: r.cat}} {
+			answer.N = f.awaitDown("a question", func(d *records.Down) bool { return d.Ask != nil }).Ask.N
+			f.send(records.Up{Answer: &answer})
+		}
+		f.awaitVerdict(scope, records.Complete, 2, time.Minute)
+		if _, err := r.any().Picture(r.Context(), scope.Alert.ID(), 1); r.served(r.picture(r.any(), scope, 2)) == 0 || err == nil {
+			r.Errorf("the second revision has no samples, or the first has changed: %v", err)
+		}
+		if rules := r.any().Config().Rules; len(rules) > 0 {
+			r.Errorf("these are in force: %+v", rules)
+		}
+	})
+}

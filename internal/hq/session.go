@@ -63,6 +63,7 @@ type session struct {
 	heard          atomic.Int64  // The time of the last message.
 	actionsChanged atomic.Bool
 	piecesStored   atomic.Bool
+	hasRules       atomic.Bool // The farm has been asked for all the lost rules of its alerts.
 }
 
 func (h *HQ) accept() {

@@ -142,6 +142,10 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
 	case ask.Rehearsal != nil:
 		answer.Rehearsed, err = s.Farm.Rehearse(ctx, ask.Rehearsal)
+	case ask.Version != 0:
+		s.Farm.Read(func(farm *state.State) { answer.Rule, _ = farm.Rule(ask.Rule, ask.Version) })
+	case ask.Catalog != 0:
+		s.Farm.Read(func(farm *state.State) { answer.Catalog = farm.Catalogs[ask.Catalog] })
 	case ask.Replace != "":
 		answer.Objection = s.Farm.ObjectToReplacing(ctx, ask.Replace)
 	case ask.Reception:

@@ -3,6 +3,7 @@ package records
 import (
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -192,6 +193,8 @@ type Ask struct {
 	Rehearsal     *Rehearsal      `cbor:",omitempty"`
 	// Replace names an edge that is to be replaced.
 	Replace string `cbor:",omitempty"`
+	// Version asks for that version of the Rule itself, and Catalog for that of the catalogue.
+	Version, Catalog int `cbor:",omitempty"`
 }
 
 // AnswerWithin is how long a farm has to answer an Ask.
@@ -207,6 +210,9 @@ type Answer struct {
 	Error     string     `cbor:",omitempty"`
 	// Objection says why replacing the edge may lose samples.
 	Objection string `cbor:",omitempty"`
+	// These are nil if the farm doesn't have what was asked for.
+	Rule    *Rule            `cbor:",omitempty"`
+	Catalog *catalog.Catalog `cbor:",omitempty"`
 }
 
 // Reading is the latest value of each of a group's sensors, NaN where it is unknown.
