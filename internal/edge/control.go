@@ -37,6 +37,7 @@ type control struct {
 	retired          atomic.Bool
 	unled            atomic.Int64 // Beats in a row.
 	routing, sealing atomic.Bool
+	routedAt         atomic.Uint64 // The ledger's RoutingAt that the stages and the keeper have been given.
 	wake, cutsMoved  chan struct{}
 	manySilent       time.Time // Since when the leader has missed several edges.
 	lastLed          time.Time
@@ -182,6 +183,8 @@ func (e *Edge) follow(usable map[string]uint64) {
 		markers := e.sealing.Swap(false)
 		if e.routing.Swap(false) {
 			e.route(s, usable)
+			e.routedAt.Store(s.RoutingAt)
+			chans.Signal(e.cutsMoved)
 			markers = true
 		}
 		e.prefixes.Follow(s)

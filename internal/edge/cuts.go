@@ -31,7 +31,14 @@ func (e *Edge) runCuts(ctx context.Context) {
 			began := time.Now()
 			var cuts *state.State
 			var wanted state.Pins
-			e.Read(func(s *state.State) { cuts = s.OnlyCuts() })
+			e.Read(func(s *state.State) {
+				if s.RoutingAt == e.routedAt.Load() {
+					cuts = s.OnlyCuts()
+				}
+			})
+			if cuts == nil {
+				continue // A cut is read by the routing that came with it, which signals again.
+			}
 			e.background.Do(ctx, func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+4*time.Since(began))
