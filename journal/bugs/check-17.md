@@ -8,6 +8,6 @@
 
 **Fix.** A connection remembers the most that its timestamps have been ahead of their reading, and takes that off. It errs early, which is how a message with no timestamp is dated: at the start of the stall.
 
-**Not mended.** A birth that is its connection's first Sparkplug message, with the stall between the CONNACK and it. Nothing has then shown how fast the clock is.
+Until it has read one as it came, nothing has shown how fast the clock is, so all that it reads on waking gets that time. No birth on another connection can lie in between, if this one is still the node's.
 
-**Tests.** `TestAFastClocksBirthThatIsReadOnWakingEndsNoLaterOne`.
+**Tests.** `TestAFastClocksBirthThatIsReadOnWakingEndsNoLaterOne` and `TestAFastClocksFirstBirthThatIsReadOnWakingEndsNoLaterOne`.

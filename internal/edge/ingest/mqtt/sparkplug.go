@@ -18,6 +18,8 @@ const (
 	// Limits on what one connection's births make an edge remember.
 	maxNodes, maxMetrics, maxName = 256, 1 << 17, 512
 	askEvery                      = 5 * sample.Second
+	// birthsApart keeps a birth that is read on waking after the one that it replaces. A Doubt names its birth to within a millisecond.
+	birthsApart = 2 * sample.Millisecond
 )
 
 // sparkplug is what a connection's births have declared. The births of an edge node last
@@ -28,6 +30,7 @@ type sparkplug struct {
 	// came is when its last message did. That is before it was read, if this process had stood still.
 	came, read sample.Time
 	ahead      sample.Time // The most that a message's timestamp has been ahead of its reading.
+	measured   bool        // A timestamp has been read as it came, so that ahead is all of the clock's error.
 	held       int         // Metrics.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
@@ -114,6 +117,9 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	if err != nil {
 		return err
 	}
+	if strings.HasSuffix(t.typ, "BIRTH") && node.devices[t.device] != nil {
+		sp.came = min(sp.came+birthsApart, w.Arrived)
+	}
 	if t.typ == "NBIRTH" {
 		sp.forgetAll(w, place, node)
 		node.born, node.needed, node.skipped = true, false, false
@@ -137,6 +143,9 @@ func (sp *sparkplug) noteArrival(w *field.Write, stamp sample.Time) {
 	sent := w.Came
 	if stamp != field.NoTime {
 		sp.ahead = max(sp.ahead, stamp-w.Arrived)
+		sp.measured = sp.measured || w.Came == w.Arrived
+	}
+	if stamp != field.NoTime && sp.measured {
 		sent = stamp - sp.ahead
 	}
 	sp.came, sp.read = max(sp.came, w.CameAt(sent)), w.Arrived
