@@ -6,8 +6,10 @@
 
 **Cause.** A timely change kept its offset while periodic samples of the last 2 s had it, in case it was only delayed.
 
-**Fix.** A timely change whose source time is before the sensor's last one ends the offset. A delay doesn't reverse them, and a step back does.
+**Fix.** When it arrives, nothing tells such a change from a delayed one. It keeps the offset, and moves once the next periodic samples show the step ([check-16](check-16.md)).
 
-**What stays.** If the sensor's last change is older than the clock's error, one in those 2 s still keeps the offset. It is dated early by the error, and stays in order. Only the edge that took the last change knows its time.
+**What failed.** We first ended the offset for any timely change that was dated before its sensor's last. An overtaken change is too: [hist-2](hist-2.md).
 
-**Test.** `TestAChangeRightAfterItsClockIsPutRightKeepsItsPlace`.
+**Cost.** The change is misdated for about 2 s after those samples, or until the farm has a quorum.
+
+**Tests.** `TestAChangeRightAfterItsClockIsPutRightKeepsItsPlace` and `TestChangesFollowTheirGatewaysClockWhenItIsSetBack`.

@@ -8,6 +8,6 @@
 
 **Fix.** Only for up to an hour less. Within that, samples that keep pace with the farm's clock get the offset that they prove, after 2 s.
 
-**What stays.** Those 2 s of samples keep the old offset.
+Those 2 s of samples are then dated again ([check-16](check-16.md)).
 
 **Tests.** `TestAClockThatIsSetAgainGetsTheOffsetThatIsProved`.

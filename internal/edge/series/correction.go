@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Correction gathers the entries that move one turbine's misdated samples to their right times.
@@ -14,15 +15,19 @@ import (
 type Correction struct {
 	// Within is the farm times of the samples that it may move.
 	Within sample.Span
-	// FastSince returns from when a sensor's arrivals may be from a clock that is still fast, or sample.Forever.
-	FastSince func(kind sample.KindID, sensor uint16) sample.Time
-	Now       sample.Time
+	Clocks []records.Clock // The turbine's.
+	Now    sample.Time
 	// MoreBefore is set by Add, if there seem to be misdated samples before Within too.
 	MoreBefore bool
+	// MoreToCome is set by Add, if samples that are still to come may show some change to be misdated.
+	MoreToCome bool
 
 	moved map[log.ID]*log.Entry // By the entry that each replaces.
 	voids []log.Entry
-	moves []move // Of periodic samples.
+	moves []move // Of periodic samples, but for those after a step back.
+
+	stillFast []stillFast
+	disproved []sample.Time // When steps back were seen that were none.
 }
 
 // move is a change of offset, for what arrived at one time, since a source time.
@@ -40,22 +45,22 @@ func (c *Correction) Add(entries []log.Entry, shape Shape) {
 	entries = slices.Clone(entries)
 	slices.SortFunc(entries, func(a, b log.Entry) int { return byID(a.ID, b.ID) })
 	sections := standingSections(entries, shape.Kind)
+	if !shape.OnChange {
+		c.noteStillFast(sections)
+	}
 	bySensor := make([][]dating, shape.Sensors)
 	for _, s := range sections {
 		for i := range s.readings {
 			r := &s.readings[i]
-			if r.HasTime() && int(r.Sensor) < shape.Sensors && s.entry.Arrived >= c.FastSince(shape.Kind, r.Sensor) {
+			if r.HasTime() && int(r.Sensor) < shape.Sensors {
 				bySensor[r.Sensor] = append(bySensor[r.Sensor], dating{Reading: r, arrived: s.entry.Arrived, right: r.Offset})
 			}
 		}
 	}
 	rights := map[*Reading]sample.Time{}
-	for _, all := range bySensor {
-		redateSensor(all, shape)
-		if shape.OnChange {
-			c.followPeriodic(all)
-		}
-		for _, d := range all {
+	for index, all := range bySensor {
+		sensor := records.SensorOf(shape.Kind, uint16(index))
+		for _, d := range c.redateEras(all, sensor, c.stepsOf(sensor, shape), shape) {
 			switch {
 			case d.right == d.Offset:
 			case c.Within.Has(d.Farm()):
@@ -69,6 +74,19 @@ func (c *Correction) Add(entries []log.Entry, shape Shape) {
 	if !shape.OnChange {
 		c.moveSigns(entries)
 	}
+}
+
+// stepsOf returns the steps back that a sensor may have been through. A change is too rare to show one, and goes by those of periodic sensors.
+func (c *Correction) stepsOf(sensor records.SensorID, shape Shape) (steps []records.SetBack) {
+	if !shape.OnChange {
+		return records.SetBacks(c.Clocks, sensor)
+	}
+	for _, clock := range c.Clocks {
+		if clock.Since != 0 {
+			steps = append(steps, records.SetBacks(c.Clocks, clock.Sensors[0])...)
+		}
+	}
+	return steps
 }
 
 func byID(a, b log.ID) int {
@@ -133,7 +151,7 @@ func (c *Correction) replace(sections []section, rights map[*Reading]sample.Time
 		if last == (move{}) {
 			continue
 		}
-		if !shape.OnChange {
+		if !shape.OnChange && last.to < last.from+mostAhead {
 			c.moves = append(c.moves, last)
 		}
 		c.copyTo(s.entry, shape.Kind, slices.DeleteFunc(s.readings, func(r Reading) bool { return !r.IsSample() }))

@@ -37,6 +37,7 @@ type misdated struct {
 	kinds         sample.Kinds // Of fresh.
 	// It has had fresh spans from since on, and looks no sooner than next.
 	since, next, rest sample.Time
+	looking           bool
 }
 
 func (m *misdated) add(span sample.Span, kinds sample.Kinds, now sample.Time) {
@@ -88,11 +89,12 @@ func (s *Stages) noteClocks(turbine int, clocks []records.Clock, lanesMoved bool
 		m = new(misdated)
 		s.misdated[turbine] = m
 	}
-	kinds := records.FastKinds(clocks)
+	kinds := records.FastKinds(clocks, now-redateAgainFor)
 	for _, c := range clocks {
 		known := slices.ContainsFunc(m.clocks, func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) })
 		if !known && c.At > now-redateAgainFor {
 			m.add(sample.Span{From: c.At, To: now}, kinds, now)
+			m.add(misdatedBy(clocks, c), kinds, now)
 			m.next, m.rest = now+leastRest, leastRest
 		}
 	}
@@ -100,6 +102,18 @@ func (s *Stages) noteClocks(turbine int, clocks []records.Clock, lanesMoved bool
 	if lanesMoved && len(m.recent) > 0 {
 		m.fresh, m.kinds = m.fresh.Union(m.recent), kinds
 	}
+}
+
+// misdatedBy returns where the old offset has put the samples that came before a step back was seen. For any other clock, it is when that was set.
+func misdatedBy(clocks []records.Clock, c records.Clock) sample.Span {
+	if c.Since != 0 {
+		for _, step := range records.SetBacks(clocks, c.Sensors[0]) {
+			if step.At == c.At {
+				return sample.Span{From: c.From + step.Was, To: c.At - c.Offset + step.Was}
+			}
+		}
+	}
+	return sample.Span{From: c.At, To: c.At}
 }
 
 func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine int) {
@@ -110,25 +124,28 @@ func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine in
 	if isDue {
 		m.fresh, m.kinds = nil, ""
 	}
-	s.mu.Unlock()
 	lanes := table.Lanes[turbine]
-	if !isDue || len(lanes) == 0 || lanes[0].Primary != s.Self {
+	looks := isDue && len(lanes) > 0 && lanes[0].Primary == s.Self
+	m.looking = looks
+	s.mu.Unlock()
+	if !looks {
 		return
 	}
 	rest := min(max(leastRest, 2*due.rest), mostRest)
 	var undone sample.Spans
 	for _, span := range due.fresh {
-		copies, voids := s.correctFromStep(ctx, table, turbine, &due, span).Entries()
+		correction := s.correctFromStep(ctx, table, turbine, &due, span)
+		copies, voids := correction.Entries()
 		if len(copies) > 0 {
 			rest = leastRest
 		}
-		if !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) {
+		if !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) || correction.MoreToCome {
 			undone = undone.Add(span)
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m.next, m.rest = sample.Now()+rest, rest
+	m.next, m.rest, m.looking = sample.Now()+rest, rest, false
 	if len(undone) > 0 {
 		m.fresh, m.kinds = m.fresh.Union(undone), m.kinds.Or(due.kinds)
 	}
@@ -145,14 +162,7 @@ func (s *Stages) correctFromStep(ctx context.Context, table *route.Table, turbin
 }
 
 func (s *Stages) correct(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) *series.Correction {
-	fastSince := map[records.SensorID]sample.Time{}
-	correction := &series.Correction{Within: span, Now: sample.Now(), FastSince: func(kind sample.KindID, index uint16) sample.Time {
-		sensor := records.SensorOf(kind, index)
-		if _, ok := fastSince[sensor]; !ok {
-			fastSince[sensor] = records.FastSince(m.clocks, sensor)
-		}
-		return fastSince[sensor]
-	}}
+	correction := &series.Correction{Within: span, Now: sample.Now(), Clocks: m.clocks}
 	var onChange sample.Kinds
 	for _, kind := range table.Catalog.Kinds {
 		if kind.OnChange {
@@ -166,7 +176,7 @@ func (s *Stages) correct(ctx context.Context, table *route.Table, turbine int, m
 			s.Background.Do(ctx, func() { correction.Add(entries, shape) })
 		}
 	}
-	fast := records.FastKinds(m.clocks)
+	fast := records.FastKinds(m.clocks, correction.Now-redateAgainFor)
 	add(fast.And(m.kinds).Minus(onChange), onChange)
 	add(fast.And(onChange), "")
 	return correction

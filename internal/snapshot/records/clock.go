@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -19,6 +20,8 @@ type Clock struct {
 	Offset  sample.Time // Farm time minus source time. Zero ends an earlier one.
 	At      sample.Time // When it was set.
 	By      string      `cbor:",omitempty"` // The admin who set it.
+	// Since is set if the source's clock was set back. What arrived before it was not taken after the step.
+	Since sample.Time `cbor:",omitempty"`
 	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
 	Replaces *sample.Time `cbor:",omitempty"`
 }
@@ -78,29 +81,8 @@ func LastClock(clocks []Clock, sensor SensorID, t sample.Time) *Clock {
 // IsFast reports whether the clock has been measured to be ahead.
 func (c *Clock) IsFast() bool { return !c.ForAll() && c.Offset < 0 }
 
-// FastKinds returns the kinds of the sensors whose clocks are fast now.
-func FastKinds(clocks []Clock) sample.Kinds {
-	var kinds []sample.KindID
-	fast := map[SensorID]bool{}
-	for _, c := range clocks {
-		if c.ForAll() {
-			clear(fast)
-		}
-		for _, sensor := range c.Sensors {
-			fast[sensor] = c.IsFast()
-		}
-	}
-	for sensor, isFast := range fast {
-		if kind, _ := sensor.Split(); isFast {
-			kinds = append(kinds, kind)
-		}
-	}
-	return sample.KindsOf(kinds...)
-}
-
-// A backlog that comes out of order has samples that seem on time. Its clock then seems right, but only
-// briefly: until the gateway next sends.
-const briefly = 35 * sample.Second
+// Briefly is how long a clock can seem right by mistake, as when a backlog comes out of order: until its gateway next sends.
+const Briefly = 35 * sample.Second
 
 // JustEnded returns a sensor's last fast clock, if that was ended so lately that it may have been a mistake, or else nil.
 func JustEnded(clocks []Clock, sensor SensorID, now sample.Time) *Clock {
@@ -110,30 +92,13 @@ func JustEnded(clocks []Clock, sensor SensorID, now sample.Time) *Clock {
 		case !c.Has(sensor):
 		case c.IsFast() && ended:
 			return c
-		case c.IsFast(), c.ForAll(), now-c.At >= briefly:
+		case c.IsFast(), c.ForAll(), now-c.At >= Briefly:
 			return nil
 		default:
 			ended = true
 		}
 	}
 	return nil
-}
-
-// FastSince returns from when a sensor's samples may have arrived from the fast clock that it has now, or sample.Forever.
-func FastSince(clocks []Clock, sensor SensorID) sample.Time {
-	const longestBacklog = sample.Hour // Of arrivals that show nothing.
-	since, seen := sample.Forever, sample.Forever
-	for _, c := range slices.Backward(clocks) {
-		switch {
-		case !c.Has(sensor):
-		case c.IsFast():
-			since, seen = min(since, c.At-longestBacklog), c.At
-		case !c.ForAll() && seen-c.At < briefly:
-		default:
-			return max(since, c.At)
-		}
-	}
-	return since
 }
 
 // AddClock returns a turbine's clocks with one more, and doesn't change the list that it is given.
@@ -161,6 +126,9 @@ func AddClock(clocks []Clock, c Clock) []Clock {
 			sensors := slices.Concat(other.Sensors, c.Sensors)
 			slices.Sort(sensors)
 			other.Sensors, other.From = slices.Compact(sensors), min(other.From, c.From)
+			if c.Since != 0 {
+				other.Since, other.At = min(cmp.Or(other.Since, c.Since), c.Since), max(other.At, c.At)
+			}
 			return clocks
 		}
 		if slices.ContainsFunc(c.Sensors, other.Has) {

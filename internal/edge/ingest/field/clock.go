@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -46,31 +47,48 @@ type sensorClock struct {
 	onTime sample.Time // Since when it has seemed right, or zero.
 	lead   sample.Time // How far ahead of their arrival its samples were then.
 	pace   pace
+	// unbroken says that its times have run on with no jump since it was last seen to be ahead, however late they now come.
+	unbroken bool
 }
 
 // pace is a sensor's latest messages that have come with one lead, and so have kept pace with the farm's clock. A backlog doesn't.
 type pace struct {
 	since, lead sample.Time
 	messages    int
+	first       sample.Time // Their first source time.
+	// last is the latest arrival, and after the one before them, or zero.
+	last, after sample.Time
 	highest     sample.Time // Of all its source times.
 	// wentBack says that they began behind the times for which the offset was proved.
 	wentBack bool
+	// checked says that the logs have been asked whether they follow a step back, and setBack that they do.
+	checked, setBack bool
 }
 
-// note takes a message's newest time. The sensor's offset has been proved from some source time on.
-func (p *pace) note(newest, arrived, provedFrom sample.Time) {
+// note takes a message's times. The sensor's offset has been proved from some source time on.
+func (p *pace) note(times []sample.Time, arrived, provedFrom sample.Time) {
+	newest := times[len(times)-1]
 	lead := newest - arrived
 	if p.messages == 0 || max(lead-p.lead, p.lead-lead) > steadyWithin {
-		*p = pace{since: arrived, lead: lead, highest: p.highest, wentBack: newest < provedFrom || newest < p.highest-tolerance}
+		*p = pace{
+			since: arrived, lead: lead, first: startOfRun(times, len(times)-1), after: p.last,
+			highest: p.highest, wentBack: newest < provedFrom || newest < p.highest-tolerance,
+		}
 	}
 	p.messages++
-	p.highest = max(p.highest, newest)
+	p.highest, p.last = max(p.highest, newest), arrived
 }
 
-// showsStepBack reports whether the clock has been set back, or was never as fast as it seemed.
-func (p *pace) showsStepBack(arrived sample.Time) bool {
+// clock returns the one that gives these messages an offset, after a step back.
+func (p *pace) clock(offset sample.Time) records.Clock {
+	// With no message before them, the step may have been just before a change that came ahead of the first.
+	return records.Clock{From: p.first, Offset: offset, Since: cmp.Or(p.after, p.since-steadyFor) + 1}
+}
+
+// isSteady reports whether there have been enough of them to tell them from a backlog.
+func (p *pace) isSteady() bool {
 	const leastMessages = 3
-	return p.wentBack && p.messages >= leastMessages && arrived-p.since >= steadyFor
+	return p.messages >= leastMessages && p.last-p.since >= steadyFor
 }
 
 // correctTimes gives a part's samples their offsets.
@@ -79,6 +97,7 @@ func (t *turbine) correctTimes(ctx context.Context, cat *catalog.Catalog, p *Par
 	if len(clocks) == 0 && p.times.To <= arrived+tolerance {
 		return
 	}
+	t.checkSteps(ctx, clocks, arrived)
 	if t.examine(cat, p, clocks, arrived) {
 		t.saveClocks(ctx, arrived)
 	}
@@ -145,8 +164,8 @@ func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records
 		c, found := measure(clocks, sensor, times, arrived)
 		if found {
 			watch.begin(&c, sensor, slices.Max(times), arrived)
-		} else if c.Offset, found = watch.ended(clocks, sensor, newest, arrived, p.gateway, onChange); found {
-			c.From = startOfRun(times, len(times)-1)
+		} else {
+			c, found = watch.ended(clocks, sensor, times, arrived, p.gateway, onChange)
 		}
 		if found {
 			c.Turbine, c.Sensors, c.At = t.id, []records.SensorID{sensor}, arrived
@@ -156,7 +175,7 @@ func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records
 		}
 		if !onChange {
 			gateway.seen = arrived
-			if newest-arrived > -c.Offset/2 {
+			if newest-arrived > -c.Offset/2 || watch.sensors[sensor].unbroken {
 				gateway.offset = min(gateway.offset, c.Offset)
 			}
 		}
@@ -169,38 +188,62 @@ func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records
 // begin starts watching a sensor's new clock.
 func (w *clockWatch) begin(c *records.Clock, sensor records.SensorID, newest, arrived sample.Time) {
 	// An offset that was taken over from an earlier clock may be more than these samples prove.
-	w.sensors[sensor] = sensorClock{ahead: arrived, pace: pace{
-		since: arrived, lead: newest - arrived, messages: 1, highest: newest, wentBack: newest+c.Offset < arrived-tolerance,
+	w.sensors[sensor] = sensorClock{ahead: arrived, unbroken: true, pace: pace{
+		since: arrived, lead: newest - arrived, messages: 1, first: c.From, last: arrived, after: arrived - 1,
+		highest: newest, wentBack: newest+c.Offset < arrived-tolerance,
 	}}
 }
 
-// ended reports whether a sensor's newest time shows that its fast clock has been set back, and gives its offset from now on.
-func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, newest, arrived sample.Time, gateway uint32, onChange bool) (offset sample.Time, ended bool) {
+// ended reports whether a sensor's times show that its fast clock has been set back, and gives its clock from now on.
+func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, times []sample.Time, arrived sample.Time, gateway uint32, onChange bool) (_ records.Clock, ended bool) {
 	c := records.LastClock(clocks, sensor, sample.Forever)
 	if c == nil || !c.IsFast() {
 		delete(w.sensors, sensor)
-		return 0, false
+		return records.Clock{}, false
 	}
-	seen := w.sensors[sensor]
-	wentBack := newest < seen.pace.highest
-	seen.pace.note(newest, arrived, c.From)
+	seen, newest := w.sensors[sensor], times[len(times)-1]
+	runsOn := times[0] <= seen.pace.highest+tolerance && newest > seen.pace.highest && startOfRun(times, len(times)-1) == times[0]
+	seen.pace.note(times, arrived, c.From)
 	isTimely := seen.noteLead(newest-arrived, -c.Offset, arrived)
+	seen.unbroken = seen.ahead == arrived && !isTimely || seen.unbroken && runsOn
 	w.sensors[sensor] = seen
+	others, from := w.gateways[gateway], startOfRun(times, len(times)-1)
 	if isTimely && onChange {
 		// A change may have been delayed by just the clock's error. Its gateway's periodic samples can tell.
-		// But a delay puts no change before the last one, as a clock that has been set back does.
-		others := w.gateways[gateway]
-		return 0, wentBack || arrived-others.seen > steadyFor || !c.Agrees(others.offset)
+		// If the next of those prove this wrong, the change is dated again.
+		return records.Clock{From: from}, arrived-others.seen > steadyFor || !c.Agrees(others.offset)
 	}
 	// So may a periodic sample, unless the clock was ahead a moment ago.
 	tooSoonForDelay := arrived-seen.ahead < -c.Offset/4
 	if isTimely && (tooSoonForDelay || arrived-seen.onTime >= steadyFor) {
-		return 0, true
+		return seen.pace.clock(0), true
 	}
+	if onChange {
+		if step, found := sharedStep(clocks, c, newest, arrived); found {
+			return records.Clock{From: from, Offset: step.Offset, Since: arrived}, true
+		}
+	}
+	var offset sample.Time
 	if lead := newest - arrived; lead > tolerance {
 		offset = -lead / sample.Millisecond * sample.Millisecond
 	}
-	return offset, seen.pace.showsStepBack(arrived) && offset-c.Offset > tolerance
+	return seen.pace.clock(offset), seen.pace.setBack && seen.pace.isSteady() && offset-c.Offset > tolerance
+}
+
+// sharedStep returns a step back of other sensors that had a change's offset, if the change is on time after it.
+func sharedStep(clocks []records.Clock, own *records.Clock, change, arrived sample.Time) (_ records.SetBack, found bool) {
+	for _, c := range clocks {
+		lead := change + c.Offset - arrived
+		if c.Since == 0 || c.At < own.At || max(lead, -lead) > tolerance {
+			continue
+		}
+		for _, step := range records.SetBacks(clocks, c.Sensors[0]) {
+			if step.At == c.At && step.AgreedBefore(own.Offset) {
+				return step, true
+			}
+		}
+	}
+	return records.SetBack{}, false
 }
 
 // noteLead takes how far a sample is ahead of its arrival, and reports whether that fits a clock which is right.

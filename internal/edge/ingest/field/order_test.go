@@ -42,6 +42,42 @@ func TestAChangeRightAfterItsClockIsPutRightKeepsItsPlace(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		s.keep(at(inlet, sample.Now(), 2))
 		s.steady(10*time.Second, 0)
+		s.redate()
 		s.expectHeld(inlet, "[1 2]", 22, 30)
 	})
+}
+
+func TestAChangeThatIsOvertakenOnAFastClockKeepsItsPlace(t *testing.T) {
+	for name, edge := range map[string]int{"beside its gateway's periodic samples": 0, "at another edge": 1} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				s.keep(at(inlet, sample.Now()+5*second, 0))
+				s.steady(20*time.Second, 5*second)
+				overtaken := at(inlet, sample.Now()+5*second, 20)
+				s.steady(2*time.Second, 5*second)
+				s.keep(at(inlet, sample.Now()+5*second, 22))
+				s.steady(3*time.Second, 5*second)
+				s.edge = edge
+				s.keep(overtaken)
+				s.edge = 0
+				s.steady(5*time.Second, 5*second)
+				s.redate()
+				s.expectTrueTimes(inlet, 3)
+			})
+		})
+	}
+}
+
+func TestAChangeInABacklogKeepsItsGatewaysOffset(t *testing.T) {
+	for _, outage := range []time.Duration{10 * time.Second, 30 * time.Second} {
+		withSite(t, func(s *site) {
+			s.keep(at(inlet, sample.Now()+10*second, 0))
+			s.steady(20*time.Second, 10*second)
+			backlog := s.buffer(outage, 10*second)
+			timely := &backlog[len(backlog)-10]
+			*timely = append(*timely, at(inlet, (*timely)[9].Time, (*timely)[9].Value))
+			s.drain(backlog)
+			s.expectTrueTimes(inlet, 2)
+		})
+	}
 }

@@ -194,11 +194,9 @@ func (l *Log) Await(turbine int, kind sample.KindID, sensor, n int) []sample.Poi
 // Redate does what a source stage would for a turbine's misdated samples in a span, and returns how many entries it logged.
 func (l *Log) Redate(turbine int, span sample.Span) int {
 	clocks := l.Clocks(turbine)
-	correction := series.Correction{Within: span, Now: sample.Now(), FastSince: func(kind sample.KindID, index uint16) sample.Time {
-		return records.FastSince(clocks, records.SensorOf(kind, index))
-	}}
+	correction := series.Correction{Within: span, Now: sample.Now(), Clocks: clocks}
 	for _, onChange := range []bool{false, true} {
-		for kind := range records.FastKinds(clocks).All() {
+		for kind := range records.FastKinds(clocks, 0).All() {
 			if shape := l.shape(turbine, kind); shape.OnChange == onChange {
 				correction.Add(l.Entries(turbine), shape)
 			}
@@ -211,4 +209,15 @@ func (l *Log) Redate(turbine int, span sample.Span) int {
 		}
 	}
 	return len(copies) + len(voids)
+}
+
+// AddNotice logs one as a source stage would.
+func (l *Log) AddNotice(turbine int, kind sample.KindID, notice series.Reading) {
+	e := log.Entry{
+		Turbine: turbine, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Span: sample.Span{From: notice.Time - 1, To: notice.Time},
+		Kinds: sample.KindsOf(kind), Data: log.AppendSection(nil, kind, series.AppendReadings(nil, []series.Reading{notice})),
+	}
+	if err := l.Add(l.t.Context(), "", e, func() {}); err != nil {
+		l.t.Fatal(err)
+	}
 }

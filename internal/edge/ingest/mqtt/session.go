@@ -142,8 +142,10 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 	s.heard, s.came, s.out = w.Arrived, w.Came, nil
 	if s.sender == nil {
 		s.sender = w.NewSender(s.hello.clientID)
+		s.noteWill()
 	}
 	s.sender.Hear(w)
+	s.sender.VouchAgain(w)
 	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
 	place := 0
 	for err == nil && place < len(packets) && w.Len() < field.HalfFull {
@@ -152,6 +154,22 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 	}
 	s.sparkplug.askForBirths(s, s.heard)
 	return packets[place:], err
+}
+
+// hasJSONWill reports whether the will has samples. One on any other topic has nobody to hear it, and a Sparkplug one says what the end of its connection does.
+func (s *session) hasJSONWill() bool {
+	return s.will != nil && strings.HasPrefix(s.will.topic+"/", jsonRoot+"/")
+}
+
+// noteWill tells the sender which sensors the will is of.
+func (s *session) noteWill() {
+	if !s.hasJSONWill() {
+		return
+	}
+	if trial, err := s.inputs.NewWrite(protocol, s.who); err == nil {
+		s.decode(trial, 0, s.will)
+		s.sender.SetWill(trial)
+	}
 }
 
 // handleQuiet returns what is to be sent though no packet has come.
@@ -273,12 +291,13 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 		s.sender.Hear(w)
 	}
 	s.sparkplug.hangUp(w, s.heard)
-	// A will on any other topic has no samples, and nobody to hear it. A Sparkplug one has just been done.
-	willCounts := s.will != nil && strings.HasPrefix(s.will.topic+"/", jsonRoot+"/") && !errors.Is(cause, errNotAuthorized)
-	if willCounts {
+	if s.hasJSONWill() && !errors.Is(cause, errNotAuthorized) {
 		at := w.Came
 		if errors.Is(cause, os.ErrDeadlineExceeded) {
 			at = s.came // The end was noticed late.
+		}
+		if s.sender != nil {
+			at = s.sender.EndWill(w, at)
 		}
 		w.Backdate(at + 1)
 		s.decode(w, 0, s.will)

@@ -1,0 +1,99 @@
+package field
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A will is only in the memory of the edge that has its connection. So what that connection reports of the will's
+// sensors is logged as a birth is: it holds only while this edge can tell of the connection's end.
+
+// willed is a report-on-change sensor that a connection's will has a value for.
+type willed struct {
+	turbine string
+	id      int
+	sensor  catalog.Sensor
+	// since is when the connection last vouched for its value, or zero. refused says that a change has been refused since.
+	since   sample.Time
+	refused bool
+}
+
+// SetWill takes a write that has only the connection's will, and that is never committed.
+func (s *Sender) SetWill(will *Write) {
+	s.standing = will.in.Sink.Standing()
+	for _, p := range will.parts {
+		for id := range p.sensors() {
+			if kind, index := id.Split(); will.index.cat.Kinds[kind].OnChange {
+				s.will = append(s.will, &willed{turbine: p.name, id: p.entry.ID, sensor: catalog.Sensor{Kind: kind, Index: index}})
+			}
+		}
+	}
+}
+
+// vouch adds an Affirm for each of the will's sensors that a part is the first to report. There may be no sender.
+func (s *Sender) vouch(p *Part, came sample.Time) {
+	if s == nil || len(s.will) == 0 {
+		return
+	}
+	losses := p.datedLosses()
+	for _, one := range s.will {
+		if one.id != p.entry.ID {
+			continue
+		}
+		isSample := func(r series.Reading) bool { return r.IsSample() && int(r.Sensor) == one.sensor.Index }
+		isLast := func(l loss) bool { return l.sensor == one.sensor && !l.followed }
+		switch {
+		case slices.ContainsFunc(losses, isLast):
+			one.refused = true
+		case int(one.sensor.Kind) < len(p.readings) && slices.ContainsFunc(p.readings[one.sensor.Kind], isSample):
+			one.refused = false
+			if one.since == 0 {
+				one.since = came
+				p.addNotice(one.sensor, series.Affirm, came, 0)
+			}
+		}
+	}
+}
+
+// VouchAgain ends the doubt that the farm has cast on the will's sensors, if it has dropped this edge meanwhile.
+// Call it when the connection has been read.
+func (s *Sender) VouchAgain(w *Write) {
+	if len(s.will) == 0 || w.Came != w.Arrived { // What is read on waking doesn't show that it is still alive.
+		return
+	}
+	standing := w.in.Sink.Standing()
+	if standing == s.standing {
+		return
+	}
+	s.standing = standing
+	for _, one := range s.will {
+		vouched := one.since != 0 && !one.refused
+		one.since = 0
+		if !vouched {
+			continue
+		}
+		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
+			one.since = w.Arrived
+			p.addNotice(one.sensor, series.Affirm, w.Arrived, 0)
+		}
+	}
+}
+
+// EndWill is for a write that is to have the will itself, whose values hold whatever becomes of this edge.
+// It returns the time, from at on, that the will must follow.
+func (s *Sender) EndWill(w *Write, at sample.Time) sample.Time {
+	for _, one := range s.will {
+		if one.since == 0 {
+			continue
+		}
+		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
+			at = max(at, one.since+2)
+			p.addNotice(one.sensor, series.Doubt, at-1, at-1-one.since)
+		}
+	}
+	s.will = nil
+	return at
+}

@@ -1,0 +1,84 @@
+package mqtt
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// loseEdge logs what a primary does once the session's edge has gone.
+func (b *bench) loseEdge() {
+	births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
+	for _, birth := range births {
+		b.farm.AddNotice(1, stopCommand, birth.Doubt(sample.Now()))
+	}
+	b.farm.Rejoins.Add(1)
+	time.Sleep(5 * time.Second)
+}
+
+func onlineWithWill(t *testing.T, story func(b *bench)) {
+	onBench(t, func(b *bench) {
+		b.will = &packet{topic: "windsnap/1/stop_command", payload: []byte("0")}
+		b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1")})
+		time.Sleep(10 * time.Second)
+		story(b)
+	})
+}
+
+func TestAValueIsUnknownOnceItsWillHasGoneWithAnEdge(t *testing.T) {
+	onlineWithWill(t, func(b *bench) {
+		will := b.will
+		b.loseEdge()
+		if b.knownAt(sample.Now()) || !b.knownAt(sample.Now()-6*sample.Second) {
+			t.Error("the value must be known until the edge went, and no longer")
+		}
+		b.reconnect()
+		b.will = will
+		b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1")})
+		if !b.knownAt(sample.Now() + sample.Minute) {
+			t.Error("it is unknown after the next report")
+		}
+	})
+}
+
+func TestAConnectionThatOutlastsItsEdgesAbsenceVouchesForItsWillsSensors(t *testing.T) {
+	for payload, known := range map[string]bool{"1": true, `"text"`: false} {
+		onlineWithWill(t, func(b *bench) {
+			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte(payload)})
+			time.Sleep(time.Second)
+			b.loseEdge()
+			b.inputs.Stalls.UnreadSince()
+			for range 30 { // It has caught up.
+				time.Sleep(100 * time.Millisecond)
+				b.inputs.Stalls.UnreadSince()
+			}
+			b.deliver(packet{topic: "windsnap/2/power", payload: []byte("1")})
+			if b.knownAt(sample.Now()+sample.Minute) != known {
+				t.Errorf("after %s, known is not %t", payload, known)
+			}
+		})
+	}
+}
+
+func TestAWillHoldsThoughItsEdgeGoesLater(t *testing.T) {
+	for _, cause := range []error{nil, os.ErrDeadlineExceeded} {
+		for _, stalled := range []bool{false, true} {
+			onlineWithWill(t, func(b *bench) {
+				for i := 0; i < 30 && !stalled; i++ {
+					time.Sleep(100 * time.Millisecond)
+					b.inputs.Stalls.UnreadSince()
+				}
+				must(b, b.hangUp(b.Context(), cause)())
+				time.Sleep(10 * time.Second)
+				b.loseEdge()
+				all := sample.Span{From: b.connected + sample.Second, To: sample.Now()}
+				if holes := b.farm.Read(1, stopCommand, all).Holes; len(holes) > 0 || b.lastValue() != 0 {
+					t.Errorf("after %v (stalled %t), it has %v and the holes %+v", cause, stalled, b.lastValue(), holes)
+				}
+			})
+		}
+	}
+}

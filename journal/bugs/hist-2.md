@@ -1,0 +1,11 @@
+# hist-2: on a fast clock, a change that is overtaken by the next is dated after it
+
+**Found by** an independent check of clients' records. A shut door read open for good, in a confirmed alert with a complete record.
+
+**Cause.** The first fix of [check-14](check-14.md) ended an offset for any timely change that was dated before the sensor's last one.
+
+**Fix.** That rule is gone. A change that still loses its offset, as at an edge that has none of its gateway's periodic samples, gets it back if those are still fast within the next 35 s (`series/delayed.go`).
+
+**What stays.** With no periodic samples, a delay of about the clock's error is the same input as a clock put right ([K32](K32.md)).
+
+**Test.** `TestAChangeThatIsOvertakenOnAFastClockKeepsItsPlace`.
