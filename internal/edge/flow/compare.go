@@ -97,7 +97,8 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, seen uin
 	lacked, mayBeInherited := t.bequestTo(farm, f)
 	sure := !f.inherited && t.sure(f, now) && !mayBeInherited
 	unheard, mayBeHeard := t.unheard(farm, f, seen, now)
-	want.Without, sure = slices.Concat(f.Without, lacked, unheard), sure && !mayBeHeard
+	undated, mayMove := t.undated(farm, f, now)
+	want.Without, sure = slices.Concat(f.Without, lacked, unheard, undated), sure && !mayBeHeard && !mayMove
 	decided := have != nil && have.Standing != records.Provisional
 	switch {
 	case f.inherited && have != nil:

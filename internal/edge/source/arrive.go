@@ -36,6 +36,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
+		s.watchJump(c, e)
 		c.add(e, &behind)
 		if c.isAwaited() {
 			s.advance(c, sample.At(s.arrived), false)

@@ -63,6 +63,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		}
 		late = s.sift(ctx, late)
 		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Started: s.Keeper.Started(), Through: through, Audited: audited, PlacedAt: table.PlacedAt}
+		report.Undated = s.undated()
 		heard := s.Keeper.Heard()
 		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
 		late = s.commitReport(ctx, report, number)
@@ -107,6 +108,7 @@ func (s *Stages) noteReported(number int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.owed, func(_, awaited int) bool { return awaited <= number })
+	s.jumps.noteReported(number)
 	close(s.reported)
 	s.reported, s.lastReported = make(chan struct{}), number
 }

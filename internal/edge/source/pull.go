@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/codec"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -45,7 +46,9 @@ type pullReply struct {
 // The piece is of only the start of a span that has too many samples.
 func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
 	primary := s.primary(g)
-	if primary == "" {
+	var mayMove bool
+	s.Ledger.Read(func(farm *state.State) { mayMove = farm.AwaitsDates(g.Turbine, span, sample.Now()) })
+	if primary == "" || mayMove {
 		return records.Piece{}, records.Mark{}, ErrNotYet
 	}
 	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})

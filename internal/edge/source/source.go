@@ -86,6 +86,7 @@ type Stages struct {
 	suspects    []suspect
 	plainlyLate []state.Late      // It needs no sifting.
 	misdated    map[int]*misdated // By turbine.
+	jumps       jumps
 	// owed has the turbines of which the ledger may not list all that is late, and the number of the report that will.
 	// Turbine 0 stands for all. reports counts those begun. reported is closed when one after lastReported has been committed.
 	owed                  map[int]int

@@ -33,6 +33,8 @@ type Report struct {
 	Edge string
 	As   Member
 	Late []Late `cbor:",omitempty"`
+	// Undated is what has changed of that since its last report.
+	Undated []Undated `cbor:",omitempty"`
 	// Heard is when entries kept coming into its log, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
 	// Started is when its process did.
@@ -64,6 +66,7 @@ func (s *State) LateAfter(index uint64) []Late {
 
 func (a *applier) report(r *Report) {
 	a.noteHeard(r)
+	a.noteUndated(r.Undated)
 	if a.Config == nil {
 		return
 	}

@@ -65,6 +65,7 @@ type State struct {
 	Births    Births                  `cbor:",omitempty"`
 	Lapses    Lapses                  `cbor:",omitempty"`
 	Dropped   catalog.Dropped         `cbor:",omitempty"`
+	Undated   []Undated               `cbor:",omitempty"`
 
 	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
 	Usual   map[string]Waiver

@@ -174,18 +174,10 @@ func (a *audit) checkFeeds() {
 			a.fail("promise 1, id: %s was shown in the snapshot %q", a.describe(alert), h.snapshot)
 		case h.revision > alert.Revision || h.completeAt != 0 && !hasMoved && !a.sent.steppedOver(alert) && alert.State != api.Complete:
 			a.fail("promise 2, unsaved: %s was shown saved at revision %d, and is %s at %d", a.describe(alert), h.revision, alert.State, alert.Revision)
-		case h.vouched && !stands(alert) && !a.canBeSurprised(alert):
+		case h.vouched && !stands(alert) && !a.alertWasSurprised(alert):
 			a.fail("promise 8, withdrawn: %s had been shown as confirmed on all of its input", a.describe(alert))
 		}
 	}
-}
-
-// canBeSurprised reports whether an alert's input may have a late sample whose absence nothing could have shown.
-func (a *audit) canBeSurprised(alert api.Alert) bool {
-	rule := a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text)
-	a.sent.mu.Lock()
-	defer a.sent.mu.Unlock()
-	return slices.ContainsFunc(a.inputs(rule, alert.Key), (*sensor).canSurprise)
 }
 
 // hasQuorum reports whether most of a farm's edges are running.

@@ -94,9 +94,6 @@ func (a *audit) wasNotTheSource(m api.Missing, stream api.Stream, by sample.Time
 	if from == nil || from.declaresStep(m) {
 		return ""
 	}
-	if from.misdated().Meets(spanOf(m.Span)) {
-		return "" // The farm may not yet have had the proof that puts its samples there.
-	}
 	if x := from.keptIn(m, by); x != nil {
 		return "the farm had " + a.tell(x)
 	}

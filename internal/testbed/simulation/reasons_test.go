@@ -28,16 +28,10 @@ func (a *audit) checkReasons(rec *record) {
 	}
 	for _, earlier := range rec.earlier {
 		a.checkEarlierReasons(rec, &earlier)
-		if earlier.Alert.State == api.Complete && !slices.ContainsFunc(a.sensorsOf(earlier.Raw...), (*sensor).canSurprise) {
+		if earlier.Alert.State == api.Complete && !a.recordWasSurprised(&earlier) {
 			a.failIn(rec, "promise 4, revised", "follows revision %d, which was complete", earlier.Alert.Revision)
 		}
 	}
-}
-
-// canSurprise reports whether a sensor may have a late sample whose absence nothing could have shown:
-// a change on a field protocol, a second run over the same times, or the proof that a backlog's clock is fast.
-func (s *sensor) canSurprise() bool {
-	return s.kind.OnChange && s.gateway.protocol != batch || len(s.overlaps) > 0 || len(s.misdated()) > 0
 }
 
 // misdated returns the farm times that its samples may have had, or have, if they came late from a fast clock that the farm had not yet measured.

@@ -236,7 +236,7 @@ func (l *sentLog) steppedOver(alert api.Alert) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.sensors {
-		if s.overlaps.Union(s.misdated()).Meets(window(alert)) {
+		if s.overlaps.Meets(window(alert)) {
 			return true
 		}
 	}

@@ -1,0 +1,29 @@
+package flow
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// undated returns the holes into which an alert's samples may yet move, if their clock proves fast, and reports whether to wait for that.
+func (t *task) undated(farm *state.State, f *finding, now sample.Time) (without []records.Skip, wait bool) {
+	if len(farm.Undated) == 0 || f.absent || f.inherited || stage.IsSilence(t.condition(), f.Severity, f.Value) {
+		return nil, false
+	}
+	for i := range farm.Undated {
+		u := &farm.Undated[i]
+		if !u.Span().Has(f.Time) || !slices.Contains(t.raw, u.Group) {
+			continue
+		}
+		wait = wait || now < min(u.Until, f.Found+giveUpAfter)
+		named := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Group == u.Group && !skip.Span.Clip(u.Hole).Empty() })
+		if !named {
+			without = append(without, records.Skip{Group: u.Group, Span: u.Hole})
+		}
+	}
+	return without, wait
+}
