@@ -10,4 +10,7 @@
 
 **Not taken.** Looking in the logs for a first copy. An edge that has just woken may not reach the others in time, and would take the copy for new.
 
+**No fix is possible for all of it.** With whole-second times, "shut" that is read on waking, after "open" at another edge, may have been sent before that or after it. Nothing in the two writes tells which.
+`TestKnownAChangeThatComesAsAnEdgeWakesKeepsItsPlace` is an expected failure.
+
 **Test.** `TestAChangeThatCameAfterAStallKeepsItsPlace`, in `internal/edge/ingest/mqtt`.

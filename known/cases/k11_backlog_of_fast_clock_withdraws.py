@@ -1,6 +1,7 @@
-"""K11: a backlog from a clock that is 30 s fast is dated again, which withdraws a confirmed alert that had no `without`.
+"""K11: a backlog from a clock that is 2.5 s fast is dated again, which withdraws a confirmed alert that had no `without`.
 
 The clock steps while the gateway is cut off for 70 s. Its backlog then comes oldest first, 5 s of it at a time.
+So short a jump in its times passes for the pause of a slow sensor.
 Right: no alert is withdrawn after it was confirmed on whole input. `control` has a right clock.
 """
 
@@ -14,7 +15,7 @@ Gateway(
     c,
     [1],
     value=spikes({1: [t0 + 15]}),
-    skew=lambda t: 30 * (t >= t0 + 1 and "control" not in sys.argv),
+    skew=lambda t: 2.5 * (t >= t0 + 1 and "control" not in sys.argv),
     offline=lambda t: t0 <= t < t0 + 70,
     pace=50,
     flush=1,

@@ -1,0 +1,82 @@
+//go:build known
+
+package field_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// These are expected to fail: see known/README.md. Each plays one of two histories that give a farm the same input.
+
+func TestKnownEqualSamplesAfterAStepBackAreKept(t *testing.T) {
+	withSite(t, func(s *site) {
+		for _, ahead := range []sample.Time{0, -3 * second} {
+			s.every(10*time.Second, func(now sample.Time, _ float64) { s.keep(at(oil, now+ahead, 61)) })
+		}
+		if n := len(s.samples(oil)); n != 200 {
+			s.Errorf("%d of 200 acknowledged samples are kept", n)
+		}
+	})
+}
+
+func TestKnownAChangeAfterAStepBackHolds(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, sample.Now(), 1))
+		time.Sleep(time.Second)
+		s.keep(at(inlet, sample.Now()-5*second, 0))
+		s.expectHeld(inlet, "[0]", 30)
+	})
+}
+
+func TestKnownADroppedChangeIsNoticed(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, sample.Now(), 1))
+		s.steady(10*time.Second, 0)
+		time.Sleep(10 * time.Second) // It drops all that it reads, a change too.
+		s.steady(20*time.Second, 0)
+		s.expectHeld(inlet, "[?]", 30)
+	})
+}
+
+func TestKnownAnUntimedResendCountsOnce(t *testing.T) {
+	withSite(t, func(s *site) {
+		for range 2 {
+			s.keep(at(oil, field.NoTime, 61))
+			time.Sleep(time.Second)
+		}
+		if n := len(s.samples(oil)); n != 1 {
+			s.Errorf("the sample counts %d times", n)
+		}
+	})
+}
+
+// cutOff is an edge that reaches no log with earlier entries.
+type cutOff struct{ field.Sink }
+
+func (cutOff) Gather(context.Context, log.Query) []log.Entry { return nil }
+
+func TestKnownANamedResendCountsOnceWhileItsFirstCopyIsAway(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.connect(0)(1, false, 61)
+		s.edges[1].Sink = cutOff{s.farm}
+		s.connect(1)(1, true, 61)
+		if n := len(s.samples(inlet)); n != 1 {
+			s.Errorf("the sample counts %d times", n)
+		}
+	})
+}
+
+func TestKnownAFastClockBehindADelayIsDatedRightly(t *testing.T) {
+	withSite(t, func(s *site) {
+		const fast, delay = 10 * second, 3 * second
+		s.every(20*time.Second, func(now sample.Time, value float64) { s.keep(at(oil, now-delay+fast, value-delay.Seconds())) })
+		s.redate()
+		s.expectTrueTimes(oil, 200)
+	})
+}

@@ -1,0 +1,53 @@
+//go:build known
+
+package mqtt
+
+import (
+	"testing"
+	"time"
+)
+
+// These are expected to fail: see known/README.md.
+
+func TestKnownAChangeThatComesAsAnEdgeWakesKeepsItsPlace(t *testing.T) {
+	onBench(t, func(b *bench) {
+		frozen := b.freeze()
+		frozen.inputs.Stalls.UnreadSince()
+		second := nowMillis() - 100
+		time.Sleep(50 * time.Millisecond)
+		b.deliver(change(second, 1))
+		time.Sleep(50 * time.Millisecond)
+		b.session = frozen
+		b.deliver(change(second, 0))
+		if b.lastValue() != 0 {
+			t.Error("the earlier change holds")
+		}
+	})
+}
+
+func TestKnownAWillWhoseCloseIsDelayedOutranksNoLaterConnection(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = &packet{topic: "windsnap/1/stop_command", payload: []byte("0")}
+		b.deliver(change(nowMillis(), 1))
+		left := b.session
+		time.Sleep(100 * time.Millisecond)
+		b.reconnect()
+		b.deliver(change(nowMillis(), 1))
+		time.Sleep(100 * time.Millisecond)
+		must(b, left.hangUp(b.Context(), nil)())
+		if b.lastValue() != 1 {
+			t.Error("the old will holds")
+		}
+	})
+}
+
+func TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival(t *testing.T) {
+	onBench(t, func(b *bench) {
+		came := b.inputs.Stalls.UnreadSince()
+		time.Sleep(5 * time.Second)
+		b.deliver(packet{topic: "windsnap/1/power", payload: []byte("1")})
+		if late := b.farm.Points(1, power, 0)[0].Time - came; late != 0 {
+			t.Errorf("it is dated %v s late", late.Seconds())
+		}
+	})
+}

@@ -1,0 +1,21 @@
+# K2: after a clock steps back, samples that equal earlier ones are taken for resends
+
+**Found by** reading the manual against promise 10.
+
+**Cause.** A field sample with the time, value and quality of one that is kept is dropped as a resend. With constant values, the step is then not declared either.
+
+**No fix is possible in general.** These two histories give the farm the same bytes at the same times, from a sensor that reads 61 throughout, in one message a second:
+
+| History | Right answer |
+|---|---|
+| The clock steps back by 3 s | Keep all, and declare the step |
+| The gateway gets no answer for three messages and sends them again, at its usual pace. It stays 3 s behind | Keep each once |
+
+Keeping both runs breaks promise 6 for the second, and dropping one breaks promise 10 for the first. We drop, since the time and value of such a sample are kept all the same. Only the batch protocol's numbers tell the two apart.
+
+**Mended** where a fast clock is set back: the runs then get different offsets, also in the first 2 s, so neither passes for the other ([check-16](check-16.md)).
+
+**Not done.** A message in which other samples differ from the first run is no resend, so its equal ones could be kept too. Those samples already declare the step.
+But a resend of that message may be split otherwise, and reading looks back only 8 s, so a long run of equal values would count differently in a part than in the whole.
+
+**Test.** `TestKnownEqualSamplesAfterAStepBackAreKept`, an expected failure.
