@@ -110,3 +110,21 @@ func TestAnAlertThatClearsUnderAShelfStaysShelved(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogOfAShelvedTimeIsShelvedThoughItComesLater(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		hook, rule, f := r.listen(api.HookAlertRaised), r.rule(oilRule), r.connected(1)
+		now := sample.Now()
+		r.check(r.any().Shelve(r.Context(), records.Shelf{ID: "crew", Farm: 1, Turbine: 1, From: now, Until: now + sample.Minute, Changed: now}))
+		f.wait(2 * time.Minute)
+		scope := r.alert(rule, 1, 1, now+10*sample.Second)
+		scope.Alert.Raised, scope.Alert.Cleared = sample.Now(), now+20*sample.Second
+		f.raise(scope)
+		f.wait(20 * time.Second)
+		a, err := r.any().Alert(r.Context(), scope.Alert.ID())
+		r.check(err)
+		if heard := hook.about(scope); !a.Shelved || len(heard) > 0 {
+			r.Errorf("shelved is %t, and a webhook heard %+v", a.Shelved, heard)
+		}
+	})
+}

@@ -11,9 +11,12 @@ A backlog for a turbine or sensor that had gone was refused.
 Where one id has replaced another and the unit is the same, the sample goes under both: a new task looks back before the import, and an old alert's window reaches 30 s past it.
 A report-on-change kind that has gone gets its gateway's signs of life only up to the import.
 
+**A wrong first try** went by the sample's time also where a name had gone to another sensor that the turbine already had. An independent test of it (again-4) found that a polled switch,
+which has the time of its last change, then kept going to the wrong sensor after its tags were mended. Such a value now goes to the sensor that has the name, and so does a backlog's, which looks the same.
+
 **Cost.** Those samples take twice the room. For 31 s after an import, and for a backlog from before it, a name takes a look-up in each catalogue.
 
 **Left.** A fast clock that is first seen in such a backlog can put samples on the wrong side of the import. That matters only where the unit or the name changed too.
 
-**Tests.** `TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes`, `TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards`, `TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog`
+**Tests.** `TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes`, `TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards`, `TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog`, `TestAPolledSwitchGoesToTheSensorThatHasItsNameNow`
 and `TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged`. Both testers' scripts pass, for a new component, a new unit, a smaller count and a turbine that was taken out.

@@ -4,6 +4,10 @@
 
 **Cause.** A cleared alert was held against its shelves at its `cleared` time, which is a sample's. A clock that was behind put that before the shelf.
 
-**Fix.** It is held against them no earlier than when it was raised, which is the farm's time. An alert in a backlog is so shelved if it was raised under a shelf, as an active one always was.
+**Fix.** If it was raised after that time, a shelf at either time covers it. An alert in a backlog is so shelved if it was raised under a shelf, as an active one always was.
 
-**Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved`. The tester's script passes.
+**A wrong first try** went by the later time alone. An independent test of it (again-5) found that a shelved test run was announced, if its backlog came after the shelf.
+
+**Left.** A slow clock can't be told from a backlog. So for as long after a shelf as the clock is behind, an alert that reaches headquarters already cleared is shelved.
+
+**Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved` and `TestABacklogOfAShelvedTimeIsShelvedThoughItComesLater`. The tester's script passes.

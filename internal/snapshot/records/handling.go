@@ -103,12 +103,11 @@ type Shelves []Shelf
 // Cover reports whether an alert is shelved. An active one is while a shelf that names it
 // is in force. A cleared one stays as it was when it cleared.
 func (shelves Shelves) Cover(a *Alert, now sample.Time) bool {
-	at := now
-	if a.Cleared != 0 {
-		at = max(a.Cleared, a.Raised) // Cleared is a sample's time, and its source's clock may be behind.
-	}
+	at := cmp.Or(a.Cleared, now)
+	// Cleared is a sample's time. If that is before the raising, it came in a backlog or from a slow clock, and nothing says which.
+	raisedLater := a.Cleared != 0 && a.Raised > a.Cleared
 	for i := range shelves {
-		if shelves[i].InForce(at) && shelves[i].Names(a) {
+		if (shelves[i].InForce(at) || raisedLater && shelves[i].InForce(a.Raised)) && shelves[i].Names(a) {
 			return true
 		}
 	}

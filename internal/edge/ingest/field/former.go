@@ -77,8 +77,12 @@ func (w *Write) sensorsFor(dst []catalog.Sensor, p *Part, name []byte, r Reading
 	if own < 0 {
 		return dst
 	}
-	if last := len(meanings) - 1; (isNotice || r.Mode == Birth) && meanings[last].through == sample.Forever {
-		own = last // It speaks of now, however old its time.
+	if now := meanings[len(meanings)-1]; now.through == sample.Forever {
+		// A value that is polled has the time of its last change, so it can't be told from a backlog's.
+		mayBePolled := now.cat.Kinds[now.sensor.Kind].OnChange && !now.replaces(meanings[own])
+		if isNotice || r.Mode == Birth || mayBePolled {
+			own = len(meanings) - 1 // It speaks of now, however old its time.
+		}
 	}
 	dst = append(dst, meanings[own].sensor)
 	for _, m := range meanings {

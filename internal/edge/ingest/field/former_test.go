@@ -156,3 +156,17 @@ func TestAChangeThatIsRefusedForADroppedNameMakesTheValueUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestAPolledSwitchGoesToTheSensorThatHasItsNameNow(t *testing.T) {
+	withSite(t, func(s *site) {
+		time.Sleep(10 * time.Second)
+		s.reimport(func(cat *catalog.Catalog) {
+			cat.Kinds[stop].Name, cat.Kinds[inlet].Name = cat.Kinds[inlet].Name, cat.Kinds[stop].Name
+		})
+		time.Sleep(time.Minute)
+		s.keep(at(stop, s.start+second, 1))
+		if now, before := s.samples(stop), s.samples(inlet); len(now) != 1 || len(before) != 0 {
+			s.Errorf("the sensor with that name has %+v, and the one that had it %+v", now, before)
+		}
+	})
+}
