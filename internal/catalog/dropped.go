@@ -3,6 +3,8 @@ package catalog
 import (
 	"maps"
 	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Dropped is the names and tags that one farm's report-on-change sensors and turbines once had.
@@ -10,28 +12,35 @@ import (
 type Dropped struct {
 	Sensors  map[string][]Sensor `cbor:",omitempty"` // By folded name.
 	Turbines map[string]int      `cbor:",omitempty"`
+	// These say when each kind and each turbine last lost one.
+	KindAt    map[sample.KindID]sample.Time `cbor:",omitempty"`
+	TurbineAt map[int]sample.Time           `cbor:",omitempty"`
 }
 
 // With returns a copy that also has the names which one catalogue has, and the next lacks.
-func (d Dropped) With(farm int, old, next *Names) Dropped {
-	out := Dropped{Sensors: map[string][]Sensor{}, Turbines: map[string]int{}}
-	maps.Copy(out.Sensors, d.Sensors)
-	maps.Copy(out.Turbines, d.Turbines)
+func (d Dropped) With(farm int, old, next *Names, at sample.Time) Dropped {
+	out := Dropped{copyOf(d.Sensors), copyOf(d.Turbines), copyOf(d.KindAt), copyOf(d.TurbineAt)}
 	for name, had := range old.byName {
 		for _, e := range had {
 			stays := slices.ContainsFunc(next.byName[name], func(other named) bool { return other.Sensor == e.Sensor })
-			if old.cat.Kinds[e.Kind].OnChange && !stays && !slices.Contains(out.Sensors[name], e.Sensor) {
+			if stays || !old.cat.Kinds[e.Kind].OnChange {
+				continue
+			}
+			out.KindAt[e.Kind] = at
+			if !slices.Contains(out.Sensors[name], e.Sensor) {
 				out.Sensors[name] = append(slices.Clip(out.Sensors[name]), e.Sensor)
 			}
 		}
 	}
 	for name, t := range old.turbines {
 		if name.farm == farm && next.turbines[name] == nil {
-			out.Turbines[name.folded] = t.ID
+			out.Turbines[name.folded], out.TurbineAt[t.ID] = t.ID, at
 		}
 	}
 	return out
 }
+
+func copyOf[K comparable, V any](m map[K]V) map[K]V { return maps.Collect(maps.All(m)) }
 
 // Names finds the sensors of a catalogue by their dropped names alone.
 func (d Dropped) Names(c *Catalog) *Names {

@@ -27,15 +27,22 @@ func (s *sensor) affirmedAt(t sample.Time) sample.Time {
 }
 
 // isOutdated reports whether a Doubt or Lost is from a connection that a birth on another has replaced: an edge that was frozen logs those late.
-func (s *sensor) isOutdated(doubt *logged) bool {
-	born := doubt.Farm() - sample.Time(doubt.Value)*sample.Millisecond
-	return s.affirmedAt(doubt.Farm()) > born
-}
+func (s *sensor) isOutdated(doubt *logged) bool { return s.affirmedAt(doubt.Farm()) > doubt.born() }
+
+// born returns when a notice's connection began.
+func (l *logged) born() sample.Time { return l.Farm() - sample.Time(l.Value)*sample.Millisecond }
+
+// Misnamed is the Gateway of a Doubt for a change that was refused under a name which an import had taken away. Its birth is that import.
+// It is about no value that has arrived since, under a name in force. A real gateway's number is odd.
+const Misnamed = 2
 
 // isAbout reports whether a Doubt or Lost is about a change.
 func (s *sensor) isAbout(doubt, change *logged, gateways *lives) bool {
 	if s.isOutdated(doubt) {
 		return false
+	}
+	if doubt.Gateway == Misnamed {
+		return change.arrived <= doubt.born()
 	}
 	if doubt.Mode == Lost {
 		// A Lost is dated just after the change that was refused. One with that time which came later takes its place.
@@ -62,16 +69,18 @@ func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) (dou
 }
 
 // noticesInForce returns those up to a time that say all that the rest do of later times: the last Affirm and, since that,
-// the last Lost, the last Doubt, and the last Doubt that no Replay voids.
+// the last Lost, the last that is Misnamed, the last other Doubt, and the last Doubt that no Replay voids.
 func (s *sensor) noticesInForce(t sample.Time, gateways *lives) (inForce []logged) {
-	var hasLost, hasDoubt, hasUnreplayed bool
+	var hasLost, hasMisnamed, hasDoubt, hasUnreplayed bool
 	for _, notice := range slices.Backward(s.notices[:countThrough(s.notices, t)]) {
 		if notice.Mode == Affirm {
 			inForce = append(inForce, notice)
 			break
 		}
 		switch {
-		case s.isOutdated(&notice):
+		case s.isOutdated(&notice), notice.Gateway == Misnamed && hasMisnamed:
+		case notice.Gateway == Misnamed:
+			inForce, hasMisnamed = append(inForce, notice), true
 		case notice.Mode == Lost && !hasLost:
 			inForce, hasLost = append(inForce, notice), true
 		case notice.Mode == Doubt && !hasUnreplayed:

@@ -15,7 +15,7 @@ func (a *applier) noteLapses(next *catalog.Catalog) {
 	if a.Level < Level3 || old == nil || old == next {
 		return
 	}
-	a.Dropped = a.Dropped.With(a.Farm, old.Names(), next.Names())
+	a.Dropped = a.Dropped.With(a.Farm, old.Names(), next.Names(), a.now)
 	had, has := switchesOf(old, a.Farm), switchesOf(next, a.Farm)
 	for g := range had {
 		if !has[g] {

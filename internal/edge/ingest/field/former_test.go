@@ -139,7 +139,8 @@ func TestAChangeThatIsRefusedForADroppedNameMakesTheValueUnknown(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			old := s.farm.Catalog()
 			s.reimport(func(cat *catalog.Catalog) { cat.Kinds[stop].Aliases = []string{"StopSw"} })
-			s.edges[0].Dropped = func() catalog.Dropped { return catalog.Dropped{}.With(1, old.Names(), s.farm.Catalog().Names()) }
+			dropped := catalog.Dropped{}.With(1, old.Names(), s.farm.Catalog().Names(), sample.Now())
+			s.edges[0].Dropped = func() catalog.Dropped { return dropped }
 			time.Sleep(time.Minute)
 
 			w := must.Get(s.edges[0].NewWrite("test", s.who))

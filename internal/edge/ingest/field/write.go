@@ -212,12 +212,12 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 	case r.Mode == LostAfter:
 		lose(r.Time)
 	case p.misnamed:
-		lose(r.Time)
+		w.doubtMisnamed(p, sensors, r.Time)
 		w.refuseName(place, p.name)
 	case !isKnown && p.index != w.index:
 		w.refuseTurbine(place, p.entry.ID)
 	case !isKnown:
-		lose(r.Time)
+		w.doubtMisnamed(p, sensors, r.Time)
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
 		w.refuse(place, unknown, func() string { return w.index.whyUnknown(p.entry, string(name)) })
 	case w.refusing:
