@@ -10,6 +10,6 @@
 
 **A wrong first try** let any log's loss explain a hole. Seed 21000019 then showed a source's silence as `disk_failed`.
 
-**Left.** Once any disk has been replaced, damage in an older span can still be named for a source's silence within it (seed 21000171). Nothing records whether the census had made up for the one before the other.
+**Left.** Once any disk has been replaced, damage in an older span can still be named for a source's silence within it (seed 21000171, which no longer shows it, with no change to the cause). Nothing records whether the census had made up for the one before the other.
 
 **Test.** `TestADamagedBlockIsReadFromTheOtherDisk` and `TestDamageThatNobodyReadsIsRepaired`, in the simulation.
