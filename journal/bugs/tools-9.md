@@ -8,4 +8,4 @@
 
 **Fix.** Once it hears that, each value from before the ledger is doubted, with `copies_lost`, until it is next reported. I first tried to keep the values whose changes a remaining log had surely been given. That failed: the new ledger's own carries passed for the proof. A one-edge farm that is put back from a disk image has no new ledger, and can't tell: that is still open.
 
-**Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`.
+**Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`. `known/cases/disk_image_revives_a_switch.py` is expected to fail.
