@@ -10,6 +10,6 @@ Sending every setter once was tried first. It gave up failing over, and a reques
 
 That left a clear, an unchecked review, and an edit with no later change, to be carried out when their machine woke. So the client now sends a change's body only once the machine asks for it (`Expect: 100-continue`), and gives a body to those that had none. A machine that was frozen wakes to half a request, and drops it. If the body was never asked for, the client knows that nothing was done, and moves on to the next machine. That costs a round trip.
 
-**What can't be mended.** If a machine freezes in the moment between reading the body and answering, no client can tell whether the change was made, since that looks just like a lost answer. The error then says that it may still take effect. Browsers can't hold a body back, and other programs must ask for it themselves.
+**What can't be mended.** If a machine freezes in the moment between reading the body and answering, no client can tell whether the change was made, since that looks just like a lost answer. The error then says that it may still take effect. Browsers can't hold a body back, and other programs must ask for it themselves. `known/cases/frozen_machine_carries_out_a_plain_request.py` is an expected failure.
 
 **Tests.** `TestAFrozenMachineDoesNotCarryOutWhatWasGivenUp`, `TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne`, `TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne` and `TestNoClearOrReviewSucceedsWhileAnotherMachineHasACopy`.

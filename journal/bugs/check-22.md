@@ -10,6 +10,8 @@
 
 A text that is now refused as ambiguous, such as `for 10s 20s`, has no right meaning to give it. It runs as its read-back said when it was saved, since stopping it would miss every alert. Health names it, and each rule that waits for a farm.
 
+**Left.** A rule has one plan for all farms, so its new arithmetic waits for the last of them. `TestARuleWaitsForItsLastFarmsUpgrade` is an expected failure.
+
 **Cost.** On a farm that is not yet upgraded, the new version ends that rule's active alerts, and a fault that lasts raises a new one.
 
 **Tests.** `TestARuleThatAnEarlierReleaseMisreadIsPutRight` in `internal/hq`, and `TestARuleThatAnEarlierReleaseReadOtherwiseSaysSoUntilItIsSaved` in `internal/web`.

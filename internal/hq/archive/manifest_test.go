@@ -22,6 +22,7 @@ import (
 type failingManifest struct {
 	mem      *vfs.MemFS
 	kind     errorfs.OpKind
+	err      error
 	spared   atomic.Int64 // Before those that fail.
 	failures atomic.Int64
 }
@@ -29,7 +30,7 @@ type failingManifest struct {
 func (f *failingManifest) open(disk vfs.FS, isPatient bool) (*index, error) {
 	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == f.kind && strings.Contains(op.Path, "MANIFEST") && f.spared.Add(-1) < 0 && f.failures.Add(-1) >= 0 {
-			return syscall.EIO
+			return f.err
 		}
 		return nil
 	}))
@@ -38,9 +39,11 @@ func (f *failingManifest) open(disk vfs.FS, isPatient bool) (*index, error) {
 
 func eachManifestFailure(t *testing.T, test func(*testing.T, *failingManifest)) {
 	for name, kind := range map[string]errorfs.OpKind{"write": errorfs.OpFileWrite, "sync": errorfs.OpFileSync} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { test(t, &failingManifest{mem: vfs.NewCrashableMem(), kind: kind}) })
-		})
+		for _, err := range []error{syscall.ENOSPC, syscall.EIO} {
+			t.Run(name+": "+err.Error(), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { test(t, &failingManifest{mem: vfs.NewCrashableMem(), kind: kind, err: err}) })
+			})
+		}
 	}
 }
 
@@ -79,7 +82,7 @@ func TestTheIndexOutlastsFailuresOfItsManifest(t *testing.T) {
 func TestAnIndexThatGivesUpItsManifestSaysSoAndLosesNothingDurable(t *testing.T) {
 	eachManifestFailure(t, func(t *testing.T, f *failingManifest) {
 		f.failures.Store(1)
-		if _, err := f.open(f.mem, false); !errors.Is(err, syscall.EIO) {
+		if _, err := f.open(f.mem, false); !errors.Is(err, f.err) {
 			t.Fatalf("making it: %v", err)
 		}
 		ix := must.Get(f.open(f.mem, false))
@@ -91,19 +94,19 @@ func TestAnIndexThatGivesUpItsManifestSaysSoAndLosesNothingDurable(t *testing.T)
 		must.Do(ix.db.Set([]byte("one"), []byte("value"), pebble.NoSync))
 		must.Do(ix.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 		must.Do(ix.db.Close())
-		if err := ix.failing(); !errors.Is(err, syscall.EIO) {
+		if err := ix.failing(); !errors.Is(err, f.err) {
 			t.Errorf("compacting: %v", err)
 		}
 		must.Do(durable.SyncDir(f.mem, "/index"))
 		f.hasAfterACrash(t, "one")
 
 		f.failures.Store(1)
-		if _, err := f.open(f.mem, false); !errors.Is(err, syscall.EIO) {
+		if _, err := f.open(f.mem, false); !errors.Is(err, f.err) {
 			t.Fatalf("opening it: %v", err)
 		}
 		ix = must.Get(f.open(f.mem, false))
 		f.failures.Store(1)
-		if err := store(t, ix, "two"); !errors.Is(err, syscall.EIO) {
+		if err := store(t, ix, "two"); !errors.Is(err, f.err) {
 			t.Errorf("flushing: %v", err)
 		}
 		must.Do(ix.db.Close())
