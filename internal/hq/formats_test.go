@@ -64,7 +64,6 @@ func serveMail(t *testing.T) (url string, got <-chan delivered) {
 }
 
 func TestEveryFormatReachesALocalServer(t *testing.T) {
-	t.Parallel()
 	r, c := withAPI(t)
 	named := catalog.Reference(1, 3)
 	named.Farms[0].Name = "Long Ridge"

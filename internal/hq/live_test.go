@@ -67,7 +67,6 @@ func TestTheEditorsNextRefreshGetsNewReadings(t *testing.T) {
 }
 
 func TestACheckSaysWhatWouldAlertNow(t *testing.T) {
-	t.Parallel()
 	r, admin := withAPI(t)
 	f := r.connected(1)
 	check := func(text string) string {

@@ -26,7 +26,6 @@ func (choosyMailbox) Rcpt(to string, _ *smtp.RcptOptions) error {
 }
 
 func TestARefusedRecipientDelaysNoOther(t *testing.T) {
-	t.Parallel()
 	box, listener := make(mailbox, 8), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	var sending atomic.Int32
 	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) {
@@ -74,7 +73,6 @@ func (m ponderingMailbox) Rcpt(to string, _ *smtp.RcptOptions) error {
 }
 
 func TestASlowRecipientDelaysNoOther(t *testing.T) {
-	t.Parallel()
 	const slow = 9 // One after another, they would take longer than the test waits.
 	box, listener := make(mailbox, slow+1), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	var pondering atomic.Int32

@@ -20,7 +20,6 @@ import (
 
 // TestTheAPIAndExportsShowTheMarkersAndClocks has a field sensor with an offset, whose clock also steps back for 2 s.
 func TestTheAPIAndExportsShowTheMarkersAndClocks(t *testing.T) {
-	t.Parallel()
 	r, c := withAPI(t)
 	f := r.marking(1)
 	scope := r.alert(r.rule(meanRule), 1, 1, (sample.Now()-sample.Minute)/sample.Second*sample.Second)

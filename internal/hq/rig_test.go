@@ -85,6 +85,7 @@ func (r *rig) start(machines int, cat *catalog.Catalog) {
 }
 
 // withAPI starts one machine in real time, and returns an admin's client of it.
+// Such a test must not be parallel: under the race detector, those in virtual time would keep it from its one thread.
 func withAPI(t testing.TB) (*rig, *client.API) {
 	r := &rig{TB: t, realDisk: true}
 	var err error

@@ -15,3 +15,6 @@ No wrong answer of the product's was found. Starvation is a fault that the check
 CI now runs these packages before the others, and not beside the simulation's stories, which take every core for minutes. That costs about three minutes.
 
 **Not taken.** The checker could allow for the gateways' logged lag. That would loosen it in every scenario with a fault, where the lag is long.
+
+Five tests of `internal/hq` run in real time, and were parallel to its tests in virtual time, with which they share one thread under the race detector.
+Their stand-in for a farm does not dial again, so they failed 10 of 100 runs when the process was stopped at random. They now run first and alone. A long stall of the whole process still fails them.
