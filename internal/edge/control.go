@@ -224,6 +224,7 @@ func (e *Edge) proposeView() bool {
 	var view state.View
 	e.Read(func(s *state.State) { view = s.View })
 	var members []string
+	wasFading := e.mesh.Fading() // A peer that is given up after the statuses are read no longer counts as fading.
 	statuses, seen := e.mesh.Statuses(), map[string]state.Sighting{}
 	for _, m := range e.ledger.Members() {
 		members = append(members, m.Name)
@@ -246,7 +247,7 @@ func (e *Edge) proposeView() bool {
 	}
 	// A leader that is going deaf loses its peers a beat apart. They still hear it, so
 	// its successor would commit the eviction of a healthy edge.
-	if len(evicted) > 0 && e.mesh.Fading() {
+	if len(evicted) > 0 && (wasFading || e.mesh.Fading()) {
 		return false
 	}
 	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: newIncarnation()}
