@@ -1,27 +1,39 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, its fix and its test. "Mended in part" means that the file names something that is left.
-Open ones come first. The README's [known issues](../../README.md#known-issues) also has older ones that have no file yet.
+Open ones come first. The README's [known issues](../../README.md#known-issues) says what users would see of those.
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Open |
-| [check-16](check-16.md) | a fast clock that is set back part of the way gets its old offset again | Open |
-| [check-29](check-29.md) | a recipient for whom the mail server is slow delays the others by 10 s | Open |
-| [check-34](check-34.md) | `replay` still misreads two recordings | Open |
-| [core-5](core-5.md) | `for` on a report-on-change sensor is looked at only on whole seconds | Open |
-| [core-8](core-8.md) | an alert says that input did not come, after it has | Open |
-| [core-9](core-9.md) | a partial record skips a number between neighbouring samples | Open |
+| [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
-| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Open |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
-| [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Open |
-| [K17](K17.md) | a revision gives an untrue `cause_missing` | Open |
+| [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
+| [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Open |
+| [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Open |
+| [K7](K7.md) | after a restore, a webhook's message that was neither delivered nor in the backup is lost | Open |
+| [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Open |
+| [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
+| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Open |
+| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Open |
+| [K22](K22.md) | a sample with no time counts twice when it is sent again | Open |
+| [K23](K23.md) | drawn stories with untimed samples fail now and then | Open |
+| [K24](K24.md) | a silence is missed while no edge hears anybody | Open |
+| [K25](K25.md) | a frozen edge counts what it reads on waking as heard then, and a silence is missed | Open |
+| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
+| [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Open |
+| [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Open |
+| [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Open |
+| [K32](K32.md) | an offset is only the least that the samples prove | Open |
+| [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Open |
+| [K36](K36.md) | K35, K36: reasons that name two causes | Open |
+| [K38](K38.md) | if only some sensors of a kind stop, the fleet counts them for up to 25 s | Open |
 | [K56](K56.md) | with no quorum, some alerts and their records wait for it | Open |
 | [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Open |
 | [K69](K69.md) | alerts are late under several faults at once | Open |
-| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Open |
-| [story-1](story-1.md) | after a blackout, a Sparkplug value is unknown from too early | Open |
+| [seed-1800017](seed-1800017.md) | 2 s of a backlog that was dated again cross the link twice | Open |
+| [stage-135](stage-135.md) | after a task restarts, an alert is "checked" again too soon | Open |
+| [again-3](again-3.md) | respelling a turbine's name blinds its switches | Mended |
+| [again-6](again-6.md) | a replaced tag goes on blinding its switch | Mended |
 | [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
 | [alert-3](alert-3.md) | clearing a warning also clears the critical alert before it | Mended |
@@ -32,7 +44,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [alert-8](alert-8.md) | a confirmed alert becomes provisional again | Mended |
 | [alert-9](alert-9.md) | on slow disks, headquarters showed a cleared alert as active again | Mended |
 | [alert-10](alert-10.md) | a hang-up during doctor's test left its rule for good | Mended |
-| [api-1](api-1.md) | one viewer's downloads run headquarters out of memory | Mended in part |
+| [api-1](api-1.md) | one viewer's downloads run headquarters out of memory | Mended |
 | [api-2](api-2.md) | two read requests stop a machine's live feed | Mended |
 | [api-3](api-3.md) | a change that the client gave up on is carried out over a later one | Mended in part |
 | [api-4](api-4.md) | unknown parameters are ignored | Mended |
@@ -51,12 +63,15 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended in part |
 | [change-8](change-8.md) | a woken edge dates an old will "now" | Mended in part |
 | [check-1](check-1.md) | after a restore, a sensor that was added to a set took over a lost member's samples | Mended |
+| [check-3](check-3.md) | `join --replace` took an edge that had the only copy, if its farm could not be asked | Mended |
+| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Mended in part |
 | [check-11](check-11.md) | after a stall, a will lost to its own connection's untimed value | Mended |
-| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended |
+| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
 | [check-13](check-13.md) | a refusal outranked a good change with the same time | Mended |
 | [check-14](check-14.md) | a change just after its clock was put right landed before the last one | Mended |
 | [check-15](check-15.md) | a quiet Sparkplug node is asked for its birth only at its next packet | Mended |
-| [check-17](check-17.md) | a fast clock's birth that a woken edge reads late makes a connected node unknown for good | Mended in part |
+| [check-16](check-16.md) | a fast clock that is set back part of the way gets its old offset again | Mended |
+| [check-17](check-17.md) | a fast clock's birth that a woken edge reads late makes a connected node unknown for good | Mended |
 | [check-18](check-18.md) | in the Go client, a step of the clock makes a polled report-on-change value unknown | Mended |
 | [check-21](check-21.md) | the first fix of core-2 blinded rules with two merges | Mended |
 | [check-22](check-22.md) | after the upgrade, a rule that 0.2.0 misread is shown with the right meaning, and runs with the wrong one | Mended in part |
@@ -64,19 +79,24 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-26](check-26.md) | mail to many recipients is late on a server that limits connections | Mended |
 | [check-27](check-27.md) | the new command can't acknowledge or clear at a machine of 0.2.0 | Mended |
 | [check-28](check-28.md) | `if it is on #30 min` still waits 30 minutes | Mended |
+| [check-29](check-29.md) | a recipient for whom the mail server is slow delays the others by 10 s | Mended |
 | [check-31](check-31.md) | during an upgrade, renaming a rule takes it off a farm that is still on 0.2.0 | Mended |
 | [check-32](check-32.md) | core-4 remains when a sensor's interval equals the window | Mended |
 | [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | Mended in part |
+| [check-34](check-34.md) | `replay` still misreads two recordings | Mended |
+| [ci-join](ci-join.md) | tests of joining took "try another machine" for an answer | Mended |
+| [ci-ports](ci-ports.md) | tests of the MQTT and line protocol servers failed when their process stood still | Mended |
+| [ci-ready](ci-ready.md) | a new edge said that it was ready before it had a vote | Mended |
 | [clock-1](clock-1.md) | in the Go client, a 20 ms correction and one old value shift a turbine by an hour | Mended |
-| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended |
-| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended |
+| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended in part |
+| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended in part |
 | [clock-4](clock-4.md) | samples dated 1970 are acknowledged and dropped, even with an admin's offset | Mended |
 | [clock-5](clock-5.md) | an admin's offset skips samples that were sent after it | Mended |
 | [clock-6](clock-6.md) | beginning a farm's ledger again dropped admins' offsets | Mended |
 | [conn-1](conn-1.md) | a comment that begins with a number becomes part of the rule | Mended |
 | [conn-3](conn-3.md) | `except farm 1 feeder 2 turbine 5` leaves out the whole feeder | Mended |
 | [conn-4](conn-4.md) | a will is undone by its gateway's last message if that clock is 50 ms fast | Mended |
-| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended |
+| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
 | [conn-6](conn-6.md) | a gap in Sparkplug's `seq` is dated by arrival | Mended |
 | [conn-7](conn-7.md) | a birth that a woken edge reads late makes a connected node unknown for good | Mended |
 | [conn-8](conn-8.md) | a clock that is set twice gets its old, huge offset back | Mended |
@@ -101,12 +121,22 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [copies-9](copies-9.md) | a full outbox dropped an alert's causes, and kept a snapshot by hand | Mended |
 | [core-1](core-1.md) | a sector such as `between -30 and 30` doesn't wrap, and is not questioned | Mended in part |
 | [core-2](core-2.md) | a farm's highest rings when one gateway pauses, if an earlier step merged each turbine's sensors | Mended |
-| [core-3](core-3.md) | a report-on-change sensor blinds a group's `stuck` test, and keeps a passed fault's alert active | Mended in part |
+| [core-3](core-3.md) | a report-on-change sensor blinds a group's `stuck` test, and keeps a passed fault's alert active | Mended |
 | [core-4](core-4.md) | a rolling step forgets values that are in force | Mended |
-| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended |
+| [core-5](core-5.md) | `for` on a report-on-change sensor is looked at only on whole seconds | Mended |
+| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
 | [core-7](core-7.md) | late input that moves a cleared alert also ends later alerts that nobody cleared | Mended in part |
+| [core-8](core-8.md) | an alert says that input did not come, after it has | Mended |
+| [core-9](core-9.md) | a partial record skips a number between neighbouring samples | Mended |
 | [damaged-notices](damaged-notices.md) | an edge's file of pending alerts had no checksum | Mended |
 | [demo-1](demo-1.md) | the demo never starts | Mended |
+| [feed-1](feed-1.md) | a restarted edge's feed shows an alert as pending, after it had its snapshot id | Mended |
+| [fuzz-1372](fuzz-1372.md) | two confirmed alerts stand for one episode | Mended |
+| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
+| [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
+| [hist-3](hist-3.md) | a change in a fast clock's backlog loses its offset | Mended |
+| [hist-4](hist-4.md) | an edit of a rule's message and an import, with the link down, clear its active alerts | Mended |
+| [hist-5](hist-5.md) | a switch that an import has just added outlives its gateway | Mended |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
 | [import-2](import-2.md) | after a turbine moves to a new feeder, a record is complete with no samples | Mended |
 | [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
@@ -124,20 +154,36 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [input-4](input-4.md) | a JSON time or turbine that is not at the record's top is passed over | Mended |
 | [input-5](input-5.md) | a backlog whose samples are over 3 s apart is never acknowledged | Mended |
 | [input-6](input-6.md) | the batch server hangs up on an unknown message type | Mended |
+| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
+| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Mended in part |
 | [K10](K10.md) | `flood` reported 52 alerts as not raised | Mended |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
+| [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended |
+| [K13](K13.md) | a backlog stays misdated if its fast clock is put right at once | Mended |
+| [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Mended |
 | [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
 | [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
+| [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
+| [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended in part |
 | [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
 | [K33](K33.md) | a piece could leave before its samples had a second disk | Mended |
 | [K37](K37.md) | with two edges dead, Fleet says that the link is down | Mended |
 | [K39](K39.md) | an alert that its farm had forgotten stayed active at HQ | Mended |
+| [K40](K40.md) | after edges return, an alert stays provisional for minutes, or active for good | Mended |
+| [K41](K41.md) | an alarm code that first shows after a long gap doesn't ring in an open episode | Mended in part |
 | [K47](K47.md) | a full disk could end the HQ process | Mended |
 | [K53](K53.md) | a crash between a change and its audit entry lost the entry | Mended |
+| [K54](K54.md) | a restore undoes later removals of people and tokens | Mended |
 | [K77](K77.md) | the story of triggering streams failed when the link did well | Mended |
+| [K80](K80.md) | the tests of real clusters fail on starved cores | Mended |
+| [K82](K82.md) | no outside program had ever read a COMTRADE export | Mended in part |
+| [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
+| [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | Mended in part |
 | [K126](K126.md) | the test of a feed's failover hangs now and then | Mended |
 | [K127](K127.md) | on a 20 kbit/s link, an alert's record came late behind snapshots by hand | Mended |
 | [K128](K128.md) | a false `silent` alert is confirmed as parted edges come back | Mended |
+| [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
 | [link-1](link-1.md) | a slow link stayed full of the farm's own handshakes | Mended |
 | [link-2](link-2.md) | a leader with no route cut off its whole farm | Mended in part |
 | [link-3](link-3.md) | notes on a storm broke every connection | Mended |
@@ -163,6 +209,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [ops-9](ops-9.md) | retention deleted reviews, which are kept for ever | Mended |
 | [ops-10](ops-10.md) | in HQ's rolling upgrade, an old machine stripped every webhook's format and filters | Mended |
 | [ops-11](ops-11.md) | a farm never started if its first edge was joined twice | Mended |
+| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Mended in part |
 | [ops-13](ops-13.md) | after its clocks had been ahead, a farm missed alerts for as long as they were | Mended |
 | [ops-14](ops-14.md) | after HQ's clock had been ahead, farms ignored its requests for their share of snapshots | Mended |
 | [page-1](page-1.md) | a flood is cut at the list's first 200 alerts, and shown as whole | Mended |
@@ -197,6 +244,31 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
 | [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
 | [seed-213050](seed-213050.md) | one silence gives two confirmed alerts | Mended |
+| [shown-1](shown-1.md) | `except turbine 3 farm 1` leaves out all of farm 1 | Mended |
+| [shown-2](shown-2.md) | `alerts watch` misses a withdrawal during its failover | Mended |
+| [shown-3](shown-3.md) | a flood is led by a withdrawn alert | Mended |
+| [shown-4](shown-4.md) | a silence's page plots a temperature in seconds | Mended |
+| [shown-5](shown-5.md) | headquarters gives an all-clear while a farm's alerts are still crossing | Mended |
+| [shown-6](shown-6.md) | a report-on-change sensor that has gone bad is drawn as good | Mended |
+| [shown-7](shown-7.md) | an alert that cleared under a shelf is announced when the quorum returns | Mended |
+| [shown-8](shown-8.md) | a webhook gets an alert's `snapshot_saved` before its `alert_raised` | Mended |
+| [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
+| [story-1](story-1.md) | after a blackout, a Sparkplug value is unknown from too early | Mended |
+| [story-2](story-2.md) | a standby of a moment vouches for an old report-on-change value | Mended |
+| [story-3](story-3.md) | copies of some entries pass for proof that none is missing | Mended |
+| [story-4](story-4.md) | a new ledger's first cut blames the source for a lost disk | Mended |
+| [story-5](story-5.md) | a new leader drops a healthy edge for 50 ms | Mended |
+| [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
+| [tools-3](tools-3.md) | a new ledger gave a saved alert a second snapshot id | Mended in part |
+| [tools-4](tools-4.md) | undoing an import brings back a switch's old value | Mended |
+| [tools-5](tools-5.md) | an alert that was raised with no quorum stayed active with no id, if a new ledger lacked its rule's version | Mended |
+| [tools-6](tools-6.md) | a new ledger took a saved record's derived samples away | Mended |
+| [tools-7](tools-7.md) | after a restore, records waited for samples that the farm's log had | Mended in part |
+| [tools-8b](tools-8b.md) | the upgrade from 0.1.0 began every `for` again, and declared nothing | Mended |
+| [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
+| [tools-10](tools-10.md) | after a restore, alerts of a lost version of their rule had empty records | Mended in part |
+| [tools-11](tools-11.md) | the upgrade from 0.1.0 rang a group's lasting alert again | Mended |
+| [two-births](two-births.md) | the second of two Sparkplug births that are read on waking ends with the first | Mended |
 | [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
 | [upgrade-1](upgrade-1.md) | a hold that was set during HQ's rolling upgrade was lost | Mended |
 | [upgrade-2](upgrade-2.md) | a rule with `is` crashed a farm's edges once they were upgraded | Mended |
@@ -204,3 +276,4 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [upgrade-4](upgrade-4.md) | one snapshot by hand stopped every record under a leader of 0.1.0 | Mended |
 | [upgrade-5](upgrade-5.md) | going back to 0.1.0 at HQ was not refused | Mended |
 | [upgrade-6](upgrade-6.md) | the upgrade from 0.1.0 doubled a switch's last change | Mended |
+| [upgrade-7](upgrade-7.md) | the last HQ machine to be upgraded was ready before the others knew its release | Mended |
