@@ -10,7 +10,7 @@
 
 **A will that went with its edge** left the value in force for good, if the gateway had died too. What a connection reports of its will's sensors is now logged as a Sparkplug birth is (`field/will.go`), so it is unknown once that edge has gone.
 It is known again when the gateway reports it elsewhere, or at its next packet if the edge was only away. We did not log the will and play it, since a frozen edge's connections often live on.
-The cost is that a client which said goodbye has that value unknown too, once its last edge goes.
+A goodbye cancels that ([again-11](again-11.md)).
 
 **Not mended.** A close that the network delays, and an untimed sample that is read on waking, still get the time of their reading.
 Dating every will at its connection's last packet would mend the first, and would show a quiet gateway offline from long before it was. `TestKnownAWillWhoseCloseIsDelayedOutranksNoLaterConnection` is an expected failure.

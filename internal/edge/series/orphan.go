@@ -10,6 +10,9 @@ import (
 // A birth vouches for its values only while its connection lasts. The process that took it logs a Doubt
 // when that ends, unless the process itself has ended first. Then the group's primary must.
 
+// Unbound is the Value of an Affirm that rests on no connection, and that frees the one before it from its own.
+const Unbound = 1
+
 // Birth is an Affirm that no Doubt has followed.
 type Birth struct {
 	Taker  uint64
@@ -46,6 +49,7 @@ func Births(had []log.Entry, shape Shape) (births []Birth, carried sample.Time) 
 // undoubtedBirths returns those that were in force after a time.
 func (s *sensor) undoubtedBirths(since sample.Time) (births []Birth) {
 	ended, doubted := sample.Forever, false
+	var freed uint64 // The taker of the next Affirm, if that is Unbound.
 	for _, notice := range slices.Backward(s.notices) {
 		switch {
 		case ended <= since:
@@ -53,10 +57,14 @@ func (s *sensor) undoubtedBirths(since sample.Time) (births []Birth) {
 		case notice.Mode == Doubt:
 			doubted = doubted || !s.isOutdated(&notice)
 		case notice.Mode == Affirm:
-			if !doubted && notice.Farm()+1 < ended {
+			isBound := notice.Value != Unbound && (freed == 0 || notice.entry.Taker != freed)
+			if isBound && !doubted && notice.Farm()+1 < ended {
 				births = append(births, Birth{Taker: notice.entry.Taker, affirm: notice.Reading, ended: ended})
 			}
-			ended, doubted = notice.Farm(), false
+			ended, doubted, freed = notice.Farm(), false, 0
+			if notice.Value == Unbound {
+				freed = notice.entry.Taker
+			}
 		}
 	}
 	return births

@@ -97,3 +97,20 @@ func (s *Sender) EndWill(w *Write, at sample.Time) sample.Time {
 	s.will = nil
 	return at
 }
+
+// CancelWill is for the write that has a proper goodbye. What the connection has vouched for then holds whatever becomes of this edge.
+func (s *Sender) CancelWill(w *Write) {
+	will := s.will
+	s.will = nil
+	if w.Came != w.Arrived { // It is read on waking, and the client may have a will at another edge by now.
+		return
+	}
+	for _, one := range will {
+		if one.since == 0 || one.refused {
+			continue
+		}
+		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
+			p.add(one.sensor, series.Reading{Time: max(w.Arrived, one.since+1) + 1, Value: series.Unbound, Gateway: p.gateway, Mode: series.Affirm})
+		}
+	}
+}

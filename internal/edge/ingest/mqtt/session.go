@@ -203,6 +203,7 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 	case v5.DISCONNECT:
 		if p.code == 0 {
 			s.will = nil
+			s.sender.CancelWill(w)
 		}
 	default:
 		return errMalformed

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	v5 "github.com/eclipse/paho.golang/packets"
+
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -81,4 +83,25 @@ func TestAWillHoldsThoughItsEdgeGoesLater(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAValueOutlastsItsEdgeOnceItsClientHasSaidGoodbye(t *testing.T) {
+	onlineWithWill(t, func(b *bench) {
+		for range 30 { // It is no longer taken to have stalled.
+			time.Sleep(100 * time.Millisecond)
+			b.inputs.Stalls.UnreadSince()
+		}
+		w, err := b.inputs.NewWrite(protocol, b.who)
+		must(b, err)
+		_, err = b.handle(w, []packet{{typ: v5.DISCONNECT}})
+		must(b, err)
+		must(b, w.Start(b.Context())())
+		must(b, b.hangUp(b.Context(), nil)())
+		time.Sleep(10 * time.Second)
+		b.loseEdge()
+		all := sample.Span{From: b.connected + sample.Second, To: sample.Now()}
+		if holes := b.farm.Read(1, stopCommand, all).Holes; len(holes) > 0 || b.lastValue() != 1 {
+			t.Errorf("it has %v and the holes %+v", b.lastValue(), holes)
+		}
+	})
 }
