@@ -183,3 +183,57 @@ A failing seed takes about twice as long, since it waits out promise 3's five mi
 - How late an alert is on a starved farm, or after a blackout. Release 0.1.0's checks had limits for some of those.
 - Good, bad, good with one value and time. The promises don't give one right alert for that.
 - The oracle's roll call covers only a `group by` with no merging step.
+
+## An independent review of the last round's changes
+
+It held each changed test, checker, expected failure and known issue against the promises. It asked whether the old one was wrong, and whether the new one is as strict.
+
+### Still too lax when the review ended
+
+| Change | Verdict | Why |
+|---|---|---|
+| The audit counts from a frozen edge's waking (K102) | Right for one turbine, too lax under `group by farm` | Such a rule goes on without a laggard. A planted alert that came 19 s late passes if one turbine's message is in a frozen edge. It should not count for those rules |
+| The simulation's five minutes (K92) | Stricter, but for one case | A fault that begins after they have run out now begins them again, if HQ still lacks the alert. It must begin within them, as before |
+| No value is compared in an unjudged span (K9) | Right, but too wide | Promise 8 excepts that span. The change also skips alerts from before the story's origin, which seed 240271 does not need |
+| An alert that is provisional when its ledger is begun again is confirmed | The test is right, and the known issues lack a row | To stay provisional broke promise 8. So does a false alert that now stands, as [ops-6](bugs/ops-6.md) admits |
+
+### Too lax, and made strict again
+
+| Change | Verdict | Why |
+|---|---|---|
+| The manifest's test failed writes with `EIO`, and no longer with a full disk | Has both now | An index that gave up at once on a full disk passed the whole package. It now fails |
+| The known issues lost a failed change that is carried out later | Back, narrower | It stays for the pages, and for other programs |
+| They lost rules that run as an earlier release read them | Back, narrower | It stays for a text that is now refused, and until a rule's farms are upgraded |
+| K11's row named only steps of under 3.5 s | Mended | Any step is unseen while another gateway sends that kind |
+| The case of an open quote wanted an alert at the right time, and no longer exactly one | Use the original | That hid a second alert for one episode. With [late-write](bugs/late-write.md) mended, the original passed 4 of 4 runs |
+
+### Sound
+
+| Change | Verdict | Why |
+|---|---|---|
+| `awaitsCause` and `awayAfterWipe` (K87, K88) | Stricter | Each excuse needs more than it did. Neither has a forgery of its own |
+| `canSurprise` and `misdated` excuse less (K84) | Stricter | The late sample must now be found |
+| The fuzz's excuse for a withdrawal (K103) | Stricter | On the earlier engine it fails seeds 131, 272 and 863. The old check passed 863 |
+| `seenToStop` (K9) | The old one was wrong | It counted restatements that were never sent, and a pause under the 3 s of `docs/gateways.md`. It moves what is expected, and adds no tolerance |
+| The oracle and the stages' reference ring when a `for` runs out, and for a code after a gap | Stricter | They want alerts that were missed |
+| The stages' restart is given its episode's value | As strict | The ledger has that value. Seed 135 failed before this too |
+| `wasInDoubt` covers the failure of a Sparkplug node's own edge | Needed | A change may have died with that edge, and the record says so. Without it a story fails on 0.6 s. It allows 6 s, which is more than that story needs |
+| The limit on a message of notes | As strict | It is back at 4 MiB and 200 kB |
+| MQTT's and line protocol's servers are tested in virtual time | As strict | No assertion changed. MQTT's also pass at three other phases of the second |
+| The install tests wait out two refusals of HQ | The old ones were wrong | Promise 12 lets a machine refuse. The wait is bounded, and the first other answer is judged |
+| They, and the case of an offset after a new ledger, pass `--lose-data` | Stricter | A farm that can't be asked now refuses, and a test wants that for a stopped edge too |
+| An empty HQ's test wants no welcome | Stricter | It keeps its other checks |
+| The tests of rules that hold use a short window on a group | As strict | Such a rule holds by itself, where the flag was set by hand |
+| The test of a refused recipient has new words | As strict | It counts the same thing |
+| COMTRADE's reader need not give a negative zero | The old one was wrong | The format's `a·x + b` has none |
+| The tests of a backup and of a second group pass a serial and credentials | As strict | Only their set-up changed |
+| The launcher waits 5 s for metrics | As strict | That is no promise's limit, and the links keep their 200 ms |
+| The seeds' runtime can interrupt goroutines | Stricter | Orders under 1000 are not interrupted |
+| CI runs real clusters first, and HQ's tests in real time before its parallel ones | As strict | All still run, with their own limits and loads. Starvation remains a known issue |
+| The race step has normal priority, and the browser's step 1,800 s | As strict | One is a share of the processor, and the other a watchdog |
+| Six cases left `known` | Mended | Each old script passed on real processes, and the replay's in both modes |
+| K9's and K14's seeds left it | Sound | They are now always played |
+| K11's and check-4's cases show what is left | Sound | Both old scripts passed on real processes |
+| The case of a hold in an upgrade gives a refused hold again | The old one was wrong | A refusal confirms nothing. Each confirmed hold must still last |
+| The case of an import that narrows a rule takes a refusal that names the rule | As strict | The original took a note that named it. The control must still import |
+| The other changes to the known issues and `docs/promises.md` | Promise no less | Each row that went has a fix. An alert on an old value with two edges away is provisional, as promise 8 asks |
