@@ -220,6 +220,9 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 	}
 	if onChange {
 		if step, found := sharedStep(clocks, c, newest, arrived); found {
+			if first := slices.IndexFunc(times, func(t sample.Time) bool { return isBeyond(c, t, step.Since) }); first >= 0 {
+				from = min(from, times[first])
+			}
 			return records.Clock{From: from, Offset: step.Offset, Since: arrived}, true
 		}
 	}
@@ -230,11 +233,15 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 	return seen.pace.clock(offset), seen.pace.setBack && seen.pace.isSteady() && offset-c.Offset > tolerance
 }
 
-// sharedStep returns a step back of other sensors that had a change's offset, if the change is on time after it.
+// isBeyond reports whether a source time is later than any that a clock can have given by some time.
+func isBeyond(c *records.Clock, source, by sample.Time) bool { return source+c.Offset > by+tolerance }
+
+// sharedStep returns a step back of other sensors that had a change's offset, if the change is after it:
+// it is on time, or later than any that the clock gave before the step.
 func sharedStep(clocks []records.Clock, own *records.Clock, change, arrived sample.Time) (_ records.SetBack, found bool) {
 	for _, c := range clocks {
 		lead := change + c.Offset - arrived
-		if c.Since == 0 || c.At < own.At || max(lead, -lead) > tolerance {
+		if c.Since == 0 || c.At < own.At || lead > tolerance || lead < -tolerance && !isBeyond(own, change, c.Since) {
 			continue
 		}
 		for _, step := range records.SetBacks(clocks, c.Sensors[0]) {

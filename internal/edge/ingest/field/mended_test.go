@@ -1,0 +1,24 @@
+package field_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestALateChangeAfterItsGatewaysClockWasPutRightLosesTheOffset(t *testing.T) {
+	withSite(t, func(s *site) {
+		const ahead = 30 * second
+		s.steady(5*time.Second, ahead)
+		s.keep(at(stop, sample.Now()+ahead, 0))
+		s.steady(10*time.Second, ahead)
+		s.steady(45*time.Second, 0)
+		changed := sample.Now()
+		s.steady(10*time.Second, 0)
+		s.keep(at(stop, changed, 1), at(stop, changed+4*second, 0))
+		if got := s.samples(stop); len(got) != 3 || got[1].Time != changed || got[2].Time != changed+4*second {
+			s.Errorf("the change at %v is kept as %+v", changed, got)
+		}
+	})
+}
