@@ -188,7 +188,7 @@ A failing seed takes about twice as long, since it waits out promise 3's five mi
 
 It held each changed test, checker, expected failure and known issue against the promises. It asked whether the old one was wrong, and whether the new one is as strict.
 
-### Still too lax when the review ended
+### Too lax when the review ended, and since mended as it asked
 
 | Change | Verdict | Why |
 |---|---|---|

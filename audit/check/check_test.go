@@ -191,6 +191,11 @@ var plants = []plant{
 	{"an alert's sample waits in a frozen edge", "", func(f farm) { f.sendToFrozenEdge(400, 50) }},
 	{"an alert is late after the frozen edge with its sample woke", "7 late-at-farm", func(f farm) { f.sendToFrozenEdge(400, 60) }},
 	{"an alert waits for a frozen edge that has only an earlier sample", "7 late-at-farm", func(f farm) { f.sendToFrozenEdge(399, 50) }},
+	{"a farm's alert waits for one turbine's sample in a frozen edge", "7 late-at-farm", func(f farm) {
+		f.Gateways[0].Messages[704].Sends[0].Edge = edges(2)[0]
+		f.suffer(record.Fault{Type: record.Pause, Machines: edges(2)}, 703, 904)
+		f.delay("farm", 190)
+	}},
 	{"an alert waits for a dead edge's return", "7 late-at-farm", func(f farm) {
 		f.delay("limit", 50)
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 399, 450)

@@ -71,7 +71,7 @@ func (j *judge) lastSent(rule record.Rule, key api.Key, through record.Time) rec
 			}
 			last := m.Sends[len(m.Sends)-1]
 			sent = max(sent, last.At)
-			if m.Time >= through-rule.Window-rule.Hold { // The rule can't do without it.
+			if rule.Group != record.ByFarm && m.Time >= through-rule.Window-rule.Hold { // The rule can't do without it.
 				sent = max(sent, j.readAt(last))
 			}
 		}

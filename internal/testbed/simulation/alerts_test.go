@@ -199,7 +199,7 @@ func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert)
 
 // compareAlert checks an alert's value, and that it is active only while its episode lasts.
 func (a *audit) compareAlert(o *offline, want expectation, got api.Alert) (wrong []string) {
-	hasValue := !math.IsNaN(want.Value) && a.isJudged(got.Farm, got.Rule, want.Time)
+	hasValue := !math.IsNaN(want.Value) && !a.unjudged[[2]int{got.Farm, got.Rule}].Meets(instant(want.Time))
 	if hasValue && !o.Agree(len(o.Steps), want.Value, float64(got.Value)) {
 		wrong = append(wrong, fmt.Sprintf("promise 8, value: %s has the value %v, and the samples kept give %v%s", a.describe(got), float64(got.Value), want.Value, want.why))
 	}

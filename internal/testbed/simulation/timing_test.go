@@ -101,7 +101,7 @@ func (a *audit) connectedFrom(alert api.Alert, h *history, faults []fault) sampl
 		}
 	}
 	for _, f := range faults {
-		if !f.is(hurts...) || a.origin+f.at >= h.atHQ {
+		if !f.is(hurts...) || a.origin+f.at >= min(h.atHQ, from+deadline) {
 			continue
 		}
 		until := min(h.atHQ, a.origin+f.at+f.length)
