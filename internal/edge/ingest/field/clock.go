@@ -20,6 +20,8 @@ const (
 	// A clock has been put right once its samples have been on time for steadyFor, with the same delay within steadyWithin.
 	steadyFor    = 2 * sample.Second
 	steadyWithin = 500 * sample.Millisecond
+	// If its times show no step, that takes steadyUnbroken, since a backlog that drains slowly looks the same for a while.
+	steadyUnbroken = 30 * sample.Second
 	// longestBacklog is how much less than a known error a sample may show, and still be taken for an old one of that clock.
 	longestBacklog = sample.Hour
 	// A message waits for the ledger for no more than ledgerPatience, and after a failure none does for retryAfter.
@@ -215,7 +217,11 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 	}
 	// So may a periodic sample, unless the clock was ahead a moment ago.
 	tooSoonForDelay := arrived-seen.ahead < -c.Offset/4
-	if isTimely && (tooSoonForDelay || arrived-seen.onTime >= steadyFor) {
+	needed := steadyFor
+	if seen.unbroken {
+		needed = steadyUnbroken
+	}
+	if isTimely && (tooSoonForDelay || arrived-seen.onTime >= needed) {
 		return seen.pace.clock(0), true
 	}
 	if onChange {

@@ -22,3 +22,25 @@ func TestALateChangeAfterItsGatewaysClockWasPutRightLosesTheOffset(t *testing.T)
 		}
 	})
 }
+
+// For 40 s the delay is within 2 s of the clock's error.
+func TestABacklogThatDrainsSlowlyIsNoClockPutRight(t *testing.T) {
+	withSite(t, func(s *site) {
+		const ahead = 5 * second
+		s.steady(10*time.Second, ahead)
+		taken, count := sample.Now(), 100
+		time.Sleep(8 * time.Second)
+		for taken < sample.Now() {
+			var flush []reading
+			for ; len(flush) < 11 && taken < sample.Now(); count++ {
+				taken += 100 * ms
+				flush = append(flush, at(oil, taken+ahead, (taken-s.start).Seconds()))
+			}
+			s.keep(flush...)
+			if taken < sample.Now() {
+				time.Sleep(time.Second)
+			}
+		}
+		s.expectTrueTimes(oil, count)
+	})
+}
