@@ -23,3 +23,5 @@ A record waits for 5 s of a stalled backlog, and 2 minutes in all. No wait would
 
 **Tests.** `TestFastClockIsFirstSeenInABacklog`, which no check excuses any longer ([K84](K84.md)), and `TestOnlyWhatFollowsAJumpAwaitsLiveSamples`.
 `known/cases/k11_backlog_of_fast_clock_withdraws.py` has a step of 2.5 s, and is an expected failure.
+
+**Also seen,** twice and not diagnosed: a fast clock that is put right during an outage has a confirmed alert withdrawn, and raised again at its true time.
