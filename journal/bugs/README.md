@@ -5,6 +5,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Open |
 | [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
@@ -34,6 +35,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [stage-135](stage-135.md) | after a task restarts, an alert is "checked" again too soon | Open |
 | [again-3](again-3.md) | respelling a turbine's name blinds its switches | Mended |
 | [again-6](again-6.md) | a replaced tag goes on blinding its switch | Mended |
+| [again-11](again-11.md) | a will that a goodbye has cancelled blinds its switch | Mended |
+| [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
+| [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
 | [alert-3](alert-3.md) | clearing a warning also clears the critical alert before it | Mended |
@@ -84,6 +88,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-32](check-32.md) | core-4 remains when a sensor's interval equals the window | Mended |
 | [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | Mended in part |
 | [check-34](check-34.md) | `replay` still misreads two recordings | Mended |
+| [ci-doctor](ci-doctor.md) | `doctor` stops a service that is just starting | Mended |
 | [ci-join](ci-join.md) | tests of joining took "try another machine" for an answer | Mended |
 | [ci-ports](ci-ports.md) | tests of the MQTT and line protocol servers failed when their process stood still | Mended |
 | [ci-ready](ci-ready.md) | a new edge said that it was ready before it had a vote | Mended |

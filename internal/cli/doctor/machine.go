@@ -3,7 +3,6 @@ package doctor
 import (
 	"bufio"
 	"fmt"
-	"net"
 	"os"
 	"strings"
 	"time"
@@ -51,8 +50,7 @@ func (d *doctor) ports() bool {
 			continue
 		}
 		name := port[0] + " " + port[1]
-		if l, err := net.Listen("tcp", port[1]); err == nil {
-			l.Close()
+		if isFree(port[1]) {
 			free = append(free, name)
 		} else {
 			taken = append(taken, name)
