@@ -6,6 +6,6 @@
 
 **Cause.** What a connection reports of its will's sensors is bound to its edge's process. Only the will itself ended that.
 
-**Fix.** A goodbye logs an `Affirm` that rests on no process. One that is read on waking does not, since the client may have a new will elsewhere.
+**Fix.** A goodbye logs a notice that frees the value from that process. At first it also ended any doubt, which was [last-1](last-1.md). One that is read on waking does not, since the client may have a new will elsewhere.
 
 **Test.** `TestAValueOutlastsItsEdgeOnceItsClientHasSaidGoodbye`.

@@ -13,7 +13,7 @@ func (s *sensor) addNotice(notice logged) {
 	if !have {
 		s.notices = slices.Insert(s.notices, at, notice)
 	}
-	if notice.Mode == Affirm {
+	if notice.Mode == Affirm && !notice.unbinds() {
 		s.affirms.add(notice.Farm())
 	}
 }
@@ -58,6 +58,7 @@ func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) (dou
 	doubt := sample.Span{From: sample.Forever, To: sample.Forever}
 	for i, end := countThrough(s.notices, from), countThrough(s.notices, span.To); i < end; i++ {
 		switch notice := &s.notices[i]; {
+		case notice.unbinds():
 		case notice.Mode == Affirm:
 			doubts = doubts.Add(span.Clip(sample.Span{From: doubt.From, To: notice.Farm()}))
 			doubt.From = sample.Forever
@@ -69,15 +70,17 @@ func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) (dou
 }
 
 // noticesInForce returns those up to a time that say all that the rest do of later times: the last Affirm and, since that,
-// the last Lost, the last that is Misnamed, the last other Doubt, and the last Doubt that no Replay voids.
+// those that unbind it, the last Lost, the last that is Misnamed, the last other Doubt, and the last Doubt that no Replay voids.
 func (s *sensor) noticesInForce(t sample.Time, gateways *lives) (inForce []logged) {
 	var hasLost, hasMisnamed, hasDoubt, hasUnreplayed bool
 	for _, notice := range slices.Backward(s.notices[:countThrough(s.notices, t)]) {
-		if notice.Mode == Affirm {
+		if notice.Mode == Affirm && !notice.unbinds() {
 			inForce = append(inForce, notice)
 			break
 		}
 		switch {
+		case notice.unbinds():
+			inForce = append(inForce, notice)
 		case s.isOutdated(&notice), notice.Gateway == Misnamed && hasMisnamed:
 		case notice.Gateway == Misnamed:
 			inForce, hasMisnamed = append(inForce, notice), true

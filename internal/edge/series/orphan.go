@@ -10,8 +10,10 @@ import (
 // A birth vouches for its values only while its connection lasts. The process that took it logs a Doubt
 // when that ends, unless the process itself has ended first. Then the group's primary must.
 
-// Unbound is the Value of an Affirm that rests on no connection, and that frees the one before it from its own.
+// Unbound is the Value of an Affirm that only frees the one before it from its process. It ends no doubt.
 const Unbound = 1
+
+func (l *logged) unbinds() bool { return l.Mode == Affirm && l.Value == Unbound }
 
 // Birth is an Affirm that no Doubt has followed.
 type Birth struct {
@@ -49,22 +51,20 @@ func Births(had []log.Entry, shape Shape) (births []Birth, carried sample.Time) 
 // undoubtedBirths returns those that were in force after a time.
 func (s *sensor) undoubtedBirths(since sample.Time) (births []Birth) {
 	ended, doubted := sample.Forever, false
-	var freed uint64 // The taker of the next Affirm, if that is Unbound.
+	var freed []uint64 // The takers that have unbound the next Affirm to be met.
 	for _, notice := range slices.Backward(s.notices) {
 		switch {
 		case ended <= since:
 			return births
 		case notice.Mode == Doubt:
 			doubted = doubted || !s.isOutdated(&notice)
+		case notice.unbinds():
+			freed = append(freed, notice.entry.Taker)
 		case notice.Mode == Affirm:
-			isBound := notice.Value != Unbound && (freed == 0 || notice.entry.Taker != freed)
-			if isBound && !doubted && notice.Farm()+1 < ended {
+			if !slices.Contains(freed, notice.entry.Taker) && !doubted && notice.Farm()+1 < ended {
 				births = append(births, Birth{Taker: notice.entry.Taker, affirm: notice.Reading, ended: ended})
 			}
-			ended, doubted, freed = notice.Farm(), false, 0
-			if notice.Value == Unbound {
-				freed = notice.entry.Taker
-			}
+			ended, doubted, freed = notice.Farm(), false, nil
 		}
 	}
 	return births

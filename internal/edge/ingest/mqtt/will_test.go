@@ -21,6 +21,19 @@ func (b *bench) loseEdge() {
 	time.Sleep(5 * time.Second)
 }
 
+func (b *bench) sayGoodbye() {
+	for range 30 { // It is no longer taken to have stalled.
+		time.Sleep(100 * time.Millisecond)
+		b.inputs.Stalls.UnreadSince()
+	}
+	w, err := b.inputs.NewWrite(protocol, b.who)
+	must(b, err)
+	_, err = b.handle(w, []packet{{typ: v5.DISCONNECT}})
+	must(b, err)
+	must(b, w.Start(b.Context())())
+	must(b, b.hangUp(b.Context(), nil)())
+}
+
 func onlineWithWill(t *testing.T, story func(b *bench)) {
 	onBench(t, func(b *bench) {
 		b.will = &packet{topic: "windsnap/1/stop_command", payload: []byte("0")}
@@ -87,21 +100,22 @@ func TestAWillHoldsThoughItsEdgeGoesLater(t *testing.T) {
 
 func TestAValueOutlastsItsEdgeOnceItsClientHasSaidGoodbye(t *testing.T) {
 	onlineWithWill(t, func(b *bench) {
-		for range 30 { // It is no longer taken to have stalled.
-			time.Sleep(100 * time.Millisecond)
-			b.inputs.Stalls.UnreadSince()
-		}
-		w, err := b.inputs.NewWrite(protocol, b.who)
-		must(b, err)
-		_, err = b.handle(w, []packet{{typ: v5.DISCONNECT}})
-		must(b, err)
-		must(b, w.Start(b.Context())())
-		must(b, b.hangUp(b.Context(), nil)())
+		b.sayGoodbye()
 		time.Sleep(10 * time.Second)
 		b.loseEdge()
 		all := sample.Span{From: b.connected + sample.Second, To: sample.Now()}
 		if holes := b.farm.Read(1, stopCommand, all).Holes; len(holes) > 0 || b.lastValue() != 1 {
 			t.Errorf("it has %v and the holes %+v", b.lastValue(), holes)
+		}
+	})
+}
+
+func TestAGoodbyeEndsNoDoubt(t *testing.T) {
+	onlineWithWill(t, func(b *bench) {
+		b.farm.AddNotice(1, stopCommand, series.Reading{Time: sample.Now(), Mode: series.Doubt})
+		b.sayGoodbye()
+		if b.knownAt(sample.Now() + sample.Minute) {
+			t.Error("the value is known again, though nobody has reported it")
 		}
 	})
 }
