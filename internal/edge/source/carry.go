@@ -117,7 +117,9 @@ func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now
 		return false // It would hide when the birth was last known to hold.
 	}
 	if doubted {
-		return s.logCarry(ctx, c, span, now)
+		if had = s.entries(ctx, c, span, false); had.unsure {
+			return false
+		}
 	}
 	s.revise(c, had)
 	var section []byte

@@ -83,9 +83,10 @@ func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (
 // doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has. It is given the entries of a span.
 func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, read sample.Span) (logged, undecided bool) {
 	found := s.findOrphans(ctx, c, had)
-	if len(found.doubts) > 0 && found.carried < read.From {
+	if len(found.doubts) > 0 {
 		// A doubt begins after the last that its process took, which may be at any time since the carry.
-		read.From = found.carried
+		// It may also be logged already, beyond a frontier that is behind.
+		read = sample.Span{From: min(read.From, found.carried), To: sample.Forever}
 		found = s.findOrphans(ctx, c, s.entries(ctx, c, read, false).Entries)
 	}
 	if len(found.doubts) == 0 {

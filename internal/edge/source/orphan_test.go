@@ -52,3 +52,28 @@ func TestABirthEndsWithTheEdgeThatTookIt(t *testing.T) {
 		})
 	}
 }
+
+// The doubt follows the last that its edge took, which is far beyond what a carry reads.
+func TestADoubtBeyondTheFrontierIsLoggedOnce(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.birth("c", 1)
+		f.runUntil(30)
+		f.changeFrom(f.at(90), f.at(30), 2)
+		f.runUntil(31)
+		f.machines["c"].Stop()
+		f.Evict("c")
+		f.route("a", "b")
+		f.runUntil(120)
+		doubts := 0
+		for _, e := range f.machines["a"].Log.Read(log.Query{Turbine: 1, Kinds: sample.KindsOf(nacelle.Kind), Span: f.span(89, 91)}).Entries {
+			if e.Flags == log.Changes && e.Span.From >= f.at(89) {
+				doubts++
+			}
+		}
+		if doubts != 1 {
+			f.t.Errorf("the doubt is logged %d times", doubts)
+		}
+	})
+}
