@@ -190,6 +190,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K128](K128.md) | a false `silent` alert is confirmed as parted edges come back | Mended |
 | [last-1](last-1.md) | an MQTT goodbye makes a doubted value good again | Mended |
 | [last-2](last-2.md) | a carry loops for ever, and rules stop | Mended |
+| [last-3](last-3.md) | after two kills of an edge, a Sparkplug switch is unknown from too early | Mended |
 | [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
 | [link-1](link-1.md) | a slow link stayed full of the farm's own handshakes | Mended |
 | [link-2](link-2.md) | a leader with no route cut off its whole farm | Mended in part |
