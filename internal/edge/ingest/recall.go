@@ -23,12 +23,14 @@ const (
 	recalledPiece = series.Timely
 	// askAtOnce keeps an answer short, since live batches wait behind it on a slow path.
 	askAtOnce = 750 * sample.Millisecond
+	// longestRest keeps a gateway that once stalled from being left unasked for as long again.
+	longestRest = 2 * time.Second
 	// A long hole is filled in parts, the newest first: that is what open windows and rules lack.
 	fillAtOnce = 15 * sample.Second
 )
 
 // refill asks a connection's gateway again for batches whose copies may all be gone.
-// With one answer under way at most, live batches never wait long behind old ones.
+// With one answer under way at most, and a rest after each, live batches never wait long behind old ones.
 type refill struct {
 	gateway *gateway
 	// kinds are those that it is asking for. It takes them from known, which has all that the source has had on this connection.
@@ -37,6 +39,8 @@ type refill struct {
 	epoch   atomic.Uint64 // Of the last view that it was woken for.
 	woken   chan struct{}
 	answers chan *batchproto.Batch // Nil for one that could not be read.
+	// rested is when the live batches that waited behind the last answer have had as long as it took.
+	rested time.Time
 }
 
 func newRefill(g *gateway) *refill {
@@ -125,6 +129,8 @@ func (r *refill) fill(ctx context.Context, hole sample.Span, acked sample.Time) 
 
 func (r *refill) ask(ctx context.Context, span sample.Span) (*batchproto.Batch, error) {
 	g := r.gateway
+	chans.Sleep(ctx, time.Until(r.rested))
+	began := time.Now()
 	select {
 	case <-ctx.Done(): // A connection that has ended is never free to write again.
 		return nil, ctx.Err()
@@ -139,6 +145,7 @@ func (r *refill) ask(ctx context.Context, span sample.Span) (*batchproto.Batch, 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case answer := <-r.answers:
+		r.rested = time.Now().Add(min(time.Since(began), longestRest))
 		return answer, nil
 	}
 }

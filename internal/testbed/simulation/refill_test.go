@@ -58,9 +58,15 @@ func TestLosingCopies(t *testing.T) {
 	})
 }
 
-func TestRefillDelaysNoAlert(t *testing.T) {
+// The path carries under twice what a turbine sends.
+func TestRefillDelaysNoAlert(t *testing.T) { refillOnASlowPath(t, 6e4) }
+
+// The live batches that waited behind one answer take longer to pass than the answer did.
+func TestRefillLetsLiveBatchesCatchUp(t *testing.T) { refillOnASlowPath(t, 5.4e4) }
+
+func refillOnASlowPath(t *testing.T, bits float64) {
 	s := twoDeaths(0)
-	s.gatewayBits = 6e4 // Under twice what a turbine sends.
+	s.gatewayBits = bits
 	s.rules = append(s.rules, flapper)
 	s.trip(flapper, 1, 0, 24*second)
 	play(t, s, nil, func(r *run) {
