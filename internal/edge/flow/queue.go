@@ -20,6 +20,7 @@ const (
 // queue takes what channels bring off the network's goroutines, and keeps its order.
 type queue struct {
 	wake    chan struct{}
+	resumed chan struct{} // A stall has ended.
 	readers atomic.Pointer[map[channelID][]reader]
 
 	mu      sync.Mutex
@@ -39,7 +40,7 @@ type push struct {
 }
 
 func newQueue() *queue {
-	q := &queue{wake: make(chan struct{}, 1)}
+	q := &queue{wake: make(chan struct{}, 1), resumed: make(chan struct{}, 1)}
 	q.readers.Store(&map[channelID][]reader{})
 	return q
 }
@@ -96,6 +97,8 @@ func (r *Runner) runQueue(q *queue) {
 		case <-r.ctx.Done():
 			return
 		case <-q.wake:
+		case <-q.resumed:
+			r.catchUpAll()
 		}
 		clear(pushes)
 		q.mu.Lock()
@@ -149,8 +152,18 @@ func (r *Runner) Stall(rule, turbine int, d time.Duration) {
 			next = append(next, *old...)
 		}
 		if r.stalls.list.CompareAndSwap(old, &next) {
-			return
+			break
 		}
+	}
+	time.AfterFunc(d, func() { chans.Signal(r.light.resumed) })
+}
+
+// catchUpAll has each task fetch what it has passed over, since its next push may be long in coming.
+func (r *Runner) catchUpAll() {
+	for _, t := range r.placed.Load().list {
+		t.mu.Lock()
+		r.catchUp(t)
+		t.mu.Unlock()
 	}
 }
 
