@@ -160,7 +160,7 @@ func (r *refill) vouch(ctx context.Context, span sample.Span) error {
 	return g.sink.Add(ctx, g.name, e, func() {})
 }
 
-// keep logs the part of an answer that lies in a span, and waits a moment for the disks.
+// keep logs the part of an answer that lies in a span, and waits a moment for the disks, if there are two.
 func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted sample.Span) error {
 	g := r.gateway
 	kept := make(chan struct{}, 1)
@@ -188,7 +188,7 @@ func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted samp
 		if err := g.sink.Add(g.window.untilLapse(ctx), g.name, e, onKept); err != nil {
 			return err
 		}
-		if last {
+		if last && g.sink.CanKeep(g.source.Turbine, r.kinds) {
 			select {
 			case <-kept:
 			case <-time.After(replayPatience):
