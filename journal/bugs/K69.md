@@ -1,7 +1,16 @@
 # K69: alerts are late under several faults at once
 
-**Found by** sweeps of the simulation. Seeds 6000827, 6001156, 6001562 and 4007122 are late by 0.4 to 1.9 s, and 7000201 by 12 s. Release 0.2.0 fails them too.
+**Found by** sweeps of the simulation. Release 0.2.0 fails these seeds too.
 
-**State.** Open, and no fix has been tried. Two were traced as far as their faults: in 6000827 the quorum had gone 2.4 s before, with syncs of 200 ms, and in 7000201 one edge was frozen while another was being retired.
+| Seed | Late by | Cause | Fix |
+|---|---|---|---|
+| 4007122 | 0.4 s | After a stall, a task waited for its next push, and the gateway sent every 5 s | A stall's end has the tasks fetch |
+| 6000827 | 1.9 s | An edge that was alone needed the gateway's last 15 s, to see that an earlier episode had ended. Its refill waited half a second after each answer for a second disk that it did not have | It waits only if it has one |
+| 6001156, 6001562 | 0.2 and 1.1 s | That of [K68](K68.md) | See there |
+| 7000201 | 12 s | An edge was retired, and another froze 0.2 s later, before the census had made new copies. The alert's 80 s of look-back were on those two, and it came as soon as the frozen one woke | None |
 
-**Test.** The first seed is an expected failure in `known/INDEX.txt`.
+**A wrong guess.** That 6000827 came of its slow disks. Its channels were on time.
+
+**Left.** Seed 7000201. No edge in reach had the samples. Only a `fleet retire` that copied them before it took the edge out would help, and that was not built.
+
+**Tests.** The first two seeds are in `once_failed.txt`, and failed without their fixes. The last is an expected failure in `known/INDEX.txt`.
