@@ -35,7 +35,7 @@ func (s *session) agree(hello *records.Hello, before farmRecord) error {
 	case hello.Config == 0:
 	case hello.Level() < records.Release:
 		err = s.followRelease(hello.Level(), before.Release)
-	case hello.Digest != config.Recite().Config.Digest || hello.Config != config.Version:
+	case hello.Digest != config.At(s.farm).Recite().Config.Digest || hello.Config != config.Version:
 		err = s.compare(before)
 	}
 	if err != nil {
@@ -59,7 +59,7 @@ func (s *session) followRelease(release, earlier int) error {
 		if err != nil {
 			return err
 		}
-		if release != earlier && (earlier == 1 || len(config.For(release).Rules) < len(config.Rules)) {
+		if release != earlier && (earlier == 1 || len(config.At(s.farm).For(release).Rules) < len(config.Rules)) {
 			reissue(b, config)
 		}
 		return nil
@@ -159,25 +159,25 @@ func (s *session) mend(b *archive.Batch, config *records.Config, said *records.R
 }
 
 // overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.
-func (h *HQ) overlap(config *records.Config, said *records.Recital) (ahead, differs bool, err error) {
+func (s *session) overlap(config *records.Config, said *records.Recital) (ahead, differs bool, err error) {
 	compare := func(theirs, ours records.Print) {
 		ahead = ahead || theirs.Version > ours.Version
 		differs = differs || theirs.Version == ours.Version && theirs.Digest != ours.Digest
 	}
-	ours := config.Recite()
+	ours := config.At(s.farm).Recite()
 	compare(said.Config, ours.Config)
 	compare(said.Catalog, ours.Catalog)
 	for _, theirs := range said.Rules {
 		var last web.RuleChange
 		var decodeErr error
-		err := h.archive.ScanBack(index.Rules.Range(uint64(theirs.ID)), func(_, value []byte) bool {
+		err := s.archive.ScanBack(index.Rules.Range(uint64(theirs.ID)), func(_, value []byte) bool {
 			decodeErr = records.Unmarshal(value, &last)
 			return false
 		})
 		if err = cmp.Or(err, decodeErr); err != nil {
 			return false, false, err
 		}
-		compare(theirs, last.Rule.Print())
+		compare(theirs, last.Rule.At(s.farm).Print())
 	}
 	return ahead, differs, nil
 }
@@ -214,7 +214,7 @@ func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs 
 func withheld(config *records.Config, farm, release int) (statuses []records.RuleStatus) {
 	why := fmt.Sprintf("the farm runs release 0.%d.0, which can't run this rule: upgrade its edges", release)
 	for _, rule := range config.Rules {
-		if release == 0 || rule.RunsOn(release) {
+		if release == 0 || rule.At(farm).RunsOn(release) {
 			continue
 		}
 		if turbines := rule.Plan.Watched(config.Catalog, farm); len(turbines) > 0 {

@@ -113,7 +113,7 @@ func (h *HQ) Catalog(version int) (*catalog.Catalog, error) {
 // isUnknown tells an alert that makes no sense here from a failure of the archive.
 func isUnknown(err error) bool { return errors.Is(err, web.ErrNotFound) }
 
-// ruleOf returns the rule and catalogue of an alert, once it is sure that they have its key.
+// ruleOf returns the rule and catalogue of an alert, as its farm ran them, once it is sure that they have its key.
 func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 	if a.ByHand != nil {
 		cat, err := h.catalogByHand(a)
@@ -129,7 +129,7 @@ func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 		key.Sensor != 0 && (!cat.Has(turbine, key.Kind) || key.Sensor < 0 || key.Sensor > cat.Kinds[key.Kind].Count) {
 		return nil, nil, fmt.Errorf("%w: the alert is about a farm, turbine or sensor that its rule's catalogue lacks", web.ErrNotFound)
 	}
-	return rule, cat, nil
+	return rule.At(a.Farm), cat, nil
 }
 
 func (h *HQ) scope(a *records.Alert) (*assemble.Scope, error) {
@@ -142,10 +142,11 @@ func (h *HQ) scope(a *records.Alert) (*assemble.Scope, error) {
 
 // Edit changes the configuration, and keeps the versions that it adds for ever.
 func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
-	config := h.Config()
-	if config == nil {
+	v := h.view()
+	if v == nil {
 		return errCatchingUp
 	}
+	config := v.config
 	if e.Base != config.Version {
 		return web.ErrConflict
 	}
@@ -159,7 +160,7 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 			return err
 		}
 	}
-	e.Rules = h.suitOldFarms(e.Rules, cmp.Or(e.Catalog, config.Catalog))
+	e.Rules = v.withStandIns(e)
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)

@@ -46,7 +46,7 @@ func TestAnEditTakesNoRuleFromAFarmThatIsNotUpgraded(t *testing.T) {
 		f.wait(5 * time.Second)
 		holding := snapshottest.Rule(r, r.cat, 1, holdingRule)
 		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *holding, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
-		if got := r.any().Config().For(2).Rules; len(got) != 1 {
+		if got := r.any().Config().At(1).For(2).Rules; len(got) != 1 {
 			r.Errorf("release 0.2.0 gets %+v", got)
 		}
 	})

@@ -16,7 +16,8 @@ import (
 )
 
 // Farms run a rule's stored plan, and an earlier release may have made that from a misreading of
-// its text. So the leader reads every text again, and gives such a rule a new version as soon as its farms can run it.
+// its text. So the leader reads every text again, and gives such a rule a new version.
+// It gives another whenever a farm that runs a stand-in is upgraded.
 
 // readings has what this release makes of each rule, by id and version. It lacks a plan where the text is refused.
 type readings map[[2]int]reading
@@ -42,7 +43,7 @@ func (known readings) update(ctx context.Context, config *records.Config) error 
 			return err
 		}
 		if today := names().Check(rule.Text, nil).Plan; today != nil && rule.HasCondition(today) {
-			known[key] = reading{isSame: true}
+			known[key] = reading{isSame: true, plan: &rule.Plan}
 		} else {
 			known[key] = reading{plan: today}
 		}
@@ -62,22 +63,18 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 	var refused, waiting []string
 	for _, rule := range v.config.Rules {
 		today := known[[2]int{rule.ID, rule.Version}]
-		if today.isSame {
-			continue
-		}
 		if today.plan == nil {
 			refused = append(refused, strconv.Itoa(rule.ID))
 			continue
 		}
-		next, release := rule, v.oldestRelease(today.plan)
-		next.Version, next.Plan, next.Catalog = rule.Version+1, *today.plan, v.config.Catalog.Version
-		if release < records.Release && next.Plan.Holds() {
-			next.Plan.StopHolding()
-		}
-		if !h.archive.Upgraded() || !next.RunsOn(release) || rule.HasCondition(&next.Plan) {
+		if !today.isSame || rule.StandIns != nil {
 			waiting = append(waiting, strconv.Itoa(rule.ID))
+		}
+		if !h.archive.Upgraded() || today.isSame && !v.hasOutgrown(&rule) {
 			continue
 		}
+		next := rule
+		next.Version, next.Plan, next.Catalog = rule.Version+1, *today.plan, v.config.Catalog.Version
 		e.Rules = append(e.Rules, web.RuleChange{Rule: next, What: web.RuleRechecked, By: "upgrade", At: sample.Now()})
 	}
 	h.misread.Store(new(misreadProblems(refused, waiting)))
@@ -87,24 +84,13 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 	return h.Edit(ctx, e)
 }
 
-// oldestRelease returns the lowest release of the farms that a plan watches. One that has not said may have any.
-func (v *view) oldestRelease(p *plan.Plan) int {
-	oldest := records.Release
-	for farm, record := range v.farms {
-		if record.Release < oldest && len(p.Watched(v.config.Catalog, farm)) > 0 {
-			oldest = record.Release
-		}
-	}
-	return oldest
-}
-
 func misreadProblems(refused, waiting []string) (problems []string) {
 	const misread = "some rules (%s) run as an earlier release read them, and may miss or invent alerts"
 	if refused != nil {
 		problems = append(problems, fmt.Sprintf(misread+`. This release refuses their text: see "windsnap rules show", and reword them`, catalog.SomeOf(refused)))
 	}
 	if waiting != nil {
-		problems = append(problems, fmt.Sprintf(misread+", until headquarters and all their farms are upgraded", catalog.SomeOf(waiting)))
+		problems = append(problems, fmt.Sprintf(misread+", on each farm until it and headquarters are upgraded", catalog.SomeOf(waiting)))
 	}
 	return problems
 }

@@ -33,8 +33,8 @@ func TestARuleThatAnEarlierReleaseMisreadIsPutRight(t *testing.T) {
 		r.misread(hot+"10s 20s", hot+"30s")
 		f.wait(time.Minute)
 
-		had := r.any().Config()
-		if rules := had.For(2).Rules; len(rules) != 4 || rules[0].Version != 1 || rules[1].Version != 2 || rules[2].Version != 1 ||
+		had := r.any().Config().At(1)
+		if rules := had.For(2).Rules; len(rules) != 4 || rules[0].Version != 1 || rules[1].Version != 2 || rules[2].Plan.Holds() ||
 			rules[1].Plan.Tests[0].For != 2*sample.Second {
 			r.Fatalf("release 0.2.0 gets %+v", rules)
 		}
@@ -44,7 +44,7 @@ func TestARuleThatAnEarlierReleaseMisreadIsPutRight(t *testing.T) {
 
 		f.running(had)
 		f.wait(time.Minute)
-		if rules := r.any().Config().Rules; !rules[2].Plan.Holds() || rules[0].Version != 1 || rules[1].Version != 2 || rules[2].Version != 2 || rules[3].Version != 1 {
+		if rules := r.any().Config().At(1).Rules; !rules[2].Plan.Holds() || rules[0].Version != 1 || rules[1].Version != 2 || rules[2].Version != 3 || rules[3].Version != 1 {
 			r.Errorf("after the farm's upgrade, the rules are %+v", rules)
 		}
 		if said := r.problems(); strings.Contains(said, "(3)") || !strings.Contains(said, "refuses their text") {

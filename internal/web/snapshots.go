@@ -38,7 +38,7 @@ func (s *Server) scope(a *Alert) (*assemble.Scope, error) {
 	if rule == nil || cat == nil {
 		return nil, notFound("%s no longer has version %d of rule %d, which raised the alert: ask headquarters", s.Node.Name, a.Version, a.Rule)
 	}
-	return assemble.NewScope(&a.Alert, rule, cat), nil
+	return assemble.NewScope(&a.Alert, rule.At(a.Farm), cat), nil
 }
 
 // survey is the Backend's, but gives no picture and no error where only headquarters has it.

@@ -11,9 +11,9 @@ Adding only the value at the window's start would have mended `max` and `min`, b
 The consumed range always has the sample before the window. The causes already reached that far.
 
 **Older rules.** Headquarters and `verify` recompute from the stored plan, so a plan without the field keeps its arithmetic. A farm before 0.3.0 would drop the field and
-break its seals, so such a rule is withheld from it, and the coverage says so. An import therefore leaves a stored rule's arithmetic alone. Headquarters brings the new one once the rule's farms are upgraded: see [check-22](check-22.md).
+break its seals, so such a rule is withheld from it, and the coverage says so. An import therefore leaves a stored rule's arithmetic alone. Headquarters brings the new one to each farm that is upgraded: see [check-22](check-22.md).
 
-**Cost.** A rule stored by an earlier release stays wrong until all its farms are upgraded. A rule with the field does one more look at each member a tick.
+**Cost.** A rule stored by an earlier release stays wrong on a farm until that is upgraded. A rule with the field does one more look at each member a tick.
 `rules try` on a farm before 0.3.0 uses the old arithmetic.
 
 **Tests.** `TestAWindowKeepsTheValuesInForce`, `TestRandomRulesThatCountValuesInForce` (against the reference, after a restart, and from the causes alone),

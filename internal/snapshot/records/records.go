@@ -34,6 +34,8 @@ type Rule struct {
 	Plan        plan.Plan
 	// Origin is the version that last changed the condition, if that is not this one.
 	Origin int `cbor:",omitempty"`
+	// StandIns stay at headquarters. A farm gets the rule as At gives it.
+	StandIns []StandIn `cbor:",omitempty"`
 }
 
 // AlertID follows from what fired and when, so a replay finds the same id.

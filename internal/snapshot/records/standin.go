@@ -1,0 +1,40 @@
+package records
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+)
+
+// StandIn is what some farms run in place of a rule's plan, because their release can't run that.
+// It belongs to its version of the rule for good, so a version has one meaning at each farm.
+type StandIn struct {
+	Farms   []int
+	Release int // Theirs, when the version was made.
+	Plan    plan.Plan
+}
+
+// At returns the rule as one farm runs it.
+func (r *Rule) At(farm int) *Rule {
+	if r.StandIns == nil {
+		return r
+	}
+	out := *r
+	out.StandIns = nil
+	for _, standIn := range r.StandIns {
+		if slices.Contains(standIn.Farms, farm) {
+			out.Plan = standIn.Plan
+		}
+	}
+	return &out
+}
+
+// At returns the configuration as one farm runs it.
+func (c *Config) At(farm int) *Config {
+	out := *c
+	out.Rules = slices.Clone(c.Rules)
+	for i := range out.Rules {
+		out.Rules[i] = *c.Rules[i].At(farm)
+	}
+	return &out
+}
