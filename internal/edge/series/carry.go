@@ -14,8 +14,8 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	g := gather(had, shape)
 	var body []byte
 	for _, l := range g.lives {
-		if follows := l.follows.fromLast(at); len(follows) > 0 {
-			body = appendCarried(body, logged{Reading: Reading{Time: follows[0], Gateway: l.gateway, Mode: Follow}})
+		for _, notice := range l.inForce(l.gateway, at) {
+			body = appendCarried(body, notice)
 		}
 		if len(l.replays) > 0 {
 			body = appendCarried(body, l.replays[max(0, countThrough(l.replays, at)-1)])

@@ -281,7 +281,7 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 		change := &s.kept[n-1]
 		changed = max(changed, change.at())
 		l := g.lives.of(change.Gateway)
-		if l.followedFrom(change) <= now {
+		if l.isFollowedAt(change, now+1, false) {
 			reached = append(reached, min(l.clock.newest, unfollowed+l.clock.ahead))
 		} else {
 			reached = append(reached, unfollowed+aheadBy(change.Farm(), change.arrived))

@@ -190,6 +190,8 @@ func (g *group) addReading(l logged) {
 	switch {
 	case l.Mode == Follow:
 		g.lives.of(l.Gateway).follows.add(l.Farm())
+	case l.Mode == Unfollow:
+		g.lives.of(l.Gateway).addUnfollow(l)
 	case l.Mode == Replay:
 		g.lives.of(l.Gateway).addReplay(l)
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.

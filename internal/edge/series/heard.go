@@ -140,7 +140,7 @@ func (g *group) fieldHearings(s *sensor, span sample.Span) (heard []sample.Point
 // isPresumed reports whether a value that is restated at some time rests on neither periodic samples nor a connection's birth.
 func (g *group) isPresumed(s *sensor, t sample.Time) bool {
 	change := &s.kept[s.servedThrough(t)-1]
-	return g.lives.of(change.Gateway).followedFrom(change) >= t && s.affirmedAt(t) == 0
+	return !g.lives.of(change.Gateway).isFollowedAt(change, t, true) && s.affirmedAt(t) == 0
 }
 
 // isHeardAsServed reports whether a sensor's samples can stand for its hearings.

@@ -10,12 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
-const (
-	// FollowEvery is how often a Follow notice is due while a gateway sends periodic samples.
-	FollowEvery = sample.Minute
-	// AliveGap is the longest pause in a gateway's samples through which it counts as alive.
-	AliveGap = 3 * sample.Second
-)
+// AliveGap is the longest pause in a gateway's samples through which it counts as alive.
+const AliveGap = 3 * sample.Second
 
 // signs is the time in which a gateway showed signs of life. Each sign is kept with AliveGap
 // added to its end, so that those which are near enough join up.
@@ -96,9 +92,9 @@ func (list lives) aliveThrough(t sample.Time) sample.Spans {
 
 // life says when the report-on-change values that one gateway sent can be trusted to hold.
 type life struct {
+	following
 	gateway uint32
 	clock   clock    // Of its periodic samples.
-	follows instants // Of Follow notices.
 	replays []logged // Replay notices, by time, each with its latest arrival.
 	sent    signs    // By the times of samples.
 	heard   signs    // By when the farm heard them.
@@ -118,12 +114,6 @@ func (l *life) addSign(e *log.Entry, span sample.Span) {
 	if timely != span {
 		l.heard.add(sample.Span{From: e.Arrived, To: e.Arrived + column.RestateEvery})
 	}
-}
-
-// followedFrom returns the time after which a change holds only while the gateway is alive.
-// For a gateway with no periodic samples that is never, since nothing could show it.
-func (l *life) followedFrom(change *logged) sample.Time {
-	return l.follows.first(change.Farm() - 2*FollowEvery)
 }
 
 func (l *life) addReplay(notice logged) {
@@ -154,7 +144,7 @@ func (l *life) forgetSigns(t sample.Time) {
 
 // forget keeps the Replay notices from a time on, which may be earlier than the rest.
 func (l *life) forget(t, replaysFrom sample.Time) {
-	l.follows = l.follows.fromLast(t)
+	l.following = l.since(t)
 	l.replays = l.replays[max(0, countThrough(l.replays, replaysFrom)-1):]
 	l.forgetSigns(t)
 }

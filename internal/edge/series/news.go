@@ -108,7 +108,7 @@ func holesDiffer(a, b []Hole) sample.Span {
 func (g *group) followedGateways(t sample.Time) int {
 	count := 0
 	for _, l := range g.lives {
-		if l.follows.first(t-FollowEvery*3/2) <= t {
+		if l.isCurrent(t) {
 			count++
 		}
 	}
@@ -141,7 +141,7 @@ func (g *group) states(t sample.Time) []state {
 			time: change.at(), offset: change.Offset, arrived: change.arrived, affirmed: s.affirmedAt(t),
 			value: math.Float64bits(change.Value), quality: change.Quality, gateway: change.Gateway,
 			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1}, &g.lives)) > 0,
-			followed: g.lives.of(change.Gateway).followedFrom(change) <= t,
+			followed: g.lives.of(change.Gateway).isFollowedAt(change, t+1, false),
 		}
 	}
 	return states

@@ -29,9 +29,8 @@ func (s *sensor) appendChanges(points []sample.Point, span sample.Span, gateways
 		if asHeard {
 			signs = l.heard
 		}
-		followed := held.Clip(sample.Span{From: l.followedFrom(change), To: sample.Forever})
 		doubts := s.doubted(change, held, gateways)
-		gaps := signs.alive().Holes(followed).Union(doubts)
+		gaps := l.followed(change, asHeard).Clip(held).Minus(signs.alive()).Union(doubts)
 		for _, known := range gaps.Holes(held) {
 			const every = column.RestateEvery
 			for t := known.From - known.From%every + every; t <= known.To; t += every {

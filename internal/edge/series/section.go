@@ -72,6 +72,9 @@ const (
 	Lost
 	// Void takes back the kind's samples in another entry, which a Correction has logged again. It is only in entries that are flagged so.
 	Void
+	// Unfollow says that the gateway's samples no longer show when it is alive. It is for the whole kind,
+	// and ends the Follow notices up to Value milliseconds before it.
+	Unfollow
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

@@ -291,6 +291,7 @@ func (d *drawer) drawChanges() {
 			}
 			d.live(t+step+d.delay(), between(t+100*ms, t+step), gateway)
 		}
+		d.drawUnfollows(gateway)
 	}
 	for t := sample.Time(0); t < storyLength; t += pick(d, 0, second, d.upTo(6*second)) {
 		r := says(t-pick(d, 0, 0, 0, t%second, sample.Hour), float64(d.IntN(2)))
@@ -303,6 +304,17 @@ func (d *drawer) drawChanges() {
 			notice.Value = float64(t % (20 * second) / ms)
 		}
 		d.send(t+d.delay(), pick(d, []Reading{r}, []Reading{r}, []Reading{r, again}, []Reading{r, again, r}, []Reading{notice})...)
+	}
+}
+
+// drawUnfollows has a gateway stop being followed, and begin again.
+func (d *drawer) drawUnfollows(gateway uint32) {
+	for range d.IntN(3) {
+		t := d.upTo(storyLength)
+		d.send(t+d.delay(), UnfollowNotice(gateway, t0+t, t0+t+d.upTo(10*second)-5*second))
+		if again := t + d.upTo(20*second); d.oneIn(2) {
+			d.send(again, Reading{Time: t0 + again, Gateway: gateway, Mode: Follow})
+		}
 	}
 }
 

@@ -13,12 +13,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-const (
-	// slowestSign is the lowest rate, in hertz, at which a kind's samples show that their gateway is alive.
-	slowestSign = 0.5
-	// keepRepeatEvery is how often a sample is logged again while a gateway does nothing but repeat it.
-	keepRepeatEvery = 10 * sample.Second
-)
+// keepRepeatEvery is how often a sample is logged again while a gateway does nothing but repeat it.
+const keepRepeatEvery = 10 * sample.Second
 
 // turbine is what this edge remembers of a turbine's earlier messages. It may all be lost at any time.
 type turbine struct {
@@ -30,13 +26,6 @@ type turbine struct {
 	repeats   map[records.SensorID]repeat
 	clocks    clockWatch
 	staleCame sample.Time // Of the last changes that were read after a stall.
-}
-
-// gateway is one of those that send a turbine's periodic samples.
-type gateway struct {
-	followed sample.Time // When a Follow notice was last kept.
-	version  int         // Of the catalogue then. A later one may have more kinds to tell.
-	told     sample.Time // The end of the last entry that spoke for all report-on-change kinds.
 }
 
 // repeat is an old sample that was the last to be kept of its sensor.
@@ -88,7 +77,16 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		t.gateways[p.gateway] = g
 	}
 	followDue := len(signs) > 0 && (arrived-g.followed >= series.FollowEvery || g.version != cat.Version)
+	var unfollow series.Reading
+	var unfollowDue bool
+	g.noteSigns(signs)
+	if len(signs) == 0 {
+		unfollow, unfollowDue = g.unfollow(w, p, periodic)
+	}
 	for _, kind := range onChange {
+		if unfollowDue && gone[kind] == 0 {
+			p.readings[kind] = append(p.readings[kind], unfollow)
+		}
 		if followDue && gone[kind] == 0 {
 			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Gateway: p.gateway, Mode: series.Follow})
 		}
@@ -120,6 +118,9 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		defer t.mu.Unlock()
 		if followDue {
 			g.followed, g.version = arrived, cat.Version
+		}
+		if unfollowDue && g.version < cat.Version {
+			g.followed, g.version = 0, cat.Version
 		}
 		for sensor, r := range repeats {
 			// A later message may have brought another sample while this one waited for its disks.
