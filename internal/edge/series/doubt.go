@@ -13,7 +13,7 @@ func (s *sensor) addNotice(notice logged) {
 	if !have {
 		s.notices = slices.Insert(s.notices, at, notice)
 	}
-	if notice.Mode == Affirm && !notice.unbinds() {
+	if notice.affirms() {
 		s.affirms.add(notice.Farm())
 	}
 }
@@ -55,42 +55,56 @@ func (s *sensor) isAbout(doubt, change *logged, gateways *lives) bool {
 // doubted returns the parts of a span in which a change that had arrived is in doubt.
 func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) (doubts sample.Spans) {
 	from := max(min(change.arrived, change.Farm()), s.affirmedAt(span.From)-1)
-	doubt := sample.Span{From: sample.Forever, To: sample.Forever}
+	var open []*logged // The first of each gateway and mode that has not ended.
 	for i, end := countThrough(s.notices, from), countThrough(s.notices, span.To); i < end; i++ {
-		switch notice := &s.notices[i]; {
-		case notice.unbinds():
-		case notice.Mode == Affirm:
-			doubts = doubts.Add(span.Clip(sample.Span{From: doubt.From, To: notice.Farm()}))
-			doubt.From = sample.Forever
-		case doubt.From == sample.Forever && s.isAbout(notice, change, gateways):
-			doubt.From = notice.Farm()
+		notice := &s.notices[i]
+		if notice.Mode == Affirm {
+			if first := slices.IndexFunc(open, notice.ends); first >= 0 {
+				doubts = doubts.Add(span.Clip(sample.Span{From: open[first].Farm(), To: notice.Farm()}))
+			}
+			open = slices.DeleteFunc(open, notice.ends)
+		} else if !slices.ContainsFunc(open, notice.isLike) && s.isAbout(notice, change, gateways) {
+			open = append(open, notice)
 		}
 	}
-	return doubts.Add(span.Clip(doubt))
+	if len(open) == 0 {
+		return doubts
+	}
+	return doubts.Add(span.Clip(sample.Span{From: open[0].Farm(), To: sample.Forever}))
+}
+
+// isLike reports whether two doubts end together.
+func (l *logged) isLike(other *logged) bool {
+	return l.Mode == other.Mode && l.Gateway == other.Gateway
 }
 
 // noticesInForce returns those up to a time that say all that the rest do of later times: the last Affirm and, since that,
-// those that unbind it, the last Lost, the last that is Misnamed, the last other Doubt, and the last Doubt that no Replay voids.
+// those that unbind it, and the last Lost. For each gateway it adds the last that is Resumed and, since that, the last Doubt, and the last that no Replay voids.
 func (s *sensor) noticesInForce(t sample.Time, gateways *lives) (inForce []logged) {
-	var hasLost, hasMisnamed, hasDoubt, hasUnreplayed bool
+	type said struct{ resumed, doubt, unreplayed bool }
+	var hasLost bool
+	byGateway := map[uint32]said{}
 	for _, notice := range slices.Backward(s.notices[:countThrough(s.notices, t)]) {
-		if notice.Mode == Affirm && !notice.unbinds() {
+		if notice.affirms() {
 			inForce = append(inForce, notice)
 			break
 		}
+		has, counts := byGateway[notice.Gateway], false
 		switch {
 		case notice.unbinds():
+			counts = true
+		case notice.resumes():
+			counts, has.resumed = !has.resumed, true
+		case s.isOutdated(&notice):
+		case notice.Mode == Lost:
+			counts, hasLost = !hasLost, true
+		case !has.resumed && !has.unreplayed:
+			has.unreplayed = gateways.of(notice.Gateway).replayOf(notice.Farm()) == nil
+			counts, has.doubt = has.unreplayed || !has.doubt, true
+		}
+		byGateway[notice.Gateway] = has
+		if counts {
 			inForce = append(inForce, notice)
-		case s.isOutdated(&notice), notice.Gateway == Misnamed && hasMisnamed:
-		case notice.Gateway == Misnamed:
-			inForce, hasMisnamed = append(inForce, notice), true
-		case notice.Mode == Lost && !hasLost:
-			inForce, hasLost = append(inForce, notice), true
-		case notice.Mode == Doubt && !hasUnreplayed:
-			hasUnreplayed = gateways.of(notice.Gateway).replayOf(notice.Farm()) == nil
-			if hasUnreplayed || !hasDoubt {
-				inForce, hasDoubt = append(inForce, notice), true
-			}
 		}
 	}
 	slices.Reverse(inForce)

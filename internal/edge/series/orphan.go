@@ -10,10 +10,22 @@ import (
 // A birth vouches for its values only while its connection lasts. The process that took it logs a Doubt
 // when that ends, unless the process itself has ended first. Then the group's primary must.
 
-// Unbound is the Value of an Affirm that only frees the one before it from its process. It ends no doubt.
-const Unbound = 1
+// These are the Values of an Affirm that comes with no report of the value.
+const (
+	// Unbound only frees the one before it from its process. It ends no doubt.
+	Unbound = 1
+	// Resumed says that a connection has outlasted its edge's absence. It ends only the Doubts about its gateway's connections.
+	Resumed = 2
+)
 
+func (l *logged) affirms() bool { return l.Mode == Affirm && l.Value == 0 }
 func (l *logged) unbinds() bool { return l.Mode == Affirm && l.Value == Unbound }
+func (l *logged) resumes() bool { return l.Mode == Affirm && l.Value == Resumed }
+
+// ends reports whether a notice ends an earlier Doubt or Lost.
+func (l *logged) ends(doubt *logged) bool {
+	return l.affirms() || l.resumes() && doubt.Mode == Doubt && doubt.Gateway == l.Gateway
+}
 
 // Birth is an Affirm that no Doubt has followed.
 type Birth struct {

@@ -303,6 +303,9 @@ func (d *drawer) drawChanges() {
 		if notice.Mode == Doubt || notice.Mode == Lost {
 			notice.Value = float64(t % (20 * second) / ms)
 		}
+		if notice.Mode == Affirm && t/ms%2 == 0 {
+			notice.Value = Resumed
+		}
 		d.send(t+d.delay(), pick(d, []Reading{r}, []Reading{r}, []Reading{r, again}, []Reading{r, again, r}, []Reading{notice})...)
 	}
 }

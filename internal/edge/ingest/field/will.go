@@ -58,7 +58,7 @@ func (s *Sender) vouch(p *Part, came sample.Time) {
 	}
 }
 
-// VouchAgain ends the doubt that the farm has cast on the will's sensors, if it has dropped this edge meanwhile.
+// VouchAgain ends the doubt that the farm has cast on the will's sensors, if it has dropped this edge meanwhile, and no other.
 // Call it when the connection has been read.
 func (s *Sender) VouchAgain(w *Write) {
 	if len(s.will) == 0 || w.Came != w.Arrived { // What is read on waking doesn't show that it is still alive.
@@ -77,7 +77,7 @@ func (s *Sender) VouchAgain(w *Write) {
 		}
 		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
 			one.since = w.Arrived
-			p.addNotice(one.sensor, series.Affirm, w.Arrived, 0)
+			p.add(one.sensor, series.Reading{Time: w.Arrived + 1, Value: series.Resumed, Gateway: p.gateway, Mode: series.Affirm})
 		}
 	}
 }

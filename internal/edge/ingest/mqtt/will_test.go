@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // loseEdge logs what a primary does once the session's edge has gone.
@@ -116,6 +117,52 @@ func TestAGoodbyeEndsNoDoubt(t *testing.T) {
 		b.sayGoodbye()
 		if b.knownAt(sample.Now() + sample.Minute) {
 			t.Error("the value is known again, though nobody has reported it")
+		}
+	})
+}
+
+func TestAConnectionThatOutlastsItsEdgesAbsenceEndsNoOtherDoubt(t *testing.T) {
+	for name, doubt := range map[string]series.Reading{
+		"an import's":            {Mode: series.Doubt},
+		"a dropped name's":       {Mode: series.Doubt, Gateway: series.Misnamed},
+		"lost copies'":           series.GoneNotice(0, records.CopiesLost),
+		"another's lost message": {Mode: series.Lost, Gateway: 7},
+	} {
+		for _, before := range []bool{true, false} {
+			onlineWithWill(t, func(b *bench) {
+				if !before {
+					b.loseEdge()
+				}
+				doubt.Time = sample.Now()
+				b.farm.AddNotice(1, stopCommand, doubt)
+				if before {
+					b.loseEdge()
+				}
+				for range 30 { // It has caught up.
+					time.Sleep(100 * time.Millisecond)
+					b.inputs.Stalls.UnreadSince()
+				}
+				b.deliver(packet{topic: "windsnap/2/power", payload: []byte("1")})
+				if b.knownAt(sample.Now() + sample.Minute) {
+					t.Errorf("after %s doubt, the value is known again, though nobody has reported it", name)
+				}
+			})
+		}
+	}
+}
+
+func TestAValueThatWasVouchedForAgainIsUnknownOnceItsEdgeHasGone(t *testing.T) {
+	onlineWithWill(t, func(b *bench) {
+		b.loseEdge()
+		for range 30 { // It has caught up.
+			time.Sleep(100 * time.Millisecond)
+			b.inputs.Stalls.UnreadSince()
+		}
+		b.deliver(packet{topic: "windsnap/2/power", payload: []byte("1")})
+		time.Sleep(10 * time.Second)
+		b.loseEdge()
+		if b.knownAt(sample.Now()) || !b.knownAt(sample.Now()-6*sample.Second) {
+			t.Error("the value must be known until the edge went again, and no longer")
 		}
 	})
 }
