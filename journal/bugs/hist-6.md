@@ -5,8 +5,12 @@
 **It showed** when a catalogue's 1 Hz was put right to 0.4 Hz. The gateway's door was then unknown, a gated alert was missed, and `silent` rang.
 
 **Cause.** A `Follow` notice says that a value holds only while its gateway's periodic samples come. After the import those are too slow to count as signs of life, and nothing ends the notice.
-The value is known again at a change that comes over 2 minutes after the import.
 
-**State.** Open, and not tried. It needs a notice that ends `Follow`, which carries must keep too.
+**Fix.** The edge that hears such a gateway logs an `Unfollow` notice (`ingest/field/follow.go`), which carries keep too. It goes by the kinds that this gateway has sent, and by the former catalogues.
+The notice ends only the `Follow` notices from before the import, so a gateway that sends a fast sensor in other messages, or to another edge, is still followed.
 
-**Test.** `known/cases/slower_rate_blinds_a_switch.py`, which is expected to fail.
+I first meant the source stage to log it at the import. But that can't tell which kinds a gateway sends, so a dead gateway's values would have come back as good.
+
+**Left.** An edge that has never heard the gateway's fast samples, and has no former catalogue that makes this message's fast, logs nothing. The value is then unknown until it is reported, 2 minutes or more after the last `Follow`.
+
+**Tests.** `follow_test.go` in `internal/edge/ingest/field`, and the properties of `internal/edge/series` now draw such notices. The tester's script passes.
