@@ -113,7 +113,7 @@ const (
 	CodeForbidden    = "forbidden"
 	CodeNotFound     = "not_found"
 	CodeConflict     = "conflict"
-	CodeOutdated     = "outdated" // Something has changed since the request's SeenHeader.
+	CodeOutdated     = "outdated" // Something has changed since the request's SeenHeader, or its sender has given it up.
 	CodeTooLarge     = "too_large"
 	CodeThrottled    = "throttled"
 	CodeRuleRefused  = "rule_refused"

@@ -8,6 +8,10 @@ const ProblemHeader = "Windsnap-Problem"
 // The change is refused if the version that it belongs to has moved on.
 const SeenHeader = "Windsnap-Seen"
 
+// BeforeHeader may come with a change, as a time in RFC 3339 by the machine's own clock, which is a Node's Now.
+// The machine does not begin the change after that.
+const BeforeHeader = "Windsnap-Before"
+
 // Node says which machine answered, and to whom.
 type Node struct {
 	Role    string `json:"role"` // "hq" or "edge".

@@ -42,9 +42,16 @@ type handler func(c *call) (any, error)
 
 func (s *Server) json(h handler) http.Handler {
 	return s.stream(func(c *call) error {
-		ctx, cancel := context.WithTimeout(c.Context(), callTimeout)
+		deadline, err := c.deadline()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithDeadline(c.Context(), deadline)
 		defer cancel()
 		c.Request = c.WithContext(s.withAudit(ctx, c))
+		if err := c.stillWanted(); err != nil {
+			return err
+		}
 		answer, err := h(c)
 		if err != nil {
 			return err
@@ -127,7 +134,7 @@ func (c *call) readUpTo(limit int64, into any) error {
 	case d.More():
 		return badRequest("the request has more than one JSON object")
 	}
-	return nil
+	return c.stillWanted() // A hang-up can only come behind the whole body.
 }
 
 // address is the caller's network address, without the port.

@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/hangup"
 )
 
 // Options is what a node gives Start.
@@ -101,12 +102,13 @@ func (s *Server) listen() (err error) {
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
+	watched := hangup.Watch(s.http, s.Listener)
 	s.work.Go(func() {
 		var err error
 		if config == nil {
-			err = s.http.Serve(s.Listener)
+			err = s.http.Serve(watched)
 		} else {
-			err = s.http.ServeTLS(s.Listener, "", "")
+			err = s.http.ServeTLS(watched, "", "")
 		}
 		if !errors.Is(err, http.ErrServerClosed) {
 			s.Log.Error("the API has stopped", "err", err)

@@ -10,6 +10,13 @@ Sending every setter once was tried first. It gave up failing over, and a reques
 
 That left a clear, an unchecked review, and an edit with no later change, to be carried out when their machine woke. So the client now sends a change's body only once the machine asks for it (`Expect: 100-continue`), and gives a body to those that had none. A machine that was frozen wakes to half a request, and drops it. If the body was never asked for, the client knows that nothing was done, and moves on to the next machine. That costs a round trip.
 
-**What can't be mended.** If a machine freezes in the moment between reading the body and answering, no client can tell whether the change was made, since that looks just like a lost answer. The error then says that it may still take effect. Browsers can't hold a body back, and other programs must ask for it themselves. `known/cases/frozen_machine_carries_out_a_plain_request.py` is an expected failure.
+Browsers can't hold a body back, and curl doesn't. But a machine that wakes has their hang-up too, right behind the request. net/http reads that a moment after it has begun the handler, and so lost the race about one time in five. Before a change, the machine now asks the kernel whether the connection has ended. Over HTTP/2, where one request is cancelled by a frame, it waits until the server has read all that has come. That costs a system call for each read.
 
-**Tests.** `TestAFrozenMachineDoesNotCarryOutWhatWasGivenUp`, `TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne`, `TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne` and `TestNoClearOrReviewSucceedsWhileAnotherMachineHasACopy`.
+A hang-up can be lost with the network. So the pages also name a time, by the machine's own clock, after which their change must not be begun.
+
+**Not taken.** Refusing all changes for a moment after a stall. That guesses, and would refuse wanted ones on a busy machine.
+
+**What can't be mended.** If a machine freezes after it has begun a change, no client can tell whether that was made, since it looks just like a lost answer. The client and the pages then say that it may have been, and report no failure.
+
+**Tests.** `TestAFrozenMachineDoesNotCarryOutWhatWasGivenUp`, `TestAnOffsetThatWasGivenUpOnDoesNotUndoALaterOne`, `TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne`, `TestNoClearOrReviewSucceedsWhileAnotherMachineHasACopy` and `TestAChangeIsNotBegunAfterItsDeadline`.
+Without the look at the socket, `TestAPlainRequestThatWasGivenUpIsNotCarriedOut` failed 20 of 20 runs, and `TestARequestThatWasCancelledOverHTTP2IsNotCarriedOut` 18. The pages' deadline is in `pages/test/handling.test.js`.

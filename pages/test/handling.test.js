@@ -100,6 +100,23 @@ test("a shelf quiets an active alert at once, and its end brings the alert back"
   await page.locator("#shelves").waitFor({ state: "detached" });
 });
 
+test("a change that reaches its machine after the page's deadline is not made", async () => {
+  const tab = await newPage();
+  await signIn(tab, `${site.hq}/alerts`, "ann");
+  await tab.route("**/api/v1/shelves", (route) => {
+    const headers = route.request().headers(), before = Date.parse(headers["windsnap-before"]);
+    // As if it had waited in a frozen machine for as long as the page waits.
+    return route.continue({ headers: before ? { ...headers, "windsnap-before": new Date(before - 35_000).toISOString() } : headers });
+  });
+  await press("Details", row("odd", tab));
+  await press("Shelve…", row("odd", tab));
+  await tab.getByLabel("Reason").fill("too late");
+  await press("Shelve", dialog(tab));
+  await see("so nothing was done", tab);
+  assert.ok((await site.api("GET", "/shelves")).every((shelf) => shelf.reason !== "too late"));
+  await tab.close();
+});
+
 test("a provisional or withdrawn alert says so, and why", async () => {
   const without = [1, 3, 4].map((turbine) => ({ turbine, kind: hot.kind ?? 0, after: hot.time, through: hot.time }));
   const standings = {

@@ -13,16 +13,28 @@ export class ApiError extends Error {
   }
 }
 
-export async function call<T>(method: string, path: string, body?: unknown, signal = AbortSignal.timeout(35_000)): Promise<T> {
+/** How long a page waits for an answer, and how long a machine has to begin a change, in milliseconds. */
+const answerWithin = 35_000, beginWithin = 30_000;
+
+/** The machine's clock less performance.now(), or a little less than that. The computer's own clock may be wrong. */
+let machineAhead: number | undefined;
+
+/** Keeps a machine that was frozen from beginning a change that the page has given up. */
+function deadline(): Record<string, string> {
+  return machineAhead === undefined ? {} : { "Windsnap-Before": new Date(machineAhead + performance.now() + beginWithin).toISOString() };
+}
+
+export async function call<T>(method: string, path: string, body?: unknown, signal = AbortSignal.timeout(answerWithin)): Promise<T> {
   let response, answer;
   try {
-    response = await fetch(prefix + path, { method, signal, body: JSON.stringify(body) });
+    response = await fetch(prefix + path, { method, signal, headers: method === "GET" ? {} : deadline(), body: JSON.stringify(body) });
     answer = response.status === 204 ? undefined : await response.json();
   } catch {
     throw new ApiError(method === "GET" ? "this machine did not answer" : "this machine did not answer, so that may or may not have been done");
   }
   if (response.status === 401) dispatchEvent(new Event(signedOut));
   if (!response.ok) throw new ApiError(answer.message, response.status);
+  if (path === "/node" || path === "/fleet") machineAhead = Date.parse(answer.now) - performance.now();
   return answer;
 }
 
@@ -54,7 +66,7 @@ interface LoadOptions<T> {
 }
 
 /** Fetches a path, and tries again while the machine can't answer. The last data outlives an error. */
-export function useLoad<T>(path: string | undefined, { every = 0, keep, version, patience = 35_000 }: LoadOptions<T> = {}): Loaded<T> {
+export function useLoad<T>(path: string | undefined, { every = 0, keep, version, patience = answerWithin }: LoadOptions<T> = {}): Loaded<T> {
   const [got, setGot] = useState<{ path?: string; data?: T; error?: ApiError }>({});
   const [turn, setTurn] = useState(0);
   useEffect(() => {
