@@ -76,7 +76,7 @@ func (s *step) test() {
 func (s *step) limitTest(t *plan.Test) (checkAt, limitAt span) {
 	v := &s.value
 	s.skip(testFillers...)
-	s.skip(linkingVerbs...)
+	s.skipLinks()
 	s.refuseInclusive(v)
 	s.refuseNameInTest()
 	from := s.at
@@ -242,7 +242,7 @@ func (s *step) clear() {
 		s.stop(s.span(), noFix, "%s", commands)
 	}
 	s.accept("if", "when", "once")
-	s.skip(linkingVerbs...)
+	s.skipLinks()
 	s.refuseInclusive(&s.value)
 	from := s.at
 	switch how := s.need(clearWords); how {

@@ -62,7 +62,7 @@ func (s *step) codeTest(t *plan.Test) bool {
 	if mask != 0 {
 		subject = bitName(mask)
 	}
-	s.skip(linkingVerbs...)
+	s.skipLinks()
 	if g, ok := s.codeGate(s.plan.Read, v, mask, false); ok {
 		g.Text = subject + " " + g.Text
 		t.Check, t.Match = plan.Is, &g

@@ -2,6 +2,7 @@ package lang
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -77,6 +78,20 @@ func (s *step) rephrase() {
 	}
 	if m := changesTo.FindStringSubmatch(text); m != nil {
 		offer("", "it is "+m[1], "'is' alerts when a value begins, and also if it is there when the rule starts.")
+	}
+}
+
+// skipLinks passes the verbs before a comparison. It stops at one that goes the other way, as in "drops over 500", which may be an amount.
+func (s *step) skipLinks() {
+	from := s.at
+	s.skip(linkingVerbs...)
+	side, n := s.match(inclusiveWords, 0)
+	if n == 0 {
+		side, n = s.match(sideWords, 0)
+	}
+	if slices.ContainsFunc(s.tokens[from:s.at], func(t token) bool { return n > 0 && awayFrom[t.text] == side }) {
+		s.at += n
+		s.stop(s.since(from), noFix, "Is that a level or a change? For a level, write only 'above' or 'below'. For a change, test the value after 'change over' and a time, in which a fall is negative.")
 	}
 }
 

@@ -174,3 +174,22 @@ func TestANameNeverStandsForAnotherTurbine(t *testing.T) {
 		}
 	}
 }
+
+func TestAStateThatGoesByAnotherSensorNamesIt(t *testing.T) {
+	for state, want := range map[string]Outcome{"turbine state": Ask, "operating mode": OK} {
+		cat, err := catalog.Import(nil, strings.NewReader(`name,count,unit,hz,kind,states
+power,1,kW,10
+`+state+`,1,,1,state,0=idle; 1=producing
+oil pump state,1,,1,state,0=stopped; 1=running
+`), strings.NewReader("farm,turbine\n1,1\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, word := range []string{"turbine is running", "not stopped"} {
+			r := checked(t, "read power | only while "+word+" | alert if below 0", cat)
+			if told := r.Message + strings.Join(r.Notes, " "); r.Outcome != want || !strings.Contains(told, "by oil pump state") {
+				t.Errorf("%s beside %s: %s: %s", word, state, r.Outcome, told)
+			}
+		}
+	}
+}

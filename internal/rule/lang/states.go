@@ -154,7 +154,7 @@ func (c *checker) stateKinds(name string, at span) (all []sample.KindID) {
 	for model, m := range c.cat.Models {
 		kinds := slices.DeleteFunc(slices.Clone(m.Kinds), func(k sample.KindID) bool { return c.names.states(k)[name] == nil })
 		for _, better := range []func(*catalog.Kind) bool{
-			func(k *catalog.Kind) bool { return catalog.Fold(k.Name) == "turbine state" },
+			isTurbineState,
 			func(k *catalog.Kind) bool { return len(k.States) > 0 },
 			func(k *catalog.Kind) bool { return k.Class == catalog.State },
 		} {
@@ -165,6 +165,9 @@ func (c *checker) stateKinds(name string, at span) (all []sample.KindID) {
 		if len(kinds) == 0 {
 			c.noteBlindModel(model, name)
 		}
+		if len(kinds) == 1 && c.watchesModel(model) {
+			c.questionStandIn(&m, &c.cat.Kinds[kinds[0]], name, at)
+		}
 		if len(kinds) > 1 {
 			c.ask(at, noFix, "Several sensors can be '%s': %s. All of them must be so. To go by one, write its name, then 'is %[1]s'. Is it all that you mean?",
 				name, both(firstFew(c.names.kindNames(whole(kinds)))))
@@ -174,8 +177,25 @@ func (c *checker) stateKinds(name string, at span) (all []sample.KindID) {
 	return sortedSet(all)
 }
 
+func isTurbineState(k *catalog.Kind) bool { return catalog.Fold(k.Name) == "turbine state" }
+
+// questionStandIn names a sensor that speaks for its whole turbine, and asks if the turbine has a state of its own.
+func (c *checker) questionStandIn(m *catalog.Model, k *catalog.Kind, state string, at span) {
+	switch {
+	case isTurbineState(k):
+	case slices.ContainsFunc(m.Kinds, func(id sample.KindID) bool { return isTurbineState(&c.cat.Kinds[id]) }):
+		c.ask(at, noFix, "The turbine state has no word '%s', so this would go by %s. Is that what you mean?", state, k.Name)
+	default:
+		c.note("'%s' goes by %s.", capital(state), k.Name)
+	}
+}
+
+func (c *checker) watchesModel(model int) bool {
+	return slices.ContainsFunc(c.plan.Samplers(c.cat), func(t *catalog.Turbine) bool { return t.Model == model })
+}
+
 func (c *checker) noteBlindModel(model int, state string) {
-	if slices.ContainsFunc(c.plan.Samplers(c.cat), func(t *catalog.Turbine) bool { return t.Model == model }) {
+	if c.watchesModel(model) {
 		c.note("Turbines of the model %s have no sensor that says when they are %s, so they are never checked.", c.cat.Models[model].Name, state)
 	}
 }

@@ -106,7 +106,7 @@ func (s *step) sensorGate(list []plan.Sensors, nameAt span, not bool) plan.Gate 
 		mask = s.bitMask(&v)
 		name += " " + bitName(mask)
 	}
-	s.skip(linkingVerbs...)
+	s.skipLinks()
 	if codes, ok := s.codeGate(list, &v, mask, not); ok {
 		codes.Sensors, codes.Text = list, name+" "+codes.Text
 		return codes

@@ -95,6 +95,8 @@ var (
 	testFillers = []string{"the", "its"}
 	// linkingVerbs add nothing before a comparison.
 	linkingVerbs = []string{"it", "it's", "it’s", "is", "are", "value", "goes", "go", "gets", "rises", "falls", "drops", "stays", "back"}
+	// awayFrom gives the side that a linking verb leads away from.
+	awayFrom = map[string]string{"rises": "below", "falls": "above", "drops": "above"}
 )
 
 // nearest returns the candidate that typed is most likely a slip for, or "".
