@@ -212,7 +212,7 @@ func (s SensorSet) sensor(i int) *pendingSensor { return &s.kind.sensors[s.first
 
 // admit checks rows from one source time to another.
 func (p *Publisher) admit(s SensorSet, from, to sample.Time) error {
-	err := p.observe(from, to, s.kind.latest(s.first, s.Count))
+	err := p.observe(from, to, s.kind.latest(s.first, s.Count), false)
 	if err == nil && p.pending.size > maxPending {
 		err = ErrNotFlushed
 	}
@@ -222,16 +222,16 @@ func (p *Publisher) admit(s SensorSet, from, to sample.Time) error {
 	return nil
 }
 
-// observe checks source times that should follow after. If they jump because the
+// observe checks source times that should follow after, perhaps with a pause. If they jump because the
 // source's clock has stepped, what came before leaves under the old offset.
-func (p *Publisher) observe(from, to, after sample.Time) error {
+func (p *Publisher) observe(from, to, after sample.Time, paused bool) error {
 	c := &p.clock
 	if p.closed {
 		return errPublisherClosed
 	}
 	lateBy := max(after, c.flushed) + 1 - from
 	late := lateBy > 0
-	if (late || to > c.limit()) && c.stepped(lateBy) {
+	if (late || paused || to > c.limit()) && c.stepped(lateBy, to) {
 		if c.highest > c.flushed {
 			p.flush(c.highest)
 		}
@@ -256,7 +256,7 @@ func (p *Publisher) Flush(through time.Time) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := sample.At(through)
-	if err := p.observe(t+1, t, 0); err != nil {
+	if err := p.observe(t+1, t, 0, false); err != nil {
 		return fmt.Errorf("flush: %w", err)
 	}
 	if t > p.clock.flushed {
@@ -271,7 +271,7 @@ func (p *Publisher) Resume(at time.Time) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := sample.At(at)
-	if err := p.observe(t+1, t, 0); err != nil {
+	if err := p.observe(t+1, t, 0, true); err != nil {
 		return fmt.Errorf("resume: %w", err)
 	}
 	if p.pending.size > 0 {

@@ -36,6 +36,7 @@ type sourceClock struct {
 	skew        sample.Time // Source time minus uptime, as the samples now being added have it.
 	steppedBack sample.Time // The uptime until which a small step back may still show.
 	backBy      sample.Time // The size of those that may.
+	oldEnd      sample.Time // After a larger step back, the latest source time that the clock can have given before it.
 	target      sample.Time // The offset to use as soon as farm time would still rise.
 	offset      sample.Time // The last batch's.
 
@@ -59,6 +60,7 @@ func (c *sourceClock) measure() sample.Time {
 // start begins a stretch of source time that has no step in it.
 func (c *sourceClock) start() {
 	c.skew, c.steppedBack, c.flushed, c.highest = c.measure(), 0, 0, 0
+	c.oldEnd = sample.Forever
 }
 
 // step begins the stretch after a step, and changes the offset by the step's size, so that
@@ -91,12 +93,19 @@ func (c *sourceClock) aim() {
 func within(d, limit sample.Time) bool { return -limit <= d && d <= limit }
 
 // limit is the latest source time that raises no question about the clock.
-func (c *sourceClock) limit() sample.Time { return min(c.highest, c.now) + batchproto.ClockTolerance }
+func (c *sourceClock) limit() sample.Time {
+	return min(c.highest, c.now, c.oldEnd) + batchproto.ClockTolerance
+}
 
 // follow takes in drift and small steps, and returns the size of any larger step.
 func (c *sourceClock) follow() sample.Time {
 	change := c.measure() - c.skew
-	if !within(change, batchproto.ClockTolerance) {
+	if change < -batchproto.ClockTolerance {
+		c.oldEnd = min(c.oldEnd, c.now-change)
+		return change
+	}
+	c.oldEnd = sample.Forever
+	if change > batchproto.ClockTolerance {
 		return change
 	}
 	if c.skew += change; change < -clockNoise {
@@ -114,14 +123,22 @@ func (c *sourceClock) smallSteps() sample.Time {
 	return c.backBy
 }
 
-// stepped reports whether the clock explains samples that jump back by so much, or else forwards.
-func (c *sourceClock) stepped(back sample.Time) bool {
+// stepped reports whether the clock explains samples that jump back by so much, or else forwards to a time.
+func (c *sourceClock) stepped(back, to sample.Time) bool {
 	step := c.follow()
 	if back > 0 {
 		measured := c.smallSteps() + max(0, -step)
 		return measured > 0 && back <= measured+stepSlack
 	}
-	return step > 0 || step < 0 && c.highest == 0
+	return step > 0 || step < 0 && (c.highest == 0 || c.followsStepBack(to))
+}
+
+// followsStepBack reports whether a pause has hidden a step back: a time is the present one, or the old clock never showed it.
+func (c *sourceClock) followsStepBack(t sample.Time) bool {
+	if t > c.now+batchproto.ClockTolerance {
+		return false
+	}
+	return t >= c.now-batchproto.ClockTolerance || t > c.oldEnd+batchproto.ClockTolerance
 }
 
 // seal ends a batch whose samples lie between two source times, and gives its offset.

@@ -157,3 +157,64 @@ func TestAPolledValueOutlastsAStepOfTheClock(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockIsPutRightInAPause(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		pause, lag time.Duration
+		resumes    bool
+		// misdated is for how long the samples could as well be a backlog from before the step.
+		misdated time.Duration
+	}{
+		{name: "declared", pause: 25 * time.Second, resumes: true},
+		{name: "not declared", pause: 25 * time.Second},
+		{name: "as long as the step", pause: 21 * time.Second, resumes: true},
+		{name: "with a source that lags", pause: 40 * time.Second, lag: 5 * time.Second, resumes: true, misdated: 28 * time.Second},
+	} {
+		wrong := 20 * time.Second
+		clock := func() time.Time { return time.Now().Add(wrong) }
+		withProbe(t, PublishOptions{Clock: clock}, func(p *probe) {
+			p.send(time.Second)
+			wrong = 0
+			time.Sleep(c.pause)
+			if c.resumes {
+				must(p.T, p.Resume(clock().Add(-c.lag)))
+			}
+			for began := time.Now(); time.Since(began) < time.Minute; {
+				time.Sleep(tenth)
+				at := clock().Add(-c.lag)
+				must(p.T, errors.Join(p.Add(p.oil, at, float64(p.sent)), p.Flush(at)))
+				p.sent++
+				if offset := p.Status().Offset; offset != 0 && time.Since(began) > c.misdated {
+					p.Fatalf("%s: %v after the pause, a right clock has the offset %v", c.name, time.Since(began), offset)
+				}
+			}
+			p.expectAll(0)
+		})
+	}
+}
+
+func TestABacklogFromBeforeAStepBackKeepsItsOffset(t *testing.T) {
+	wrong := 20 * time.Second
+	clock := func() time.Time { return time.Now().Add(wrong) }
+	withProbe(t, PublishOptions{Clock: clock}, func(p *probe) {
+		p.send(time.Second)
+		at := clock()
+		time.Sleep(30 * time.Second)
+		wrong = 0
+		time.Sleep(30 * time.Second)
+		for range 300 {
+			at = at.Add(tenth)
+			must(p.T, errors.Join(p.Add(p.oil, at, float64(p.sent)), p.Flush(at)))
+			p.sent++
+		}
+		if offset := p.Status().Offset; offset != -20*time.Second {
+			p.Errorf("the backlog's offset is %v", offset)
+		}
+		p.send(time.Second)
+		if offset := p.Status().Offset; offset != 0 {
+			p.Errorf("the offset after it is %v", offset)
+		}
+		p.expectAll(0)
+	})
+}
