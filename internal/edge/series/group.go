@@ -265,6 +265,7 @@ func (g *group) points(span sample.Span) ([][]sample.Point, []Hole) {
 	points, fieldHoles := g.fieldPoints(wider)
 	for i, numbered := range g.batches.points(wider, g.shape.Sensors) {
 		if g.shape.OnChange {
+			numbered = withoutRetold(numbered)
 			points[i] = withoutBatched(points[i], numbered)
 		}
 		merged := merge(append(numbered, points[i]...))
