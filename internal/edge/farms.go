@@ -24,6 +24,8 @@ func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines
 
 func (f flowFarm) Seen() uint64 { return f.sources.Seen() }
 
+func (f flowFarm) Steady() sample.Time { return sample.At(f.mesh.Steady()) }
+
 func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 
 // uplinkFarm is the edge as an uplink.Farm.

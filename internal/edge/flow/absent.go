@@ -5,7 +5,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -15,7 +14,7 @@ import (
 // unheard returns the input of a silence that some edge has yet to account for, and reports whether to wait for that.
 // The tasks know of all that the ledger lists as late up to the index seen.
 func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Time) (without []records.Skip, wait bool) {
-	if f.absent || f.inherited || !stage.IsSilence(t.condition(), f.Severity, f.Value) {
+	if f.absent || f.inherited || !t.isSilence(f) {
 		return nil, false
 	}
 	through := farm.AccountedThrough()
@@ -24,9 +23,8 @@ func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Ti
 		return nil, farm.LateAt > seen
 	}
 	for _, g := range t.raw {
-		ofKey := f.Key.Turbine == 0 || f.Key.Turbine == g.Turbine && (f.Key.Sensor == 0 || f.Key.Kind == g.Kind)
 		named := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Group == g && skip.Span.To >= span.To })
-		if ofKey && !named {
+		if f.isOf(g) && !named {
 			without = append(without, records.Skip{Group: g, Span: span})
 		}
 	}

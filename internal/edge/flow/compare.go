@@ -34,6 +34,9 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.forget(front, id)
 			continue
 		}
+		if t.awaitsReview(f, have) {
+			continue
+		}
 		_, mayBeInherited := t.bequestTo(farm, f)
 		if have == nil && (t.holds(f, now) || mayBeInherited && now < f.Found+holdFor) {
 			diff.hold(f.Found + holdFor)

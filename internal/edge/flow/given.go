@@ -89,7 +89,7 @@ func (r *run) passStart(believed *finding) {
 	// An alert that nothing bears out must not displace one that was confirmed on whole input.
 	displaced := last != nil && last.Unproven && believed.whole
 	lacking := r.lacksCauseThrough(believed)
-	if found || lacking == 0 && !displaced || r.repeats(believed, last) {
+	if found || believed.unseen || lacking == 0 && !displaced || r.repeats(believed, last) {
 		return
 	}
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}

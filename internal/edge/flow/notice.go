@@ -78,14 +78,14 @@ func (r *Runner) runNotices() {
 }
 
 func (r *Runner) uncommitted(due []change, wait sample.Time) (notices []state.Notice) {
-	looked, led := map[*task]bool{}, r.farm.Led()
+	looked, led, steady := map[*task]bool{}, r.farm.Led(), r.farm.Steady()
 	for _, c := range due {
 		if looked[c.task] {
 			continue
 		}
 		looked[c.task] = true
 		r.farm.Read(func(farm *state.State) {
-			some, more := c.task.notices(farm, led, wait)
+			some, more := c.task.notices(farm, led, steady, wait)
 			notices = append(notices, some...)
 			if more {
 				r.news.add(c.task)
@@ -95,8 +95,8 @@ func (r *Runner) uncommitted(due []change, wait sample.Time) (notices []state.No
 	return notices
 }
 
-// notices returns the alerts and ends that are due to be shown, and reports whether an end may yet become so.
-func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices []state.Notice, more bool) {
+// notices returns the alerts and ends that are due to be shown, and reports whether one may yet become so with no other change.
+func (t *task) notices(farm *state.State, led bool, steady, wait sample.Time) (notices []state.Notice, more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	entry, now := farm.Tasks[t.slot], sample.Now()
@@ -114,7 +114,11 @@ func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices [
 		}
 		// The ledger's verdict on that time had input which is now out of reach.
 		knowsLess := f.lost && f.Time <= farm.WaiverOf(t.slot).Through
-		if isNew && !led && (knowsLess || t.mayHaveBeenHeardElsewhere(f)) {
+		if isNew && !led && knowsLess {
+			continue
+		}
+		if isNew && now < f.Found+awayFor && t.mayBeOfTheParting(f, led, max(steady, farm.Now)) {
+			more = true
 			continue
 		}
 		ended := t.endOf(f, led)
@@ -134,12 +138,6 @@ func (t *task) notices(farm *state.State, led bool, wait sample.Time) (notices [
 		notices = append(notices, notice)
 	}
 	return notices, more
-}
-
-// mayHaveBeenHeardElsewhere reports whether a silence is only that of a gateway which has since brought its backlog.
-// With no leader, it has most likely come from an edge that is out of reach.
-func (t *task) mayHaveBeenHeardElsewhere(f *finding) bool {
-	return t.condition().SilentAt(f.Severity) && t.front.heardLate >= f.Time
 }
 
 // endOf returns when an alert's fault had passed, or zero. Only the ledger can withdraw one that

@@ -61,6 +61,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 		alert := farm.Alerts[f.id]
 		f.confirmed = alert != nil && alert.Standing == records.Confirmed
 		f.whole = f.confirmed && len(alert.Without) == 0
+		f.unseen = t.isUnseenGuess(f, alert)
 	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
 	return list

@@ -203,6 +203,8 @@ func (f *farm) current() faults {
 
 func (f *farm) Led() bool { return !f.current().noQuorum }
 
+func (f *farm) Steady() sample.Time { return f.t0 }
+
 func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
 	f.dawdle(ctx)
 	defer f.dawdle(ctx)

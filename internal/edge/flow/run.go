@@ -53,6 +53,8 @@ type finding struct {
 	inherited bool
 	// confirmed says that the ledger had it as confirmed when it was believed, and whole that it then named no missing input.
 	confirmed, whole bool
+	// unseen says that it was a guess when it was believed, and that nobody had been told of it.
+	unseen bool
 	// moot, if it is absent, is the time up to which no input could bring it back. It may be zero.
 	moot sample.Time
 	// after is the task's count of securings from before it was found by a review.
@@ -176,7 +178,9 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	if !series.LostByFarm(hole.Reason) {
 		return
 	}
-	r.stages.Deaf(g, hole.Span)
+	if !hole.Unheard {
+		r.stages.Deaf(g, hole.Span)
+	}
 	if hole.Reason == records.HoldFull || hole.Reason == records.OutboxFull {
 		r.unjudged = r.unjudged.Add(sample.Span{From: max(hole.Span.From, r.since), To: hole.Span.To + r.warmUp})
 	}

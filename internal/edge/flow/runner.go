@@ -40,6 +40,8 @@ type Farm interface {
 	Commit(ctx context.Context, c state.Command) error
 	// Led reports whether this edge is in touch with a leader, and has caught up with it.
 	Led() bool
+	// Steady returns when another edge last came into reach, or went out of it.
+	Steady() sample.Time
 	// Seen is the ledger index up to which this edge's source stages have taken in what is late.
 	Seen() uint64
 	// Fetch is source.Stages.Fetch, and Secure is keep.Keeper.Secure.

@@ -75,6 +75,8 @@ type Hole struct {
 	Some bool
 	// Doubted says that a report-on-change value was called into doubt here, perhaps after rules had gone by it.
 	Doubted bool `cbor:",omitempty"`
+	// Unheard says that the edges in reach were listening, and heard nothing. It is put down to edges that are away only for want of a leader.
+	Unheard bool `cbor:",omitempty"`
 }
 
 // Alike reports whether two holes differ in nothing but their spans.

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -109,6 +110,7 @@ func (s *Stages) hurry(c *channel, through sample.Time) {
 type patience struct {
 	led, hears                   bool
 	looked, disturbed, heldSince time.Time
+	lastLed                      time.Time
 }
 
 func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
@@ -120,19 +122,29 @@ func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
 	if steady || paused || !hears {
 		p.heldSince = now
 	}
+	if led {
+		p.lastLed = now
+	}
 	p.led, p.hears, p.looked = led, hears, now
 	return hears && (steady || now.Sub(p.heldSince) > longestHold)
+}
+
+// isListening reports whether an edge with no leader would hear a gateway that sent. If they all left when its
+// peers or its leader did, it is this edge that is cut off. If some stayed, it listens for as long as the ledger will count it so.
+func (s *Stages) isListening(now, steadySince time.Time, inCompany bool) bool {
+	const pause = time.Duration(state.Pause)
+	quiet, someStayed := now.Sub(s.arrived), s.arrived.Sub(steadySince) > pause && s.arrived.Sub(s.lastLed) > pause
+	return quiet < time.Second || someStayed && (inCompany || quiet < pause)
 }
 
 // goOn moves on the frontiers whose sources have fallen behind.
 func (s *Stages) goOn(beat int) {
 	steadySince, led := s.Mesh.Steady(), s.Ledger.Led()
+	inCompany := s.Mesh.HearsAPeer()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	// Without a leader and without gateways, it is this edge that is cut off.
-	hears := led || now.Sub(s.arrived) < time.Second
-	allowed := s.allows(now, steadySince, led, hears)
+	allowed := s.allows(now, steadySince, led, led || s.isListening(now, steadySince, inCompany))
 	s.endFaults()
 	for id, t := range s.turbines {
 		hasTurn := (beat+id)%beatsASecond == 0
@@ -151,9 +163,7 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 		if !ok {
 			return
 		}
-		if len(stretch.Holes) > 0 && (c.blind || !s.Ledger.Led()) {
-			outOfReach(stretch.Holes)
-		}
+		s.outOfReach(stretch.Holes, c.blind)
 		if c.blind && c.feed.HoldsOlder(c.blindThrough) {
 			mistrust(&stretch)
 		}
@@ -164,11 +174,16 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 	}
 }
 
-// outOfReach says of open holes that their samples may be on edges that this one can't reach.
-func outOfReach(holes []series.Hole) {
+// outOfReach says of open holes that their samples may be on edges that this one can't reach: if it has no
+// leader, or is blind to a report-on-change group's last values.
+func (s *Stages) outOfReach(holes []series.Hole, blind bool) {
+	if len(holes) == 0 || !blind && s.Ledger.Led() {
+		return
+	}
 	for i := range holes {
-		if holes[i].Open {
-			holes[i].Reason = records.EdgesAway
+		if hole := &holes[i]; hole.Open {
+			hole.Unheard = !blind && !series.LostByFarm(hole.Reason)
+			hole.Reason = records.EdgesAway
 		}
 	}
 }

@@ -129,9 +129,7 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	for _, hole := range stretch.Holes {
 		holes = append(holes, explain(hole, c.group.Kind, had.Gathered, losses, elsewhere)...)
 	}
-	if !s.Ledger.Led() || had.unsure {
-		outOfReach(holes)
-	}
+	s.outOfReach(holes, had.unsure)
 	stretch.Holes = append(holes, unheard...)
 	slices.SortFunc(stretch.Holes, byStart)
 	return stretch

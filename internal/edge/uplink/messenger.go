@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -18,11 +20,19 @@ const messengerPause = 2 * time.Second
 
 var errLed = errors.New("the farm has a leader again")
 
-// hasNews reports whether this edge shows an alert that headquarters may lack.
+// hasNews reports whether this edge shows an alert that headquarters may lack, or may be holding a silence back.
+// Headquarters counts an alert's five minutes from the connection's start, so the connection must not wait for that.
 func (u *Uplink) hasNews() (news bool) {
-	u.Farm.Read(func(farm *state.State) { news = len(farm.Unsent) > 0 })
+	u.Farm.Read(func(farm *state.State) { news = len(farm.Unsent) > 0 || testsSilence(farm) })
 	u.Farm.Pending(func(records.AlertID, *records.Alert) { news = true })
 	return news
+}
+
+func testsSilence(farm *state.State) bool {
+	isSilent := func(test plan.Test) bool { return test.Check == plan.Silent }
+	return farm.Config != nil && slices.ContainsFunc(farm.Config.Rules, func(rule records.Rule) bool {
+		return slices.ContainsFunc(rule.Plan.Tests, isSilent)
+	})
 }
 
 // carryNews tells headquarters of alerts while the farm has no leader. The connection carries nothing else,

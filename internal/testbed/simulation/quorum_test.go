@@ -32,6 +32,14 @@ func (r *run) wantShownWithin(limit sample.Time) {
 	}
 }
 
+func (r *run) describeListed() (text string) {
+	for _, a := range r.listed {
+		h := r.feeds.alerts[a.ID]
+		text += fmt.Sprintf("\n%s, %s, shown at %s and saved at %s", r.describe(a), a.Standing, r.when(h.atFarm), r.when(h.saved))
+	}
+	return text
+}
+
 // The source is heard for a moment after the farm's return, and its silence is only just long enough.
 func TestSilenceSoonAfterABlackoutCountsFromTheLastSample(t *testing.T) {
 	const back, quiet = 20 * second, 21500 * milli
@@ -147,6 +155,52 @@ func TestLoneSurvivorNamesTheTurbinesThatItDoesNotHear(t *testing.T) {
 			}, nil)
 		})
 	}
+}
+
+// The gateway was still heard after the quorum had gone, so it is not with an edge that is out of reach.
+func TestGatewaysSilenceIsShownWithoutAQuorum(t *testing.T) {
+	for name, lose := range withoutQuorum {
+		for _, event := range []sim.Type{sim.Outage, sim.Reboot} {
+			t.Run(fmt.Sprint(name, " ", event), func(t *testing.T) {
+				s := small(silent)
+				lose(s, 70*second)
+				s.events = []sim.Event{{Type: event, Farm: 1, Turbine: 1, At: 25 * second, For: 20 * second}}
+				s.turbines = 6
+				play(t, s, nil, func(r *run) {
+					standing(1)(r)
+					pagedWrongly := func(a api.Alert) bool { return !stands(a) && r.feeds.alerts[a.ID].atFarm < r.origin+75*second }
+					if slices.ContainsFunc(r.listed, pagedWrongly) {
+						r.Errorf("an edge that could not know showed one of %s", r.describeListed())
+					}
+					r.wantShownWithin(3 * second)
+				})
+			})
+		}
+	}
+}
+
+// Two edges hear each other, and the gateways stayed with them.
+func TestSilenceOfEveryGatewayIsShownWithoutAQuorum(t *testing.T) {
+	s := small(silent)
+	withoutQuorum["two of four"](s, 70*second)
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 25 * second, For: 20 * second}}
+	play(t, s, nil, func(r *run) {
+		standing(s.turbines)(r)
+		r.wantShownWithin(3 * second)
+	})
+}
+
+// The gateway goes with the edges. To those that are left, it could as well be sending to one of them.
+func TestSilenceThatBeginsWithThePartingHasItsRecordInTime(t *testing.T) {
+	s := small(silent)
+	withoutQuorum["one survivor"](s, 6*minute)
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, Turbine: 1, At: 5 * second, For: 40 * second}}
+	play(t, s, nil, func(r *run) {
+		isSavedInTime := func(a api.Alert) bool { return a.Turbine == 1 && r.feeds.alerts[a.ID].saved < r.origin+15*second+deadline }
+		if !slices.ContainsFunc(r.listed, isSavedInTime) {
+			r.Errorf("no silence had a record in time, of %s", r.describeListed())
+		}
+	})
 }
 
 // Each edge alone has heard some gateways on time. The others get those batches only when they are sent again.

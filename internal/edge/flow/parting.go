@@ -1,0 +1,68 @@
+package flow
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// This file has what a task makes of a silence while its farm has no leader. A gateway that is with an edge
+// out of reach seems just as silent, so such an alert is a guess. If the gateway was still heard here after the
+// edges had parted, it is shown at once. Otherwise it waits for a leader, but only for awayFor: promise 3 wants its record.
+
+func (s *spec) isSilence(f *finding) bool {
+	return stage.IsSilence(s.condition(), f.Severity, f.Value)
+}
+
+// isOf reports whether a group may have sensors of an alert's key.
+func (f *finding) isOf(g sample.Group) bool {
+	return f.Key.Turbine == 0 || f.Key.Turbine == g.Turbine && (f.Key.Sensor == 0 || f.Key.Kind == g.Kind)
+}
+
+// hasHole reports whether an alert's own sensors have some sort of hole in a span.
+func (f *finding) hasHole(span sample.Span, counts func(series.Hole) bool) bool {
+	isInSpan := func(hole series.Hole) bool { return counts(hole) && !hole.Span.Clip(span).Empty() }
+	for g, list := range f.holes {
+		if f.isOf(g) && slices.ContainsFunc(list, isInSpan) {
+			return true
+		}
+	}
+	return false
+}
+
+// isGuess reports whether an alert is the silence of a source that only the edges in reach have not heard.
+func (s *spec) isGuess(f *finding) bool {
+	isUnheard := func(hole series.Hole) bool { return hole.Unheard }
+	return f.hasHole(sample.Span{From: f.Time - 1, To: f.Time}, isUnheard) && s.isSilence(f)
+}
+
+func (t *task) isUnseenGuess(f *finding, have *state.Alert) bool {
+	_, shown := t.shown[f.id]
+	return have == nil && !shown && t.isGuess(f)
+}
+
+// awaitsReview reports whether the ledger is not to be told of a guess, since it is about to be judged on what all the edges have.
+func (t *task) awaitsReview(f *finding, have *state.Alert) bool {
+	read := t.bearsOn(f.Time, f.Time)
+	return t.isUnseenGuess(f, have) && (t.wasBlind(read) || t.outdated(read))
+}
+
+// mayBeOfTheParting reports whether a silence may only be that of a gateway which is with other edges, or has
+// since come from them with its backlog. parted is when an edge last came or went, or the ledger last moved.
+func (t *task) mayBeOfTheParting(f *finding, led bool, parted sample.Time) bool {
+	if led {
+		return t.awaitsReview(f, nil)
+	}
+	cameBack := t.isSilence(f) && t.front.heardLate >= f.Time
+	if !cameBack && !t.isGuess(f) {
+		return false
+	}
+	began := f.Time - sample.Time(f.Value*float64(sample.Second)) - plan.Tick
+	isDeaf := func(hole series.Hole) bool { return series.LostByFarm(hole.Reason) && !hole.Unheard }
+	stayed := began > parted+state.Pause && !f.hasHole(sample.Span{From: began, To: f.Time}, isDeaf)
+	return !stayed
+}
