@@ -24,6 +24,7 @@ const (
 	Provisional = "provisional" // Input that is missing, late or not yet on two disks could still change it.
 	Confirmed   = "confirmed"
 	Withdrawn   = "withdrawn" // Late input has shown that it should not have been raised.
+	Unjudged    = "unjudged"  // It was provisional, and its farm can no longer confirm or withdraw it.
 )
 
 // Alert is one episode of one rule on one key.

@@ -121,7 +121,7 @@ func status(a *api.Alert) string {
 	if a.Active {
 		words = "active"
 	}
-	if a.Standing == api.Provisional || a.Standing == api.Withdrawn {
+	if a.Standing != "" && a.Standing != api.Confirmed {
 		words += ", " + a.Standing
 	}
 	if a.Active && a.Unchecked {
@@ -151,7 +151,7 @@ func (f *searchFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.since, "since", "", "only after this `time`, or this long ago: 8h, 7d")
 	cmd.Flags().StringVar(&f.until, "until", "", "only up to this `time`, or this long ago")
 	cmd.Flags().StringVar(&f.state, "state", "", "only those whose snapshot is pending, collecting, partial or complete")
-	cmd.Flags().StringVar(&f.standing, "standing", "", "only those that are provisional, confirmed or withdrawn")
+	cmd.Flags().StringVar(&f.standing, "standing", "", "only those that are provisional, confirmed, withdrawn or unjudged")
 	cmd.Flags().BoolVar(&f.active, "active", false, "only those that have not cleared")
 	cmd.Flags().BoolVar(&f.unacked, "unacked", false, "only those that nobody has acknowledged")
 }

@@ -20,7 +20,7 @@ func TestAnAlertOfALostLedgerDoesNotStayProvisional(t *testing.T) {
 		f.connect(r.any(), records.Hello{})
 		f.wait(time.Minute)
 		f.send(records.Up{Forgotten: []records.AlertID{scope.Alert.ID()}})
-		if a := must.Get(r.any().Alert(r.Context(), scope.Alert.ID())); a.Standing != records.Confirmed || a.Cleared == 0 {
+		if a := must.Get(r.any().Alert(r.Context(), scope.Alert.ID())); a.Standing != records.Unjudged || a.StandingReason != records.LedgerLostReason || a.Cleared == 0 {
 			r.Errorf("it is %+v", a)
 		}
 	})

@@ -57,7 +57,6 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 		query.Standing = records.Provisional
 	}
 	alerts, err := index.Search(s.ctx, s.archive, query)
-	alerts = slices.DeleteFunc(alerts, func(a web.Alert) bool { return a.StandingReason == forgottenReason && !s.isRefounded() })
 	for some := range slices.Chunk(alerts, doubtsAtOnce) {
 		revs := map[records.AlertID]int{}
 		for i := range some {
@@ -91,7 +90,7 @@ func withoutFarm(old *index.Row, isRefounded bool) *index.Row {
 		return nil
 	}
 	a := old.View().Alert
-	undecided := a.Standing == records.Provisional && (isRefounded || a.StandingReason != forgottenReason)
+	undecided := a.Standing == records.Provisional
 	if a.Cleared != 0 && len(old.Actions) == 0 && !undecided {
 		return nil
 	}
@@ -99,9 +98,9 @@ func withoutFarm(old *index.Row, isRefounded bool) *index.Row {
 		a.Cleared, a.ClearedBy, a.Unchecked = max(sample.Now(), a.Time), forgottenBy, false
 	}
 	if undecided && isRefounded {
-		a.Standing, a.StandingReason = records.Confirmed, records.LedgerLostReason
+		a.Standing, a.StandingReason = records.Unjudged, records.LedgerLostReason
 	} else if undecided { // Its farm has decided it, and a restore has lost that word.
-		a.StandingReason = forgottenReason
+		a.Standing, a.StandingReason = records.Unjudged, forgottenReason
 	}
 	row := *old
 	row.SetAlert(a)

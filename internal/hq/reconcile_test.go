@@ -63,6 +63,9 @@ func TestAnAlertThatItsFarmHasForgottenEnds(t *testing.T) {
 				r.Errorf("alert %d is %+v", i, a)
 			}
 		}
+		if a := must.Get(r.any().Alert(r.Context(), ids[0])); a.Standing != records.Unjudged {
+			r.Errorf("the provisional one is %+v", a)
+		}
 		if got := f.doubted(); len(got) != 0 {
 			r.Errorf("it goes on asking about %v", got)
 		}

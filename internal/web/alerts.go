@@ -184,7 +184,7 @@ func (p *params) search() Query {
 	q := p.filter()
 	q.Since, _ = p.period("since")
 	_, q.Until = p.period("until")
-	q.Standing = records.Standing(p.choice("standing", api.Provisional, api.Confirmed, api.Withdrawn))
+	q.Standing = records.Standing(p.choice("standing", api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged))
 	q.State = p.choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
 	q.Active, q.Acked, q.Shelved = p.flag("active"), p.flag("acked"), p.flag("shelved")
 	byHand := p.flag("by_hand")

@@ -140,7 +140,7 @@ var parameters = map[string]parameter{
 	"shelved":      {"boolean", "A shelf covers it."},
 	"since":        {"string", "An instant, or a day in UTC."},
 	"snapshot":     {"string", "A snapshot's id."},
-	"standing":     {"string", "provisional, confirmed or withdrawn."},
+	"standing":     {"string", "provisional, confirmed, withdrawn or unjudged."},
 	"state":        {"string", "pending, collecting, partial or complete."},
 	"stream":       {"string", "A stream's name. It may be repeated."},
 	"to":           {"number", "The span's end, in seconds from the alert."},
@@ -157,7 +157,7 @@ var (
 // choices has the fields that are one of a few words.
 var choices = map[string][]any{
 	"Alert.severity": append([]any{"none"}, severities...),
-	"Alert.standing": {api.Provisional, api.Confirmed, api.Withdrawn},
+	"Alert.standing": {api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged},
 	"Alert.state":    states,
 	"Check.outcome":  {api.OK, api.Ask, api.Stop},
 	"Event.type":     {api.EventRaised, api.EventAssigned, api.EventCleared, api.EventSnapshot, api.EventUpdated, api.EventCurrent},

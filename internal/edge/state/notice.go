@@ -118,7 +118,7 @@ func (s *State) isStray(alert *records.Alert, line *Line, t *Task) bool {
 	return rule != nil
 }
 
-// takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing overturns it.
+// takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing confirms or overturns it.
 func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert) {
 	f.Standing = records.Provisional
 	if committed != nil {
@@ -128,7 +128,7 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 	}
 	undecided := f.Standing == records.Provisional
 	if undecided {
-		f.Standing = records.Confirmed
+		f.Standing = records.Unjudged
 	}
 	a.raise(alert, &f)
 	if undecided {

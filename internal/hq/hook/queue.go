@@ -81,7 +81,8 @@ func (n News) Note(before, after *index.Row) {
 	revived := was.Standing == records.Withdrawn && is.Standing != records.Withdrawn
 	reopened := was.Cleared != 0 && is.Cleared == 0
 	add(!before.Announced() && !justRecovered || revived || reopened, api.HookAlertRaised)
-	add(was.Standing == records.Provisional && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
+	undecided := was.Standing == records.Provisional || was.Standing == records.Unjudged
+	add(undecided && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
 	add(was.Standing != records.Withdrawn && is.Standing == records.Withdrawn, api.HookAlertWithdrawn)
 	add((was.Cleared == 0 || revived) && is.Cleared != 0, api.HookAlertCleared)
 }

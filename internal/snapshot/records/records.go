@@ -90,6 +90,8 @@ const (
 	Provisional Standing = "provisional"
 	Confirmed   Standing = "confirmed"
 	Withdrawn   Standing = "withdrawn"
+	// Unjudged is an alert that was provisional when its farm lost the means to judge it. It is cleared too.
+	Unjudged Standing = "unjudged"
 )
 
 // Stands returns the alert's standing, which is never empty.

@@ -196,7 +196,9 @@ func TestSilenceThatBeginsWithThePartingHasItsRecordInTime(t *testing.T) {
 	withoutQuorum["one survivor"](s, 6*minute)
 	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, Turbine: 1, At: 5 * second, For: 40 * second}}
 	play(t, s, nil, func(r *run) {
-		isSavedInTime := func(a api.Alert) bool { return a.Turbine == 1 && r.feeds.alerts[a.ID].saved < r.origin+15*second+deadline }
+		isSavedInTime := func(a api.Alert) bool {
+			return a.Turbine == 1 && r.feeds.alerts[a.ID].saved < r.origin+15*second+deadline
+		}
 		if !slices.ContainsFunc(r.listed, isSavedInTime) {
 			r.Errorf("no silence had a record in time, of %s", r.describeListed())
 		}
