@@ -1,18 +1,25 @@
-# K56: with no quorum, some alerts and their records wait for it
+# K56: with no quorum, a gateway's silence was held back, and had no record in time
 
 **Found by** the audit, and shown on real processes by an independent check of clients' records.
 
-| On the last edge of three | Shown after |
-|---|---:|
-| A limit, one sensor's silence, a gated limit and a switch | 0.1 to 0.4 s |
-| A whole gateway's silence | 40 s: at the quorum's return |
-| A limit, from a gateway that waits for its answer (K59) | 47 s: the same |
+**It showed** as a `silent` alert that nobody saw until the quorum's return, and whose first record came 304 and 321 s after it was raised.
 
-**State.** Open for the last two.
+**Cause.** With no leader, every open hole counted as time in which the farm could not hear. A silence that a backlog then showed was held for a leader, without limit.
 
-- A lone edge sees the same whether a gateway is silent, or is with an edge that is out of reach. It could show a provisional alert for each, but every parting would then page people for most of a farm's turbines. That was not taken.
-- A gateway that waits sends no more until it is answered, and an answer would break promise 10. No fix is possible.
+**Fix.** A hole in which the edges in reach were listening is now marked so, and the task finds the silence at its true time. That is a guess, since the gateway may be with other edges (`flow/parting.go`).
 
-A switch's backlog (K57) no longer waits: seed 1000066, which failed in four orders of six, passes in all six. The audit's alerts that came 6 to 11 s after the quorum's return (K58) have not been measured again.
+| The gateway was last heard here | The alert |
+|---|---|
+| Over 4 s after the edges had parted | Is shown at once, as provisional |
+| Before that | Waits for a leader, and is judged on all the logs before anybody sees it. After 3 minutes it is shown all the same |
 
-**Test.** `known/cases/k56_k57_k59_no_quorum.py`, an expected failure.
+An edge with no leader now dials headquarters at once if a rule tests `silent`. Headquarters counts the five minutes from the connection's start, so the first attempt, which dialled only when the alert was shown, was still 20 s late.
+Channels go on while two edges hear each other, or gateways pause for under 4 s, if some gateway stayed after the parting. At first a lost leader did not count as a parting, and a channel ran past samples that other edges had.
+
+**Cost.** If edges stay parted for over 3 minutes, each part that has gateways raises provisional silences for those of the other parts. They are withdrawn afterwards.
+
+**Left.** An edge that no gateway stayed with, or that is alone and hears none for 4 s, takes itself for cut off and finds no silence ([K24](K24.md)).
+
+On the last edge of three, a gateway's silence was shown 40 s late, and is now shown after 2.0 s. Seeds 310 and 321 of the audit's `no-quorum` have no late record.
+
+**Tests.** `TestGatewaysSilenceIsShownWithoutAQuorum`, `TestSilenceOfEveryGatewayIsShownWithoutAQuorum` and `TestSilenceThatBeginsWithThePartingHasItsRecordInTime`.

@@ -6,7 +6,13 @@
 
 **Cause.** No task of the new ledger judges that time, which was taken for an edited rule.
 
-**Fix.** An alert from before the ledger began is ended. Nothing can judge it again, so it is confirmed on the input that there was, as when a wait for input runs out: it keeps its `without`, and its reason says so.
-At first it stayed provisional for good, against promise 8. The cost of deciding is that one which a review would have withdrawn now stands. An alert that was collecting at the loss still gets no more samples.
+**Fix.** An alert from before the ledger began is ended. If it was provisional, nothing can judge it again, and its standing becomes `unjudged`. It keeps its `without`, and sends no `alert_confirmed`.
+So does one that a restore has made provisional again after its farm has forgotten it. An alert that was collecting at the loss still gets no more samples.
 
-**Test.** `TestANoticeFromBeforeTheLedgerIsNotWithdrawn`, in `internal/edge/state`, and `TestAnAlertOfALostLedgerDoesNotStayProvisional` in `internal/hq`.
+| Tried first | Why not |
+|---|---|
+| It stays provisional | That says that a verdict will come |
+| It is confirmed on the input that there was | A false alert then stood as confirmed, as an independent review of the checks pointed out |
+| The new ledger's tasks judge that time (on paper) | Most of its samples went with the same disks, and so did the episodes before it |
+
+**Tests.** `TestANoticeFromBeforeTheLedgerIsNeitherConfirmedNorWithdrawn`, in `internal/edge/state`. `TestAnAlertOfALostLedgerDoesNotStayProvisional` and `TestAnAlertThatItsFarmHasForgottenEnds`, in `internal/hq`.
