@@ -4,9 +4,10 @@
 
 **Cause.** A backlog from a clock that was not yet known to be fast was judged at its own times, and confirmed. A later sample proved the clock fast, and the backlog moved (`edge/source/redate.go`).
 
-**Fix.** Samples move only if their times jump, and they have not been heard live since. The farm can see both. A source stage tells the ledger of such a jump (`series/jump.go`), before any alert on it can be confirmed.
-Alerts after it are provisional, and name the jump in `without`, since that is where their samples would go. Snapshots take nothing of that turbine while the backlog moves on.
-Both end when the source has kept pace for 3 s with no move due, or when other samples fill the jump. If that never comes, the alert is confirmed after a minute, and keeps its `without`.
+**Fix.** A source stage follows each sensor for the three things after which its samples can move (`series/course.go`): a jump in its times, a change of its offset, and a fast clock's samples that begin to come late.
+It tells the ledger before any alert on them can be confirmed. Those alerts are provisional, and name the span in `without`. Snapshots take nothing of that turbine meanwhile.
+The wait ends when the sensor has kept pace with no move due, when other samples fill the jump, or when a sample is on time again. If that never comes, the alert is confirmed after a minute, and keeps its `without`.
+The watch and the correction share their tests of a jump and of keeping pace. Kinds that no rule reads have one watch for the turbine, which holds only snapshots.
 
 | Also weighed | Why not |
 |---|---|
@@ -14,14 +15,12 @@ Both end when the source has kept pace for 3 s with no move due, or when other s
 | A hole over unproved samples, and an entry that takes it back | Each backlog would be judged twice, and cross the link twice |
 | Judge nothing until the backlog ends | Its alerts would be late by that time |
 
-**Wrong guesses.** A flush that comes newest first begins with a jump, so such a gateway was never proved (seed 1500076). And snapshots first waited as long as alerts, so one reached its deadline blaming a source whose samples the farm had.
+**Wrong guesses.** The first watch went by a group's entries, with limits of its own: a pause of 3.5 s, and 3 s of pace. The correction moves more than that: after a step of 2.5 s, beside another gateway's sensor of the same kind, after 9 s of pace, and after a step back.
+A flush that comes newest first begins with a jump, so such a gateway was never proved (seed 1500076). And snapshots first waited as long as alerts after any jump, so one reached its deadline blaming a source whose samples the farm had.
 
-**Cost.** After a field gateway's gap of over 3.5 s, alerts are provisional, and that turbine's snapshots wait, for 3 s more than its backlog takes.
+**Cost.** After a field sensor's gap of over a second more than 1.5 steps, its kind's alerts are provisional for 10 to 15 s more than its backlog takes. That turbine's snapshots wait 5 s, or as long as the alerts after a backlog or a change of offset.
 
-**What stays.** A step of under 3.5 s is within the pauses of a slow sensor, and is not seen as a jump. Nor is one in a sensor whose kind another gateway goes on sending.
-A record waits for 5 s of a stalled backlog, and 2 minutes in all. No wait would do: a right clock that lost 30 s and then died has sent the same as a fast one that will return tomorrow, and its record is due complete in 5 minutes.
+**What stays.** A record waits for a minute of a stalled backlog, and 2 minutes in all. No wait would do: a right clock that lost 30 s and then died has sent the same as a fast one that will return tomorrow, and its record is due complete in 5 minutes.
+A kind that no rule reads goes by its first sensor. A change from a gateway with no periodic samples has nothing to watch, and is a late change like any other.
 
-**Tests.** `TestFastClockIsFirstSeenInABacklog`, which no check excuses any longer ([K84](K84.md)), and `TestOnlyWhatFollowsAJumpAwaitsLiveSamples`.
-`known/cases/k11_backlog_of_fast_clock_withdraws.py` has a step of 2.5 s, and is an expected failure.
-
-**Also seen,** twice and not diagnosed: a fast clock that is put right during an outage has a confirmed alert withdrawn, and raised again at its true time.
+**Tests.** `redating_test.go` and `TestFastClockIsFirstSeenInABacklog` in the simulation, and `jump_test.go` in `internal/edge/series`. `TestKnownBacklogOfAFastClockStallsForMinutes` is an expected failure.

@@ -1,9 +1,12 @@
 # K12: a record that is saved while a backlog is dated again has samples twice
 
-**Found by** reading the code.
+**Found by** reading the code. The simulation showed it later, when a fast clock was put right.
 
 **Cause.** A move is logged in pieces, the new copies first, and a snapshot could take a span in between.
 
-**Fix.** Snapshots wait while copies and voids arrive, with the same limits as in [K11](K11.md). Beyond those, and for the 2 s of samples that move after a step back, the next revision still has to mend it.
+**Fix.** Any copy or void begins the wait of [K11](K11.md), or prolongs it. The ledger hears of that in the same report as of the late span, so no snapshot asks for the half-moved edition.
+The 2 s of samples that move after a step back are held from their arrival.
 
-**Test.** `TestFastClockIsFirstSeenInABacklog` wants no complete record revised. No test stops a move half way.
+**What stays.** A move that stops for over 5 s half way, as when its edge dies, or one that comes when snapshots have already waited for 2 minutes. The next revision mends it.
+
+**Tests.** `TestSnapshotsWaitWhileAnyMoveIsLogged`, and `TestFastClockIsPutRightInAnOutage` in the simulation. No test stops a move half way.

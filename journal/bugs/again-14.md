@@ -3,10 +3,12 @@
 **Found by** an independent test of the fix of [K11](K11.md).
 
 **It showed** when one gateway reported a door, and another sent its periodic samples every 10 s. The door's alert stayed provisional for 60 s, though it lacked nothing. No alert was missed or late.
-The same was seen, with no script, for a slow sensor's first sample and for a gateway that flushes in several messages. Those alerts kept a `without` beside a complete record.
+The same was seen for a slow sensor's first sample and for a gateway that flushes in several messages. Those alerts kept a `without` beside a complete record.
 
-**Cause,** by reading. Every gateway's signs of life go into each report-on-change group, and `Jump.Add` takes a gap in them for a jump of the switch's own clock. A flush's first message also begins the proof of being live again.
+**Cause.** Every gateway's signs of life go into each report-on-change group, and a gap in any was taken for a jump of the switch's own clock. A flush's first message also began the proof of being live again.
 
-**State.** Open, and not tried. The wait stays, since without it confirmed alerts were withdrawn.
+**Fix.** A switch goes by the signs of the gateways that have sent its kind's changes. Being live is proved by the least lag in each 5 s, so a flush's older messages don't count.
 
-**Test.** `known/cases/another_gateways_gap_delays_a_switch.py`, which is expected to fail.
+**What stays.** After its own gap, or a first sample that is over 2 s late, a sensor that sends once a minute can't show its pace in time. Its next sample may still move the first, so that `without` is true.
+
+**Tests.** `TestChangesGoByTheirOwnGatewaysSigns` and `TestOnlyWhatMayMoveAwaitsLiveSamples`.

@@ -1,8 +1,12 @@
 # seed-1800017: 2 s of a backlog that was dated again cross the link twice
 
-**Found by** the simulation, with `-draw field,clocks,backlogs,faults,stamps`. It breaks promise 9.
+**Found by** the simulation, with `-draw field,clocks,backlogs,faults,stamps`. It broke promise 9.
 
-**It shows** when a clock is 8 s fast, and a backlog comes newest first. One message seems on time, so the clock seems put right. 5 s later it has its offset back, and that message moves.
-A span of 2 s that headquarters had acknowledged is then sent again.
+**It showed** when a clock was 8 s fast, and a backlog came newest first. One message seemed on time, so the clock seemed put right. 5 s later it had its offset back, and that message moved.
+A span of 2 s that headquarters had acknowledged was then sent again.
 
-**State.** Open. The cause in the uplink is not known. The seed also fails without [check-16](check-16.md)'s and [K11](K11.md)'s fixes.
+**Cause.** Snapshots waited for a jump in the times, and not for an offset that had just changed. So they took spans while the message lay in the wrong place. We did not trace why the uplink sent one that had not changed.
+
+**Fix.** A change of offset begins the wait of [K11](K11.md), and snapshots wait up to 35 s for it to be proved or undone.
+
+**Tests.** The seed, with those kinds, and `TestOnlyWhatMayMoveAwaitsLiveSamples`.

@@ -1,97 +1,263 @@
 package series
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
-	// A source is live once it has gained no more than gainsNothing on the clock for liveAfter.
-	gainsNothing, liveAfter = 500 * sample.Millisecond, 3 * sample.Second
 	// After a backlog last moved on, alerts wait alertsWait for its end. Snapshots have a deadline, so they wait
-	// only recordsWait, and longestHold in all.
+	// longestHold in all, and only recordsWait unless more is plainly to come.
 	alertsWait, recordsWait, longestHold = sample.Minute, 5 * sample.Second, 2 * sample.Minute
+	// A Correction's entries come no further apart than movePause, unless it has been interrupted.
+	movePause = 2 * sample.Second
+	// signPeriod stands for the period of signs of life, which come about once a second.
+	signPeriod = 700 * sample.Millisecond
 )
 
-// Jump watches a group's field entries as they arrive. A Correction moves only samples that follow a jump in their
-// times, and that were not heard live, so only those can be misdated.
-type Jump struct {
-	// Hole is the jump. Alerts wait until Until for live samples, and snapshots until HeldUntil. Both are zero once those have come.
+// Wait says that a group's samples from some time on may yet be dated again.
+type Wait struct {
+	// Hole is where the doubt began. Alerts wait until Until, and snapshots until HeldUntil. All are zero once it is settled.
 	Hole             sample.Span
 	Until, HeldUntil sample.Time
+}
 
-	newest   sample.Time
-	unfilled sample.Spans // Of Hole, and of the jumps since.
-	seen     sample.Time  // When Hole was.
-	// least is the least lag since the jump, and the source has kept near that from steady on.
-	least, steady sample.Time
+// Jump watches a group's field entries as they arrive, for samples that a Correction may move.
+// It follows each periodic sensor by itself. Changes go by the signs of life of the gateways that send them.
+type Jump struct {
+	Wait
+	shape    Shape
+	sensors  []course
+	gateways []*gatewayCourse
+
+	heldFrom sample.Time // When snapshots began to wait.
+	moved    sample.Time // When a Correction's entry last came.
+	// needsLook says that there has been more than lateness, so a Correction that is due may move something.
+	needsLook bool
+
+	// gathered is what the entry at hand has had so far of one sensor.
+	gathered  arrival
+	gathering *course
+}
+
+type gatewayCourse struct {
+	course
+	id uint32
+	// change is the latest that it has sent of the group, if any. Its signs have no offset, and go by that one's.
+	change Reading
+}
+
+func (g *gatewayCourse) noteChange(r *Reading) {
+	if r.Farm() >= g.change.Farm() {
+		g.change = *r
+	}
 }
 
 // Jump starts a watch from what a feed has had.
-func (f *Feed) Jump() *Jump { return &Jump{newest: f.clock.newest} }
+func (f *Feed) Jump() *Jump {
+	f.readUnread()
+	g := &f.group
+	j := &Jump{shape: g.shape}
+	if !g.shape.OnChange {
+		j.sensors = make([]course, g.shape.Sensors)
+	}
+	for i := range j.sensors {
+		j.sensors[i].period = g.shape.Period
+	}
+	for i := range g.sensors {
+		kept := g.sensors[i].kept
+		for _, l := range kept[max(0, len(kept)-3):] {
+			j.recall(&l.Reading)
+		}
+	}
+	for _, l := range g.lives {
+		j.gateway(l.gateway).newest = l.clock.newest
+	}
+	return j
+}
 
-// Add takes an entry of the group's kind. isFast says that some clock of the turbine has been,
+// recall takes a sample from before the watch began.
+func (j *Jump) recall(r *Reading) {
+	if j.shape.OnChange {
+		g := j.gateway(r.Gateway)
+		g.noteChange(r)
+		g.offset = g.change.Offset
+		return
+	}
+	c := &j.sensors[r.Sensor]
+	c.addSpan(sample.Span{From: r.Farm() - 1, To: r.Farm()}, 0)
+	c.offset = r.Offset
+	c.forgetDoubt()
+}
+
+func (j *Jump) gateway(id uint32) *gatewayCourse {
+	i := slices.IndexFunc(j.gateways, func(g *gatewayCourse) bool { return g.id == id })
+	if i < 0 {
+		i, j.gateways = len(j.gateways), append(j.gateways, &gatewayCourse{course: course{period: signPeriod}, id: id})
+	}
+	return j.gateways[i]
+}
+
+// Add takes an entry of the group's kind. isFast says that some clock of the turbine has lately been,
 // and mayMove that a Correction is due, or under way.
-func (j *Jump) Add(e *log.Entry, shape Shape, now sample.Time, isFast, mayMove bool) {
-	isAwaited, lag := now < j.Until, e.Arrived-e.Span.To
-	switch {
-	case e.Form != log.Field || e.Flags != 0 && e.Flags&log.Void == 0:
+func (j *Jump) Add(e *log.Entry, now sample.Time, isFast, mayMove bool) {
+	if !j.begin(e, now, isFast) {
 		return
-	case e.Flags != 0:
-		if isAwaited {
-			j.moveOn(now)
+	}
+	if j.shape.OnChange {
+		j.addSigns(e, now)
+	} else {
+		j.addSamples(e, now)
+	}
+	j.end(now, mayMove)
+}
+
+// begin waits for the rest of a Correction, if an entry is part of one. It reports whether the entry has news of its source.
+func (j *Jump) begin(e *log.Entry, now sample.Time, isFast bool) bool {
+	if e.Form != log.Field || e.Flags&log.Carry != 0 {
+		return false
+	}
+	j.lapse(now)
+	voids, mayBeCopy := e.Flags&log.Void != 0, isFast && now-e.Arrived > sample.Second
+	if voids || mayBeCopy {
+		j.wait(e.Span, backlogMoves, now)
+		j.moved, j.needsLook = now, true
+	}
+	return !voids
+}
+
+func (j *Jump) addSamples(e *log.Entry, now sample.Time) {
+	for r := range readingsOf(e, j.shape.Kind) {
+		if int(r.Sensor) < len(j.sensors) {
+			j.gather(&j.sensors[r.Sensor], r, e.Arrived, now)
 		}
+	}
+	j.flush(now)
+}
+
+// gather takes one of an entry's readings. Call flush after the last.
+func (j *Jump) gather(c *course, r *Reading, arrived, now sample.Time) {
+	if !r.HasTime() {
 		return
-	case e.Span.To <= j.newest:
-		j.fill(e, shape, now, isFast, mayMove)
+	}
+	if c != j.gathering || r.Offset != j.gathered.offset {
+		j.flush(now)
+	}
+	j.gathering = c
+	j.gathered = arrival{append(j.gathered.spans, sample.Span{From: r.Farm() - 1, To: r.Farm()}), r.Offset, arrived}
+}
+
+func (j *Jump) flush(now sample.Time) {
+	if len(j.gathered.spans) == 0 {
 		return
-	case j.newest == 0 && lag > mostAhead || j.newest != 0 && e.Span.From-j.newest > shape.longestPause():
-		hole := sample.Span{From: max(j.newest, e.Span.From-sample.Hour), To: e.Span.From}
-		if !isAwaited {
-			j.Hole, j.seen, j.unfilled = hole, now, nil
+	}
+	slices.SortFunc(j.gathered.spans, func(a, b sample.Span) int { return cmp.Compare(a.To, b.To) })
+	j.note(j.gathering, j.gathering.add(j.gathered), now)
+	j.gathered.spans = j.gathered.spans[:0]
+}
+
+func (j *Jump) addSigns(e *log.Entry, now sample.Time) {
+	for r := range readingsOf(e, j.shape.Kind) {
+		if r.Mode != Alive && !r.HasTime() {
+			continue
 		}
-		j.unfilled, j.least = append(j.unfilled[max(0, len(j.unfilled)-mostJumps):], hole), lag
-		j.moveOn(now)
-	case !isAwaited:
-	case lag < j.least-gainsNothing:
-		j.least = lag
-		j.moveOn(now)
-	case lag > j.least+mostAhead || mayMove:
-		j.steady = now
-	case now-j.steady >= liveAfter:
-		j.Until, j.HeldUntil = 0, 0
+		g, shown := j.gateway(r.Gateway), nothingNew
+		if r.Mode == Alive {
+			shown = g.add(arrival{[]sample.Span{e.Span}, g.change.Offset, e.Arrived})
+		} else {
+			g.noteChange(r)
+		}
+		if g.change.Time != 0 {
+			j.note(&g.course, shown, now)
+		}
 	}
-	j.newest = e.Span.To
 }
 
-// mostJumps bounds what is remembered of a source that is never live.
-const mostJumps = 64
-
-// fill takes an entry that comes out of order. If it leaves no jump, the source's times were unbroken after all.
-func (j *Jump) fill(e *log.Entry, shape Shape, now sample.Time, isFast, mayMove bool) {
-	if !j.unfilled.Meets(e.Span) {
+// note takes what an entry has shown of one source.
+func (j *Jump) note(c *course, shown finding, now sample.Time) {
+	if c.doubted.Empty() || shown == nothingNew && c.awaited {
 		return
 	}
-	j.unfilled = slices.DeleteFunc(j.unfilled.Minus(sample.Spans{e.Span}), func(s sample.Span) bool { return s.Len() <= shape.longestPause() })
-	isCopy := now-e.Arrived > sample.Second // A Correction's, whose voids are still to come.
-	switch {
-	case len(j.unfilled) == 0 && !mayMove && !isCopy:
-		j.Until, j.HeldUntil = 0, 0
-	case isFast:
-		j.moveOn(now)
+	c.awaited = true
+	j.wait(c.doubted, shown, now)
+	j.needsLook = j.needsLook || len(c.jumps) > 0 || c.redated
+}
+
+// wait begins or prolongs the wait, for a doubt about some span.
+func (j *Jump) wait(span sample.Span, shown finding, now sample.Time) {
+	if now >= j.Until {
+		j.Wait, j.needsLook = Wait{Hole: span}, false
+	}
+	j.Hole.From, j.Until = min(j.Hole.From, span.From), now+alertsWait
+	switch shown {
+	case nothingNew, stillDoubted:
+	case backlogMoves:
+		j.hold(now, recordsWait)
+	case backlogRemains:
+		j.hold(now, alertsWait)
+	case offsetChanges: // If that was a mistake, it changes back when the gateway next sends.
+		j.hold(now, records.Briefly)
 	}
 }
 
-func (j *Jump) moveOn(now sample.Time) {
-	j.steady, j.Until, j.HeldUntil = now, now+alertsWait, min(now+recordsWait, j.seen+longestHold)
+func (j *Jump) hold(now, length sample.Time) {
+	if now-j.HeldUntil > longestHold {
+		j.heldFrom = now
+	}
+	j.HeldUntil = min(max(j.HeldUntil, now+length), j.heldFrom+longestHold)
 }
 
-// longestPause is the longest between a live source's entries: its samples, or its signs of life.
-func (shape Shape) longestPause() sample.Time {
-	if shape.OnChange {
-		return AliveGap
+// Check ends the wait, if time has settled all that it is for. Call it every second or so.
+func (j *Jump) Check(now sample.Time, mayMove bool) {
+	j.lapse(now)
+	for c := range j.courses {
+		if !c.doubted.Empty() {
+			c.settle(now)
+		}
 	}
-	return shape.reach()
+	j.end(now, mayMove)
+}
+
+func (j *Jump) end(now sample.Time, mayMove bool) {
+	if now >= j.Until || j.needsLook && mayMove || now-j.moved < movePause {
+		return
+	}
+	for c := range j.courses {
+		if c.awaited && !c.doubted.Empty() {
+			return
+		}
+	}
+	j.reset()
+}
+
+// lapse gives up on a wait that has run out. The ledger keeps it, so its alerts go on naming the hole.
+// It begins again if a doubted source sends more.
+func (j *Jump) lapse(now sample.Time) {
+	if j.Until != 0 && now >= j.Until {
+		j.reset()
+	}
+}
+
+func (j *Jump) reset() {
+	for c := range j.courses {
+		c.awaited = false
+	}
+	j.Wait = Wait{}
+}
+
+func (j *Jump) courses(yield func(*course) bool) {
+	for i := range j.sensors {
+		if !yield(&j.sensors[i]) {
+			return
+		}
+	}
+	for _, g := range j.gateways {
+		if !yield(&g.course) {
+			return
+		}
+	}
 }

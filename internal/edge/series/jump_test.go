@@ -7,29 +7,121 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-func TestOnlyWhatFollowsAJumpAwaitsLiveSamples(t *testing.T) {
-	type message struct{ from, to, arrived sample.Time } // In seconds.
+const watchBegins = 1000 * sample.Hour
+
+// sent is a message with a sensor's samples, or a gateway's signs of life, from one farm time to another. All are in seconds.
+type sent struct {
+	from, to, arrived, offset float64
+	source                    int
+}
+
+func seconds(s float64) sample.Time { return sample.Time(s*1000) * sample.Millisecond }
+
+// live returns a message for each second.
+func live(from, to, lag, offset float64) (all []sent) {
+	for t := from; t < to; t++ {
+		all = append(all, sent{from: t, to: t + 1, arrived: t + 1 + lag, offset: offset})
+	}
+	return all
+}
+
+func (m sent) entry(shape Shape) log.Entry {
+	span := sample.Span{From: watchBegins + seconds(m.from), To: watchBegins + seconds(m.to)}
+	readings := []Reading{{Time: span.To, Gateway: uint32(m.source + 1), Mode: Alive}}
+	if !shape.OnChange {
+		readings = nil
+		for t := span.To; t > span.From; t -= shape.Period {
+			readings = append(readings, Reading{Time: t - seconds(m.offset), Offset: seconds(m.offset), Sensor: uint16(m.source)})
+		}
+	}
+	data := log.AppendSection(nil, 0, AppendReadings(nil, readings))
+	return log.Entry{Form: log.Field, Arrived: watchBegins + seconds(m.arrived), Span: span, Kinds: sample.KindsOf(0), Data: data}
+}
+
+// watch plays some messages, after two sources have been live, and looks every second up to the last one's arrival.
+func watch(shape Shape, offset float64, messages []sent) *Jump {
+	had := []log.Entry{sent{from: -2, offset: offset}.entry(shape), sent{from: -2, offset: offset, source: 1}.entry(shape)}
+	if shape.OnChange {
+		change := had[0]
+		change.Flags, change.Data = log.Changes, log.AppendSection(nil, 0, AppendReadings(nil, []Reading{{Time: watchBegins, Gateway: 1}}))
+		had = append(had, change)
+	}
+	j, now := NewFeed(shape, had, watchBegins).Jump(), watchBegins
+	for _, m := range messages {
+		e := m.entry(shape)
+		for ; now < e.Arrived; now += sample.Second {
+			j.Check(now, false)
+		}
+		j.Add(&e, e.Arrived, offset < 0, false)
+	}
+	return j
+}
+
+func TestOnlyWhatMayMoveAwaitsLiveSamples(t *testing.T) {
+	at := func(from, to, arrived float64) sent { return sent{from: from, to: to, arrived: arrived} }
+	fast := func(from, to, arrived float64) sent { return sent{from, to, arrived, -8, 0} }
+	var flushes, slow []sent
+	for t := 30.0; t < 60; t += 10 {
+		flushes = append(flushes, at(t, t+5, t+10), at(t+5, t+10, t+10))
+	}
+	for t := 2.0; t < 30; t += 2 {
+		slow = append(slow, at(t-0.1, t, t))
+	}
 	for name, c := range map[string]struct {
-		messages []message
+		offset   float64
+		messages []sent
 		awaited  bool
 	}{
-		"a whole backlog":              {[]message{{0, 20, 70}, {20, 40, 71}}, false},
-		"a backlog with a jump":        {[]message{{30, 35, 70}, {35, 40, 71}, {40, 45, 72}, {45, 50, 73}, {50, 55, 74}}, true},
-		"one that passes through time": {[]message{{30, 60, 70}, {60, 70, 71}, {70, 73, 72}}, true},
-		"one that stalls":              {[]message{{30, 35, 70}, {35, 36, 80}, {36, 45, 81}}, true},
-		"one that has ended":           {[]message{{30, 60, 70}, {60, 71, 71}, {71, 73, 73}, {73, 75, 75}}, false},
-		"a steady delay after a loss":  {[]message{{30, 31, 70}, {31, 33, 72}, {33, 35, 74}}, false},
-		"a flush, newest first":        {[]message{{9, 10, 10}, {5, 9, 10}, {0, 5, 10}}, false},
-		"one that lacks its start":     {[]message{{9, 10, 10}, {5, 9, 10}}, true},
+		"a whole backlog":                {0, []sent{at(0, 20, 70), at(20, 40, 71)}, false},
+		"a backlog with a jump":          {0, []sent{at(30, 35, 70), at(35, 40, 71), at(40, 45, 72), at(45, 50, 73), at(50, 55, 74)}, true},
+		"a short jump":                   {0, []sent{at(0, 1, 70), at(3.2, 10, 70)}, true},
+		"one that passes through time":   {0, []sent{at(30, 60, 70), at(60, 70, 71), at(70, 73, 72)}, true},
+		"one that stalls":                {0, []sent{at(30, 35, 70), at(35, 36, 80), at(36, 45, 81)}, true},
+		"one that stalls for minutes":    {0, []sent{at(30, 35, 70), at(35, 36, 200)}, true},
+		"one that keeps pace briefly":    {0, live(30, 36, 40, 0), true},
+		"one that has ended":             {0, append([]sent{at(30, 70, 70)}, live(70, 86, 0, 0)...), false},
+		"a steady delay after a loss":    {0, live(30, 47, 39, 0), false},
+		"flushes in several messages":    {0, flushes, false},
+		"a sensor slower than declared":  {0, slow, false},
+		"a flush, newest first":          {0, []sent{at(9, 10, 10), at(5, 9, 10), at(0, 5, 10)}, false},
+		"one that lacks its start":       {0, []sent{at(9, 10, 10), at(5, 9, 10)}, true},
+		"a jump beside a live sensor":    {0, []sent{{0, 70, 70, 0, 1}, at(30, 35, 70)}, true},
+		"a fast clock's flush":           {-8, []sent{fast(0, 5, 10), fast(5, 10, 10)}, false},
+		"a fast clock that is set back":  {-8, live(-8, -6, 8, -8), true},
+		"or after a pause of its error":  {-8, live(0, 25, 8, -8), true},
+		"or that is only delayed":        {-8, live(0, 40, 3, -8), false},
+		"an offset that has just ended":  {-8, []sent{at(0, 1, 1)}, true},
+		"an offset that has long ended":  {-8, live(0, 16, 0, 0), false},
+		"an admin's offset that is new":  {0, live(0, 1, 0, 3600), false},
+		"a fast clock's resend, and on":  {-8, []sent{fast(-2, -1, 3), fast(0, 3, 3)}, false},
+		"a fast clock's repeated sample": {-8, []sent{fast(-0.1, 0, 30)}, false},
 	} {
-		const start, second = 1000 * sample.Hour, sample.Second
-		j := &Jump{newest: start}
-		for _, m := range c.messages {
-			e := &log.Entry{Form: log.Field, Arrived: start + m.arrived*second, Span: sample.Span{From: start + m.from*second, To: start + m.to*second}}
-			j.Add(e, Shape{Period: second / 10}, e.Arrived, false, false)
-		}
+		j := watch(Shape{Sensors: 2, Period: sample.Second / 10}, c.offset, c.messages)
 		if awaited := j.Until != 0; awaited != c.awaited {
 			t.Errorf("%s: awaited is %t", name, awaited)
 		}
+	}
+}
+
+func TestChangesGoByTheirOwnGatewaysSigns(t *testing.T) {
+	for source, want := range []bool{true, false} {
+		j := watch(Shape{Sensors: 1, OnChange: true}, 0, []sent{{from: 9, to: 10, arrived: 10, source: source}})
+		if awaited := j.Until != 0; awaited != want {
+			t.Errorf("after a gap of gateway %d, awaited is %t", source+1, awaited)
+		}
+	}
+}
+
+func TestSnapshotsWaitWhileAnyMoveIsLogged(t *testing.T) {
+	shape := Shape{Sensors: 2, Period: sample.Second / 10}
+	j := watch(shape, -8, live(0, 200, 0, -8))
+	moved, now := sent{10, 11, 11, -8, 0}.entry(shape), watchBegins+seconds(200)
+	j.Add(&moved, now, true, false)
+	if j.HeldUntil <= now || j.Hole.From > moved.Span.From {
+		t.Errorf("after a copy, the wait is %+v", j.Wait)
+	}
+	j.Check(now+movePause, false)
+	if j.Until != 0 {
+		t.Errorf("after the move, the wait is %+v", j.Wait)
 	}
 }

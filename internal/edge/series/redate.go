@@ -64,9 +64,12 @@ func redateSensor(all []dating, shape Shape) {
 
 func distance(a, b sample.Time) sample.Time { return max(a-b, b-a) }
 
+// longestInRun is the longest pause that hides no step.
+func longestInRun(period sample.Time) sample.Time { return period*3/2 + leastJump }
+
 // runsOf splits a sensor's samples wherever its clock may have stepped.
 func runsOf(all []dating, shape Shape) (runs [][]dating) {
-	longest := shape.Period*3/2 + leastJump
+	longest := longestInRun(shape.Period)
 	if shape.OnChange {
 		longest = 0
 	}
@@ -103,9 +106,26 @@ func carriesOn(last *dating, offset sample.Time, next *dating, shape Shape) bool
 	return tooShortForStep || cameTogether
 }
 
-// liveOffsets returns those with which the source has kept pace with the clock, as a backlog doesn't.
+// slotLength is that of the slots of time in which arrivals are compared.
+const slotLength = 5 * sample.Second
+
+// slotLag is the least lag of what arrived in one slot.
+type slotLag struct{ number, lag sample.Time }
+
+// keepsPace reports whether some slots, by rising number, show a source that has kept pace with the clock, as a backlog doesn't.
+func keepsPace(slots []slotLag) bool {
+	for i, earlier := range slots {
+		for _, later := range slots[i+1 : min(i+3, len(slots))] {
+			if later.number > earlier.number+1 && distance(earlier.lag, later.lag) <= gainsNothing {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// liveOffsets returns those with which the source has kept pace with the clock.
 func liveOffsets(all []dating) map[sample.Time]bool {
-	const slotLength, steadyWithin = 5 * sample.Second, 500 * sample.Millisecond
 	type slot struct{ offset, number sample.Time }
 	lags := map[slot]sample.Time{}            // The least.
 	greatest := map[sample.Time]sample.Time{} // The error that was known in each slot.
@@ -121,17 +141,13 @@ func liveOffsets(all []dating) map[sample.Time]bool {
 			lags[in] = lag
 		}
 	}
-	slots := slices.SortedFunc(maps.Keys(lags), func(a, b slot) int {
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.number, b.number))
-	})
+	byOffset := map[sample.Time][]slotLag{}
+	for _, in := range slices.SortedFunc(maps.Keys(lags), func(a, b slot) int { return cmp.Compare(a.number, b.number) }) {
+		byOffset[in.offset] = append(byOffset[in.offset], slotLag{in.number, lags[in]})
+	}
 	live := map[sample.Time]bool{}
-	for i, earlier := range slots {
-		for _, later := range slots[i+1 : min(i+3, len(slots))] {
-			apart := later.offset == earlier.offset && later.number > earlier.number+1
-			if apart && distance(lags[earlier], lags[later]) <= steadyWithin {
-				live[earlier.offset] = true
-			}
-		}
+	for offset, slots := range byOffset {
+		live[offset] = keepsPace(slots)
 	}
 	return live
 }

@@ -31,6 +31,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 	if e.Span.From < t.served {
 		behind.unsure = t.servedUnfed(e)
 	}
+	s.watchUnread(t, e)
 	t.share(e)
 	for _, c := range t.fed {
 		if !e.Kinds.Has(c.group.Kind) {

@@ -38,7 +38,14 @@ type misdated struct {
 	// It has had fresh spans from since on, and looks no sooner than next.
 	since, next, rest sample.Time
 	looking           bool
+	fast              sample.Kinds // Those whose clocks have lately been.
 }
+
+// isFast reports whether any of the turbine's samples could be moved. There may be no m.
+func (m *misdated) isFast() bool { return m != nil && m.fast != "" }
+
+// mayMove reports whether a look is due, or under way.
+func (m *misdated) mayMove() bool { return m.isFast() && (len(m.fresh) > 0 || m.looking) }
 
 func (m *misdated) add(span sample.Span, kinds sample.Kinds, now sample.Time) {
 	if len(m.fresh) == 0 {
@@ -98,6 +105,7 @@ func (s *Stages) noteClocks(turbine int, clocks []records.Clock, lanesMoved bool
 			m.next, m.rest = now+leastRest, leastRest
 		}
 	}
+	m.fast = kinds
 	m.clocks, m.recent = clocks, m.recent.Clip(sample.Span{From: now - redateAgainFor, To: sample.Forever})
 	if lanesMoved && len(m.recent) > 0 {
 		m.fresh, m.kinds = m.fresh.Union(m.recent), kinds

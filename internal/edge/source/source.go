@@ -114,7 +114,7 @@ func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
 		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
-		misdated: map[int]*misdated{},
+		misdated: map[int]*misdated{}, jumps: newJumps(),
 		encoding: signal(), starting: signal(), startingRecorded: signal(), recording: signal(), suspected: signal(), listed: signal(),
 		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting),
 	}

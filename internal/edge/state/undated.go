@@ -9,8 +9,8 @@ import (
 // undatedKeptFor is how long an Undated that was never resolved is remembered.
 const undatedKeptFor = 15 * sample.Minute
 
-// Undated says that a field source's times jump, and that it has not been heard live since. The jump may be a loss.
-// Or its clock has stepped forward: then the samples that follow belong in the hole, and will move when its backlog ends.
+// Undated says that a field source's clock may have stepped in a hole, and that it has not been heard live since.
+// If it has, the samples from there on will move.
 type Undated struct {
 	Group sample.Group
 	Hole  sample.Span

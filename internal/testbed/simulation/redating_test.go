@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Stories in which samples are dated again after an alert was raised on them.
+
+func loneTurbine(p protocol, backlog order) *script {
+	s := small(rawLimit)
+	s.turbines = 1
+	s.gateways = []habit{{protocol: p, components: slices.Clone(components), every: 500 * milli, backlog: backlog}}
+	return s
+}
+
+// noneVouchedIsWithdrawn is stricter than the checks of every run, which excuse a second run of a clock.
+func noneVouchedIsWithdrawn(r *run) {
+	for _, alert := range r.listed {
+		if alert.Standing == api.Withdrawn && r.feeds.alerts[alert.ID].vouched {
+			r.Errorf("%s was confirmed, and then withdrawn", r.describe(alert))
+		}
+	}
+}
+
+func TestClockStepsALittleInABacklog(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].most, s.gatewayBits = 333, 2e6
+	s.befall(0, sim.Outage, 5*second, 100*second, 0)
+	s.befall(0, sim.Clock, 10*second, 0, 2.5)
+	s.trip(rawLimit, 1, 1, 50*second)
+	play(t, s, nil, completeAlerts(1))
+}
+
+// A reboot puts the clock right, just before the gateway is heard again. Its first samples get the old offset.
+func TestFastClockIsPutRightInAnOutage(t *testing.T) {
+	for _, c := range []struct {
+		ahead  float64
+		outage sample.Time
+		order
+	}{{8, 0, oldestFirst}, {3600, 0, oldestFirst}, {8, 3 * second, oldestFirst}, {8, 3 * second, newestFirst}, {8, 20 * second, oldestFirst}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := loneTurbine(line, c.order)
+			s.befall(0, sim.Clock, second, 0, c.ahead)
+			s.befall(0, sim.Outage, 30*second-c.outage, c.outage+300*milli, 0)
+			s.befall(0, sim.Reboot, 30*second, 300*milli, 0)
+			s.befall(0, sim.Clock, 30*second, 0, 0)
+			s.trip(rawLimit, 1, 1, 31*second)
+			play(t, s, nil, func(r *run) {
+				standing(1)(r)
+				noneVouchedIsWithdrawn(r)
+			})
+		})
+	}
+}
+
+// No rule reads what the second gateway sends. The window lies wholly after its clock's step.
+func TestRelatedStreamsClockStepsInABacklog(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules, s.gatewayBits = []rule{everything}, 1e6
+	s.split("gearbox", "grid", "generator")
+	s.befall(2, sim.Outage, 5*second, 130*second, 0)
+	s.befall(2, sim.Clock, 10*second, 0, 8)
+	s.trip(everything, 1, 1, 55*second)
+	play(t, s, nil, completeAlerts(1))
+}
+
+// stalledBacklog stops just after the window, and before anything has shown that its clock is fast.
+func stalledBacklog(stall sample.Time) *script {
+	s := loneTurbine(line, oldestFirst)
+	s.gatewayBits = 2e5
+	s.befall(0, sim.Outage, 5*second, 150*second, 0)
+	s.befall(0, sim.Clock, 10*second, 0, 8)
+	s.befall(0, sim.Outage, 190*second, stall, 0)
+	s.trip(rawLimit, 1, 1, 45*second)
+	return s
+}
+
+func TestBacklogOfAFastClockStalls(t *testing.T) {
+	play(t, stalledBacklog(20*second), nil, standing(1))
+}
