@@ -191,6 +191,8 @@ func (s *step) refuseUnit(l limit, v *value) {
 		s.stop(l.at, noFix, "%s Write the limit as the sensor gives it, with no unit.", clash)
 	case l.unit.quantity == percentage:
 		s.stop(l.at, noFix, "%s A rule doesn't know what it is a percentage of, such as a rated or an earlier value. Work the limit out in %s, or use 'compare with' the farm or a sensor 'in %%'.", clash, v.measure)
+	case l.unit.symbol == "K" || l.unit.symbol == "m": // People also write these for thousands and millions.
+		s.stop(l.at, noFix, "%s Write the number in full, in %s.", clash, v.measure)
 	case couldBeLeftOver(l.unit, v.unit) && v.reach.has(l.x):
 		s.stop(l.at, v.write(l.x), "%s Did you mean '%s'? That only keeps the number, so check it.", clash, v.write(l.x))
 	}

@@ -1,0 +1,9 @@
+# thousands: the editor offered `2 kW` for `2k`
+
+**Found by** an independent test of the clients and connectors, as a lead.
+
+**Cause.** `k` was read as kelvin, and `M` as metres. A unit of another quantity is taken for one left over from a copied rule, so the offer kept the number, which was a thousand times too small.
+
+**Fix.** Those two get no offer, and the message asks for the number in full.
+
+**Test.** `TestCases`, in `internal/rule/lang`, with `2k`, `1.5 M` and `1k to 2K`.
