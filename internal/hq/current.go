@@ -57,10 +57,18 @@ func (h *HQ) Ready() error {
 		return errNoMajority
 	case !h.provedWithin(currentFor):
 		return errBehind
+	case !h.votes():
+		return errCatchingUp
 	case !h.hasSaidRelease.Load() && !h.archive.Upgraded(): // Until then, the others refuse changes for its sake.
 		return errCatchingUp
 	}
 	return nil
+}
+
+// votes reports whether the machine counts in the quorum. Until it does, no other can be spared for its sake.
+func (h *HQ) votes() bool {
+	member, _ := h.member(h.opts.Settings.Name)
+	return member.Voter
 }
 
 // whyCatchingUp adds what the machine waits for, since it has no health to show yet.

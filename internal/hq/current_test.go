@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 )
 
 // status asks a machine with a token that nobody has, so 401 says that it trusts its own list.
@@ -69,6 +71,24 @@ func TestALoneMachineWithAFullDiskSaysSoAndStillAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		if m.status("/readyz") != http.StatusServiceUnavailable || m.status("/api/v1/alerts") != http.StatusUnauthorized {
 			r.Errorf("it is not ready because %v, and not current because %v", m.Ready(), m.Current(r.Context()))
+		}
+	})
+}
+
+func TestANewMachineIsReadyOnlyOnceItHasAVote(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		leader, replaced := r.roles()
+		for delay := range 10 {
+			r.powerOff(replaced)
+			time.Sleep(5*time.Second + time.Duration(delay)*110*time.Millisecond)
+			replaced.disk = memdisk.New()
+			r.boot(replaced)
+			r.await("it to be ready", time.Minute, func() bool { return replaced.Ready() == nil })
+			for _, m := range must.Get(leader.Fleet(r.Context())).HQ {
+				if m.Name == replaced.name && m.State == "joining" {
+					r.Fatal("it is ready with no vote")
+				}
+			}
 		}
 	})
 }

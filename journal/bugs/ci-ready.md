@@ -6,6 +6,6 @@ Found by repeated runs of `TestNoEdgeIsReplacedWhileItsFarmCannotBeAsked` under 
 
 **Cause.** A joining edge copies the ledger, and is given a vote up to half a second after that. It was ready as soon as the farm's view had it as live. If the only voter was lost in between, no quorum could ever form.
 
-**Fix.** An edge is ready only once it has applied its own promotion. It costs a new edge that half second. A headquarters machine's `/readyz` still doesn't ask for a vote, though `fleet` shows it as live only with one.
+**Fix.** An edge is ready only once it has applied its own promotion. It costs a new edge that half second. A headquarters machine had the same fault, and has the same fix.
 
-**Test.** `TestAnEdgeThatSaysItIsReadyOutlivesTheFounder` failed 1 of 8 runs without the fix, and none of 200 with it.
+**Test.** `TestAnEdgeThatSaysItIsReadyOutlivesTheFounder` failed 1 of 8 runs without the fix, and none of 200 with it. `TestANewMachineIsReadyOnlyOnceItHasAVote` is headquarters'.

@@ -8,4 +8,4 @@
 
 **Fix.** Until the archive is upgraded, a machine is ready only after that write.
 
-**Test.** `TestHeadquartersIsUpgradedOneMachineAtATime`, in `internal/testbed/releases`, which shows it only now and then.
+**Test.** `TestAnUpgradedMachineIsReadyOnlyOnceTheOthersKnow`, in `internal/hq`, starts 0.2.0's stored archives on slow disks in virtual time. It failed 20 of 20 runs without the fix.
