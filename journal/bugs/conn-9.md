@@ -6,6 +6,6 @@
 
 **Fix.** A message that the library marks as delivered is done with.
 
-**Left.** A server that takes over 10 s to accept the text still gets it again. If one offers NTLM and refuses it, no other way of signing in is tried.
+**Left.** If a server offers NTLM and refuses it, no other way of signing in is tried.
 
 **Test.** `TestAMailThatWasTakenIsDeliveredWhateverFollows`.

@@ -91,6 +91,7 @@ func Deliver(ctx context.Context, c Config) {
 // drain returns once a webhook has nothing waiting, or has been removed.
 func (c *Config) drain(ctx context.Context, id string) {
 	retry := firstRetry
+	var pace asidePace
 	for {
 		hooks := queuesOf(c.Policy().Webhooks...)
 		i := slices.IndexFunc(hooks, func(w web.Webhook) bool { return w.ID == id })
@@ -98,6 +99,9 @@ func (c *Config) drain(ctx context.Context, id string) {
 			return
 		}
 		pause, done, err := c.advance(ctx, hooks[i])
+		if c.tendAside(ctx, hooks[i], &pace) && done {
+			pause, done = time.Duration(quiet), false
+		}
 		switch {
 		case done || ctx.Err() != nil:
 			return
@@ -126,12 +130,10 @@ func (c *Config) advance(ctx context.Context, hook web.Webhook) (pause time.Dura
 			return pause, done, err
 		}
 	} else {
-		if sample.Now()-stored.Value.At > giveUp {
-			c.Log.Error("gave up a webhook's message after a day", "webhook", hook.ID, "message", stored.Value.ID)
-		} else if err := c.send(ctx, hook, stored.Value); err != nil {
+		if err := c.sendOrSetAside(ctx, &b, hook, stored.Value); err != nil {
 			return 0, false, err
 		}
-		b.Delete = [][]byte{stored.Key}
+		b.Delete = append(b.Delete, stored.Key)
 	}
 	_, err = c.Archive.Write(ctx, &b)
 	return 0, false, err

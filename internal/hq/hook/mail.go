@@ -29,12 +29,21 @@ func sendMail(ctx context.Context, server *mailServer, hook web.Webhook, m *api.
 	message.Subject(string(subject))
 	message.SetMessageIDWithValue(m.ID + "@windsnap.invalid")
 	message.SetGenHeader("Auto-Submitted", "auto-generated")
-	message.SetBodyString(mail.TypeTextPlain, strings.Join(lines, "\n")+"\n\n"+m.Link+"\n")
 	client, err := mailClient(hook.URL)
 	if err != nil {
 		return err
 	}
-	return server.send(ctx, client, message)
+	// The library does not end a wait when ctx does, and a leader that resigns must not be held up. So that is left to end by itself.
+	sent := make(chan error, 1)
+	go func() {
+		sent <- server.send(ctx, client, letter{message, strings.Join(lines, "\n") + "\n\n" + m.Link + "\n"})
+	}()
+	select {
+	case err := <-sent:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // mailClient never sends a password unencrypted. Without one, it encrypts if the server can.

@@ -1,12 +1,14 @@
 package hook
 
 import (
+	"errors"
 	"io"
 	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/emersion/go-smtp"
 
@@ -112,5 +114,37 @@ func TestAMailWaitsItsTurnAtAServerThatLimitsConnections(t *testing.T) {
 		}
 		sending.Wait()
 		server.Close()
+	}
+}
+
+// scannedMail is a session that gives its verdict on a text after a while.
+type scannedMail struct {
+	oneMail
+	takes   time.Duration
+	verdict error
+}
+
+func (m *scannedMail) Data(r io.Reader) error {
+	_, _ = io.Copy(io.Discard, r)
+	time.Sleep(m.takes)
+	return m.verdict
+}
+
+func TestAServersVerdictOnATextIsAwaitedAndUnderstood(t *testing.T) {
+	for _, session := range []*scannedMail{
+		{takes: postLimit + time.Second},
+		{verdict: &smtp.SMTPError{Code: 554, Message: "content rejected"}},
+		{verdict: &smtp.SMTPError{Code: 451, Message: "try later"}},
+	} {
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return session, nil }))
+		go func() { _ = server.Serve(listener) }()
+		hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+		err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
+		server.Close()
+		refusal, _ := errors.AsType[*smtp.SMTPError](session.verdict)
+		if (err == nil) != (refusal == nil) || errors.Is(err, errContent) != (refusal != nil && refusal.Code == 554) {
+			t.Errorf("the verdict %v after %v gave %v", session.verdict, session.takes, err)
+		}
 	}
 }

@@ -3,10 +3,22 @@ package hook
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"sync"
+	"time"
 
 	"github.com/wneessen/go-mail"
 )
+
+// verdictLimit is how long a server may look at a text, as RFC 5321 asks in 4.5.3.2.6. It may have taken one that is given up sooner.
+const verdictLimit = 10 * time.Minute
+
+// letter is a message that has no body yet, and the text for that.
+type letter struct {
+	*mail.Msg
+	text string
+}
 
 // mailServer gives each message a connection of its own, so that a slow recipient delays no other. But a server may limit
 // how many one sender has, and may say so at any step. So a message that fails beside others is tried again as those end.
@@ -20,7 +32,7 @@ type mailServer struct {
 
 func newMailServer() *mailServer { return &mailServer{ended: make(chan struct{})} }
 
-func (s *mailServer) send(ctx context.Context, client *mail.Client, message *mail.Msg) error {
+func (s *mailServer) send(ctx context.Context, client *mail.Client, message letter) error {
 	room, err := s.attempt(ctx, client, message)
 	if room == nil {
 		return err
@@ -38,7 +50,7 @@ func (s *mailServer) send(ctx context.Context, client *mail.Client, message *mai
 }
 
 // attempt sends once. If that may have failed because of others, room is closed once one of those has ended.
-func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message *mail.Msg) (room <-chan struct{}, err error) {
+func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message letter) (room <-chan struct{}, err error) {
 	s.mu.Lock()
 	s.open++
 	room = s.ended
@@ -53,7 +65,7 @@ func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message *
 	close(s.ended)
 	s.ended = make(chan struct{})
 	switch {
-	case err == nil, isAboutRecipient(err), noneEnded && s.open == 0:
+	case err == nil, isAboutRecipient(err), errors.Is(err, errContent), noneEnded && s.open == 0:
 		return nil, err
 	case noneEnded:
 		return s.ended, err
@@ -61,19 +73,27 @@ func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message *
 	return room, err
 }
 
-func (s *mailServer) converse(ctx context.Context, client *mail.Client, message *mail.Msg) error {
+func (s *mailServer) converse(ctx context.Context, client *mail.Client, message letter) error {
 	s.dialling.Lock()
 	conn, err := client.DialToSMTPClientWithContext(ctx)
 	s.dialling.Unlock()
 	if err != nil {
 		return err
 	}
-	err = client.SendWithSMTPClient(conn, message)
+	message.SetBodyWriter(mail.TypeTextPlain, func(w io.Writer) (int64, error) {
+		n, err := io.WriteString(w, message.text)
+		return int64(n), errors.Join(err, conn.UpdateDeadline(verdictLimit))
+	})
+	err = client.SendWithSMTPClient(conn, message.Msg)
+	_ = conn.UpdateDeadline(postLimit) // It fails only if the connection is closed.
 	if client.CloseWithSMTPClient(conn) != nil {
 		_ = conn.Close() // The server did not answer the goodbye.
 	}
 	if message.IsDelivered() { // A server may hang up once it has taken one.
 		return nil
+	}
+	if refusal, ok := errors.AsType[*mail.SendError](err); ok && refusal.Reason == mail.ErrSMTPDataClose && refusal.ErrorCode()/100 == 5 {
+		return fmt.Errorf("%w: %w", errContent, err)
 	}
 	return err
 }

@@ -145,7 +145,7 @@ func Forget(b *archive.Batch, before, after web.Policy) {
 	for _, hook := range queuesOf(before.Webhooks...) {
 		if !slices.ContainsFunc(kept, func(w web.Webhook) bool { return w.ID == hook.ID }) {
 			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)))
-			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID))
+			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), asideKey(hook.ID))
 		}
 	}
 }

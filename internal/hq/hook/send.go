@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -75,6 +76,9 @@ func (c *Config) post(ctx context.Context, address string, header http.Header, b
 		return err
 	}
 	defer resp.Body.Close()
+	if slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, resp.StatusCode) {
+		return fmt.Errorf("%w: it answered with status %d", errContent, resp.StatusCode)
+	}
 	if resp.StatusCode/100 != 2 {
 		return fmt.Errorf("it answered with status %d", resp.StatusCode)
 	}

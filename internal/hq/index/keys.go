@@ -48,7 +48,7 @@ const (
 
 	HookEvents Table = 'e' // webhook, time, alert id, event: alert ids.
 	HookLinks  Table = 'i' // farm: when its link went down, while webhooks believe that it is.
-	HookPosts  Table = 'o' // webhook: the message being delivered.
+	HookPosts  Table = 'o' // webhook: the message being delivered. With "/aside", those that were refused.
 )
 
 // Key builds a key whose numbers sort by value.
