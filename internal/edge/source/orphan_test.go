@@ -77,3 +77,29 @@ func TestADoubtBeyondTheFrontierIsLoggedOnce(t *testing.T) {
 		}
 	})
 }
+
+// To a carry, entries that are dated ahead are as those beyond a frontier that is behind.
+func TestADoubtFollowsWhatItsEdgeTookBeyondTheFrontier(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.birth("c", 1)
+		f.runUntil(30)
+		for s := sample.Time(30); s < 90; s++ {
+			alive := series.AppendReadings(nil, []series.Reading{{Time: f.at(s + 1), Mode: series.Alive}})
+			f.keep("c", log.Entry{
+				Turbine: 1, Form: log.Field, Arrived: f.at(s + 1), Span: f.span(s, s+1),
+				Kinds: sample.KindsOf(nacelle.Kind), Data: log.AppendSection(nil, nacelle.Kind, alive),
+			})
+		}
+		f.runUntil(31)
+		f.machines["c"].Stop()
+		f.Evict("c")
+		f.route("a", "b")
+		f.runUntil(130)
+		stretch, err := f.stages["a"].Fetch(f.t.Context(), nacelle, f.span(10, 120), false, 0)
+		if holes := holesOf(stretch); err != nil || len(holes) != 1 || holes[0] != (sample.Span{From: f.at(90) + 1, To: f.at(120)}) {
+			f.t.Errorf("its edge was last heard at %v, and it is unknown in %v (%v)", f.at(90), holes, err)
+		}
+	})
+}
