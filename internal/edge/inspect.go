@@ -42,6 +42,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit,
 		Problems: e.sources.Problems(),
 	}}
+	out.Health.Log = e.logHealth()
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
@@ -67,6 +68,12 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		out.Health.Problems = append(out.Health.Problems, e.unjudged()...)
 	}
 	return out, nil
+}
+
+func (e *Edge) logHealth() *records.LogHealth {
+	const mostStops = 4
+	stops := e.log.Stops()
+	return &records.LogHealth{Born: e.log.Born(), Synced: sample.Time(e.log.Synced()), Stops: stops[max(0, len(stops)-mostStops):]}
 }
 
 // unjudged declares input that has lately come too late to be judged.

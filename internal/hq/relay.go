@@ -95,11 +95,12 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 			return err
 		}
 	}
-	relay := &records.Relay{At: max(now, state.at+1), Refounded: s.steward.record.Refounded}
+	relay := &records.Relay{At: max(now, state.at+1), Refounded: s.steward.record.Refounded, PutBack: s.steward.record.PutBack}
 	var listed []byte
 	if relay.Refounded { // A farm takes no relay until it has a configuration.
 		listed = index.Cuts.Key(uint64(s.steward.record.Config))
 	}
+	listed = append(listed, index.Cuts.Key(uint64(relay.PutBack.To))...)
 	for _, record := range rows {
 		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
 	}

@@ -42,6 +42,9 @@ type farmRecord struct {
 	Shelves map[string]web.ShelfCopy `cbor:",omitempty"`
 	// Refounded says that it has had another ledger before.
 	Refounded bool `cbor:",omitempty"`
+	// PutBack is the last time of which it has lost its logs to disk images, as Logs have shown.
+	PutBack sample.Span         `cbor:",omitzero"`
+	Logs    map[string]knownLog `cbor:",omitempty"`
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
 	Lost   int         `cbor:",omitempty"`
 	LostAt sample.Time `cbor:",omitempty"`
@@ -214,6 +217,10 @@ func (s *session) status(status *records.Status, durable bool) error {
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true
 		t.record.HealthAt = sample.Now()
+		if t.record.notePutBack(status.Health) {
+			s.log.Warn("a farm has been put back from disk images", "farm", s.farm, "from", t.record.PutBack.From.UTC())
+			chans.Signal(s.wake)
+		}
 	}
 	if s.cover(status) {
 		var list []records.RuleStatus

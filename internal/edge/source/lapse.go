@@ -13,11 +13,15 @@ import (
 // The ledger knows of times from which a report-on-change value is unknown until it is next reported, and carries may
 // have gone past those already. So a carry first logs a notice for each. What it can't be sure of, the next tries again.
 
-// lapsesOf lists the start of a ledger whose forerunner was lost, and the last import that took a group out or put it back.
+// lapsesOf lists the start of a ledger whose forerunner was lost, the time of disk images that were put back,
+// and the last import that took a group out or put it back.
 func lapsesOf(farm *state.State, g sample.Group) []series.Reading {
 	lapses := []series.Reading{{Time: farm.Lapses[g.Turbine][g.Kind]}}
 	if farm.Census.LostThrough == farm.Started {
 		lapses = append(lapses, series.GoneNotice(farm.Started, records.CopiesLost))
+	}
+	if !farm.PutBack.Empty() {
+		lapses = append(lapses, series.GoneNotice(farm.PutBack.From+1, records.CopiesLost))
 	}
 	return lapses
 }

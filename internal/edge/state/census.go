@@ -22,7 +22,7 @@ type Census struct {
 	Covered map[string]sample.Time `cbor:",omitempty"`
 	// Sole is the farm's only edge, if it had but one.
 	Sole string `cbor:",omitempty"`
-	// LostThrough is up to when entries may have been lost for good: two disks went with no census between, or the ledger did.
+	// LostThrough is up to when entries may have been lost for good: two disks went with no census between, or were put back, or the ledger went.
 	LostThrough sample.Time `cbor:",omitempty"`
 }
 
@@ -71,6 +71,11 @@ func (a *applier) countCopies(c *Command) {
 	}
 	if c.Relay != nil && c.Relay.Refounded && a.Census.LostThrough < a.Started {
 		a.Census.LostThrough = a.Started // A ledger is lost only with most of its disks.
+		a.Changes.Routing = true
+	}
+	if c.Relay != nil && c.Relay.PutBack.To > a.PutBack.To {
+		a.PutBack = c.Relay.PutBack
+		a.Census.LostThrough = max(a.Census.LostThrough, min(a.PutBack.To, a.now))
 		a.Changes.Routing = true
 	}
 	if c.Leave != nil {

@@ -49,6 +49,8 @@ type State struct {
 	// Retired is when edges were retired.
 	Retired []sample.Time
 	Census  Census
+	// PutBack is the last time of which headquarters says that the farm has lost its logs to disk images.
+	PutBack sample.Span    `cbor:",omitzero"`
 	Leaving *Leaving       `cbor:",omitempty"`
 	Lanes   map[int][]Lane // By turbine.
 	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing

@@ -111,6 +111,16 @@ type EdgeHealth struct {
 	// What the machine lets the process use, or zero if it has not said.
 	Cores       int   `cbor:",omitempty"`
 	MemoryLimit int64 `cbor:",omitempty"`
+
+	Log *LogHealth `cbor:",omitempty"`
+}
+
+// LogHealth lets headquarters tell that an edge's log is an old copy.
+type LogHealth struct {
+	_            struct{} `cbor:",toarray"`
+	Born, Synced sample.Time
+	// Stops is the latest times in which it was closed, as far as it knows.
+	Stops sample.Spans
 }
 
 // RuleStatus is what one rule watches on one farm.
@@ -180,6 +190,8 @@ type Relay struct {
 	Cuts []Cut
 	// Refounded says that the farm had another ledger before this one. Cuts then has what that one had left to send.
 	Refounded bool `cbor:",omitempty"`
+	// PutBack is the last time of which the farm has lost its logs to disk images.
+	PutBack sample.Span `cbor:",omitzero"`
 }
 
 // Ask asks for the current value at each step of a rule on one turbine or, if Kinds

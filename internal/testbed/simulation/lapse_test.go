@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -40,5 +41,31 @@ func TestASwitchIsUnknownAfterAnImportThatLeftItOut(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The switch changes after the images were taken. Only headquarters can tell that the farm has lost that.
+func TestASwitchIsUnknownAfterItsFarmIsPutBackFromDiskImages(t *testing.T) {
+	for _, edges := range []int{1, 3} {
+		for how, want := range map[faultKind][]string{oldDisk: {"copies_lost"}, powerOff: nil} {
+			t.Run(fmt.Sprint(edges, " ", how), func(t *testing.T) {
+				s := small()
+				s.edges, s.turbines, s.taps = edges, 1, []tap{{-minute, 1}, {10 * second, 0}}
+				s.gateways = []habit{{protocol: line, components: []string{tapComponent, "nacelle"}}}
+				s.add(losing(how, 5*second, []int{1, 2, 3}[:edges]...)...)
+				play(t, s, nil, func(r *run) {
+					r.sleepUntil(r.now() + minute)
+					asked := r.ask(1, api.SnapshotRequest{Sensors: switchName, AfterSeconds: new(1.0)})
+					r.sleepUntil(r.now() + 15*second)
+					var reasons []string
+					for _, m := range r.picture(asked).Missing {
+						reasons = append(reasons, m.Reason)
+					}
+					if !slices.Equal(reasons, want) {
+						r.Errorf("the switch is missing as %v, want %v", reasons, want)
+					}
+				})
+			})
+		}
 	}
 }
