@@ -6,6 +6,12 @@
 
 **Cause.** A new ledger hears only from headquarters that it had a forerunner. By then its first carries have restated the old value, and a read looks no further back than a carry.
 
-**Fix.** Once it hears that, each value from before the ledger is doubted, with `copies_lost`, until it is next reported. I first tried to keep the values whose changes a remaining log had surely been given. That failed: the new ledger's own carries passed for the proof. A one-edge farm that is put back from a disk image has no new ledger, and can't tell: that is still open.
+**Fix.** Once it hears that, each value from before the ledger is doubted, with `copies_lost`, until it is next reported. I first tried to keep the values whose changes a remaining log had surely been given. That failed: the new ledger's own carries passed for the proof.
 
-**Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`. `known/cases/disk_image_revives_a_switch.py` is expected to fail.
+**Disk images.** A one-edge farm that is put back from an image has no new ledger, and nothing on its disk tells that from a restart. Nor can a larger one whose edges are put back together.
+Each edge's health now has its log's last synced stamp and its last four stops. If a stamp that headquarters was told lies in a stop, that log is an old copy (`hq/putback.go`). If as many are as there are copies, the relay says so, and values from before the images are doubted.
+
+**Left, with no fix possible.** If nothing has crossed the link since the images were taken, no disk anywhere differs from after a plain restart. Until the link is up, the farm alone can't tell either.
+To doubt every value at each restart would blind gated rules after every power cut.
+
+**Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`. `TestASwitchIsUnknownAfterItsFarmIsPutBackFromDiskImages` and `TestAFarmCountsAsPutBackOnlyIfEveryCopyWas`. The tester's script passes. `known/cases/disk_image_revives_a_switch.py` now has headquarters down, and is expected to fail.

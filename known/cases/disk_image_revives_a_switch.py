@@ -1,4 +1,4 @@
-"""A farm of one edge that is put back from a disk image has a switch's earlier value, as good.
+"""A farm of one edge that is put back from a disk image has a switch's earlier value, as good, while it can't reach headquarters.
 
 A door is open when the image is taken. It shuts, which is acknowledged, and the image is put back. With `control`, the disk stays.
 Right: no alert says that the door is open (promises 4 and 8).
@@ -23,7 +23,9 @@ c.halt("edge1")
 if "control" not in sys.argv:
     shutil.rmtree(data)
     shutil.copytree(image, data)
+c.halt("hq1")
 c.start("edge1")
 c.ready("edge1")
 until(k + 60)
-finish(not c.alerts(), "%d alerts say that the door is open, 45 s after it shut" % len(c.alerts()))
+alerts = c.alerts("edge1")
+finish(not alerts, "%d alerts say that the door is open, 45 s after it shut" % len(alerts))
