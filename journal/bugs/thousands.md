@@ -1,6 +1,6 @@
 # thousands: the editor offered `2 kW` for `2k`
 
-**Found by** an independent test of the clients and connectors, as a lead.
+**Found** as a lead, and confirmed by a case in the language's tests.
 
 **Cause.** `k` was read as kelvin, and `M` as metres. A unit of another quantity is taken for one left over from a copied rule, so the offer kept the number, which was a thousand times too small.
 

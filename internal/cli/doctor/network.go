@@ -42,12 +42,16 @@ func (d *doctor) group() []api.Machine {
 
 // fellows returns where the group's other machines listen, without those that have been retired.
 func (d *doctor) fellows() map[string]string {
-	addrs, members := maps.Clone(d.machine.Peers), d.group()
+	addrs, members := map[string]string{}, d.group()
+	maps.Copy(addrs, d.machine.Peers)
 	for _, h := range d.holders {
 		if h.Farm == d.machine.Farm && h.Address != "" {
 			addrs[h.Name] = h.Address
 		}
 	}
+	// The register has each address as it was at the joining, and the ledger as it is. If that list is damaged, the service says so.
+	current, _ := enrol.Fellows(d.machine.Data)
+	maps.Copy(addrs, current)
 	maps.DeleteFunc(addrs, func(name, _ string) bool {
 		return name == d.machine.Name || len(members) > 0 && !slices.ContainsFunc(members, func(m api.Machine) bool { return m.Name == name })
 	})

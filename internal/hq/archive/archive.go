@@ -137,8 +137,11 @@ func (a *Archive) start() error {
 	}
 	a.dropBallast()
 	if err := a.openIndex(); err != nil {
-		if len(cfg.Peers) <= 1 || errors.Is(err, errVersion) || errors.Is(err, syscall.ENOSPC) {
+		if errors.Is(err, errVersion) || errors.Is(err, syscall.ENOSPC) {
 			return fmt.Errorf("open the index in %s: %w", cfg.Dir, err)
+		}
+		if len(cfg.Peers) <= 1 {
+			return fmt.Errorf("open the index in %s: %w. No other machine has a copy, so if it is damaged, restore headquarters from a backup", cfg.Dir, err)
 		}
 		a.log.Error("the index cannot be opened; taking a copy from the others", "error", err)
 	}

@@ -37,19 +37,28 @@ func saveFellows(data string, peers map[string]string) error {
 	return file.Close()
 }
 
+// Fellows returns the addresses of a machine's group, as its ledger last had them, or nil if it has had none.
+func Fellows(data string) (map[string]string, error) {
+	text, err := os.ReadFile(fellowsFile(data))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var known fellows
+	if json.Unmarshal(text, &known) != nil || known.Version != 1 || len(known.Peers) == 0 {
+		return nil, fmt.Errorf("%s is damaged, or from a newer release: delete it, set join = true, and list another machine under peers", fellowsFile(data))
+	}
+	return known.Peers, nil
+}
+
 // Recall brings a machine's Peers and Join up to date. The settings of a group's first machine list
 // only itself. But one that has belonged to a group must not begin another, empty one when it has lost its ledger.
 // Peers that were written by hand stay as they are.
 func Recall(node *settings.Node, creds *trust.Credentials) error {
-	text, err := os.ReadFile(fellowsFile(node.Data))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	known, err := Fellows(node.Data)
+	if known == nil {
 		return err
-	}
-	var known fellows
-	if json.Unmarshal(text, &known) != nil || known.Version != 1 || len(known.Peers) == 0 {
-		return fmt.Errorf("%s is damaged, or from a newer release: delete it, set join = true, and list another machine under peers", fellowsFile(node.Data))
 	}
 	node.Join = true
 	if isHandMade(creds) {
@@ -57,10 +66,10 @@ func Recall(node *settings.Node, creds *trust.Credentials) error {
 	}
 	// The settings have the others as they were at the installation, and only this machine as it is now.
 	peers := map[string]string{node.Name: node.Peers[node.Name]}
-	if len(known.Peers) > 1 {
+	if len(known) > 1 {
 		maps.Copy(peers, node.Peers)
 	}
-	for name, addr := range known.Peers {
+	for name, addr := range known {
 		if name != node.Name {
 			peers[name] = addr
 		}

@@ -17,6 +17,9 @@ import (
 	"github.com/windsnap/windsnap/internal/base/durable"
 )
 
+// withNoCopy is what to do when no machine has the group's data. Merely taking the log away leaves a machine waiting for the others.
+const withNoCopy = "restore headquarters from a backup, or begin the farm's ledger again, as the runbook says"
+
 // diskQueue is what the log in memory has and the file lacks.
 type diskQueue struct {
 	wake    bell
@@ -56,7 +59,7 @@ func (g *Group) load() error {
 		g.renew(identity{Rejoin: true})
 		return nil
 	case errors.Is(err, errDamaged):
-		return fmt.Errorf("%s is damaged (%w) and no other machine has a copy: move it away to go on without its latest changes", path, err)
+		return fmt.Errorf("%s is damaged (%w) and no other machine has a copy: %s", path, err, withNoCopy)
 	case err != nil:
 		return fmt.Errorf("read %s: %w", path, err)
 	}

@@ -162,8 +162,7 @@ func (g *Group) membershipProblem() string {
 		return "waiting for " + strings.Join(absent, ", ") + ": a new group starts once all its founders are running"
 	}
 	if len(g.roster.Seats) == 0 {
-		return "this machine has no copy of its group's data, and waits for the others to admit it. If none of them has one either, " +
-			"restore headquarters from a backup, or begin the farm's ledger again, as the runbook says"
+		return "this machine has no copy of its group's data, and waits for the others to admit it. If none of them has one either, " + withNoCopy
 	}
 	if g.lead == raft.None && !g.roster.majority(g.present, raft.None) {
 		return "fewer than a majority of the machines are within reach, so nothing can be recorded"
