@@ -23,3 +23,6 @@ func (k *Kind) LooksLikeDirection() bool {
 	oneTurn := width >= 359 && width <= 361
 	return oneTurn && (inDegrees || named)
 }
+
+// InRadians reports whether a kind's unit is one that no direction may have.
+func (k *Kind) InRadians() bool { return strings.HasPrefix(Fold(k.Unit), "rad") }

@@ -84,7 +84,7 @@ func (s *sheet) class(k *Kind) Class {
 		return Analog
 	case class == "" && k.LooksLikeDirection():
 		return Direction
-	case class == Direction && strings.HasPrefix(Fold(k.Unit), "rad"):
+	case class == Direction && k.InRadians():
 		s.fault("kind", "a direction is in degrees: have its gateway send degrees, or leave the kind empty")
 	}
 	return class

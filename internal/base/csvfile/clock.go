@@ -35,6 +35,7 @@ type Clock struct {
 
 var (
 	timeHeading    = regexp.MustCompile(`(?i)^(t|ts|utc|zeit\w*|datum|seconds?|secs?|elapsed.*|date|(.*[ _])?(date[ _/]?)?time([ _]?stamp)?([ _](utc|s|sec|ms|us|ns|min|h))?)$`)
+	numberHeading  = regexp.MustCompile(`(?i)^(#|n|no|nr|id|index|number|(sample|row|record|scan)([ _]?(#|no|nr|id|number))?)\.?$`)
 	dateHeading    = regexp.MustCompile(`date|datum|^days?$`)
 	secondsHeading = regexp.MustCompile(`sec|elapsed`)
 	namesClock     = regexp.MustCompile(`(?i)^(|local|utc|gmt|unix|epoch)$`) // In place of a unit.
@@ -51,13 +52,14 @@ func (r *Reader) Clock() *Clock {
 		return ""
 	}
 	column, best := 0, 0
+	isNumbered := len(r.Columns) > 0 && numberHeading.MatchString(r.Columns[0].Name)
 	for i, c := range r.Columns {
 		score := 0
 		switch cell := first(i); {
 		case cell == "":
 		case isDate(cell):
 			score = 5
-		case namesTime(c.Name) && (strings.HasPrefix(strings.ToLower(c.Name), "time") || i < 2):
+		case namesTime(c.Name) && (strings.HasPrefix(strings.ToLower(c.Name), "time") || i < 2 || isNumbered):
 			score = 4
 		case strings.Contains(cell, ":") && isValue(cell):
 			score = 3

@@ -62,6 +62,9 @@ func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Ca
 		if k.Component == "recorded" && k.LooksLikeDirection() {
 			k.Class = catalog.Direction
 		}
+		if k.Class == catalog.Direction && k.InRadians() {
+			c.fault = fmt.Errorf("column %q is a direction in radians: convert it to degrees, so that it wraps round", c.Heading)
+		}
 		k.Count, k.Hz = max(k.Count, c.sensor.Index+1), max(k.Hz, rateOf(c.sampleTimes()))
 		taken[c.sensor] = true
 	}

@@ -42,7 +42,7 @@ func (c *column) checkRate(kind *catalog.Kind, isFirstBatch bool) error {
 	}
 	c.firstTimes = append(c.firstTimes, c.sampleTimes()...)
 	hz := rateOf(c.firstTimes)
-	if hz == 0 || hz >= kind.Hz || 1/hz <= max(plan.Stale.Seconds(), 1.5/kind.Hz) {
+	if hz == 0 || hz >= kind.Hz || 1/hz <= holdsFor(kind) {
 		return nil
 	}
 	if isFirstBatch {
@@ -52,3 +52,27 @@ func (c *column) checkRate(kind *catalog.Kind, isFirstBatch bool) error {
 	return fmt.Errorf("column %q starts late, and has a sample only every %.0f s, which the first rows don't show: "+
 		"leave out the rows before it starts, or save it in a file of its own", c.Heading, 1/hz)
 }
+
+// checkPace refuses a column that has slowed so much that its values go stale between samples. A few long steps are only gaps.
+func (c *column) checkPace(kind *catalog.Kind) error {
+	const mostGaps = 10
+	if kind.OnChange {
+		return nil
+	}
+	run := c.run()
+	for row := range run.Count {
+		step := (run.Time(row) - c.lastTime).Seconds()
+		c.lastTime = run.Time(row)
+		c.slowSteps++
+		if step <= holdsFor(kind) {
+			c.slowSteps = 0
+		}
+		if c.slowSteps > mostGaps {
+			return fmt.Errorf("column %q slows to a sample every %.0f s, from one every %.3g s: save the rows of each rate in a file of their own", c.Heading, step, 1/kind.Hz)
+		}
+	}
+	return nil
+}
+
+// holdsFor is the seconds after which a kind's value is stale.
+func holdsFor(kind *catalog.Kind) float64 { return max(plan.Stale.Seconds(), 1.5/kind.Hz) }

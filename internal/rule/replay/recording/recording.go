@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ const Farm, Turbine = 1, 1
 const batchCells, fewestRows = 1 << 16, 64
 
 const mostWorkers = 8
+
+var doubtfulQuality = regexp.MustCompile(`(?i)^(bad|uncertain)\b`)
 
 // Recording is an open file.
 type Recording struct {
@@ -65,13 +68,16 @@ type Batch struct {
 
 type column struct {
 	csvfile.Column
-	index  int // In the file.
-	sensor catalog.Sensor
-	fault  error // It matters only if the column is read.
+	index      int  // In the file.
+	hasQuality bool // The next column has its samples' qualities, as in an export.
+	sensor     catalog.Sensor
+	fault      error // It matters only if the column is read.
 
 	seq           uint64
 	times, values []byte
 	firstTimes    []sample.Time // Of its samples, until two have shown its rate.
+	lastTime      sample.Time
+	slowSteps     int // How many of its last samples in a row came after the one before had gone stale.
 }
 
 // Open reads the first rows, to learn the columns and their rates. A column that is
@@ -88,7 +94,8 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 		case c.Text:
 			r.Text = append(r.Text, c.Heading)
 		default:
-			r.columns = append(r.columns, &column{Column: c, index: i})
+			hasQuality := i+1 < len(t.Columns) && t.Columns[i+1].Heading == c.Name+" quality"
+			r.columns = append(r.columns, &column{Column: c, index: i, hasQuality: hasQuality})
 		}
 	}
 	if len(r.columns)+len(fleet.Kinds) > math.MaxUint16 {
@@ -124,7 +131,8 @@ func (r *Recording) Next() (*Batch, error) {
 		if run := c.run(); run.Count > 0 {
 			b.Runs, c.seq = append(b.Runs, run), c.seq+uint64(run.Count)
 		}
-		err = cmp.Or(err, c.fault, c.checkRate(&r.Catalog.Kinds[c.sensor.Kind], isFirst))
+		kind := &r.Catalog.Kinds[c.sensor.Kind]
+		err = cmp.Or(err, c.fault, c.checkRate(kind, isFirst), c.checkPace(kind))
 	}
 	if err != nil {
 		r.ready <- err
@@ -150,7 +158,7 @@ func (r *Recording) read() error {
 		r.last = Row{t, r.last.Number + 1, r.table.Line()}
 		r.rows = append(r.rows, r.last)
 		for _, c := range r.columns {
-			r.cells = append(r.cells, r.table.Text(c.index))
+			r.cells = append(r.cells, r.cell(c))
 		}
 	}
 	// Turning text into numbers is most of the work, and columns don't depend on each other.
@@ -165,6 +173,14 @@ func (r *Recording) read() error {
 	}
 	workers.Wait()
 	return r.table.Err()
+}
+
+// cell returns a column's text in the current row. A sample that rules must ignore has no value.
+func (r *Recording) cell(c *column) string {
+	if c.hasQuality && doubtfulQuality.MatchString(r.table.Text(c.index+1)) {
+		return "nan"
+	}
+	return r.table.Text(c.index)
 }
 
 // parse reads one column of the batch's cells.
