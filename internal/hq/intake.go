@@ -20,6 +20,8 @@ const (
 	// recordWithin leaves room, inside the five minutes promised, for a failover and
 	// for the verdict to cross the link.
 	recordWithin = 5*sample.Minute - 6*sample.Second
+	// routeSearch is how long a farm may take to find an edge with a route. With two that have none, it takes 15 s.
+	routeSearch = 30 * sample.Second
 	// lateDetector is how much of the five minutes a detector's own lag can use up.
 	lateDetector = sample.Minute
 )
@@ -147,7 +149,11 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	if pending != nil {
 		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
 	}
-	row.Due, row.Open = max(began, s.opened)+recordWithin, true
+	returned := s.opened
+	if s.isDetour.Load() {
+		returned -= routeSearch
+	}
+	row.Due, row.Open = max(began, returned)+recordWithin, true
 	if pending != nil && !pending.Recorded() {
 		row.Due = min(row.Due, pending.Due) // The quorum's return brings a new connection, but earns no more time.
 	}

@@ -41,6 +41,8 @@ type session struct {
 	farm   int
 	conn   satlink.Conn
 	opened sample.Time // When the link returned, as far as this machine knows.
+	// isDetour says that the farm had to search for a route first.
+	isDetour atomic.Bool
 
 	ctx  context.Context
 	end  context.CancelCauseFunc
@@ -193,6 +195,9 @@ func (s *session) handle(data []byte) error {
 			s.hello = up.Hello
 			close(s.introduced)
 		})
+	}
+	if up.Detour {
+		s.isDetour.Store(true)
 	}
 	// Shelves come first, so that the alerts which they name send no webhook.
 	if err := s.storeShelves(up.Shelves); err != nil {

@@ -175,5 +175,5 @@ func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int
 	s.mu.Lock()
 	n := s.number(meaning)
 	s.mu.Unlock()
-	return s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch)}), class, rank)
+	return s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch), Detour: s.isDetour}), class, rank)
 }

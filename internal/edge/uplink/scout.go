@@ -19,6 +19,8 @@ const (
 	scoutAfter = 2 * time.Second
 	// lastChance lets the leader dial every machine once more, in case the link has only just returned.
 	lastChance = 3 * time.Second
+	// takeOverWithin is ample for a fellow to be handed the lead, and to connect.
+	takeOverWithin = 10 * time.Second
 )
 
 var errNoAddress = errors.New("it has no address for headquarters")
@@ -77,6 +79,18 @@ func (u *Uplink) Scout(ctx context.Context, round int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastChance)
 	defer cancel()
-	_, err = conn.Receive(ctx)
-	return err
+	if _, err = conn.Receive(ctx); err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.scoutedAt = time.Now()
+	return nil
+}
+
+// hasJustScouted reports whether this edge would lead now because it has found the route.
+func (u *Uplink) hasJustScouted() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return time.Since(u.scoutedAt) < lastChance+takeOverWithin
 }

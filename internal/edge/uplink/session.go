@@ -43,6 +43,7 @@ type session struct {
 	// outdated says that headquarters runs an earlier release. It gets no pieces.
 	outdated atomic.Bool
 	notes    chan struct{}
+	isDetour bool // For Up.Detour.
 
 	mu         sync.Mutex
 	scheduler  *scheduler // Nil until the Welcome.
@@ -81,7 +82,7 @@ func (u *Uplink) cuts() (cuts []*cut.Cut, groups func(*plan.Part) []sample.Group
 func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	return &session{
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
-		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{},
+		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{}, isDetour: u.hasJustScouted(),
 		unsaved: map[uint64]unsaved{}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
 	}
 }

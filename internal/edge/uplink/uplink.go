@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -80,6 +81,7 @@ type Uplink struct {
 	mu          sync.Mutex
 	session     *session
 	lastContact sample.Time
+	scoutedAt   time.Time // When headquarters last answered this edge's Scout.
 }
 
 // New returns an uplink that does nothing until Run.

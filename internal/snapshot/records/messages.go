@@ -33,6 +33,8 @@ type Up struct {
 	Declined []AlertID `cbor:"45,keyasint,omitempty"`
 	// Offsets has the last clock that an admin has set for each turbine. It goes with each connection, and on a change.
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
+	// Detour, with Alerts, says that the connection came by a search for an edge with a route. So the link was there before it.
+	Detour bool `cbor:"71,keyasint,omitempty"`
 }
 
 // Check asks whether headquarters has a span already, with exactly some samples. If so, its message counts as saved.

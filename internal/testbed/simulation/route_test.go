@@ -105,3 +105,23 @@ func TestWithNoQuorumTheFirstEdgeHasNoRoute(t *testing.T) {
 		})
 	}, completeAlerts(1))
 }
+
+func TestTheSearchForARouteEarnsNoMoreTime(t *testing.T) {
+	s := small(rawLimit)
+	s.hq = 3
+	s.trip(rawLimit, 1, 1, 2*second)
+	s.add(fault{kind: suppressMarkers, at: second, length: 320 * second, farm: 1})
+	play(t, s, func(r *run) {
+		r.at(second, func() {
+			farm := r.groups[1]
+			first := slices.Index(farm.machines, farm.leader.Load())
+			r.loseRoute(farm.machines[first])
+			r.loseRoute(farm.machines[(first+1)%len(farm.machines)])
+		})
+		r.at(302*second, func() {
+			if alerts := r.list(r.groups[0]); len(alerts) != 1 || alerts[0].State != api.Partial {
+				r.Errorf("five minutes after the alert, headquarters has %+v", alerts)
+			}
+		})
+	}, completeAlerts(1))
+}
