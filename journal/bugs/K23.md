@@ -1,11 +1,15 @@
-# K23: drawn stories with untimed samples fail now and then
+# K23: an untimed sample that is read on waking is dated then
 
-**Found by** the simulation, in 3 of 60 stories that were drawn by hand. Their seeds were not kept.
+**Found by** the simulation, in 6 of 60 stories with untimed samples and faults. In each, a sample was dated up to 15 s after it came.
 
-**Drawn again,** with faults and no jitter, 6 of 60 fail. In each, the first violation is a sample that an edge read on waking from a pause, and dated then, up to 15 s after it came.
+**It showed** worse on real processes. A gateway sent "open" to a frozen edge, gave up, and sent "open" and "shut" to the next. When the first woke, the door read open for good, on MQTT and on line protocol.
 
 **Cause.** Such a sample's time is when its edge reads it. A process that has stood still knows only that it came during the stall.
 
-**Not tried.** The kernel's time of receipt is not kept for each message of a TLS stream. Refusing what is read on waking would make the gateway send it again, later still. Send times.
+**Fix.** If the gateway has ended the connection, it sent all that before anything that it sent elsewhere, so it is dated at the stall's start. If the gateway has waited, it is its latest, and keeps the time of the waking (`ingest/field/stall.go`).
+The end of a connection lies behind its data, so such a write waits for that until 250 ms after the waking.
 
-**Test.** `TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival`, an expected failure.
+**No fix is possible for the time itself.** The kernel keeps no time of receipt for each message of a stream. Refusing what is read on waking would make the gateway send it again, later still.
+A pause of over 2 s in untimed samples is listed as missing, so no record across a longer stall is complete.
+
+**Tests.** `TestAnUntimedChangeThatIsReadOnWakingIsTheLatestOnlyIfItsGatewayHasWaited`. `TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival` is an expected failure.

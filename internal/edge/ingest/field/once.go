@@ -32,8 +32,9 @@ type Sender struct {
 	heard  sample.Time
 	pause  sample.Span // The last long one.
 	looks  map[look]series.Names
-	// latest has the farm time of each sensor's last change.
+	// latest has the first farm time that follows each sensor's last change.
 	latest   map[turbineSensor]sample.Time
+	stamping stamping
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
 }
@@ -68,13 +69,22 @@ func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
 	if s == nil {
 		return
 	}
+	s.noteStamps(p)
 	for _, kind := range onChange {
 		for _, r := range p.readings[kind] {
 			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.IsSample() {
-				s.latest[key] = max(s.latest[key], r.Farm())
+				s.latest[key] = max(s.latest[key], following(&r))
 			}
 		}
 	}
+}
+
+// following returns the first time that follows a change. The gateway may give a whole second again, so there it is left to the order of arrival.
+func following(r *series.Reading) sample.Time {
+	if r.HasTime() && r.Offset == 0 && r.Time%sample.Second == 0 {
+		return r.Time
+	}
+	return r.Farm() + 1
 }
 
 // after returns the first time from t on that follows the changes of a sensor that it has sent. A clock may be a little fast, and a will is dated before a stall.
@@ -82,7 +92,7 @@ func (s *Sender) after(p *Part, sensor catalog.Sensor, t sample.Time) sample.Tim
 	if s == nil {
 		return t
 	}
-	return max(t, s.latest[turbineSensor{p.entry.ID, idOf(sensor)}]+1)
+	return max(t, s.latest[turbineSensor{p.entry.ID, idOf(sensor)}])
 }
 
 // Message is a named message.
@@ -133,7 +143,7 @@ func (w *Write) Release(place int, m *Message) {
 func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
 	m, given := w.message, stamp{w.untimed, series.Untimed}
 	if m == nil {
-		return stamp{w.sender.after(p, s, w.untimed), series.Untimed}
+		return stamp{w.sender.after(p, s, w.untimedCame()), series.Untimed}
 	}
 	for _, r := range m.receipts {
 		if r.id == p.entry.ID {

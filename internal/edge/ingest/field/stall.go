@@ -47,11 +47,30 @@ func (s *Stalls) Watch(ctx context.Context) (stop func()) {
 	}
 }
 
-// ReadOn says that the write is read from a connection that was made at some time. If this process has since stood still,
-// the gateway may have given it up and gone on at another edge. Nothing in the write may then outrank what it has sent there.
-func (w *Write) ReadOn(connected sample.Time) {
+// ReadOn says that the write is read from a connection that was made at some time, and that closes a channel when the gateway ends it.
+// If this process has since stood still, the gateway may have given it up and gone on at another edge. Nothing in the write may then outrank what it has sent there.
+func (w *Write) ReadOn(connected sample.Time, hungUp <-chan struct{}) {
 	if since := w.in.Stalls.UnreadSince(); since >= connected {
-		w.Came, w.woke = min(since, w.Arrived), w.in.Stalls.woke()
+		w.Came, w.woke, w.hungUp = min(since, w.Arrived), w.in.Stalls.woke(), hungUp
+	}
+}
+
+// untimedCame returns the time for a sample that has none. One that is read on waking came at some time in the stall.
+// If its gateway has waited, it is that one's latest. If the gateway has left, it is from before all that was sent elsewhere.
+func (w *Write) untimedCame() sample.Time {
+	if w.Came == w.Arrived {
+		return w.untimed
+	}
+	// The end of the connection lies behind the data, and may not have been read yet.
+	select {
+	case <-w.hungUp:
+	case <-time.After(time.Until((w.woke + onWaking).UTC())):
+	}
+	select {
+	case <-w.hungUp:
+		return min(w.untimed, w.Came+sample.Time(lookEvery)) // The stall had begun by then.
+	default:
+		return w.untimed
 	}
 }
 

@@ -82,9 +82,9 @@ func (s *Sender) VouchAgain(w *Write) {
 	}
 }
 
-// EndWill is for a write that is to have the will itself, whose values hold whatever becomes of this edge.
+// endWill is for a write that is to have the will itself, whose values hold whatever becomes of this edge.
 // It returns the time, from at on, that the will must follow.
-func (s *Sender) EndWill(w *Write, at sample.Time) sample.Time {
+func (s *Sender) endWill(w *Write, at sample.Time) sample.Time {
 	for _, one := range s.will {
 		if one.since == 0 {
 			continue

@@ -42,11 +42,12 @@ type Write struct {
 	count    int
 	refused  map[records.Refused]*tally
 	problems map[int]Problem
-	woke     sample.Time // When the stall ended, if Came is from before one.
-	untimed  sample.Time // The time for samples that have none.
-	message  *Message    // The one at hand, if it has a name.
-	sender   *Sender     // Its connection, if that outlasts it.
-	refusing bool        // What is being added has been refused.
+	woke     sample.Time     // When the stall ended, if Came is from before one.
+	hungUp   <-chan struct{} // Closed once its gateway has ended the connection.
+	untimed  sample.Time     // The time for samples that have none.
+	message  *Message        // The one at hand, if it has a name.
+	sender   *Sender         // Its connection, if that outlasts it.
+	refusing bool            // What is being added has been refused.
 }
 
 // Problem is the first thing that was refused at one place.
@@ -78,9 +79,6 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 
 // gateway names the sender by its credentials and protocol, which outlast a connection and are the same on every edge.
 func (w *Write) gateway() uint32 { return crc32.ChecksumIEEE([]byte(w.protocol+" "+w.who.Name)) | 1 }
-
-// Backdate sets the time that samples get from now on if they have none.
-func (w *Write) Backdate(t sample.Time) { w.untimed = t }
 
 // Len is the number of samples added.
 func (w *Write) Len() int { return w.count }

@@ -152,7 +152,7 @@ func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines) (
 			h.inputs.Refused(protocol, who.Name, field.NotReady, 1, err.Error())
 			break
 		}
-		write.ReadOn(connected)
+		write.ReadOn(connected, ctx.Done())
 		more = body.decode(write)
 		found, n := write.Problems()
 		problems = append(problems, found...)

@@ -60,6 +60,7 @@ type commit struct {
 }
 
 func newConnection(s *session) *connection {
+	s.hungUp = make(chan struct{})
 	return &connection{
 		session: s, groups: make(chan group, 1), commits: make(chan commit, maxCommits),
 		room: semaphore.NewWeighted(maxCommitBytes), handed: make(chan struct{}),
@@ -77,6 +78,7 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	var others sync.WaitGroup
 	others.Go(func() {
 		defer close(c.groups)
+		defer close(c.hungUp)
 		readErr = c.read()
 	})
 	others.Go(c.answer)

@@ -25,22 +25,6 @@ func TestKnownAChangeThatComesAsAnEdgeWakesKeepsItsPlace(t *testing.T) {
 	})
 }
 
-func TestKnownAWillWhoseCloseIsDelayedOutranksNoLaterConnection(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.will = &packet{topic: "windsnap/1/stop_command", payload: []byte("0")}
-		b.deliver(change(nowMillis(), 1))
-		left := b.session
-		time.Sleep(100 * time.Millisecond)
-		b.reconnect()
-		b.deliver(change(nowMillis(), 1))
-		time.Sleep(100 * time.Millisecond)
-		must(b, left.hangUp(b.Context(), nil)())
-		if b.lastValue() != 1 {
-			t.Error("the old will holds")
-		}
-	})
-}
-
 func TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival(t *testing.T) {
 	onBench(t, func(b *bench) {
 		came := b.inputs.Stalls.UnreadSince()

@@ -39,6 +39,7 @@ type session struct {
 	heard     sample.Time // When the last packet was read.
 	came      sample.Time // The earliest that it may have come, if this process had stood still.
 	connected sample.Time
+	hungUp    chan struct{} // Closed once there is no more to read.
 	filters   []string
 	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
 	unreleased map[uint16]*field.Message
@@ -138,13 +139,9 @@ func (s *session) begin() (*field.Write, error) {
 // handle adds packets to a write while it has room, and returns the rest. It leaves in s.out
 // the answers that are due once the write is on two disks. An error ends the session.
 func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err error) {
-	w.ReadOn(s.connected)
+	w.ReadOn(s.connected, s.hungUp)
 	s.heard, s.came, s.out = w.Arrived, w.Came, nil
-	if s.sender == nil {
-		s.sender = w.NewSender(s.hello.clientID)
-		s.noteWill()
-	}
-	s.sender.Hear(w)
+	s.hear(w)
 	s.sender.VouchAgain(w)
 	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
 	place := 0
@@ -154,6 +151,14 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 	}
 	s.sparkplug.askForBirths(s, s.heard)
 	return packets[place:], err
+}
+
+func (s *session) hear(w *field.Write) {
+	if s.sender == nil {
+		s.sender = w.NewSender(s.hello.clientID)
+		s.noteWill()
+	}
+	s.sender.Hear(w)
 }
 
 // hasJSONWill reports whether the will has samples. One on any other topic has nobody to hear it, and a Sparkplug one says what the end of its connection does.
@@ -287,20 +292,15 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 	if err != nil {
 		return func() error { return err }
 	}
-	w.ReadOn(s.connected)
-	if s.sender != nil {
-		s.sender.Hear(w)
-	}
+	w.ReadOn(s.connected, s.hungUp)
+	s.hear(w)
 	s.sparkplug.hangUp(w, s.heard)
 	if s.hasJSONWill() && !errors.Is(cause, errNotAuthorized) {
-		at := w.Came
+		ended := w.Came
 		if errors.Is(cause, os.ErrDeadlineExceeded) {
-			at = s.came // The end was noticed late.
+			ended = s.came // The end was noticed late.
 		}
-		if s.sender != nil {
-			at = s.sender.EndWill(w, at)
-		}
-		w.Backdate(at + 1)
+		s.sender.DateWill(ctx, w, ended, s.heard)
 		s.decode(w, 0, s.will)
 	}
 	return w.Start(ctx)

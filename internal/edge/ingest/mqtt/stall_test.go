@@ -118,3 +118,21 @@ func TestAChangeThatCameAfterAStallKeepsItsPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUntimedChangeThatIsReadOnWakingIsTheLatestOnlyIfItsGatewayHasWaited(t *testing.T) {
+	for hasLeft, want := range map[bool]float64{true: 0, false: 1} {
+		onBench(t, func(b *bench) {
+			frozen := b.freeze()
+			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("0")})
+			time.Sleep(time.Second)
+			b.session, frozen.hungUp = frozen, make(chan struct{})
+			if hasLeft {
+				time.AfterFunc(time.Millisecond, func() { close(frozen.hungUp) })
+			}
+			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1")})
+			if b.lastValue() != want {
+				t.Errorf("the gateway has left: %t. The samples are %+v", hasLeft, b.farm.Points(1, stopCommand, 0))
+			}
+		})
+	}
+}
