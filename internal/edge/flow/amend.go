@@ -77,11 +77,11 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 		for _, f := range alerts {
 			// How it ends is for the front to say, which has gone further.
 			if own := front.find(f); own != nil {
-				f.Ended, f.Unchecked = own.Ended, own.Unchecked
+				f.goOnAs(&own.Finding, v.done)
 				*own = *f
 				v.changed[f.id] = own
 			} else if alert := farm.Alerts[f.id]; alert != nil {
-				f.Ended, f.Unchecked = alert.Ended, alert.Unchecked
+				f.goOnAs(new(alert.Finding()), v.done)
 			}
 		}
 	}

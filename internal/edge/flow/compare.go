@@ -120,7 +120,10 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, seen uin
 	if f.absent || want.Standing == records.Withdrawn {
 		return want, final
 	}
-	want.Slot, want.Ended, want.Unchecked = t.slot, f.Ended, f.Unchecked
+	want.Slot, want.Ended, want.Unchecked, want.Waited = t.slot, f.Ended, f.Unchecked, f.Waited
+	if have != nil && t.trails(have) {
+		want.Unchecked, want.Waited, final = have.Unchecked, have.Waited, false
+	}
 	want = farm.Within(want, have)
 	reopens := have != nil && have.Ended != 0 && want.Ended == 0
 	if reopens && (have.Ended > t.front.done || t.outdated(t.bearsOn(have.Ended, have.Ended))) {

@@ -93,7 +93,7 @@ func (r *run) passStart(believed *finding) {
 		return
 	}
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
-	f.Ended, f.Unchecked, f.Unproven = 0, false, true
+	f.Ended, f.Unchecked, f.Waited, f.Unproven = 0, false, nil, true
 	r.raise(f)
 	r.stages.Begin(f.episode(), max(r.done, lacking))
 }

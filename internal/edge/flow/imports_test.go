@@ -294,5 +294,5 @@ func (r *calmRun) carried(had, has []plan.Key) []stage.Episode {
 	last := r.alerts[len(r.alerts)-1]
 	missing := stage.Members(last.Missing).Among(had, has)
 	last.Missing = []byte(missing)
-	return []stage.Episode{{Key: last.Key, Severity: last.Severity, Unchecked: last.Unchecked, Time: last.Time, Missing: missing}}
+	return []stage.Episode{{Key: last.Key, Severity: last.Severity, Unchecked: last.Unchecked, Waits: last.Unchecked, Time: last.Time, Missing: missing}}
 }

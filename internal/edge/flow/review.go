@@ -262,7 +262,7 @@ func (v *review) sameEpisodes() bool {
 	}
 	for _, alerts := range v.open {
 		for _, f := range alerts {
-			same := active[f.id] != nil && bytes.Equal(active[f.id].Missing, f.Missing)
+			same := active[f.id] != nil && bytes.Equal(active[f.id].Missing, f.Missing) && active[f.id].WaitedAt(v.done) == f.WaitedAt(v.done)
 			if !same && !stopped[f.id] {
 				return false
 			}

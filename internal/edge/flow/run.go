@@ -85,7 +85,10 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.stages.HearApart()
 	var episodes []stage.Episode
 	for _, alerts := range r.open {
-		episodes = append(episodes, alerts[len(alerts)-1].episode())
+		last := alerts[len(alerts)-1]
+		episode := last.episode()
+		episode.Waits = last.WaitedAt(since)
+		episodes = append(episodes, episode)
 	}
 	r.stages.Resume(since, episodes)
 	return r
@@ -95,6 +98,9 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 func (r *run) takeOn(f *finding) {
 	own := *f
 	own.Ended = 0
+	if len(f.Waited) > 0 {
+		own.setWaiting(r.since, f.WaitedAt(r.since))
+	}
 	r.open[f.Key] = append(r.open[f.Key], &own)
 	r.changed[f.id] = &own
 }
@@ -230,6 +236,9 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 			continue
 		}
 		f.Unchecked = unchecked
+		if r.condition().Merge() >= 0 {
+			f.setWaiting(e.Time, unchecked)
+		}
 		r.changed[f.id] = f
 	}
 	if e.Type == stage.Cleared {

@@ -17,8 +17,9 @@ type Alert struct {
 	records.Alert
 	Watch   int
 	Slot    Slot
-	Trial   bool   `cbor:",omitempty"` // It is only counted, and shown to nobody.
-	Missing []byte `cbor:",omitempty"` // As in its Finding.
+	Trial   bool         `cbor:",omitempty"` // It is only counted, and shown to nobody.
+	Missing []byte       `cbor:",omitempty"` // As in its Finding.
+	Waited  sample.Spans `cbor:",omitempty"` // The same.
 	// Unproven is as in its Finding. A change of that alone makes no revision.
 	Unproven bool `cbor:",omitempty"`
 	// Ended is when its value recovered. Stopped is when a person, or the end of its rule, cleared it.
@@ -44,7 +45,7 @@ type Sent struct {
 func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
-		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven,
+		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
 	}
 }
 
@@ -54,12 +55,22 @@ func (a *Alert) Differs(f *Finding) bool {
 		return a.Standing != records.Withdrawn
 	}
 	active := a.Cleared == 0
-	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked ||
+	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked || !slices.Equal(a.Waited, f.Waited) ||
 		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without)
 }
 
 // Has reports whether a notice of the alert would add nothing to it.
 func (a *Alert) Has(n *Notice) bool { return n.Finding.Ended == 0 || a.Cleared != 0 }
+
+// WaitedAt reports whether the alert is known to have been unchecked at some time.
+func (f *Finding) WaitedAt(t sample.Time) bool {
+	return f.Waited.Meets(sample.Span{From: t - 1, To: t})
+}
+
+// Splice returns some spans, with others in their place within a time.
+func Splice(spans, others sample.Spans, within sample.Span) sample.Spans {
+	return spans.Minus(sample.Spans{}.Add(within)).Union(others.Clip(within))
+}
 
 func (a *Alert) take(f *Finding, now sample.Time) {
 	a.Standing, a.StandingReason = f.Standing, f.reason()
@@ -70,7 +81,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		return
 	}
 	a.Value, a.Missing, a.Without, a.Unproven = f.Value, f.Missing, f.Without, f.Unproven
-	a.Ended, a.Unchecked = f.Ended, f.Unchecked
+	a.Ended, a.Unchecked, a.Waited = f.Ended, f.Unchecked, f.Waited
 	a.showEnd()
 }
 

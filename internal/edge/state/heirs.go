@@ -89,11 +89,13 @@ func (s *State) Follows(slot Slot, alert *Alert) bool {
 // Within returns what a task's finding makes of an alert, which may be nil. It has no say in
 // the standing of one that it has inherited, or in an end that is for its heir to find.
 func (s *State) Within(f Finding, have *Alert) Finding {
-	t := s.Tasks[f.Slot]
+	t, said := s.Tasks[f.Slot], f
 	if have != nil && have.Slot != f.Slot {
-		said := f
 		f = have.Finding()
 		f.Slot, f.Ended, f.Unchecked = said.Slot, said.Ended, said.Unchecked
+	}
+	if have != nil {
+		f.Waited = Splice(have.Waited, said.Waited, sample.Span{From: t.Began, To: t.Span.To})
 	}
 	if _, heir := s.heirOf(f.Slot, f.Key); heir == nil || f.Ended != 0 && f.Ended <= t.Span.To {
 		return f
@@ -173,6 +175,7 @@ func (t *Task) list(alert *Alert) {
 type legacy struct {
 	isActive bool
 	missing  string
+	waits    bool
 	// isMoved says that a person has cleared it since, and that it is withdrawn. The clear then goes to the episode in its place.
 	isMoved bool
 }
@@ -182,7 +185,7 @@ func (a *Alert) legacyAt(began sample.Time) legacy {
 	case a == nil:
 		return legacy{}
 	case a.lastsPast(began):
-		return legacy{isActive: true, missing: string(a.Missing)}
+		return legacy{isActive: true, missing: string(a.Missing), waits: new(a.Finding()).WaitedAt(began)}
 	}
 	return legacy{isMoved: a.Standing == records.Withdrawn && a.Stopped > began && a.StoppedBy != RuleGone}
 }

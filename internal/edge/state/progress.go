@@ -66,6 +66,8 @@ type Finding struct {
 	Sampled sample.Time `cbor:"12,keyasint,omitempty"`
 	// Unproven says that no run has found it: it is taken as given, since the samples that could disprove it are lost.
 	Unproven bool `cbor:"13,keyasint,omitempty"`
+	// Waited is the latest times in which it was Unchecked, if its key has members. One of those may stay away for longer than any warm-up.
+	Waited sample.Spans `cbor:"14,keyasint,omitempty"`
 }
 
 // Alert returns the alert that a finding raises, as yet with no snapshot.

@@ -45,9 +45,11 @@ type Episode struct {
 	Key       plan.Key
 	Severity  plan.Severity // Zero when clear.
 	Unchecked bool
-	Time      sample.Time
-	Missing   Members // As in its last event. The episode may end without these.
-	Value     float64 // Of its last alert.
+	// Waits says that it is known to be unchecked at Time. Otherwise a warm-up works that out, if it goes back far enough.
+	Waits   bool
+	Time    sample.Time
+	Missing Members // As in its last event. The episode may end without these.
+	Value   float64 // Of its last alert.
 	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
 	Ends sample.Time
 	// lasts is the time before which it can't end by itself.
@@ -179,7 +181,7 @@ func (d *detector) tick(t sample.Time) {
 			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
 		}
 		held := d.decide(key, t, silent)
-		d.unchecked[key] = e.Severity != 0 && (held || opened > t)
+		d.unchecked[key] = e.Severity != 0 && (held || opened > t || e.Waits && t <= e.Time)
 		if e.Severity != 0 && t > e.Time && e.Unchecked != d.unchecked[key] {
 			if e.Unchecked {
 				d.emit(e, Checked, t, 0)
@@ -222,7 +224,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&(bit<<unchanged) == 0 || d.doubts(test, key, t) {
 			continue
 		}
-		d.unchecked[key] = d.unchecked[key] && !warming
+		d.unchecked[key] = d.unchecked[key] && (!warming || e.Waits)
 		if _, isNew := d.newCode(key, t, i); !warming && (waits || isNew || test.Severity > e.Severity) {
 			d.raise(key, t, i, waits || test.Severity <= e.Severity)
 		}
@@ -281,7 +283,7 @@ func (d *detector) firstWith(key int, t sample.Time, bit verdict) instance {
 }
 
 func (d *detector) emit(e *Episode, what EventType, t sample.Time, value float64) {
-	e.Time, e.Unchecked = t, what == Unchecked
+	e.Time, e.Unchecked, e.Waits = t, what == Unchecked, false
 	d.unchecked[d.index[e.Key]] = e.Unchecked
 	if what == Raised || what == Cleared {
 		e.Ends = 0

@@ -203,6 +203,7 @@ func checkRestart(t *testing.T, rng *rand.Rand, live *farmRun, keys []plan.Key) 
 				if episode = (stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Type == stage.Unchecked, Time: e.Time, Missing: e.Missing, Value: episode.Value}); e.Type == stage.Cleared {
 					episode.Severity = 0
 				}
+				episode.Waits = episode.Unchecked
 				if e.Type == stage.Raised {
 					episode.Value = e.Value
 				}
