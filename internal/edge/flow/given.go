@@ -95,7 +95,7 @@ func (r *run) passStart(believed *finding) {
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
 	f.Ended, f.Unchecked, f.Waited, f.Unproven = 0, false, nil, true
 	r.raise(f)
-	r.stages.Begin(f.episode(), max(r.done, lacking))
+	r.stages.Begin(r.episode(f.Key), max(r.done, lacking))
 }
 
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
@@ -129,13 +129,13 @@ func (r *run) passClear(cleared *finding) {
 		}
 	}
 	switch {
-	case left == len(alerts):
+	case len(alerts) == 0:
 	case left == 0:
 		r.end(cleared.Key)
-	default: // A graver alert came before a new code.
+	default: // A later alert is left, or a graver one that came before a new code.
 		r.endAlerts(alerts[left:])
 		r.open[cleared.Key] = alerts[:left]
-		r.stages.Recede(alerts[left-1].episode())
+		r.stages.Recede(r.episode(cleared.Key))
 	}
 }
 

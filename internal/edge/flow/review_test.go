@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -317,4 +318,24 @@ func TestAReviewAfterARestartStillNamesAnOldHole(t *testing.T) {
 			f.t.Error("it claims that its input was whole")
 		}
 	})
+}
+
+// Turbine 2 is back from the fault when turbine 1 leaves, long before any warm-up, and then goes too. It returns with a new fault.
+func TestAFaultBehindAMemberThatLeftLongAgoSurvivesAReview(t *testing.T) {
+	for _, at := range []sample.Time{90, 110} {
+		for name, upset := range map[string]func(*farm){"review": func(f *farm) { f.list(2, at-15, at-14) }, "restart": (*farm).restart} {
+			t.Run(fmt.Sprint(name, at), func(t *testing.T) {
+				story(t, "read nacelle temp | group by farm | alert if above 70", func(f *farm) {
+					f.heatUp(1, 20, 21)
+					f.heatUp(2, 100, 105)
+					f.lack(1, series.Hole{Span: f.span(22, 1000), Reason: records.SourceDropped})
+					f.lack(2, series.Hole{Span: f.span(40, 100), Reason: records.SourceDropped})
+					f.runUntil(at)
+					upset(f)
+					f.runUntil(130)
+					f.want(life{confirmed}, life{confirmed})
+				})
+			})
+		}
+	}
 }

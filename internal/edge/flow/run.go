@@ -84,10 +84,9 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	r.stages.ExpireAfter(s.levelledAt)
 	r.stages.HearApart()
 	var episodes []stage.Episode
-	for _, alerts := range r.open {
-		last := alerts[len(alerts)-1]
-		episode := last.episode()
-		episode.Waits = last.WaitedAt(since)
+	for key := range r.open {
+		episode := r.episode(key)
+		episode.Waits = r.last(key).WaitedAt(since)
 		episodes = append(episodes, episode)
 	}
 	r.stages.Resume(since, episodes)
@@ -105,9 +104,16 @@ func (r *run) takeOn(f *finding) {
 	r.changed[f.id] = &own
 }
 
-// episode returns a key's state, if this is its last alert.
-func (f *finding) episode() stage.Episode {
-	return stage.Episode{Key: f.Key, Severity: f.Severity, Unchecked: f.Unchecked, Time: f.Time, Value: f.Value, Missing: stage.Members(f.Missing)}
+// episode returns the state of a key whose episode is open.
+func (r *run) episode(key plan.Key) stage.Episode {
+	f := r.last(key)
+	e := stage.Episode{Key: key, Severity: f.Severity, Unchecked: f.Unchecked, Time: f.Time, Value: f.Value, Missing: stage.Members(f.Missing)}
+	for _, alert := range r.open[key] {
+		if r.testsCodes() && !r.isCleared(alert) && !slices.Contains(e.Codes, alert.Value) {
+			e.Codes = append(e.Codes, alert.Value)
+		}
+	}
+	return e
 }
 
 func (f *finding) activeAt(t sample.Time) bool {

@@ -92,9 +92,12 @@ func (d *detector) newCode(key int, t sample.Time, i int) (code float64, ok bool
 	return 0, false
 }
 
-// rangForAnother reports whether a key of one sensor has an open episode, whose last alert was for another code.
+// rangForAnother reports whether a key has an open episode, whose last alert was for another code.
+// In a group any of its alerts may have been this member's last, so all must be for others.
 func (d *detector) rangForAnother(key, i int, code float64) bool {
 	e, match := &d.episodes[key], d.cond.Tests[i].Match
 	isItsTest := func(test plan.Test) bool { return test.Severity == e.Severity && test.Check == plan.Is }
-	return len(d.members[key]) == 1 && slices.ContainsFunc(d.cond.Tests, isItsTest) && match.Masked(e.Value) != match.Masked(code)
+	isSame := func(rang float64) bool { return match.Masked(rang) == match.Masked(code) }
+	hasRung := isSame(e.Value) || len(d.members[key]) > 1 && slices.ContainsFunc(e.Codes, isSame)
+	return !hasRung && slices.ContainsFunc(d.cond.Tests, isItsTest)
 }

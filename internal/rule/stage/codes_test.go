@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // randomCodesOrCounter gives a rule that tests codes, or a band on a counter's change.
@@ -51,4 +52,18 @@ func TestCodesAndCountersSurviveRestartsAndBatching(t *testing.T) {
 			checkRestart(t, rng, live, keys)
 		})
 	}
+}
+
+// The first member's code goes on across both gaps, and rings only once.
+func TestCodeOfAGroupThatFirstShowsAfterALongGap(t *testing.T) {
+	test := plan.Test{Severity: plan.Warn, Check: plan.Is, Match: &plan.Gate{In: []float64{3, 4}}, Group: plan.Turbine}
+	cond := &plan.Condition{Read: []plan.Sensors{{Kind: setpoint}}, Tests: []plan.Test{test}, Clear: plan.Clear{Manual: true}}
+	task := stage.New(cond, smallFleet(), 1, stage.Partition{Turbine: 1}, epoch)
+	for member, points := range [][]sample.Point{
+		{{Time: epoch + second, Value: 4}, {Time: epoch + 179*second, Value: 4}, {Time: epoch + 360*second, Value: 4}},
+		{{Time: epoch + second, Value: 0}, {Time: epoch + 180*second, Value: 3}, {Time: epoch + 361*second, Value: 3}},
+	} {
+		task.Feed(1, new(makeRun(setpoint, member, [][]sample.Point{points}, 0, len(points))))
+	}
+	wantEvents(t, task.Advance(epoch+362*second, nil), "1 raised warn", "180 raised warn")
 }

@@ -50,6 +50,8 @@ type Episode struct {
 	Time    sample.Time
 	Missing Members // As in its last event. The episode may end without these.
 	Value   float64 // Of its last alert.
+	// Codes has the value of each of its active alerts, if the rule tests codes.
+	Codes []float64
 	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
 	Ends sample.Time
 	// lasts is the time before which it can't end by itself.
@@ -258,6 +260,12 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	case !isNew:
 		m := d.firstWith(key, t, bit)
 		value, sampled = m.value, m.at
+	}
+	if e.Severity == 0 {
+		e.Codes = nil
+	}
+	if d.codes != nil && !slices.Contains(e.Codes, value) {
+		e.Codes = append(slices.Clip(e.Codes), value)
 	}
 	e.Severity, e.Missing, e.Value = test.Severity, d.missing(key, t), value
 	d.emit(e, Raised, t, value)

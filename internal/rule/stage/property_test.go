@@ -74,7 +74,11 @@ func TestRandomRulesOnTheChangeOfAMerge(t *testing.T) {
 }
 
 func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Condition) {
-	for seed := range seeds {
+	const onceFailed = 135
+	for seed := range max(seeds, onceFailed+1) {
+		if seed >= seeds && seed != onceFailed {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(uint64(seed), 1))
@@ -200,12 +204,13 @@ func checkRestart(t *testing.T, rng *rand.Rand, live *farmRun, keys []plan.Key) 
 			known, episode := since+oneOf(rng, 0, 5*second), stage.Episode{Key: key}
 			for len(want[key]) > 0 && want[key][0].Time <= known {
 				e := want[key][0]
-				if episode = (stage.Episode{Key: key, Severity: e.Severity, Unchecked: e.Type == stage.Unchecked, Time: e.Time, Missing: e.Missing, Value: episode.Value}); e.Type == stage.Cleared {
-					episode.Severity = 0
+				episode.Severity, episode.Time, episode.Missing = e.Severity, e.Time, e.Missing
+				episode.Unchecked, episode.Waits = e.Type == stage.Unchecked, e.Type == stage.Unchecked
+				if e.Type == stage.Cleared {
+					episode.Severity, episode.Codes = 0, nil
 				}
-				episode.Waits = episode.Unchecked
 				if e.Type == stage.Raised {
-					episode.Value = e.Value
+					episode.Value, episode.Codes = e.Value, append(episode.Codes, e.Value)
 				}
 				want[key] = want[key][1:]
 			}

@@ -364,12 +364,12 @@ func (t *Task) End(key plan.Key, at sample.Time) {
 	}
 }
 
-// Recede says that a person cleared a key's last alert at the time that Advance has just
-// reached, and that its episode goes on with an earlier one.
+// Recede says that a person cleared some of a key's alerts at the time that Advance has just
+// reached, and that its episode goes on with the others.
 func (t *Task) Recede(to Episode) {
 	if i, ok := t.detector.index[to.Key]; ok && t.detector.episodes[i].Severity != 0 {
 		e := &t.detector.episodes[i]
-		e.Severity, e.Missing, e.Value = to.Severity, to.Missing, to.Value
+		e.Severity, e.Missing, e.Value, e.Codes = to.Severity, to.Missing, to.Value, to.Codes
 	}
 }
 

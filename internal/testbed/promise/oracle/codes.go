@@ -66,9 +66,13 @@ func (r *Run) hasNewCode(members []*member, severity plan.Severity, t sample.Tim
 	i := testOf(severity)
 	return i >= 0 && slices.ContainsFunc(members, func(m *member) bool {
 		isNew := m.tests[i].newCode
-		if m.tests[i].firstCode && len(members) == 1 && len(open) > 0 {
-			last, match := open[len(open)-1], r.Tests[i].Match
-			isNew = r.Tests[testOf(last.Severity)].Check == plan.Is && bits(match, last.Value) != bits(match, m.last.Value)
+		if m.tests[i].firstCode && len(open) > 0 {
+			last, match, rang := open[len(open)-1], r.Tests[i].Match, open
+			if len(members) == 1 {
+				rang = open[len(open)-1:]
+			}
+			isSame := func(a Alert) bool { return bits(match, a.Value) == bits(match, m.last.Value) }
+			isNew = r.Tests[testOf(last.Severity)].Check == plan.Is && !slices.ContainsFunc(rang, isSame)
 		}
 		return m.last.Time == t && known(m.last.Value) && isNew
 	})
