@@ -60,13 +60,15 @@ func (f *farm) calmEpisodes() (list []episode) {
 // calmRun is the alerts of a task that has one key. Those from open on are of its present episode.
 type calmRun struct {
 	*stage.Task
-	alerts []*state.Alert
-	open   int
+	condition *plan.Condition
+	alerts    []*state.Alert
+	open      int
 }
 
 func (f *farm) runCalmly(s *state.State, slot state.Slot) []*state.Alert {
 	entry, until := s.Tasks[slot], min(s.Tasks[slot].Span.To, sample.Now())
-	r := calmRun{Task: f.fedStages(s, slot)}
+	rule, _ := s.RuleOf(entry.Watch)
+	r := calmRun{Task: f.fedStages(s, slot), condition: &rule.Plan.Condition}
 	var clears []*state.Alert
 	for _, dated := range entry.Alerts {
 		if alert := s.Alerts[dated.ID]; alert.StoppedBy == operator {
@@ -128,7 +130,7 @@ func (r *calmRun) end(at sample.Time) {
 	r.open = len(r.alerts)
 }
 
-// clear ends the open episode if a person has cleared its last alert, or one as grave that has since been withdrawn.
+// clear ends the open episode if a person has cleared its last alert, or a withdrawn one in whose place that stands.
 func (r *calmRun) clear(cleared *state.Alert) {
 	isIt := func(a *state.Alert) bool { return a.Time == cleared.Time && a.Severity == cleared.Severity }
 	if i := slices.IndexFunc(r.alerts, isIt); i >= 0 {
@@ -137,8 +139,12 @@ func (r *calmRun) clear(cleared *state.Alert) {
 	if r.open == len(r.alerts) {
 		return
 	}
-	last := r.alerts[len(r.alerts)-1]
-	if isIt(last) || cleared.Standing == withdrawn && last.Severity <= cleared.Severity {
+	open := r.alerts[r.open:]
+	last := open[len(open)-1]
+	isAsGrave := func(a *state.Alert) bool { return a.Severity >= cleared.Severity }
+	isAnotherFault := open[0].Time > cleared.Time+r.condition.Leeway(cleared.Severity) ||
+		last.Time > cleared.Time && slices.ContainsFunc(open[:len(open)-1], isAsGrave)
+	if isIt(last) || cleared.Standing == withdrawn && last.Severity <= cleared.Severity && !isAnotherFault {
 		r.End(last.Key, cleared.Stopped)
 		r.end(cleared.Stopped)
 	}

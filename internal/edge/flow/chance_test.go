@@ -55,7 +55,7 @@ type surprise struct {
 
 // playByChance plays each seed with some of the mishaps that a function offers.
 func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), check func(*chance)) {
-	played := []uint64{131, 272} // These once failed.
+	played := []uint64{131, 272, 863, 1371} // These once failed.
 	for seed := range *seeds {
 		played = append(played, seed)
 	}

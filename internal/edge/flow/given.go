@@ -140,13 +140,16 @@ func (r *run) passClear(cleared *finding) {
 }
 
 // movedTo returns the time of the alert that a person has cleared or, if late input has moved it on, of the one in its place.
-// A later fault of the same episode is not that.
+// A later fault of the same episode is not that, nor is an episode that began beyond the rule's leeway.
 func (r *run) movedTo(cleared *finding) sample.Time {
 	at, alerts := cleared.Time, r.open[cleared.Key]
 	later := slices.IndexFunc(alerts, func(f *finding) bool { return f.Time > at })
 	isOtherCode := func(f *finding) bool { return r.testsCodes() && f.Value != cleared.Value }
 	isLikeIt := func(f *finding) bool { return f.Severity >= cleared.Severity && !isOtherCode(f) }
 	if r.cleared[cleared.id].stands || later < 0 || later > 0 && isLikeIt(alerts[later-1]) {
+		return at
+	}
+	if alerts[0].Time > at+r.condition().Leeway(cleared.Severity) {
 		return at
 	}
 	for _, f := range alerts[later:] {

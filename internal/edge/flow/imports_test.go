@@ -206,6 +206,22 @@ func TestAClearThatLateInputMovesLeavesALaterCodeLatched(t *testing.T) {
 	})
 }
 
+func TestAClearOfAFalseAlertEndsNoLaterEpisode(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 5, 6)
+		f.heatUp(1, 60, 100)
+		f.runUntil(80)
+		shown := f.alerts()[0].Finding()
+		shown.Time, shown.Ended = f.at(30), 0
+		alert := shown.Alert(1, &records.Rule{ID: 1}, 0)
+		action := records.Action{Alert: alert.ID(), Clear: true, Ack: records.Ack{By: operator, At: sample.Now()}}
+		f.Apply(state.Command{Notices: []state.Notice{{Finding: shown, Alert: alert}}})
+		f.Apply(state.Command{Actions: []records.Action{action}})
+		f.runUntil(150)
+		f.wantTime("the true episode ended", f.want(life{confirmed}, life{provisional, withdrawn}, life{confirmed})[2].Cleared, f.at(110)+period)
+	})
+}
+
 func TestWhateverIsImportedTheAlertsEndAsInACalmRunOfEachVersion(t *testing.T) {
 	offer := func(c *chance) []func(sample.Time) {
 		return append(c.mishaps(), c.importLayout, c.importLayout, c.importLayout, c.importLayout)
@@ -265,7 +281,7 @@ func (f *farm) runVersions(s *state.State, id int, line *state.Line, turbine int
 			continue
 		}
 		watchedSince = cmp.Or(watchedSince, w.From)
-		r.Task = stage.New(condition, cat, 1, partition, line.DataFrom)
+		r.Task, r.condition = stage.New(condition, cat, 1, partition, line.DataFrom), condition
 		r.InForceAt(watchedSince)
 		had := members
 		members = stage.MembersOf(condition, cat, 1, plan.Key{})

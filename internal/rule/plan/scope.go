@@ -113,6 +113,17 @@ func (c *Condition) WarmUp() sample.Time {
 	return c.LookBack() + c.timers() + c.Clear.For + 3*StaleAfter(c.Read) + Tick
 }
 
+// Leeway is how much later a sample that was missing can make an alert of some severity. One that begins later still is another fault's.
+func (c *Condition) Leeway(severity Severity) sample.Time {
+	var held sample.Time
+	for _, t := range c.Tests {
+		if t.Severity == severity {
+			held = max(held, t.For+t.Within)
+		}
+	}
+	return c.LookBack() + held + StaleAfter(c.Read)
+}
+
 // Ending returns the input that bears on the end of an alert: no more than its warm-up, nor than its start looked back.
 // A test of codes remembers old ones only to tell a new episode.
 func (c *Condition) Ending(alert sample.Span) sample.Span {

@@ -128,8 +128,8 @@ func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 			continue
 		}
 		clear := oracle.Clear{Key: x.Key, Raised: sample.Time(x.Time), At: sample.Time(x.Cleared)}
-		if !stands(x) { // The person's word holds for whichever episode was really open.
-			clear.Raised = clear.At
+		if !stands(x) { // The person's word holds for the episode that is in its place.
+			clear.Raised = min(clear.At, clear.Raised+a.ruleOn(farm, a.rules[rule-1].text).Leeway(severityOf(x)))
 		}
 		clears = append(clears, clear)
 	}
