@@ -175,6 +175,11 @@ func (f *Feed) Lag() sample.Time { return max(f.spans.lag, f.samples.lag) }
 // Patience returns how far behind the clock the frontier may wait for missing samples.
 func (f *Feed) Patience() sample.Time { return min(leastPatience+f.Lag(), mostPatience) }
 
+// HadStopped reports whether the source has been heard, and was already overdue at some time.
+func (f *Feed) HadStopped(at sample.Time) bool { return f.pauses.last != 0 && f.isOverdue(at) }
+
+func (f *Feed) isOverdue(at sample.Time) bool { return at-f.pauses.last > leastPatience+f.pauses.lag }
+
 // Take returns the next stretch, as Read would give it, and false if there is none. It goes as far as
 // the data is whole. With goOn it also goes up to Patience before now, and leaves open holes.
 // Where the source's clock is a little fast, it goes by that.
@@ -188,8 +193,7 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	to := f.whole(now, waited)
 	if goOn {
 		patience := f.Patience()
-		stopped := now-f.pauses.last > leastPatience+f.pauses.lag
-		if stopped {
+		if f.isOverdue(now) {
 			patience = leastPatience
 		}
 		to = max(to, now+f.clock.ahead-patience)

@@ -110,7 +110,9 @@ func (s *Stages) hurry(c *channel, through sample.Time) {
 type patience struct {
 	led, hears                   bool
 	looked, disturbed, heldSince time.Time
-	lastLed                      time.Time
+	// calm is the last moment at which the farm was led and steady, or zero if this edge has stood still since.
+	calm    sample.Time
+	lastLed time.Time
 }
 
 func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
@@ -124,6 +126,11 @@ func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
 	}
 	if led {
 		p.lastLed = now
+	}
+	if paused {
+		p.calm = 0
+	} else if led && steady {
+		p.calm = sample.At(now)
 	}
 	p.led, p.hears, p.looked = led, hears, now
 	return hears && (steady || now.Sub(p.heldSince) > longestHold)
@@ -149,9 +156,12 @@ func (s *Stages) goOn(beat int) {
 	for id, t := range s.turbines {
 		hasTurn := (beat+id)%beatsASecond == 0
 		for _, c := range t.fed {
-			if hasTurn || c.isAwaited() {
-				s.advance(c, sample.At(now), allowed && now.Sub(c.began) > settling)
+			if !hasTurn && !c.isAwaited() {
+				continue
 			}
+			// A source that had stopped before the disturbance is not finding its way.
+			stoppedBefore := led && c.feed.HadStopped(s.calm)
+			s.advance(c, sample.At(now), stoppedBefore || allowed && now.Sub(c.began) > settling)
 		}
 	}
 }
