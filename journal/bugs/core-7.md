@@ -8,8 +8,10 @@
 
 **Not done.** While a later code keeps the episode open, the moved alert stays active, and must be cleared again.
 
-**Left.** A clear of an alert that doesn't stand goes to the episode that is then open. If the cleared alert comes back, that episode was never ended, and the alert that rang after the clear is withdrawn, though it was confirmed.
-Seed 863 of the fuzz with lost samples shows that. To name the input that the cleared alert lacks, the task would have to keep holes for as long as any alert can be cleared. In seed 1371 of the fuzz with imports, such clears are of alerts from before an import, and leave open a later episode that a calm run ends.
-Both are expected failures in `known/INDEX.txt`.
+**A second fault,** in seed 863 of the fuzz with lost samples. The clear of an alert that didn't stand went to whichever episode was then open, however much later that had begun. It ended that one, which rang again.
+When the cleared alert came back, the second ringing was withdrawn, though it was confirmed. Now the clear goes only to an episode that began within the rule's leeway: its windows, that test's `for` and `within`, and 3 s.
+To have the second ringing name the cleared alert's holes was dropped on paper, since tasks would have to keep holes for as long as any alert can be cleared.
 
-**Tests.** `TestAClearThatLateInputMovesLeavesALaterCodeLatched`.
+**A wrong guess.** That seed 1371 of the fuzz with imports showed the same. There the tasks were right to leave a later fault of the episode active, and the test's calm run did not know that rule.
+
+**Tests.** `TestAClearThatLateInputMovesLeavesALaterCodeLatched` and `TestAClearOfAFalseAlertEndsNoLaterEpisode`. The fuzzes always play both seeds.

@@ -1,10 +1,14 @@
-# stage-135: after a task restarts, an alert is "checked" again too soon
+# stage-135: after a restart or a review, an alert forgets that it waits for a missing member
 
-**Found by** the stages' random rules, in 1 of 600 on the change of a merge.
+**Found by** the stages' random rules, in 1 of 600 on the change of a merge, and by seed 31000006 of the simulation.
 
-**Cause.** An alert stays "no longer checked" for as long as a member is missing, once its value has been back. The ledger has that flag, and not its time, so a warm-up works it out again.
-Here the value was back only in the warm-up's first seconds, while its windows were filling. The flag was lost, 10 s before the member returned. A fault among the others in those 10 s would have raised no alert of its own.
+**It showed** as an alert that was "checked" again 10 s too soon. In the seed, a member returned with a new fault, which rang, and a review after a blackout withdrew that true alert.
 
-**State.** Open. To keep the ledger's flag through those seconds was dropped on paper: it may be of a later time, and would then invent such an alert. The ledger would have to keep when the flag was set.
+**Cause.** An alert stays "no longer checked" for as long as a member is missing, once its value has been back. That can outlast any warm-up. The ledger had the flag as it is now, and not as it was when a run begins.
 
-**Test.** The seed is an expected failure in `known/INDEX.txt`.
+**Fix.** The ledger keeps the spans in which such an alert was unchecked (`flow/waited.go`). A run that begins in one takes that as given, a review stops only where it agrees on it, and an heir begins anew if it changes at the boundary.
+To keep the present flag through a warm-up was dropped on paper: it may be of a later time, and would invent an alert.
+
+**Left.** An alert keeps its last 32 spans, and has none from before the upgrade to 0.3.0. A run from before those has only its warm-up.
+
+**Tests.** `TestAFaultBehindAMemberThatLeftLongAgoSurvivesAReview`, seed 135 of `TestRandomRulesOnTheChangeOfAMerge`, and the simulation's seed in `once_failed.txt`.
