@@ -35,8 +35,10 @@ type course struct {
 	doubted  sample.Span
 	leastLag sample.Time // Since the last of them.
 	slots    []slotLag   // Likewise, the last few.
-	// awaited says that the group's present wait is for it.
-	awaited bool
+	draining bool        // It has gained on the clock, and is still well behind.
+	// awaited says that the group's present wait is for it. Snapshots wait for it until heldUntil.
+	awaited   bool
+	heldUntil sample.Time
 }
 
 // arrival is what one entry has of a source under one offset: some spans, by rising time.
@@ -52,8 +54,6 @@ const (
 	nothingNew finding = iota
 	stillDoubted
 	backlogMoves // Snapshots had better wait, in case there is more.
-	backlogRemains
-	offsetChanges
 )
 
 func (c *course) add(a arrival) finding {
@@ -86,7 +86,7 @@ func (c *course) addOffset(offset sample.Time, span sample.Span) finding {
 	}
 	c.redated, c.usualLag = true, 0
 	c.doubt(sample.Span{From: max(min(c.newest, span.From), span.From-sample.Hour), To: span.To})
-	return offsetChanges
+	return backlogMoves
 }
 
 func (c *course) addSpan(span sample.Span, lag sample.Time) finding {
@@ -132,7 +132,7 @@ func (c *course) longestPause() sample.Time {
 // doubt begins the proof of being live again.
 func (c *course) doubt(span sample.Span) {
 	if c.doubted.Empty() {
-		c.doubted = span
+		c.doubted, c.draining, c.heldUntil = span, false, 0
 	}
 	c.doubted.From, c.slots = min(c.doubted.From, span.From), c.slots[:0]
 }
@@ -151,10 +151,7 @@ func (c *course) addPace(arrived, lag sample.Time) finding {
 	if lag >= c.leastLag-gainsNothing {
 		return nothingNew
 	}
-	c.leastLag = lag
-	if lag > mostAhead+c.period {
-		return backlogRemains
-	}
+	c.leastLag, c.draining = lag, lag > mostAhead+c.period
 	return backlogMoves
 }
 
@@ -170,6 +167,17 @@ func (c *course) addLateness(arrived, lag sample.Time, span sample.Span) finding
 	}
 	c.doubted.From = min(c.doubted.From, span.From)
 	return backlogMoves
+}
+
+// holdsFor returns how long snapshots should wait for more, once its backlog has moved on.
+func (c *course) holdsFor() sample.Time {
+	switch {
+	case c.draining:
+		return alertsWait
+	case c.redated: // If that was a mistake, the offset changes back when the gateway next sends.
+		return records.Briefly
+	}
+	return recordsWait
 }
 
 // settle ends the doubt if the source has kept pace with the clock, by the test that keeps a Correction from moving its samples.

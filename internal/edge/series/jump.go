@@ -6,7 +6,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -124,7 +123,8 @@ func (j *Jump) begin(e *log.Entry, now sample.Time, isFast bool) bool {
 	j.lapse(now)
 	voids, mayBeCopy := e.Flags&log.Void != 0, isFast && now-e.Arrived > sample.Second
 	if voids || mayBeCopy {
-		j.wait(e.Span, backlogMoves, now)
+		j.wait(e.Span, now)
+		j.hold(now, now+recordsWait)
 		j.moved, j.needsLook = now, true
 	}
 	return !voids
@@ -183,32 +183,28 @@ func (j *Jump) note(c *course, shown finding, now sample.Time) {
 		return
 	}
 	c.awaited = true
-	j.wait(c.doubted, shown, now)
+	j.wait(c.doubted, now)
+	if shown == backlogMoves {
+		c.heldUntil = now + c.holdsFor()
+		j.hold(now, c.heldUntil)
+	}
 	j.needsLook = j.needsLook || len(c.jumps) > 0 || c.redated
 }
 
 // wait begins or prolongs the wait, for a doubt about some span.
-func (j *Jump) wait(span sample.Span, shown finding, now sample.Time) {
+func (j *Jump) wait(span sample.Span, now sample.Time) {
 	if now >= j.Until {
 		j.Wait, j.needsLook = Wait{Hole: span}, false
 	}
 	j.Hole.From, j.Until = min(j.Hole.From, span.From), now+alertsWait
-	switch shown {
-	case nothingNew, stillDoubted:
-	case backlogMoves:
-		j.hold(now, recordsWait)
-	case backlogRemains:
-		j.hold(now, alertsWait)
-	case offsetChanges: // If that was a mistake, it changes back when the gateway next sends.
-		j.hold(now, records.Briefly)
-	}
 }
 
-func (j *Jump) hold(now, length sample.Time) {
+// hold has snapshots wait until a time, if they have not waited too long.
+func (j *Jump) hold(now, until sample.Time) {
 	if now-j.HeldUntil > longestHold {
 		j.heldFrom = now
 	}
-	j.HeldUntil = min(max(j.HeldUntil, now+length), j.heldFrom+longestHold)
+	j.HeldUntil = min(max(j.HeldUntil, until), j.heldFrom+longestHold)
 }
 
 // Check ends the wait, if time has settled all that it is for. Call it every second or so.
@@ -222,16 +218,23 @@ func (j *Jump) Check(now sample.Time, mayMove bool) {
 	j.end(now, mayMove)
 }
 
+// end ends the wait if nothing is left to wait for, and else that of snapshots as soon as it can.
 func (j *Jump) end(now sample.Time, mayMove bool) {
-	if now >= j.Until || j.needsLook && mayMove || now-j.moved < movePause {
+	if now >= j.Until || j.needsLook && mayMove {
 		return
 	}
+	waits, heldUntil := now-j.moved < movePause, j.moved+recordsWait
 	for c := range j.courses {
 		if c.awaited && !c.doubted.Empty() {
-			return
+			waits, heldUntil = true, max(heldUntil, c.heldUntil)
 		}
 	}
-	j.reset()
+	if j.HeldUntil > now {
+		j.HeldUntil = min(j.HeldUntil, max(now, heldUntil))
+	}
+	if !waits {
+		j.reset()
+	}
 }
 
 // lapse gives up on a wait that has run out. The ledger keeps it, so its alerts go on naming the hole.

@@ -125,3 +125,13 @@ func TestSnapshotsWaitWhileAnyMoveIsLogged(t *testing.T) {
 		t.Errorf("after the move, the wait is %+v", j.Wait)
 	}
 }
+
+func TestSnapshotsWaitLongOnlyForABacklogThatIsUnfinished(t *testing.T) {
+	dies, drains := sent{3, 4, 60, 0, 1}, []sent{{30, 35, 70, 0, 0}, {35, 40, 70, 0, 0}, {40, 70, 70, 0, 0}}
+	for messages, want := range map[int]sample.Time{2: alertsWait, 3: recordsWait} {
+		j := watch(Shape{Sensors: 2, Period: sample.Second / 10}, 0, append([]sent{dies}, drains[:messages]...))
+		if got := j.HeldUntil - watchBegins - seconds(70); got != want {
+			t.Errorf("after %d messages, they wait %v s", messages, got.Seconds())
+		}
+	}
+}

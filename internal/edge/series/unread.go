@@ -16,6 +16,7 @@ func (j *Jump) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool)
 	for kind, section := range e.FieldSections {
 		shape, isUnread := shapeOf(kind)
 		if !isUnread || shape.OnChange {
+			j.forgetKind(kind)
 			continue
 		}
 		if missing := int(kind) + 1 - len(j.sensors); missing > 0 {
@@ -29,4 +30,11 @@ func (j *Jump) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool)
 		j.flush(now)
 	}
 	j.end(now, mayMove)
+}
+
+// forgetKind is for one that another watch may have taken over.
+func (j *Jump) forgetKind(kind sample.KindID) {
+	if int(kind) < len(j.sensors) {
+		j.sensors[kind] = course{}
+	}
 }

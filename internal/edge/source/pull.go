@@ -27,6 +27,8 @@ const (
 	pullBytes = 8 << 20
 	// noMarker is the reason for a span that no markers have enclosed.
 	noMarker records.Reason = "marker_not_arrived"
+	// notSent is the reason for one that waits for its samples' times to be proved.
+	notSent records.Reason = "not_arrived"
 )
 
 type pullRequest struct {
@@ -48,8 +50,12 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 	primary := s.primary(g)
 	var mayMove bool
 	s.Ledger.Read(func(farm *state.State) { mayMove = farm.AwaitsDates(g.Turbine, span, sample.Now()) })
-	if primary == "" || mayMove {
+	if primary == "" {
 		return records.Piece{}, records.Mark{}, ErrNotYet
+	}
+	if mayMove { // Headquarters may have been told that the source is silent, and must not go on saying so.
+		gap := records.Gap{Span: span, Reason: notSent, Open: true}
+		return records.Piece{Group: g, Span: span, Gaps: []records.Gap{gap}}, records.Mark{By: s.Self, Edition: edition}, nil
 	}
 	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
 	return reply.Piece, reply.Mark, err

@@ -41,7 +41,7 @@ func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) stri
 		_, why := a.untrue(&record{Picture: p}, m, stream)
 		return why
 	case "not_arrived":
-		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways(), "nothing had held it up")
+		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways() || a.mayAwaitDates(stream, saved), "nothing had held it up")
 	case "farm_unreachable":
 		return unless(slices.ContainsFunc(faults, fault.mayBreakALink), "its link was up")
 	case "digest_mismatch":
@@ -98,6 +98,21 @@ func (a *audit) wasNotTheSource(m api.Missing, stream api.Stream, by sample.Time
 		return "the farm had " + a.tell(x)
 	}
 	return ""
+}
+
+// mayAwaitDates reports whether a field gateway of a stream's turbine had so lately had a mishap that its times may still be unproved.
+func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
+	const longestWait = 2*minute + 10*second
+	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool {
+		isField := func(h habit) bool { return h.protocol != batch }
+		struck := r.habits()
+		if m.gateway > 0 {
+			struck = struck[m.gateway-1 : m.gateway]
+		}
+		isItsTurbines := m.Farm == stream.Farm && (m.Turbine == 0 || m.Turbine == stream.Turbine)
+		since := at - r.origin - m.At
+		return isItsTurbines && slices.ContainsFunc(struck, isField) && m.Type != badQuality && since > 0 && since-longestWait < m.For
+	})
 }
 
 // lagOfGateways is how long after a window's end a healthy farm may still be waiting for its gateways.

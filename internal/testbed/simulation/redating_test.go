@@ -84,3 +84,14 @@ func stalledBacklog(stall sample.Time) *script {
 func TestBacklogOfAFastClockStalls(t *testing.T) {
 	play(t, stalledBacklog(20*second), nil, standing(1))
 }
+
+// The third turbine's return makes a revision, while the first one's backlog has passed the window and waits for its times to be proved.
+func TestRecordThatAwaitsDatesBlamesNoSource(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules, s.turbines, s.gatewayBits = []rule{everything}, 3, 2e5
+	s.befall(0, sim.Outage, 5*second, 230*second, 0)
+	s.befall(0, sim.Silence, 10*second, 5*second, 0)
+	s.mishaps = append(s.mishaps, mishap{Event: sim.Event{Type: sim.Outage, Farm: 1, Turbine: 3, At: 78 * second, For: 200 * second}})
+	s.trip(everything, 1, 2, 50*second)
+	play(t, s, nil, standing(1))
+}
