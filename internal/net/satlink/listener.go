@@ -18,8 +18,9 @@ func Listen(addr string, creds *trust.Credentials) (Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = socket.(*net.UDPConn).SetReadBuffer(socketBuffer)
-	return ListenOver(socket, creds), nil
+	udp := socket.(*net.UDPConn)
+	_ = udp.SetReadBuffer(socketBuffer)
+	return ListenOver(newAnsweringSocket(udp), creds), nil
 }
 
 // ListenOver is Listen over a socket of the caller's, which it takes over and closes.
