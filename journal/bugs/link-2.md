@@ -12,6 +12,6 @@
 
 With no quorum, the messenger was the edge with the lowest name, whether or not it had a route. One whose dial fails now says so in its status, and the next tries too. Having all of them dial at once would have sent a storm's alerts once for each.
 
-**Left.** A deadline counts from the new connection, so it is about 10 s later than it could be.
+A deadline counted from the new connection, so with two edges that had no route, a partial record came 309 s after its alert. An edge that leads because it has found the route now says so with its alerts, and headquarters counts from up to 30 s before that connection. Nobody knows when the link really returned, so after an outage that can be up to 25 s too soon.
 
-**Tests.** `TestOnlyTheLeaderHasNoRoute`, `TestWithNoQuorumTheFirstEdgeHasNoRoute` and `TestAnOutageOfTheLinkMovesNoLead`.
+**Tests.** `TestOnlyTheLeaderHasNoRoute`, `TestTheSearchForARouteEarnsNoMoreTime`, `TestWithNoQuorumTheFirstEdgeHasNoRoute` and `TestAnOutageOfTheLinkMovesNoLead`.

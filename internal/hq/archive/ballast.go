@@ -1,28 +1,42 @@
 package archive
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-// A machine can't start without writing a little. So it sets some of its disk aside, for when something else has filled the rest.
-const ballastName, ballastBytes = "ballast", 16 << 20
+	"github.com/windsnap/windsnap/internal/net/ledger"
+)
+
+// A machine can't start without writing its ledger's log anew, and a little more. So it sets
+// that much of its disk aside, and ballastStep to grow by, for when something else has filled the rest.
+const ballastName, ballastStep = "ballast", 8 << 20
+
+func (a *Archive) roomToStart() int64 {
+	return ledger.LogSize(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, ledgerDir)) + ballastStep
+}
 
 // dropBallast makes room for a start, if there is none.
 func (a *Archive) dropBallast() {
-	if free, reserve := a.space(); reserve > 0 && free < ballastBytes/2 {
+	if free, reserve := a.space(); reserve > 0 && free < a.roomToStart() {
 		_ = a.cfg.FS.Remove(a.cfg.FS.PathJoin(a.cfg.Dir, ballastName)) // It may have gone at the last start.
 	}
 }
 
 // keepBallast sets the space aside once it is to spare.
 func (c *caretaker) keepBallast() {
-	if c.hasBallast {
+	needed := c.roomToStart()
+	if c.ballast >= needed {
 		return
 	}
-	if free, reserve := c.space(); free < reserve+ballastBytes {
+	size := needed + ballastStep
+	if free, reserve := c.space(); free < reserve+size {
 		return
 	}
 	file, err := c.cfg.FS.Create(c.cfg.FS.PathJoin(c.cfg.Dir, ballastName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_ = file.Preallocate(0, ballastBytes) // Not every file system can.
-		c.hasBallast = file.Close() == nil
+	if c.ballast = 0; err != nil {
+		return
+	}
+	_ = file.Preallocate(0, size) // Not every file system can.
+	if file.Close() == nil {
+		c.ballast = size
 	}
 }

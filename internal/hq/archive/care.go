@@ -34,7 +34,7 @@ type caretaker struct {
 	lacking  map[packID]time.Time // Packs that could not be mended, and when.
 	untidy   bool
 
-	hasBallast bool
+	ballast int64 // The bytes that are set aside.
 
 	scrubAt    time.Time
 	scrubPacks []packID

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -61,7 +62,7 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 		a.settle(c, outcome{err: fmt.Errorf("%w: %w", ErrDamaged, e.err)})
 		return nil
 	}
-	if free, reserve := a.space(); len(e.writes) > 0 && free < reserve/4 {
+	if free, reserve := a.space(); free < reserve/4 && slices.ContainsFunc(e.writes, a.packs.grows) {
 		return ErrFull
 	}
 	for _, w := range e.writes {

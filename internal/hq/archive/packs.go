@@ -209,6 +209,9 @@ func (p *packs) size(id packID) int {
 	return int(info.Size())
 }
 
+// grows reports whether a write needs room. One that is replayed after a restart mostly finds its bytes there.
+func (p *packs) grows(w packWrite) bool { return p.size(w.at.Pack) < w.at.Offset+len(w.records) }
+
 // missing counts the bytes by which packs are shorter than their rows.
 func (p *packs) missing(rows map[packID]packRow) (bytes int64) {
 	for id, row := range rows {

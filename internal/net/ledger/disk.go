@@ -42,6 +42,15 @@ type write struct {
 	promises      []*pb.Message
 }
 
+// LogSize returns the size of the log in a folder, or zero. Open needs as much room again, since it writes the log anew.
+func LogSize(disk vfs.FS, dir string) int64 {
+	info, err := disk.Stat(disk.PathJoin(dir, logName))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
 // load begins the life that the log holds, or a new one.
 func (g *Group) load() error {
 	path := g.cfg.FS.PathJoin(g.cfg.Dir, logName)
