@@ -144,8 +144,8 @@ const (
 	UncertainSample               = SampleQuality(sample.Uncertain)
 )
 
-// Errors for samples that a Publisher refuses. Their sequence numbers are skipped, so
-// snapshots show the gap. If one may have been a change, its sensor is unknown until its next sample.
+// Errors for samples that a Publisher refuses. Their sequence numbers are skipped, so snapshots show the gap,
+// but for a repeat of a sensor's last sample. If one may have been a change, its sensor is unknown until its next sample.
 var (
 	ErrLateSample   = errors.New("the time is not after the last flush and the sensor's last sample")
 	ErrFutureSample = errors.New("the time is more than 2 s ahead of the gateway's clock")

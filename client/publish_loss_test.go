@@ -218,3 +218,19 @@ func TestABacklogFromBeforeAStepBackKeepsItsOffset(t *testing.T) {
 		p.expectAll(0)
 	})
 }
+
+func TestAPolledValueSkipsNoNumber(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		s, opened := p.switchSensor(), time.Now()
+		for range 20 {
+			_ = p.Add(s, opened, 1) // All but the first are late.
+			p.send(tenth)
+		}
+		must(p.T, p.Add(s, time.Now().Add(time.Millisecond), 0))
+		p.send(time.Second)
+		points := p.site.Points(1, onChange, 0)
+		if last := points[len(points)-1]; last.Value != 0 || last.Seq != 1 {
+			t.Errorf("the second change is %+v", last)
+		}
+	})
+}

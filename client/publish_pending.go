@@ -55,11 +55,15 @@ func (s *pendingSensor) lose(n uint64) {
 }
 
 // refuse skips the numbers of some samples, up to a last one. If that is old or a repeat, the latest value still holds.
+// A repeat is no new sample, so it has no number.
 func (s *pendingSensor) refuse(last sample.Point, n uint64) {
 	repeats := last.Time == s.dated && last.Value == s.latest.Value && last.Quality == s.latest.Quality
-	if repeats || last.Time < s.latest.Time {
+	switch {
+	case repeats:
+		s.next += n - 1
+	case last.Time < s.latest.Time:
 		s.next += n
-	} else {
+	default:
 		s.lose(n)
 	}
 }
