@@ -26,3 +26,8 @@ func (k *Kind) LooksLikeDirection() bool {
 
 // InRadians reports whether a kind's unit is one that no direction may have.
 func (k *Kind) InRadians() bool { return strings.HasPrefix(Fold(k.Unit), "rad") }
+
+// MayBeSigned reports whether nothing says if a direction runs from 0 to 360 or from -180 to 180.
+func (k *Kind) MayBeSigned() bool {
+	return k.Class == Direction && k.Min == k.Max && !compassName.MatchString(strings.ReplaceAll(k.Name, "_", " "))
+}

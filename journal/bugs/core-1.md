@@ -6,6 +6,4 @@
 
 **Fix.** A test or a gate with such a limit is questioned, and the same sector on the sensor's scale is offered. Rules that are running keep their meaning.
 
-**Left.** A direction with no range in the catalogue is taken to run from 0 to 360, so the mean of a steady -5 is 355.
-
 **Test.** `TestCases`, under "A sector's limits".

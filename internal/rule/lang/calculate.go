@@ -35,11 +35,14 @@ func (s *step) add(p plan.Step) {
 	s.plan.Steps = append(s.plan.Steps, p)
 }
 
-// questionDirection asks about sums on what looks like a direction, but is not one in the catalogue.
+// questionDirection asks about sums on what looks like a direction, but is not one in the catalogue, or has no scale there.
 func (s *step) questionDirection(p plan.Step) {
 	k := &s.cat.Kinds[s.plan.Read[0].Kind]
 	if len(s.plan.Steps) == 0 && !p.Adds() && k.Class == catalog.Analog && k.LooksLikeDirection() {
 		s.ask(s.span(), noFix, "%s looks like a direction, but its kind in the catalogue doesn't say so, so 359 and 1 are 358 apart and average to 180. Is that what you meant?", capital(k.Name))
+	}
+	if v := &s.value; p.Func == plan.Mean && v.wraps && v.unscaled && !v.difference {
+		s.ask(s.span(), noFix, "The catalogue gives %s no range, so a mean runs from 0 to 360, and that of -3 is 357. If it can be negative, give it the range -180 to 180. Is 0 to 360 right?", v.subject)
 	}
 }
 

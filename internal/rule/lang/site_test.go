@@ -193,3 +193,26 @@ oil pump state,1,,1,state,0=stopped; 1=running
 		}
 	}
 }
+
+func TestTheMeanOfADirectionWithNoRangeIsQuestioned(t *testing.T) {
+	cat, err := catalog.Import(nil, strings.NewReader(`name,count,unit,hz,min,max
+yaw error,1,deg,10
+yaw misalignment,1,deg,10,-180,180
+wind direction,1,deg,10
+`), strings.NewReader("farm,turbine\n1,1\n1,2\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for steps, want := range map[string]Outcome{
+		"yaw error | rolling mean 5s":              Ask,
+		"yaw error | group by farm | take average": Ask,
+		"yaw error": OK,
+		"yaw error | minus wind direction | rolling mean 5s": OK,
+		"yaw misalignment | rolling mean 5s":                 OK,
+		"wind direction | rolling mean 5s":                   OK,
+	} {
+		if r := checked(t, "read "+steps+" | alert if above 10", cat); r.Outcome != want {
+			t.Errorf("%s: %s: %s", steps, r.Outcome, r.Message)
+		}
+	}
+}

@@ -34,15 +34,16 @@ func declared(low, high float64) interval {
 // value is what is known of the value that flows from one step to the next.
 type value struct {
 	measure
-	subject string     // What to call it in a message.
-	reach   interval   // What working sensors can give.
-	usual   interval   // What a healthy turbine gives.
-	wraps   bool       // It is a direction.
-	swings  bool       // It is a raw vibration.
-	counts  bool       // It only rises, unless it wraps or is reset.
-	whole   bool       // It is a whole number.
-	level   plan.Level // What has been merged into one value; "" for single sensors.
-	derived bool       // It is no longer on the scale of the sensors' own readings.
+	subject  string     // What to call it in a message.
+	reach    interval   // What working sensors can give.
+	usual    interval   // What a healthy turbine gives.
+	wraps    bool       // It is a direction.
+	unscaled bool       // It is a direction that may be signed, with no range to say so.
+	swings   bool       // It is a raw vibration.
+	counts   bool       // It only rises, unless it wraps or is reset.
+	whole    bool       // It is a whole number.
+	level    plan.Level // What has been merged into one value; "" for single sensors.
+	derived  bool       // It is no longer on the scale of the sensors' own readings.
 }
 
 // valueOf describes the readings of some sensors.
@@ -57,6 +58,7 @@ func (c *checker) valueOf(list []plan.Sensors) value {
 		v.mixed = v.mixed || u.quantity != v.quantity || u.scale != v.scale || u.offset != v.offset
 		v.reach, v.usual = v.reach.hull(reach), v.usual.hull(usual)
 		v.wraps = v.wraps && k.Class == catalog.Direction
+		v.unscaled = v.unscaled || k.MayBeSigned()
 		v.swings, v.counts = v.swings && swings(k), v.counts && k.Class == catalog.Counter
 		v.whole = v.whole && (k.Class == catalog.State || k.Class == catalog.Switch)
 	}
