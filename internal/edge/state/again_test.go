@@ -57,6 +57,34 @@ func TestAChangeThatWasDatedAheadTakesEffectWhenTheLedgerIsTurnedBack(t *testing
 	}
 }
 
+func TestAnAlertThatIsDatedAheadHoldsNoChangeBack(t *testing.T) {
+	l := newLedger(t, hot, "a")
+	confirmed, provisional := found(1, 30*sample.Minute), standing(found(2, 30*sample.Minute), records.Provisional)
+	l.tell(30*sample.Minute, confirmed)
+	l.tell(30*sample.Minute, provisional)
+	l.setRules(sample.Hour, smoothed)
+	l.apply(20*second, state.Command{TurnBack: true})
+	for slot, task := range l.Tasks {
+		if isNew := slot.Line != 1; task.Span.Has(t0+21*second) != isNew || len(task.Alerts) > 0 {
+			t.Errorf("%v judges %v, and lists %v", slot, task.Span, task.Alerts)
+		}
+	}
+	l.tell(21*second, ended(confirmed, 31*sample.Minute)) // Its old task had this on its way.
+	if got := l.alert(confirmed); got.Standing != records.Confirmed || got.Cleared != got.Time || got.ClearedBy != state.RuleGone {
+		t.Errorf("the confirmed one is %+v", got)
+	}
+	if got := l.alert(provisional); got.Standing != records.Unjudged || got.Cleared == 0 {
+		t.Errorf("the provisional one is %+v", got)
+	}
+
+	// When that time comes, the new version's own alert is not taken for it.
+	own := confirmed
+	own.Slot.Line = 2
+	if l.tell(30*sample.Minute, own); len(l.Alerts) != 3 {
+		t.Errorf("there are %d alerts", len(l.Alerts))
+	}
+}
+
 func TestANewLedgerKeepsTheIdAndStandingOfAnAlertWhoseEndItIsTold(t *testing.T) {
 	l, f := newLedger(t, hot, "a"), found(1, -10*second)
 	committed := f.Alert(1, &l.Config.Rules[0], 0)

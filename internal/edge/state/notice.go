@@ -65,14 +65,18 @@ func (a *applier) takeStray(n *Notice) {
 	}
 	a.raise(alert, &f)
 	alert.StandingReason = "It was raised by a machine that was cut off, under a version of the rule that was no longer in force."
-	if a.Level < Level3 {
-		return
+	if a.Level >= Level3 {
+		a.listStray(alert)
 	}
+}
+
+// listStray tells the task that judges an alert's key and time that it is none of its own.
+func (a *applier) listStray(alert *Alert) {
 	for id, line := range a.Lines {
-		if line.Rule != rule.ID {
+		if line.Rule != alert.Rule {
 			continue
 		}
-		if _, t := a.taskAt(id, f.Key, f.Time); t != nil {
+		if _, t := a.taskAt(id, alert.Key, alert.Time); t != nil {
 			t.Strays = append(t.Strays, alert.ID())
 			a.restart(t)
 		}

@@ -7,6 +7,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
+const datedAheadReason = "It was raised while its farm's clocks were ahead, under a version of the rule or the catalogue that has since ended, so it can be neither confirmed nor withdrawn."
+
 // turnBack takes out of the future what the ledger dated by clocks that were ahead. The farm alone can't tell
 // that from clocks that are behind now, so it is commanded only when headquarters' clock agrees.
 func (a *applier) turnBack() {
@@ -27,17 +29,8 @@ func (a *applier) turnBack() {
 
 // turnBackRules brings forward, to now, each start, change and end of a rule that lies in the future.
 func (a *applier) turnBackRules() {
-	// An alert's time must stay within its task's span, so a task that has one in the future keeps its rule's dates.
-	isHeld := map[int]bool{}
-	for slot, t := range a.Tasks {
-		if n := len(t.Alerts); n > 0 && t.Span.To != sample.Forever && t.Alerts[n-1].Time > a.now {
-			isHeld[a.Lines[slot.Line].Rule] = true
-		}
-	}
+	loose := a.loosenFutureAlerts()
 	for _, line := range a.Lines {
-		if isHeld[line.Rule] {
-			continue
-		}
 		if line.Span.From > a.now {
 			line.DataFrom = min(line.DataFrom, a.now-headStart)
 		}
@@ -48,7 +41,7 @@ func (a *applier) turnBackRules() {
 	}
 	var outlasting []records.AlertID
 	for slot, t := range a.Tasks {
-		if isHeld[a.Lines[slot.Line].Rule] || a.turnedBack(t.Span) == t.Span {
+		if a.turnedBack(t.Span) == t.Span {
 			continue
 		}
 		if t.Began > a.now {
@@ -66,6 +59,37 @@ func (a *applier) turnBackRules() {
 	for _, id := range slices.Compact(outlasting) {
 		a.revise(id, func(alert *Alert) { alert.stop(a.now, RuleGone) })
 	}
+	for _, alert := range loose {
+		a.listStray(alert)
+	}
+}
+
+// loosenFutureAlerts takes from their tasks, and ends, the alerts that are dated after those tasks are about to end.
+// An alert must lie within its task's time.
+func (a *applier) loosenFutureAlerts() (loose []*Alert) {
+	for _, id := range a.Order {
+		t := a.Tasks[a.Alerts[id].Slot]
+		if t == nil || t.Span.To == sample.Forever || a.Alerts[id].Time <= a.now {
+			continue
+		}
+		line := a.Alerts[id].Slot.Line
+		a.revise(id, func(alert *Alert) {
+			alert.Slot = Slot{}
+			if alert.Standing == records.Provisional {
+				alert.Standing, alert.StandingReason = records.Unjudged, datedAheadReason
+			}
+			if alert.Cleared == 0 || alert.StoppedBy == RuleGone {
+				alert.stop(a.now, RuleGone)
+			}
+		})
+		for slot, t := range a.Tasks {
+			if slot.Line == line {
+				t.Alerts = slices.DeleteFunc(t.Alerts, func(d Dated) bool { return d.ID == id })
+			}
+		}
+		loose = append(loose, a.Alerts[id])
+	}
+	return loose
 }
 
 func (a *applier) turnedBack(span sample.Span) sample.Span {
