@@ -61,10 +61,12 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
-	fmt.Fprintf(out, "Backed up every record and %.1f MB of samples to %s (%.1f MB were new).\n", float64(made.PieceBytes)/1e6, folder, float64(made.Copied)/1e6)
+	saved := "every record"
 	if made.Behind {
-		fmt.Fprintln(out, "The machine could not reach the others, so the backup may lack the latest changes.")
+		saved = "the records"
+		err = errors.Join(err, errors.New("no machine could prove that it was up to date, so the backup may lack the latest changes. It can be restored all the same"))
 	}
+	fmt.Fprintf(out, "Backed up %s and %.1f MB of samples to %s (%.1f MB were new).\n", saved, float64(made.PieceBytes)/1e6, folder, float64(made.Copied)/1e6)
 	return err
 }
 

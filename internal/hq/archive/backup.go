@@ -24,15 +24,15 @@ const dumpName = "index.dump"
 type Copy struct {
 	PieceBytes int64
 	Copied     int64 // Bytes of packs. The rest were there already.
-	// Behind says that the machine could not reach a majority, and so may have lacked the latest changes.
+	// Behind says that no machine could prove that it had the latest changes.
 	Behind bool
 }
 
 // Dialer connects to a machine's Service.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
-// Backup copies a running archive, as it stands at one moment, into a folder. It takes
-// the index from the first machine that answers. An earlier backup in the folder is
+// Backup copies a running archive, as it stands at one moment, into a folder.
+// An earlier backup in the folder is
 // checked and brought up to date, and stays usable if this one is cut short.
 //
 // If some samples have no good copy, it saves the rest and returns ErrDamaged.
@@ -50,17 +50,9 @@ func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir s
 	defer func() { _ = disk.Remove(draft) }() // It is gone already, unless this failed.
 
 	var seen contents
-	var source net.Conn // While it is open, its machine deletes no pack.
-	var sourceAddr string
-	var failures error
-	for _, sourceAddr = range addrs {
-		if source, err = saveDump(ctx, dial, sourceAddr, disk, draft, &seen); err == nil {
-			break
-		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", sourceAddr, err))
-	}
-	if source == nil {
-		return Copy{}, fmt.Errorf("no running headquarters machine gave a copy:\n%w", failures)
+	source, sourceAddr, err := saveLatestDump(ctx, dial, addrs, disk, draft, &seen) // While it is open, its machine deletes no pack.
+	if err != nil {
+		return Copy{}, err
 	}
 	defer source.Close()
 
@@ -96,6 +88,30 @@ func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir s
 	}
 	dead, err := packs.unused(seen.packs, seen.state.Pack)
 	return made, errors.Join(damage, err, packs.remove(dead))
+}
+
+// saveLatestDump takes the index of the first machine that proves that it is current, or else of the one that has come furthest.
+func saveLatestDump(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, path string, seen *contents) (source net.Conn, addr string, err error) {
+	var failures error
+	var furthest string
+	var reached uint64
+	for _, addr = range addrs {
+		switch source, err = saveDump(ctx, dial, addr, disk, path, seen); {
+		case err != nil:
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", addr, err))
+			continue
+		case !seen.behind:
+			return source, addr, nil
+		case furthest == "" || seen.state.index() > reached:
+			furthest, reached = addr, seen.state.index()
+		}
+		source.Close()
+	}
+	if furthest == "" {
+		return nil, "", fmt.Errorf("no running headquarters machine gave a copy:\n%w", failures)
+	}
+	source, err = saveDump(ctx, dial, furthest, disk, path, seen)
+	return source, furthest, err
 }
 
 func saveDump(ctx context.Context, dial Dialer, addr string, disk vfs.FS, path string, seen *contents) (net.Conn, error) {

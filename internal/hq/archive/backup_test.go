@@ -89,6 +89,31 @@ func TestBackupIsOfOneMoment(t *testing.T) {
 	})
 }
 
+func TestBackupPassesOverAMachineThatIsBehind(t *testing.T) {
+	for name, restAreCurrent := range map[string]bool{"for one that is current": true, "for one that is further": false} {
+		t.Run(name, func(t *testing.T) {
+			running(t, 3, func(c *cluster) {
+				n, saved := c.nodes[1], memdisk.New()
+				n.fill(0, 10)
+				c.must(c.nodes[0].Barrier(c.Context()))
+				c.nodes[0].disk.SetFree(1 << 20)
+				n.fill(10, 20)
+				if !restAreCurrent {
+					c.nodes[2].destroy()
+					c.world.Partition([]string{c.nodes[0].addr}, []string{n.addr})
+				}
+				if made, err := c.backup(saved); err != nil || made.Behind == restAreCurrent {
+					c.Fatalf("%+v, %v", made, err)
+				}
+				c.world.Heal()
+				c.must(c.restore(saved))
+				c.startAll()
+				n.has(0, 20)
+			})
+		})
+	}
+}
+
 func TestBackupFromTheLastMachine(t *testing.T) {
 	running(t, 3, func(c *cluster) {
 		n, saved := c.nodes[1], memdisk.New()
