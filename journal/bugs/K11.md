@@ -16,7 +16,7 @@ The watch and the correction share their tests of a jump and of keeping pace. Ki
 | Judge nothing until the backlog ends | Its alerts would be late by that time |
 
 **Wrong guesses.** The first watch went by a group's entries, with limits of its own: a pause of 3.5 s, and 3 s of pace. The correction moves more than that: after a step of 2.5 s, beside another gateway's sensor of the same kind, after 9 s of pace, and after a step back.
-A flush that comes newest first begins with a jump, so such a gateway was never proved (seed 1500076).
+A flush that comes newest first begins with a jump, so such a gateway was never proved (seed 1500076). The second watch made that mistake again after a real gap (seed 1901250). A proof now settles the jumps before it, whatever follows.
 A snapshot that waited first told headquarters nothing, so a revision went on blaming a source whose samples the farm had (seed 1901031, of the field kinds). It now says `not_arrived`.
 
 **Cost.** After a field sensor's gap of over a second more than 1.5 steps, its kind's alerts are provisional for 10 to 15 s more than its backlog takes. That turbine's snapshots wait 5 s, or as long as the alerts after a backlog or a change of offset.

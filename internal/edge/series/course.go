@@ -34,7 +34,7 @@ type course struct {
 	// doubted is where the first of those happened. It is empty once they have all been settled.
 	doubted  sample.Span
 	leastLag sample.Time // Since the last of them.
-	slots    []slotLag   // Likewise, the last few.
+	slots    []slotLag   // The last few.
 	draining bool        // It has gained on the clock, and is still well behind.
 	// awaited says that the group's present wait is for it. Snapshots wait for it until heldUntil.
 	awaited   bool
@@ -84,7 +84,7 @@ func (c *course) addOffset(offset sample.Time, span sample.Span) finding {
 	if offset == was || min(offset, was) >= 0 || c.newest == 0 { // An admin's word moves nothing.
 		return nothingNew
 	}
-	c.redated, c.usualLag = true, 0
+	c.redated, c.usualLag, c.slots = true, 0, nil
 	c.doubt(sample.Span{From: max(min(c.newest, span.From), span.From-sample.Hour), To: span.To})
 	return backlogMoves
 }
@@ -129,12 +129,11 @@ func (c *course) longestPause() sample.Time {
 	return longestInRun(max(c.period, pace))
 }
 
-// doubt begins the proof of being live again.
 func (c *course) doubt(span sample.Span) {
 	if c.doubted.Empty() {
-		c.doubted, c.draining, c.heldUntil = span, false, 0
+		c.doubted, c.draining, c.heldUntil, c.slots = span, false, 0, c.slots[:0]
 	}
-	c.doubted.From, c.slots = min(c.doubted.From, span.From), c.slots[:0]
+	c.doubted.From = min(c.doubted.From, span.From)
 }
 
 // addPace takes the lag of a source's newest time.
@@ -144,10 +143,10 @@ func (c *course) addPace(arrived, lag sample.Time) finding {
 		return nothingNew
 	}
 	if n := len(c.slots); n == 0 || c.slots[n-1].number < arrived/slotLength {
-		c.slots = append(c.slots[max(0, n+1-mostSlots):], slotLag{arrived / slotLength, lag})
+		c.slots = append(c.slots[max(0, n+1-mostSlots):], slotLag{number: arrived / slotLength, lag: lag})
 	}
 	last := &c.slots[len(c.slots)-1]
-	last.lag = min(last.lag, lag)
+	last.lag, last.reached = min(last.lag, lag), c.newest
 	if lag >= c.leastLag-gainsNothing {
 		return nothingNew
 	}
@@ -163,9 +162,8 @@ func (c *course) addLateness(arrived, lag sample.Time, span sample.Span) finding
 	}
 	if c.lateSince == 0 {
 		c.lateSince, c.leastLag = arrived, lag
-		c.doubt(sample.Span{From: span.From, To: arrived})
 	}
-	c.doubted.From = min(c.doubted.From, span.From)
+	c.doubt(sample.Span{From: span.From, To: arrived})
 	return backlogMoves
 }
 
@@ -180,17 +178,23 @@ func (c *course) holdsFor() sample.Time {
 	return recordsWait
 }
 
-// settle ends the doubt if the source has kept pace with the clock, by the test that keeps a Correction from moving its samples.
+// settle ends the doubts since which the source has kept pace with the clock, by the test that keeps a Correction from moving its samples.
+// Later jumps stay. Some sources are never without one.
 func (c *course) settle(now sample.Time) {
 	past := slices.DeleteFunc(slices.Clone(c.slots), func(s slotLag) bool { return s.number >= now/slotLength })
 	mayBeSetBack := c.lateSince != 0 && now-c.lateSince < records.Briefly // An edge may take that long to see a step.
-	if !keepsPace(past) || mayBeSetBack {
+	from, isLive := keepsPace(past)
+	if !isLive || mayBeSetBack {
 		return
 	}
 	if c.lateSince != 0 {
 		c.usualLag = past[len(past)-1].lag
 	}
+	later, slots := slices.DeleteFunc(c.jumps, func(jump sample.Span) bool { return jump.To < from.reached }), c.slots
 	c.forgetDoubt()
+	if len(later) > 0 {
+		c.jumps, c.doubted, c.slots = later, later[0], slots
+	}
 }
 
 func (c *course) forgetDoubt() {

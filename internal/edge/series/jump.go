@@ -216,6 +216,23 @@ func (j *Jump) Check(now sample.Time, mayMove bool) {
 		}
 	}
 	j.end(now, mayMove)
+	j.narrow(now, mayMove)
+}
+
+// narrow moves the hole on to the first doubt that is left.
+func (j *Jump) narrow(now sample.Time, mayMove bool) {
+	if now >= j.Until || mayMove || now-j.moved < movePause {
+		return
+	}
+	first := sample.Span{From: sample.Forever}
+	for c := range j.courses {
+		if c.awaited && !c.doubted.Empty() && c.doubted.From < first.From {
+			first = c.doubted
+		}
+	}
+	if !first.Empty() && first.From > j.Hole.From {
+		j.Hole = first
+	}
 }
 
 // end ends the wait if nothing is left to wait for, and else that of snapshots as soon as it can.

@@ -60,9 +60,11 @@ func watch(shape Shape, offset float64, messages []sent) *Jump {
 func TestOnlyWhatMayMoveAwaitsLiveSamples(t *testing.T) {
 	at := func(from, to, arrived float64) sent { return sent{from: from, to: to, arrived: arrived} }
 	fast := func(from, to, arrived float64) sent { return sent{from, to, arrived, -8, 0} }
-	var flushes, slow []sent
+	var flushes, reversed, fastFlushes, slow []sent
 	for t := 30.0; t < 60; t += 10 {
 		flushes = append(flushes, at(t, t+5, t+10), at(t+5, t+10, t+10))
+		reversed = append(reversed, at(t+5, t+10, t+10), at(t, t+5, t+10))
+		fastFlushes = append(fastFlushes, fast(t, t+5, t+10), fast(t+5, t+10, t+10))
 	}
 	for t := 2.0; t < 30; t += 2 {
 		slow = append(slow, at(t-0.1, t, t))
@@ -82,6 +84,8 @@ func TestOnlyWhatMayMoveAwaitsLiveSamples(t *testing.T) {
 		"one that has ended":             {0, append([]sent{at(30, 70, 70)}, live(70, 86, 0, 0)...), false},
 		"a steady delay after a loss":    {0, live(30, 47, 39, 0), false},
 		"flushes in several messages":    {0, flushes, false},
+		"each newest first":              {0, reversed, false},
+		"from a fast clock":              {-8, fastFlushes, false},
 		"a sensor slower than declared":  {0, slow, false},
 		"a flush, newest first":          {0, []sent{at(9, 10, 10), at(5, 9, 10), at(0, 5, 10)}, false},
 		"one that lacks its start":       {0, []sent{at(9, 10, 10), at(5, 9, 10)}, true},
@@ -133,5 +137,16 @@ func TestSnapshotsWaitLongOnlyForABacklogThatIsUnfinished(t *testing.T) {
 		if got := j.HeldUntil - watchBegins - seconds(70); got != want {
 			t.Errorf("after %d messages, they wait %v s", messages, got.Seconds())
 		}
+	}
+}
+
+func TestASensorThatAlwaysJumpsKeepsOnlyItsLastSamplesInDoubt(t *testing.T) {
+	var sparse []sent
+	for t := 10.0; t <= 300; t += 10 {
+		sparse = append(sparse, sent{from: t - 0.1, to: t, arrived: t})
+	}
+	j := watch(Shape{Sensors: 2, Period: sample.Second / 10}, 0, sparse)
+	if now := watchBegins + seconds(300); j.Hole.From < now-seconds(30) || j.HeldUntil > now {
+		t.Errorf("at %v, the wait is %+v", now, j.Wait)
 	}
 }

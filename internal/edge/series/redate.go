@@ -109,19 +109,19 @@ func carriesOn(last *dating, offset sample.Time, next *dating, shape Shape) bool
 // slotLength is that of the slots of time in which arrivals are compared.
 const slotLength = 5 * sample.Second
 
-// slotLag is the least lag of what arrived in one slot.
-type slotLag struct{ number, lag sample.Time }
+// slotLag is the least lag of what arrived in one slot, and how far the source's times had come by its end.
+type slotLag struct{ number, lag, reached sample.Time }
 
-// keepsPace reports whether some slots, by rising number, show a source that has kept pace with the clock, as a backlog doesn't.
-func keepsPace(slots []slotLag) bool {
-	for i, earlier := range slots {
+// keepsPace takes slots by rising number. It returns the last from which their source has kept pace with the clock, as a backlog doesn't.
+func keepsPace(slots []slotLag) (from slotLag, found bool) {
+	for i, earlier := range slices.Backward(slots) {
 		for _, later := range slots[i+1 : min(i+3, len(slots))] {
 			if later.number > earlier.number+1 && distance(earlier.lag, later.lag) <= gainsNothing {
-				return true
+				return earlier, true
 			}
 		}
 	}
-	return false
+	return slotLag{}, false
 }
 
 // liveOffsets returns those with which the source has kept pace with the clock.
@@ -143,11 +143,11 @@ func liveOffsets(all []dating) map[sample.Time]bool {
 	}
 	byOffset := map[sample.Time][]slotLag{}
 	for _, in := range slices.SortedFunc(maps.Keys(lags), func(a, b slot) int { return cmp.Compare(a.number, b.number) }) {
-		byOffset[in.offset] = append(byOffset[in.offset], slotLag{in.number, lags[in]})
+		byOffset[in.offset] = append(byOffset[in.offset], slotLag{number: in.number, lag: lags[in]})
 	}
 	live := map[sample.Time]bool{}
 	for offset, slots := range byOffset {
-		live[offset] = keepsPace(slots)
+		_, live[offset] = keepsPace(slots)
 	}
 	return live
 }

@@ -95,3 +95,17 @@ func TestRecordThatAwaitsDatesBlamesNoSource(t *testing.T) {
 	s.trip(everything, 1, 2, 50*second)
 	play(t, s, nil, standing(1))
 }
+
+// Each of its flushes begins with a jump, and that must not put off the proof that follows a real one.
+func TestGapOfAGatewayThatFlushesNewestFirst(t *testing.T) {
+	s := loneTurbine(mqttJSON, newestFirst)
+	s.gateways[0].every, s.gateways[0].most = 5*second, 137
+	s.befall(0, sim.Silence, 5*second, 6*second, 0)
+	s.trip(rawLimit, 1, 1, 50*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(1)(r)
+		if !r.feeds.alerts[r.alerts[0].ID].vouched {
+			r.Errorf("%s was never confirmed on all of its input", r.describe(r.alerts[0]))
+		}
+	})
+}
