@@ -20,6 +20,8 @@ func (t *typedLimit) sharesScale(other *typedLimit) bool {
 	return t.on.quantity == other.on.quantity && (t.on.quantity == temperature || t.on.subject == other.on.subject)
 }
 
+func (t *typedLimit) dwarfs(x float64) bool { return 100*math.Abs(x) < math.Abs(t.x) }
+
 // noteBare takes a limit that names no scale.
 func (s *step) noteBare(l limit, v *value) {
 	bare := typedLimit{l, *v}
@@ -38,8 +40,9 @@ func (s *step) noteConverted(l limit, v *value, x float64) {
 	converted := typedLimit{l, *v}
 	s.converted = append(s.converted, converted)
 	s.bare = slices.DeleteFunc(s.bare, func(bare typedLimit) bool {
-		// An earlier limit could not have taken its unit from this one, unless people think in another scale throughout.
-		doubted := bare.on.quantity == temperature && converted.sharesScale(&bare)
+		// An earlier limit could not have taken its unit from this one, unless people think in another scale throughout, or it is far too small.
+		isTooSmall := bare.x != 0 && converted.dwarfs(bare.x)
+		doubted := (bare.on.quantity == temperature || isTooSmall) && converted.sharesScale(&bare)
 		if doubted {
 			s.questionBare(&bare, &converted)
 		}
@@ -53,7 +56,7 @@ func (s *step) questionBare(l, beside *typedLimit) {
 	v, other := &l.on, measure{unit: beside.unit, per: l.per}
 	scale, shift := v.conversion(other.unit)
 	likely := func(x float64) bool {
-		dwarfed := shift == 0 && 100*math.Abs(x) < math.Abs(beside.x)
+		dwarfed := shift == 0 && beside.dwarfs(x)
 		return v.reach.has(x) && !dwarfed
 	}
 	own := v.measure
