@@ -38,7 +38,7 @@ const Misnamed = 2
 
 // isAbout reports whether a Doubt or Lost is about a change.
 func (s *sensor) isAbout(doubt, change *logged, gateways *lives) bool {
-	if s.isOutdated(doubt) {
+	if s.isOutdated(doubt) || s.isFreed(doubt, doubt.Farm()) {
 		return false
 	}
 	if doubt.Gateway == Misnamed {
@@ -55,10 +55,10 @@ func (s *sensor) isAbout(doubt, change *logged, gateways *lives) bool {
 // doubted returns the parts of a span in which a change that had arrived is in doubt.
 func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) (doubts sample.Spans) {
 	from := max(min(change.arrived, change.Farm()), s.affirmedAt(span.From)-1)
-	var open []*logged // The first of each gateway and mode that has not ended.
+	var open []*logged // Those that have not ended, but for like ones.
 	for i, end := countThrough(s.notices, from), countThrough(s.notices, span.To); i < end; i++ {
 		notice := &s.notices[i]
-		if notice.Mode == Affirm {
+		if notice.Mode == Affirm || notice.Mode == Unbind {
 			if first := slices.IndexFunc(open, notice.ends); first >= 0 {
 				doubts = doubts.Add(span.Clip(sample.Span{From: open[first].Farm(), To: notice.Farm()}))
 			}
@@ -75,7 +75,7 @@ func (s *sensor) doubted(change *logged, span sample.Span, gateways *lives) (dou
 
 // isLike reports whether two doubts end together.
 func (l *logged) isLike(other *logged) bool {
-	return l.Mode == other.Mode && l.Gateway == other.Gateway
+	return l.Mode == other.Mode && l.Gateway == other.Gateway && (l.Mode == Lost || l.born() == other.born())
 }
 
 // noticesInForce returns those up to a time that say all that the rest do of later times: the last Affirm and, since that,
@@ -91,13 +91,14 @@ func (s *sensor) noticesInForce(t sample.Time, gateways *lives) (inForce []logge
 		}
 		has, counts := byGateway[notice.Gateway], false
 		switch {
-		case notice.unbinds():
+		case notice.Mode == Unbind:
 			counts = true
 		case notice.resumes():
 			counts, has.resumed = !has.resumed, true
 		case s.isOutdated(&notice):
 		case notice.Mode == Lost:
 			counts, hasLost = !hasLost, true
+		case s.isFreed(&notice, t):
 		case !has.resumed && !has.unreplayed:
 			has.unreplayed = gateways.of(notice.Gateway).replayOf(notice.Farm()) == nil
 			counts, has.doubt = has.unreplayed || !has.doubt, true

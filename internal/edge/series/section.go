@@ -50,7 +50,7 @@ const (
 	// Doubt says that changes may have been lost. A value that arrived before it is no longer known.
 	// Its Value is how many whole milliseconds earlier its connection had its birth. A later birth voids it.
 	Doubt
-	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time. Its Value is zero, Unbound or Resumed.
+	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time. Its Value is zero, or Resumed.
 	Affirm
 	// Follow says that the gateway also sends periodic samples, which show when it is alive.
 	// It is for the whole kind, and is repeated every FollowEvery.
@@ -75,6 +75,9 @@ const (
 	// Unfollow says that the gateway's samples no longer show when it is alive. It is for the whole kind,
 	// and ends the Follow notices up to Value milliseconds before it.
 	Unfollow
+	// Unbind says that a connection has ended properly, so that its values hold whatever becomes of its edge.
+	// Its Value is as a Doubt's. It ends the Doubts about that birth, and no other.
+	Unbind
 )
 
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then

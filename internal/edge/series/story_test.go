@@ -306,6 +306,9 @@ func (d *drawer) drawChanges() {
 		if notice.Mode == Affirm && t/ms%2 == 0 {
 			notice.Value = Resumed
 		}
+		if notice.Mode == Doubt && t/ms%3 == 0 {
+			notice.Mode = Unbind
+		}
 		d.send(t+d.delay(), pick(d, []Reading{r}, []Reading{r}, []Reading{r, again}, []Reading{r, again, r}, []Reading{notice})...)
 	}
 }

@@ -92,11 +92,15 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 	s.mu.Unlock()
 
 	s.logLapses(ctx, c)
-	logged := s.logCarry(ctx, c, sample.Span{From: min(since, at) - 1, To: at}, now)
+	through, logged := s.logCarry(ctx, c, sample.Span{From: min(since, at) - 1, To: at}, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !logged {
 		c.carryFrom = min(c.carryFrom, since)
+		return
+	}
+	if through < at { // The rest is due again in a second.
+		c.carriedAt = 0
 		return
 	}
 	c.carriedAt, c.carriedThrough, c.carriedUnder = now, at, under
@@ -106,30 +110,30 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 	}
 }
 
-// logCarry logs the values that are in force at a span's end, and reports whether it could.
-func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now sample.Time) bool {
+// logCarry logs the values that are in force at a span's end, or as near to that as it may go, and reports whether it could.
+func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now sample.Time) (through sample.Time, logged bool) {
 	had := s.entries(ctx, c, span, false)
 	if had.unsure {
-		return false // It would hide the values that it lacks.
+		return 0, false // It would hide the values that it lacks.
 	}
-	doubted, undecided := s.doubtOrphans(ctx, c, had.Entries, span)
-	if isRoutine := span.Len() == 1; undecided && isRoutine {
-		return false // It would hide when the birth was last known to hold.
+	doubted, through := s.doubtOrphans(ctx, c, had.Entries, span)
+	if span.To = through; span.Empty() { // No carry so far hides anything of it.
+		return through, true
 	}
 	if doubted {
 		if had = s.entries(ctx, c, span, false); had.unsure {
-			return false
+			return 0, false
 		}
 	}
 	s.revise(c, had)
 	var section []byte
 	s.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
 	if section == nil {
-		return true
+		return through, true
 	}
 	e := log.Entry{
 		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Carry | log.Changes, Arrived: now, Span: span,
 		Kinds: sample.KindsOf(c.group.Kind), Data: section,
 	}
-	return s.Keeper.Keep(ctx, e, func() {}) == nil
+	return through, s.Keeper.Keep(ctx, e, func() {}) == nil
 }

@@ -67,7 +67,7 @@ func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (
 	for _, b := range births {
 		alive, known := t.alive[b.Taker]
 		if !known {
-			alive = found.carried - reachOutlasts // Or that carry would have doubted it.
+			alive = s.lastKnownAlive(&b, found.carried)
 		}
 		switch {
 		case t.inReach[b.Taker]:
@@ -80,20 +80,30 @@ func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (
 	return found
 }
 
-// doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has. It is given the entries of a span.
-func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, read sample.Span) (logged, undecided bool) {
+// lastKnownAlive is for a birth whose process this one has never had in reach.
+func (s *Stages) lastKnownAlive(b *series.Birth, carried sample.Time) (alive sample.Time) {
+	s.Ledger.Read(func(farm *state.State) { alive = min(farm.LivedThrough(b.Taker), sample.Now()) })
+	if !b.Outlived {
+		alive = max(alive, carried) // No carry passes a birth whose process may have gone.
+	}
+	return alive - reachOutlasts
+}
+
+// doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has. It is given the entries of a span,
+// and returns how far in that a carry may go: one that passed an undecided birth would hide when that was last known to hold.
+func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, read sample.Span) (logged bool, through sample.Time) {
 	found := s.findOrphans(ctx, c, had)
 	if len(found.doubts) > 0 {
 		// A doubt begins after the last that its process took, which may be at any time since the carry.
 		// It may also be logged already, beyond a frontier that is behind.
-		read = sample.Span{From: min(read.From, found.carried), To: sample.Forever}
-		found = s.findOrphans(ctx, c, s.entries(ctx, c, read, false).Entries)
-	}
-	if len(found.doubts) == 0 {
-		return false, found.undecided
+		since := sample.Span{From: min(read.From, found.carried), To: sample.Forever}
+		found = s.findOrphans(ctx, c, s.entries(ctx, c, since, false).Entries)
 	}
 	err := s.logNotices(ctx, c, found.doubts)
-	return err == nil, found.undecided || err != nil
+	if found.undecided || err != nil {
+		read.To = min(read.To, found.carried)
+	}
+	return len(found.doubts) > 0 && err == nil, read.To
 }
 
 // logNotices logs some of the farm's own about a channel's values, if there are any.

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -102,4 +104,65 @@ func TestADoubtFollowsWhatItsEdgeTookBeyondTheFrontier(t *testing.T) {
 			f.t.Errorf("its edge was last heard at %v, and it is unknown in %v (%v)", f.at(90), holes, err)
 		}
 	})
+}
+
+// Edge c goes on taking changes after it has been given up, and the farm gets them once it has gone.
+func TestAChangeFromAnEdgeThatWasGivenUpEndsWithIt(t *testing.T) {
+	for _, rebornAt := range []sample.Time{60, 200} {
+		story(t, func(f *farm) {
+			f.reportOnChange()
+			f.runUntil(5)
+			f.birth("c", 1)
+			f.runUntil(30)
+			f.machines["c"].Stop()
+			f.Evict("c")
+			f.route("a", "b")
+			defer time.AfterFunc(time.Duration((rebornAt-30)*second), func() { f.birth("b", 3) }).Stop()
+			f.runUntil(100)
+			f.strayOf(edgetest.Live("c").Boot, f.at(33), series.Reading{Time: f.at(33), Value: 2})
+			f.runUntil(150)
+			f.wantUnknown(34, min(rebornAt-1, 140))
+		})
+	}
+}
+
+// No edge has known the process that took the birth, as after a blackout. Strays bring a carry before the ledger has a leader.
+func TestNoCarryPassesABirthThatIsUndecided(t *testing.T) {
+	story(t, func(f *farm) {
+		const gone = 77
+		f.unled.Store(true)
+		f.reportOnChange()
+		f.runUntil(5)
+		f.strayOf(gone, f.at(5), series.Reading{Time: f.at(5) - 1, Value: 1}, series.Reading{Time: f.at(5), Mode: series.Affirm})
+		f.runUntil(40)
+		f.strayOf(gone, f.at(8), series.Reading{Time: f.at(8), Value: 2})
+		f.runUntil(45)
+		f.unled.Store(false)
+		f.runUntil(150)
+		f.wantUnknown(9, 140)
+	})
+}
+
+// strayOf has the farm find what some process took at some time.
+func (f *farm) strayOf(taker uint64, at sample.Time, readings ...series.Reading) {
+	e := log.Entry{
+		ID: log.ID{Taker: taker, Number: uint64(at)}, Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: at,
+		Span: sample.Span{From: at - 2, To: at}, Kinds: sample.KindsOf(nacelle.Kind),
+		Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, readings)),
+	}
+	if _, err := f.machines["b"].Log.Append(e); err != nil {
+		f.t.Fatal(err)
+	}
+	late := state.Late{Turbine: 1, Kinds: e.Kinds, Span: e.Span, Replaces: true, Stray: true}
+	f.Apply(state.Command{Report: &state.Report{Edge: "b", Late: []state.Late{late}}})
+}
+
+func (f *farm) wantUnknown(from, to sample.Time) {
+	f.t.Helper()
+	for s := from; s < to; s++ { // A short read goes by the carries.
+		stretch, err := f.stages["a"].Fetch(f.t.Context(), nacelle, f.span(s, s+1), false, 0)
+		if err != nil || !holesOf(stretch).Covers(f.span(s, s+1)) {
+			f.t.Fatalf("after %d s it reads %+v (%v)", s, stretch, err)
+		}
+	}
 }

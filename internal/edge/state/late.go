@@ -66,6 +66,7 @@ func (s *State) LateAfter(index uint64) []Late {
 
 func (a *applier) report(r *Report) {
 	a.noteHeard(r)
+	a.noteLife(r)
 	a.noteUndated(r.Undated)
 	if a.Config == nil {
 		return

@@ -78,6 +78,7 @@ type State struct {
 	Audited map[string]Audited
 	// Accounted is, by edge, the time up to which it has told of all that it heard.
 	Accounted map[string]sample.Time `cbor:",omitempty"`
+	Lives     []Life                 `cbor:",omitempty"` // The latest last.
 	// Unjudged is the latest input that came too late to be judged.
 	Unjudged   *Late
 	UnjudgedAt sample.Time

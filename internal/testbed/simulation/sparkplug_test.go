@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -33,6 +35,33 @@ func TestSwitchOnSparkplug(t *testing.T) {
 				play(t, s, nil, standing(3*s.turbines))
 			})
 		}
+	}
+}
+
+// No edge that is left has known the one that had the node's connection. The blackouts come at different ages of the last carry.
+func TestAQuietNodeIsUnknownFromJustBeforeABlackout(t *testing.T) {
+	for _, at := range []sample.Time{40 * second, 47 * second, 54 * second} {
+		t.Run(fmt.Sprint(at.Seconds()), func(t *testing.T) {
+			s := small(savesSwitch)
+			s.turbines, s.taps = 3, []tap{{-minute, 1}}
+			s.gateways = []habit{{protocol: batch, components: components}, {protocol: sparkplug, components: []string{tapComponent}, every: 500 * milli}}
+			for edge := range s.edges {
+				s.add(fault{kind: powerOff, at: at, length: 5 * second, farm: 1, machine: 1 + edge})
+			}
+			s.trip(savesSwitch, 1, 0, at-5*second)
+			play(t, s, nil, func(r *run) {
+				standing(s.turbines)(r)
+				dark := sample.Span{From: r.origin + at, To: r.origin + at + 5*second}
+				for _, a := range r.alerts {
+					rec, err := r.fetchAll(a)
+					r.check(err)
+					unknown := rec.listed(api.Stream{Farm: 1, Key: api.Key{Turbine: a.Turbine, Kind: len(r.whole.Kinds) - 1, Sensor: 1}})
+					if !unknown.Covers(dark) || unknown[0].From < dark.From-3*second {
+						r.Errorf("%s lacks %+v", r.describe(a), rec.Missing)
+					}
+				}
+			})
+		})
 	}
 }
 

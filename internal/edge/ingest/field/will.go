@@ -110,7 +110,8 @@ func (s *Sender) CancelWill(w *Write) {
 			continue
 		}
 		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
-			p.add(one.sensor, series.Reading{Time: max(w.Arrived, one.since+1) + 1, Value: series.Unbound, Gateway: p.gateway, Mode: series.Affirm})
+			at := max(w.Arrived, one.since+1)
+			p.addNotice(one.sensor, series.Unbind, at, at-one.since)
 		}
 	}
 }

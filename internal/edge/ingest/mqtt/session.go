@@ -149,6 +149,7 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 		err = s.take(w, place, &packets[place])
 		place++
 	}
+	s.sparkplug.noteRead(w)
 	s.sparkplug.askForBirths(s, s.heard)
 	return packets[place:], err
 }
@@ -199,7 +200,6 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 		delete(s.unreleased, p.id)
 		s.send(reply)
 	case v5.PINGREQ:
-		s.sparkplug.came = max(s.sparkplug.came, w.Came)
 		s.send(packet{typ: v5.PINGRESP})
 	case v5.SUBSCRIBE:
 		s.subscribe(p)

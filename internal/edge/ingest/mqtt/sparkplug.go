@@ -151,6 +151,11 @@ func (sp *sparkplug) noteArrival(w *field.Write, stamp sample.Time) {
 	sp.came, sp.read = max(sp.came, w.CameAt(sent)), w.Arrived
 }
 
+// noteRead takes packets of any sort. They show that the connection was alive when they came, and no later.
+func (sp *sparkplug) noteRead(w *field.Write) {
+	sp.came, sp.read = max(sp.came, w.Came), w.Arrived
+}
+
 func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 	key := [2]string{t.group, t.node}
 	switch {

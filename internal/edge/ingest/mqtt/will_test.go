@@ -166,3 +166,49 @@ func TestAValueThatWasVouchedForAgainIsUnknownOnceItsEdgeHasGone(t *testing.T) {
 		}
 	})
 }
+
+// The edge is cut off, so it doesn't know that it has been given up.
+func TestAGoodbyeEndsTheDoubtAboutItsOwnEdge(t *testing.T) {
+	for _, doubtedAfter := range []sample.Time{0, 10 * sample.Second} {
+		onlineWithWill(t, func(b *bench) {
+			births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
+			b.farm.AddNotice(1, stopCommand, births[0].Doubt(sample.Now()+doubtedAfter))
+			b.sayGoodbye()
+			if !b.knownAt(sample.Now() + sample.Minute) {
+				t.Errorf("with a doubt %v s after the cut, the value is unknown", doubtedAfter.Seconds())
+			}
+		})
+	}
+}
+
+func TestAChangeThatFollowsADoubtEndsWithItsEdgeToo(t *testing.T) {
+	onlineWithWill(t, func(b *bench) {
+		b.farm.AddNotice(1, stopCommand, series.Reading{Time: sample.Now(), Mode: series.Doubt})
+		time.Sleep(time.Second)
+		b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("2")})
+		time.Sleep(10 * time.Second)
+		b.loseEdge()
+		if b.knownAt(sample.Now()) || !b.knownAt(sample.Now()-6*sample.Second) {
+			t.Error("the value must be known until the edge went, and no longer")
+		}
+	})
+}
+
+func TestAPingThatIsReadOnWakingShowsNoNodeAliveUntilThen(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.node("NBIRTH", 0, wholeMetric("stop command", nowMillis(), 1))
+		for range 50 {
+			time.Sleep(100 * time.Millisecond)
+			b.inputs.Stalls.UnreadSince()
+		}
+		time.Sleep(25 * time.Second)
+		w, err := b.inputs.NewWrite(protocol, b.who)
+		must(b, err)
+		_, err = b.handle(w, []packet{{typ: v5.PINGREQ}})
+		must(b, err)
+		must(b, b.hangUp(b.Context(), nil)())
+		if b.knownAt(sample.Now()-20*sample.Second) || !b.knownAt(sample.Now()-27*sample.Second) {
+			t.Error("the value must be known until the edge froze, and no longer")
+		}
+	})
+}
