@@ -3,6 +3,7 @@ package series
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -40,6 +41,28 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 		return nil
 	}
 	return log.AppendSection(nil, shape.Kind, body)
+}
+
+// WithoutCarriesOf leaves out the carries that repeat something of an entry, beside which News would take that for a resend.
+// A carry is dated from when it began, so it can seem to have come before what it has read.
+func WithoutCarriesOf(entries []log.Entry, id log.ID, kind sample.KindID) []log.Entry {
+	repeats := func(e log.Entry) bool {
+		if e.Flags&log.Carry == 0 || id == (log.ID{}) {
+			return false
+		}
+		for of, section := range e.FieldSections {
+			for l := range carried(log.SectionBody(section)) {
+				if of == kind && l.entry == id {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	if !slices.ContainsFunc(entries, repeats) {
+		return entries
+	}
+	return slices.DeleteFunc(slices.Clone(entries), repeats)
 }
 
 // appendCarried writes a reading with its origin, so that it is never counted beside the one that it repeats:

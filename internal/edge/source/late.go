@@ -237,6 +237,7 @@ func (s *Stages) mayLack(g sample.Group, span sample.Span) bool {
 // news is series.News against the entries that arrived earlier, so that two copies of
 // one message can't each pass for a resend of the other.
 func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Span, replaces bool) {
+	others = series.WithoutCarriesOf(others, e.ID, shape.Kind)
 	earlier := slices.DeleteFunc(slices.Clone(others), func(other log.Entry) bool {
 		return cmp.Or(cmp.Compare(other.Arrived, e.Arrived), cmp.Compare(other.ID.Taker, e.ID.Taker), cmp.Compare(other.ID.Number, e.ID.Number)) > 0
 	})

@@ -166,3 +166,28 @@ func (f *farm) wantUnknown(from, to sample.Time) {
 		}
 	}
 }
+
+// The carry that logs the doubt is dated from before it, and repeats it.
+func TestADoubtIsLateThoughItsCarryRepeatsIt(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.birth("c", 1)
+		f.runUntil(30)
+		f.fetch(f.span(20, 28))
+		f.machines["c"].Stop()
+		f.runUntil(36)
+		if _, err := f.stages["a"].Fetch(f.t.Context(), nacelle, f.span(20, 34), false, 0); err != nil {
+			f.t.Fatal(err)
+		}
+		f.stages["a"].Background.Do(f.t.Context(), func() { // The carry waits for its turn.
+			f.Evict("c")
+			f.route("a", "b")
+			time.Sleep(1500 * time.Millisecond)
+		})
+		f.runUntil(60)
+		if late, _ := f.late(); !late.Covers(f.span(31, 34)) {
+			f.t.Errorf("from %v on, the ledger lists %v", f.t0, late)
+		}
+	})
+}

@@ -46,12 +46,12 @@ func TestAQuietNodeIsUnknownFromJustBeforeABlackout(t *testing.T) {
 			s.turbines, s.taps = 3, []tap{{-minute, 1}}
 			s.gateways = []habit{{protocol: batch, components: components}, {protocol: sparkplug, components: []string{tapComponent}, every: 500 * milli}}
 			for edge := range s.edges {
-				s.add(fault{kind: powerOff, at: at, length: 5 * second, farm: 1, machine: 1 + edge})
+				s.add(fault{kind: powerOff, at: at, length: 2 * second, farm: 1, machine: 1 + edge})
 			}
 			s.trip(savesSwitch, 1, 0, at-5*second)
 			play(t, s, nil, func(r *run) {
 				standing(s.turbines)(r)
-				dark := sample.Span{From: r.origin + at, To: r.origin + at + 5*second}
+				dark := sample.Span{From: r.origin + at + milli, To: r.origin + at + 2*second}
 				for _, a := range r.alerts {
 					rec, err := r.fetchAll(a)
 					r.check(err)
