@@ -198,6 +198,30 @@ func TestDeletingGivesSpaceBack(t *testing.T) {
 	})
 }
 
+func TestDeletingGivesSpaceBackOnAFullDisk(t *testing.T) {
+	running(t, 3, func(c *cluster) {
+		for i := range 100 {
+			b := &Batch{Pieces: []FarmPiece{piece(1, i)}}
+			if i%10 == 0 { // These stay, in every pack.
+				b.Pieces = append(b.Pieces, piece(2, i/10))
+			}
+			c.must(c.nodes[0].try(b))
+		}
+		for _, n := range c.nodes {
+			c.must(n.Barrier(c.Context()))
+			n.disk.SetFree(20 << 20)
+		}
+		c.must(c.nodes[0].try(&Batch{Drop: []Drop{{Farm: 1, Group: sample.Group{Turbine: 1}, Span: always}}}))
+		for _, n := range c.nodes {
+			c.eventually(5*time.Minute, "the packs shrink", func() bool {
+				_, size := n.disk.Files(testDir + "/" + packsDir)
+				return size < 2*n.Status().PieceBytes
+			})
+			c.must(holds(c.Context(), n.Archive, 2, 0, 10))
+		}
+	})
+}
+
 func TestFullDisk(t *testing.T) {
 	running(t, 1, func(c *cluster) {
 		n := c.nodes[0]

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const (
 	scrubRest  = time.Hour
 	mendAgain  = 20 * time.Second
 	moveBytes  = 1 << 20
+	moveRoom   = 4 << 20 // What moves leave free.
 	packsHurt  = "some samples have no good copy on this machine"
 	cannotTidy = "space cannot be given back"
 	indexStuck = "the index cannot be written to disk"
@@ -217,7 +219,7 @@ func (c *caretaker) scrub() {
 	}
 }
 
-// tidy deletes dead packs and, on the leader, empties one sparse pack.
+// tidy deletes dead packs and, on the leader, empties the sparse pack that takes least room to move.
 func (c *caretaker) tidy() {
 	ix, s := c.hold()
 	if ix == nil {
@@ -228,7 +230,8 @@ func (c *caretaker) tidy() {
 		c.untidy, err = c.sweep(ix, rows, s.Pack)
 	}
 	ix.users.Done()
-	for _, id := range slices.Sorted(maps.Keys(rows)) {
+	byLive := func(x, y packID) int { return cmp.Or(cmp.Compare(rows[x].Live, rows[y].Live), cmp.Compare(x, y)) }
+	for _, id := range slices.SortedFunc(maps.Keys(rows), byLive) {
 		if _, hurt := c.lacking[id]; rows[id].sparse() && !hurt && err == nil {
 			if c.untidy = true; c.Leader() == c.cfg.Name {
 				err = c.empty(id, rows[id])
@@ -256,7 +259,8 @@ func (c *caretaker) sweep(ix *index, rows map[packID]packRow, present packID) (l
 
 // empty moves a pack's live pieces to the present pack, through the ledger.
 func (c *caretaker) empty(id packID, row packRow) error {
-	if free, reserve := c.space(); free < reserve/2 {
+	// It gives room back, so it may use the reserve. Its pieces are written twice: to the log, and to a pack.
+	if free, reserve := c.space(); reserve > 0 && free < 2*int64(row.Live)+moveRoom {
 		return ErrFull
 	}
 	if !c.check(id, row) {

@@ -62,7 +62,12 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 		a.settle(c, outcome{err: fmt.Errorf("%w: %w", ErrDamaged, e.err)})
 		return nil
 	}
-	if free, reserve := a.space(); free < reserve/4 && slices.ContainsFunc(e.writes, a.packs.grows) {
+	free, reserve := a.space()
+	kept := reserve / 4
+	if len(c.Moves) > 0 {
+		kept = min(kept, moveRoom)
+	}
+	if free < kept && slices.ContainsFunc(e.writes, a.packs.grows) {
 		return ErrFull
 	}
 	for _, w := range e.writes {
