@@ -163,7 +163,7 @@ func (v *view) losses(now sample.Time) []string {
 		case v.hasLostFarm(id, f):
 			out = append(out, fmt.Sprintf(ran+"It keeps that, and the samples of its snapshots, until the catalogue here has the farm", id, f.Lost))
 		case f.Config == f.Lost || now-f.LostAt < lossShown:
-			out = append(out, fmt.Sprintf(ran+"It goes back to what headquarters has: make the later changes again, and above all revocations", id, f.Lost))
+			out = append(out, fmt.Sprintf(ran+"It goes back to what headquarters has: "+records.LostChangesAdvice, id, f.Lost))
 		}
 	}
 	return out

@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // health judges what the service knows: its own farm or, at headquarters, all of them.
@@ -47,6 +48,10 @@ func (d *doctor) machines(where string, all []api.Machine) {
 			d.found(Warning, "machines", "Wait a minute, and check again.", "%s: %s is still catching up", where, m.Name)
 		}
 		for _, problem := range m.Problems {
+			if strings.HasSuffix(problem, records.LostChangesAdvice) {
+				d.found(Warning, "machines", "Do that once. The reminder stays for seven days.", "%s, %s: %s", where, m.Name, problem)
+				continue
+			}
 			d.found(Failure, "machines", `Run "windsnap doctor" on it. The runbook has the usual repairs.`, "%s, %s: %s", where, m.Name, problem)
 		}
 	}

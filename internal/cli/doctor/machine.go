@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/cli/install"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
@@ -44,17 +46,10 @@ func (d *doctor) ports() bool {
 		registrar, _ := enrol.RegistrarOf(m.Listen) // The service reports a port that is no number.
 		ports = append(ports, [2]string{"joining", registrar})
 	}
-	var taken, free []string
-	for _, port := range ports {
-		if port[1] == "" {
-			continue
-		}
-		name := port[0] + " " + port[1]
-		if isFree(port[1]) {
-			free = append(free, name)
-		} else {
-			taken = append(taken, name)
-		}
+	taken, free := sortPorts(ports)
+	// The service may have been started a moment ago.
+	for end := time.Now().Add(install.StartsWithin); free != nil && time.Now().Before(end) && chans.Sleep(d.ctx, 100*time.Millisecond); {
+		taken, free = sortPorts(ports)
 	}
 	switch {
 	case free == nil:
@@ -67,6 +62,22 @@ func (d *doctor) ports() bool {
 			"nothing listens at %s, and yet %s is taken, or is not this machine's", strings.Join(free, ", "), strings.Join(taken, ", "))
 	}
 	return false
+}
+
+// sortPorts takes pairs of a setting and its address, and names them.
+func sortPorts(ports [][2]string) (taken, free []string) {
+	for _, port := range ports {
+		if port[1] == "" {
+			continue
+		}
+		name := port[0] + " " + port[1]
+		if isFree(port[1]) {
+			free = append(free, name)
+		} else {
+			taken = append(taken, name)
+		}
+	}
+	return taken, free
 }
 
 func (d *doctor) disk() {

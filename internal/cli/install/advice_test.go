@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/cli/install"
@@ -53,5 +55,38 @@ func TestTheDoctorFindsAMachineThatHasMoved(t *testing.T) {
 	s.noted(s.hq, string(to))
 	if said := s.diagnose(s.hq); strings.Contains(said, moved.at(0)) {
 		t.Errorf("the doctor says: %s", said)
+	}
+}
+
+func TestTheDoctorWaitsForAServiceThatIsStarting(t *testing.T) {
+	s := newSite(t)
+	s.hq.stop()
+	said := make(chan string)
+	go func() { said <- s.diagnose(s.hq) }()
+	began := time.Now()
+	time.Sleep(100 * time.Millisecond)
+	s.start(s.hq)
+	// On a busy computer the start may take longer than it waits.
+	if found := <-said; (strings.Contains(found, "not running") || strings.Contains(found, "FAIL ports")) && time.Since(began) < install.StartsWithin {
+		t.Errorf("the doctor says: %s", found)
+	}
+}
+
+func TestChangesThatARestoreLostDoNotFailTheDoctor(t *testing.T) {
+	s := newSite(t)
+	edge := s.add("e1", 1)
+	s.start(edge)
+	s.ready(edge)
+	backup := s.backUp()
+	must.Get(answerTo(s, func() (api.Rule, error) {
+		return s.hq.api.AddRule(t.Context(), api.RuleRequest{Text: "read power | alert if above 9000", Confirm: true})
+	}))
+	s.eventually("the farm has the rule", func() bool { rules, _ := edge.api.Rules(t.Context()); return len(rules) == 1 })
+	s.empty(s.hq)
+	s.restore(backup)
+	var found string
+	s.eventually("the doctor tells of it", func() bool { found = s.diagnose(s.hq); return strings.Contains(found, "make the later changes again") })
+	if !strings.Contains(found, "warn machines headquarters, hq1: farm 1 had version") {
+		t.Errorf("the doctor says: %s", found)
 	}
 }
