@@ -19,9 +19,6 @@ import (
 // setUp gives the cluster the story's catalogue and rules, and returns what gateways need.
 func (r *run) setUp(ctx context.Context, ballast int) (gateway.Farm, error) {
 	farm := gateway.Farm{Edges: r.cluster.Edges}
-	if err := r.cluster.Do("kill", cluster.Generator); err != nil {
-		return farm, err
-	}
 	data := filepath.Join(r.cluster.Dir, cluster.Generator, "data")
 	authority, err := os.ReadFile(filepath.Join(data, "credentials", "ca.pem"))
 	if err != nil {

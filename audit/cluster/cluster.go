@@ -14,13 +14,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/windsnap/windsnap/client"
 )
 
-// Generator is the node whose certificate the audit's batch gateways use, once it is stopped.
+// Generator is the node whose certificate the audit's batch gateways use. It never runs.
 const Generator = "f1-sim-1"
 
 // Machine is a headquarters machine or an edge.
@@ -113,7 +114,26 @@ func (c *Cluster) prepare(ctx context.Context, program, fleet string) error {
 			return err
 		}
 	}
-	return nil
+	return c.dropGenerator(text)
+}
+
+// dropGenerator writes the layout without it. What it sent before it was stopped would raise alerts that no record explains.
+func (c *Cluster) dropGenerator(text []byte) error {
+	var layout map[string]json.RawMessage
+	var nodes []map[string]any
+	if err := errors.Join(json.Unmarshal(text, &layout), json.Unmarshal(layout["nodes"], &nodes)); err != nil {
+		return fmt.Errorf("read layout.json: %w", err)
+	}
+	var err error
+	layout["nodes"], err = json.Marshal(slices.DeleteFunc(nodes, func(node map[string]any) bool { return node["name"] == Generator }))
+	if err != nil {
+		return err
+	}
+	text, err = json.Marshal(layout)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(c.Dir, "layout.json"), text, 0o600)
 }
 
 // openFieldPorts turns on line protocol and MQTT in an edge's settings.
