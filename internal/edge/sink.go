@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -63,6 +65,9 @@ func (s sink) Reached(ctx context.Context, g sample.Group) (through sample.Time)
 }
 
 func (s sink) Lacking(ctx context.Context, g sample.Group) sample.Spans {
+	// After a blackout the others are starting too. To take them for lost would have every gateway send all that it has kept.
+	for !s.Led() && time.Since(s.started) < longestElection && chans.Sleep(ctx, mesh.Beat) {
+	}
 	gather := func(q log.Query) *keep.Gathered {
 		ctx, cancel := context.WithTimeout(ctx, lackingPatience)
 		defer cancel()

@@ -41,6 +41,9 @@ type refill struct {
 	answers chan *batchproto.Batch // Nil for one that could not be read.
 	// rested is when the live batches that waited behind the last answer have had as long as it took.
 	rested time.Time
+	// lacking is what the farm lacked in the view lookedIn.
+	lacking  sample.Spans
+	lookedIn uint64
 }
 
 func newRefill(g *gateway) *refill {
@@ -66,8 +69,9 @@ func (r *refill) run(ctx context.Context, group sample.Group) {
 	for {
 		r.kinds = *r.known.Load()
 		acked := g.window.ackedThrough()
-		for _, hole := range newestFirst(g.sink.Lacking(ctx, group)) {
-			if r.fill(ctx, hole, acked) != nil {
+		r.look(ctx, group)
+		for _, hole := range newestFirst(r.lacking) {
+			if r.fill(ctx, group, hole, acked) != nil {
 				return // The connection has ended, or will at its next batch.
 			}
 		}
@@ -77,6 +81,19 @@ func (r *refill) run(ctx context.Context, group sample.Group) {
 		case <-r.woken:
 		}
 	}
+}
+
+func (r *refill) look(ctx context.Context, group sample.Group) {
+	r.lookedIn = r.gateway.sink.Epoch()
+	r.lacking = r.gateway.sink.Lacking(ctx, group)
+}
+
+// stillLacks reports whether any of a span is worth asking for. Edges that have returned since may have it all.
+func (r *refill) stillLacks(ctx context.Context, group sample.Group, span sample.Span) bool {
+	if r.gateway.sink.Epoch() != r.lookedIn {
+		r.look(ctx, group)
+	}
+	return r.lacking.Meets(span)
 }
 
 func newestFirst(holes sample.Spans) (parts []sample.Span) {
@@ -89,10 +106,10 @@ func newestFirst(holes sample.Spans) (parts []sample.Span) {
 }
 
 // fill recalls a hole. It takes the end of what had been acknowledged on this connection when the hole was found, or zero.
-func (r *refill) fill(ctx context.Context, hole sample.Span, acked sample.Time) error {
+func (r *refill) fill(ctx context.Context, group sample.Group, hole sample.Span, acked sample.Time) error {
 	// It asks for the batch before the hole too. Only two answers in a row show that there was nothing between them.
 	reached, inRow, emptyAnswers := hole.From-1, false, 0
-	for reached < hole.To {
+	for reached < hole.To && r.stillLacks(ctx, group, sample.Span{From: reached, To: hole.To}) {
 		asked := sample.Now()
 		answer, err := r.ask(ctx, sample.Span{From: reached, To: min(hole.To, reached+askAtOnce)})
 		if err != nil || answer == nil {

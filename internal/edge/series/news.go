@@ -46,11 +46,19 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 
 // difference adds an entry, and compares a window before and after.
 func (g *group) difference(e *log.Entry, window sample.Span) (span sample.Span, replaces bool) {
-	oldPoints, oldHoles := g.points(window)
+	read := func() ([][]sample.Point, []Hole) { return g.points(window) }
+	if e.Form == log.Batch && g.sensors == nil && len(g.emptied) == 0 && !g.shape.OnChange {
+		// Among batches alone, one moves no sample beyond its own span. The whole window of a large group takes seconds to decode.
+		read = func() ([][]sample.Point, []Hole) {
+			points, _ := g.points(sample.Span{From: e.Span.From, To: e.Span.To + NudgeRoom})
+			return points, g.batches.holes(window)
+		}
+	}
+	oldPoints, oldHoles := read()
 	g.columns = nil
 	g.add(e)
 	g.settle()
-	newPoints, newHoles := g.points(window)
+	newPoints, newHoles := read()
 
 	var empty sample.Spans
 	for _, hole := range oldHoles {
