@@ -1,0 +1,20 @@
+# K62: after a blackout, alerts came seconds late
+
+**Found by** the `blackout` scenario and the audit. K60, K63 and K70 are the same thing, seen after real power cuts, a freeze of every edge and the loss of most.
+
+**It showed** in `go run ./audit -seed 7704 -story blackout`: over 3,000 alerts were late in two runs, by up to 20 s.
+
+**Cause.** The earlier guess was that every task reads its own warm-up. A profile showed something else.
+
+- A gateway reconnects before its edge has reached the others. That edge took them for lost, and asked the gateway for its last two minutes. It went on asking when they were back.
+- Those batches have other bounds than the first copies, so the whole span was then read the slow way.
+- To sift one of them, an edge decoded ten seconds of its group twice. With 500 sensors that took seconds, on the one turn that every rule's fetch waits for.
+
+**Fix.** An edge that has just started asks for nothing until it has a leader, or for 4 s. A recall looks again when the view changes, and skips what is no longer lacking.
+Among batches alone, only the new one's own span is compared. The same seed then had no late alert, in one run on five cores.
+
+Starting a recall again at each change of the view was passed over: a stopped source's newest hole takes 10 s, so a flapping edge would keep older ones waiting until the gateway forgot them.
+
+**Cost.** An edge that starts with no quorum begins to recall up to 4 s later.
+
+**Test.** `TestABlackoutRecallsNothing` and `TestARecallEndsWhenTheEdgesReturn` in the simulation, and `TestNewsOfABatchDecodesOnlyItsOwnSpan` in `internal/edge/series`.
