@@ -1,10 +1,17 @@
 # K20: with irregular times, a sample that is lost before its gateway can go unnoticed
 
-**Found by** `TestALossAtTheEdgeOfIrregularTimes`, which measured it.
+**Found by** `TestALossAtTheEdgeOfIrregularTimes`, which measured it. In the simulation, 3 of 12 records were complete though one sensor had lost its first or last sample.
 
-**No fix is possible without numbers.** With a spacing of 100 ms that varies by 30 each way, two samples 150 ms apart are neighbours in one history, and have lost one between them in another. One record must be complete, and the other must not.
+**Cause.** At a window's edge, headquarters lacks the sample on the far side. The farm has it, but told only of silences of a whole group.
 
-**Not tried.** At a window's edge, headquarters lacks the sample on the far side, so it misses some losses that the farm could see: longer pauses, and a skip in a batch gateway's numbers.
-Sending one more sample at each end would show those. It would widen every cut, and put each record off until that sample has come.
+**Fix.** A piece notes where only some sensors are silent across one of its ends (`edge/source/sparse.go`). The note begins half a step after the silent sensor's sample, which tells headquarters whose it is (`snapshot/assemble/sparse.go`).
+A late sample beyond the window may close that silence and change no digest, so a noted span is sent again, and the new piece ends the note.
 
-**Test.** `TestKnownTheLossOfAnIrregularWindowsLastSampleIsListed`, an expected failure.
+**Not chosen.** Sending one more sample at each end would widen every cut, and put each record off until that sample has come.
+
+**No fix is possible for the rest, without numbers.** With a spacing of 100 ms that varies by 30 each way, two samples 150 ms apart are neighbours in one history, and have lost one between them in another. One record must be complete, and the other must not.
+A record says which numbers are windsnap's own.
+
+**Not done.** A batch gateway that skips a number at a window's edge, with irregular times, and declares no loss. A sensor that is slower than declared. And if several sensors are silent across one edge, only the first may be listed.
+
+**Tests.** `TestOneSensorsLossAtTheEdgeOfAWindow` in the simulation, and `TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain`. `TestKnownTheLossOfAnIrregularSampleBetweenTwoNearOnesIsListed` is an expected failure.

@@ -22,11 +22,10 @@ func (shape Shape) reach() sample.Time { return max(slowestPace, shape.Period) *
 // longestStep is the longest between two samples that shows no loss, whatever came before.
 func longestStep(period sample.Time) sample.Time { return period * 3 / 2 }
 
-// clearance is how far to each side of a sample no other is due.
-func clearance(step sample.Time) sample.Time { return step - min(step/2, 2*sample.Second) }
-
-// longestClearance is the most that clearance gives for any pace of a sensor.
-func (shape Shape) longestClearance() sample.Time { return clearance(max(slowestPace, shape.Period)) }
+// longestClearance is the most that sample.Clearance gives for any pace of a sensor.
+func (shape Shape) longestClearance() sample.Time {
+	return sample.Clearance(max(slowestPace, shape.Period))
+}
 
 // appendPeriodic appends the samples in a span.
 func (s *sensor) appendPeriodic(points []sample.Point, span sample.Span, period sample.Time) []sample.Point {
@@ -85,7 +84,7 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	gap := sample.Span{To: sample.Forever}
 	hasNext := i+1 < len(s.kept)
 	if hasNext {
-		gap.To = s.kept[i+1].Farm() - clearance(period)
+		gap.To = s.kept[i+1].Farm() - sample.Clearance(period)
 	}
 	if i < 0 {
 		return gap
@@ -99,7 +98,7 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) {
 		return sample.Span{}
 	}
-	gap.From = s.kept[i].Farm() + clearance(step)
+	gap.From = s.kept[i].Farm() + sample.Clearance(step)
 	return gap
 }
 
@@ -182,5 +181,5 @@ func (s *sensor) unbrokenFrom(t, limit, waited, period sample.Time) sample.Time 
 
 // quietThrough returns how far from a sensor's last sample no other is due, but not past a limit.
 func quietThrough(last, step, limit sample.Time) sample.Time {
-	return max(last, min(limit, last+clearance(step)))
+	return max(last, min(limit, last+sample.Clearance(step)))
 }

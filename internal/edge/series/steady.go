@@ -94,7 +94,7 @@ func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
 	s.known = sample.Span{From: max(s.outside.end+s.shape.margin(), s.outside.arrived), To: sample.Forever}
 	for _, p := range s.sensors {
 		s.known.From = max(s.known.From, cmp.Or(p.first, sample.Forever))
-		s.known.To = min(s.known.To, p.last+clearance(s.shape.Period))
+		s.known.To = min(s.known.To, p.last+sample.Clearance(s.shape.Period))
 	}
 	return s.earliest, true
 }

@@ -220,7 +220,8 @@ func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
 		// What is a hole in this log may have samples on another edge, or have had some when it was recorded.
 		// And headquarters may still hold what was restated there, before it came into doubt.
 		lost := slices.ContainsFunc(had.Lost, func(loss log.Loss) bool { return loss.Kinds.Has(shape.Kind) })
-		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || s.mayLack(sample.Group{Turbine: e.Turbine, Kind: shape.Kind}, around))
+		// Or a note that some of several sensors were silent.
+		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || shape.Sensors > 1 || s.mayLack(sample.Group{Turbine: e.Turbine, Kind: shape.Kind}, around))
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
 	}
 	return late

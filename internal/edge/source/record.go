@@ -101,7 +101,7 @@ type part struct {
 
 func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 	runs := clip(stretch, span)
-	gaps := gapsOf(stretch.Holes, span, sample.Now())
+	gaps := append(gapsOf(stretch.Holes, span, sample.Now()), c.sparseNotes(stretch.Holes, span)...)
 	for _, emptied := range stretch.Emptied.Clip(span) {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
 	}

@@ -48,7 +48,8 @@ func (t *Track) check(place Place, want shape) {
 		if l.First >= want.sensors {
 			break
 		}
-		holes := blame(t.ratedHoles(l.Stretches, want, gaps), t.notes)
+		holes := t.ratedHoles(l.Stretches, want, gaps)
+		holes = blame(append(holes, t.sparseHoles(l.Stretches, want, holes)...), t.notes)
 		if want.onChange {
 			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)
 			holes = append(holes, outdatedHoles(l.Stretches, t.filled)...)

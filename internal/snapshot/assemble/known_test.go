@@ -11,11 +11,16 @@ import (
 )
 
 // This is expected to fail: see known/README.md.
-func TestKnownTheLossOfAnIrregularWindowsLastSampleIsListed(t *testing.T) {
+func TestKnownTheLossOfAnIrregularSampleBetweenTwoNearOnesIsListed(t *testing.T) {
 	l, rng := newLone(t, false), rand.New(rand.NewPCG(5, 6))
-	rows := changed(regular(100*ms, rel(-31*second, 31*second)), -sample.Hour, func(r *row) { r.time += 20*ms + sample.Time(rng.Int64N(int64(60*ms))) })
-	rows = slices.DeleteFunc(rows, func(r row) bool { return !l.Window.Has(r.time) })
-	if assembled(t, l.Scope, store{l.place: {l.piece(l.Window, rows[:len(rows)-1])}}).Complete() {
-		t.Error("it is complete without its last sample")
+	rows := changed(regular(100*ms, rel(-31*second, 31*second)), -sample.Hour, func(r *row) { r.time += 20*ms + sample.Time(rng.Int64N(int64(10*ms))) })
+	lost := len(rows) / 2
+	rows[lost-1].time, rows[lost+1].time = rows[lost].time-70*ms, rows[lost].time+70*ms
+	rows = slices.Delete(rows, lost, lost+1)
+	for i := range rows {
+		rows[i].incarnation = sample.Unnumbered
+	}
+	if assembled(t, l.Scope, store{l.place: {l.piece(l.Window, rows)}}).Complete() {
+		t.Error("it is complete without one sample")
 	}
 }

@@ -165,9 +165,10 @@ func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []s
 }
 
 // Matches reports whether a source has all of a group's span, with the samples that a digest stands for.
+// One that is noted as sparse never matches, since a late sample beyond it may have closed that silence.
 func Matches(source Source, place Place, span sample.Span, digest uint64) (bool, error) {
 	track, err := LoadTrack(source, place, span)
-	if err != nil || !track.Fills(span) {
+	if err != nil || !track.Fills(span) || track.sparse.Meets(span) {
 		return false, err
 	}
 	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})

@@ -20,6 +20,8 @@ type Track struct {
 	lost map[int]sample.Spans
 	// notes say why some sensors have no samples, where others have.
 	notes []records.Gap
+	// sparse is where the last piece has noted that some sensors are silent.
+	sparse sample.Spans
 	// periods has the times of each declared period, if an import has changed the group's.
 	periods map[sample.Time]sample.Spans
 	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
@@ -115,6 +117,9 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
+	if len(t.sparse) > 0 {
+		t.sparse = t.sparse.Minus((&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled())
+	}
 	for _, g := range s.Gaps {
 		if g.IsNote() {
 			t.addNote(g)
@@ -157,6 +162,8 @@ func (t *Track) addNote(note records.Gap) {
 	}
 	switch note.Reason {
 	case records.Moved:
+	case records.Sparse:
+		t.sparse = t.sparse.Add(note.Unknown.Span)
 	case records.InDoubt:
 		t.inDoubt = t.inDoubt.Add(note.Unknown.Span)
 	default:

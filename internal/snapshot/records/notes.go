@@ -18,6 +18,9 @@ const Moved Reason = "moved"
 // InDoubt is the reason of a note on a span in which some report-on-change sensors may have changed unseen.
 const InDoubt Reason = "in_doubt"
 
+// Sparse is the reason of a note on a span in which some periodic sensors are silent. It holds until another piece has that span.
+const Sparse Reason = "sparse"
+
 // Note returns what a piece says of a span in which it has samples, and yet may lack some for a reason.
 func Note(span sample.Span, reason Reason) Gap {
 	return Gap{Reason: reason, Unknown: &Unknown{Sensor: AnySensor, Span: span}}

@@ -1,0 +1,38 @@
+package assemble_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain(t *testing.T) {
+	l, rng := newLone(t, false), rand.New(rand.NewPCG(5, 6))
+	rows := changed(regular(100*ms, rel(-31*second, 31*second)), -sample.Hour, func(r *row) {
+		r.time, r.incarnation = r.time+20*ms+sample.Time(rng.Int64N(int64(40*ms))), sample.Unnumbered
+	})
+	rows = slices.DeleteFunc(rows, func(r row) bool { return !l.Window.Has(r.time) })
+	rows = rows[:len(rows)-1]
+	plain := l.piece(l.Window, rows)
+	runs := l.runs(rows, 0, 6)
+	var all sample.Builder
+	for i := range runs {
+		all.Add(&runs[i])
+	}
+	plain.Mark = records.Mark{By: "edge", Digest: sample.Digest(all.Bytes(), l.Window)}
+	noted := plain
+	noted.Gaps = []records.Gap{records.Note(sample.Span{From: rows[len(rows)-1].time + 50*ms, To: l.Window.To}, records.Sparse)}
+
+	stored := store{}
+	for i, piece := range []records.Piece{noted, plain} {
+		stored.add(l.place, piece)
+		matches, err := assemble.Matches(stored.source(), l.place, l.Window, plain.Mark.Digest)
+		if complete := assembled(t, l.Scope, stored).Complete(); err != nil || complete != (i == 1) || matches != complete {
+			t.Errorf("after %d pieces, it is complete: %t, and matches: %t, %v", i+1, complete, matches, err)
+		}
+	}
+}
