@@ -10,7 +10,7 @@ c.rule("read power | alert if above 3000")
 c.settle()
 last, t0 = c.edges[0], int(time.time()) + 10
 feed, at = c.feed(last), t0 + 10
-Gateway(c, [1], sensors={"power": 1000}, value=lambda n, s, t: 3200 if t >= at else None, urls=[last], timeout=10)
+Gateway(c, [1], sensors={"power": 1000}, value=lambda n, s, t: 3200 if t >= at else None, urls=[last], timeout=10, batch=10)
 until(t0)
 dead = c.edges[1:2] if "control" in sys.argv else c.edges[1:]
 c.do(*["kill " + e for e in dead])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -82,6 +83,28 @@ func (r *run) lacksCauseThrough(believed *finding) sample.Time {
 	return max(lost, r.holes.doubtedThrough(r.done))
 }
 
+// hasAllThatRaised reports whether an alert was itself raised without all that is lost. The run then knows no less than the one that raised it.
+// What a silence names may have been at hand all the same, and one that was taken as given names what the farm has lost since.
+func (r *run) hasAllThatRaised(believed *finding) bool {
+	if believed.Unproven || r.isSilence(believed) || believed.confirmed && r.holes.doubtedThrough(r.done) != 0 {
+		return false
+	}
+	for g, list := range r.holes {
+		var named sample.Spans
+		for _, skip := range believed.Without {
+			if skip.Group == g {
+				named = named.Add(skip.Span)
+			}
+		}
+		for _, hole := range list {
+			if series.LostByFarm(hole.Reason) && !named.Covers(hole.Span.Clip(r.bearsOn(r.done, r.done))) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // passStart raises an alert that the run can't find because its samples are lost.
 func (r *run) passStart(believed *finding) {
 	last := r.last(believed.Key)
@@ -89,7 +112,8 @@ func (r *run) passStart(believed *finding) {
 	// An alert that nothing bears out must not displace one that was confirmed on whole input.
 	displaced := last != nil && last.Unproven && believed.whole
 	lacking := r.lacksCauseThrough(believed)
-	if found || believed.unseen || lacking == 0 && !displaced || r.repeats(believed, last) {
+	knowsEnough := lacking == 0 || r.hasAllThatRaised(believed)
+	if found || believed.unseen || knowsEnough && !displaced || r.repeats(believed, last) {
 		return
 	}
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}

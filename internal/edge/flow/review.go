@@ -62,6 +62,9 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 		f.confirmed = alert != nil && alert.Standing == records.Confirmed
 		f.whole = f.confirmed && len(alert.Without) == 0
 		f.unseen = t.isUnseenGuess(f, alert)
+		if f.confirmed {
+			f.Without = alert.Without // A run may since have found it again on less.
+		}
 	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
 	return list

@@ -339,3 +339,19 @@ func TestAFaultBehindAMemberThatLeftLongAgoSurvivesAReview(t *testing.T) {
 		}
 	}
 }
+
+// The fault is first seen where a lost span ends. Then that span is had again, with its start, and another stays lost.
+func TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		lost := func(from, to sample.Time) series.Hole {
+			return series.Hole{Span: f.span(from, to), Reason: records.CopiesLost}
+		}
+		f.heatUp(1, 40, 1000)
+		f.lack(1, lost(30, 33), lost(35, 45))
+		f.runUntil(60)
+		f.lack(1, lost(30, 33))
+		f.list(1, 35, 45)
+		f.runUntil(120)
+		f.want(life{confirmed}, life{confirmed, withdrawn})
+	})
+}
