@@ -44,6 +44,8 @@ type Options struct {
 	Credentials *trust.Credentials
 	Counters    *Counters
 	Log         *slog.Logger
+	// Stalls, if set, is watched by the caller.
+	Stalls *Stalls
 }
 
 // Serve speaks the batch protocol on a listener until ctx ends. Then it closes the
@@ -52,6 +54,10 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 	var config *tls.Config
 	if options.Credentials != nil {
 		config = options.Credentials.ServerConfig(trust.Identity{Role: trust.Gateway})
+	}
+	if options.Stalls == nil {
+		options.Stalls = new(Stalls)
+		defer options.Stalls.Watch(ctx)()
 	}
 	var open atomic.Int32
 	mtls.Serve(ctx, l, func(conn net.Conn) {
@@ -243,6 +249,7 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		return err
 	}
 	now := sample.Now()
+	came := g.Stalls.batchCame(b.Span, sample.At(g.started), now)
 	stray, refusal := g.checker.check(&b, now)
 	if refusal != nil {
 		refusal.Batch = g.batches
@@ -252,7 +259,7 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
 		return sinkError(err)
 	}
-	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: now, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
 	keeping, kept := g.window.add(ctx, b.Span, len(body))
 	if err := g.sink.Add(keeping, g.name, e, kept); err != nil {
 		return sinkError(err)

@@ -60,7 +60,7 @@ type Options struct {
 type Inputs struct {
 	Options
 	// Stalls must be watched while a server runs.
-	Stalls Stalls
+	Stalls ingest.Stalls
 	index  atomic.Pointer[index]
 	warned atomic.Int64
 	parts  sync.Pool

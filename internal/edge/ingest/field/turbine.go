@@ -67,6 +67,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	}
 
 	w.sender.noteChanges(p, onChange)
+	isStale := w.isStale()
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -111,6 +112,9 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 			e.Data = log.AppendSection(e.Data, kind, alive)
 		}
 		e.Kinds = e.Kinds.Or(followers)
+		if isStale {
+			e.Arrived = w.CameAt(e.Span.To)
+		}
 		entries = append(entries, e)
 	}
 	return entries, func() {

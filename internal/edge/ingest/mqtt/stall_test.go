@@ -2,9 +2,11 @@ package mqtt
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -132,6 +134,28 @@ func TestAnUntimedChangeThatIsReadOnWakingIsTheLatestOnlyIfItsGatewayHasWaited(t
 			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1")})
 			if b.lastValue() != want {
 				t.Errorf("the gateway has left: %t. The samples are %+v", hasLeft, b.farm.Points(1, stopCommand, 0))
+			}
+		})
+	}
+}
+
+func TestAMessageThatWasGivenUpIsNotHeardOnWaking(t *testing.T) {
+	for _, hasLeft := range []bool{true, false} {
+		onBench(t, func(b *bench) {
+			b.inputs.Stalls.UnreadSince()
+			time.Sleep(time.Second)
+			sent := nowMillis()
+			time.Sleep(8 * time.Second)
+			b.hungUp = make(chan struct{})
+			want := sample.Now()
+			if hasLeft {
+				close(b.hungUp)
+				want = sample.Time(sent) * sample.Millisecond
+			}
+			b.deliver(packet{topic: "windsnap/1/power", payload: fmt.Appendf(nil, `{"time":%d,"value":1}`, sent)})
+			isOfThen := func(e log.Entry) bool { return e.Flags == 0 && e.Arrived == want }
+			if entries := b.farm.Entries(1); !slices.ContainsFunc(entries, isOfThen) {
+				t.Errorf("the gateway has left: %t. None of %+v came at %v", hasLeft, entries, want)
 			}
 		})
 	}
