@@ -95,7 +95,7 @@ func (e *Edge) runControl(ctx context.Context) {
 			led++
 		}
 		e.keeper.NoteTold(e.mesh.TradeHeard(e.keeper.LastHeard()))
-		if e.mesh.HearsAPeer() {
+		if e.mesh.HearsAPeer() || e.uplink.HearsHeadquarters() {
 			e.keeper.NoteCompany()
 		}
 		leader := e.checkStanding()

@@ -8,7 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// hearing is the times in which something kept coming: gateways' entries into the log, or word from other edges.
+// hearing is the times in which something kept coming: gateways' entries into the log, or word from other machines.
 type hearing []sample.Span
 
 // note takes the next entry, and the times in which the log was closed.
@@ -28,7 +28,7 @@ func (h *hearing) hear(at sample.Time, stops sample.Spans) {
 	*h = append(*h, sample.Span{From: at, To: at})
 }
 
-// NoteCompany says that this edge hears another. So its network works, and a gateway that sent would be heard too.
+// NoteCompany says that this edge hears another, or headquarters. So its network works, and a gateway that sent would be heard too.
 func (k *Keeper) NoteCompany() {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -117,6 +117,14 @@ func (u *Uplink) disconnected(s *session) {
 
 func (s *session) lastHeard() sample.Time { return sample.Now() - sample.Time(s.conn.Silence()) }
 
+// HearsHeadquarters reports whether this edge has just had a packet over the link.
+func (u *Uplink) HearsHeadquarters() bool {
+	u.mu.Lock()
+	s := u.session
+	u.mu.Unlock()
+	return s != nil && sample.Now()-s.lastHeard() < sample.Second
+}
+
 // Link reports on the link. It means something only on the ledger's leader, or on an edge that is connected for want of one.
 func (u *Uplink) Link() Link {
 	u.mu.Lock()

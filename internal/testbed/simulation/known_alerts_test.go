@@ -25,19 +25,9 @@ func TestKnownSilenceWhileNoEdgeHearsAnybody(t *testing.T) {
 	for machine := 1; machine <= s.edges; machine++ {
 		s.add(fault{kind: isolate, at: 5 * second, length: 25 * second, farm: 1, machine: machine})
 	}
+	s.add(fault{kind: linkDown, at: 5 * second, length: 25 * second, farm: 1})
 	s.befall(0, sim.Silence, 10*second, 14*second, 0)
 	play(t, s, nil, silencesRing(1))
-}
-
-func TestKnownSilenceAcrossAFrozenEdgesWaking(t *testing.T) {
-	s := small(silent)
-	s.gateways = []habit{{protocol: line, components: components, every: second, roams: true}}
-	s.turbines = 6
-	s.add(fault{kind: pause, at: 10*second + 200*milli, length: 9 * second, farm: 1, machine: 2})
-	long := silent
-	long.anomaly.For = 17 * second
-	s.trip(long, 1, 0, 10*second+500*milli)
-	play(t, s, nil, silencesRing(s.turbines))
 }
 
 func TestKnownSilenceOnASlightlyFastClock(t *testing.T) {

@@ -59,7 +59,19 @@ func TestSilenceOfEveryGatewayWithoutAQuorum(t *testing.T) {
 	play(t, s, nil, standing(s.turbines))
 }
 
-// The gateway gives its request up and sends it elsewhere. The frozen edge still reads it on waking, and that is an arrival like any other.
+// The edges are all parted, and the only gateway is silent. The link shows that their network works.
+func TestSilenceWhileOnlyHeadquartersIsHeard(t *testing.T) {
+	s := small(silent)
+	s.turbines = 1
+	for machine := 1; machine <= s.edges; machine++ {
+		s.add(fault{kind: isolate, at: 5 * second, length: 25 * second, farm: 1, machine: machine})
+	}
+	s.befall(0, sim.Silence, 10*second, 14*second, 0)
+	play(t, s, nil, standing(1))
+}
+
+// The gateway gives its request up and sends it elsewhere. A paused edge's clock goes on here, so it
+// notices no stall: to it, the network has held the request, which is an arrival like any other.
 func TestSilenceCountsFromARequestThatAWokenEdgeReads(t *testing.T) {
 	for gap, alerts := range map[sample.Time]int{15 * second: 0, 19 * second: 1} {
 		t.Run(fmt.Sprint(gap.Seconds()), func(t *testing.T) {
