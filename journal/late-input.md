@@ -180,7 +180,7 @@ In seed 4005637 an edge was frozen for 9 s, and read on waking a request that it
 | A sample arrives when an edge reads it | **Chosen.** A network that held the request for as long would give the same input, and the same answer |
 
 So the check was wrong to assume that nothing of a sample can arrive after its acknowledgement. It now allows one more instant, the waking, for just those samples that were sent to the frozen edge and given up.
-The engine is unchanged, and a person who counts from the gateway's last send still sees no alert there. That stays among the limits.
+An edge that notices its own stall has since learnt to do better: see [K25](bugs/K25.md).
 
 ## Not mended
 

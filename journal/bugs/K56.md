@@ -16,7 +16,7 @@
 An edge with no leader now dials headquarters at once if a rule tests `silent`. Headquarters counts the five minutes from the connection's start, so the first attempt, which dialled only when the alert was shown, was still 20 s late.
 Channels go on while two edges hear each other, or gateways pause for under 4 s, if some gateway stayed after the parting. At first a lost leader did not count as a parting, and a channel ran past samples that other edges had.
 
-**Cost.** If edges stay parted for over 3 minutes, each part that has gateways raises provisional silences for those of the other parts. They are withdrawn afterwards.
+**Cost.** If edges stay parted for over 3 minutes, each part that has gateways raises provisional silences for those of the other parts. They are withdrawn afterwards. A gateway that moves from one part to another during the outage can get one at once.
 
 **Left.** An edge that no gateway stayed with, or that is alone and hears none for 4 s, takes itself for cut off and finds no silence ([K24](K24.md)).
 
