@@ -59,10 +59,12 @@ func (r *Reader) Clock() *Clock {
 		case cell == "":
 		case isDate(cell):
 			score = 5
-		case namesTime(c.Name) && (strings.HasPrefix(strings.ToLower(c.Name), "time") || i < 2 || isNumbered):
+		case namesTime(c.Name) && (strings.HasPrefix(strings.ToLower(c.Name), "time") || i < 2):
 			score = 4
 		case strings.Contains(cell, ":") && isValue(cell):
 			score = 3
+		case isNumbered && namesTime(c.Name) && !strings.ContainsAny(c.Name, " _"): // "Pump run time" is a sensor.
+			score = 2
 		case c.Name != "" || i == 0 && isValue(cell):
 			score = 1
 		}

@@ -64,6 +64,8 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 		{"a slow set", bearings, twoRates(10, 10), "1 alert"},
 		{"two rates that both stay fresh", bearings, twoRates(1, 2), "1 alert"},
 		{"times after a row number", oil + "10s", "Sample,gearbox oil temp,t [ms]\n10,120,0\n20,120,100\n30,60,200\n", "0 alerts in 200ms"},
+		{"a sensor named time after a clock", oil + "10s", "Index,Clock,gearbox oil temp,pump run time\n1,12:00:00,120,7\n2,12:00:20,120,8\n", "1 alert in 20s"},
+		{"a sensor named time after a row number", oil + "10s", "Index,gearbox oil temp,pump run time\n0,120,7\n20,120,8\n", "1 alert in 20s"},
 		{"a direction in radians", "read nacelle direction | rolling mean 2s | alert if above 3", "time,nacelle direction (rad)\n0,6.26\n1,0.02\n", "in radians"},
 		{"an export's qualities", "read gearbox oil temp | alert if above 95",
 			"time,gearbox oil temp (°C),gearbox oil temp quality\n0,60,\n1,850,bad\n2,850,uncertain / restated\n3,96,restated\n", "is 96 °C\n1 alert"},
