@@ -38,12 +38,17 @@ type Machine struct {
 
 // NewMachine opens a machine's log. Its boot is that of Live.
 func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS) *Machine {
+	return NewMachineWithBudget(t, world, name, disk, 1<<30)
+}
+
+// NewMachineWithBudget is NewMachine for a log that keeps only so many bytes.
+func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS, budget int64) *Machine {
 	m := &Machine{Disk: disk, Arrived: func(*log.Entry) {}, host: world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})}
 	m.Commit = func(context.Context, state.Command) error { return nil }
 	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
 	var err error
 	m.Log, err = log.Open(log.Options{
-		FS: errorfs.Wrap(disk, errorfs.InjectorFunc(m.delaySync)), Dir: "log", Budget: 1 << 30, PinBudget: 1 << 30, Log: quiet,
+		FS: errorfs.Wrap(disk, errorfs.InjectorFunc(m.delaySync)), Dir: "log", Budget: budget, PinBudget: 1 << 30, Log: quiet,
 		Synced: func(through log.Stamp) { m.Keeper.Synced(through) },
 	})
 	if err != nil {

@@ -229,7 +229,7 @@ func (r *room) expired(e *Entry) sample.Kinds {
 	return sample.KindsOf(kinds...)
 }
 
-// Mishaps counts the times that this process has found damage, or has dropped recent entries for want of disk.
+// Mishaps counts the times that this process has found damage, has dropped recent entries for want of disk, or is asked to keep what it has dropped.
 // Each may have left another log with the only copy of something.
 func (l *Log) Mishaps() int {
 	l.mu.Lock()
