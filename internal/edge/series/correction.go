@@ -49,12 +49,17 @@ func (c *Correction) Add(entries []log.Entry, shape Shape) {
 		c.noteStillFast(sections)
 	}
 	bySensor := make([][]dating, shape.Sensors)
+	before := make([]int, shape.Sensors)
 	for _, s := range sections {
 		for i := range s.readings {
 			r := &s.readings[i]
 			if r.HasTime() && int(r.Sensor) < shape.Sensors {
 				bySensor[r.Sensor] = append(bySensor[r.Sensor], dating{Reading: r, arrived: s.entry.Arrived, right: r.Offset})
 			}
+		}
+		for sensor, all := range bySensor {
+			markSteps(all[before[sensor]:])
+			before[sensor] = len(all)
 		}
 	}
 	rights := map[*Reading]sample.Time{}

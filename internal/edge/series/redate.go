@@ -26,6 +26,8 @@ type dating struct {
 	*Reading
 	arrived, right sample.Time
 	live           bool // Its run has kept pace with the clock, under its offset.
+	// precedesStep says that its message goes back in time after it.
+	precedesStep bool
 }
 
 // redateSensor works out the right offset for each of one sensor's samples.

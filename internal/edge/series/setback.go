@@ -43,6 +43,13 @@ func (c *Correction) redateEras(all []dating, sensor records.SensorID, steps []r
 	return redated
 }
 
+// markSteps sets precedesStep in one sensor's samples of one entry, which are in the order in which they were sent.
+func markSteps(sent []dating) {
+	for i := len(sent) - 2; i >= 0; i-- {
+		sent[i].precedesStep = sent[i+1].precedesStep || sent[i].Time-sent[i+1].Time > mostAhead
+	}
+}
+
 // disproves reports whether the old clock was still heard after the first sample that seemed to follow a step back.
 func disproves(all []dating, step *records.SetBack, shape Shape) bool {
 	first := sample.Forever
@@ -63,7 +70,7 @@ func (d *dating) followsStep(step *records.SetBack, shape Shape) bool {
 		return false
 	}
 	if !shape.OnChange {
-		return d.Time >= step.From
+		return d.Time >= step.From && !d.precedesStep
 	}
 	ofThatClock := step.Agrees(d.Offset) || step.AgreedBefore(d.Offset)
 	return ofThatClock && (d.Time >= step.From || lead >= -mostAhead)

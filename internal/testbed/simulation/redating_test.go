@@ -109,3 +109,19 @@ func TestGapOfAGatewayThatFlushesNewestFirst(t *testing.T) {
 		}
 	})
 }
+
+// putRightEarly has an alert in the part of a backlog that follows its clock's step back.
+func putRightEarly(backlog order) *script {
+	s := loneTurbine(line, backlog)
+	s.gateways[0].every = 200 * milli
+	s.befall(0, sim.Clock, second, 0, 8)
+	s.befall(0, sim.Outage, 20*second, 60*second, 0)
+	s.befall(0, sim.Reboot, 20*second, 300*milli, 0)
+	s.befall(0, sim.Clock, 20*second, 0, 0)
+	s.trip(rawLimit, 1, 1, 67*second)
+	return s
+}
+
+func TestFastClockIsPutRightEarlyInABacklog(t *testing.T) {
+	play(t, putRightEarly(oldestFirst), nil, standing(1))
+}

@@ -49,6 +49,7 @@ type sensorClock struct {
 	onTime sample.Time // Since when it has seemed right, or zero.
 	lead   sample.Time // How far ahead of their arrival its samples were then.
 	pace   pace
+	run    run
 	// unbroken says that its times have run on with no jump since it was last seen to be ahead, however late they now come.
 	unbroken bool
 }
@@ -190,7 +191,7 @@ func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records
 // begin starts watching a sensor's new clock.
 func (w *clockWatch) begin(c *records.Clock, sensor records.SensorID, newest, arrived sample.Time) {
 	// An offset that was taken over from an earlier clock may be more than these samples prove.
-	w.sensors[sensor] = sensorClock{ahead: arrived, unbroken: true, pace: pace{
+	w.sensors[sensor] = sensorClock{ahead: arrived, unbroken: true, run: run{last: newest}, pace: pace{
 		since: arrived, lead: newest - arrived, messages: 1, first: c.From, last: arrived, after: arrived - 1,
 		highest: newest, wentBack: newest+c.Offset < arrived-tolerance,
 	}}
@@ -205,9 +206,13 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 	}
 	seen, newest := w.sensors[sensor], times[len(times)-1]
 	runsOn := times[0] <= seen.pace.highest+tolerance && newest > seen.pace.highest && startOfRun(times, len(times)-1) == times[0]
+	seen.run.note(times, arrived, &seen.pace)
 	seen.pace.note(times, arrived, c.From)
 	isTimely := seen.noteLead(newest-arrived, -c.Offset, arrived)
 	seen.unbroken = seen.ahead == arrived && !isTimely || seen.unbroken && runsOn
+	if seen.ahead == arrived {
+		seen.run.first = 0
+	}
 	w.sensors[sensor] = seen
 	others, from := w.gateways[gateway], startOfRun(times, len(times)-1)
 	if isTimely && onChange {
@@ -222,7 +227,7 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 		needed = steadyUnbroken
 	}
 	if isTimely && (tooSoonForDelay || arrived-seen.onTime >= needed) {
-		return seen.pace.clock(0), true
+		return seen.setBack(0), true
 	}
 	if onChange {
 		if step, found := sharedStep(clocks, c, newest, arrived); found {
@@ -236,7 +241,7 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 	if lead := newest - arrived; lead > tolerance {
 		offset = -lead / sample.Millisecond * sample.Millisecond
 	}
-	return seen.pace.clock(offset), seen.pace.setBack && seen.pace.isSteady() && offset-c.Offset > tolerance
+	return seen.setBack(offset), seen.pace.setBack && seen.pace.isSteady() && offset-c.Offset > tolerance
 }
 
 // isBeyond reports whether a source time is later than any that a clock can have given by some time.

@@ -104,3 +104,45 @@ func TestAFlushThatComesNewestFirstAtTwoEdgesIsNoStepBack(t *testing.T) {
 		s.expectTrueTimes(oil, 500)
 	})
 }
+
+func TestABacklogMovesFromWhereItsClockWasPutRight(t *testing.T) {
+	for _, ahead := range []sample.Time{8 * second, 30 * second, sample.Hour} {
+		for _, size := range []int{5, 50, 1000} {
+			t.Run(fmt.Sprint(time.Duration(ahead), ", ", size, " to a message"), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.steady(time.Minute, ahead)
+					backlog := slices.Concat(slices.Concat(s.buffer(5*time.Second, ahead), s.buffer(40*time.Second, 0))...)
+					for message := range slices.Chunk(backlog, size) {
+						time.Sleep(time.Millisecond)
+						s.keep(message...)
+					}
+					for range 2 {
+						s.steady(10*time.Second, 0)
+						s.redate()
+					}
+					s.expectTrueTimes(oil, 1250)
+				})
+			})
+		}
+	}
+}
+
+func TestNothingFromBeforeAStepBackMovesWithItsMessage(t *testing.T) {
+	for _, size := range []int{7, 60, 100, 200} {
+		withSite(t, func(s *site) {
+			s.steady(time.Minute, 8*second)
+			for message := range slices.Chunk(slices.Concat(slices.Concat(s.buffer(5*time.Second, 8*second), s.buffer(40*time.Second, 0))...), size) {
+				time.Sleep(time.Millisecond)
+				s.keep(message...)
+			}
+			s.steady(10*time.Second, 0)
+			s.redate()
+			for _, p := range s.samples(oil) {
+				inTheSteps := p.Value > 65 && p.Value <= 65+float64(size)/10
+				if wrongBy := (p.Time - s.start).Seconds() - p.Value; !inTheSteps && max(wrongBy, -wrongBy) > 0.001 {
+					s.Fatalf("with %d to a message, the sample of %v s is dated %v s late", size, p.Value, wrongBy)
+				}
+			}
+		})
+	}
+}
