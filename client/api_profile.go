@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/windsnap/windsnap/internal/base/osfile"
 	"github.com/windsnap/windsnap/internal/base/settings"
 )
 
@@ -34,10 +35,7 @@ func (p Profile) Save(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return os.WriteFile(path, text, 0o600)
+	return osfile.Replace(path, text, 0o600)
 }
 
 // LoadProfile reads a profile. Paths in it are relative to its own folder.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/osfile"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
@@ -156,7 +157,7 @@ func saveGateway(key *trust.Request, cert api.Certificate, out string) (file, wh
 	if key.Key == nil {
 		file = filepath.Join(filepath.Dir(trust.NodeFile(out)), "certificate.pem")
 		write := func(path string, der []byte) error {
-			return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644)
+			return osfile.Replace(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644)
 		}
 		return file, "its certificate", errors.Join(write(file, cert.DER), write(trust.AuthorityFile(out), cert.Authority))
 	}

@@ -312,6 +312,9 @@ func (s *Session) save(path string, from io.Reader) (int64, error) {
 		return 0, err
 	}
 	written, err := io.Copy(f, from)
+	if err == nil && part != path {
+		err = f.Sync()
+	}
 	switch err = errors.Join(err, f.Close()); {
 	case part == path:
 		return written, err

@@ -20,8 +20,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/base/osfile"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -142,7 +146,7 @@ func writable(dir string, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Close(), os.Remove(f.Name()))
+	return errors.Join(f.Close(), os.Remove(f.Name()), durable.MakeDir(vfs.Default, dir))
 }
 
 // Init makes a new fleet, with this as its first headquarters machine.
@@ -231,8 +235,8 @@ func (m *Machine) write(creds *trust.Credentials, admission enrol.Admission, hq 
 	}
 	profile := client.Profile{Addresses: []string{result.Web}, TokenFile: filepath.Join(m.Dir, tokenFile), CAFile: filepath.Join(m.Dir, AuthorityFile)}
 	if err := errors.Join(handOver(m.Data),
-		writeSynced(profile.CAFile, authority, 0o644),
-		writeSynced(profile.TokenFile, []byte(token+"\n"), 0o600),
+		osfile.Replace(profile.CAFile, authority, 0o644),
+		osfile.Replace(profile.TokenFile, []byte(token+"\n"), 0o600),
 		profile.Save(filepath.Join(m.Dir, ProfileFile)),
 	); err != nil {
 		return result, err
@@ -244,17 +248,5 @@ func (m *Machine) write(creds *trust.Credentials, admission enrol.Admission, hq 
 	if err != nil {
 		return result, err
 	}
-	return result, writeSynced(result.Settings, text, 0o644)
-}
-
-// writeSynced sets the mode whatever the umask, since the service runs as another user.
-func writeSynced(path string, data []byte, mode fs.FileMode) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	if err = f.Chmod(mode); err == nil {
-		_, err = f.Write(data)
-	}
-	return errors.Join(err, f.Sync(), f.Close())
+	return result, osfile.Replace(result.Settings, text, 0o644)
 }

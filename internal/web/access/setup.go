@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/osfile"
 )
 
 // SetupName is the name under which the set-up token acts.
@@ -30,17 +30,9 @@ const (
 // place of any earlier set-up token. Only its hash is written. A machine that is
 // running need not restart.
 func WriteSetup(dataDir, token string) error {
-	if err := os.MkdirAll(dataDir, 0o700); err != nil {
-		return err
-	}
 	// The hash gives nothing away, and the folder is private. So the file may be read
 	// by all, and works even if root writes it for a service that runs as another user.
-	f, err := os.OpenFile(filepath.Join(dataDir, setupFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(f, "%s%x\n", setupFormat, Digest(token))
-	return errors.Join(err, f.Sync(), f.Close())
+	return osfile.Replace(filepath.Join(dataDir, setupFile), fmt.Appendf(nil, "%s%x\n", setupFormat, Digest(token)), 0o644)
 }
 
 // Setup returns the account of a data folder's set-up token, or nil if it has
