@@ -1,6 +1,6 @@
 // Two people handle the same alerts, and the farm's link and machines fail under them.
 import assert from "node:assert/strict";
-import { alerts, amend, drawn, newPage, page, press, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
+import { alerts, amend, drawn, newPage, page, password, press, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
 import { until } from "./site.js";
 
 const row = (text, on = page) => on.locator(".alert-row", { hasText: text });
@@ -114,6 +114,24 @@ test("a change that reaches its machine after the page's deadline is not made", 
   await press("Shelve", dialog(tab));
   await see("so nothing was done", tab);
   assert.ok((await site.api("GET", "/shelves")).every((shelf) => shelf.reason !== "too late"));
+  await tab.close();
+});
+
+test("a page whose clocks have lost hours can still sign in", async () => {
+  const tab = await newPage();
+  await signIn(tab, `${site.hq}/alerts`, "ann");
+  await tab.context().clearCookies();
+  await tab.getByLabel("Password").waitFor();
+  await tab.evaluate(() => {
+    for (const clock of [performance, Date]) {
+      const real = clock.now.bind(clock);
+      clock.now = () => real() - 8 * 3_600_000;
+    }
+  });
+  await tab.getByLabel("Name").fill("ann");
+  await tab.getByLabel("Password").fill(password);
+  await press("Sign in", tab);
+  await tab.locator("nav").waitFor();
   await tab.close();
 });
 

@@ -5,7 +5,7 @@ import { after, afterEach, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser, newTab, until, up, within } from "./site.js";
 
-const password = "correct horse battery";
+export const password = "correct horse battery";
 const patienceMs = 90_000;
 const limit = { timeout: 240_000 };
 export const test = (title, body) => nodeTest(title, limit, body);

@@ -16,12 +16,15 @@ export class ApiError extends Error {
 /** How long a page waits for an answer, and how long a machine has to begin a change, in milliseconds. */
 const answerWithin = 35_000, beginWithin = 30_000;
 
-/** The machine's clock less performance.now(), or a little less than that. The computer's own clock may be wrong. */
-let machineAhead: number | undefined;
+/** The machine's time as it last said it, with this computer's two clocks at that moment. Only a session can renew it. */
+let heard: { machine: number; steady: number; wall: number } | undefined;
 
 /** Keeps a machine that was frozen from beginning a change that the page has given up. */
 function deadline(): Record<string, string> {
-  return machineAhead === undefined ? {} : { "Windsnap-Before": new Date(machineAhead + performance.now() + beginWithin).toISOString() };
+  if (!heard) return {};
+  // The steady clock may stand still while the computer sleeps, and the other may be set back.
+  const passed = Math.max(performance.now() - heard.steady, Date.now() - heard.wall);
+  return { "Windsnap-Before": new Date(heard.machine + passed + beginWithin).toISOString() };
 }
 
 export async function call<T>(method: string, path: string, body?: unknown, signal = AbortSignal.timeout(answerWithin)): Promise<T> {
@@ -32,9 +35,12 @@ export async function call<T>(method: string, path: string, body?: unknown, sign
   } catch {
     throw new ApiError(method === "GET" ? "this machine did not answer" : "this machine did not answer, so that may or may not have been done");
   }
-  if (response.status === 401) dispatchEvent(new Event(signedOut));
+  if (response.status === 401) {
+    heard = undefined;
+    dispatchEvent(new Event(signedOut));
+  }
   if (!response.ok) throw new ApiError(answer.message, response.status);
-  if (path === "/node" || path === "/fleet") machineAhead = Date.parse(answer.now) - performance.now();
+  if (path === "/node" || path === "/fleet") heard = { machine: Date.parse(answer.now), steady: performance.now(), wall: Date.now() };
   return answer;
 }
 
