@@ -48,11 +48,15 @@ func findRule(config *records.Config, id int) *records.Rule {
 
 // Rule returns any version of a rule with the catalogue of its plan, or nils.
 func (h *HQ) Rule(id, version int) (*records.Rule, *catalog.Catalog) {
-	rule, cat, _ := h.rule(id, version)
+	rule, cat, _ := h.rule(id, version, anyFarm)
 	return rule, cat
 }
 
-func (h *HQ) rule(id, version int) (*records.Rule, *catalog.Catalog, error) {
+// anyFarm stands for a farm where it does not matter whose plan a rule has.
+const anyFarm = 0
+
+// rule returns a version, if headquarters knows how a farm ran it.
+func (h *HQ) rule(id, version, farm int) (*records.Rule, *catalog.Catalog, error) {
 	c := &h.rules
 	var cat *catalog.Catalog
 	c.mu.RLock()
@@ -70,7 +74,7 @@ func (h *HQ) rule(id, version int) (*records.Rule, *catalog.Catalog, error) {
 		return nil, nil, err
 	}
 	if change.Value == nil {
-		if rule, cat, err := h.lostRule(id, version); rule != nil || err != nil {
+		if rule, cat, err := h.lostRule(id, version, farm); rule != nil || err != nil {
 			return rule, cat, err
 		}
 		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", web.ErrNotFound, version, id)
@@ -119,7 +123,7 @@ func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 		cat, err := h.catalogByHand(a)
 		return &records.Rule{}, cat, err
 	}
-	rule, cat, err := h.rule(a.Rule, a.Version)
+	rule, cat, err := h.rule(a.Rule, a.Version, a.Farm)
 	if err != nil {
 		return nil, nil, err
 	}

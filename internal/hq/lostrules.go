@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -15,11 +16,12 @@ import (
 
 // A restore loses the versions of rules that came after its backup, and a farm may have raised alerts under those.
 // It gives them back. They serve only for such alerts' records, and never come into force.
+// Where farms' plans may have differed, each gives its own, which is kept as its stand-in.
 
 var errNotAtFarm = errors.New("the farm has no such version")
 
 // lostRule returns a version that a farm has given back, or nils.
-func (h *HQ) lostRule(id, version int) (*records.Rule, *catalog.Catalog, error) {
+func (h *HQ) lostRule(id, version, farm int) (*records.Rule, *catalog.Catalog, error) {
 	c, key := &h.rules, [2]int{id, version}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -40,7 +42,12 @@ func (h *HQ) lostRule(id, version int) (*records.Rule, *catalog.Catalog, error) 
 	if c.lostRules == nil || len(c.lostRules) >= cachedRules || len(c.lostCatalogs) >= cachedCatalogs {
 		c.lostRules, c.lostCatalogs = map[[2]int]*records.Rule{}, map[int]*catalog.Catalog{}
 	}
-	c.lostRules[key], c.lostCatalogs[rule.Catalog] = rule, cat
+	c.lostCatalogs[rule.Catalog] = cat
+	if rule.StandIns == nil { // Otherwise more may come.
+		c.lostRules[key] = rule
+	} else if farm != anyFarm && !rule.HasStandIn(farm) {
+		return nil, nil, nil
+	}
 	return rule, cat, nil
 }
 
@@ -85,7 +92,7 @@ func awaitsRule(row *index.Row) bool {
 
 // recoverRule asks the farm for a version, unless headquarters has it.
 func (s *session) recoverRule(id, version int) error {
-	if _, _, err := s.rule(id, version); !isUnknown(err) {
+	if _, _, err := s.rule(id, version, s.farm); !isUnknown(err) {
 		return err
 	}
 	answer, err := s.ask(s.ctx, s.farm, records.Ask{Rule: id, Version: version})
@@ -113,9 +120,19 @@ func (s *session) recoverRule(id, version int) error {
 	if err := rule.Plan.Check(cat); err != nil {
 		return fmt.Errorf("%w: %w", errNotAtFarm, err)
 	}
-	key := index.LostRules.Key(uint64(id), uint64(version))
-	b.If = append(b.If, archive.Condition{Key: key, Absent: true})
-	index.Set(&b, key, rule)
+	known, err := index.Get[records.Rule](s.archive, index.LostRules.Key(uint64(id), uint64(version)))
+	if err != nil {
+		return err
+	}
+	kept := *cmp.Or(known.Value, rule)
+	if kept.Catalog != rule.Catalog {
+		return errNotAtFarm
+	}
+	if kept.Plan.DiffersByRelease(cat) {
+		kept.StandIns = append(kept.StandIns, records.StandIn{Farms: []int{s.farm}, Plan: rule.Plan})
+	}
+	b.If = append(b.If, known.Unchanged())
+	index.Set(&b, known.Key, kept)
 	return s.write(s.ctx, &b)
 }
 

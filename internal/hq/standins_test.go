@@ -77,3 +77,30 @@ func TestAFarmKeepsItsReadingIfItCannotRunTodays(t *testing.T) {
 		}
 	})
 }
+
+func TestEachFarmGivesBackItsOwnPlanOfALostVersion(t *testing.T) {
+	inBubble(t, 1, 2, func(r *rig) {
+		backup := r.backup()
+		holding := r.rule(holdingRule)
+		earlier := *holding
+		earlier.Plan.StopHolding()
+		r.restore(backup)
+		for i, ran := range []*records.Rule{holding, &earlier} {
+			f, scope := r.farm(i+1), r.alert(ran, i+1, 1, sample.Now()/sample.Second*sample.Second)
+			scope.Alert.Seals = snapshottest.Seals(scope, always, scope.Window.To)
+			f.connect(r.any(), records.Hello{Release: records.Release})
+			f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, i+1, always)})
+			f.awaitVerdict(scope, records.Partial, 1, promptly)
+			f.wait(9 * time.Second)
+			answers := []records.Answer{{Rule: ran}, {Catalog: r.cat}}
+			for _, answer := range answers[:2-i] { // The catalogue is asked for once.
+				answer.N = f.awaitDown("a question", isAsk).Ask.N
+				f.send(records.Up{Answer: &answer})
+			}
+			f.awaitVerdict(scope, records.Complete, 2, time.Minute)
+			if got := r.picture(r.any(), scope, 2).Rule.Plan.Holds(); got != ran.Plan.Holds() {
+				r.Errorf("farm %d's record counts values in force: %v", i+1, got)
+			}
+		}
+	})
+}

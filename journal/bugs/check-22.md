@@ -16,7 +16,7 @@ A text that is now refused as ambiguous, such as `for 10s 20s`, has no right mea
 **Not taken.** Two version numbers for each change, one for the farms that are behind. The answer to a change would have named a version that was already out of date.
 
 **Cost.** On a farm that is not yet upgraded, a corrected condition ends that rule's active alerts, and a fault that lasts raises a new one. Such a farm keeps its release's arithmetic, which only an upgrade can mend.
-If a restore loses a version that had stand-ins, the first farm to give it back decides the plan by which all farms' records of it are checked.
+The stand-ins at first broke records after a restore: see [recheck-3](recheck-3.md).
 
 **Tests.** `TestARuleThatAnEarlierReleaseMisreadIsPutRight`, `TestNoFarmWaitsForAnothersUpgrade` and `TestAFarmKeepsItsReadingIfItCannotRunTodays` in `internal/hq`, and `TestARuleThatAnEarlierReleaseReadOtherwiseSaysSoUntilItIsSaved` in `internal/web`.
 On real processes, with one farm left on 0.2.0, a quiet bearing at 160 under `rolling mean 10s` rang on the other farm only with the stand-ins.

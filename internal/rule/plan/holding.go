@@ -22,6 +22,11 @@ func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbi
 	})
 }
 
+// DiffersByRelease reports whether releases with and without Step.Holds calculate it differently.
+func (c *Condition) DiffersByRelease(cat *catalog.Catalog) bool {
+	return c.needsHolding(cat, c.Samplers(cat))
+}
+
 // KeepArithmetic gives a rule that has been checked again the arithmetic that it had under the
 // catalogue before. That differs only if a release without Step.Holds stored it.
 func (c *Condition) KeepArithmetic(old *Condition, cat *catalog.Catalog) {

@@ -14,6 +14,11 @@ type StandIn struct {
 	Plan    plan.Plan
 }
 
+// HasStandIn reports whether a farm has a plan of its own.
+func (r *Rule) HasStandIn(farm int) bool {
+	return slices.ContainsFunc(r.StandIns, func(s StandIn) bool { return slices.Contains(s.Farms, farm) })
+}
+
 // At returns the rule as one farm runs it.
 func (r *Rule) At(farm int) *Rule {
 	if r.StandIns == nil {
