@@ -6,8 +6,10 @@
 
 **Cause.** Such a sample's time is when its edge reads it. A process that has stood still knows only that it came during the stall.
 
-**Fix.** If the gateway has ended the connection, it sent all that before anything that it sent elsewhere, so it is dated at the stall's start. If the gateway has waited, it is its latest, and keeps the time of the waking (`ingest/field/stall.go`).
+**Fix.** If the gateway has broken off the connection, with no goodbye, it sent all that before anything that it sent elsewhere, so it is dated at the stall's start. If the gateway has waited, it is its latest, and keeps the time of the waking (`ingest/field/stall.go`).
 The end of a connection lies behind its data, so such a write waits for that until 250 ms after the waking.
+
+**A regression** (retry-2, found by an independent test of this fix). At first that held for 2 s after the waking, and also before a goodbye, so a new change was dated before the stall. Now it holds for 250 ms.
 
 **No fix is possible for the time itself.** The kernel keeps no time of receipt for each message of a stream. Refusing what is read on waking would make the gateway send it again, later still.
 A pause of over 2 s in untimed samples is listed as missing, so no record across a longer stall is complete.

@@ -6,8 +6,10 @@
 
 **Cause.** The will was dated by the farm's clock, and ordered against times of the gateway's.
 
-**Fix.** It is dated by the gateway's clock, as its connection has shown that: earlier by the least lag of its samples, and by a second more if all their times were whole seconds (`ingest/field/willtime.go`).
+**Fix.** It is dated by the gateway's clock, as its connection has shown that: earlier by the least lag of its samples of the will's sensors, and by a second more if all their times were whole seconds (`ingest/field/willtime.go`).
 It still follows that connection's changes. Within one whole second, the order of arrival decides.
+
+**A regression** (retry-3, found by an independent test of this fix). At first all the connection's samples counted. Ten-minute means that were stamped with their start put a will before a true alert, which was withdrawn.
 
 **Cost.** Such a gateway's will is dated that much early.
 

@@ -20,9 +20,9 @@ func (w *Write) ReadOn(connected sample.Time, hungUp <-chan struct{}) {
 }
 
 // untimedCame returns the time for a sample that has none. One that is read on waking came at some time in the stall.
-// If its gateway has waited, it is that one's latest. If the gateway has left, it is from before all that was sent elsewhere.
+// If its gateway has waited, it is that one's latest. If the gateway has broken off, it is from before all that was sent elsewhere.
 func (w *Write) untimedCame() sample.Time {
-	if !w.wasGivenUp() {
+	if w.Arrived-w.woke > onWaking || !w.wasGivenUp() || w.SaidGoodbye != nil && w.SaidGoodbye.Load() {
 		return w.untimed
 	}
 	return min(w.untimed, w.Came+sample.Time(ingest.LookEvery)) // The stall had begun by then.

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // longestClose is how long the network may hold up the end of a connection.
 const longestClose = 5 * sample.Minute
 
-// stamping is what a connection's samples show of the clock that dates them.
+// stamping is what a connection's samples of its will's sensors show of the clock that dates them.
 type stamping struct {
 	// leastLag is how far that clock is behind at most. It was seen at a time, and shown says that a later message had it too.
 	leastLag, seen sample.Time
@@ -36,13 +37,13 @@ func (c *stamping) note(r *series.Reading, arrived sample.Time) {
 
 // noteStamps takes a part whose samples have their offsets.
 func (s *Sender) noteStamps(p *Part) {
-	if len(s.will) == 0 {
-		return
-	}
-	for _, readings := range p.readings {
-		for i := range readings {
-			if readings[i].HasTime() {
-				s.stamping.note(&readings[i], s.heard)
+	for _, one := range s.will {
+		if one.id != p.entry.ID || int(one.sensor.Kind) >= len(p.readings) {
+			continue
+		}
+		for _, r := range p.readings[one.sensor.Kind] {
+			if r.HasTime() && int(r.Sensor) == one.sensor.Index {
+				s.stamping.note(&r, s.heard)
 			}
 		}
 	}
@@ -65,18 +66,22 @@ func (s *Sender) byItsClock(t sample.Time) sample.Time {
 
 // DateWill is for the write that is to have the will. It takes when the connection seems to have ended, and when its last packet came.
 func (s *Sender) DateWill(ctx context.Context, w *Write, ended, heard sample.Time) {
-	next := report{sample.Forever, sample.Forever}
+	next := noReport
 	if ended == w.Arrived { // The network may have held up the end.
 		next = s.nextReport(ctx, w, heard)
 	}
 	ended = s.endWill(w, min(ended, next.arrived-1))
-	w.untimed = min(s.byItsClock(ended+1), next.dated-1)
+	w.untimed = min(s.byItsClock(ended+1), max(next.dated-1, s.byItsClock(heard)))
 }
 
 // report is a sample's times.
 type report struct{ arrived, dated sample.Time }
 
-// nextReport returns the gateway's first of the will's sensors since this connection's last packet, as far as the logs in reach show.
+var noReport = report{sample.Forever, sample.Forever}
+
+// nextReport returns the first sample of the will's sensors on a connection that has taken this one's place, as far as the logs in reach show.
+// That is one of the same gateway which has a will for them too, and has vouched for them since this one's last packet.
+// Any other may be one that the gateway keeps beside this, and that has died with it.
 func (s *Sender) nextReport(ctx context.Context, w *Write, heard sample.Time) report {
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
@@ -84,35 +89,42 @@ func (s *Sender) nextReport(ctx context.Context, w *Write, heard sample.Time) re
 	for _, one := range s.will {
 		kinds[one.id] = kinds[one.id].Or(sample.KindsOf(one.sensor.Kind))
 	}
-	first := report{sample.Forever, sample.Forever}
+	first := noReport
 	span := sample.Span{From: max(s.byItsClock(heard), w.Arrived-longestClose), To: sample.Forever}
 	for turbine, kinds := range kinds {
-		for _, e := range w.in.Sink.Gather(ctx, log.Query{Turbine: turbine, Kinds: kinds, Span: span}) {
-			if e.Form != log.Field || e.Flags != log.Changes || e.Arrived <= heard {
-				continue
-			}
-			if dated := s.firstWilled(&e, w.gateway(), span.From, heard); dated != sample.Forever {
-				first = report{min(first.arrived, e.Arrived), min(first.dated, dated)}
+		entries := w.in.Sink.Gather(ctx, log.Query{Turbine: turbine, Kinds: kinds, Span: span})
+		entries = slices.DeleteFunc(entries, func(e log.Entry) bool { return e.Form != log.Field || e.Flags != log.Changes || e.Arrived <= heard })
+		for _, one := range s.will {
+			if one.id == turbine {
+				next := one.vouchedIn(entries, w.gateway())
+				first = report{min(first.arrived, next.arrived), min(first.dated, next.dated)}
 			}
 		}
 	}
 	return first
 }
 
-// firstWilled returns the time of an entry's first sample that a gateway sent of the will's sensors, or sample.Forever.
-// It counts those that are dated after one time by the gateway, or after another by the farm.
-func (s *Sender) firstWilled(e *log.Entry, gateway uint32, byGateway, byFarm sample.Time) sample.Time {
-	first := sample.Forever
-	for kind, section := range e.FieldSections {
-		for r := range series.Readings(log.SectionBody(section)) {
-			isOf := func(one *willed) bool {
-				return one.id == e.Turbine && one.sensor.Kind == kind && one.sensor.Index == int(r.Sensor)
-			}
-			isLater := r.HasTime() && r.Farm() > byGateway || r.IsSample() && r.Farm() > byFarm
-			if isLater && r.Gateway == gateway && slices.ContainsFunc(s.will, isOf) {
-				first = min(first, r.Farm())
+// vouchedIn returns the report with which a gateway last vouched for the sensor in some entries, unless it has since said goodbye.
+func (one *willed) vouchedIn(entries []log.Entry, gateway uint32) report {
+	var affirm series.Reading
+	var arrived sample.Time
+	dated := map[sample.Time]sample.Time{} // The first sample's time, by arrival.
+	for i := range entries {
+		e := &entries[i]
+		for kind, section := range e.FieldSections {
+			for r := range series.Readings(log.SectionBody(section)) {
+				switch {
+				case kind != one.sensor.Kind || int(r.Sensor) != one.sensor.Index || r.Gateway != gateway:
+				case r.IsSample():
+					dated[e.Arrived] = min(cmp.Or(dated[e.Arrived], sample.Forever), r.Farm())
+				case r.Mode == series.Affirm && r.Time > affirm.Time:
+					affirm, arrived = r, e.Arrived
+				}
 			}
 		}
 	}
-	return first
+	if affirm.Value != 0 || dated[arrived] == 0 {
+		return noReport
+	}
+	return report{arrived, dated[arrived]}
 }

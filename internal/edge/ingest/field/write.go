@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -33,6 +34,8 @@ const (
 type Write struct {
 	// Arrived is when the samples were read, by this edge's clock. Came is the earliest that they may have come.
 	Arrived, Came sample.Time
+	// SaidGoodbye, if set, tells whether a connection that has ended was ended properly.
+	SaidGoodbye *atomic.Bool
 
 	in       *Inputs
 	protocol string

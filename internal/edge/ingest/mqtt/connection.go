@@ -124,6 +124,7 @@ func (c *connection) read() error {
 		}
 		c.groups <- group{append(g.packets, p), g.size + p.size + answerBytes}
 		if p.typ == v5.DISCONNECT {
+			c.saidGoodbye.Store(true)
 			return nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	v5 "github.com/eclipse/paho.golang/packets"
@@ -35,12 +36,13 @@ type session struct {
 	hello  packet
 	who    trust.Identity
 
-	out       []byte      // The answers to the packets in hand.
-	heard     sample.Time // When the last packet was read.
-	came      sample.Time // The earliest that it may have come, if this process had stood still.
-	connected sample.Time
-	hungUp    chan struct{} // Closed once there is no more to read.
-	filters   []string
+	out         []byte      // The answers to the packets in hand.
+	heard       sample.Time // When the last packet was read.
+	came        sample.Time // The earliest that it may have come, if this process had stood still.
+	connected   sample.Time
+	saidGoodbye atomic.Bool
+	hungUp      chan struct{} // Closed once there is no more to read.
+	filters     []string
 	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
 	unreleased map[uint16]*field.Message
 	sender     *field.Sender
@@ -140,6 +142,7 @@ func (s *session) begin() (*field.Write, error) {
 // the answers that are due once the write is on two disks. An error ends the session.
 func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err error) {
 	w.ReadOn(s.connected, s.hungUp)
+	w.SaidGoodbye = &s.saidGoodbye
 	s.heard, s.came, s.out = w.Arrived, w.Came, nil
 	s.hear(w)
 	s.sender.VouchAgain(w)

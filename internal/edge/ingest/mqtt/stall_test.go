@@ -160,3 +160,22 @@ func TestAMessageThatWasGivenUpIsNotHeardOnWaking(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUntimedChangeThatWasNotGivenUpKeepsTheTimeOfItsReading(t *testing.T) {
+	for name, afterWaking := range map[string]time.Duration{"a goodbye follows it": 0, "it is sent after the waking": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.session = b.freeze()
+				defer b.inputs.Stalls.Watch(b.Context())()
+				time.Sleep(afterWaking)
+				b.hungUp = make(chan struct{})
+				b.saidGoodbye.Store(afterWaking == 0)
+				close(b.hungUp)
+				b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1")})
+				if early := sample.Now() - b.farm.Points(1, stopCommand, 0)[0].Time; early != 0 {
+					t.Errorf("it is dated %v s early", early.Seconds())
+				}
+			})
+		})
+	}
+}

@@ -1,8 +1,12 @@
 package mqtt
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	v5 "github.com/eclipse/paho.golang/packets"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -16,6 +20,7 @@ func TestAWillWhoseCloseIsDelayedOutranksNoLaterConnection(t *testing.T) {
 		left := b.session
 		time.Sleep(100 * time.Millisecond)
 		b.reconnect()
+		b.will = new(stopWill)
 		b.deliver(change(nowMillis(), 1))
 		time.Sleep(100 * time.Millisecond)
 		must(b, left.hangUp(b.Context(), nil)())
@@ -71,6 +76,50 @@ func TestOneOldTimeDoesNotBackdateAWill(t *testing.T) {
 			if p.Value == 0 && p.Time < sample.Now() {
 				t.Fatalf("it is dated %v s early", (sample.Now() - p.Time).Seconds())
 			}
+		}
+	})
+}
+
+func TestAWillFollowsWhatItsGatewayReportedBesideIt(t *testing.T) {
+	for name, will := range map[string]*packet{"with no will": nil, "and a goodbye": new(stopWill)} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				time.Sleep(110 * time.Millisecond)
+				b.will = new(stopWill)
+				b.deliver(change(nowMillis(), 0))
+				holder := b.session
+				time.Sleep(100 * time.Millisecond)
+				b.reconnect()
+				b.will = will
+				b.deliver(change(nowMillis(), 1))
+				time.Sleep(100 * time.Millisecond)
+				w, err := b.inputs.NewWrite(protocol, b.who)
+				must(b, err)
+				_, err = b.handle(w, []packet{{typ: v5.DISCONNECT}})
+				must(b, err)
+				must(b, w.Start(b.Context())())
+				time.Sleep(100 * time.Millisecond)
+				must(b, holder.hangUp(b.Context(), nil)())
+				if b.lastValue() != 0 {
+					t.Error("the will doesn't hold")
+				}
+			})
+		})
+	}
+}
+
+func TestAWillGoesOnlyByItsOwnSensorsTimes(t *testing.T) {
+	onBench(t, func(b *bench) {
+		defer b.inputs.Stalls.Watch(b.Context())()
+		b.will = new(stopWill)
+		b.deliver(packet{topic: stopWill.topic, payload: []byte("1")})
+		for range 3 {
+			time.Sleep(10 * time.Second)
+			b.deliver(packet{topic: "windsnap/1/power", payload: fmt.Appendf(nil, `{"time":%d,"value":7}`, nowMillis()-600_000)})
+		}
+		must(b, b.hangUp(b.Context(), nil)())
+		if slices.ContainsFunc(b.farm.Points(1, stopCommand, 0), func(p sample.Point) bool { return p.Value == 0 && p.Time < sample.Now() }) {
+			t.Error("it is dated early")
 		}
 	})
 }
