@@ -106,8 +106,7 @@ func (s *Sender) nextReport(ctx context.Context, w *Write, heard sample.Time) re
 
 // vouchedIn returns the report with which a gateway last vouched for the sensor in some entries, unless it has since said goodbye.
 func (one *willed) vouchedIn(entries []log.Entry, gateway uint32) report {
-	var affirm series.Reading
-	var arrived sample.Time
+	var affirmed, arrived, unbound sample.Time
 	dated := map[sample.Time]sample.Time{} // The first sample's time, by arrival.
 	for i := range entries {
 		e := &entries[i]
@@ -117,13 +116,15 @@ func (one *willed) vouchedIn(entries []log.Entry, gateway uint32) report {
 				case kind != one.sensor.Kind || int(r.Sensor) != one.sensor.Index || r.Gateway != gateway:
 				case r.IsSample():
 					dated[e.Arrived] = min(cmp.Or(dated[e.Arrived], sample.Forever), r.Farm())
-				case r.Mode == series.Affirm && r.Time > affirm.Time:
-					affirm, arrived = r, e.Arrived
+				case r.Mode == series.Unbind:
+					unbound = max(unbound, r.Time)
+				case r.Mode == series.Affirm && r.Value != series.Resumed && r.Time > affirmed:
+					affirmed, arrived = r.Time, e.Arrived
 				}
 			}
 		}
 	}
-	if affirm.Value != 0 || dated[arrived] == 0 {
+	if unbound > affirmed || dated[arrived] == 0 {
 		return noReport
 	}
 	return report{arrived, dated[arrived]}
