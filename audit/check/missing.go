@@ -113,13 +113,21 @@ func (j *judge) checkEntry(r *revision, m *api.Missing) {
 	})
 	switch {
 	case m.Reason == "cause_missing" && j.lacksSentSamples(r):
-	case !slices.Contains(sourceReasons, m.Reason):
+	case !slices.Contains(sourceReasons, m.Reason) && !j.wasDown(m):
 		j.fault(4, "false-reason", r, "it lists %s, though a copy survived, no budget ran out and the link came back", j.entry(m))
 	case taken >= 0:
 		j.fault(4, "source-blamed", r, "it lists %s, but %s", j.entry(m), j.journey(sent[taken].message))
 	case r.isLast && !j.sourceHadHole(m.Stream.Turbine, after, through):
 		j.fault(4, "needless-partial", r, "it lists %s, and the source sent all that was due then", j.entry(m))
 	}
+}
+
+// wasDown reports whether a span is rightly listed as farm_down: most edges were killed, at most 6 s after it began, until it ended.
+func (j *judge) wasDown(m *api.Missing) bool {
+	return m.Reason == "farm_down" && slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		covers := f.From-6*record.Second <= record.Time(m.After) && (f.To == 0 || record.Time(m.Through) <= f.To+afterSeveral)
+		return isOfEdges(f) && f.Type == record.Kill && 2*len(f.Machines) > story.Edges && covers
+	})
 }
 
 // checkOpenReason checks a span that a later revision may fill. Its reason is only what the farm
@@ -135,7 +143,7 @@ func (j *judge) checkOpenReason(r *revision, m *api.Missing) {
 	switch {
 	case slices.Contains(lossReasons, m.Reason):
 		j.fault(4, "false-reason", r, "it lists %s, though a copy survived and no budget ran out", j.entry(m))
-	case m.Reason == "edges_away" && mostAway < 2, m.Reason == "no_quorum" && 2*mostAway < story.Edges:
+	case m.Reason == "farm_down" && !j.wasDown(m), m.Reason == "edges_away" && mostAway < 2, m.Reason == "no_quorum" && 2*mostAway < story.Edges:
 		j.fault(4, "false-reason", r, "it lists %s, and at most %d edges had been away at once", j.entry(m), mostAway)
 	}
 }

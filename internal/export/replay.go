@@ -126,7 +126,7 @@ func (s *source) Next() (*replay.Stretch, error) {
 func (s *source) lost(g sample.Group) sample.Spans {
 	spans := sample.Spans{s.groups[g]}.Holes(sample.Span{From: s.span.From, To: sample.Forever})
 	for _, m := range s.gaps[api.Stream{Farm: s.farm, Key: api.Key{Turbine: g.Turbine, Kind: int(g.Kind)}}] {
-		if m.Count == s.cat.Kinds[g.Kind].Count && m.Reason != string(records.SourceSilent) && m.Reason != string(assemble.SourceRestarted) {
+		if m.Count == s.cat.Kinds[g.Kind].Count && !records.Reason(m.Reason).IsSilence() && m.Reason != string(assemble.SourceRestarted) {
 			spans = spans.Add(spanOf(m.Span))
 		}
 	}

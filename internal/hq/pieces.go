@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -43,7 +44,7 @@ func (s *session) storePieces(up *records.Up) error {
 	turns.SetLimit(turnsPerMessage)
 	var differs atomic.Bool
 	for _, few := range bySize(pieces, pieceBytesPerTurn) {
-		turns.Go(func() error { return s.storeFew(few, said, &differs) })
+		turns.Go(func() error { return s.storeFew(few, said, up.Period, &differs) })
 	}
 	if err := turns.Wait(); err != nil || !differs.Load() {
 		return err
@@ -52,7 +53,7 @@ func (s *session) storePieces(up *records.Up) error {
 }
 
 // storeFew stores as many pieces as one turn decodes. It sets differs if one fails its digest.
-func (s *session) storeFew(few []records.Piece, said records.Turn, differs *atomic.Bool) error {
+func (s *session) storeFew(few []records.Piece, said records.Turn, period sample.Time, differs *atomic.Bool) error {
 	bytes := dataBytes(few)
 	turn := s.claimFor(bytes)
 	room := turn
@@ -78,6 +79,9 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, differs *atom
 			}
 			if summary, err = s.keepEarlier(&few[i], summary); err != nil {
 				return err
+			}
+			if period > 0 && summary.HasUnnumbered() { // A later catalogue may have another rate, and nothing else shows their losses.
+				few[i].Gaps = append(few[i].Gaps, records.RateNote(few[i].Span, period))
 			}
 			for j := range few[i].Gaps {
 				few[i].Gaps[j].Said = said

@@ -133,3 +133,6 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.resend()
 	}
 }
+
+// Stops returns the latest times in which this edge's log was closed.
+func (k *Keeper) Stops() sample.Spans { return k.log.Stops() }

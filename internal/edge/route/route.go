@@ -27,6 +27,7 @@ type Table struct {
 	Farm    int
 	Catalog *catalog.Catalog
 	Former  []catalog.Former
+	Imports []state.Import
 	Dropped catalog.Dropped
 	// Since is, by edge, from when it may have held samples.
 	Since map[string]sample.Time
@@ -71,7 +72,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		Retired: s.Retired, Census: s.Census, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
-		Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Dropped: s.Dropped,
+		Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
 	}
 	for edge := range s.View.Edges {
 		t.Since[edge] = max(s.Started, s.Joined[edge])
@@ -184,29 +185,42 @@ func (t *Table) Rate(g sample.Group) float64 { return state.Rate(t.Catalog, t.Fa
 // Shape returns what the catalogue says of a group, whose kind it must have.
 func (t *Table) Shape(g sample.Group) series.Shape {
 	kind := &t.Catalog.Kinds[g.Kind]
-	return series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: t.periodIn(t.Catalog, g), OnChange: kind.OnChange}
+	turbine := cmp.Or(t.Catalog.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
+	return series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: periodOf(t.Catalog.Hz(turbine, g.Kind)), OnChange: kind.OnChange}
 }
 
-func (t *Table) periodIn(cat *catalog.Catalog, g sample.Group) sample.Time {
-	turbine := cmp.Or(cat.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
-	if hz := cat.Hz(turbine, g.Kind); hz > 0 {
+func periodOf(hz float64) sample.Time {
+	if hz > 0 {
 		return max(1, sample.Time(float64(sample.Second)/hz))
 	}
 	return sample.Second
 }
 
-// Rates returns a periodic group's declared rates through time, if the former catalogues that have it don't all agree with this one.
+// Rates returns a periodic group's declared rates through time, if the catalogues that have had it don't all agree with this one.
 func (t *Table) Rates(g sample.Group) (rates series.Rates) {
 	shape, from, differs := t.Shape(g), -sample.Forever, false
-	for _, f := range t.Former {
-		if f.Through <= from || !f.Has(f.Farm(t.Farm).Turbine(g.Turbine), g.Kind) {
-			continue
-		}
-		rate := series.Rate{Span: sample.Span{From: from, To: f.Through}, Period: t.periodIn(f.Catalog, g)}
-		rates, from, differs = append(rates, rate), f.Through, differs || rate.Period != shape.Period
-	}
-	if !differs || shape.OnChange {
+	if len(t.Imports) == 0 || shape.OnChange {
 		return nil
 	}
-	return append(rates, series.Rate{Span: sample.Span{From: from, To: sample.Forever}, Period: shape.Period})
+	for _, then := range state.DeclaredOf(t.Catalog, t.Imports, t.Farm, g) {
+		if then.Listed {
+			rate := series.Rate{Span: sample.Span{From: from, To: then.Span.To}, Period: periodOf(then.Hz)}
+			rates, from, differs = append(rates, rate), then.Span.To, differs || rate.Period != shape.Period
+		}
+	}
+	if !differs {
+		return nil
+	}
+	rates[len(rates)-1].Span.To = sample.Forever
+	return rates
+}
+
+// Unlisted returns the times at which the catalogue lacked a group.
+func (t *Table) Unlisted(g sample.Group) (spans sample.Spans) {
+	for _, then := range state.DeclaredOf(t.Catalog, t.Imports, t.Farm, g) {
+		if !then.Listed {
+			spans = spans.Add(then.Span)
+		}
+	}
+	return spans
 }

@@ -140,6 +140,7 @@ func TestLateSamplesAreInTheNextEditionOfAWindow(t *testing.T) {
 		f.stream(40, 45)
 		f.stream(55, 75)
 		first := f.wantPiece(f.span(10, 50), 0, f.span(10, 45))
+		first, _ = first.WithoutRate()
 		if !slices.Equal(first.Gaps, []records.Gap{{Span: f.span(45, 50), Reason: records.SourceSilent, Open: true}}) {
 			f.t.Errorf("the gaps are %+v", first.Gaps)
 		}

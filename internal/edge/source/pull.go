@@ -58,6 +58,9 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 		return records.Piece{Group: g, Span: span, Gaps: []records.Gap{gap}}, records.Mark{By: s.Self, Edition: edition}, nil
 	}
 	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
+	if err == nil {
+		s.annotate(&reply.Piece)
+	}
 	return reply.Piece, reply.Mark, err
 }
 

@@ -105,11 +105,6 @@ func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 	for _, emptied := range stretch.Emptied.Clip(span) {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
 	}
-	for _, rate := range c.rates {
-		if then := rate.Span.Clip(span); !then.Empty() {
-			gaps = append(gaps, records.RateNote(then, rate.Period))
-		}
-	}
 	return part{span, runs, gaps, sample.Digest(runs, span)}
 }
 

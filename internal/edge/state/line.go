@@ -185,6 +185,7 @@ func (a *applier) takeCatalog(c *records.Config) {
 		c.Catalog.Kinds = append(slices.Clip(c.Catalog.Kinds), had[min(len(had), len(c.Catalog.Kinds)):]...)
 	}
 	a.noteLapses(c.Catalog)
+	a.noteImport(c.Catalog)
 	a.Config = c
 	a.Catalogs[c.Catalog.Version] = c.Catalog
 }

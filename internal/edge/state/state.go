@@ -66,6 +66,7 @@ type State struct {
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
 	Lapses    Lapses                  `cbor:",omitempty"`
+	Imports   []Import                `cbor:",omitempty"` // Oldest first.
 	Dropped   catalog.Dropped         `cbor:",omitempty"`
 	Undated   []Undated               `cbor:",omitempty"`
 

@@ -211,7 +211,8 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		return nil
 	}
 	send := func() error {
-		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{piece}, Marks: []records.Mark{mark}}
+		short, period := piece.WithoutRate()
+		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period}
 		return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
 	}
 	if !p.doubted || piece.HasGaps() {

@@ -147,7 +147,7 @@ func (d *deriver) differing(sealed sample.Span) []Missing {
 	awaited := Missing{Span: sample.Span{From: sealed.To, To: sealed.To}, Reason: CauseMissing, Detail: awaitedWords, Open: true}
 	for _, holes := range d.holes {
 		for _, h := range holes {
-			if h.Open && h.Reason == records.SourceSilent {
+			if h.Open && h.Reason.IsSilence() {
 				awaited.Span.From = min(awaited.Span.From, max(h.Span.From, sealed.From))
 			}
 		}
@@ -171,9 +171,22 @@ func (d *deriver) unsealed(seal records.Seal, consumed []stage.Input, span sampl
 				}
 			}
 		}
+		if d.isUnlisted(span) {
+			return Missing{Span: span, Reason: records.NotInCatalogue, Detail: "An import took out a sensor that this step reads, so it calculated nothing more."}
+		}
 		return Missing{Span: span, Reason: records.SourceSilent, Detail: "A source that this step reads fell silent, so it calculated nothing more."}
 	}
 	return Missing{Span: span, Reason: MarkerMissing, Detail: Words(MarkerMissing), Open: true}
+}
+
+// isUnlisted reports whether the catalogue lacked one of the rule's sensors at the end of a span.
+func (d *deriver) isUnlisted(span sample.Span) bool {
+	for _, holes := range d.holes {
+		if slices.ContainsFunc(holes, func(h *Hole) bool { return h.Reason == records.NotInCatalogue && h.Span.Has(span.To) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // lacking lists the parts of a span in which a stream's samples need something that is missing.

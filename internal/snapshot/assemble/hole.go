@@ -24,6 +24,8 @@ const (
 
 var words = map[records.Reason]string{
 	records.SourceSilent:   "The farm got nothing from the source.",
+	records.FarmDown:       "The farm was down, or about to lose what it had not yet written. It can't know whether the source sent anything.",
+	records.NotInCatalogue: "The catalogue did not have this sensor at that time. An import has added it, taken it out, or given it another id.",
 	records.SourceDropped:  "The gateway's buffer overflowed before an edge machine took the samples.",
 	records.EdgesAway:      "Edge machines that may have the samples were down or out of reach when the farm last looked.",
 	records.CopiesLost:     "The farm has lost every copy of whatever the source sent.",
@@ -118,5 +120,5 @@ type Hole struct {
 // seenByRule reports whether the rule had no more than the picture has: it saw the same silences
 // and restarts, and went without the same last values.
 func (h *Hole) seenByRule() bool {
-	return h.Reason == records.SourceSilent || h.Reason == SourceRestarted || h.Reason == records.CopiesLost && !h.Unfilled
+	return h.Reason.IsSilence() || h.Reason == SourceRestarted || h.Reason == records.CopiesLost && !h.Unfilled
 }

@@ -27,7 +27,7 @@ func KeepReasons(source Source, place Place, piece *records.Piece) error {
 		var explained sample.Spans
 		for _, old := range track.gaps {
 			old.Span = old.Span.Clip(gap.Span)
-			if isKnown := old.Reason == records.SourceSilent || !old.Open && !isDamage(old); isKnown && !old.Span.Empty() {
+			if isKnown := old.Reason.IsSilence() || !old.Open && !isDamage(old); isKnown && !old.Span.Empty() {
 				old.Open = false
 				gaps, explained = append(gaps, old), explained.Add(old.Span)
 			}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // unnumbered reports whether an incarnation's samples came with no sequence numbers.
@@ -31,7 +30,7 @@ func newCounter(id StreamID, want shape, missing []Missing, byRate bool) *counte
 		}
 		c.lost = c.lost.Add(m.Span)
 		// A silence is found by the sensor's real spacing, so a sample was due in it.
-		if !byRate || m.Reason == records.SourceSilent {
+		if !byRate || m.Reason.IsSilence() {
 			c.sure = c.sure.Add(m.Span)
 		}
 	}

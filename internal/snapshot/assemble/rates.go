@@ -43,3 +43,10 @@ func silencesIn(holes []Hole, spans sample.Spans) (parts []Hole) {
 	}
 	return parts
 }
+
+// HasUnnumbered reports whether some of a piece's samples came with no sequence numbers.
+func (s *Summary) HasUnnumbered() bool {
+	return slices.ContainsFunc(s.Lanes, func(l lane) bool {
+		return slices.ContainsFunc(l.Stretches, func(s stretch) bool { return unnumbered(s.Incarnation) })
+	})
+}

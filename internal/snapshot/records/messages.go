@@ -22,7 +22,9 @@ type Up struct {
 	// Shelves go when they change, and again with the alerts that they name, which could overtake them.
 	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
 	Marks   []Mark  `cbor:"12,keyasint,omitempty"` // One for each of Pieces.
-	Check   *Check  `cbor:"13,keyasint,omitempty"`
+	// Period stands for a RateNote on all of each of Pieces.
+	Period sample.Time `cbor:"14,keyasint,omitempty"`
+	Check  *Check      `cbor:"13,keyasint,omitempty"`
 	// Inquiry asks for the Holdings of times that Hello.Wanted left out.
 	Inquiry sample.Spans `cbor:"20,keyasint,omitempty"`
 	// Recital answers Down.Recite.

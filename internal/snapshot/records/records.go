@@ -164,14 +164,16 @@ type Reason string
 
 // The reasons that a farm can give. Headquarters adds its own.
 const (
-	SourceSilent   Reason = "source_silent"   // The source sent nothing for the span.
-	SourceDropped  Reason = "source_dropped"  // The gateway's buffer overflowed before an edge took it.
-	EdgesAway      Reason = "edges_away"      // Every machine that may have it is down or out of reach.
-	CopiesLost     Reason = "copies_lost"     // Every machine that would have had it has lost it.
-	HoldFull       Reason = "hold_full"       // It left memory while the hold was at its budget.
-	OutboxFull     Reason = "outbox_full"     // It left memory while the outbox was at its budget.
-	DiskFailed     Reason = "disk_failed"     // It could not be written or read back.
-	HistoryExpired Reason = "history_expired" // From release 0.1.0 only: it was asked for after the farm had stopped keeping it.
+	SourceSilent   Reason = "source_silent"    // The source sent nothing for the span.
+	SourceDropped  Reason = "source_dropped"   // The gateway's buffer overflowed before an edge took it.
+	FarmDown       Reason = "farm_down"        // No edge was running, or what they had taken was not yet on a disk when they stopped.
+	NotInCatalogue Reason = "not_in_catalogue" // The catalogue of that time lacked the sensor.
+	EdgesAway      Reason = "edges_away"       // Every machine that may have it is down or out of reach.
+	CopiesLost     Reason = "copies_lost"      // Every machine that would have had it has lost it.
+	HoldFull       Reason = "hold_full"        // It left memory while the hold was at its budget.
+	OutboxFull     Reason = "outbox_full"      // It left memory while the outbox was at its budget.
+	DiskFailed     Reason = "disk_failed"      // It could not be written or read back.
+	HistoryExpired Reason = "history_expired"  // From release 0.1.0 only: it was asked for after the farm had stopped keeping it.
 )
 
 // Gap is a span for which a piece has no samples, and why.

@@ -13,6 +13,9 @@ import (
 // history is how long an edge keeps samples in memory.
 const history = 40 * second
 
+// lastWritten is the longest that a farm's ledger and logs may have written nothing, when it stops.
+const lastWritten = 6 * second
+
 // reasonHolds reports whether the run's faults make the reason for some missing samples true.
 // The last revision must also have all that could still be had.
 func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
@@ -57,6 +60,10 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	switch m.Reason {
 	case "source_silent":
 		return explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
+	case "farm_down":
+		around := sample.Span{From: span.From, To: span.To + lastWritten}
+		isDown := c.twoDown(farm, stopsMachine).Meets(around) || c.rec.Story.Edges == 1 && c.struck(farm, around, stopsMachine)
+		return isDown && explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
 	case "source_restarted":
 		return explainedBy(c.scripted(g, sim.Reboot))
 	case "sequence_gap":

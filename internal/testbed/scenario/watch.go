@@ -178,7 +178,7 @@ func (r *Run) awaitsNothing(ctx context.Context, snapshotID, alertID string) boo
 func (r *Run) neverComes(m api.Missing) bool {
 	return slices.ContainsFunc(r.Record.Script, func(e sim.Event) bool {
 		struck := e.Farm == m.Stream.Farm && (e.Turbine == 0 || e.Turbine == m.Stream.Turbine)
-		whileOff := m.Reason == "source_silent" && sample.Time(m.After) < e.At+e.For && e.At <= sample.Time(m.Through)
+		whileOff := (m.Reason == "source_silent" || m.Reason == "farm_down") && sample.Time(m.After) < e.At+e.For && e.At <= sample.Time(m.Through)
 		return struck && (e.Type == sim.Death || e.Type == sim.Reboot && r.Record.Story.Wiring == sim.Site && whileOff)
 	})
 }

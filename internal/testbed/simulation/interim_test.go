@@ -13,7 +13,7 @@ import (
 func (a *audit) checkEarlierReasons(rec *record, earlier *api.Picture) {
 	for _, m := range earlier.Missing {
 		for _, stream := range streamsOf(m) {
-			if why := a.wasUntrue(earlier, m, stream); why != "" {
+			if why := a.wasUntrue(earlier, a.asSilence(m), stream); why != "" {
 				a.failIn(rec, "promise 4, earlier reason", "lacked %v from %s as %s (open %t) in revision %d, saved at %s, but %s",
 					stream, a.relative(spanOf(m.Span)), m.Reason, m.Open, earlier.Alert.Revision, a.when(sample.Time(earlier.Alert.Saved)), why)
 			}

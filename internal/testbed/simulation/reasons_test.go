@@ -21,7 +21,7 @@ func (a *audit) checkReasons(rec *record) {
 	}
 	for _, m := range rec.Missing {
 		for _, stream := range streamsOf(m) {
-			if promise, why := a.untrue(rec, m, stream); why != "" {
+			if promise, why := a.untrue(rec, a.asSilence(m), stream); why != "" {
 				a.failIn(rec, promise, "lacks %v from %s as %s (%q, open %t), but %s", stream, a.relative(spanOf(m.Span)), m.Reason, m.Detail, m.Open, why)
 			}
 		}
@@ -81,7 +81,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return falseReason, unless(lacksCause(rec.Picture, m, false), "nothing that the rule had is missing before it")
 	}
 	if stream.Step > 0 {
-		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && o.Reason == m.Reason })
+		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && a.asSilence(o).Reason == m.Reason })
 		return falseReason, unless(m.Reason == "source_silent" && sourceStopped, "the farm has all that the step reads")
 	}
 	if from == nil { // A sensor that no gateway has.
@@ -108,7 +108,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 // or restart is no missing cause, since the rule saw the same. It counts only if its samples may be on their way.
 func lacksCause(p *api.Picture, outputs api.Missing, mayBeOnTheirWay bool) bool {
 	return slices.ContainsFunc(p.Missing, func(m api.Missing) bool {
-		ruleSawIt := (m.Reason == "source_silent" || m.Reason == "source_restarted") && (!m.Open || !mayBeOnTheirWay)
+		ruleSawIt := (m.Reason == "source_silent" || m.Reason == "farm_down" || m.Reason == "source_restarted") && (!m.Open || !mayBeOnTheirWay)
 		return m.Stream.Step < outputs.Stream.Step && m.After < outputs.Through && !ruleSawIt
 	})
 }

@@ -48,7 +48,7 @@ func partialFor(reasons ...string) func(*run) {
 			r.Fatalf("want one partial alert, got %+v", r.alerts)
 		}
 		for _, m := range r.picture(r.alerts[0]).Missing {
-			if m.Stream.Step == 0 && !slices.Contains(reasons, m.Reason) {
+			if m.Stream.Step == 0 && !slices.Contains(reasons, r.asSilence(m).Reason) {
 				r.Errorf("%v lacks samples for the reason %s", m.Stream, m.Reason)
 			}
 		}

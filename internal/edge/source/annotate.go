@@ -1,0 +1,90 @@
+package source
+
+import (
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// unsynced is how long before a power cut a sample may have been taken, and not have reached a disk.
+const unsynced = sample.Second
+
+// annotate adds to a piece what the ledger knows of its time: the declared rates, and why the farm could take no samples.
+func (s *Stages) annotate(piece *records.Piece) {
+	s.mu.Lock()
+	table := s.table
+	s.mu.Unlock()
+	if int(piece.Group.Kind) >= len(table.Catalog.Kinds) {
+		return
+	}
+	shape, rates := table.Shape(piece.Group), table.Rates(piece.Group)
+	unlisted := widened(table.Unlisted(piece.Group), shape)
+	excuse(piece, unlisted, records.NotInCatalogue)
+	excuse(piece, widened(blackouts(table.Deaf, s.Keeper.Stops()), shape).Minus(unlisted), records.FarmDown)
+	if shape.OnChange || len(piece.Data) == 0 {
+		return
+	}
+	if rates == nil {
+		piece.Gaps = append(piece.Gaps, records.RateNote(piece.Span, shape.Period))
+	}
+	for _, rate := range rates {
+		if then := rate.Span.Clip(piece.Span); !then.Empty() {
+			piece.Gaps = append(piece.Gaps, records.RateNote(then, rate.Period))
+		}
+	}
+}
+
+// blackouts returns the times in which no edge heard anything and this one was not running, each with the moment before.
+func blackouts(deaf, stops sample.Spans) (spans sample.Spans) {
+	for _, span := range deaf {
+		for _, stop := range stops {
+			if !stop.Clip(span).Empty() {
+				// The log's last entry may be older than the ledger's.
+				from := max(stop.From, span.From-state.Pause)
+				spans = spans.Add(sample.Span{From: from - unsynced, To: min(stop.To, span.To)})
+			}
+		}
+	}
+	return spans
+}
+
+// widened adds a period at each end, since a silence reaches from the sample before to the one after.
+func widened(spans sample.Spans, shape series.Shape) (wider sample.Spans) {
+	if shape.OnChange {
+		return spans
+	}
+	for _, span := range spans {
+		wider = wider.Add(sample.Span{From: max(span.From, shape.Period-sample.Forever) - shape.Period, To: min(span.To, sample.Forever-shape.Period) + shape.Period})
+	}
+	return wider
+}
+
+// excuse gives another reason to a piece's silences in some spans, but for those that the source has itself declared.
+func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
+	if spans = spans.Clip(piece.Span); len(spans) == 0 {
+		return
+	}
+	var gaps []records.Gap
+	for _, gap := range piece.Gaps {
+		isDeclared := !gap.Open && sample.Now()-gap.Span.To < silentLimit
+		if gap.Reason != records.SourceSilent || gap.Doubted || isDeclared {
+			gaps = append(gaps, gap)
+			continue
+		}
+		whole := gap.Span
+		for _, gap.Span = range spans.Holes(whole) {
+			gaps = append(gaps, gap)
+		}
+		gap.Reason = reason
+		for _, gap.Span = range spans.Clip(whole) {
+			gaps = append(gaps, gap)
+		}
+	}
+	piece.Gaps = gaps
+	for _, span := range spans {
+		if len(piece.Data) > 0 { // Only headquarters finds the silences of single sensors.
+			piece.Gaps = append(piece.Gaps, records.Note(span, reason))
+		}
+	}
+}

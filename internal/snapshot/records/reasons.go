@@ -1,0 +1,21 @@
+package records
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// IsSilence reports whether a reason says only that the farm has nothing from the source. Its rules then had nothing either.
+func (r Reason) IsSilence() bool { return r == SourceSilent || r == FarmDown || r == NotInCatalogue }
+
+// WithoutRate takes from a piece the note of a rate that holds throughout, and returns that period or zero. It crosses the link as Up.Period.
+func (p Piece) WithoutRate() (Piece, sample.Time) {
+	for i, g := range p.Gaps {
+		if period, ok := g.Period(); ok && g.Unknown.Span == p.Span {
+			p.Gaps = slices.Delete(slices.Clone(p.Gaps), i, i+1)
+			return p, period
+		}
+	}
+	return p, 0
+}

@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Stories in which the farm has nothing from a source, and must not blame it.
+
+// asSilence gives source_silent for farm_down, if an edge was stopped throughout and most were in trouble. All that is checked of a silence then holds for it too.
+func (r *run) asSilence(m api.Missing) api.Missing {
+	before := 6*second + sample.Time(float64(second)/cmp.Or(r.hz, 10)) // Since the ledger and a log last wrote anything, and the sample before.
+	span := spanOf(m.Span)
+	var stopped sample.Spans
+	troubled := map[int]bool{}
+	for _, f := range r.faults {
+		felt := sample.Span{From: r.felt(f).From - before, To: r.felt(f).To}
+		if f.farm != m.Stream.Farm || !f.is(hurts...) || felt.Clip(span).Empty() {
+			continue
+		}
+		troubled[f.machine] = true
+		if f.is(kill, powerOff, wipe, oldDisk, blackout, addEdge) {
+			stopped = stopped.Add(felt)
+		}
+	}
+	if m.Reason == "farm_down" && stopped.Covers(span) && (troubled[0] || 2*len(troubled) >= r.edges) {
+		m.Reason = "source_silent"
+	}
+	return m
+}
+
+// reasonsOf returns the times for which a record lists raw samples as missing, by reason.
+func (r *run) reasonsOf(a api.Alert) map[string]sample.Spans {
+	reasons := map[string]sample.Spans{}
+	for _, m := range r.picture(a).Missing {
+		if m.Stream.Step == 0 {
+			reasons[m.Reason] = reasons[m.Reason].Add(spanOf(m.Span))
+		}
+	}
+	return reasons
+}
+
+// The gateway drops what it reads from just before the power cut until well after it. To the farm, that is as if it had lost that moment itself.
+func TestABlackoutIsNotTheSourcesSilence(t *testing.T) {
+	s := small(everything)
+	s.turbines, s.gateways = 1, []habit{{protocol: sparkplug, components: slices.Clone(components), every: 500 * milli}}
+	s.faults = losing(powerOff, 10*second, 1, 2, 3)
+	s.befall(0, sim.Silence, 39500*milli, 20*second, 0)
+	s.trip(everything, 1, 1, 35*second)
+	play(t, s, nil, func(r *run) {
+		reasons := r.reasonsOf(r.alerts[0])
+		dark, after := sample.Span{From: r.origin + 39600*milli, To: r.origin + 50*second}, sample.Span{From: r.origin + 52*second, To: r.origin + 59*second}
+		if !reasons["farm_down"].Covers(dark) || reasons["source_silent"].Meets(dark) || !reasons["source_silent"].Covers(after) {
+			r.Errorf("from %v on, it lacks %v", r.origin, reasons)
+		}
+	})
+}
+
+// The farm has no rule, so it keeps no former catalogue.
+func TestAnOldTimeIsReadByTheCatalogueOfThatTime(t *testing.T) {
+	const at = 40 * second
+	s := small()
+	s.turbines, s.hz, s.gateways = 1, 1, []habit{{protocol: line, components: slices.Clone(components)}}
+	play(t, s, nil, func(r *run) {
+		take := func(sensors string, at sample.Time) api.Alert {
+			asked := r.ask(0, api.SnapshotRequest{Sensors: sensors, At: api.Time(r.origin + at), BeforeSeconds: new(5.0), AfterSeconds: new(5.0)})
+			r.sleepUntil(r.now() + 20*second)
+			return asked
+		}
+		r.sleepUntil(max(r.now(), at+10*second))
+		take("power", at)
+		cat, err := r.groups[0].api.Catalog(r.ctx)
+		r.check(err)
+		cat.Farms[0].Turbines[0].Hz = 10
+		added := catalog.Kind{ID: sample.KindID(len(cat.Kinds)), Name: "cellar damp", Component: "nacelle", Count: 1, Hz: 1, Max: 100}
+		cat.Kinds, cat.Models[0].Kinds = append(cat.Kinds, added), append(cat.Models[0].Kinds, added.ID)
+		_, err = r.groups[0].api.SetCatalog(r.ctx, cat)
+		r.check(err)
+		r.sleepUntil(r.now() + 5*second)
+		for _, sensors := range []string{"power", "wind speed"} { // Headquarters has the first.
+			if p := r.picture(take(sensors, at)); p.Alert.State != api.Complete {
+				r.Errorf("%s is %s, and lacks %d spans", sensors, p.Alert.State, len(p.Missing))
+			}
+		}
+		if reasons := r.reasonsOf(take(added.Name, at)); len(reasons) != 1 || reasons["not_in_catalogue"] == nil {
+			r.Errorf("before it was added, a sensor lacks %v", reasons)
+		}
+	})
+}
+
+func TestASensorThatAnImportTakesOutIsNotSilent(t *testing.T) {
+	s := small(everything)
+	s.turbines, s.gateways = 1, []habit{{protocol: line, components: slices.Clone(components)}}
+	play(t, s, nil, func(r *run) {
+		asked := r.ask(0, api.SnapshotRequest{Sensors: "slip ring temp", BeforeSeconds: new(5.0), AfterSeconds: new(20.0)})
+		r.sleepUntil(r.now() + 5*second)
+		cat, err := r.groups[0].api.Catalog(r.ctx)
+		r.check(err)
+		gone := cat.Names().Find("slip ring temp")[0].Kind
+		cat.Models[0].Kinds = slices.DeleteFunc(cat.Models[0].Kinds, func(kind sample.KindID) bool { return kind == gone })
+		_, err = r.groups[0].api.SetCatalog(r.ctx, cat)
+		r.check(err)
+		r.sleepUntil(r.now() + 45*second)
+		if reasons := r.reasonsOf(asked); len(reasons) != 1 || reasons["not_in_catalogue"] == nil {
+			r.Errorf("it lacks %v", reasons)
+		}
+	})
+}
