@@ -4,6 +4,9 @@
 
 **No certain reason is possible.** What had not been synced leaves no trace. A node that sent until the cut and one that lost its own power half a second sooner leave the same disks.
 
-**Not tried.** The record could say that the farm had no power then, and so can't know.
+**Fix.** So the record says that the farm can't know, as `farm_down` (`source/annotate.go`). That is where the ledger has the farm as deaf and the log of the edge that runs the link was closed, from a second before that log's last entry.
+A silence that a batch gateway has itself declared keeps its reason. Other words under `source_silent` would have misled every report that groups by the code.
 
-**Test.** None. Five tries at a story, with slow disks and cuts just after a message, all kept every sample that had been sent.
+**Left.** The ledger forgets a blackout at the first one over a day later.
+
+**Test.** `TestABlackoutIsNotTheSourcesSilence`. Five tries at a story that loses sent samples all kept them, so its gateway drops that moment, which leaves the same disks. The real power cuts were not run again.

@@ -11,8 +11,9 @@ so such a group's pieces carry a note of each time's period, and its silences ar
 
 Checking by the slower rate throughout was not taken, nor a margin around the import: either would let a record be complete without a lost sample.
 
-**Left.** A piece that was recorded before the import has no note. A later snapshot by hand that uses it is checked by the new rate, as is one of a time over a day before, or on a farm with no rule.
-A note in every piece would mend that, at a cost on the link for all.
+**At first that left** pieces from before the import, which had no note, times over a day before it, and farms with no rule, since the farm went by the catalogues that its rules kept.
+The ledger now keeps what each of the last 32 imports took away (`state/imports.go`), and every periodic piece says its rate. That is about 6 bytes on the link. Headquarters stores it as a note where samples have no numbers.
 
-**Tests.** `TestHolesAreFoundByTheRateOfTheirTime` and `TestEachTimeIsCheckedByTheRateOfThatTime`. The tester's script passes.
-`known/cases/new_rate_blames_the_source.py` is now an expected failure for what is left.
+**Left.** A piece that an earlier release sent has no note, and a ledger knows of no import from before 0.3.0 or from before it was begun again.
+
+**Tests.** `TestHolesAreFoundByTheRateOfTheirTime`, `TestEachTimeIsCheckedByTheRateOfThatTime` and `TestAnOldTimeIsReadByTheCatalogueOfThatTime`. Both of the testers' scripts pass.
