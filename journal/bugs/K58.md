@@ -2,8 +2,8 @@
 
 **Found by** the audit's `no-quorum` story, in seeds 310 and 321: 6 to 11 s after an outage of 330 s.
 
-**Which alerts.** Silences no longer wait ([K56](K56.md)). The rest need input that is on the edges that were away: a switch's or a gate's last value, a look-back, or the hearings that would end an earlier episode of a rule that also tests `silent`.
+**Which alerts.** Silences no longer wait ([K56](K56.md)). The rest need input that is on the edges that were away: a switch's or a gate's last value, or a look-back. One that is 317 s late, in seed 310, probably lacks the hearings that would end an earlier episode, since its rule also tests `silent`. That was not checked.
 
 **Likely cause.** At the return, every task judges the whole outage again, two at a time on each edge, and a review tells nothing until it has finished. That was read from the code, and not profiled.
 
-**State.** Open. On a computer with twice as much work as processors, the same seeds had 10 and 3 such alerts, 13 to 31 s after the return. Virtual time can't show it.
+**State.** Open. On a computer with twice as much work as processors, the same seeds had 10 and 3 such alerts, 13 to 31 s after the return. A second run of seed 310 had 11, after 7 to 18 s. Virtual time can't show it.
