@@ -111,6 +111,9 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 	return s.keeper.Keep(ctx, e, kept)
 }
 
+// Behind goes by the edges in reach.
+func (s sink) Behind() sample.Time { return mesh.Behind(s.mesh.Statuses()) }
+
 // Gather reads the logs of all the edges in reach.
 func (s sink) Gather(ctx context.Context, q log.Query) []log.Entry {
 	return s.keeper.Gather(ctx, q).Entries

@@ -7,6 +7,7 @@
 **No fix is possible when it arrives.** To the edges in reach, a resend whose first copy never came and one whose first copy is on edges that are away are the same. Dropping it loses the one, and keeping it doubles the other.
 Refusing it until those edges return would stop that gateway's alerts for as long.
 
-**Not tried.** Once they are back, the later copy could be voided, as a misdated one is. That would revise complete records, and needs an hour's look through the logs at each return.
+**Not tried.** Once they are back, the later copy could be voided, as a misdated one is. That would revise complete records and withdraw confirmed alerts, and needs an hour's look through the logs at each return.
+Reading can't drop it either: a message's name is kept only with its first kind, and a reader sees one kind, and only 8 s back. The copy has the same values, and comes before its gateway's later changes, so no switch ends up wrong.
 
 **Test.** `TestKnownANamedResendCountsOnceWhileItsFirstCopyIsAway`, an expected failure.

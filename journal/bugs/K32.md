@@ -6,6 +6,7 @@
 Likewise, a lone change that is delayed by about its clock's error is the same as one of a clock put right, and an edge whose own clock is slow sees what a right one would of a fast source.
 These protocols have no round trip by which to measure a clock, as the batch protocol has.
 
-**Not tried.** The last of these could be narrowed by the other edges' clocks. The farm drops an edge that is over 5 s from the rest.
+**Mended** for the last of these, where the farm has three edges or more: one whose clock is a second or more behind most others' measures sources by theirs (`edge/mesh/behind.go`). Before, an edge that was 2 to 5 s slow gave right clocks an offset.
+That is tested only in parts, since the simulation's machines share one clock. Records show every offset.
 
-**Test.** `TestKnownAFastClockBehindADelayIsDatedRightly`, an expected failure.
+**Tests.** `TestAnEdgesOwnSlowClockGivesNoSourceAnOffset` and `TestAnEdgeIsBehindOnlyIfMostAreAheadOfIt`. `TestKnownAFastClockBehindADelayIsDatedRightly` is an expected failure.

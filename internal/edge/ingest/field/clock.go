@@ -37,6 +37,7 @@ type clockWatch struct {
 	sensors map[records.SensorID]sensorClock // Those that have an offset.
 	// gateways has what the last periodic sample of each showed of its clock, if that was still as fast as its offset says.
 	gateways map[uint32]fastGateway
+	lastSent map[uint32]*lastSent // By gateway.
 }
 
 type fastGateway struct {
@@ -97,7 +98,11 @@ func (p *pace) isSteady() bool {
 // correctTimes gives a part's samples their offsets.
 func (t *turbine) correctTimes(ctx context.Context, cat *catalog.Catalog, p *Part, arrived sample.Time) {
 	clocks := t.currentClocks()
+	if len(clocks) > 0 || p.times.To > arrived+tolerance {
+		arrived += t.sink.Behind() // To an edge whose own clock is slow, every source would seem fast.
+	}
 	if len(clocks) == 0 && p.times.To <= arrived+tolerance {
+		t.orderChanges(ctx, cat, p)
 		return
 	}
 	t.checkSteps(ctx, clocks, arrived)

@@ -24,6 +24,8 @@ type Sink interface {
 	Healthy() bool
 	// Standing changes whenever the farm drops this machine, or takes it back.
 	Standing() sample.Time
+	// Behind returns how far this machine's clock is behind those of most of its farm.
+	Behind() sample.Time
 	// Declared returns the digest that the ledger has of a Sparkplug device's last birth, or zero.
 	Declared(device uint64) (digest uint64)
 	// Declare proposes one, and never waits. It may be lost.
@@ -82,6 +84,7 @@ func (in *Inputs) turbine(id int) *turbine {
 	t := in.turbines[id]
 	if t == nil {
 		t = &turbine{id: id, sink: in.Sink, gateways: map[uint32]*gateway{}, repeats: map[records.SensorID]repeat{}}
+		t.clocks.lastSent = map[uint32]*lastSent{}
 		t.clocks.sensors = map[records.SensorID]sensorClock{}
 		t.clocks.gateways = map[uint32]fastGateway{}
 		in.turbines[id] = t

@@ -24,6 +24,8 @@ type Log struct {
 	catalog atomic.Pointer[catalog.Catalog]
 	// Discard, set before use, keeps no entries. It is for benchmarks.
 	Discard bool
+	// Slow, set before use, is how far the edges' clocks are behind the farm's.
+	Slow sample.Time
 	// NoQuorum makes SetClock fail, and NoDisk makes Add fail.
 	NoQuorum, NoDisk atomic.Bool
 	// Rejoins counts the times that the farm has dropped an edge, and taken it back.
@@ -56,6 +58,9 @@ func (l *Log) Healthy() bool { return !l.NoQuorum.Load() }
 
 // Standing implements field.Sink.
 func (l *Log) Standing() sample.Time { return sample.Time(l.Rejoins.Load()) }
+
+// Behind implements field.Sink.
+func (l *Log) Behind() sample.Time { return l.Slow }
 
 // Declared implements field.Sink.
 func (l *Log) Declared(device uint64) uint64 {
