@@ -245,7 +245,7 @@ func (p *Publisher) observe(from, to, after sample.Time, paused bool) error {
 	case to > c.now+batchproto.ClockTolerance:
 		return ErrFutureSample
 	}
-	c.highest = max(c.highest, to)
+	c.reach(to)
 	return nil
 }
 

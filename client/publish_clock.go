@@ -36,6 +36,8 @@ type sourceClock struct {
 	skew        sample.Time // Source time minus uptime, as the samples now being added have it.
 	steppedBack sample.Time // The uptime until which a small step back may still show.
 	backBy      sample.Time // The size of those that may.
+	oldNow      sample.Time // The last reading, as the clock would give it without a step that the samples have yet to show.
+	lag         sample.Time // How far the highest sample was behind that, when it came.
 	oldEnd      sample.Time // After a larger step back, the latest source time that the clock can have given before it.
 	target      sample.Time // The offset to use as soon as farm time would still rise.
 	offset      sample.Time // The last batch's.
@@ -60,7 +62,7 @@ func (c *sourceClock) measure() sample.Time {
 // start begins a stretch of source time that has no step in it.
 func (c *sourceClock) start() {
 	c.skew, c.steppedBack, c.flushed, c.highest = c.measure(), 0, 0, 0
-	c.oldEnd = sample.Forever
+	c.oldNow, c.oldEnd = c.now, sample.Forever
 }
 
 // step begins the stretch after a step, and changes the offset by the step's size, so that
@@ -100,8 +102,9 @@ func (c *sourceClock) limit() sample.Time {
 // follow takes in drift and small steps, and returns the size of any larger step.
 func (c *sourceClock) follow() sample.Time {
 	change := c.measure() - c.skew
+	c.oldNow = c.now - change
 	if change < -batchproto.ClockTolerance {
-		c.oldEnd = min(c.oldEnd, c.now-change)
+		c.oldEnd = min(c.oldEnd, c.oldNow)
 		return change
 	}
 	c.oldEnd = sample.Forever
@@ -133,12 +136,22 @@ func (c *sourceClock) stepped(back, to sample.Time) bool {
 	return step > 0 || step < 0 && (c.highest == 0 || c.followsStepBack(to))
 }
 
-// followsStepBack reports whether a pause has hidden a step back: a time is the present one, or the old clock never showed it.
+// followsStepBack reports whether a pause has hidden a step back. That is so if the old clock never showed a time,
+// or it is the present one, and not what the source's lag leads to on the old clock.
 func (c *sourceClock) followsStepBack(t sample.Time) bool {
 	if t > c.now+batchproto.ClockTolerance {
 		return false
 	}
-	return t >= c.now-batchproto.ClockTolerance || t > c.oldEnd+batchproto.ClockTolerance
+	keepsItsLag := within(c.oldNow-t-c.lag, batchproto.ClockTolerance)
+	isPresent := t >= c.now-batchproto.ClockTolerance
+	return t > c.oldEnd+batchproto.ClockTolerance || isPresent && !keepsItsLag
+}
+
+// reach takes a source time that has been admitted.
+func (c *sourceClock) reach(t sample.Time) {
+	if t > c.highest {
+		c.highest, c.lag = t, c.oldNow-t
+	}
 }
 
 // seal ends a batch whose samples lie between two source times, and gives its offset.

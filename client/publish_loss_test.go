@@ -234,3 +234,35 @@ func TestAPolledValueSkipsNoNumber(t *testing.T) {
 		}
 	})
 }
+
+// Whatever a source's pace and steady lag, its samples keep their true times when a fast clock is put right.
+func TestASteadySourceIsDatedRightlyAcrossAStepBack(t *testing.T) {
+	for _, every := range []time.Duration{tenth, time.Second, 3 * time.Second} {
+		for _, late := range []int{1, 2, 3} {
+			for _, fast := range []time.Duration{5 * time.Second, 8 * time.Second, time.Minute} {
+				wrong := fast
+				clock := func() time.Time { return time.Now().Add(wrong) }
+				withProbe(t, PublishOptions{Clock: clock}, func(p *probe) {
+					var stamps []time.Time
+					began := sample.Now()
+					for i := range 20 {
+						if i == 10 {
+							wrong = 0
+						}
+						stamps = append(stamps, clock())
+						if i >= late {
+							_ = errors.Join(p.Add(p.oil, stamps[i-late], float64(i-late)), p.Flush(stamps[i-late])) // Some are now in the future.
+						}
+						time.Sleep(every)
+					}
+					for _, point := range p.site.Points(1, oilTemp, 0) {
+						if off := point.Time - began - sample.Time(point.Value)*sample.Time(every); !within(off, sample.Second) {
+							p.Errorf("every %v, %d late, %v fast: sample %v is dated %.1f s off", every, late, fast, point.Value, off.Seconds())
+							return
+						}
+					}
+				})
+			}
+		}
+	}
+}
