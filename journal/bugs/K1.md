@@ -10,3 +10,5 @@ Every other machine has seen exactly what it would have in a run with no fault o
 The loss is narrowed already: a notice goes to every edge in reach and to headquarters, and samples that were not acknowledged raise the same alert elsewhere if the gateway sends them again.
 
 **Test.** `known/cases/k1_lone_alert_lost_with_disk.py`, an expected failure.
+
+**Seed 202893** shows it in about one order of three, since [K56](K56.md)'s fix shows a silence with no quorum. Its three edges are frozen nearly all the time for a minute, and none reaches another. The one that showed the alert dials headquarters all along, and then dies for good. The seed has moved from `once_failed.txt` to the expected failures. The simulation drops the datagrams of a frozen machine, where a real one would send them on waking, so it is harsher than life here. That was left as it is.

@@ -11,6 +11,6 @@
 
 **A wrong guess.** That 6000827 came of its slow disks. Its channels were on time.
 
-**Left.** Seed 7000201. No edge in reach had the samples. Only a `fleet retire` that copied them before it took the edge out would help, and that was not built.
+**Left.** Seed 7000201. No edge in reach had the samples. Only a `fleet retire` that copied them before it took the edge out would help, and that was not built. Seed 31001359 is 9 s late after a lost disk, a full one and a minute of freezes at once. It was not diagnosed.
 
 **Tests.** The first two seeds are in `once_failed.txt`, and failed without their fixes. The last is an expected failure in `known/INDEX.txt`.
