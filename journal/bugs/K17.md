@@ -10,6 +10,6 @@
 **Done.** The words now say that the step differs, and that such samples are only the likely reason.
 
 **State.** Open. Why the step differed was not found. Samples of the half second before the blackout, which headquarters had in several pieces, are the likeliest place.
-Both seeds pass in the orders 0 to 9 and 1001 to 1004, but a change to the code changes a seed's order of events, so that is no proof of a fix.
+Both seeds pass in the orders 0 to 9 and 1001 to 1004, but a change to the code changes a seed's order of events, so that is no proof of a fix. Seed 6001657 later passed in the orders 1005 to 1012 too, which left nothing to trace.
 
 **Test.** Seed 6001657 is an expected failure in `known/INDEX.txt`, and does not show today.
