@@ -6,6 +6,6 @@
 
 **Cause.** Each was a guess from the first rows or columns, which nothing checked later.
 
-**Fix.** A column of row numbers no longer outranks a later one of times. A direction in radians is refused, as in a catalogue. A bad or uncertain sample has no value. A column is refused at its eleventh gap in a row.
+**Fix.** A column of row numbers is refused as the clock if a later one may have the times. A direction in radians is refused, as in a catalogue. A bad or uncertain sample has no value. A column is refused at its eleventh gap in a row.
 
 **Test.** Four cases of `TestARecordingIsReadRightlyOrRefused`.

@@ -6,6 +6,6 @@
 
 **Cause.** After a row number, any heading that ends in "time" outranked a column of times of day.
 
-**Fix.** Only a heading of one word counts there, and it ranks below times of day.
+**Fix.** Such a heading is no longer chosen. If only the row number is left, the file is refused, naming both columns. A first fix chose headings of one word, and so misread `Elapsed time (ms)` again (recheck-5).
 
-**Test.** Two cases of `TestARecordingIsReadRightlyOrRefused`.
+**Test.** Three cases of `TestARecordingIsReadRightlyOrRefused`.

@@ -26,8 +26,9 @@ type Clock struct {
 	unit    sample.Time // Of times that are plain numbers; 0 if they are not.
 	epoch   sample.Time
 	order   string
-	unclear bool // The numbers could be seconds or dates.
-	strange bool // The heading's unit is no unit of time.
+	unclear bool   // The numbers could be seconds or dates.
+	rival   string // The heading of a column that may have the times, if these are numbers of rows.
+	strange bool   // The heading's unit is no unit of time.
 
 	date           string // The last date read, and its midnight.
 	midnight, last sample.Time
@@ -52,7 +53,6 @@ func (r *Reader) Clock() *Clock {
 		return ""
 	}
 	column, best := 0, 0
-	isNumbered := len(r.Columns) > 0 && numberHeading.MatchString(r.Columns[0].Name)
 	for i, c := range r.Columns {
 		score := 0
 		switch cell := first(i); {
@@ -63,8 +63,6 @@ func (r *Reader) Clock() *Clock {
 			score = 4
 		case strings.Contains(cell, ":") && isValue(cell):
 			score = 3
-		case isNumbered && namesTime(c.Name) && !strings.ContainsAny(c.Name, " _"): // "Pump run time" is a sensor.
-			score = 2
 		case c.Name != "" || i == 0 && isValue(cell):
 			score = 1
 		}
@@ -73,6 +71,11 @@ func (r *Reader) Clock() *Clock {
 		}
 	}
 	c := &Clock{r: r, Columns: []int{column}, order: r.options.Dates, Absolute: isDate(first(column))}
+	if best == 1 && numberHeading.MatchString(r.Columns[column].Name) {
+		if i := slices.IndexFunc(r.Columns, func(other Column) bool { return namesTime(other.Name) }); i >= 0 {
+			c.rival = r.Columns[i].Heading
+		}
+	}
 	if _, clock := splitStamp(first(column)); c.Absolute && clock == "" {
 		for i := range r.Columns {
 			if _, ok := parseClock(first(i)); ok && len(c.Columns) == 1 {
@@ -168,6 +171,9 @@ func (c *Clock) Time() (sample.Time, error) {
 	cell := c.r.Text(column)
 	if cell == "" {
 		return 0, c.r.Errorf(column, "the row has no time")
+	}
+	if c.rival != "" {
+		return 0, c.r.Errorf(column, `the times could be this or %.40q: head their column "time", with its unit, as in "time (ms)"`, c.rival)
 	}
 	if c.unclear {
 		return 0, c.r.Errorf(column, `%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
