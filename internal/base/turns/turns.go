@@ -19,10 +19,12 @@ func Patiently(ctx context.Context) context.Context {
 // IsPatient reports whether a context has that mark.
 func IsPatient(ctx context.Context) bool { return ctx.Value(patientKey{}) != nil }
 
-// Turns is safe for concurrent use.
+// Turns is safe for concurrent use. Work can't be interrupted, so if patient work has every turn, there is one more for the rest.
 type Turns struct {
 	mu              sync.Mutex
-	free, given     int
+	free            int // It is -1 while that extra turn is out.
+	urgentAtWork    int
+	overtakers      int             // Since patient work last got a turn.
 	urgent, patient []chan struct{} // Those that wait, each in the order in which they came.
 }
 
@@ -31,8 +33,9 @@ func New(atOnce int) *Turns { return &Turns{free: atOnce} }
 
 // Do calls work in its turn, also if ctx has ended by then.
 func (t *Turns) Do(ctx context.Context, work func()) {
-	<-t.ask(IsPatient(ctx))
-	defer t.passOn()
+	patient := IsPatient(ctx)
+	<-t.ask(patient)
+	defer t.leave(patient)
 	work()
 }
 
@@ -40,31 +43,44 @@ func (t *Turns) ask(patient bool) <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	turn := make(chan struct{})
-	switch {
-	case t.free > 0:
-		t.free--
-		close(turn)
-	case patient:
+	if patient {
 		t.patient = append(t.patient, turn)
-	default:
+	} else {
 		t.urgent = append(t.urgent, turn)
 	}
+	t.grant()
 	return turn
 }
 
-func (t *Turns) passOn() {
+func (t *Turns) leave(patient bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.given++
-	queue := &t.urgent
-	patientsTurn := len(t.patient) > 0 && t.given%patientEvery == 0
-	if patientsTurn || len(t.urgent) == 0 {
-		queue = &t.patient
+	t.free++
+	if !patient {
+		t.urgentAtWork--
 	}
-	if len(*queue) == 0 {
-		t.free++
-		return
+	t.grant()
+}
+
+func (t *Turns) grant() {
+	for {
+		patientsTurn := len(t.patient) > 0 && (len(t.urgent) == 0 || t.overtakers >= patientEvery-1)
+		switch {
+		case patientsTurn && t.free > 0:
+			t.overtakers = 0
+			t.start(&t.patient)
+		case len(t.urgent) > 0 && (t.free > 0 || t.urgentAtWork == 0):
+			t.overtakers += min(len(t.patient), 1)
+			t.urgentAtWork++
+			t.start(&t.urgent)
+		default:
+			return
+		}
 	}
+}
+
+func (t *Turns) start(queue *[]chan struct{}) {
+	t.free--
 	close((*queue)[0])
 	*queue = (*queue)[1:]
 }
