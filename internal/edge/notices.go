@@ -25,6 +25,9 @@ const (
 	// adoptAfter is how long a task gets to commit its own alert, while the farm has a leader.
 	adoptAfter = 2 * time.Second
 	adoptMost  = 20_000
+	// More notices at once than stormAbove are a storm's. They wait for the ledger's backlog, for at most backlogPatience.
+	stormAbove      = 100
+	backlogPatience = 10 * time.Second
 )
 
 // pending is an alert, or the end of one, that is shown here and that the ledger has not committed.
@@ -72,6 +75,10 @@ func (n *notices) load() error {
 
 // raise announces what this edge's tasks have found: here, and on the other edges.
 func (n *notices) raise(list []state.Notice) {
+	list = n.replica.afterBacklog(list, n.ledger.Applying)
+	if len(list) == 0 {
+		return
+	}
 	n.mu.Lock()
 	n.unsaved = append(n.unsaved, list...)
 	saved := n.saved
@@ -154,7 +161,7 @@ func (n *notices) runSaves(ctx context.Context) {
 // After a lost quorum that comes before the link is up again, so headquarters never sees an end undone.
 func (n *notices) runAdoptions(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(2*mesh.Beat)) {
-		if !n.Led() || !n.replica.hasNoticeOlderThan(adoptAfter) {
+		if !n.Led() || n.ledger.Applying() || !n.replica.hasNoticeOlderThan(adoptAfter) {
 			continue
 		}
 		orphans := n.replica.orphans()
@@ -193,6 +200,20 @@ func shown(committed *state.Alert, p *pending) (alert web.Alert) {
 		alert.Cleared, alert.Unchecked = p.notice.Finding.Ended, false
 	}
 	return alert
+}
+
+// afterBacklog returns those of a storm's notices that the ledger lacks once it has applied what is committed.
+// If it is only busy with that storm, notices would have every edge save and show each alert twice, and be later still.
+func (r *replica) afterBacklog(list []state.Notice, applying func() bool) []state.Notice {
+	if len(list) <= stormAbove {
+		return list
+	}
+	for began := time.Now(); applying() && time.Since(began) < backlogPatience; {
+		time.Sleep(5 * time.Millisecond)
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.DeleteFunc(list, func(notice state.Notice) bool { return r.State.Has(&notice) })
 }
 
 // showPending announces the alerts and ends that are new here.

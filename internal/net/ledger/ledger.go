@@ -245,6 +245,13 @@ func (g *Group) Stalled() bool {
 	return g.disk.err != nil || !g.disk.since.IsZero() && time.Since(g.disk.since) > hung
 }
 
+// Applying reports whether the Machine is working through commands that are committed.
+func (g *Group) Applying() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.work.jobs) > 0 && g.work.err == nil && g.ctx.Err() == nil
+}
+
 // Strain says whether this machine is a poor choice as leader. If so, it leads only
 // while no other will do.
 func (g *Group) Strain(strained bool) {
