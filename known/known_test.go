@@ -72,7 +72,9 @@ func TestKnownBugs(t *testing.T) {
 			continue
 		}
 		t.Run(b.id, func(t *testing.T) {
-			t.Parallel()
+			if b.group == "quick" { // The others are timed, and need the cores to themselves.
+				t.Parallel()
+			}
 			b.judge(t, program)
 		})
 	}

@@ -18,3 +18,6 @@ Starting a recall again at each change of the view was passed over: a stopped so
 **Cost.** An edge that starts with no quorum begins to recall up to 4 s later.
 
 **Test.** `TestABlackoutRecallsNothing` and `TestARecallEndsWhenTheEdgesReturn` in the simulation, and `TestNewsOfABatchDecodesOnlyItsOwnSpan` in `internal/edge/series`.
+
+**Left.** With [K65](K65.md)'s fix too, on five cores, seed 7711 had no late alert, and seed 7712 had 502, by at most 0.3 s. Of the 3 s allowed, 1.3 s go on starting and electing a leader.
+The cuts on separate machines (K60), the freeze (K63) and K70's seed were not repeated.

@@ -18,5 +18,5 @@ An edge repeats about 8,192 marks a second at most. Beyond that, alerts take tur
 
 **Test.** `TestMarkersAreTakenInWithoutTheLedgersLock` and `TestAStormsSealsGoOnceAndInSmallEntries` in `internal/edge/flow`, `TestAStormsMarkersAreRepeatedInTurns` in `internal/edge/source`, and `TestNoPushWaitsForMarkers` in `internal/edge/prefix`.
 
-**Left.** On real processes no unrelated alert now took over 0.6 s at the farm. A few took up to 1.55 s to reach HQ, where 0.35 s is usual, in the seconds when HQ began to recompute the storm's steps.
-The machine then had half a core idle. The cause is not proved. A lead: each turn of recomputing decodes on eight goroutines (`readCauses` in `internal/snapshot/assemble`).
+**A remainder that was the test's.** A few alerts still took up to 1.55 s to reach HQ while it recomputed the storm's steps. The delay was inside HQ's process, which shared ten cores with ten edges, and sized its queues for all ten.
+With four cores of its own on a quiet computer, the slowest of 1,395 alerts took 0.71 s, in two runs. Nothing was changed for that. Decoding on eight goroutines was a wrong lead: alerts with the same causes share those eight.

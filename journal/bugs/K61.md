@@ -1,0 +1,25 @@
+# K61: a storm of 60,000 alerts is seconds late
+
+**Found by** `windsnap bench flood`.
+
+**It showed** as a storm that took up to 16 s at the farm on 14 cores, with lone alerts beside it taking 7 s. Every alert was right.
+
+**Cause.** Each edge applies every alert, one at a time, and its feed encodes each. That takes over 500 ms, after which tasks also announce their alerts as notices.
+Every edge then saved those, and its feed showed each alert three times: raised, assigned and updated. After 2 s every edge could also commit them all again.
+
+**Fix.** Over 100 notices at once wait while the ledger is applying what is committed, for up to 10 s, and those that it then has are dropped. No edge adopts notices meanwhile.
+A lost quorum or a slow disk leaves nothing to apply, so their notices don't wait.
+
+| Seed 9325, side by side on 16 cores each, one run | Before | After |
+|---|---:|---:|
+| The storm at the farm, median and slowest | 2.0 s, 2.9 s | 1.3 s, 1.7 s |
+| The storm at HQ, slowest | 4.6 s | 3.8 s |
+| The slowest lone alert at the farm | 3.7 s | 1.8 s |
+
+The cores were idle 62% of the whole run.
+
+**Cost.** A lone alert's notice can wait behind a storm's from the same edge.
+
+**Test.** `TestOnlyAStormsNoticesWaitForTheLedgersBacklog` in `internal/edge` checks the wait. Virtual time has no processor, so only the scenario shows the lateness.
+
+**Left.** Most of that storm is still late. The ledger is one ordered list, so a lone alert waits for all that was committed before it, and for any snapshot of the ledger that falls due.
