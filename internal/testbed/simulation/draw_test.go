@@ -41,6 +41,10 @@ func draw(seed uint64, allowed []kind) *script {
 		d.diskStory(allowed)
 		return d.script
 	}
+	if seed/1_000_000 == firstOfUntimed/1_000_000 {
+		d.untimedStory()
+		return d.script
+	}
 	if seed >= firstOfKinds {
 		d.story(allowed)
 		return d.script

@@ -301,7 +301,8 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 	}
 	// At a span's ends, docs/snapshots.md lets up to three spacings pass if times are irregular.
 	margin := s.gateway.model.Step(s.kind.ID)
-	if s.gateway.ownStamps {
+	isDrawnUntimed := s.gateway.untimed && a.seed >= firstOfUntimed // Its faults may make arrivals irregular just there.
+	if s.gateway.ownStamps || isDrawnUntimed {
 		margin *= 3
 	}
 	ends := []sample.Span{span}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,20 @@ import (
 )
 
 // Stories of gateways that send no times.
+
+// A million seeds from this one on draw such gateways.
+const firstOfUntimed = 23_000_000
+
+// untimedStory has no fault that holds up a message, since the checks could then not tell its time.
+func (d *drawer) untimedStory() {
+	d.story([]kind{kind(line), kind(mqttJSON), severalGateways, quality, backlogs, syncs, faults})
+	for i := range d.gateways {
+		h := &d.gateways[i]
+		h.every, h.backlog, h.untimed = 0, oldestFirst, true
+	}
+	d.fresh, d.jitter = true, 0
+	d.faults = slices.DeleteFunc(d.faults, func(f fault) bool { return f.farm != 0 && f.is(pause, isolate, deaf, mute, cutPair) })
+}
 
 func onEachUntimed(t *testing.T, story func(t *testing.T, s *script)) {
 	onEach(t, []kind{kind(line), kind(mqttJSON)}, func(t *testing.T, s *script) {
