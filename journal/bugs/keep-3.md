@@ -10,9 +10,10 @@
 It still follows that connection's changes. Within one whole second, the order of arrival decides.
 
 **A regression** (retry-3, found by an independent test of this fix). At first all the connection's samples counted. Ten-minute means that were stamped with their start put a will before a true alert, which was withdrawn.
+Leaving them out altogether brought the bug back for a clock that was 5 s slow (retry-6). They now only confirm the lag of the will's sensors.
 
 **Cost.** Such a gateway's will is dated that much early.
 
-**What stays.** A lag of over 2 s counts only once two messages have had it, since one old time may be that of a value which has long been in force.
+**What stays.** A lag of over 2 s counts only once two messages have had it, or the connection's other sensors have, since one old time may be that of a value which has long been in force.
 
-**Tests.** `TestAWillLiesBetweenTwoConnectionsByTheirClock` and `TestOneOldTimeDoesNotBackdateAWill`.
+**Tests.** `TestOtherSensorsConfirmThatAWillsClockIsSlow`, `TestAWillGoesOnlyByItsOwnSensorsTimes`, `TestAWillLiesBetweenTwoConnectionsByTheirClock` and `TestOneOldTimeDoesNotBackdateAWill`.

@@ -26,7 +26,7 @@ type Correction struct {
 	voids []log.Entry
 	moves []move // Of periodic samples, but for those after a step back.
 
-	stillFast []stillFast
+	timely    []timely
 	disproved []sample.Time // When steps back were seen that were none.
 }
 
@@ -46,7 +46,7 @@ func (c *Correction) Add(entries []log.Entry, shape Shape) {
 	slices.SortFunc(entries, func(a, b log.Entry) int { return byID(a.ID, b.ID) })
 	sections := standingSections(entries, shape.Kind)
 	if !shape.OnChange {
-		c.noteStillFast(sections)
+		c.noteTimely(sections)
 	}
 	bySensor := make([][]dating, shape.Sensors)
 	before := make([]int, shape.Sensors)

@@ -11,21 +11,21 @@ import (
 // A change that is delayed by about its clock's error looks as if that had been put right, and may lose its offset.
 // Its gateway's next periodic samples show whether it has been.
 
-// stillFast is a periodic sample that came on time under a fast clock's offset.
-type stillFast struct {
+// timely is a periodic sample that came on time, under its offset.
+type timely struct {
 	gateway    uint32
 	at, offset sample.Time
 }
 
-// noteStillFast takes a periodic kind's sections, whose entries say whose they are.
-func (c *Correction) noteStillFast(sections []section) {
+// noteTimely takes a periodic kind's sections, whose entries say whose they are.
+func (c *Correction) noteTimely(sections []section) {
 	for _, s := range sections {
 		last := &s.readings[len(s.readings)-1]
-		if !last.HasTime() || last.Offset >= 0 || distance(last.Farm(), s.entry.Arrived) > mostAhead {
+		if !last.HasTime() || last.Offset > 0 || distance(last.Farm(), s.entry.Arrived) > mostAhead {
 			continue
 		}
 		if gateway := senderOf(s.entry); gateway != 0 {
-			c.stillFast = append(c.stillFast, stillFast{gateway, last.Farm(), last.Offset})
+			c.timely = append(c.timely, timely{gateway, last.Farm(), last.Offset})
 		}
 	}
 }
@@ -57,12 +57,12 @@ func (c *Correction) wasOnlyDelayed(d *dating, sensor records.SensorID) bool {
 	if ended == nil {
 		return false
 	}
-	proves := func(p stillFast) bool {
-		follows := p.at > d.arrived+mostAhead && p.at < d.arrived+records.Briefly
-		return follows && p.gateway == d.Gateway && ended.Agrees(p.offset)
+	follows := func(p timely) bool {
+		return p.gateway == d.Gateway && p.at > d.arrived+mostAhead && p.at < d.arrived+records.Briefly
 	}
-	if !slices.ContainsFunc(c.stillFast, proves) {
-		c.MoreToCome = c.MoreToCome || c.Now < d.arrived+records.Briefly
+	if !slices.ContainsFunc(c.timely, func(p timely) bool { return follows(p) && ended.Agrees(p.offset) }) {
+		// If those with no offset get one back, that is a new clock, and brings another look.
+		c.MoreToCome = c.MoreToCome || c.Now < d.arrived+records.Briefly && !slices.ContainsFunc(c.timely, follows)
 		return false
 	}
 	d.right = ended.Offset

@@ -144,7 +144,7 @@ func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine in
 	for _, span := range due.fresh {
 		correction := s.correctFromStep(ctx, table, turbine, &due, span)
 		copies, voids := correction.Entries()
-		if len(copies) > 0 {
+		if len(copies) > 0 || correction.MoreToCome { // Alerts wait for the next look.
 			rest = leastRest
 		}
 		if !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) || correction.MoreToCome {

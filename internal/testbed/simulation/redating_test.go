@@ -125,3 +125,17 @@ func putRightEarly(backlog order) *script {
 func TestFastClockIsPutRightEarlyInABacklog(t *testing.T) {
 	play(t, putRightEarly(oldestFirst), nil, standing(1))
 }
+
+func TestFirstChangeAfterAClockIsPutRightIsSoonConfirmed(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules, s.taps = []rule{tapIsHigh}, []tap{{5 * second, 1}, {60 * second, 3}}
+	s.gateways[0].components = append(s.gateways[0].components, tapComponent)
+	s.befall(0, sim.Clock, second, 0, 20)
+	s.befall(0, sim.Clock, 20*second, 0, 0)
+	play(t, s, nil, func(r *run) {
+		standing(1)(r)
+		if !r.feeds.alerts[r.alerts[0].ID].vouched {
+			r.Errorf("%s was never confirmed on all of its input", r.describe(r.alerts[0]))
+		}
+	})
+}

@@ -118,7 +118,7 @@ func (t *turbine) correctTimes(ctx context.Context, cat *catalog.Catalog, p *Par
 			}
 			r.Offset = offsetAt(clocks, sensor, r.Time)
 			if r.Farm() > arrived+tolerance {
-				r.Offset = arrived - r.Time // The turbine has more wrong clocks than the ledger keeps.
+				r.Offset = earlierOffset(clocks, sensor, r.Time, arrived)
 			}
 		}
 	}
@@ -129,6 +129,16 @@ func offsetAt(clocks []records.Clock, sensor records.SensorID, source sample.Tim
 		return c.Offset
 	}
 	return 0
+}
+
+// earlierOffset is for a sample that its last clock would date after its arrival, as one from before a step back in the same message.
+func earlierOffset(clocks []records.Clock, sensor records.SensorID, source, arrived sample.Time) sample.Time {
+	for _, c := range slices.Backward(clocks) {
+		if c.IsFast() && c.From <= source && c.Has(sensor) && source+c.Offset <= arrived+tolerance {
+			return c.Offset
+		}
+	}
+	return arrived - source // The turbine has more wrong clocks than the ledger keeps.
 }
 
 func (t *turbine) currentClocks() []records.Clock {

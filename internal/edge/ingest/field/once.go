@@ -33,10 +33,11 @@ type Sender struct {
 	pause  sample.Span // The last long one.
 	looks  map[look]series.Names
 	// latest has the first farm time that follows each sensor's last change.
-	latest   map[turbineSensor]sample.Time
-	stamping stamping
-	will     []*willed
-	standing sample.Time // This edge's, when the will's sensors were last vouched for.
+	latest map[turbineSensor]sample.Time
+	// stamping is of the will's sensors, and otherStamping of the rest.
+	stamping, otherStamping stamping
+	will                    []*willed
+	standing                sample.Time // This edge's, when the will's sensors were last vouched for.
 }
 
 type turbineSensor struct {

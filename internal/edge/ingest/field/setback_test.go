@@ -146,3 +146,13 @@ func TestNothingFromBeforeAStepBackMovesWithItsMessage(t *testing.T) {
 		})
 	}
 }
+
+func TestAMessageAcrossAStepBackMovesNothingThatWasHeardLive(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(time.Minute, 20*second)
+		s.keep(slices.Concat(slices.Concat(s.buffer(400*time.Millisecond, 20*second), s.buffer(600*time.Millisecond, 0))...)...)
+		s.steady(10*time.Second, 0)
+		s.redate()
+		s.expectTrueTimes(oil, 710)
+	})
+}

@@ -15,7 +15,10 @@ import (
 // longestClose is how long the network may hold up the end of a connection.
 const longestClose = 5 * sample.Minute
 
-// stamping is what a connection's samples of its will's sensors show of the clock that dates them.
+// Lags that are no further apart than alike may be those of one clock.
+const alike = sample.Second
+
+// stamping is what a connection's samples show of the clock that dates them.
 type stamping struct {
 	// leastLag is how far that clock is behind at most. It was seen at a time, and shown says that a later message had it too.
 	leastLag, seen sample.Time
@@ -24,7 +27,6 @@ type stamping struct {
 }
 
 func (c *stamping) note(r *series.Reading, arrived sample.Time) {
-	const alike = sample.Second
 	lag := arrived - r.Farm()
 	c.fine = c.fine || r.Time%sample.Second != 0
 	switch {
@@ -37,13 +39,17 @@ func (c *stamping) note(r *series.Reading, arrived sample.Time) {
 
 // noteStamps takes a part whose samples have their offsets.
 func (s *Sender) noteStamps(p *Part) {
-	for _, one := range s.will {
-		if one.id != p.entry.ID || int(one.sensor.Kind) >= len(p.readings) {
-			continue
+	if len(s.will) == 0 {
+		return
+	}
+	for sensor, readings := range p.sensors() {
+		c := &s.otherStamping
+		if slices.ContainsFunc(s.will, func(one *willed) bool { return one.id == p.entry.ID && idOf(one.sensor) == sensor }) {
+			c = &s.stamping
 		}
-		for _, r := range p.readings[one.sensor.Kind] {
-			if r.HasTime() && int(r.Sensor) == one.sensor.Index {
-				s.stamping.note(&r, s.heard)
+		for i := range readings {
+			if readings[i].HasTime() {
+				c.note(&readings[i], s.heard)
 			}
 		}
 	}
@@ -55,7 +61,10 @@ func (s *Sender) byItsClock(t sample.Time) sample.Time {
 	if c.seen == 0 {
 		return t
 	}
-	if c.leastLag <= tolerance || c.shown { // One old time may only be that of a value which has long been in force.
+	// One old time may only be that of a value which has long been in force, unless the other sensors are just as far behind.
+	others := &s.otherStamping
+	isShared := others.shown && max(others.leastLag-c.leastLag, c.leastLag-others.leastLag) <= alike
+	if c.leastLag <= tolerance || c.shown || isShared {
 		t -= max(0, c.leastLag)
 	}
 	if !c.fine {

@@ -123,3 +123,22 @@ func TestAWillGoesOnlyByItsOwnSensorsTimes(t *testing.T) {
 		}
 	})
 }
+
+func TestOtherSensorsConfirmThatAWillsClockIsSlow(t *testing.T) {
+	onBench(t, func(b *bench) {
+		defer b.inputs.Stalls.Watch(b.Context())()
+		b.will = new(stopWill)
+		b.deliver(change(nowMillis()-5100, 1))
+		for range 4 {
+			time.Sleep(time.Second)
+			b.deliver(packet{topic: "windsnap/1/power", payload: fmt.Appendf(nil, `{"time":%d,"value":7}`, nowMillis()-5100)})
+		}
+		must(b, b.hangUp(b.Context(), nil)())
+		time.Sleep(500 * time.Millisecond)
+		b.reconnect()
+		b.deliver(change(nowMillis()-5100, 1))
+		if b.lastValue() != 1 {
+			t.Error("the will holds")
+		}
+	})
+}
