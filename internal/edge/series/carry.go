@@ -30,17 +30,35 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 				body = appendCarried(body, *replay)
 			}
 		}
-		if n := countThrough(s.kept, at); n > 0 {
-			// All samples of the last time go, so that a resend of them is still known for one.
-			for _, l := range s.kept[countThrough(s.kept, s.kept[n-1].Farm()-1):n] {
-				body = appendCarried(body, l)
-			}
+		for _, l := range s.lastSaid(at) {
+			body = appendCarried(body, l)
 		}
 	}
 	if body == nil {
 		return nil
 	}
 	return log.AppendSection(nil, shape.Kind, body)
+}
+
+// lastSaid returns all samples of the last time up to at, so that a resend of them is still known for one.
+// What was put aside of their messages goes too: without it, the rest of a message could pass for a resend.
+func (s *sensor) lastSaid(at sample.Time) []logged {
+	n := countThrough(s.kept, at)
+	if n == 0 {
+		return nil
+	}
+	last := s.kept[n-1].Farm()
+	said := slices.Clone(s.kept[countThrough(s.kept, last-1):n])
+	messages := map[log.ID]bool{}
+	for _, l := range said {
+		messages[l.entry] = true
+	}
+	for _, l := range s.resends[countThrough(s.resends, last-1):countThrough(s.resends, last)] {
+		if messages[l.entry] {
+			said = append(said, l)
+		}
+	}
+	return said
 }
 
 // WithoutCarriesOf leaves out the carries that repeat something of an entry, beside which News would take that for a resend.
