@@ -39,6 +39,7 @@ type control struct {
 	routing, sealing atomic.Bool
 	routedAt         atomic.Uint64 // The ledger's RoutingAt that the stages and the keeper have been given.
 	wake, cutsMoved  chan struct{}
+	pinAsked         chan chan struct{}
 	manySilent       time.Time // Since when the leader has missed several edges.
 	lastLed          time.Time
 	claims           claims
@@ -46,7 +47,7 @@ type control struct {
 }
 
 func newControl() control {
-	return control{wake: make(chan struct{}, 1), cutsMoved: make(chan struct{}, 1)}
+	return control{wake: make(chan struct{}, 1), cutsMoved: make(chan struct{}, 1), pinAsked: make(chan chan struct{})}
 }
 
 // Led reports whether this edge is in touch with a leader, and has caught up with it.

@@ -44,6 +44,26 @@ func (e *Edge) runCuts(ctx context.Context) {
 			chans.Sleep(ctx, cutsPause+4*time.Since(began))
 		case <-pins:
 			e.pin(ctx)
+		case done := <-e.pinAsked:
+			e.pin(ctx)
+			close(done)
+		}
+	}
+}
+
+// pinNow returns once the log has been told of all that the ledger wanted kept at the time of the call.
+func (e *Edge) pinNow(ctx context.Context) error {
+	if err := e.ledger.Barrier(ctx); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	for asking := e.pinAsked; ; asking = nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case asking <- done:
+		case <-done:
+			return nil
 		}
 	}
 }

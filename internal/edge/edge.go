@@ -166,7 +166,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
-		Commit: e.Commit,
+		Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)
 	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Unlisted: e.tellUnlisted, Background: e.background})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})

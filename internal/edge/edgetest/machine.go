@@ -59,6 +59,7 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 		Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) },
 		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
 		Commit: func(ctx context.Context, c state.Command) error { return m.Commit(ctx, c) },
+		Pin:    func(context.Context) error { return nil },
 	}, m.Log)
 	return m
 }

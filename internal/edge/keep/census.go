@@ -46,7 +46,7 @@ func (k *Keeper) runCensus(ctx context.Context) {
 	current := &pass{}
 	for rest := pollEvery; chans.Sleep(ctx, rest); {
 		rest = pollEvery
-		p, err := k.poll(ctx)
+		p, err := k.poll(ctx, tallyRequest{})
 		if err != nil {
 			continue
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Listed func(ctx context.Context, turbines []int) (lateAt uint64, err error)
 	// Commit returns once the ledger has applied a command here.
 	Commit func(context.Context, state.Command) error
+	// Pin returns once the log has been told of all that the ledger wanted kept at the time of the call.
+	Pin func(context.Context) error
 }
 
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
@@ -63,7 +65,7 @@ type Keeper struct {
 
 	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]
-	tally  *mesh.Method[struct{}, tally]
+	tally  *mesh.Method[tallyRequest, tally]
 	ask    *mesh.Method[[]byte, log.Holding]
 	give   *mesh.Method[[]byte, struct{}]
 

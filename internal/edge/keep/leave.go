@@ -15,17 +15,25 @@ var ErrOnlyCopy = errors.New("may have the only copy of some samples")
 
 // Spare checks that the farm would lose nothing with an edge's disk. That holds for the view that it names.
 func (k *Keeper) Spare(ctx context.Context, edge string) (*state.Leave, error) {
-	p, err := k.poll(ctx)
+	if _, err := k.pollToSpare(ctx, edge, tallyRequest{}); err != nil {
+		return nil, err // This refusal needs no quorum.
+	}
+	p, err := k.pollToSpare(ctx, edge, tallyRequest{Pin: true})
+	if err != nil {
+		return nil, err
+	}
+	return &state.Leave{Edge: edge, Epoch: p.basis.Epoch}, nil
+}
+
+func (k *Keeper) pollToSpare(ctx context.Context, edge string, request tallyRequest) (*poll, error) {
+	p, err := k.poll(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if err := k.record(ctx, p); err != nil {
 		return nil, err
 	}
-	if err := p.spare(edge); err != nil {
-		return nil, err
-	}
-	return &state.Leave{Edge: edge, Epoch: p.basis.Epoch}, nil
+	return p, p.spare(edge)
 }
 
 func (p *poll) spare(edge string) error {

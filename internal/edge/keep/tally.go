@@ -3,6 +3,7 @@ package keep
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -24,10 +25,20 @@ type tally struct {
 	Clean basis
 }
 
-func (k *Keeper) answerTally(context.Context, struct{}) (tally, error) {
+type tallyRequest struct {
+	// Pin has the log learn first what the ledger wants kept. Until then, it can't know that it lacks some of that.
+	Pin bool `cbor:",omitempty"`
+}
+
+func (k *Keeper) answerTally(ctx context.Context, request tallyRequest) (tally, error) {
 	table := k.table.Load()
 	if table == nil || table.Member.Role != state.Live {
 		return tally{}, nil
+	}
+	if request.Pin {
+		if err := k.pin(ctx); err != nil {
+			return tally{}, fmt.Errorf("the farm can't tell now which samples its snapshots need: %w", err)
+		}
 	}
 	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps(), Used: k.log.Last() != 0}
 	k.mu.Lock()
@@ -36,6 +47,16 @@ func (k *Keeper) answerTally(context.Context, struct{}) (tally, error) {
 		t.Clean = k.count.clean
 	}
 	return t, nil
+}
+
+func (k *Keeper) pin(ctx context.Context) error {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := k.Pin(ctx); err != nil {
+		return err
+	}
+	return k.log.AwaitPins(ctx)
 }
 
 // poll is the tallies of all the edges that are not down in one view.
@@ -49,7 +70,7 @@ type poll struct {
 }
 
 // poll fails unless all those edges are live, in the same view, and sure of their disks.
-func (k *Keeper) poll(ctx context.Context) (*poll, error) {
+func (k *Keeper) poll(ctx context.Context, request tallyRequest) (*poll, error) {
 	table := k.table.Load()
 	if table == nil || table.Member.Role != state.Live {
 		return nil, fmt.Errorf("%s is still catching up with its farm", k.Self)
@@ -58,7 +79,7 @@ func (k *Keeper) poll(ctx context.Context) (*poll, error) {
 	edges := table.View.With(state.Live, state.Joining)
 	clean := map[string]basis{}
 	for _, edge := range edges {
-		t, err := k.tally.Call(ctx, edge, struct{}{})
+		t, err := k.tally.Call(ctx, edge, request)
 		if err != nil {
 			return nil, err
 		}

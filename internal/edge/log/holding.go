@@ -127,12 +127,15 @@ func (e *Entry) identity() identity { return identity{e.ID, e.Arrived, e.Span} }
 func (l *Log) Holds(entries []Entry) Holding {
 	has, newest := l.kindsHeld(entries)
 	room := l.room()
+	l.forgone.mu.Lock()
+	defer l.forgone.mu.Unlock()
+	room.pins = l.pinsWithRoom(room.outboxFull)
 	h := Holding{Lacks: make([]sample.Kinds, len(entries)), Expired: make([]sample.Kinds, len(entries)), Short: room.short, Newest: newest}
 	for i := range entries {
 		e := entries[i]
 		if kinds := has[e.identity()]; !holds(kinds, e.Kinds) {
 			e.Kinds = e.Kinds.Minus(kinds)
-			h.Lacks[i], h.Expired[i] = e.Kinds, room.expired(&e)
+			h.Lacks[i], h.Expired[i] = e.Kinds, room.expired(&e, l.forgone.declined)
 		}
 	}
 	return h
@@ -183,9 +186,9 @@ func (l *Log) viewsAround(entries []Entry) (views []*view) {
 
 // room is which entries a log would keep, if it were given them.
 type room struct {
-	short bool
-	from  sample.Time // Those that arrived earlier need a pin.
-	pins  pins        // Only the first rank, if the outbox is full.
+	short, outboxFull bool
+	from              sample.Time // Those that arrived earlier need a pin.
+	pins              pins
 }
 
 func (l *Log) room() (r room) {
@@ -200,17 +203,22 @@ func (l *Log) room() (r room) {
 			r.from = min(r.from, usage.Oldest)
 		}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	r.pins = l.pins
-	if usage.Pinned >= l.opts.PinBudget {
-		r.pins = r.pins[:min(len(r.pins), 1)]
-	}
+	r.outboxFull = usage.Pinned >= l.opts.PinBudget
 	return r
 }
 
-// expired returns the kinds of an entry for which there is no room.
-func (r *room) expired(e *Entry) sample.Kinds {
+// pinsWithRoom returns only the first rank, if the outbox is full.
+func (l *Log) pinsWithRoom(outboxFull bool) pins {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if outboxFull {
+		return l.pins[:min(len(l.pins), 1)]
+	}
+	return l.pins
+}
+
+// expired returns the kinds of an entry for which there is no room, and adds them to declined.
+func (r *room) expired(e *Entry, declined map[sample.Group]sample.Span) sample.Kinds {
 	// carried is longer than any reading stays in force before a Carry repeats it, while its lane has a primary.
 	const carried = sample.Minute
 	if e.Arrived >= r.from {
@@ -222,14 +230,15 @@ func (r *room) expired(e *Entry) sample.Kinds {
 	}
 	var kinds []sample.KindID
 	for kind := range e.Kinds.All() {
-		if rankOf(r.pins.of(sample.Group{Turbine: e.Turbine, Kind: kind}), reach) < 0 {
+		if g := (sample.Group{Turbine: e.Turbine, Kind: kind}); rankOf(r.pins.of(g), reach) < 0 {
 			kinds = append(kinds, kind)
+			declined[g] = declined[g].Hull(reach)
 		}
 	}
 	return sample.KindsOf(kinds...)
 }
 
-// Mishaps counts the times that this process has found damage, has dropped recent entries for want of disk, or is asked to keep what it has dropped.
+// Mishaps counts the times that this process has found damage, has dropped recent entries for want of disk, or is asked to keep what it has done without.
 // Each may have left another log with the only copy of something.
 func (l *Log) Mishaps() int {
 	l.mu.Lock()

@@ -75,6 +75,9 @@ type Log struct {
 	openedAt     Stamp // The last stamp from before Open.
 	hasReserve   bool
 
+	sifting chan struct{} // Held from a sift's look at the pins until its losses are noted.
+	forgone forgone
+
 	mu           sync.Mutex
 	segments     []*segment // By rising stamp. The slice is replaced or appended to, never changed.
 	carries      map[int]carries

@@ -26,6 +26,7 @@ func Open(opts Options) (*Log, error) {
 		opts:  opts,
 		hurry: make(chan struct{}, 1), untidy: make(chan struct{}, 1), closing: make(chan struct{}), turn: make(chan struct{}, 1),
 		tidying: make(chan struct{}, 1), carries: map[int]carries{}, troubledAt: map[records.Reason]time.Time{},
+		sifting: make(chan struct{}, 1), forgone: forgone{declined: map[sample.Group]sample.Span{}},
 	}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("open the sample log in %s: %w", opts.Dir, err)

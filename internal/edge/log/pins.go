@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // pins is what must outlast the budget, in ranks. When that has a budget too, the last rank goes first.
@@ -18,33 +17,9 @@ const allRanks = math.MaxInt
 // Until the first call, nothing is dropped.
 func (l *Log) Pin(ranks ...map[sample.Group]sample.Spans) {
 	l.mu.Lock()
-	before, lost := l.pins, l.about.Lost
 	l.pins = append(pins{}, ranks...)
 	l.mu.Unlock()
-	// Another log, with more room, may have the only copy of what is now wanted. Before the first call, a census is due anyway.
-	if before != nil && pins(ranks).newlyWant(lost, before) {
-		l.noteMishap()
-	}
-}
-
-// newlyWant reports whether the pins take in something that the budget has cost, and that earlier ones did not.
-func (p pins) newlyWant(lost map[int]lossRows, before pins) bool {
-	for _, rank := range p {
-		for g, spans := range rank {
-			if len(lost[g.Turbine]) == 0 {
-				continue
-			}
-			for _, earlier := range before {
-				spans = spans.Minus(earlier[g])
-			}
-			for _, row := range lost[g.Turbine] {
-				if row.Reason == records.HoldFull && row.Kinds.Has(g.Kind) && slices.ContainsFunc(spans, row.Spans.Meets) {
-					return true
-				}
-			}
-		}
-	}
-	return false
+	l.noteWanted()
 }
 
 // of returns one group's spans, by rank.

@@ -32,6 +32,8 @@ type sieve struct {
 // a share of what they hold would go. Some ranks of pins stay.
 // A crash at any point leaves the old files or the new one.
 func (l *Log) sift(old []*segment, ranks int, share float64) (bool, error) {
+	l.sifting <- struct{}{}
+	defer func() { <-l.sifting }()
 	sv, views := l.newSieve(old, ranks)
 	wanted := make([][]sample.Kinds, len(views))
 	for i, v := range views {
