@@ -10,6 +10,6 @@
 
 **A wrong first try** let any log's loss explain a hole. Seed 21000019 then showed a source's silence as `disk_failed`.
 
-**Left.** Once any disk has been replaced, damage in an older span can still be named for a source's silence within it (seed 21000171, which no longer shows it, with no change to the cause). Nothing records whether the census had made up for the one before the other.
+**Left.** Once any disk has been replaced, damage in an older span can still be named for a source's silence within it (seed 21000506). It takes damage that hides which entries were lost, so that the log can only give their times. Nothing records whether the census had made up for the one before the other, and the time of a census would not settle it: damage may be older than its discovery. A fix needs each log to store, for each loss, whether every other disk was still there when it was found. That was not tried. `TestKnownSilenceBesideDamageAfterANewDisk` is an expected failure, and passes without the new disk.
 
 **Test.** `TestADamagedBlockIsReadFromTheOtherDisk` and `TestDamageThatNobodyReadsIsRepaired`, in the simulation.
