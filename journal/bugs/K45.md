@@ -5,6 +5,8 @@
 **It shows** when ten edges, which should have two cores each, share a few. `peak-failure` with 30 turbines on four cores had 382 late alerts, by up to 1.1 s.
 `chaos` at full size on eight had 5,962, mostly of its storms. No answer was wrong, and no edge took over 1 GiB.
 
+On two cores, `storm`'s generators never caught up, as in K46.
+
 **Cause.** A storm's alerts are applied by every edge at the same moment.
 
 **State.** No fix is possible in general: the work has to be done somewhere. What fed itself is mended, so a farm recovers when it has its processors back: see [load-3](load-3.md), [K61](K61.md) and [K62](K62.md).

@@ -7,3 +7,6 @@
 **Likely cause.** At the return, every task judges the whole outage again, two at a time on each edge, and a review tells nothing until it has finished. That was read from the code, and not profiled.
 
 **State.** Open. On a computer with twice as much work as processors, the same seeds had 10 and 3 such alerts, 13 to 31 s after the return. A second run of seed 310 had 11, after 7 to 18 s. Virtual time can't show it.
+
+With [K65](K65.md)'s fix, on eight cores that were 76% idle, seed 310 had 9, after 7 to 16 s. So a lack of processors is not the cause.
+The audit also reports the one that waited for the whole outage under promise 12, as `active-while-away`: it could not clear meanwhile, since it had not been raised.

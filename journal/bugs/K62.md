@@ -21,3 +21,6 @@ Starting a recall again at each change of the view was passed over: a stopped so
 
 **Left.** With [K65](K65.md)'s fix too, on five cores, seed 7711 had no late alert, and seed 7712 had 502, by at most 0.3 s. Of the 3 s allowed, 1.3 s go on starting and electing a leader.
 The cuts on separate machines (K60), the freeze (K63) and K70's seed were not repeated.
+
+At full size it is still slow. In `windsnap bench blackout --seed 9341`, on 16 cores beside another scenario, alerts that were due as the power returned took 5.9 s (median) and 9.1 s.
+The last of the storm came about 18 s after the return. That run was stopped before its checker had finished, and was not profiled.
