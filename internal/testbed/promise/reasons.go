@@ -16,6 +16,20 @@ const history = 40 * second
 // lastWritten is the longest that a farm's ledger and logs may have written nothing, when it stops.
 const lastWritten = 6 * second
 
+// dark returns the times at which a farm may have been down, each with the moments that it may not have written.
+func (c *checker) dark(farm int) (dark sample.Spans) {
+	down := c.twoDown(farm, stopsMachine)
+	for _, f := range c.rec.Faults {
+		if c.rec.Story.Edges == 1 && f.Farm == farm && stopsMachine(f) {
+			down = down.Add(lasted(f))
+		}
+	}
+	for _, span := range down {
+		dark = dark.Add(sample.Span{From: span.From - lastWritten, To: min(span.To, sample.Forever-lastWritten) + lastWritten})
+	}
+	return dark
+}
+
 // reasonHolds reports whether the run's faults make the reason for some missing samples true.
 // The last revision must also have all that could still be had.
 func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
@@ -61,9 +75,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "source_silent":
 		return explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
 	case "farm_down":
-		around := sample.Span{From: span.From, To: span.To + lastWritten}
-		isDown := c.twoDown(farm, stopsMachine).Meets(around) || c.rec.Story.Edges == 1 && c.struck(farm, around, stopsMachine)
-		return isDown && explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
+		return explainedBy(c.dark(farm)) && explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
 	case "source_restarted":
 		return explainedBy(c.scripted(g, sim.Reboot))
 	case "sequence_gap":

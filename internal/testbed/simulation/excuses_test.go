@@ -13,23 +13,29 @@ import (
 
 // Stories in which the farm has nothing from a source, and must not blame it.
 
-// asSilence gives source_silent for farm_down, if an edge was stopped throughout and most were in trouble. All that is checked of a silence then holds for it too.
+// asSilence gives source_silent for farm_down, if throughout an edge was stopped and most were in trouble. All that is checked of a silence then holds for it too.
 func (r *run) asSilence(m api.Missing) api.Missing {
 	before := 6*second + sample.Time(float64(second)/cmp.Or(r.hz, 10)) // Since the ledger and a log last wrote anything, and the sample before.
 	span := spanOf(m.Span)
 	var stopped sample.Spans
-	troubled := map[int]bool{}
+	troubled := map[int]sample.Spans{}
 	for _, f := range r.faults {
 		felt := sample.Span{From: r.felt(f).From - before, To: r.felt(f).To}
 		if f.farm != m.Stream.Farm || !f.is(hurts...) || felt.Clip(span).Empty() {
 			continue
 		}
-		troubled[f.machine] = true
+		troubled[f.machine] = troubled[f.machine].Add(felt)
 		if f.is(kill, powerOff, wipe, oldDisk, blackout, addEdge) {
 			stopped = stopped.Add(felt)
 		}
 	}
-	if m.Reason == "farm_down" && stopped.Covers(span) && (troubled[0] || 2*len(troubled) >= r.edges) {
+	throughout := 0
+	for machine := range troubled {
+		if machine != 0 && troubled[machine].Union(troubled[0]).Covers(span) {
+			throughout++
+		}
+	}
+	if m.Reason == "farm_down" && stopped.Covers(span) && (troubled[0].Covers(span) || 2*throughout >= r.edges) {
 		m.Reason = "source_silent"
 	}
 	return m

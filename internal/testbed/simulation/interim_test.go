@@ -100,18 +100,18 @@ func (a *audit) wasNotTheSource(m api.Missing, stream api.Stream, by sample.Time
 	return ""
 }
 
-// mayAwaitDates reports whether a field gateway of a stream's turbine had so lately had a mishap that its times may still be unproved.
+// mayAwaitDates reports whether a stream's own field gateway had so lately had a mishap that its times may still be unproved.
 func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
 	const longestWait = 2*minute + 10*second
+	from := r.sent.sensors[stream]
+	if from == nil || from.gateway.protocol == batch {
+		return false
+	}
 	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool {
-		isField := func(h habit) bool { return h.protocol != batch }
-		struck := r.habits()
-		if m.gateway > 0 {
-			struck = struck[m.gateway-1 : m.gateway]
-		}
 		isItsTurbines := m.Farm == stream.Farm && (m.Turbine == 0 || m.Turbine == stream.Turbine)
+		isItsGateways := m.gateway == 0 && !from.gateway.steady || from.gateway.addr == gatewayAddr(stream.Farm, stream.Turbine, m.gateway)
 		since := at - r.origin - m.At
-		return isItsTurbines && slices.ContainsFunc(struck, isField) && m.Type != badQuality && since > 0 && since-longestWait < m.For
+		return isItsTurbines && isItsGateways && m.Type != badQuality && since > 0 && since-longestWait < m.For
 	})
 }
 
