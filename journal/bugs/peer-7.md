@@ -8,6 +8,6 @@
 
 **Fix.** An alert is taken as given only if the run lacks something that its `without` doesn't name. Otherwise the run knows no less than the one that raised it, and judges it. A silence, and an alert that was already given, stay given.
 
-**Left.** Over four holes of a kind are named as one span. If samples between them are then lost, an alert that rested on those can be withdrawn.
+**Left.** Over four holes of a kind are named as one span. An alert that names such a span, or one that lacked only some sensors, is still taken as given ([relive-4](relive-4.md)).
 
 **Test.** `TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes`. On real processes, the false alerts are now withdrawn.

@@ -92,7 +92,7 @@ func (r *run) hasAllThatRaised(believed *finding) bool {
 	for g, list := range r.holes {
 		var named sample.Spans
 		for _, skip := range believed.Without {
-			if skip.Group == g {
+			if skip.Group == g && skip.Empty {
 				named = named.Add(skip.Span)
 			}
 		}

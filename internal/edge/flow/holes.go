@@ -90,13 +90,16 @@ func (r *run) weigh(f *finding, all holes) {
 	// That nothing was heard stays true, whatever comes later.
 	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
 	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {
-		var spans sample.Spans
+		var spans, empty sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
 			if span.Empty() || onlySilence && !lost {
 				continue
 			}
 			spans = spans.Add(span)
+			if lost && !hole.Some {
+				empty = empty.Add(span)
+			}
 			f.holes.add(g, hole)
 			f.lost = f.lost || lost
 			f.waitUntil = max(f.waitUntil, r.givesUp(hole))
@@ -105,7 +108,7 @@ func (r *run) weigh(f *finding, all holes) {
 			spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
 		}
 		for _, span := range spans {
-			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
+			f.Without = append(f.Without, records.Skip{Group: g, Span: span, Empty: empty.Covers(span)})
 		}
 	}
 }

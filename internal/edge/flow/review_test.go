@@ -355,3 +355,32 @@ func TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes(t *te
 		f.want(life{confirmed}, life{confirmed, withdrawn})
 	})
 }
+
+// What the alert names is no proof that it was raised on nothing there.
+func TestAnAlertThatLackedOnlySomeOfASpanStandsWhenAllOfItIsLost(t *testing.T) {
+	for name, holes := range map[string]func(f *farm) []series.Hole{
+		"another sensor": func(f *farm) []series.Hole {
+			return []series.Hole{{Span: f.span(0, 50), Reason: records.SourceSilent, Some: true}}
+		},
+		"holes that are named as one": func(f *farm) (holes []series.Hole) {
+			for from := sample.Time(31); from < 40; from += 2 {
+				holes = append(holes, series.Hole{Span: f.span(from, from+1), Reason: records.CopiesLost})
+			}
+			return holes
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, "read nacelle temp | alert if above 70 3 times in 1 min", func(f *farm) {
+				for _, from := range []sample.Time{32, 36, 41} {
+					f.heatUp(1, from, from+1)
+				}
+				f.lack(1, holes(f)...)
+				f.runUntil(120)
+				f.lack(1, series.Hole{Span: f.span(31, 40), Reason: records.CopiesLost})
+				f.list(1, 33, 34)
+				f.runUntil(200)
+				f.want(life{confirmed})
+			})
+		})
+	}
+}

@@ -173,7 +173,10 @@ func (f *farm) stretch(turbine int, span sample.Span) series.Stretch {
 	for _, hole := range f.holes[turbine] {
 		hole.Span = hole.Span.Clip(span)
 		if !hole.Span.Empty() {
-			stretch.Holes, missing = append(stretch.Holes, hole), missing.Add(hole.Span)
+			stretch.Holes = append(stretch.Holes, hole)
+		}
+		if !hole.Some {
+			missing = missing.Add(hole.Span)
 		}
 	}
 	temp := func(at sample.Time) float32 {
