@@ -12,3 +12,5 @@ The loss is narrowed already: a notice goes to every edge in reach and to headqu
 **Test.** `known/cases/k1_lone_alert_lost_with_disk.py`, an expected failure.
 
 **Seed 202893** shows it in about one order of three, since [K56](K56.md)'s fix shows a silence with no quorum. Its three edges are frozen nearly all the time for a minute, and none reaches another. The one that showed the alert dials headquarters all along, and then dies for good. The seed has moved from `once_failed.txt` to the expected failures. The simulation drops the datagrams of a frozen machine, where a real one would send them on waking, so it is harsher than life here. That was left as it is.
+
+**Why K56's fix stays.** An independent review objected that it turns a seed that passed into one that fails. Without it, every silence of a whole gateway with no quorum goes unseen and misses the five minutes, which is one of the brief's own promises. With it, such an alert runs the risk that every other alert of a lone edge already did, and only if that edge's disk is then lost.
