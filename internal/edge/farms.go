@@ -101,11 +101,11 @@ func (f uplinkFarm) Inspect(ctx context.Context) (records.Health, []records.Rule
 	return found.Health, found.Rules
 }
 
-func (f uplinkFarm) Hearing() (groups int) {
+func (f uplinkFarm) Hearing() (sensors int) {
 	for _, status := range f.mesh.Statuses() {
-		groups += status.Hearing
+		sensors += status.Hearing
 	}
-	return groups
+	return sensors
 }
 
 func (f uplinkFarm) Reception(ctx context.Context, turbine int) (*records.Reception, error) {

@@ -91,7 +91,7 @@ type Status struct {
 	Filled sample.Time
 	// Stalled says that it can't follow the ledger, and so should be given no work.
 	Stalled bool
-	// Hearing counts the groups that reach its source stages as often as they usually do.
+	// Hearing counts the sensors that reach its source stages as often as they usually do.
 	Hearing int
 	// Heard is the latest time in which gateways' entries kept coming into its log.
 	Heard sample.Span

@@ -17,6 +17,9 @@ func NewCensus(shape Shape) *Census { return &Census{seen: make([]bool, shape.Se
 // Count returns how many sensors have been seen.
 func (c *Census) Count() int { return c.count }
 
+// Has reports whether one has.
+func (c *Census) Has(sensor int) bool { return sensor < len(c.seen) && c.seen[sensor] }
+
 // Full reports whether all have.
 func (c *Census) Full() bool { return c.count == len(c.seen) }
 

@@ -26,7 +26,7 @@ type alike struct {
 // A report-on-change sensor counts while its value holds, unless periodic sensors show that all has fallen silent.
 func (s *Stages) Sensors() (seen, due int) {
 	s.mu.Lock()
-	table, now := s.table, time.Now()
+	table, overdue, now := s.table, s.overdue, time.Now()
 	shapes, hasPeriodic := map[alike][]series.Shape{}, false
 	for _, c := range s.channels(func(c *channel) bool { return inCatalog(table.Catalog, table.Farm, c.group) }) {
 		due += c.shape.Sensors
@@ -48,7 +48,7 @@ func (s *Stages) Sensors() (seen, due int) {
 		if key.onChange {
 			seen += s.holding(key.turbine, list)
 		} else {
-			seen += s.sending(key.turbine, list, key.reach)
+			seen += s.sending(key.turbine, list, key.reach, overdue)
 		}
 	}
 	return seen, due
@@ -82,7 +82,8 @@ func inCatalog(cat *catalog.Catalog, farm int, g sample.Group) bool {
 }
 
 // sending counts the periodic sensors that have a value, in the groups of which something has arrived within some time.
-func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time) (count int) {
+// It leaves out those that are overdue.
+func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time, overdue map[sample.Group][]int) (count int) {
 	censuses := map[sample.KindID]*series.Census{}
 	for _, shape := range shapes {
 		censuses[shape.Kind] = series.NewCensus(shape)
@@ -111,8 +112,14 @@ func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time) 
 		}
 	}
 	for kind, census := range censuses {
-		if alive.Has(kind) {
-			count += census.Count()
+		if !alive.Has(kind) {
+			continue
+		}
+		count += census.Count()
+		for _, sensor := range overdue[sample.Group{Turbine: turbine, Kind: kind}] {
+			if census.Has(sensor) {
+				count--
+			}
 		}
 	}
 	return count

@@ -58,3 +58,55 @@ func TestAGroupThatStopsAmongOthersIsMissedWithinSeconds(t *testing.T) {
 		}
 	})
 }
+
+// sendSensors sends a sample of each of some sensors of one periodic kind.
+func (f *farm) sendSensors(at sample.Time, sensors ...uint16) {
+	f.runUntil(at)
+	table, g := f.Table("a"), sample.Group{Turbine: 1}
+	for table.Shape(g).OnChange || table.Shape(g).Sensors < 2 {
+		g.Kind++
+	}
+	var readings []series.Reading
+	for _, sensor := range sensors {
+		readings = append(readings, series.Reading{Time: f.at(at), Sensor: sensor})
+	}
+	f.keep("c", log.Entry{
+		Turbine: 1, Form: log.Field, Arrived: sample.Now(), Span: f.span(at-1, at), Kinds: sample.KindsOf(g.Kind),
+		Data: log.AppendSection(nil, g.Kind, series.AppendReadings(nil, readings)),
+	})
+}
+
+func TestASensorThatStopsAmongItsKindIsMissedWithinSeconds(t *testing.T) {
+	story(t, func(f *farm) {
+		for s := sample.Time(1); s <= 20; s++ {
+			f.sendSensors(s, 0, 1)
+		}
+		f.wantSeen(2)
+		hearing := f.stages["a"].Hearing()
+		for s := sample.Time(21); s <= 25; s++ {
+			f.sendSensors(s, 0)
+		}
+		f.wantSeen(1)
+		if got := f.stages["a"].Hearing(); got != hearing-1 {
+			t.Errorf("it hears %d sensors, and did hear %d", got, hearing)
+		}
+		for s := sample.Time(26); s <= 28; s++ {
+			f.sendSensors(s, 0, 1)
+		}
+		f.wantSeen(2)
+	})
+}
+
+func TestASensorThatComesLessOftenThanItsKindIsCounted(t *testing.T) {
+	story(t, func(f *farm) {
+		for s := sample.Time(1); s <= 200; s++ {
+			f.sendSensors(s, 0)
+			if s%10 == 1 {
+				f.sendSensors(s, 1)
+			}
+			if s > 12 { // Its first pause has ended.
+				f.wantSeen(2)
+			}
+		}
+	})
+}

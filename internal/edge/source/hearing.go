@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	missedSamples = 3
 )
 
-// hearing tells when a group's gateways, or all of an edge's, have fallen silent. It learns how long they
+// hearing tells when a sensor, a group's gateways, or all of an edge's, have fallen silent. It learns how long they
 // usually pause, since some send ten times a second and others once a minute.
 type hearing struct {
 	last     time.Time // When a gateway was last heard.
@@ -35,15 +36,17 @@ func (h *hearing) hears(now time.Time) bool {
 	return now.Sub(h.last) < max(shortestSilence, 2*h.pause)
 }
 
-// hasStopped reports whether a periodic group was heard here, and is now overdue.
-func (c *channel) hasStopped(now time.Time) bool {
-	last := c.hearing.last
-	return !last.IsZero() && !c.hearing.hears(now) && now.Sub(last) > time.Duration(missedSamples*c.shape.Period)
+// hasStopped reports whether something periodic was heard here, and is now overdue.
+func (h *hearing) hasStopped(now time.Time, period sample.Time) bool {
+	return !h.last.IsZero() && !h.hears(now) && now.Sub(h.last) > time.Duration(missedSamples*period)
 }
+
+func (c *channel) hasStopped(now time.Time) bool { return c.hearing.hasStopped(now, c.shape.Period) }
 
 // noteHeard takes an entry from a gateway. The caller holds s.mu.
 func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
 	s.hearing.heard(s.arrived)
+	s.uncalled = append(s.uncalled, *e)
 	for kind := range e.Kinds.All() {
 		if c := t.channel(kind); c != nil {
 			c.hearing.heard(s.arrived)
@@ -51,8 +54,8 @@ func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
 	}
 }
 
-// Hearing counts the periodic groups that have not stopped arriving. It is far quicker than Sensors, and changes when that does.
-func (s *Stages) Hearing() (groups int) {
+// Hearing counts the periodic sensors that have not stopped arriving. It is far quicker than Sensors, and changes when that does.
+func (s *Stages) Hearing() (sensors int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -62,9 +65,9 @@ func (s *Stages) Hearing() (groups int) {
 	for _, t := range s.turbines {
 		for _, c := range t.byKind {
 			if c != nil && !c.shape.OnChange && !c.hasStopped(now) {
-				groups++
+				sensors += c.shape.Sensors - len(s.overdue[c.group])
 			}
 		}
 	}
-	return groups
+	return sensors
 }

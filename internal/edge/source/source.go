@@ -23,6 +23,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -82,6 +83,8 @@ type Stages struct {
 	seen        uint64
 	arrived     time.Time // When an entry last did.
 	hearing     hearing
+	uncalled    []log.Entry            // Those since the last roll call.
+	overdue     map[sample.Group][]int // The sensors that it found stopped. The map is replaced, never changed.
 	takers      takers
 	suspects    []suspect
 	plainlyLate []state.Late      // It needs no sifting.
@@ -230,6 +233,7 @@ func (s *Stages) Run(ctx context.Context) {
 	defer work.Wait()
 	for _, run := range []func(context.Context){
 		s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving,
+		s.runRollCalls,
 	} {
 		work.Go(func() { run(ctx) })
 	}

@@ -45,7 +45,7 @@ type Farm interface {
 	Rate(g sample.Group) float64
 	// Inspect returns the state of the farm's machines and rules.
 	Inspect(ctx context.Context) (records.Health, []records.RuleStatus)
-	// Hearing counts the groups of sensors that the edges in reach hear. It is far quicker than Inspect.
+	// Hearing counts the sensors that the edges in reach hear. It is far quicker than Inspect.
 	Hearing() int
 	Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error)
 	// Reception returns what the farm has lately had from a turbine's gateways.
