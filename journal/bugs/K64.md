@@ -14,7 +14,7 @@ Those reads also waited for snapshots' compression.
 | `peak-failure`, seed 9323 | 8 late, by up to 4.2 s | 8 late, by up to 0.6 s |
 | `chaos`, seed 9321, with a storm 1 s after a return | About 350 late | 286 late, by up to 1.2 s |
 
-The two that were 4.2 s late fell near the start of a cut-off. They were not explained, and did not come again.
+On ten cores of a busy computer, `peak-failure` still had 7 late, by up to 3.5 s. The two that were 4.2 s late fell near the start of a cut-off. They were not explained, and did not come again.
 
 **Left.** Open. The cure is to let a joining edge start its feeds and tasks before it owns them, which needs two source stages for one channel. That was not tried.
 A longer wait before it goes live would only move the moment.
