@@ -1,19 +1,22 @@
 # keep-3: a will outranks the next connection's report
 
-**Found by** an independent test of the core, with no fault of any machine.
+**Open. Found by** an independent test of the core, with no fault of any machine.
 
-**It showed** when a gateway reconnected 0.2 s after its connection ended, and reported `door=1` with a time in whole seconds, or 0.5 s slow. The door read the will's 0 until its next change, and a gated alert was missed.
+**It shows** when a gateway reconnects 0.2 s after its connection ended, and reports `door=1` with a time in whole seconds, or 0.5 s slow. The door reads the will's 0 until its next change, and a gated alert is missed.
 
-**Cause.** The will was dated by the farm's clock, and ordered against times of the gateway's.
+**Cause.** The will is dated by the farm's clock, and ordered against times of the gateway's.
 
-**Fix.** It is dated by the gateway's clock, as its connection has shown that: earlier by the least lag of its samples of the will's sensors, and by a second more if all their times were whole seconds (`ingest/field/willtime.go`).
-It still follows that connection's changes. Within one whole second, the order of arrival decides.
+**Tried, and taken out.** We dated the will by the gateway's clock: earlier by the least lag of its connection's samples, and by a second more if their times were whole seconds.
+That mended this case, but a lag can't tell a slow clock from a buffer, so it gave wrong answers with right clocks. Independent tests found each of these.
 
-**A regression** (retry-3, found by an independent test of this fix). At first all the connection's samples counted. Ten-minute means that were stamped with their start put a will before a true alert, which was withdrawn.
-Leaving them out altogether brought the bug back for a clock that was 5 s slow (retry-6). They now only confirm the lag of the will's sensors.
+| Lag taken from | What went wrong |
+|---|---|
+| All the connection's samples | Ten-minute means that were stamped with their start put a will before a true alert, which was withdrawn (retry-3) |
+| Only the will's sensors | This bug came back for a clock that was 5 s slow (retry-6, relive-6) |
+| Those, confirmed by a second message or by other sensors | Buffered changes withdrew a true alert ([relive-1](relive-1.md)) |
+| Whole seconds | A will came before its gateway's last change ([relive-5](relive-5.md)) |
 
-**Cost.** Such a gateway's will is dated that much early.
+**Not tried.** The fact to go by exists only once the next report has come: the same client has connected again. A reader could then void a will that is dated after that report.
+That needs wills to be marked in the log with their client, and a rule for a backlog from before the will.
 
-**What stays.** A lag of over 2 s counts only once two messages have had it, or the connection's other sensors have, since one old time may be that of a value which has long been in force.
-
-**Tests.** `TestOtherSensorsConfirmThatAWillsClockIsSlow`, `TestAWillGoesOnlyByItsOwnSensorsTimes`, `TestAWillLiesBetweenTwoConnectionsByTheirClock` and `TestOneOldTimeDoesNotBackdateAWill`.
+**Tests.** `TestKnownAWillComesBeforeTheNextReportOfASlowClock` is expected to fail. `TestNoStampsMoveAWill` and `TestMeansThatAreStampedWithTheirStartDoNotBackdateAWill` keep the guess out.

@@ -32,12 +32,10 @@ type Sender struct {
 	heard  sample.Time
 	pause  sample.Span // The last long one.
 	looks  map[look]series.Names
-	// latest has the first farm time that follows each sensor's last change.
-	latest map[turbineSensor]sample.Time
-	// stamping is of the will's sensors, and otherStamping of the rest.
-	stamping, otherStamping stamping
-	will                    []*willed
-	standing                sample.Time // This edge's, when the will's sensors were last vouched for.
+	// latest has the farm time of each sensor's last change.
+	latest   map[turbineSensor]sample.Time
+	will     []*willed
+	standing sample.Time // This edge's, when the will's sensors were last vouched for.
 }
 
 type turbineSensor struct {
@@ -70,22 +68,13 @@ func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
 	if s == nil {
 		return
 	}
-	s.noteStamps(p)
 	for _, kind := range onChange {
 		for _, r := range p.readings[kind] {
 			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.IsSample() {
-				s.latest[key] = max(s.latest[key], following(&r))
+				s.latest[key] = max(s.latest[key], r.Farm())
 			}
 		}
 	}
-}
-
-// following returns the first time that follows a change. The gateway may give a whole second again, so there it is left to the order of arrival.
-func following(r *series.Reading) sample.Time {
-	if r.HasTime() && r.Offset == 0 && r.Time%sample.Second == 0 {
-		return r.Time
-	}
-	return r.Farm() + 1
 }
 
 // after returns the first time from t on that follows the changes of a sensor that it has sent. A clock may be a little fast, and a will is dated before a stall.
@@ -93,7 +82,7 @@ func (s *Sender) after(p *Part, sensor catalog.Sensor, t sample.Time) sample.Tim
 	if s == nil {
 		return t
 	}
-	return max(t, s.latest[turbineSensor{p.entry.ID, idOf(sensor)}])
+	return max(t, s.latest[turbineSensor{p.entry.ID, idOf(sensor)}]+1)
 }
 
 // Message is a named message.

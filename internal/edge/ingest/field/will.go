@@ -33,7 +33,7 @@ func (s *Sender) SetWill(will *Write) {
 	}
 }
 
-// vouch adds an Affirm for each of the will's sensors that a part is the first to report. There may be no sender.
+// vouch adds an Affirm for each of the will's sensors that a part is the first to report, and says which client did. There may be no sender.
 func (s *Sender) vouch(p *Part, came sample.Time) {
 	if s == nil || len(s.will) == 0 {
 		return
@@ -53,6 +53,7 @@ func (s *Sender) vouch(p *Part, came sample.Time) {
 			if one.since == 0 {
 				one.since = came
 				p.addNotice(one.sensor, series.Affirm, came, 0)
+				p.add(one.sensor, series.Name(s.client, firstReport, came))
 			}
 		}
 	}

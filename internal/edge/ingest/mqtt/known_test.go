@@ -35,3 +35,19 @@ func TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownAWillComesBeforeTheNextReportOfASlowClock(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = new(stopWill)
+		b.deliver(change(nowMillis()-500, 1))
+		time.Sleep(100 * time.Millisecond)
+		must(b, b.hangUp(b.Context(), nil)())
+		time.Sleep(200 * time.Millisecond)
+		b.reconnect()
+		b.will = new(stopWill)
+		b.deliver(change(nowMillis()-500, 1))
+		if b.lastValue() != 1 {
+			t.Error("the will outranks the next report")
+		}
+	})
+}

@@ -30,40 +30,6 @@ func TestAWillWhoseCloseIsDelayedOutranksNoLaterConnection(t *testing.T) {
 	})
 }
 
-func TestAWillLiesBetweenTwoConnectionsByTheirClock(t *testing.T) {
-	for name, c := range map[string]struct {
-		stamp func() int64
-		lasts time.Duration
-	}{
-		"whole seconds":          {func() int64 { return nowMillis() / 1000 * 1000 }, 3 * time.Second},
-		"all within one of them": {func() int64 { return nowMillis() / 1000 * 1000 }, 10 * time.Millisecond},
-		"a little slow":          {func() int64 { return nowMillis() - 500 }, 10 * time.Millisecond},
-		"steadily far behind":    {func() int64 { return nowMillis() - 12_000 }, 3 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			onBench(t, func(b *bench) {
-				defer b.inputs.Stalls.Watch(b.Context())()
-				time.Sleep(110 * time.Millisecond)
-				b.will = new(stopWill)
-				for value := range 2 {
-					b.deliver(change(c.stamp(), 2+value))
-					time.Sleep(c.lasts)
-				}
-				must(b, b.hangUp(b.Context(), nil)())
-				if b.lastValue() != 0 || !b.knownAt(sample.Now()+sample.Minute) {
-					t.Errorf("the will doesn't hold: %+v", b.farm.Points(1, stopCommand, 0))
-				}
-				time.Sleep(200 * time.Millisecond)
-				b.reconnect()
-				b.deliver(change(c.stamp(), 3))
-				if b.lastValue() != 3 {
-					t.Errorf("the next report doesn't hold: %+v", b.farm.Points(1, stopCommand, 0))
-				}
-			})
-		})
-	}
-}
-
 func TestOneOldTimeDoesNotBackdateAWill(t *testing.T) {
 	onBench(t, func(b *bench) {
 		defer b.inputs.Stalls.Watch(b.Context())()
@@ -90,7 +56,7 @@ func TestAWillFollowsWhatItsGatewayReportedBesideIt(t *testing.T) {
 				holder := b.session
 				time.Sleep(100 * time.Millisecond)
 				b.reconnect()
-				b.will = will
+				b.will, b.hello.clientID = will, "beside"
 				b.deliver(change(nowMillis(), 1))
 				time.Sleep(100 * time.Millisecond)
 				w, err := b.inputs.NewWrite(protocol, b.who)
@@ -108,7 +74,7 @@ func TestAWillFollowsWhatItsGatewayReportedBesideIt(t *testing.T) {
 	}
 }
 
-func TestAWillGoesOnlyByItsOwnSensorsTimes(t *testing.T) {
+func TestMeansThatAreStampedWithTheirStartDoNotBackdateAWill(t *testing.T) {
 	onBench(t, func(b *bench) {
 		defer b.inputs.Stalls.Watch(b.Context())()
 		b.will = new(stopWill)
@@ -124,21 +90,93 @@ func TestAWillGoesOnlyByItsOwnSensorsTimes(t *testing.T) {
 	})
 }
 
-func TestOtherSensorsConfirmThatAWillsClockIsSlow(t *testing.T) {
+// changes returns the switch's samples, without the repeats of a value in force.
+func (b *bench) changes() []sample.Point {
+	return slices.DeleteFunc(b.farm.Points(1, stopCommand, 0), func(p sample.Point) bool { return p.Quality != 0 })
+}
+
+// endsNow ends a connection, and checks that its will has that time and holds.
+func (b *bench) endsNow(s *session) {
+	b.Helper()
+	must(b, s.hangUp(b.Context(), nil)())
+	points := b.changes()
+	last := points[len(points)-1]
+	if last.Value != 0 || last.Time != sample.Now()+1 || !b.knownAt(sample.Now()+sample.Millisecond) {
+		b.Errorf("the will doesn't hold from %d on: %+v", sample.Now(), points)
+	}
+}
+
+func TestChangesThatWereBufferedDoNotBackdateAWill(t *testing.T) {
 	onBench(t, func(b *bench) {
 		defer b.inputs.Stalls.Watch(b.Context())()
 		b.will = new(stopWill)
-		b.deliver(change(nowMillis()-5100, 1))
-		for range 4 {
-			time.Sleep(time.Second)
-			b.deliver(packet{topic: "windsnap/1/power", payload: fmt.Appendf(nil, `{"time":%d,"value":7}`, nowMillis()-5100)})
+		for value := range 2 {
+			time.Sleep(10 * time.Second)
+			b.deliver(change(nowMillis()-7950, value))
+			b.deliver(packet{topic: "windsnap/1/power", payload: fmt.Appendf(nil, `{"time":%d,"value":7}`, nowMillis())})
 		}
-		must(b, b.hangUp(b.Context(), nil)())
-		time.Sleep(500 * time.Millisecond)
-		b.reconnect()
-		b.deliver(change(nowMillis()-5100, 1))
-		if b.lastValue() != 1 {
-			t.Error("the will holds")
+		time.Sleep(2 * time.Second)
+		b.endsNow(b.session)
+	})
+}
+
+func TestAWillFollowsAnotherClientsChangeInWholeSeconds(t *testing.T) {
+	for name, will := range map[string]*packet{"with no will": nil, "with a will of its own": new(stopWill)} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				defer b.inputs.Stalls.Watch(b.Context())()
+				time.Sleep(300 * time.Millisecond)
+				b.will = new(stopWill)
+				b.deliver(change(nowMillis()/1000*1000, 2))
+				holder := b.session
+				time.Sleep(8800 * time.Millisecond)
+				b.reconnect()
+				b.inputs = holder.inputs
+				b.will, b.hello.clientID = will, "beside"
+				b.deliver(change(nowMillis()/1000*1000, 1))
+				time.Sleep(500 * time.Millisecond)
+				b.endsNow(holder)
+			})
+		})
+	}
+}
+
+func TestNoStampsMoveAWill(t *testing.T) {
+	for _, unit := range []int64{1, 1000} {
+		for _, lag := range []int64{0, 500, 1900, 5000, 600_000} {
+			onBench(t, func(b *bench) {
+				defer b.inputs.Stalls.Watch(b.Context())()
+				b.will = new(stopWill)
+				for value := range 3 {
+					b.deliver(change((nowMillis()-lag)/unit*unit, 1+value))
+					time.Sleep(3100 * time.Millisecond)
+				}
+				b.endsNow(b.session)
+			})
+		}
+	}
+}
+
+func TestAWillWhoseCloseIsDelayedComesBeforeEveryLaterConnection(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = new(stopWill)
+		b.deliver(change(nowMillis(), 1))
+		left := b.session
+		for value := range 2 {
+			time.Sleep(100 * time.Millisecond)
+			b.reconnect()
+			b.will = new(stopWill)
+			b.deliver(change(nowMillis()-50, 2+value))
+		}
+		b.sayGoodbye()
+		time.Sleep(100 * time.Millisecond)
+		must(b, left.hangUp(b.Context(), nil)())
+		var values []float64
+		for _, p := range b.changes() {
+			values = append(values, p.Value)
+		}
+		if !slices.Equal(values, []float64{1, 0, 2, 3}) || !b.knownAt(sample.Now()+sample.Minute) {
+			t.Errorf("the values are %v, want 1, 0, 2 and a known 3", values)
 		}
 	})
 }
