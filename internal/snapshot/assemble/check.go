@@ -126,6 +126,9 @@ func newChecker(list []stretch, want shape) *checker {
 			c.edge, c.soonest = high+(high-low)/2, low-(high-low)/2
 		}
 	}
+	if c.exact && !want.onChange && c.usual < want.period*2/3 {
+		c.list = atDeclaredRate(list, want.period)
+	}
 	return c
 }
 

@@ -30,6 +30,22 @@ func (t *Track) ratedHoles(list []stretch, want shape, gaps sample.Spans) []Hole
 	return append(holes, slices.DeleteFunc(own, isSilence)...)
 }
 
+// atDeclaredRate gives a spacing to each single row with no number that shows a faster source to have slowed to its declared
+// period: it comes that long after the row before, and the next comes no sooner. A short piece can't show that by itself.
+func atDeclaredRate(list []stretch, period sample.Time) []stretch {
+	list = slices.Clone(list)
+	least, most := period-period/100, period+period/100
+	for i := 1; i < len(list); i++ {
+		s, last := &list[i], &list[i-1]
+		spacing := s.Start - last.End
+		keepsIt := least <= spacing && spacing <= most && (i+1 == len(list) || list[i+1].Start-s.End >= least)
+		if keepsIt && s.Count == 1 && unnumbered(s.Incarnation) && last.joins(s) {
+			s.Min, s.Max = spacing, spacing
+		}
+	}
+	return list
+}
+
 func isSilence(h Hole) bool { return h.Reason == records.SourceSilent }
 
 // silencesIn returns the parts of some holes' silences that lie in some spans, if a sample was due there.

@@ -46,3 +46,45 @@ func TestEachTimeIsCheckedByTheRateOfThatTime(t *testing.T) {
 		}
 	}
 }
+
+// Each slow sample comes in a piece of its own, and most samples are fast ones.
+func TestALoweredRateInShortPiecesIsNoSilence(t *testing.T) {
+	l := newLone(t, false)
+	fast, slow := sample.Span{From: l.Window.From, To: at + 7*second}, sample.Span{From: at + 7*second, To: l.Window.To}
+	follows := at + 9*second
+	rows := withoutNumbers(slices.Concat(
+		regular(100*ms, sample.Span{From: fast.From, To: follows}), regular(second, sample.Span{From: follows, To: slow.To})))
+	for _, length := range []sample.Time{300 * ms, second, 1500 * ms, 4 * second} {
+		lacks := func(rows []row) (list []sample.Span) {
+			s := store{}
+			add := func(span sample.Span, period sample.Time) {
+				piece := l.piece(span, rows)
+				piece.Gaps = append(piece.Gaps, records.RateNote(span, period))
+				s.add(l.place, piece)
+			}
+			add(fast, 100*ms)
+			for from := slow.From; from < slow.To; from += length {
+				add(sample.Span{From: from, To: min(from+length, slow.To)}, second)
+			}
+			for _, m := range assembled(t, l.Scope, s).Missing {
+				list = append(list, m.Span)
+			}
+			return list
+		}
+		if got := lacks(rows); got != nil {
+			t.Errorf("in pieces of %v, nothing was lost, and it lacks %v", length, got)
+		}
+		if got := lacks(without(rows, sample.Span{From: fast.To + 200*ms, To: fast.To + 1100*ms})); got == nil {
+			t.Errorf("in pieces of %v, a loss of nine fast samples passes for the lower rate", length)
+		}
+		for i := slices.IndexFunc(rows, func(r row) bool { return r.time > fast.To-second }); i < len(rows); i++ {
+			if fast.To < rows[i].time && rows[i].time <= follows {
+				continue // These are more than was declared.
+			}
+			got := lacks(slices.Delete(slices.Clone(rows), i, i+1))
+			if !slices.ContainsFunc(got, func(s sample.Span) bool { return s.Has(rows[i].time) }) {
+				t.Errorf("in pieces of %v, the sample at %v was lost, and it lacks %v", length, rows[i].time-at, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# relive-2: after an import lowers a rate, a record lists a silence between two samples that follow each other
+
+**Found by** an independent test of the fix to [check-4](check-4.md).
+
+**It showed** with no fault. An import lowered a line protocol sensor from 10 Hz to 1 Hz inside a window. The records were partial for good, with `source_silent` in the window's last second.
+
+**Cause.** Headquarters goes by the spacing that a sensor really has. A piece with one sample shows none, so the usual one of the whole window stood in for it, and most samples were fast ones.
+
+**Fix.** Such a sample has the declared spacing, if it comes just that long after the one before and the next comes no sooner (`assemble/rates.go`).
+Giving every single sample the declared spacing was not taken: it would hide the losses of a source that is faster than declared.
+
+**Left.** By the code, a pause can still be listed if the first slow sample is alone in its piece and comes at some other distance from the last fast one.
+
+**Test.** `TestALoweredRateInShortPiecesIsNoSilence`, which also takes out each declared sample in turn. The tester's script passes.
