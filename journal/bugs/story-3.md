@@ -8,4 +8,4 @@
 
 **Fix.** An entry that a log is given afterwards is marked as a copy, in a byte of its header that was zero, and proves nothing. Others vouch only for the time between two of them.
 
-**Test.** `TestOnlyALogThatWasGivenEveryEntryRulesOutALostChange`, and `TestWhatAStandInHeldIsCopiedAgain`.
+**Test.** `TestOnlyALogThatWasGivenEveryEntryRulesOutALostChange`, `TestWhatAStandInHeldIsCopiedAgain` and, since a review found that nothing tested the mark on spare copies, `TestASpareThatIsOfferedAgainIsMarkedAsACopy`.
