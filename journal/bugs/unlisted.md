@@ -9,3 +9,6 @@
 **Fix.** The ledger keeps what each import took away, as for [check-4](check-4.md). Such a time is `not_in_catalogue`.
 
 **Tests.** `TestASensorThatAnImportTakesOutIsNotSilent` and `TestAnOldTimeIsReadByTheCatalogueOfThatTime`.
+
+**The simulation's check** did not know the new reason, so a sweep's seeds 1905012 and 1905041 (`-draw field,clocks,backlogs,stamps,faults`) failed on records that were true.
+It now takes the reason only for a kind that the script adds, until that import can have reached the farm. `TestAnAlertsWindowReachesBackBeforeASensorWasAdded` plays that. A raised count is still open: [relive-3](relive-3.md).

@@ -14,7 +14,11 @@ import (
 // Stories in which the farm has nothing from a source, and must not blame it.
 
 // asSilence gives source_silent for farm_down, if throughout an edge was stopped and most were in trouble. All that is checked of a silence then holds for it too.
+// So it does for not_in_catalogue, if the farm can't yet have had the sensor.
 func (r *run) asSilence(m api.Missing) api.Missing {
+	if m.Reason == "not_in_catalogue" && r.wasYetToBeAdded(m.Stream, sample.Time(m.Through)) {
+		m.Reason = "source_silent"
+	}
 	before := 6*second + sample.Time(float64(second)/cmp.Or(r.hz, 10)) // Since the ledger and a log last wrote anything, and the sample before.
 	span := spanOf(m.Span)
 	var stopped sample.Spans
@@ -39,6 +43,24 @@ func (r *run) asSilence(m api.Missing) api.Missing {
 		m.Reason = "source_silent"
 	}
 	return m
+}
+
+// wasYetToBeAdded reports whether one of the script's edits adds a stream's kind, and may not have reached its farm by some time.
+func (r *run) wasYetToBeAdded(stream api.Stream, at sample.Time) bool {
+	const onItsWay = 3 * second // With the one period by which a silence reaches past it.
+	byTime := slices.SortedFunc(slices.Values(r.faults), func(a, b fault) int { return cmp.Compare(a.at, b.at) })
+	edits := slices.DeleteFunc(slices.Clone(byTime), func(f fault) bool { return !f.is(editCatalog) })
+	nth := stream.Kind - len(r.whole.Kinds)
+	if stream.Step > 0 || nth < 0 || nth >= len(edits) {
+		return false
+	}
+	reached := r.origin + edits[nth].at + onItsWay
+	for _, f := range byTime {
+		if (f.farm == 0 || f.farm == stream.Farm) && f.mayBreakALink() && r.felt(f).From < reached {
+			reached = max(reached, r.felt(f).To)
+		}
+	}
+	return at <= reached
 }
 
 // reasonsOf returns the times for which a record lists raw samples as missing, by reason.
@@ -115,6 +137,19 @@ func TestASensorThatAnImportTakesOutIsNotSilent(t *testing.T) {
 		r.sleepUntil(r.now() + 45*second)
 		if reasons := r.reasonsOf(asked); len(reasons) != 1 || reasons["not_in_catalogue"] == nil {
 			r.Errorf("it lacks %v", reasons)
+		}
+	})
+}
+
+func TestAnAlertsWindowReachesBackBeforeASensorWasAdded(t *testing.T) {
+	s := small(everything)
+	s.add(fault{kind: editCatalog, at: 10 * second})
+	s.trip(everything, 1, 1, 25*second)
+	play(t, s, nil, func(r *run) {
+		reasons := r.reasonsOf(r.alerts[0])
+		before, after := sample.Span{From: r.origin, To: r.origin + 10*second}, sample.Span{From: r.origin + 13*second, To: r.origin + 50*second}
+		if !reasons["not_in_catalogue"].Covers(before) || !reasons["source_silent"].Covers(after) {
+			r.Errorf("from %v on, it lacks %v", r.origin, reasons)
 		}
 	})
 }
