@@ -16,3 +16,5 @@ So does one that a restore has made provisional again after its farm has forgott
 | The new ledger's tasks judge that time (on paper) | Most of its samples went with the same disks, and so did the episodes before it |
 
 **Tests.** `TestANoticeFromBeforeTheLedgerIsNeitherConfirmedNorWithdrawn`, in `internal/edge/state`. `TestAnAlertOfALostLedgerDoesNotStayProvisional` and `TestAnAlertThatItsFarmHasForgottenEnds`, in `internal/hq`.
+
+**Open.** `unjudged` is true, but promise 8 wants such an alert confirmed or withdrawn. `TestKnownAnAlertFromBeforeTheLedgerGetsAVerdict` is expected to fail.
