@@ -5,41 +5,106 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Open |
-| [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Open |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Open |
 | [K7](K7.md) | after a restore, a webhook's message that was neither delivered nor in the backup is lost | Open |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Open |
+| [K17](K17.md) | a revision gives an untrue `cause_missing` | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
-| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Open |
 | [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Open |
 | [K22](K22.md) | a sample with no time counts twice when it is sent again | Open |
-| [K23](K23.md) | drawn stories with untimed samples fail now and then | Open |
-| [K24](K24.md) | a silence is missed while no edge hears anybody | Open |
-| [K25](K25.md) | a frozen edge counts what it reads on waking as heard then, and a silence is missed | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Open |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Open |
-| [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Open |
 | [K32](K32.md) | an offset is only the least that the samples prove | Open |
-| [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Open |
 | [K36](K36.md) | K35, K36: reasons that name two causes | Open |
-| [K38](K38.md) | if only some sensors of a kind stop, the fleet counts them for up to 25 s | Open |
-| [K56](K56.md) | with no quorum, some alerts and their records wait for it | Open |
-| [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Open |
-| [K69](K69.md) | alerts are late under several faults at once | Open |
-| [seed-1800017](seed-1800017.md) | 2 s of a backlog that was dated again cross the link twice | Open |
-| [stage-135](stage-135.md) | after a task restarts, an alert is "checked" again too soon | Open |
+| [K45](K45.md) | too little processor time makes alerts late | Open |
+| [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
+| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
+| [K64](K64.md) | a returning edge's alerts are late | Open |
+| [K82](K82.md) | no outside program had ever read a COMTRADE export | Open |
+| [keep-3](keep-3.md) | a will outranks the next connection's report | Open |
+| [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Open |
+| [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Open |
+| [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
+| [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
+| [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
+| [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
+| [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
+| [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
+| [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended in part |
+| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Mended in part |
+| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
+| [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | Mended in part |
+| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended in part |
+| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended in part |
+| [clock-7](clock-7.md) | a fast clock that is put right early in a backlog keeps its offset there | Mended in part |
+| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
+| [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | Mended in part |
+| [copies-5](copies-5.md) | the standby's good copy was never read | Mended in part |
+| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
+| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
+| [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
+| [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
+| [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
+| [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
+| [import-5](import-5.md) | another farm's share of a waiting snapshot is dropped for good | Mended in part |
+| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
+| [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
+| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Mended in part |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
+| [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended in part |
+| [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended in part |
+| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Mended in part |
+| [K23](K23.md) | an untimed sample that is read on waking is dated then | Mended in part |
+| [K24](K24.md) | a silence is missed while no edge hears anybody | Mended in part |
+| [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Mended in part |
+| [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
+| [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
+| [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Mended in part |
+| [K56](K56.md) | with no quorum, a gateway's silence was held back, and had no record in time | Mended in part |
+| [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
+| [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
+| [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
+| [K69](K69.md) | alerts are late under several faults at once | Mended in part |
+| [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
+| [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | Mended in part |
+| [keep-7](keep-7.md) | a short blackout makes a quiet node silent from up to 20 s before it | Mended in part |
+| [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
+| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended in part |
+| [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | Mended in part |
+| [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Mended in part |
+| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Mended in part |
+| [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Mended in part |
+| [peer-4](peer-4.md) | a Go gateway's restart made an earlier record partial | Mended in part |
+| [peer-7](peer-7.md) | a false alert that was raised during a refill stood for good | Mended in part |
+| [record-1](record-1.md) | a late sensor's backlog erased saved samples | Mended in part |
+| [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
+| [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | Mended in part |
+| [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended in part |
+| [record-9](record-9.md) | a farm showed an old revision for good | Mended in part |
+| [relive-2](relive-2.md) | after an import lowers a rate, a record lists a silence between two samples that follow each other | Mended in part |
+| [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
+| [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
+| [stage-135](stage-135.md) | after a restart or a review, an alert forgets that it waits for a missing member | Mended in part |
+| [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
+| [tools-3](tools-3.md) | a new ledger gave a saved alert a second snapshot id | Mended in part |
+| [tools-7](tools-7.md) | after a restore, records waited for samples that the farm's log had | Mended in part |
+| [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
+| [tools-10](tools-10.md) | after a restore, alerts of a lost version of their rule had empty records | Mended in part |
+| [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
+| [admin-1](admin-1.md) | the advice for a lone machine's damaged log left it down | Mended |
+| [admin-2](admin-2.md) | `doctor` failed for good after a machine's address had changed | Mended |
+| [admin-3](admin-3.md) | a headquarters whose disk was full did not come back from a restart | Mended |
+| [admin-4](admin-4.md) | no farm could connect to a headquarters machine's second address | Mended |
+| [admin-5](admin-5.md) | a backup from a machine that was behind lacked saved snapshots, and exited 0 | Mended |
+| [admin-6](admin-6.md) | retention freed nothing on a headquarters that was full | Mended |
 | [again-3](again-3.md) | respelling a turbine's name blinds its switches | Mended |
 | [again-6](again-6.md) | a replaced tag goes on blinding its switch | Mended |
 | [again-11](again-11.md) | a will that a goodbye has cancelled blinds its switch | Mended |
-| [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
-| [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [alert-1](alert-1.md) | an alert that is active again stays cleared for every listener | Mended |
-| [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
 | [alert-3](alert-3.md) | clearing a warning also clears the critical alert before it | Mended |
 | [alert-4](alert-4.md) | one refused recipient stops all mail | Mended |
 | [alert-5](alert-5.md) | one closing of `only while` blinds `take highest` with `below` for a minute | Mended |
@@ -50,7 +115,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [alert-10](alert-10.md) | a hang-up during doctor's test left its rule for good | Mended |
 | [api-1](api-1.md) | one viewer's downloads run headquarters out of memory | Mended |
 | [api-2](api-2.md) | two read requests stop a machine's live feed | Mended |
-| [api-3](api-3.md) | a change that the client gave up on is carried out over a later one | Mended in part |
+| [api-3](api-3.md) | a change that the client gave up on is carried out over a later one | Mended |
 | [api-4](api-4.md) | unknown parameters are ignored | Mended |
 | [api-5](api-5.md) | a sign-in link that works once gives a session at each machine | Mended |
 | [api-6](api-6.md) | a download hangs for ever if its machine freezes | Mended |
@@ -58,19 +123,17 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [api-8](api-8.md) | a cut-off edge says 404 for what it has not heard of | Mended |
 | [api-9](api-9.md) | `verify` passes an added Parquet file in a subfolder | Mended |
 | [api-10](api-10.md) | an account's 21st sign-in ends its oldest session | Mended |
+| [audit-1](audit-1.md) | the audit called a true alert invented | Mended |
+| [carried-pulse](carried-pulse.md) | a carry dropped the last of two pulses with one time | Mended |
 | [change-1](change-1.md) | one edge's restart or pause loses an acknowledged change for good | Mended |
 | [change-2](change-2.md) | a change that was lost with its disks left the old value good | Mended |
 | [change-3](change-3.md) | a change that the edge refuses leaves the old value good | Mended |
 | [change-4](change-4.md) | the Go client restates a value after a change that it knows to be lost | Mended |
-| [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
 | [change-6](change-6.md) | a gap in Sparkplug's `seq` after a message of history is not listed | Mended |
-| [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended in part |
-| [change-8](change-8.md) | a woken edge dates an old will "now" | Mended in part |
+| [change-8](change-8.md) | a woken edge dates an old will "now" | Mended |
 | [check-1](check-1.md) | after a restore, a sensor that was added to a set took over a lost member's samples | Mended |
 | [check-3](check-3.md) | `join --replace` took an edge that had the only copy, if its farm could not be asked | Mended |
-| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Mended in part |
 | [check-11](check-11.md) | after a stall, a will lost to its own connection's untimed value | Mended |
-| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
 | [check-13](check-13.md) | a refusal outranked a good change with the same time | Mended |
 | [check-14](check-14.md) | a change just after its clock was put right landed before the last one | Mended |
 | [check-15](check-15.md) | a quiet Sparkplug node is asked for its birth only at its next packet | Mended |
@@ -78,7 +141,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-17](check-17.md) | a fast clock's birth that a woken edge reads late makes a connected node unknown for good | Mended |
 | [check-18](check-18.md) | in the Go client, a step of the clock makes a polled report-on-change value unknown | Mended |
 | [check-21](check-21.md) | the first fix of core-2 blinded rules with two merges | Mended |
-| [check-22](check-22.md) | after the upgrade, a rule that 0.2.0 misread is shown with the right meaning, and runs with the wrong one | Mended in part |
+| [check-22](check-22.md) | after the upgrade, a rule that 0.2.0 misread is shown with the right meaning, and runs with the wrong one | Mended |
 | [check-23](check-23.md) | during HQ's rolling upgrade, mail to several recipients waited for the leader's turn | Mended |
 | [check-26](check-26.md) | mail to many recipients is late on a server that limits connections | Mended |
 | [check-27](check-27.md) | the new command can't acknowledge or clear at a machine of 0.2.0 | Mended |
@@ -86,26 +149,21 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-29](check-29.md) | a recipient for whom the mail server is slow delays the others by 10 s | Mended |
 | [check-31](check-31.md) | during an upgrade, renaming a rule takes it off a farm that is still on 0.2.0 | Mended |
 | [check-32](check-32.md) | core-4 remains when a sensor's interval equals the window | Mended |
-| [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | Mended in part |
 | [check-34](check-34.md) | `replay` still misreads two recordings | Mended |
 | [ci-doctor](ci-doctor.md) | `doctor` stops a service that is just starting | Mended |
 | [ci-join](ci-join.md) | tests of joining took "try another machine" for an answer | Mended |
 | [ci-ports](ci-ports.md) | tests of the MQTT and line protocol servers failed when their process stood still | Mended |
 | [ci-ready](ci-ready.md) | a new edge said that it was ready before it had a vote | Mended |
 | [clock-1](clock-1.md) | in the Go client, a 20 ms correction and one old value shift a turbine by an hour | Mended |
-| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended in part |
-| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended in part |
 | [clock-4](clock-4.md) | samples dated 1970 are acknowledged and dropped, even with an admin's offset | Mended |
 | [clock-5](clock-5.md) | an admin's offset skips samples that were sent after it | Mended |
 | [clock-6](clock-6.md) | beginning a farm's ledger again dropped admins' offsets | Mended |
 | [conn-1](conn-1.md) | a comment that begins with a number becomes part of the rule | Mended |
 | [conn-3](conn-3.md) | `except farm 1 feeder 2 turbine 5` leaves out the whole feeder | Mended |
 | [conn-4](conn-4.md) | a will is undone by its gateway's last message if that clock is 50 ms fast | Mended |
-| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
 | [conn-6](conn-6.md) | a gap in Sparkplug's `seq` is dated by arrival | Mended |
 | [conn-7](conn-7.md) | a birth that a woken edge reads late makes a connected node unknown for good | Mended |
 | [conn-8](conn-8.md) | a clock that is set twice gets its old, huge offset back | Mended |
-| [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | Mended in part |
 | [conn-10](conn-10.md) | a sensor whose tag is `TS` or `Quality` is acknowledged and dropped | Mended |
 | [conn-11](conn-11.md) | `replay` misreads five ordinary recordings, and says nothing | Mended |
 | [conn-12](conn-12.md) | each complete revision sends `snapshot_saved` with the same id and other bytes | Mended |
@@ -119,34 +177,29 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [copies-2](copies-2.md) | `fleet retire` took the only copy while a replacement was filling | Mended |
 | [copies-3](copies-3.md) | retiring a farm's first edge lost what it had taken alone | Mended |
 | [copies-4](copies-4.md) | two `fleet retire` commands at once both passed the guard | Mended |
-| [copies-5](copies-5.md) | the standby's good copy was never read | Mended in part |
 | [copies-6](copies-6.md) | `fleet retire` took the only HQ machine that had the samples | Mended |
 | [copies-7](copies-7.md) | `wipe` deleted a hand-made HQ's archive with no `--lose-data` | Mended |
 | [copies-8](copies-8.md) | `join --replace` cost HQ its quorum | Mended |
 | [copies-9](copies-9.md) | a full outbox dropped an alert's causes, and kept a snapshot by hand | Mended |
-| [core-1](core-1.md) | a sector such as `between -30 and 30` doesn't wrap, and is not questioned | Mended in part |
+| [core-1](core-1.md) | a sector such as `between -30 and 30` doesn't wrap, and is not questioned | Mended |
 | [core-2](core-2.md) | a farm's highest rings when one gateway pauses, if an earlier step merged each turbine's sensors | Mended |
 | [core-3](core-3.md) | a report-on-change sensor blinds a group's `stuck` test, and keeps a passed fault's alert active | Mended |
 | [core-4](core-4.md) | a rolling step forgets values that are in force | Mended |
 | [core-5](core-5.md) | `for` on a report-on-change sensor is looked at only on whole seconds | Mended |
-| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
-| [core-7](core-7.md) | late input that moves a cleared alert also ends later alerts that nobody cleared | Mended in part |
+| [core-7](core-7.md) | late input that moves a cleared alert also ends later alerts that nobody cleared | Mended |
 | [core-8](core-8.md) | an alert says that input did not come, after it has | Mended |
 | [core-9](core-9.md) | a partial record skips a number between neighbouring samples | Mended |
 | [damaged-notices](damaged-notices.md) | an edge's file of pending alerts had no checksum | Mended |
 | [demo-1](demo-1.md) | the demo never starts | Mended |
+| [doctor-early](doctor-early.md) | `doctor` failed a sound machine just after its start, and for a week after a restore | Mended |
+| [doubt-not-late](doubt-not-late.md) | a doubt that a carry logs is not listed as late | Mended |
 | [feed-1](feed-1.md) | a restarted edge's feed shows an alert as pending, after it had its snapshot id | Mended |
 | [fuzz-1372](fuzz-1372.md) | two confirmed alerts stand for one episode | Mended |
-| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
-| [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
 | [hist-3](hist-3.md) | a change in a fast clock's backlog loses its offset | Mended |
 | [hist-4](hist-4.md) | an edit of a rule's message and an import, with the link down, clear its active alerts | Mended |
 | [hist-5](hist-5.md) | a switch that an import has just added outlives its gateway | Mended |
-| [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
 | [import-2](import-2.md) | after a turbine moves to a new feeder, a record is complete with no samples | Mended |
-| [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
 | [import-4](import-4.md) | late input is judged by the new layout | Mended |
-| [import-5](import-5.md) | another farm's share of a waiting snapshot is dropped for good | Mended in part |
 | [import-6](import-6.md) | an import silently changes what running rules mean | Mended |
 | [import-7](import-7.md) | reordering a set's tags gives each sensor another's value | Mended |
 | [import-8](import-8.md) | an import that changes nothing in a rule clears its latched alerts | Mended |
@@ -159,65 +212,55 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [input-4](input-4.md) | a JSON time or turbine that is not at the record's top is passed over | Mended |
 | [input-5](input-5.md) | a backlog whose samples are over 3 s apart is never acknowledged | Mended |
 | [input-6](input-6.md) | the batch server hangs up on an unknown message type | Mended |
-| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
-| [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
-| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Mended in part |
 | [K10](K10.md) | `flood` reported 52 alerts as not raised | Mended |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
-| [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended |
 | [K13](K13.md) | a backlog stays misdated if its fast clock is put right at once | Mended |
 | [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Mended |
 | [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
 | [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
-| [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
-| [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended in part |
-| [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
 | [K33](K33.md) | a piece could leave before its samples had a second disk | Mended |
 | [K37](K37.md) | with two edges dead, Fleet says that the link is down | Mended |
+| [K38](K38.md) | if only some sensors of a kind stopped, the fleet counted them for up to 25 s | Mended |
 | [K39](K39.md) | an alert that its farm had forgotten stayed active at HQ | Mended |
 | [K40](K40.md) | after edges return, an alert stays provisional for minutes, or active for good | Mended |
-| [K41](K41.md) | an alarm code that first shows after a long gap doesn't ring in an open episode | Mended in part |
+| [K41](K41.md) | an alarm code that first shows after a long gap doesn't ring in an open episode | Mended |
 | [K47](K47.md) | a full disk could end the HQ process | Mended |
 | [K53](K53.md) | a crash between a change and its audit entry lost the entry | Mended |
 | [K54](K54.md) | a restore undoes later removals of people and tokens | Mended |
+| [K68](K68.md) | a `silent` alert is 1 s late when an edge is paused for 2 s | Mended |
 | [K77](K77.md) | the story of triggering streams failed when the link did well | Mended |
 | [K80](K80.md) | the tests of real clusters fail on starved cores | Mended |
-| [K82](K82.md) | no outside program had ever read a COMTRADE export | Mended in part |
-| [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
-| [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | Mended in part |
 | [K126](K126.md) | the test of a feed's failover hangs now and then | Mended |
 | [K127](K127.md) | on a 20 kbit/s link, an alert's record came late behind snapshots by hand | Mended |
 | [K128](K128.md) | a false `silent` alert is confirmed as parted edges come back | Mended |
+| [keep-1](keep-1.md) | after a blackout, a quiet Sparkplug node's value counts as known through the dark time | Mended |
+| [keep-2](keep-2.md) | a goodbye at a cut-off edge leaves its switch unknown for good | Mended |
+| [keep-4](keep-4.md) | a change that a cut-off edge takes just before it dies holds for ever | Mended |
+| [keep-5](keep-5.md) | a ping that is read on waking shows a node alive until then | Mended |
 | [last-1](last-1.md) | an MQTT goodbye makes a doubted value good again | Mended |
 | [last-2](last-2.md) | a carry loops for ever, and rules stop | Mended |
 | [last-3](last-3.md) | after two kills of an edge, a Sparkplug switch is unknown from too early | Mended |
-| [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
 | [link-1](link-1.md) | a slow link stayed full of the farm's own handshakes | Mended |
-| [link-2](link-2.md) | a leader with no route cut off its whole farm | Mended in part |
+| [link-2](link-2.md) | a leader with no route cut off its whole farm | Mended |
 | [link-3](link-3.md) | notes on a storm broke every connection | Mended |
 | [link-4](link-4.md) | a large piece never crossed | Mended |
 | [link-5](link-5.md) | triggering streams missed their deadline, though they fitted | Mended |
 | [link-6](link-6.md) | after a lost route, the farm waited up to 20 s to dial | Mended |
-| [load-1](load-1.md) | sealing a storm stalled unrelated alerts | Mended in part |
+| [load-1](load-1.md) | sealing a storm stalled unrelated alerts | Mended |
 | [load-2](load-2.md) | a storm of comparisons had no records at 5 minutes, and then partial ones | Mended |
 | [load-3](load-3.md) | a farm stayed down after a short lack of processor time | Mended |
 | [load-4](load-4.md) | an edge that took over delayed its own turbines' alerts | Mended |
-| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended in part |
 | [load-6](load-6.md) | with several gateways a turbine, a failed edge's load landed on one neighbour | Mended |
-| [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | Mended in part |
 | [open-gap-blocks-retire](open-gap-blocks-retire.md) | one dead sensor kept `fleet retire` from working | Mended |
 | [ops-1](ops-1.md) | one start with the date ahead locked HQ out | Mended |
 | [ops-2](ops-2.md) | after a restore was cut short, HQ started empty, and swallowed the farms' snapshots | Mended |
 | [ops-3](ops-3.md) | an early disk image made the first machine found a second HQ or farm | Mended |
 | [ops-4](ops-4.md) | a restore that was made again on another machine left an empty HQ | Mended |
 | [ops-5](ops-5.md) | after a restore, the others never found a machine that had a new address | Mended |
-| [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Mended |
 | [ops-7](ops-7.md) | a signed-out session worked again when the quorum returned | Mended |
 | [ops-8](ops-8.md) | a full HQ refused the retention that would have made room | Mended |
 | [ops-9](ops-9.md) | retention deleted reviews, which are kept for ever | Mended |
 | [ops-10](ops-10.md) | in HQ's rolling upgrade, an old machine stripped every webhook's format and filters | Mended |
 | [ops-11](ops-11.md) | a farm never started if its first edge was joined twice | Mended |
-| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Mended in part |
 | [ops-13](ops-13.md) | after its clocks had been ahead, a farm missed alerts for as long as they were | Mended |
 | [ops-14](ops-14.md) | after HQ's clock had been ahead, farms ignored its requests for their share of snapshots | Mended |
 | [page-1](page-1.md) | a flood is cut at the list's first 200 alerts, and shown as whole | Mended |
@@ -231,16 +274,27 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [page-9](page-9.md) | drafts are lost between two tabs | Mended |
 | [page-10](page-10.md) | Copy link copies another view | Mended |
 | [page-11](page-11.md) | advice that can't be followed | Mended |
-| [record-1](record-1.md) | a late sensor's backlog erased saved samples | Mended in part |
-| [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
-| [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | Mended in part |
+| [peer-1](peer-1.md) | `drops over 500` rang on a rise | Mended |
+| [peer-3](peer-3.md) | `only while running` went by an oil pump | Mended |
+| [peer-5](peer-5.md) | one mail that is slow or refused holds up all later ones for a day | Mended |
+| [peer-6](peer-6.md) | `replay` misread four kinds of recording | Mended |
+| [peer-8](peer-8.md) | the mean of a yaw error of -3 was 357, with no question | Mended |
+| [peer-9](peer-9.md) | a polled switch made records partial | Mended |
+| [peer-11](peer-11.md) | a limit with no unit before one in MW was not questioned | Mended |
+| [power-1](power-1.md) | a power cut soon after `init` or `join` left the profile empty | Mended |
+| [power-2](power-2.md) | after a power cut, the settings of a machine that had just joined were gone | Mended |
+| [recheck-1](recheck-1.md) | after a computer had slept, its page refused every sign-in | Mended |
+| [recheck-2](recheck-2.md) | `replay` took a sensor named "run time" for the clock | Mended |
+| [recheck-3](recheck-3.md) | after a restore in mid-upgrade, a farm's record was checked by another farm's plan | Mended |
+| [recheck-4](recheck-4.md) | the Go client took a step back of its clock one sample too early | Mended |
 | [record-4](record-4.md) | after a long outage, records were partial with nothing missing | Mended |
-| [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended in part |
 | [record-6](record-6.md) | an alert that retention had deleted came back | Mended |
 | [record-7](record-7.md) | a marker that was held for 15 minutes was given up | Mended |
 | [record-8](record-8.md) | a source's own silence was relabelled `hold_full` | Mended |
-| [record-9](record-9.md) | a farm showed an old revision for good | Mended in part |
 | [record-10](record-10.md) | an old gap keeps an alert's value from being checked | Mended |
+| [relive-1](relive-1.md) | buffered changes backdate a will | Mended |
+| [relive-4](relive-4.md) | a dead sensor let true alerts be withdrawn | Mended |
+| [relive-5](relive-5.md) | a will comes before a second connection's change | Mended |
 | [restore-1](restore-1.md) | after a restore, a new sensor got a lost one's id | Mended |
 | [restore-2](restore-2.md) | after a restore, a revocation did nothing | Mended |
 | [restore-3](restore-3.md) | a backup after a disk image ruined the good one in its folder | Mended |
@@ -250,8 +304,10 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [restore-7](restore-7.md) | after a restore, a withdrawn alert stood at HQ | Mended |
 | [restore-8](restore-8.md) | `backup` on the first HQ machine ignored the others' copies | Mended |
 | [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
-| [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
+| [retry-4](retry-4.md) | one write across a fast clock's step back moves the past | Mended |
+| [retry-5](retry-5.md) | the first change after a fast clock is put right is provisional for a minute | Mended |
 | [seed-213050](seed-213050.md) | one silence gives two confirmed alerts | Mended |
+| [seed-1800017](seed-1800017.md) | 2 s of a backlog that was dated again cross the link twice | Mended |
 | [shown-1](shown-1.md) | `except turbine 3 farm 1` leaves out all of farm 1 | Mended |
 | [shown-2](shown-2.md) | `alerts watch` misses a withdrawal during its failover | Mended |
 | [shown-3](shown-3.md) | a flood is led by a withdrawn alert | Mended |
@@ -260,24 +316,21 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [shown-6](shown-6.md) | a report-on-change sensor that has gone bad is drawn as good | Mended |
 | [shown-7](shown-7.md) | an alert that cleared under a shelf is announced when the quorum returns | Mended |
 | [shown-8](shown-8.md) | a webhook gets an alert's `snapshot_saved` before its `alert_raised` | Mended |
-| [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
 | [story-1](story-1.md) | after a blackout, a Sparkplug value is unknown from too early | Mended |
 | [story-2](story-2.md) | a standby of a moment vouches for an old report-on-change value | Mended |
 | [story-3](story-3.md) | copies of some entries pass for proof that none is missing | Mended |
 | [story-4](story-4.md) | a new ledger's first cut blames the source for a lost disk | Mended |
 | [story-5](story-5.md) | a new leader drops a healthy edge for 50 ms | Mended |
-| [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
-| [tools-3](tools-3.md) | a new ledger gave a saved alert a second snapshot id | Mended in part |
+| [story-6](story-6.md) | a refill on a slow path delays alerts by over a second | Mended |
+| [thousands](thousands.md) | the editor offered `2 kW` for `2k` | Mended |
 | [tools-4](tools-4.md) | undoing an import brings back a switch's old value | Mended |
 | [tools-5](tools-5.md) | an alert that was raised with no quorum stayed active with no id, if a new ledger lacked its rule's version | Mended |
 | [tools-6](tools-6.md) | a new ledger took a saved record's derived samples away | Mended |
-| [tools-7](tools-7.md) | after a restore, records waited for samples that the farm's log had | Mended in part |
 | [tools-8b](tools-8b.md) | the upgrade from 0.1.0 began every `for` again, and declared nothing | Mended |
-| [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
-| [tools-10](tools-10.md) | after a restore, alerts of a lost version of their rule had empty records | Mended in part |
 | [tools-11](tools-11.md) | the upgrade from 0.1.0 rang a group's lasting alert again | Mended |
 | [two-births](two-births.md) | the second of two Sparkplug births that are read on waking ends with the first | Mended |
-| [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
+| [uneven-holds](uneven-holds.md) | retiring an edge lost samples that an unsent snapshot wanted | Mended |
+| [unlisted](unlisted.md) | a sensor that an import has added or taken out is listed as silent | Mended |
 | [upgrade-1](upgrade-1.md) | a hold that was set during HQ's rolling upgrade was lost | Mended |
 | [upgrade-2](upgrade-2.md) | a rule with `is` crashed a farm's edges once they were upgraded | Mended |
 | [upgrade-3](upgrade-3.md) | an import before a farm's upgrade stayed half applied | Mended |
@@ -285,3 +338,4 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [upgrade-5](upgrade-5.md) | going back to 0.1.0 at HQ was not refused | Mended |
 | [upgrade-6](upgrade-6.md) | the upgrade from 0.1.0 doubled a switch's last change | Mended |
 | [upgrade-7](upgrade-7.md) | the last HQ machine to be upgraded was ready before the others knew its release | Mended |
+| [vouch-again](vouch-again.md) | a connection that outlasts its edge's absence makes any doubted value good again | Mended |
