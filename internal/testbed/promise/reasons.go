@@ -75,7 +75,9 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "source_silent":
 		return explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
 	case "farm_down":
-		return explainedBy(c.dark(farm)) && explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
+		around := sample.Span{From: span.From, To: span.To + lastWritten}
+		isDown := c.twoDown(farm, stopsMachine).Meets(around) || c.rec.Story.Edges == 1 && c.struck(farm, around, stopsMachine)
+		return isDown && explainedBy(c.dark(farm)) && explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
 	case "source_restarted":
 		return explainedBy(c.scripted(g, sim.Reboot))
 	case "sequence_gap":

@@ -56,6 +56,9 @@ func (r *run) wasYetToBeAdded(stream api.Stream, at sample.Time) bool {
 	}
 	reached := r.origin + edits[nth].at + onItsWay
 	for _, f := range byTime {
+		if f.length == never && f.is(ofOneEdge...) && r.hasQuorum(f.farm) {
+			f.length = 0 // The others go on without it.
+		}
 		if (f.farm == 0 || f.farm == stream.Farm) && f.mayBreakALink() && r.felt(f).From < reached {
 			reached = max(reached, r.felt(f).To)
 		}
@@ -150,6 +153,19 @@ func TestAnAlertsWindowReachesBackBeforeASensorWasAdded(t *testing.T) {
 		before, after := sample.Span{From: r.origin, To: r.origin + 10*second}, sample.Span{From: r.origin + 13*second, To: r.origin + 50*second}
 		if !reasons["not_in_catalogue"].Covers(before) || !reasons["source_silent"].Covers(after) {
 			r.Errorf("from %v on, it lacks %v", r.origin, reasons)
+		}
+	})
+}
+
+func TestAnEdgeThatNeverReturnsHoldsUpNoImportForGood(t *testing.T) {
+	s := small(everything)
+	s.add(fault{kind: powerOff, farm: 1, machine: 3, at: 5 * second, length: never}, fault{kind: editCatalog, at: 10 * second})
+	s.trip(everything, 1, 1, 25*second)
+	play(t, s, nil, func(r *run) {
+		var added api.Stream
+		added.Farm, added.Kind = 1, len(r.whole.Kinds)
+		if r.wasYetToBeAdded(added, r.origin+50*second) {
+			r.Errorf("not_in_catalogue is excused 40 s after the import")
 		}
 	})
 }

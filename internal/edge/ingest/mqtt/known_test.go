@@ -37,17 +37,26 @@ func TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival(t *testing.T) {
 }
 
 func TestKnownAWillComesBeforeTheNextReportOfASlowClock(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.will = new(stopWill)
-		b.deliver(change(nowMillis()-500, 1))
-		time.Sleep(100 * time.Millisecond)
-		must(b, b.hangUp(b.Context(), nil)())
-		time.Sleep(200 * time.Millisecond)
-		b.reconnect()
-		b.will = new(stopWill)
-		b.deliver(change(nowMillis()-500, 1))
-		if b.lastValue() != 1 {
-			t.Error("the will outranks the next report")
-		}
-	})
+	for name, stamp := range map[string]func() int64{
+		"a little slow": func() int64 { return nowMillis() - 500 },
+		"far behind":    func() int64 { return nowMillis() - 12_000 },
+		"whole seconds": func() int64 { return nowMillis() / 1000 * 1000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				defer b.inputs.Stalls.Watch(b.Context())()
+				b.will = new(stopWill)
+				b.deliver(change(stamp(), 1))
+				time.Sleep(3100 * time.Millisecond)
+				must(b, b.hangUp(b.Context(), nil)())
+				time.Sleep(200 * time.Millisecond)
+				b.reconnect()
+				b.will = new(stopWill)
+				b.deliver(change(stamp(), 1))
+				if b.lastValue() != 1 {
+					t.Error("the will outranks the next report")
+				}
+			})
+		})
+	}
 }
