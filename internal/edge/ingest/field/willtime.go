@@ -62,7 +62,7 @@ func (s *Sender) nextReport(ctx context.Context, w *Write, heard sample.Time) re
 }
 
 // reportedIn returns the first report of the sensor with which one of a client's connections began, in some entries.
-// Only times after heard count, since the will's own connection was alive until then.
+// Only times after heard count, since the will's own connection was alive until then. After a goodbye none does: that may have been a visit to another edge.
 func (one *willed) reportedIn(entries []log.Entry, gateway, client uint32, heard sample.Time) report {
 	arrived := sample.Forever
 	dated := map[sample.Time]sample.Time{} // The first sample's time, by arrival.
@@ -76,6 +76,8 @@ func (one *willed) reportedIn(entries []log.Entry, gateway, client uint32, heard
 					dated[e.Arrived] = min(cmp.Or(dated[e.Arrived], sample.Forever), r.Farm())
 				case r.Mode == series.Named && r.Gateway == client && r.Value == firstReport:
 					arrived = min(arrived, e.Arrived)
+				case r.Mode == series.Unbind && r.Gateway == gateway:
+					return noReport
 				}
 			}
 		}

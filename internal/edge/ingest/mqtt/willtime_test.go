@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -47,7 +48,10 @@ func TestOneOldTimeDoesNotBackdateAWill(t *testing.T) {
 }
 
 func TestAWillFollowsWhatItsGatewayReportedBesideIt(t *testing.T) {
-	for name, will := range map[string]*packet{"with no will": nil, "and a goodbye": new(stopWill)} {
+	for name, c := range map[string]struct {
+		will   *packet
+		client string
+	}{"with no will": {nil, "beside"}, "and a goodbye": {new(stopWill), "beside"}, "as the same client at another edge": {new(stopWill), ""}} {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(b *bench) {
 				time.Sleep(110 * time.Millisecond)
@@ -56,7 +60,7 @@ func TestAWillFollowsWhatItsGatewayReportedBesideIt(t *testing.T) {
 				holder := b.session
 				time.Sleep(100 * time.Millisecond)
 				b.reconnect()
-				b.will, b.hello.clientID = will, "beside"
+				b.will, b.hello.clientID = c.will, cmp.Or(c.client, holder.hello.clientID)
 				b.deliver(change(nowMillis(), 1))
 				time.Sleep(100 * time.Millisecond)
 				w, err := b.inputs.NewWrite(protocol, b.who)
