@@ -5,6 +5,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [final-2](final-2.md) | a held-up ping lets an old will outrank the next report | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Open |
@@ -194,6 +195,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [doctor-early](doctor-early.md) | `doctor` failed a sound machine just after its start, and for a week after a restore | Mended |
 | [doubt-not-late](doubt-not-late.md) | a doubt that a carry logs is not listed as late | Mended |
 | [feed-1](feed-1.md) | a restarted edge's feed shows an alert as pending, after it had its snapshot id | Mended |
+| [final-1](final-1.md) | a visit to another edge made a will miss | Mended |
 | [fuzz-1372](fuzz-1372.md) | two confirmed alerts stand for one episode | Mended |
 | [hist-3](hist-3.md) | a change in a fast clock's backlog loses its offset | Mended |
 | [hist-4](hist-4.md) | an edit of a rule's message and an import, with the link down, clear its active alerts | Mended |

@@ -5,6 +5,8 @@ package mqtt
 import (
 	"testing"
 	"time"
+
+	v5 "github.com/eclipse/paho.golang/packets"
 )
 
 // These are expected to fail: see known/README.md.
@@ -59,4 +61,26 @@ func TestKnownAWillComesBeforeTheNextReportOfASlowClock(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownAWillWhosePingIsHeldUpComesBeforeTheNextReport(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = new(stopWill)
+		b.deliver(change(nowMillis(), 1))
+		left := b.session
+		time.Sleep(100 * time.Millisecond)
+		b.reconnect()
+		b.will = new(stopWill)
+		b.deliver(change(nowMillis(), 1))
+		time.Sleep(100 * time.Millisecond)
+		w, err := left.inputs.NewWrite(protocol, left.who)
+		must(b, err)
+		_, err = left.handle(w, []packet{{typ: v5.PINGREQ}})
+		must(b, err)
+		must(b, w.Start(b.Context())())
+		must(b, left.hangUp(b.Context(), nil)())
+		if b.lastValue() != 1 {
+			t.Error("the old will holds")
+		}
+	})
 }
