@@ -78,7 +78,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [simulation](simulation.md), [replaying-seeds](replaying-seeds.md) | How does the whole system run in virtual time, the same each time? |
 | [strict-checks](strict-checks.md), [audit](audit.md) | What did the checks excuse, and who checked them? |
 | [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
-| [measurements](measurements.md) | Which runs are behind the figures of 0.2.0, and which gave none? |
+| [measurements](measurements.md) | Which runs are behind the figures of 0.2.0 and 0.3.0, and which gave none? |
 | [baseline](baseline.md) | What are the figures compared with? |
 | [scale](scale.md) | What happened on a fleet of real machines? |
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |

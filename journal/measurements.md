@@ -1,4 +1,4 @@
-# The runs behind the figures of 0.2.0
+# The runs behind the figures of 0.2.0 and 0.3.0
 
 These are the runs from which [docs/performance.md](../docs/performance.md) is written, with those that failed or gave nothing.
 Earlier builds of this engine are in [late-input](late-input.md#the-two-engines-measured), and the runs that guided its repairs are in [falling-behind](falling-behind.md).
@@ -6,9 +6,41 @@ Earlier builds of this engine are in [late-input](late-input.md#the-two-engines-
 Each is `taskset -c CORES windsnap bench NAME --seed N --json`, on an AMD EPYC virtual machine of 32 cores. Release 0.1.0 is c4ef02f. Times are in seconds.
 An empty cell was not kept, and "never" is a picture that stays partial, as it must in `blackout` and `slow-marker-no-hold`.
 
+## What the fixes of 0.3.0 cost
+
+Build 1aba227 took turns with release 0.2.0 (ce343fc), which went first, for three rounds with no warm-up. The first seed was drawn at random, and the others follow it.
+Six runs of `single` in a row would have taken 34 minutes, so a round was three runs side by side, on one disk, with separate cores and network namespaces. Nothing else ran on the machine.
+These are all the runs. None had a violation or lost an acknowledged sample, and every alert ended complete. `ingest` has one alert.
+
+| Build | Round | Scenario | Seed | Cores | Picture: p50, p99, max | Alert at the farm: p50, p99, max | Slowest at HQ | M samples a CPU-second | Edge, MiB | Gateways behind | Link bytes | Link bits a sample |
+|---|---:|---|---|---:|---|---|---:|---:|---:|---:|---:|---:|
+| 0.2.0 | 1 | `ingest` | 156542953 | 12 | 0.387 | 0.011 | 0.316 | 4.60 | 693 | 0.91 | 371,986 | 8.52 |
+| 0.2.0 | 1 | `ingest` | 156542954 | 12 | 0.415 | 0.011 | 0.316 | 4.56 | 689 | 0.97 | 371,421 | 8.51 |
+| 0.2.0 | 3 | `ingest` | 156542955 | 12 | 0.396 | 0.006 | 0.310 | 5.59 | 678 | 0.80 | 361,176 | 8.27 |
+| 1aba227 | 1 | `ingest` | 156542953 | 12 | 0.377 | 0.009 | 0.312 | 4.90 | 689 | 1.00 | 375,370 | 8.60 |
+| 1aba227 | 1 | `ingest` | 156542954 | 12 | 0.385 | 0.006 | 0.311 | 4.93 | 684 | 0.78 | 363,670 | 8.33 |
+| 1aba227 | 3 | `ingest` | 156542955 | 12 | 0.396 | 0.010 | 0.313 | 5.44 | 682 | 0.87 | 375,374 | 8.60 |
+| 0.2.0 | 2 | `single` | 156542953 | 10 | 0.330, 0.445, 0.451 | 0.007, 0.205, 0.217 | 0.521 | 1.236 | 293 | 0.75 | 24,194,380 | 10.68 |
+| 0.2.0 | 2 | `single` | 156542954 | 10 | 0.337, 0.430, 0.436 | 0.007, 0.205, 0.217 | 0.558 | 1.223 | 289 | 0.69 | 27,031,421 | 10.66 |
+| 0.2.0 | 2 | `single` | 156542955 | 10 | 0.331, 0.433, 0.459 | 0.007, 0.204, 0.205 | 0.509 | 1.240 | 299 | 0.66 | 24,694,054 | 10.78 |
+| 1aba227 | 2 | `single` | 156542953 | 10 | 0.332, 0.432, 0.442 | 0.007, 0.204, 0.205 | 0.509 | 1.180 | 301 | 0.68 | 24,424,574 | 10.78 |
+| 1aba227 | 2 | `single` | 156542954 | 10 | 0.336, 0.449, 0.454 | 0.007, 0.205, 0.209 | 0.515 | 1.171 | 298 | 0.75 | 26,992,872 | 10.64 |
+| 1aba227 | 2 | `single` | 156542955 | 10 | 0.332, 0.446, 0.483 | 0.007, 0.205, 0.208 | 0.525 | 1.188 | 304 | 0.68 | 24,668,152 | 10.77 |
+| 0.2.0 | 1 | `storm` | 156542953 | 8 | 0.898, 1.035, 1.063 | 0.074, 0.139, 0.165 | 0.510 | 0.885 | 303 | 0.70 | 7,243,143 | 6.78 |
+| 0.2.0 | 3 | `storm` | 156542954 | 8 | 0.849, 0.985, 1.014 | 0.088, 0.193, 0.204 | 0.583 | 0.926 | 306 | 0.76 | 7,284,390 | 6.81 |
+| 0.2.0 | 3 | `storm` | 156542955 | 8 | 0.820, 0.958, 0.993 | 0.238, 0.368, 0.387 | 0.756 | 0.934 | 304 | 0.73 | 7,325,828 | 6.85 |
+| 1aba227 | 1 | `storm` | 156542953 | 8 | 0.904, 1.040, 1.076 | 0.143, 0.237, 0.271 | 0.837 | 0.909 | 307 | 0.78 | 7,259,118 | 6.79 |
+| 1aba227 | 3 | `storm` | 156542954 | 8 | 0.859, 0.993, 1.023 | 0.073, 0.138, 0.149 | 0.527 | 0.892 | 309 | 0.68 | 7,325,518 | 6.85 |
+| 1aba227 | 3 | `storm` | 156542955 | 8 | 0.901, 1.044, 1.074 | 0.188, 0.356, 0.380 | 0.710 | 0.897 | 309 | 0.74 | 7,342,368 | 6.87 |
+
+- **Processor time.** `single` took 4 to 5% more on each seed, but those three runs are one round, and so not independent. `storm` took 3% less once and 4% more twice, and `ingest` 6 and 7% less and 3% more.
+- **The host may explain that.** In rounds 1, 2 and 3 the cores waited 34, 22 and 3 s in all for the host's under 0.2.0, and 5, 35 and 28 s under 1aba227. In each round, the build that waited longer took more processor time.
+- **The storm's last picture** was later on every seed, by 13, 9 and 81 ms. The runs of 0.2.0 span 70 ms, so three are too few to tell.
+- **Not measured:** any scenario with a fault, an import or field protocols, where most of the fixes act, and the changes after 1aba227, such as 17dafe8 and 1d5b6d1. The edges' copying after an upgrade is in none of these runs.
+
 ## Build 267db2b, on a quiet machine
 
-It took turns with 0.1.0 for three rounds, on random seeds. A round's scenarios ran side by side, on one disk and separate cores, except that two on the same 12 cores ran one after the other.
+This and the builds below led to 0.2.0. It took turns with 0.1.0 for three rounds, on random seeds. A round's scenarios ran side by side, on one disk and separate cores, except that two on the same 12 cores ran one after the other.
 Every run gave figures. In this engine's rounds the cores waited 23, 13 and 35 s in all for the host's, and in those of 0.1.0, which were shorter and lighter, under 1 s.
 
 | Build | Round | Scenario | Seed | Cores | Violations | M samples a CPU-second | Edge, MiB | Gateways behind | Link bits a sample |
