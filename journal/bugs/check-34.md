@@ -13,4 +13,4 @@ Giving the set its slowest rate was not taken: the fast sensor's last value woul
 
 Whole-day spreadsheet dates under a plain heading (K43) were already refused, and `TestASpreadsheetsDatesAreNeverTakenForSeconds` holds that.
 
-**Test.** `TestARecordingIsReadRightlyOrRefused`. The tester's script passes.
+**Test.** `TestARecordingIsReadRightlyOrRefused`. The script that found it passes.

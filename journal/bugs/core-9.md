@@ -11,4 +11,4 @@
 Numbers are worked out at each read, while a saved revision stores its consumed ranges in those numbers, so old revisions must keep the old rule.
 The mark that tells them apart is in the sheet, and not in the alert's row: a machine of 0.2.0 would drop it from a row that it rewrote, and nobody rewrites a sheet.
 
-**Test.** `TestAMissingSpanTakesOnlyTheNumbersThatWereDueInIt`. The tester's script passes.
+**Test.** `TestAMissingSpanTakesOnlyTheNumbersThatWereDueInIt`. The script that found it passes.

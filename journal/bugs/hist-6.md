@@ -13,4 +13,4 @@ I first meant the source stage to log it at the import. But that can't tell whic
 
 **Left.** An edge that has never heard the gateway's fast samples, and has no former catalogue that makes this message's fast, logs nothing. The value is then unknown until it is reported, 2 minutes or more after the last `Follow`.
 
-**Tests.** `follow_test.go` in `internal/edge/ingest/field`, and the properties of `internal/edge/series` now draw such notices. The tester's script passes.
+**Tests.** `follow_test.go` in `internal/edge/ingest/field`, and the properties of `internal/edge/series` now draw such notices. The script that found it passes.

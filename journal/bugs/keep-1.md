@@ -8,4 +8,4 @@
 
 **Fix.** No carry passes a birth that is undecided. One that late input needs repeats only as far as the last carry went. See also [keep-7](keep-7.md).
 
-**Test.** `TestNoCarryPassesABirthThatIsUndecided`. The tester's script passes.
+**Test.** `TestNoCarryPassesABirthThatIsUndecided`. The script that found it passes.

@@ -9,4 +9,4 @@
 **Fix.** A goodbye logs `Unbind`, which names its connection's birth, and ends the doubts about that birth alone. The time between stays unknown.
 I first had the reader find the birth by its process. A feed forgets old births, so it then disagreed with a read, which a drawn property showed.
 
-**Tests.** `TestAGoodbyeEndsTheDoubtAboutItsOwnEdge`, and `TestAValueOutlastsItsEdgeOnlyAfterAGoodbye`, which draws a connection's life. The tester's script passes.
+**Tests.** `TestAGoodbyeEndsTheDoubtAboutItsOwnEdge`, and `TestAValueOutlastsItsEdgeOnlyAfterAGoodbye`, which draws a connection's life. The script that found it passes.

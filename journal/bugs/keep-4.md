@@ -8,4 +8,4 @@
 
 **Fix.** A birth is dealt with only if a doubt follows the last change that its process took, or that process has closed the connection.
 
-**Tests.** `TestAChangeFromAnEdgeThatWasGivenUpEndsWithIt`, `TestAChangeThatFollowsADoubtEndsWithItsEdgeToo`, and the drawn `TestAValueOutlastsItsEdgeOnlyAfterAGoodbye`. The tester's script passes.
+**Tests.** `TestAChangeFromAnEdgeThatWasGivenUpEndsWithIt`, `TestAChangeThatFollowsADoubtEndsWithItsEdgeToo`, and the drawn `TestAValueOutlastsItsEdgeOnlyAfterAGoodbye`. The script that found it passes.

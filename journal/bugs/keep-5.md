@@ -8,4 +8,4 @@
 
 **Fix.** Packets of every sort note both times.
 
-**Test.** `TestAPingThatIsReadOnWakingShowsNoNodeAliveUntilThen`. The tester's script passes.
+**Test.** `TestAPingThatIsReadOnWakingShowsNoNodeAliveUntilThen`. The script that found it passes.

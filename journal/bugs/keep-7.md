@@ -10,4 +10,4 @@
 
 **Left.** With no quorum before the blackout, it still goes by the last carry.
 
-**Test.** `TestAQuietNodeIsUnknownFromJustBeforeABlackout`. The tester's script passes.
+**Test.** `TestAQuietNodeIsUnknownFromJustBeforeABlackout`. The script that found it passes.

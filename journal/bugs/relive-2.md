@@ -11,4 +11,4 @@ Giving every single sample the declared spacing was not taken: it would hide the
 
 **Left.** By the code, a pause can still be listed if the first slow sample is alone in its piece and comes at some other distance from the last fast one.
 
-**Test.** `TestALoweredRateInShortPiecesIsNoSilence`, which also takes out each declared sample in turn. The tester's script passes.
+**Test.** `TestALoweredRateInShortPiecesIsNoSilence`, which also takes out each declared sample in turn. The script that found it passes.

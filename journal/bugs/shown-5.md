@@ -11,4 +11,4 @@ A status goes behind alerts, so 12 s without one counts too. Meanwhile `alerting
 
 **Cost.** After each outage a farm is `unknown` for a moment longer. An active alert still waits its turn in the backlog.
 
-**Tests.** `TestAFarmIsBehindUntilItSaysThatItOwesNoAlert`, `TestTheStatusSaysWhileAnAlertIsOwed` and `TestAFarmWhoseAlertsAreStillCrossingGetsNoAllClear`. The tester's script passes.
+**Tests.** `TestAFarmIsBehindUntilItSaysThatItOwesNoAlert`, `TestTheStatusSaysWhileAnAlertIsOwed` and `TestAFarmWhoseAlertsAreStillCrossingGetsNoAllClear`. The script that found it passes.

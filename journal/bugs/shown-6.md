@@ -8,4 +8,4 @@
 
 **Fix.** Such a value counts for the extremes while it stands, its flag is repeated in each bucket of that time, and a bad one is drawn as no value. The value at the alert is unknown for any bad sample.
 
-**Test.** `TestAReportOnChangeValueCountsForAsLongAsItStands`. The tester's script passes.
+**Test.** `TestAReportOnChangeValueCountsForAsLongAsItStands`. The script that found it passes.

@@ -6,4 +6,4 @@
 
 **Fix.** A row that was cleared, and still is, keeps what it had, whatever writes it.
 
-**Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved`. The tester's script passes.
+**Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved`. The script that found it passes.

@@ -8,4 +8,4 @@
 
 **Fix.** No event overtakes one of its own alert. A backlog may take more messages.
 
-**Test.** `TestAfterAnOutageAWebhookHearsEachAlertsEventsInOrder`. The tester's script passes.
+**Test.** `TestAfterAnOutageAWebhookHearsEachAlertsEventsInOrder`. The script that found it passes.

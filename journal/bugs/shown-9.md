@@ -10,4 +10,4 @@
 
 **Left.** A slow clock can't be told from a backlog. So for as long after a shelf as the clock is behind, an alert that reaches headquarters already cleared is shelved.
 
-**Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved` and `TestABacklogOfAShelvedTimeIsShelvedThoughItComesLater`. The tester's script passes.
+**Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved` and `TestABacklogOfAShelvedTimeIsShelvedThoughItComesLater`. The script that found it passes.

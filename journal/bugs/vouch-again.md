@@ -8,4 +8,4 @@
 
 **Fix.** That notice is now `Resumed`, and ends only the doubts about its own gateway's connections. So a carry keeps the last doubt of each gateway, where it kept only the last of all.
 
-**Tests.** `TestAConnectionThatOutlastsItsEdgesAbsenceEndsNoOtherDoubt`. The properties of `internal/edge/series` draw such notices. The tester's script passes.
+**Tests.** `TestAConnectionThatOutlastsItsEdgesAbsenceEndsNoOtherDoubt`. The properties of `internal/edge/series` draw such notices. The script that found it passes.
