@@ -5,7 +5,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [check-34](check-34.md) | `replay` still misreads two recordings | Open |
 | [final-2](final-2.md) | a held-up ping lets an old will outrank the next report | Open |
+| [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Open |
@@ -150,7 +152,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-29](check-29.md) | a recipient for whom the mail server is slow delays the others by 10 s | Mended |
 | [check-31](check-31.md) | during an upgrade, renaming a rule takes it off a farm that is still on 0.2.0 | Mended |
 | [check-32](check-32.md) | core-4 remains when a sensor's interval equals the window | Mended |
-| [check-34](check-34.md) | `replay` still misreads two recordings | Mended |
 | [ci-doctor](ci-doctor.md) | `doctor` stops a service that is just starting | Mended |
 | [ci-join](ci-join.md) | tests of joining took "try another machine" for an answer | Mended |
 | [ci-ports](ci-ports.md) | tests of the MQTT and line protocol servers failed when their process stood still | Mended |

@@ -16,4 +16,4 @@ The ledger now keeps what each of the last 32 imports took away (`state/imports.
 
 **Left.** A piece that an earlier release sent has no note, and a ledger knows of no import from before 0.3.0 or from before it was begun again.
 
-**Tests.** `TestHolesAreFoundByTheRateOfTheirTime`, `TestEachTimeIsCheckedByTheRateOfThatTime` and `TestAnOldTimeIsReadByTheCatalogueOfThatTime`. Both of the testers' scripts pass.
+**Tests.** `TestHolesAreFoundByTheRateOfTheirTime`, `TestEachTimeIsCheckedByTheRateOfThatTime` and `TestAnOldTimeIsReadByTheCatalogueOfThatTime`. Both scripts that found it pass.

@@ -19,4 +19,4 @@ which has the time of its last change, then kept going to the wrong sensor after
 **Left.** A fast clock that is first seen in such a backlog can put samples on the wrong side of the import. That matters only where the unit or the name changed too.
 
 **Tests.** `TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes`, `TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards`, `TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog`, `TestAPolledSwitchGoesToTheSensorThatHasItsNameNow`
-and `TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged`. Both testers' scripts pass, for a new component, a new unit, a smaller count and a turbine that was taken out.
+and `TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged`. Both scripts that found it pass, for a new component, a new unit, a smaller count and a turbine that was taken out.
