@@ -32,6 +32,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Open |
 | [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Open |
 | [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
+| [seed-1200037](seed-1200037.md) | a sensor is called silent at a window's end, and lost nothing | Open |
+| [seed-32000518](seed-32000518.md) | acknowledged samples cross the link again | Open |
+| [seed-32000585](seed-32000585.md) | a record says `farm_down` untruly | Open |
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
 | [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |

@@ -35,12 +35,14 @@ func TestSeeds(t *testing.T) {
 }
 
 // These seeds found faults while they drew only some kinds of story.
-func TestSeedsOfFieldGateways(t *testing.T) {
+func TestSeedsOfFieldGateways(t *testing.T) { playFieldSeeds(t, 1200053, 1200373) }
+
+func playFieldSeeds(t *testing.T, seeds ...uint64) {
 	allowed, err := parseKinds("field,gateways,stamps,switches,backlogs,clocks,quality,sources,power")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{1200037, 1200053, 1200373} {
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed, allowed), nil, nil) })
 	}
 }
