@@ -29,6 +29,7 @@ type Clock struct {
 	unclear bool   // The numbers could be seconds or dates.
 	rival   string // The heading of a column that may have the times, if these are numbers of rows.
 	strange bool   // The heading's unit is no unit of time.
+	other   string // A word of the heading that may be the unit.
 
 	date           string // The last date read, and its midnight.
 	midnight, last sample.Time
@@ -125,6 +126,9 @@ func (c *Clock) judgeNumbers(first float64) {
 	if c.unit == 0 {
 		c.unit, c.strange = sample.Second, !namesClock.MatchString(writtenUnit(column))
 	}
+	if !c.Absolute {
+		c.other = otherUnit(column, c.unit)
+	}
 }
 
 // allWhole reports whether the first rows' times are whole numbers.
@@ -180,6 +184,9 @@ func (c *Clock) Time() (sample.Time, error) {
 	}
 	if c.strange {
 		return 0, c.r.Errorf(column, `%.40q is not a known unit of time: write s, ms, min or h, as in "time (s)"`, writtenUnit(c.r.Columns[column]))
+	}
+	if c.other != "" {
+		return 0, c.r.Errorf(column, `%.40q may or may not be the unit of these times: put the unit in brackets, as in "time (s)" or "time (ms)"`, c.other)
 	}
 	if c.unit != 0 {
 		t, err := c.number(column, cell)

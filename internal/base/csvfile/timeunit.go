@@ -10,15 +10,17 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+const digits = "0123456789"
+
 var timeUnits = func() map[string]sample.Time {
 	all := map[string]sample.Time{}
 	for length, spellings := range map[sample.Time]string{
 		1:                  "ns nsec nsecs nanos nanosecond nanoseconds",
 		1e3:                "us µs μs usec usecs µsec μsec micros microsecond microseconds",
-		sample.Millisecond: "ms msec msecs millis millisec millisecs millisecond milliseconds",
-		sample.Second:      "s sec secs sek second seconds",
-		sample.Minute:      "min mins minute minutes",
-		sample.Hour:        "h hr hrs hour hours",
+		sample.Millisecond: "ms msec msecs millis millisec millisecs millisecond milliseconds millisekunden",
+		sample.Second:      "s sec secs sek second seconds sekunden",
+		sample.Minute:      "min mins minute minutes minuten",
+		sample.Hour:        "h hr hrs hour hours stunden",
 		day:                "d day days",
 	} {
 		for spelling := range strings.FieldsSeq(spellings) {
@@ -36,7 +38,12 @@ var (
 	overUnit = regexp.MustCompile(`(?i)^(?:time|zeit|t) */ *(.+)$`)
 	// secondName is what may follow that slash and be no unit.
 	secondName = regexp.MustCompile(`(?i)date|datum|time|zeit|stamp`)
+	// acronym is a run of capitals before a word, as in "MSTime".
+	acronym = regexp.MustCompile(`(\p{Lu})(\p{Lu}\p{Ll})`)
 )
+
+// beforeZero are the words that part a unit from what it counts from, as in "ms since start".
+var beforeZero = []string{"of", "since", "from", "after"}
 
 // wordsOf splits a heading into words in lower case, at marks and at capitals. Digits stay, since "10min" is an interval and no unit.
 func wordsOf(heading string) []string {
@@ -59,12 +66,15 @@ func splitUnit(name string) (rest string, unit sample.Time) {
 	}
 	last := len(words) - 1
 	for i := 1; i < len(words); i++ {
-		if slices.Contains([]string{"of", "since", "from", "after", "elapsed"}, words[i]) && timeUnits[words[i-1]] != 0 {
+		if (slices.Contains(beforeZero, words[i]) || words[i] == "elapsed") && timeUnits[words[i-1]] != 0 {
 			last = i - 1
 			break
 		}
 	}
 	if timeUnits[words[last]] == 0 || last > 0 && words[last-1] == "of" { // As in "time of day".
+		return strings.Join(words, " "), 0
+	}
+	if last > 0 && strings.Trim(words[last-1], digits) == "" { // As in "time 10 min", which may be an interval.
 		return strings.Join(words, " "), 0
 	}
 	return strings.TrimSuffix(strings.Join(words[:last], " "), " in"), timeUnits[words[last]]
@@ -83,6 +93,24 @@ func timeUnitOf(column Column) sample.Time {
 	written, _, _ := strings.Cut(strings.ToLower(writtenUnit(column)), " ") // As in "s since start".
 	_, named := splitUnit(column.Name)
 	return cmp.Or(timeUnits[strings.TrimSuffix(written, ".")], named)
+}
+
+// otherUnit returns a word of a heading that may give its times another unit than the one taken, or nothing.
+// A unit in brackets or after a slash leaves no doubt.
+func otherUnit(column Column, taken sample.Time) string {
+	if !namesClock.MatchString(writtenUnit(column)) {
+		return ""
+	}
+	for _, word := range wordsOf(acronym.ReplaceAllString(column.Name, "$1 $2")) {
+		if slices.Contains(beforeZero, word) {
+			break
+		}
+		word = strings.TrimRight(word, digits)
+		if unit, isUnit := timeUnits[word]; isUnit && unit != taken || word == "ticks" {
+			return word
+		}
+	}
+	return ""
 }
 
 // namesTime reports whether a heading is that of a column of times.
