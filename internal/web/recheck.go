@@ -90,6 +90,8 @@ func (d *draft) recheck(rule records.Rule) (rechecked, error) {
 	r := rechecked{text: rule.Text, Result: d.names.Check(rule.Text, nil)}
 	if r.Plan != nil {
 		r.shift, r.loads = shiftOf(&rule, d.oldNames, d.names, r.Result), loadsOf(r.Plan, d.next)
+	} else if d.oldNames.Check(rule.Text, nil).Plan == nil {
+		r.fault = "it still runs as an earlier release read it, and this one refuses its text, so it can't be checked against any new catalogue. Reword it. " + r.Message
 	}
 	return r, nil
 }
