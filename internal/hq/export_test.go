@@ -4,9 +4,19 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/base/fair"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/web"
 )
 
 // OccupyJudges takes every turn that recomputing could have, as a storm's steps do for minutes.
 func (h *HQ) OccupyJudges(ctx context.Context) (leave func(), err error) {
 	return h.cpu.Enter(ctx, fair.Claim{Group: "judging", Units: h.cpu.Size()})
+}
+
+// HoldAsRelease010 stores a hold as a machine of 0.1.0 does: for a whole snapshot, in a table of its own.
+func (h *HQ) HoldAsRelease010(ctx context.Context, snapshot string) error {
+	var b archive.Batch
+	index.Set(&b, index.Reviews.Named(snapshot), web.Review{Hold: true})
+	return h.write(ctx, &b)
 }

@@ -34,10 +34,12 @@ func TestAnImportChangesNoRulesMeaningUnsaid(t *testing.T) {
 		_, site := headquarters(t)
 		must.Get(importSensors(t, site, gearboxSheet))
 		must.Get(site.AddRule(t.Context(), api.RuleRequest{Name: "mine", Text: c.rule, Confirm: true}))
+		before := must.Get(site.Catalog(t.Context())).Version
 		change, err := importSensors(t, site, c.sheet)
 		if c.refusal != "" {
 			problem := refused(t, err, api.CodeConflict, "would break 1 rule").Problems[0]
 			equal(t, problem, strings.HasPrefix(problem, `rule 1 "mine": `) && strings.Contains(problem, c.refusal), true)
+			equal(t, "the catalogue after a refusal", must.Get(site.Catalog(t.Context())).Version, before)
 			continue
 		}
 		equal(t, c.rule, err, nil)

@@ -9,3 +9,7 @@
 **What is kept.** Alerts that the last edge showed without a quorum go to HQ by its messenger, and into the new ledger ([ops-6](ops-6.md)). Records list what the remaining logs lack as `copies_lost`.
 
 **Left.** The survivor's own copy of the ledger may have unsent alerts, and step 2 deletes it. Its messenger sends those too, so the runbook says to bring the link back first. Founding the new ledger from that copy was not tried: it may be behind, and would then give out again ids that HQ has.
+
+**State.** Open, with no fix possible.
+
+**Test.** `known/cases/k6_alert_lost_with_two_disks.py`, an expected failure. In its control the remaining edge has the alert, and the runbook's steps keep it.

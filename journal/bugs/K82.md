@@ -9,3 +9,5 @@ it wanted a negative zero back, but a channel's value is a·x + b, which makes t
 One Go module that reads the format was tried, and could not be had.
 
 Mail over TLS with a password had no test either. `TestMailGoesOverTLSWithAPassword` now sends to a local server by STARTTLS and by `smtps`, with a right and a wrong password, and sees that a server with another's certificate is told none. It found no fault.
+
+**State.** No fault of the product is known, and no promise is broken. Only CI's reach is short.

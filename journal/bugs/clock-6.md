@@ -8,4 +8,5 @@
 
 **Fix.** HQ keeps each turbine's last one, and hands them back with each connection. Samples that come before the new ledger's first connection have no offset, but no rule runs until then either. The clears that waited for ever are [K39](K39.md).
 
-**Test.** `TestOffsetsOutliveTheFarmsLedger` in `internal/cli/install`, and `TestAFarmGetsItsOffsetsBack` in `internal/hq`.
+**Tests.** `TestOffsetsOutliveTheFarmsLedger` in `internal/cli/install`, and `TestAFarmGetsItsOffsetsBack` in `internal/hq`.
+The script that found it now stops at the refusal of `join --replace` without `--lose-data`. `TestAFarmAlertsByItsOffsetsOnceItsLedgerIsBegunAgain` takes its place, with the same three edges, alerts and clear.

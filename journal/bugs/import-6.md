@@ -8,4 +8,4 @@
 
 **Cost.** Such a rule must be reworded before the import.
 
-**Tests.** `TestAnImportChangesNoRulesMeaningUnsaid`.
+**Tests.** `TestAnImportChangesNoRulesMeaningUnsaid`. It takes the place of the script that adds `gearbox temp`, which takes the refusal for a failed set-up.

@@ -8,4 +8,4 @@
 
 **Fix.** All use `osfile.Replace`. A download is synced before it gets its name.
 
-**Test.** `TestAProfileIsReplacedWhole` shows only that the file is not written in place. The syncs were checked with the test that found the bug, which is not part of the project.
+**Test.** `TestAProfileIsReplacedWhole` shows that the file is not written in place, and `TestAllThatInitAndJoinWriteSurvivesAPowerCut` checks the syncs.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [power-1](power-1.md).
 
-**Test.** None in the project. The test that found it passes.
+**Test.** `TestAllThatInitAndJoinWriteSurvivesAPowerCut` runs both under `strace`, and wants a sync after each file's last write, and of each folder after its last new name. It fails with the sync of the file, of its folder or of the parents left out. It is skipped where `strace` does not run. The test that found the bug passes.

@@ -10,4 +10,5 @@
 
 **Not taken.** Writing a hold in both places. 0.1.0 has one review for all of a snapshot's alerts, 0.2.0 reads that only as it starts, and their heartbeats can't be told apart.
 
-**Test.** `TestHeadquartersIsUpgradedOneMachineAtATime`, in `internal/testbed/releases`, which runs the real earlier releases.
+**Test.** `TestHeadquartersIsUpgradedOneMachineAtATime`, in `internal/testbed/releases`, which runs the real earlier releases, and `TestRetentionSparesAHoldThatRelease010Stored`, in `internal/hq`.
+They take the place of the script that found it, which counts the refused hold as lost.

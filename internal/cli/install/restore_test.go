@@ -89,14 +89,7 @@ func TestOffsetsOutliveTheFarmsLedger(t *testing.T) {
 	s.start(edge)
 	s.ready(edge)
 	must.Get(edge.api.SetOffset(t.Context(), "1", time.Hour))
-	// Headquarters takes the farm's messages in order, but for a moment.
-	for range 2 {
-		before, _ := s.farm(s.hq)
-		s.eventually("the farm has reported", func() bool {
-			now, _ := s.farm(s.hq)
-			return now.LastContact > before.LastContact
-		})
-	}
+	s.awaitReports()
 	edge.stop()
 	must.Do(os.RemoveAll(filepath.Join(edge.Data, "ledger")))
 	must.Do(os.RemoveAll(filepath.Join(edge.Data, "credentials", "fellows.json")))

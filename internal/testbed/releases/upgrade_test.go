@@ -41,6 +41,7 @@ func TestHeadquartersIsUpgradedOneMachineAtATime(t *testing.T) {
 
 		changes := map[string]func() error{
 			"a note": func() error { return errorOf(first.Review(ctx, alert.Snapshot, api.ReviewRequest{Note: new("seen")})) },
+			"a hold": func() error { return errorOf(first.Review(ctx, alert.Snapshot, api.ReviewRequest{Hold: new(true)})) },
 			"a rule": func() error {
 				return errorOf(first.AddRule(ctx, api.RuleRequest{Text: "read oil temp | warn if between 1 and 2", Confirm: true}))
 			},
