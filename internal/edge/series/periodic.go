@@ -19,6 +19,14 @@ const (
 // reach is the longest gap between two samples that may be no loss.
 func (shape Shape) reach() sample.Time { return max(slowestPace, shape.Period) * 7 / 4 }
 
+// Closing is how long after a time a sample can show that a sensor, which seemed silent at that time, only had a long step.
+func (shape Shape) Closing() sample.Time {
+	if shape.OnChange {
+		return 0
+	}
+	return shape.Period*7/4 - sample.Clearance(shape.Period)
+}
+
 // longestStep is the longest between two samples that shows no loss, whatever came before.
 func longestStep(period sample.Time) sample.Time { return period * 3 / 2 }
 

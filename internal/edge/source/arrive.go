@@ -49,14 +49,22 @@ func (s *Stages) Arrived(e *log.Entry) {
 	}
 }
 
-// servedUnfed lists an entry's kinds that have no feed, and that somebody may have read past its start.
+// servedUnfed lists an entry's kinds that have no feed, and of which somebody may have read what it changes.
 func (t *turbine) servedUnfed(e *log.Entry) (kinds []sample.KindID) {
 	for _, c := range t.byKind {
-		if c != nil && c.feed == nil && e.Kinds.Has(c.group.Kind) && e.Span.From < c.served {
+		if c != nil && c.feed == nil && e.Kinds.Has(c.group.Kind) && c.bearsOnServed(e) {
 			kinds = append(kinds, c.group.Kind)
 		}
 	}
 	return kinds
+}
+
+// bearsOnServed reports whether an entry may change what somebody has read. A sample with no number can close a silence that lies before it.
+func (c *channel) bearsOnServed(e *log.Entry) bool {
+	if e.Form == log.Field {
+		return e.Span.From < c.served+c.shape.Closing()
+	}
+	return e.Span.From < c.served
 }
 
 // share hands each channel that has a feed its sections of an entry.
@@ -80,7 +88,7 @@ func (c *channel) add(e *log.Entry, behind *landing) {
 	part := *e
 	part.Data, c.data = c.data, nil
 	isBehind := c.feed.Add(&part)
-	if !isBehind && e.Span.From >= c.served {
+	if !isBehind && !c.bearsOnServed(e) {
 		return
 	}
 	span := c.feed.Confined()

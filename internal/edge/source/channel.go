@@ -274,7 +274,7 @@ func (s *Stages) stopFeed(c *channel) {
 func (s *Stages) serve(c *channel, through sample.Time) {
 	t := s.turbines[c.group.Turbine]
 	c.served = max(c.served, through)
-	t.served = max(t.served, through)
+	t.served = max(t.served, through+c.shape.Closing())
 }
 
 // lacksFeed reports whether a channel still starts here, and has no feed. The caller holds s.mu.

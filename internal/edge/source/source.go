@@ -109,7 +109,7 @@ type Stages struct {
 type turbine struct {
 	byKind []*channel  // Nil where another edge has the kind.
 	fed    []*channel  // Those that have a feed.
-	served sample.Time // No channel without a feed has been read beyond this.
+	served sample.Time // No entry that starts beyond this bears on what was read of a channel without a feed.
 }
 
 // New registers the stages with their mesh. Call SetReader before that runs.
@@ -175,7 +175,7 @@ func (s *Stages) placeLane(id int, lane route.Lane, old *turbine) {
 		}
 		c.readers = s.table.Readers[g]
 		t.byKind[kind] = c
-		t.served = max(t.served, c.served)
+		t.served = max(t.served, c.served+c.shape.Closing())
 		if c.feed != nil {
 			t.fed = append(t.fed, c)
 		}

@@ -35,7 +35,7 @@ func TestSeeds(t *testing.T) {
 }
 
 // These seeds found faults while they drew only some kinds of story.
-func TestSeedsOfFieldGateways(t *testing.T) { playFieldSeeds(t, 1200053, 1200373) }
+func TestSeedsOfFieldGateways(t *testing.T) { playFieldSeeds(t, 1200037, 1200053, 1200373) }
 
 func playFieldSeeds(t *testing.T, seeds ...uint64) {
 	allowed, err := parseKinds("field,gateways,stamps,switches,backlogs,clocks,quality,sources,power")
