@@ -161,6 +161,17 @@ func TestJitterIsNoLossButOneMissingSampleIs(t *testing.T) {
 	s.expectHoles(t, between(second, 9*second), "open(4.98s,5.08s]")
 }
 
+func TestALossAmidJitterMakesNoSecondOne(t *testing.T) {
+	s := story{shape: tenHertz}
+	jitter := map[sample.Time]sample.Time{49: 20 * ms, 51: -20 * ms, 57: -26 * ms, 58: 26 * ms}
+	for n := range sample.Time(100) {
+		if n != 50 {
+			s.send(n*100*ms, says(n*100*ms+jitter[n], 1))
+		}
+	}
+	s.expectHoles(t, between(second, 9*second), "open(4.97s,5.03s]")
+}
+
 func TestASensorThatIsSlowerThanDeclared(t *testing.T) {
 	s := story{shape: tenHertz}
 	s.steady(-10*second, 10*second, second)

@@ -160,10 +160,11 @@ func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 	// Jitter or a loss? The last sample may itself have been early, so ask those before it too.
 	sum, count := gap, sample.Time(1)
 	for _, earlier := range steps {
-		if earlier > step*7/4 {
+		gap += earlier - step
+		// Those before an earlier loss are a whole step out.
+		if earlier > step*7/4 || earlier > step*4/3 && gap > step*7/4 {
 			break
 		}
-		gap += earlier - step
 		sum += gap
 		count++
 	}

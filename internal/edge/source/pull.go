@@ -88,7 +88,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 		return pullReply{}, err
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
-	c.dropPlainNotes(&piece)
+	c.sortNotes(&piece)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
 	case len(taken.Runs) > smallPiece:

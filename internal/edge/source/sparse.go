@@ -1,14 +1,13 @@
 package source
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Headquarters finds one sensor's silence by the samples on either side. At the ends of a piece it may have only one of those.
+// Headquarters finds one sensor's silence by the samples on either side. At the ends of a piece it may have only one of those,
+// and with irregular times it needs the steps before them too, which its summaries lack.
 
 // sparseNotes returns a note for each part of a span in which some periodic sensors are silent, and others are not.
 func (c *channel) sparseNotes(holes []series.Hole, span sample.Span) (notes []records.Gap) {
@@ -20,14 +19,24 @@ func (c *channel) sparseNotes(holes []series.Hole, span sample.Span) (notes []re
 	return notes
 }
 
-// dropPlainNotes leaves out those that headquarters has no need of: it has both sides, or the silence is long enough to see.
-func (c *channel) dropPlainNotes(piece *records.Piece) {
-	const plainAfter = 3 // Periods.
-	piece.Gaps = slices.DeleteFunc(piece.Gaps, func(g records.Gap) bool {
+// sortNotes keeps as Sparse only the short silences at a piece's ends, and leaves out those that are long enough for headquarters to see.
+func (c *channel) sortNotes(piece *records.Piece) {
+	const longestHoldUp = 2 * sample.Second
+	short := 3 * c.shape.Period
+	var gaps []records.Gap
+	for _, g := range piece.Gaps {
 		if !g.IsNote() || g.Reason != records.Sparse {
-			return false
+			gaps = append(gaps, g)
+			continue
 		}
 		span := g.Unknown.Span
-		return span.From > piece.Span.From && span.To < piece.Span.To || span.Len() > plainAfter*c.shape.Period
-	})
+		isInside := span.From > piece.Span.From && span.To < piece.Span.To
+		switch {
+		case span.Len() <= short && !isInside:
+			gaps = append(gaps, g)
+		case span.Len() <= max(short, longestHoldUp):
+			gaps = append(gaps, records.Note(span, records.Paused))
+		}
+	}
+	piece.Gaps = gaps
 }

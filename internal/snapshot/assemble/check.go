@@ -39,16 +39,13 @@ func (t *Track) check(place Place, want shape) {
 			t.lanes.split(sensor + 1)
 		}
 	}
-	var gaps sample.Spans
-	for _, g := range t.gaps {
-		gaps = gaps.Add(g.Span)
-	}
+	told := t.told()
 	var before []Hole // The flaws of the lane before, so that like ones are listed once.
 	for _, l := range t.lanes {
 		if l.First >= want.sensors {
 			break
 		}
-		holes := t.ratedHoles(l.Stretches, want, gaps)
+		holes := t.ratedHoles(l.Stretches, want, told)
 		holes = blame(append(holes, t.sparseHoles(l.Stretches, want, holes)...), t.notes)
 		if want.onChange {
 			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)
@@ -77,6 +74,7 @@ func (t *Track) check(place Place, want shape) {
 type checker struct {
 	list     []stretch
 	onChange bool
+	period   sample.Time // The declared one.
 	usual    sample.Time // The sensor's observed spacing, or else the declared one.
 	exact    bool        // Its times are regular, but for rounding.
 	slack    sample.Time // With exact, how far rounding can move a sample.
@@ -92,7 +90,7 @@ func newChecker(list []stretch, want shape) *checker {
 	if want.onChange {
 		list = atPauses(list, RestateWithin)
 	}
-	c := &checker{list: list, onChange: want.onChange, usual: usualSpacing(list), silentWords: silentWords}
+	c := &checker{list: list, onChange: want.onChange, period: want.period, usual: usualSpacing(list), silentWords: silentWords}
 	if !want.onChange && len(list) > 0 && unnumbered(list[0].Incarnation) {
 		// Nothing but the declared rate tells a trickle of a sensor's samples from all of them.
 		if c.usual > want.period*7/4 {
@@ -146,7 +144,7 @@ func (c *checker) due(s *stretch) sample.Time {
 }
 
 // holes looks between each two stretches, and before the first and after the last.
-func (c *checker) holes(filled, gaps sample.Spans) []Hole {
+func (c *checker) holes(filled sample.Spans, told *told) []Hole {
 	var out []Hole
 	for i := range len(c.list) + 1 {
 		between := sample.Span{From: -sample.Forever, To: sample.Forever}
@@ -169,9 +167,9 @@ func (c *checker) holes(filled, gaps sample.Spans) []Hole {
 				next = &c.list[i]
 				span.To--
 			}
-			if h, ok := c.between(last, next, span); ok && !c.madeUp(i, span) {
+			if h, ok := c.between(last, next, span); ok && !c.isExcused(i, last, next, span, told) {
 				out = append(out, h)
-			} else if border, ok := c.besideGap(last, next, span, gaps); ok {
+			} else if border, ok := c.besideGap(last, next, span, told.gaps); ok {
 				h.Test = Test{After: border, Before: border, Since: -sample.Forever}
 				out = append(out, h)
 			}

@@ -51,7 +51,7 @@ func joinEach(list []stretch, join func([]stretch) []stretch) []stretch {
 func isStepped(s stretch) bool { return s.Incarnation == sample.Stepped }
 
 // laneHoles finds the flaws of one lane within the filled spans.
-func laneHoles(list []stretch, want shape, filled, gaps sample.Spans) []Hole {
+func laneHoles(list []stretch, want shape, filled sample.Spans, told *told) []Hole {
 	stepped := steppedHoles(list, want)
 	if len(stepped) > 0 {
 		list = slices.DeleteFunc(slices.Clone(list), isStepped)
@@ -62,9 +62,9 @@ func laneHoles(list []stretch, want shape, filled, gaps sample.Spans) []Hole {
 		overlap = overlap || hull(lives[i]).From < hull(lives[i-1]).To
 	}
 	if !overlap {
-		return append(newChecker(list, want).holes(filled, gaps), stepped...)
+		return append(newChecker(list, want).holes(filled, told), stepped...)
 	}
-	return append(overlappingHoles(lives, want, filled, gaps), stepped...)
+	return append(overlappingHoles(lives, want, filled, told), stepped...)
 }
 
 // hull is the span from some stretches' first sample to their last.
@@ -74,7 +74,7 @@ func hull(list []stretch) sample.Span {
 }
 
 // overlappingHoles checks each incarnation over the time that it lasted, and declares where it meets those before it.
-func overlappingHoles(lives [][]stretch, want shape, filled, gaps sample.Spans) []Hole {
+func overlappingHoles(lives [][]stretch, want shape, filled sample.Spans, told *told) []Hole {
 	var end sample.Time
 	for _, life := range lives {
 		end = max(end, hull(life).To)
@@ -95,7 +95,7 @@ func overlappingHoles(lives [][]stretch, want shape, filled, gaps sample.Spans) 
 			own.To = sample.Forever
 		}
 		reached = max(reached, own.To)
-		holes = append(holes, newChecker(life, want).holes(filled.Clip(own), gaps)...)
+		holes = append(holes, newChecker(life, want).holes(filled.Clip(own), told)...)
 	}
 	return holes
 }

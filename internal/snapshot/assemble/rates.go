@@ -10,7 +10,7 @@ import (
 
 // ratedHoles is laneHoles, with each time's silences found by the rate of that time. A record has
 // one catalogue, and the farm notes where an import has given a group another rate.
-func (t *Track) ratedHoles(list []stretch, want shape, gaps sample.Spans) []Hole {
+func (t *Track) ratedHoles(list []stretch, want shape, told *told) []Hole {
 	var otherwise sample.Spans
 	var holes []Hole
 	for _, period := range slices.Sorted(maps.Keys(t.periods)) {
@@ -20,9 +20,9 @@ func (t *Track) ratedHoles(list []stretch, want shape, gaps sample.Spans) []Hole
 		then := want
 		then.period = period
 		otherwise = otherwise.Union(t.periods[period])
-		holes = append(holes, silencesIn(laneHoles(list, then, t.filled, gaps), t.periods[period])...)
+		holes = append(holes, silencesIn(laneHoles(list, then, t.filled, told), t.periods[period])...)
 	}
-	own := laneHoles(list, want, t.filled, gaps)
+	own := laneHoles(list, want, t.filled, told)
 	if otherwise == nil {
 		return own
 	}

@@ -22,6 +22,8 @@ type Track struct {
 	notes []records.Gap
 	// sparse is where the last piece has noted that some sensors are silent.
 	sparse sample.Spans
+	// paused is the same, with the silences that no late sample elsewhere can close.
+	paused sample.Spans
 	// periods has the times of each declared period, if an import has changed the group's.
 	periods map[sample.Time]sample.Spans
 	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
@@ -117,8 +119,9 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
-	if len(t.sparse) > 0 {
-		t.sparse = t.sparse.Minus((&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled())
+	if len(t.paused) > 0 {
+		again := (&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled()
+		t.sparse, t.paused = t.sparse.Minus(again), t.paused.Minus(again)
 	}
 	for _, g := range s.Gaps {
 		if g.IsNote() {
@@ -164,6 +167,9 @@ func (t *Track) addNote(note records.Gap) {
 	case records.Moved:
 	case records.Sparse:
 		t.sparse = t.sparse.Add(note.Unknown.Span)
+		t.paused = t.paused.Add(note.Unknown.Span)
+	case records.Paused:
+		t.paused = t.paused.Add(note.Unknown.Span)
 	case records.InDoubt:
 		t.inDoubt = t.inDoubt.Add(note.Unknown.Span)
 	default:

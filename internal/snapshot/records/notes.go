@@ -21,6 +21,10 @@ const InDoubt Reason = "in_doubt"
 // Sparse is the reason of a note on a span in which some periodic sensors are silent. It holds until another piece has that span.
 const Sparse Reason = "sparse"
 
+// Paused is Sparse for a silence whose samples on either side headquarters has, or that is too long for a late sample to close.
+// It tells a loss from jitter, and from samples that were only held up.
+const Paused Reason = "paused"
+
 // Note returns what a piece says of a span in which it has samples, and yet may lack some for a reason.
 func Note(span sample.Span, reason Reason) Gap {
 	return Gap{Reason: reason, Unknown: &Unknown{Sensor: AnySensor, Span: span}}

@@ -46,3 +46,28 @@ func TestBacklogFromTheEdgeOfAWindow(t *testing.T) {
 		})
 	}
 }
+
+func wobblingWindow() *script {
+	s := irregularWindow(40 * second)
+	s.gateways[0].wobbles = true
+	return s
+}
+
+func TestJitterOfThirtyPercentIsNoLoss(t *testing.T) {
+	play(t, wobblingWindow(), nil, completeAlerts(1))
+}
+
+// Such jitter makes bunches too, which must not pass for samples that were held up.
+func TestOneSensorsLossAmidJitterIsListed(t *testing.T) {
+	s := wobblingWindow()
+	lengths := []sample.Time{100 * milli, 200 * milli, 500 * milli, 1500 * milli}
+	for n := range 12 {
+		at := sample.Time(14+4*n)*second - milli
+		s.events = append(s.events, sim.Event{Type: sim.Gap, Farm: 1, Turbine: 1, Kind: "gearbox bearing temp", Sensor: 1 + n%6, At: at, For: lengths[n%len(lengths)]})
+	}
+	play(t, s, nil, func(r *run) {
+		if missing := r.picture(r.alerts[0]).Missing; len(missing) != 12 {
+			r.Errorf("it lists %d of 12 losses: %+v", len(missing), missing)
+		}
+	})
+}

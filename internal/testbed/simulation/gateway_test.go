@@ -40,6 +40,8 @@ type habit struct {
 	components []string
 	// ownStamps gives each sensor times of its own, which jitter.
 	ownStamps bool
+	// wobbles widens that jitter to 30% of a step each way.
+	wobbles bool
 	// steady keeps the script's events from it. Only a mishap that names it applies.
 	steady bool
 

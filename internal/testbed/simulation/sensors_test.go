@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -52,6 +53,10 @@ func (g *gateway) stagger(s *sensor, beat, step sample.Time) sample.Time {
 		return 0
 	}
 	own := sample.Time(s.Kind*31 + s.Sensor*17)
+	if g.wobbles {
+		draw := rand.New(rand.NewPCG(uint64(beat), uint64(own)))
+		return sample.Time(draw.Int64N(int64(step*6/10))) / milli * milli
+	}
 	noise := (beat/step%1009 + own) * 7919 % 101
 	return (own%50*step/100 + noise*step/1000) / milli * milli
 }

@@ -1,0 +1,65 @@
+package assemble
+
+import (
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// told is what the farm has said of a group's silences. It has every sample's time, where a summary has only some.
+type told struct {
+	gaps   sample.Spans // Of all the sensors.
+	paused sample.Spans // Of some of them.
+	// judged is where the farm has noted the declared rate, as one does that also notes each short silence.
+	judged sample.Spans
+}
+
+func (t *Track) told() *told {
+	all := &told{paused: t.paused}
+	for _, g := range t.gaps {
+		all.gaps = all.gaps.Add(g.Span)
+	}
+	for _, spans := range t.periods {
+		all.judged = all.judged.Union(spans)
+	}
+	return all
+}
+
+// isExcused reports whether a pause before stretch i is no loss, though it is long.
+func (c *checker) isExcused(i int, last, next *stretch, pause sample.Span, told *told) bool {
+	if c.isNoted(last, next, pause, told.paused) {
+		return false
+	}
+	return c.madeUp(i, pause) || last != nil && next != nil && c.mayBeJitter(i) && told.judged.Covers(pause)
+}
+
+// isNoted reports whether the farm has found a silence in a pause. A long one may be another sensor's,
+// unless it begins or ends at a known distance from this one's sample.
+func (c *checker) isNoted(last, next *stretch, pause sample.Span, notes sample.Spans) bool {
+	middle := pause.From + pause.Len()/2
+	i := sort.Search(len(notes), func(i int) bool { return notes[i].To >= middle })
+	if i == len(notes) || !notes[i].Has(middle) {
+		return false
+	}
+	note, clearance := notes[i], sample.Clearance(c.period)
+	isOwn := last != nil && last.End+clearance == note.From || next != nil && next.Start-clearance == note.To
+	return isOwn || note.Len() <= jitterSpacings*c.usual
+}
+
+// mayBeJitter reports whether the step up to stretch i could be that from an early sample to a late one,
+// and is long enough for the farm to have noted it otherwise.
+func (c *checker) mayBeJitter(i int) bool {
+	last, next := &c.list[i-1], &c.list[i]
+	if c.exact || c.onChange || !unnumbered(last.Incarnation) || !last.joins(next) {
+		return false
+	}
+	if step := next.Start - last.End; step > c.usual*7/4 || step <= 2*sample.Clearance(c.period) {
+		return false
+	}
+	// The step up to an early sample is short. After a long one, the sensor has slowed.
+	before := last.Min
+	if last.Count == 1 && i > 1 {
+		before = last.Start - c.list[i-2].End
+	}
+	return before <= c.usual*5/4 || before > c.usual*7/4
+}
