@@ -14,11 +14,14 @@ import (
 // unheard returns the input of a silence that some edge has yet to account for, and reports whether to wait for that.
 // The tasks know of all that the ledger lists as late up to the index seen.
 func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Time) (without []records.Skip, wait bool) {
-	if f.absent || f.inherited || !t.isSilence(f) {
+	if f.inherited || !t.isSilence(f) {
 		return nil, false
 	}
-	through := farm.AccountedThrough()
-	span := t.bearsOn(f.Time, f.Time).Clip(sample.Span{From: through, To: sample.Forever})
+	through, back := farm.AccountedThrough(), t.bearsOn(f.Time, f.Time)
+	span, left := farm.StraysAway(back, now) // An earlier run may have read those, so they bear on a withdrawal too.
+	if untold := back.Clip(sample.Span{From: through, To: sample.Forever}); !f.absent && !untold.Empty() {
+		span, left = span.Hull(untold), max(left, through)
+	}
 	if span.Empty() {
 		return nil, farm.LateAt > seen
 	}
@@ -28,7 +31,7 @@ func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Ti
 			without = append(without, records.Skip{Group: g, Span: span})
 		}
 	}
-	return without, now < through+giveUpAfter
+	return without, now < left+giveUpAfter
 }
 
 // seemsActive reports whether people were last told that an alert is active, by the ledger or by this task's notice.

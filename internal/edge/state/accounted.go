@@ -10,6 +10,7 @@ func (a *applier) noteThrough(r *Report) {
 	if a.Accounted == nil {
 		a.Accounted = map[string]sample.Time{}
 	}
+	a.relistStrays(r.Edge)
 	a.Accounted[r.Edge] = max(a.Accounted[r.Edge], r.Through)
 }
 

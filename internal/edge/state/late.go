@@ -86,6 +86,7 @@ func (a *applier) report(r *Report) {
 		a.noteThrough(r)
 		a.forgetRetired()
 	}
+	a.noteStrays(r)
 }
 
 // noteLost has all that was worked out over a span done again, in the knowledge that the farm has lost it.

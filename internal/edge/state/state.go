@@ -79,7 +79,9 @@ type State struct {
 	Audited map[string]Audited
 	// Accounted is, by edge, the time up to which it has told of all that it heard.
 	Accounted map[string]sample.Time `cbor:",omitempty"`
-	Lives     []Life                 `cbor:",omitempty"` // The latest last.
+	// Strayed is, by edge, when it lately took entries that may be on its disk alone.
+	Strayed map[string]sample.Spans `cbor:",omitempty"`
+	Lives   []Life                  `cbor:",omitempty"` // The latest last.
 	// Unjudged is the latest input that came too late to be judged.
 	Unjudged   *Late
 	UnjudgedAt sample.Time

@@ -59,6 +59,7 @@ func (a *applier) changeView(c *ViewChange) {
 		if _, stays := c.Edges[edge]; !stays {
 			a.Retired = append(a.Retired, a.now)
 			delete(a.Joined, edge)
+			delete(a.Strayed, edge)
 		}
 	}
 	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}

@@ -49,3 +49,17 @@ func TestAlertIsNotClearedForWantOfItsLookBack(t *testing.T) {
 		})
 	}
 }
+
+// The gateways' last batches are on a slow disk that loses its power, and on a standby that is then cut off.
+func TestSilenceIsJudgedAgainOnTheStraysOfAnEdgeThatReturns(t *testing.T) {
+	const at = 10 * second
+	s := small(rule{name: "silent", text: "read wind speed | group by turbine | alert if silent for 8s"})
+	s.turbines = 6
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: at + 20*milli, For: 34 * second}}
+	s.add(
+		fault{kind: slowDisk, at: at - second, length: 2 * second, farm: 1, machine: 1, value: 1.5},
+		fault{kind: powerOff, at: at, length: 3600 * milli, farm: 1, machine: 1},
+		fault{kind: isolate, at: at + 2800*milli, length: 22 * second, farm: 1, machine: 3},
+	)
+	play(t, s, nil, standing(s.turbines))
+}
