@@ -91,8 +91,8 @@ func (r *run) hasAllThatRaised(believed *finding) bool {
 	}
 	for g, list := range r.holes {
 		var named sample.Spans
-		for _, skip := range believed.Without {
-			if skip.Group == g && skip.Empty {
+		for _, skip := range believed.Empty {
+			if skip.Group == g {
 				named = named.Add(skip.Span)
 			}
 		}

@@ -84,7 +84,7 @@ func (r *run) assess(f *finding) { r.weigh(f, r.holes) }
 
 // weigh sets an alert's lack from those of some holes that bear on it.
 func (r *run) weigh(f *finding, all holes) {
-	f.lack, f.Without = lack{assessed: true}, nil
+	f.lack, f.Without, f.Empty = lack{assessed: true}, nil, nil
 	back := r.bearsOn(f.restless, f.Time)
 	back.From = max(back.From, f.moot)
 	// That nothing was heard stays true, whatever comes later.
@@ -108,7 +108,10 @@ func (r *run) weigh(f *finding, all holes) {
 			spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
 		}
 		for _, span := range spans {
-			f.Without = append(f.Without, records.Skip{Group: g, Span: span, Empty: empty.Covers(span)})
+			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
+		}
+		for _, span := range empty.Clip(r.bearsOn(f.Time, f.Time)) {
+			f.Empty = append(f.Empty, records.Skip{Group: g, Span: span})
 		}
 	}
 }

@@ -148,8 +148,6 @@ type Skip struct {
 	Span  sample.Span
 	// Lost says that the source may have sent it, so that it does not count as silence.
 	Lost bool `cbor:",omitempty"`
-	// Empty says that the farm had lost all of it, so that the task had no sample of the group there.
-	Empty bool `cbor:",omitempty"`
 }
 
 // Cut asks one farm for raw data. Its parts only ever grow, and Rev with them.
