@@ -45,6 +45,9 @@ func (r *run) believe(believed []*finding, after sample.Time) {
 	r.givens = nil
 	for _, f := range believed {
 		r.givens = append(r.givens, given{f.Time, f, (*run).passStart}, given{f.Ended, f, (*run).passEnd})
+		if len(r.forgotten) > 0 {
+			r.givens = append(r.givens, given{f.Time - 1, f, (*run).passWait})
+		}
 	}
 	for _, f := range r.clears {
 		r.givens = append(r.givens, given{f.stopped, f, (*run).passClear})

@@ -340,6 +340,57 @@ func TestAFaultBehindAMemberThatLeftLongAgoSurvivesAReview(t *testing.T) {
 	}
 }
 
+// The first alert goes on to wait so often that the ledger forgets the wait in which the second was raised.
+func TestAFaultBehindAMissingMemberSurvivesAReviewWhenThatWaitIsForgotten(t *testing.T) {
+	story(t, "read nacelle temp | group by farm | alert if above 70", func(f *farm) {
+		dropped := func(from, to sample.Time) series.Hole {
+			return series.Hole{Span: f.span(from, to), Reason: records.SourceDropped}
+		}
+		f.heatUp(1, 20, 21)
+		f.heatUp(2, 100, 105)
+		f.lack(1, dropped(22, 106))
+		pauses, end := []series.Hole{dropped(40, 100)}, sample.Time(106+20*(mostWaits+1))
+		for at := sample.Time(106); at < end; at += 20 {
+			pauses = append(pauses, dropped(at, at+19))
+		}
+		f.lack(2, pauses...)
+		f.runUntil(end)
+		if first := f.alerts()[0]; first.Waited[0].From < f.at(100) {
+			t.Fatalf("the ledger still has the wait %v", first.Waited[0])
+		}
+		f.list(2, 75, 76)
+		f.runUntil(end + 5)
+		f.want(life{confirmed}, life{confirmed})
+		f.Read(func(s *state.State) {
+			if !s.Lines[1].Unjudged.Covers(f.span(75, 100)) {
+				t.Errorf("the spans that are declared unjudged are %v", s.Lines[1].Unjudged)
+			}
+		})
+	})
+}
+
+// Release 0.2.0 kept no waits.
+func TestAFaultBehindAMissingMemberSurvivesAReviewFromBeforeTheUpgrade(t *testing.T) {
+	story(t, "read nacelle temp | group by farm | alert if above 70", func(f *farm) {
+		f.heatUp(1, 20, 21)
+		f.heatUp(2, 100, 105)
+		f.lack(1, series.Hole{Span: f.span(22, 1000), Reason: records.SourceDropped})
+		f.lack(2, series.Hole{Span: f.span(40, 100), Reason: records.SourceDropped})
+		f.runUntil(130)
+		f.stop()
+		f.Read(func(s *state.State) {
+			s.LevelledAt = sample.Now()
+			for _, alert := range s.Alerts {
+				alert.Waited = nil
+			}
+		})
+		f.start()
+		f.list(2, 75, 76)
+		f.runUntil(140)
+		f.want(life{confirmed}, life{confirmed})
+	})
+}
+
 // The fault is first seen where a lost span ends. Then that span is had again, with its start, and another stays lost.
 func TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes(t *testing.T) {
 	story(t, hot, func(f *farm) {

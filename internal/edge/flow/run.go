@@ -24,7 +24,7 @@ type run struct {
 	holes              holes
 	blind              sample.Spans
 	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
-	// unjudged is where it lacked input because a budget had run out, unless the ledger has that.
+	// unjudged is where it lacked input, or an episode's waits, because a budget had run out, unless the ledger has that.
 	unjudged sample.Spans
 
 	open map[plan.Key][]*finding // The alerts of each episode, oldest first.
@@ -34,7 +34,9 @@ type run struct {
 	givens  []given
 	clears  []*finding
 	cleared map[records.AlertID]*clearing
-	events  []stage.Event
+	// forgotten has the alerts of whose waits the ledger lacks those from the run's start up to some time.
+	forgotten map[records.AlertID]sample.Time
+	events    []stage.Event
 
 	// pin is the start of the earliest window that an opening marker has announced, and kept that of the outputs.
 	pin, kept sample.Time
@@ -72,6 +74,7 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 			r.takeOn(f)
 		}
 	}
+	r.noteForgotten(believed)
 	r.give(believed, clears)
 
 	r.start = max(s.dataFrom, since-s.warmUp)

@@ -340,6 +340,14 @@ func (t *Task) Resume(since sample.Time, episodes []Episode) {
 	d.watch = true
 }
 
+// Waits says that a key's episode is unchecked at the time that Advance has just reached, if it lacks a member.
+func (t *Task) Waits(key plan.Key) {
+	d := t.detector
+	if i, ok := d.index[key]; ok {
+		d.unchecked[i] = d.unchecked[i] || d.lacks(i, d.episodes[i].Missing, t.now, 0)
+	}
+}
+
 // Begin says that a key raised an alert at the time that Advance has just reached, from input that is lost.
 // The value may have been beyond its limit until faultUntil, so the episode lasts for the clear time after that.
 func (t *Task) Begin(e Episode, faultUntil sample.Time) {
