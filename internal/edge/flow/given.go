@@ -93,19 +93,24 @@ func (r *run) hasAllThatRaised(believed *finding) bool {
 		return false
 	}
 	for g, list := range r.holes {
-		var named sample.Spans
-		for _, skip := range believed.Empty {
-			if skip.Group == g {
-				named = named.Add(skip.Span)
-			}
-		}
 		for _, hole := range list {
-			if series.LostByFarm(hole.Reason) && !named.Covers(hole.Span.Clip(r.bearsOn(r.done, r.done))) {
+			if series.LostByFarm(hole.Reason) && !believed.lacked(g, hole.Some).Covers(hole.Span.Clip(r.bearsOn(r.done, r.done))) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// lacked returns where an alert was judged with all of a group lost or, with some, any of it.
+// A group's entries are kept and lost together, so a hole in only some sensors, such as a dead one's, is the same then and now.
+func (f *finding) lacked(g sample.Group, some bool) (spans sample.Spans) {
+	for _, loss := range f.Losses {
+		if loss.Group == g && (some || !loss.Some) {
+			spans = spans.Add(loss.Span)
+		}
+	}
+	return spans
 }
 
 // passStart raises an alert that the run can't find because its samples are lost.

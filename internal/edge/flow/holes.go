@@ -84,21 +84,21 @@ func (r *run) assess(f *finding) { r.weigh(f, r.holes) }
 
 // weigh sets an alert's lack from those of some holes that bear on it.
 func (r *run) weigh(f *finding, all holes) {
-	f.lack, f.Without, f.Empty = lack{assessed: true}, nil, nil
+	f.lack, f.Without, f.Losses = lack{assessed: true}, nil, nil
 	back := r.bearsOn(f.restless, f.Time)
 	back.From = max(back.From, f.moot)
 	// That nothing was heard stays true, whatever comes later.
 	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
 	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {
-		var spans, empty sample.Spans
+		var spans sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
 			if span.Empty() || onlySilence && !lost {
 				continue
 			}
 			spans = spans.Add(span)
-			if lost && !hole.Some {
-				empty = empty.Add(span)
+			if near := span.Clip(r.bearsOn(f.Time, f.Time)); lost && !near.Empty() {
+				f.Losses = append(f.Losses, state.Loss{Group: g, Span: near, Some: hole.Some})
 			}
 			f.holes.add(g, hole)
 			f.lost = f.lost || lost
@@ -109,9 +109,6 @@ func (r *run) weigh(f *finding, all holes) {
 		}
 		for _, span := range spans {
 			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
-		}
-		for _, span := range empty.Clip(r.bearsOn(f.Time, f.Time)) {
-			f.Empty = append(f.Empty, records.Skip{Group: g, Span: span})
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 		f.whole = f.confirmed && len(alert.Without) == 0
 		f.unseen = t.isUnseenGuess(f, alert)
 		if f.confirmed {
-			f.Without, f.Empty = alert.Without, alert.Empty // A run may since have found it again on less.
+			f.Without, f.Losses = alert.Without, alert.Losses // A run may since have found it again on less.
 		}
 	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })

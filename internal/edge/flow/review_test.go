@@ -391,36 +391,32 @@ func TestAFaultBehindAMissingMemberSurvivesAReviewFromBeforeTheUpgrade(t *testin
 	})
 }
 
-// The fault is first seen where a lost span ends. Then that span is had again, with its start, and another stays lost.
+// The fault is first seen where a lost span ends. Then that span is had again, with its start, and others stay lost.
 func TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes(t *testing.T) {
-	story(t, hot, func(f *farm) {
-		lost := func(from, to sample.Time) series.Hole {
-			return series.Hole{Span: f.span(from, to), Reason: records.CopiesLost}
-		}
-		f.heatUp(1, 40, 1000)
-		f.lack(1, lost(30, 33), lost(35, 45))
-		f.runUntil(60)
-		f.lack(1, lost(30, 33))
-		f.list(1, 35, 45)
-		f.runUntil(120)
-		f.want(life{confirmed}, life{confirmed, withdrawn})
-	})
-}
-
-func TestAnAlertThatWasRaisedAcrossManyLostSpansIsWithdrawnWhenOneOfThemComes(t *testing.T) {
-	story(t, hot, func(f *farm) {
-		lost := func(from, to sample.Time) series.Hole {
-			return series.Hole{Span: f.span(from, to), Reason: records.CopiesLost}
-		}
-		stillLost := []series.Hole{lost(26, 27), lost(28, 29), lost(30, 31), lost(32, 33)}
-		f.heatUp(1, 40, 1000)
-		f.lack(1, append(stillLost, lost(35, 45))...)
-		f.runUntil(60)
-		f.lack(1, stillLost...)
-		f.list(1, 35, 45)
-		f.runUntil(120)
-		f.want(life{confirmed}, life{confirmed, withdrawn})
-	})
+	for name, c := range map[string]struct {
+		others []sample.Time // When each begins.
+		some   bool
+	}{
+		"one other":            {others: []sample.Time{32}},
+		"more than are listed": {others: []sample.Time{26, 28, 30, 32}},
+		"a dead sensor's":      {others: []sample.Time{32}, some: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, hot, func(f *farm) {
+				var stillLost []series.Hole
+				for _, from := range c.others {
+					stillLost = append(stillLost, series.Hole{Span: f.span(from, from+1), Reason: records.CopiesLost, Some: c.some})
+				}
+				f.heatUp(1, 40, 1000)
+				f.lack(1, append(stillLost, series.Hole{Span: f.span(35, 45), Reason: records.CopiesLost})...)
+				f.runUntil(60)
+				f.lack(1, stillLost...)
+				f.list(1, 35, 45)
+				f.runUntil(120)
+				f.want(life{confirmed}, life{confirmed, withdrawn})
+			})
+		})
+	}
 }
 
 // What the alert names is no proof that it was raised on nothing there.

@@ -17,10 +17,10 @@ type Alert struct {
 	records.Alert
 	Watch   int
 	Slot    Slot
-	Trial   bool           `cbor:",omitempty"` // It is only counted, and shown to nobody.
-	Missing []byte         `cbor:",omitempty"` // As in its Finding.
-	Waited  sample.Spans   `cbor:",omitempty"` // The same.
-	Empty   []records.Skip `cbor:",omitempty"` // The same.
+	Trial   bool         `cbor:",omitempty"` // It is only counted, and shown to nobody.
+	Missing []byte       `cbor:",omitempty"` // As in its Finding.
+	Waited  sample.Spans `cbor:",omitempty"` // The same.
+	Losses  []Loss       `cbor:",omitempty"` // The same.
 	// Unproven is as in its Finding. A change of that alone makes no revision.
 	Unproven bool `cbor:",omitempty"`
 	// Ended is when its value recovered. Stopped is when a person, or the end of its rule, cleared it.
@@ -47,7 +47,7 @@ func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
 		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
-		Empty: a.Empty,
+		Losses: a.Losses,
 	}
 }
 
@@ -59,7 +59,7 @@ func (a *Alert) Differs(f *Finding) bool {
 	active := a.Cleared == 0
 	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked || !slices.Equal(a.Waited, f.Waited) ||
 		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without) ||
-		!slices.Equal(a.Empty, f.Empty)
+		!slices.Equal(a.Losses, f.Losses)
 }
 
 // Has reports whether a notice of the alert would add nothing to it.
@@ -83,7 +83,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		}
 		return
 	}
-	a.Value, a.Missing, a.Without, a.Empty, a.Unproven = f.Value, f.Missing, f.Without, f.Empty, f.Unproven
+	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
 	a.Ended, a.Unchecked, a.Waited = f.Ended, f.Unchecked, f.Waited
 	a.showEnd()
 }

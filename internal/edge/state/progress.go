@@ -68,8 +68,16 @@ type Finding struct {
 	Unproven bool `cbor:"13,keyasint,omitempty"`
 	// Waited is the latest times in which it was Unchecked, if its key has members. One of those may stay away for longer than any warm-up.
 	Waited sample.Spans `cbor:"14,keyasint,omitempty"`
-	// Empty is, hole by hole, what the farm had lost of its look-back, so that the task had no sample of the group there.
-	Empty []records.Skip `cbor:"15,keyasint,omitempty"`
+	// Losses is what the farm had lost of its look-back, hole by hole. Without may name several as one.
+	Losses []Loss `cbor:"15,keyasint,omitempty"`
+}
+
+// Loss is a span in which a task had no sample of a group or, with Some, none of some of its sensors.
+type Loss struct {
+	_     struct{} `cbor:",toarray"`
+	Group sample.Group
+	Span  sample.Span
+	Some  bool
 }
 
 // Alert returns the alert that a finding raises, as yet with no snapshot.
