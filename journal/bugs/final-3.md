@@ -4,8 +4,16 @@
 
 **It showed** when batch gateways fell silent just as their edge lost its power, and another edge was cut off 2.8 s later. On that one's return their `silent` alerts were confirmed with no `without`. When the backlogs came, 8 of about 50 were withdrawn and raised 0.1 to 1 s later.
 
-**Cause.** From reading only: the last batches are on the cut-off edge alone, which had reported them before its cut. `unheard` in `internal/edge/flow/absent.go` confirms once every edge has accounted for that time, without a new read of that edge's log. It is a remainder of [K26](K26.md).
+**Cause.** The last batches were on the standby alone, since the primary had not synced them. It reported them as strays, and was then cut off. A read takes one edge that is away for no loss,
+so the task's next owner found an earlier silence. `unheard` confirmed that once every edge had accounted for the time, and nothing read that edge's log again. It is a remainder of [K26](K26.md).
 
-**State.** Open, and no fix has been tried.
+**Fix.** The ledger keeps when each edge took strays (`state/strayed.go`). While that edge is away, a silence that they bear on names them in `without`, and for 60 s is neither confirmed nor withdrawn.
+The report in which the edge accounts for itself again lists those times for every task that tests silence. On real processes, 8 of 56 were withdrawn before and 0 of 48 after.
 
-**Test.** `known/cases/confirmed_silence_moves_when_its_backlog_comes.py`, an expected failure. It is a race in real time, so it is in the slow group.
+**Dropped on paper.** To treat every stray as a lone one (`keep/lone.go`) would list it as late samples, and so reopen records after each failover.
+To make a hole of those times would stop the silence's count there, and so misdate the alert.
+
+**Limits.** Strays are kept until their edge has worked for 3 minutes, by when a census has copied them, or has been away for an hour. After 60 s the farm judges on what is in reach.
+A silence that was confirmed before the edge left could then move, if a backlog has its time read again. Three stories with five edges tried to cause that on the old code, and none did.
+
+**Tests.** `TestSilenceIsJudgedAgainOnTheStraysOfAnEdgeThatReturns` and `TestASilenceIsNotWithdrawnWhileTheStraysBeforeItAreOutOfReach`.

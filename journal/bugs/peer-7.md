@@ -8,6 +8,7 @@
 
 **Fix.** An alert is taken as given only if the run lacks something that its `without` doesn't name. Otherwise the run knows no less than the one that raised it, and judges it. A silence, and an alert that was already given, stay given.
 
-**Left.** Over four holes of a kind are named as one span. An alert that names such a span, or one that lacked only some sensors, is still taken as given ([relive-4](relive-4.md)).
+**A second fix.** Over four holes of a kind are named as one span, which proved nothing, and nor did a hole in only some sensors ([relive-4](relive-4.md)). So the false alert still stood after a refill in many pieces, or beside a dead sensor.
+The ledger now keeps each lost span of an alert's look-back in `Losses`, apart from what is shown. A hole that is whole now must have been whole then. One in only some sensors counts as the same if it was lost then too, since a group's entries are lost together.
 
-**Test.** `TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes`. On real processes, the false alerts are now withdrawn.
+**Test.** `TestAnAlertThatWasRaisedAcrossALostSpanIsWithdrawnWhenPartOfThatComes`, in three forms. On real processes, the first fix had the false alerts withdrawn.

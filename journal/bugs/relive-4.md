@@ -6,6 +6,6 @@
 
 **Cause.** A span in an alert's `without` was taken to mean that it had been raised on nothing there. It also names spans in which only another sensor was missing.
 
-**Fix.** Each such span says whether it was empty, and only those count.
+**Fix.** Each such span says whether it was empty, and only those count. The ledger has since come to keep that apart from `without` ([peer-7](peer-7.md)).
 
 **Test.** `TestAnAlertThatLackedOnlySomeOfASpanStandsWhenAllOfItIsLost`.

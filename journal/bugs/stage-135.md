@@ -9,6 +9,8 @@
 **Fix.** The ledger keeps the spans in which such an alert was unchecked (`flow/waited.go`). A run that begins in one takes that as given, a review stops only where it agrees on it, and an heir begins anew if it changes at the boundary.
 To keep the present flag through a warm-up was dropped on paper: it may be of a later time, and would invent an alert.
 
-**Left.** An alert keeps its last 32 spans, and has none from before the upgrade to 0.3.0. A run from before those has only its warm-up.
+**A second fix.** An alert keeps its last 32 spans, and has none from before the upgrade to 0.3.0, so a review from before those still withdrew the next alert.
+That alert is itself the evidence: it was confirmed, and is no graver than its episode. Just before its time the run now takes the episode for waiting, if a member is still missing, and so finds the alert by its own samples.
+A fault that only late input shows in a dropped span can still be missed, so that time is declared unjudged. To keep every span would make each revision of a flapping alert longer than the last.
 
-**Tests.** `TestAFaultBehindAMemberThatLeftLongAgoSurvivesAReview`, seed 135 of `TestRandomRulesOnTheChangeOfAMerge`, and the simulation's seed in `once_failed.txt`.
+**Tests.** `TestAFaultBehindAMemberThatLeftLongAgoSurvivesAReview`, the two `TestAFaultBehindAMissingMember…`, seed 135 of `TestRandomRulesOnTheChangeOfAMerge`, and the simulation's seed in `once_failed.txt`.
