@@ -253,6 +253,24 @@ func TestACheckSaysWhetherASpanMustComeAgain(t *testing.T) {
 	})
 }
 
+func TestACheckRenewsTheNotesOfASpanThatHasTheSameSamples(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), sample.Minute)
+		piece, _ := r.causes(scope)
+		piece.Gaps = []records.Gap{records.Note(sample.Span{From: piece.Span.To - sample.Millisecond, To: piece.Span.To}, records.Sparse)}
+		f.ship(1, piece)
+		for i, notes := range [][]records.Gap{piece.Gaps, nil} {
+			mark := snapshottest.Marked(piece, uint64(2+i)).Mark
+			f.send(records.Up{Check: &records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}, Notes: notes, Marks: []records.Mark{mark}})
+			match := must.Get(assemble.Compare(r.any().Stored(), scope.Groups()[0].Place, piece.Span, mark.Digest))
+			if !match.Same || match.Noted != (notes != nil) {
+				r.Errorf("after a check with %d notes, its samples are the same: %t, and noted: %t", len(notes), match.Same, match.Noted)
+			}
+		}
+	})
+}
+
 func TestAnAlteredPieceIsAskedForAgain(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		f := r.marking(1)

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -185,16 +186,30 @@ func (w *pieceWriter) next() *pieceBatch {
 }
 
 // check returns assemble.ErrDigest unless headquarters has a span with just the samples that the farm now has.
-func (s *session) check(c *records.Check) error {
-	claim := s.claimFor(0)
+// Only a later piece ends a note that sensors are silent. So it stores one of those samples and the check's notes.
+func (s *session) check(up *records.Up) error {
+	c, claim := up.Check, s.claimFor(0)
 	claim.Group = "checks"
-	return s.cpu.Do(s.ctx, claim, func() error {
-		same, err := assemble.Matches(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
-		if err == nil && !same {
+	var renewed []records.Piece
+	err := s.cpu.Do(s.ctx, claim, func() error {
+		match, err := assemble.Compare(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
+		switch {
+		case err != nil:
+			return err
+		case !match.Same || match.Noted && len(up.Marks) == 0:
 			return assemble.ErrDigest
+		case match.Noted:
+			renewed = []records.Piece{{Group: c.Group, Span: c.Span, Gaps: up.Notes}}
+			if len(match.Runs) > 0 {
+				renewed[0].Data = codec.Encode(match.Runs)
+			}
 		}
-		return err
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return s.storePieces(&records.Up{N: up.N, Pieces: renewed, Marks: up.Marks, Period: up.Period})
 }
 
 func dataBytes(pieces []records.Piece) (bytes int) {

@@ -239,7 +239,7 @@ func (s *session) handleRest(up *records.Up) error {
 		return fmt.Errorf("store pieces: %w", err)
 	}
 	if up.Check != nil {
-		if err := s.check(up.Check); err != nil {
+		if err := s.check(up); err != nil {
 			return fmt.Errorf("check a span: %w", err)
 		}
 	}

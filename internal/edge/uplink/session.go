@@ -210,8 +210,8 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		chans.Signal(s.pump)
 		return nil
 	}
+	short, period := piece.WithoutRate()
 	send := func() error {
-		short, period := piece.WithoutRate()
 		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period}
 		return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
 	}
@@ -221,7 +221,8 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	asking := meaning
 	asking.instead = send
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
-	return s.conn.Send(records.Marshal(records.Up{N: s.number(asking), Check: &check}), p.class, p.job.rank)
+	up := records.Up{N: s.number(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period}
+	return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
 }
 
 func (s *session) saved(g sample.Group) sample.Spans {

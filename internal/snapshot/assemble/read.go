@@ -164,16 +164,23 @@ func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []s
 	return out
 }
 
-// Matches reports whether a source has all of a group's span, with the samples that a digest stands for.
-// One that is noted as sparse never matches, since a late sample beyond it may have closed that silence.
-func Matches(source Source, place Place, span sample.Span, digest uint64) (bool, error) {
+// Match is how a source's samples of a span compare with a digest.
+type Match struct {
+	Same bool // It has all of the span, with just those samples.
+	// Noted says that some of the span is noted as sparse. A late sample beyond it may have closed that silence.
+	Noted bool
+	Runs  []byte
+}
+
+// Compare reads a group's span, and compares it with a digest.
+func Compare(source Source, place Place, span sample.Span, digest uint64) (Match, error) {
 	track, err := LoadTrack(source, place, span)
-	if err != nil || !track.Fills(span) || track.sparse.Meets(span) {
-		return false, err
+	if err != nil || !track.Fills(span) {
+		return Match{}, err
 	}
 	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})
 	if errors.Is(err, ErrDamaged) {
-		return false, nil
+		return Match{}, nil
 	}
-	return sample.Digest(runs, span) == digest, err
+	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.sparse.Meets(span), Runs: runs}, err
 }

@@ -30,9 +30,9 @@ func TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain(t *testing.T) {
 	stored := store{}
 	for i, piece := range []records.Piece{noted, plain} {
 		stored.add(l.place, piece)
-		matches, err := assemble.Matches(stored.source(), l.place, l.Window, plain.Mark.Digest)
-		if complete := assembled(t, l.Scope, stored).Complete(); err != nil || complete != (i == 1) || matches != complete {
-			t.Errorf("after %d pieces, it is complete: %t, and matches: %t, %v", i+1, complete, matches, err)
+		match, err := assemble.Compare(stored.source(), l.place, l.Window, plain.Mark.Digest)
+		if complete := assembled(t, l.Scope, stored).Complete(); err != nil || complete != (i == 1) || !match.Same || match.Noted == complete {
+			t.Errorf("after %d pieces, it is complete: %t, the same: %t, and noted: %t, %v", i+1, complete, match.Same, match.Noted, err)
 		}
 	}
 }

@@ -21,10 +21,12 @@ type Up struct {
 	Answer *Answer `cbor:"6,keyasint,omitempty"`
 	// Shelves go when they change, and again with the alerts that they name, which could overtake them.
 	Shelves []Shelf `cbor:"7,keyasint,omitempty"`
-	Marks   []Mark  `cbor:"12,keyasint,omitempty"` // One for each of Pieces.
-	// Period stands for a RateNote on all of each of Pieces.
+	Marks   []Mark  `cbor:"12,keyasint,omitempty"` // One for each of Pieces, or for Check.
+	// Period stands for a RateNote on all of each of Pieces, or of Check.
 	Period sample.Time `cbor:"14,keyasint,omitempty"`
 	Check  *Check      `cbor:"13,keyasint,omitempty"`
+	// Notes are those of the piece that Check stands for.
+	Notes []Gap `cbor:"81,keyasint,omitempty"`
 	// Inquiry asks for the Holdings of times that Hello.Wanted left out.
 	Inquiry sample.Spans `cbor:"20,keyasint,omitempty"`
 	// Recital answers Down.Recite.
