@@ -79,6 +79,7 @@ type Edge struct {
 	web      *web.Server
 	inputs   *field.Inputs
 	counters ingest.Counters
+	stalls   ingest.Stalls
 	intake   intake
 
 	inspect    *mesh.Method[struct{}, inspection]
@@ -144,7 +145,8 @@ func Start(opts Options) (*Edge, error) {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {
-		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log})
+		defer e.stalls.Watch(ctx)()
+		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log, Stalls: &e.stalls})
 	})
 	if err := e.startField(ctx); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -166,7 +168,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
-		Commit: e.Commit, Pin: e.pinNow,
+		Commit: e.Commit, Pin: e.pinNow, Frozen: e.stalls.Long,
 	}, e.log)
 	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Unlisted: e.tellUnlisted, Background: e.background})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})

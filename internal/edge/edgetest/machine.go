@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
@@ -29,6 +30,8 @@ type Machine struct {
 	Arrived func(*log.Entry)
 	// Commit, if set before Start, is given its keeper's commands.
 	Commit func(context.Context, state.Command) error
+	// Frozen is the times in which its process is said to have stood still.
+	Frozen atomic.Pointer[sample.Spans]
 	// SyncTakes is how many nanoseconds each sync of its disk takes.
 	SyncTakes atomic.Int64
 
@@ -45,6 +48,7 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS, budget int64) *Machine {
 	m := &Machine{Disk: disk, Arrived: func(*log.Entry) {}, host: world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})}
 	m.Commit = func(context.Context, state.Command) error { return nil }
+	m.Frozen.Store(new(sample.Spans))
 	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
 	var err error
 	m.Log, err = log.Open(log.Options{
@@ -60,6 +64,7 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
 		Commit: func(ctx context.Context, c state.Command) error { return m.Commit(ctx, c) },
 		Pin:    func(context.Context) error { return nil },
+		Frozen: func() sample.Spans { return *m.Frozen.Load() },
 	}, m.Log)
 	return m
 }

@@ -16,6 +16,8 @@ const (
 	catchUp = 2 * sample.Second
 	// LongStall is one that a gateway may not wait out.
 	LongStall = 2 * sample.Second
+	// keptStalls is how many long ones are remembered.
+	keptStalls = 64
 )
 
 // Stalls notices when this process has stood still.
@@ -23,6 +25,7 @@ type Stalls struct {
 	mu     sync.Mutex
 	looked sample.Time
 	last   sample.Span
+	long   sample.Spans // It is replaced, never changed.
 }
 
 // Watch looks at the clock until stop is called.
@@ -53,6 +56,14 @@ func (s *Stalls) Woke() sample.Time {
 	return s.last.To
 }
 
+// Long returns the latest stalls that a gateway may not have waited out.
+func (s *Stalls) Long() sample.Spans {
+	s.UnreadSince() // One may just have ended.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.long
+}
+
 // UnreadSince returns the earliest time at which what is read now may have come.
 func (s *Stalls) UnreadSince() sample.Time {
 	s.mu.Lock()
@@ -63,6 +74,10 @@ func (s *Stalls) UnreadSince() sample.Time {
 			s.last.From = s.looked
 		}
 		s.last.To = now
+	}
+	if s.looked != 0 && now-s.looked >= LongStall {
+		long := s.long.Add(sample.Span{From: s.looked, To: now})
+		s.long = long[max(0, len(long)-keptStalls):]
 	}
 	s.looked = now
 	if now-s.last.To <= catchUp {

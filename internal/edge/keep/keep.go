@@ -47,6 +47,8 @@ type Options struct {
 	Commit func(context.Context, state.Command) error
 	// Pin returns once the log has been told of all that the ledger wanted kept at the time of the call.
 	Pin func(context.Context) error
+	// Frozen returns the latest times in which this process stood still.
+	Frozen func() sample.Spans
 }
 
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
@@ -136,5 +138,5 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
-// Stops returns the latest times in which this edge's log was closed.
-func (k *Keeper) Stops() sample.Spans { return k.log.Stops() }
+// Stops returns the latest times in which this edge's log was closed, or its process stood still.
+func (k *Keeper) Stops() sample.Spans { return k.log.Stops().Union(k.Frozen()) }

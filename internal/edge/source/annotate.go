@@ -35,13 +35,16 @@ func (s *Stages) annotate(piece *records.Piece) {
 	}
 }
 
-// blackouts returns the times in which no edge heard anything and this one was not running, each with the moment before.
+// blackouts returns the times in which no edge heard anything and this one was stopped or frozen, each with the moment before.
 func blackouts(deaf, stops sample.Spans) (spans sample.Spans) {
 	for _, span := range deaf {
 		for _, stop := range stops {
 			if !stop.Clip(span).Empty() {
-				// The log's last entry may be older than the ledger's.
-				from := max(stop.From, span.From-state.Pause)
+				// The log's last entry may be a little older than the ledger's. If it is much older, this edge was only idle.
+				from := stop.From
+				if from < span.From-state.Pause {
+					from = span.From
+				}
 				spans = spans.Add(sample.Span{From: from - unsynced, To: min(stop.To, span.To)})
 			}
 		}

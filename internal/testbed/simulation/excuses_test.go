@@ -93,6 +93,21 @@ func TestABlackoutIsNotTheSourcesSilence(t *testing.T) {
 	})
 }
 
+// The only gateway falls silent well before the power cut, so each log's last entry is old.
+func TestASilenceBeforeABlackoutIsTheSources(t *testing.T) {
+	s := small(everything)
+	s.turbines, s.gateways = 1, []habit{{protocol: line, components: slices.Clone(components)}}
+	s.faults = losing(powerOff, 10*second, 1, 2, 3)
+	s.befall(0, sim.Silence, 30*second, 30*second, 0)
+	s.trip(everything, 1, 1, 25*second)
+	play(t, s, nil, func(r *run) {
+		before := sample.Span{From: r.origin + 31*second, To: r.origin + 37*second}
+		if reasons := r.reasonsOf(r.alerts[0]); !reasons["source_silent"].Covers(before) || reasons["farm_down"] == nil {
+			r.Errorf("from %v on, it lacks %v", r.origin, reasons)
+		}
+	})
+}
+
 // The farm has no rule, so it keeps no former catalogue.
 func TestAnOldTimeIsReadByTheCatalogueOfThatTime(t *testing.T) {
 	const at = 40 * second

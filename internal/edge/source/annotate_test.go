@@ -1,0 +1,36 @@
+package source_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// The ledger has the farm as deaf in both stories, as it also may with no quorum.
+func TestASilenceWhileTheFarmWasFrozenIsNotTheSources(t *testing.T) {
+	for _, want := range []records.Reason{records.SourceSilent, records.FarmDown} {
+		story(t, func(f *farm) {
+			f.stream(0, 40)
+			f.raise()
+			f.runUntil(55)
+			if want == records.FarmDown {
+				f.machines["c"].Frozen.Store(&sample.Spans{f.span(40, 55)})
+			}
+			table := f.Table("c")
+			table.Deaf = sample.Spans{f.span(40, 55)}
+			f.stages["c"].SetTable(table)
+			f.stream(55, 75)
+			var listed sample.Spans
+			piece := f.wantPiece(f.span(10, 70), 0, f.span(10, 40), f.span(55, 70))
+			for _, gap := range piece.Gaps {
+				if gap.Reason == want {
+					listed = listed.Add(gap.Span)
+				}
+			}
+			if !listed.Covers(f.span(40, 55)) {
+				f.t.Errorf("want %s, got %+v", want, piece.Gaps)
+			}
+		})
+	}
+}
