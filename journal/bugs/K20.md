@@ -5,7 +5,7 @@
 **Cause.** At a window's edge, headquarters lacks the sample on the far side. The farm has it, but told only of silences of a whole group.
 
 **Fix.** A piece notes where only some sensors are silent across one of its ends (`edge/source/sparse.go`). The note begins half a step after the silent sensor's sample, which tells headquarters whose it is (`snapshot/assemble/sparse.go`).
-A late sample beyond the window may close that silence and change no digest, so a noted span is sent again, and the new piece ends the note.
+A late sample beyond the window may close that silence and change no digest, so a noted span is stored again, and the new piece ends the note. It was at first sent again for that ([seed-32000518](seed-32000518.md)).
 
 **Not chosen.** Sending one more sample at each end would widen every cut, and put each record off until that sample has come.
 
