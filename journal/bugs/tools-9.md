@@ -13,5 +13,6 @@ Each edge's health now has its log's last synced stamp and its last four stops. 
 
 **Left, with no fix possible.** If nothing has crossed the link since the images were taken, no disk anywhere differs from after a plain restart. Until the link is up, the farm alone can't tell either.
 To doubt every value at each restart would blind gated rules after every power cut.
+An alert that is raised on the old value meanwhile names the lost time in `without`. Once the link is up, its record says `copies_lost`, and the value is unknown. The alert stands: the same disks would be left had the door stayed open, and then it is true.
 
 **Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`. `TestASwitchIsUnknownAfterItsFarmIsPutBackFromDiskImages` and `TestAFarmCountsAsPutBackOnlyIfEveryCopyWas`. The script that found it passes. `known/cases/disk_image_revives_a_switch.py` now has headquarters down, and is expected to fail.
