@@ -60,6 +60,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
 	if err == nil {
 		s.annotate(&reply.Piece)
+		s.noteCounts(&reply.Piece)
 	}
 	return reply.Piece, reply.Mark, err
 }

@@ -16,6 +16,8 @@ type Import struct {
 	// Rates has the earlier rate of each kind that it changed, and Turbines each turbine that it changed, as that was.
 	Rates    map[sample.KindID]float64 `cbor:",omitempty"`
 	Turbines map[int]Fitting           `cbor:",omitempty"`
+	// Counts has the earlier count of each kind that it gave more sensors.
+	Counts map[sample.KindID]int `cbor:",omitempty"`
 }
 
 // Fitting is what a catalogue says of one turbine. It is zero if there is none.
@@ -39,10 +41,13 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 	if a.Level < Level3 || old == nil || old == next || a.Started == 0 {
 		return
 	}
-	was := Import{At: a.now, Rates: map[sample.KindID]float64{}, Turbines: map[int]Fitting{}}
+	was := Import{At: a.now, Rates: map[sample.KindID]float64{}, Turbines: map[int]Fitting{}, Counts: map[sample.KindID]int{}}
 	for i := range min(len(old.Kinds), len(next.Kinds)) {
 		if old.Kinds[i].Hz != next.Kinds[i].Hz {
 			was.Rates[sample.KindID(i)] = old.Kinds[i].Hz
+		}
+		if old.Kinds[i].Count < next.Kinds[i].Count {
+			was.Counts[sample.KindID(i)] = old.Kinds[i].Count
 		}
 	}
 	for _, farm := range []*catalog.Farm{old.Farm(a.Farm), next.Farm(a.Farm)} {
@@ -53,7 +58,7 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 			}
 		}
 	}
-	if len(was.Rates)+len(was.Turbines) > 0 {
+	if len(was.Rates)+len(was.Turbines)+len(was.Counts) > 0 {
 		a.Imports = slices.Concat(a.Imports[max(0, len(a.Imports)-mostImports+1):], []Import{was})
 	}
 }

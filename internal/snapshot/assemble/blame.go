@@ -26,6 +26,20 @@ func blame(holes []Hole, notes []records.Gap) []Hole {
 	return holes
 }
 
+// yetToBeAdded returns a note of the time before an import added a sensor by raising its kind's count, if one did.
+func (t *Track) yetToBeAdded(sensor int) []records.Gap {
+	var before sample.Span
+	for count, span := range t.counts {
+		if count <= sensor {
+			before = before.Hull(span)
+		}
+	}
+	if before.Empty() {
+		return nil
+	}
+	return []records.Gap{records.Note(before, records.NotInCatalogue)}
+}
+
 // within returns the part of a hole that lies in a span.
 func (h Hole) within(span sample.Span) Hole {
 	if span.From > h.Span.From {

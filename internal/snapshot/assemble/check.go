@@ -39,6 +39,9 @@ func (t *Track) check(place Place, want shape) {
 			t.lanes.split(sensor + 1)
 		}
 	}
+	for count := range t.counts {
+		t.lanes.split(min(count, want.sensors))
+	}
 	told := t.told()
 	var before []Hole // The flaws of the lane before, so that like ones are listed once.
 	for _, l := range t.lanes {
@@ -46,7 +49,8 @@ func (t *Track) check(place Place, want shape) {
 			break
 		}
 		holes := t.ratedHoles(l.Stretches, want, told)
-		holes = blame(append(holes, t.sparseHoles(l.Stretches, want, holes)...), t.notes)
+		holes = append(holes, t.sparseHoles(l.Stretches, want, holes)...)
+		holes = blame(blame(holes, t.yetToBeAdded(l.First)), t.notes)
 		if want.onChange {
 			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)
 			holes = append(holes, outdatedHoles(l.Stretches, t.filled)...)

@@ -26,6 +26,8 @@ type Track struct {
 	paused sample.Spans
 	// periods has the times of each declared period, if an import has changed the group's.
 	periods map[sample.Time]sample.Spans
+	// counts has, for each count that an import has raised, the time before that.
+	counts map[int]sample.Span
 	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
 	doubted, inDoubt sample.Spans
 
@@ -161,6 +163,13 @@ func (t *Track) addNote(note records.Gap) {
 			t.periods = map[sample.Time]sample.Spans{}
 		}
 		t.periods[period] = t.periods[period].Add(note.Unknown.Span)
+		return
+	}
+	if count, ok := note.Count(); ok {
+		if t.counts == nil {
+			t.counts = map[int]sample.Span{}
+		}
+		t.counts[count] = t.counts[count].Hull(note.Unknown.Span)
 		return
 	}
 	switch note.Reason {

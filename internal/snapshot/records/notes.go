@@ -45,6 +45,21 @@ func (g Gap) Period() (sample.Time, bool) {
 	return sample.Time(period), ok && err == nil && period > 0
 }
 
+// only begins the reason of a note on a kind's earlier count, which follows.
+const only = "only_"
+
+// CountNote returns the note that the catalogue gave a kind no more than some sensors, in a span. That may begin before its piece.
+func CountNote(span sample.Span, count int) Gap {
+	return Note(span, Reason(only+strconv.Itoa(count)))
+}
+
+// Count returns that of a note which CountNote made.
+func (g Gap) Count() (int, bool) {
+	digits, ok := strings.CutPrefix(string(g.Reason), only)
+	count, err := strconv.Atoi(digits)
+	return count, ok && err == nil && count > 0
+}
+
 // IsNote reports whether the gap was made by Note.
 func (g Gap) IsNote() bool { return g.Unknown != nil && g.Unknown.Sensor == AnySensor }
 

@@ -1,0 +1,27 @@
+package source
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// noteCounts says in a piece until when its kind had fewer sensors. The note is of all time before
+// that, since pieces that were sent before the import could not say so.
+func (s *Stages) noteCounts(piece *records.Piece) {
+	s.mu.Lock()
+	table := s.table
+	s.mu.Unlock()
+	if int(piece.Group.Kind) >= len(table.Catalog.Kinds) {
+		return
+	}
+	for _, was := range table.Imports {
+		count, grew := was.Counts[piece.Group.Kind]
+		if !grew || len(piece.Data) == 0 {
+			continue
+		}
+		before := widened(sample.Spans{{To: was.At}}, table.Shape(piece.Group))
+		if before.Meets(piece.Span) {
+			piece.Gaps = append(piece.Gaps, records.CountNote(before[0], count))
+		}
+	}
+}
