@@ -96,9 +96,7 @@ func (e *Edge) runControl(ctx context.Context) {
 			led++
 		}
 		e.keeper.NoteTold(e.mesh.TradeHeard(e.keeper.LastHeard()))
-		if e.mesh.HearsAPeer() || e.uplink.HearsHeadquarters() {
-			e.keeper.NoteCompany()
-		}
+		e.keeper.NoteRunning(e.mesh.HearsAPeer() || e.uplink.HearsHeadquarters())
 		leader := e.checkStanding()
 		if leader != "" {
 			e.unled.Store(0)

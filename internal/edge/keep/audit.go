@@ -21,7 +21,7 @@ type audit struct {
 	open  []*held // By rising stamp.
 	// heardBefore is of the entries from before this process that the ledger was not told of.
 	heard, heardBefore hearing
-	company            hearing      // Of other edges.
+	company            hearing      // Of other machines, and the time that it has run since.
 	told               sample.Spans // When those said that they heard gateways.
 	lone               loneStrays
 }

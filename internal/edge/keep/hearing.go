@@ -18,9 +18,14 @@ func (h *hearing) note(e *log.Entry, stamp log.Stamp, stops sample.Spans) {
 	}
 }
 
+// reaches reports whether there has been no pause from the last time up to another.
+func (h *hearing) reaches(at sample.Time) bool {
+	return len(*h) > 0 && at-(*h)[len(*h)-1].To < state.Pause
+}
+
 func (h *hearing) hear(at sample.Time, stops sample.Spans) {
 	n := len(*h)
-	if n > 0 && at-(*h)[n-1].To < state.Pause && !stops.Meets(sample.Span{From: (*h)[n-1].To, To: at}) {
+	if h.reaches(at) && !stops.Meets(sample.Span{From: (*h)[n-1].To, To: at}) {
 		(*h)[n-1].To = at
 		return
 	}
@@ -28,11 +33,14 @@ func (h *hearing) hear(at sample.Time, stops sample.Spans) {
 	*h = append(*h, sample.Span{From: at, To: at})
 }
 
-// NoteCompany says that this edge hears another, or headquarters. So its network works, and a gateway that sent would be heard too.
-func (k *Keeper) NoteCompany() {
+// NoteRunning says that this edge is at work, and whether it hears another or headquarters. It counts as listening from the first
+// time that it does until it next stands still. Silence goes by arrivals, so a network that fails meanwhile excuses none.
+func (k *Keeper) NoteRunning(inCompany bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.audit.company.hear(sample.Now(), nil)
+	if now := sample.Now(); inCompany || k.audit.company.reaches(now) {
+		k.audit.company.hear(now, nil)
+	}
 }
 
 // LastHeard returns the latest time in which gateways' entries kept coming.

@@ -70,6 +70,22 @@ func TestSilenceWhileOnlyHeadquartersIsHeard(t *testing.T) {
 	play(t, s, nil, standing(1))
 }
 
+// The edges are all parted, and the link is down too. Nothing arrives, whether the gateway has stopped or can't get through.
+func TestSilenceWhileNoEdgeHearsAnybody(t *testing.T) {
+	for _, typ := range []sim.Type{sim.Silence, sim.Outage} {
+		t.Run(string(typ), func(t *testing.T) {
+			s := small(silent)
+			s.turbines = 1
+			for machine := 1; machine <= s.edges; machine++ {
+				s.add(fault{kind: isolate, at: 5 * second, length: 25 * second, farm: 1, machine: machine})
+			}
+			s.add(fault{kind: linkDown, at: 5 * second, length: 25 * second, farm: 1})
+			s.befall(0, typ, 10*second, 14*second, 0)
+			play(t, s, nil, standing(1))
+		})
+	}
+}
+
 // The gateway gives its request up and sends it elsewhere. A paused edge's clock goes on here, so it
 // notices no stall: to it, the network has held the request, which is an arrival like any other.
 func TestSilenceCountsFromARequestThatAWokenEdgeReads(t *testing.T) {
