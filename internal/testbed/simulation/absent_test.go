@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -62,4 +63,31 @@ func TestSilenceIsJudgedAgainOnTheStraysOfAnEdgeThatReturns(t *testing.T) {
 		fault{kind: isolate, at: at + 2800*milli, length: 22 * second, farm: 1, machine: 3},
 	)
 	play(t, s, nil, standing(s.turbines))
+}
+
+// The edges that are left have the same old value of the gate, whether or not it has closed since on those that are away.
+// So they must ring in both stories, and can vouch for neither.
+func TestAlertOnAnOldGateIsProvisionalWhetherOrNotThatHasChanged(t *testing.T) {
+	const gone, hot, back = 80 * second, 140 * second, 190 * second
+	for want, taps := range map[string][]tap{api.Confirmed: {{-minute, 1}}, api.Withdrawn: {{-minute, 1}, {30 * second, 0}}} {
+		t.Run(want, func(t *testing.T) {
+			s := small(whileTapped)
+			s.edges, s.turbines, s.taps = 5, 1, taps
+			s.gateways = []habit{{protocol: line, components: append([]string{tapComponent}, components...)}}
+			s.add(fault{kind: kill, at: 5 * second, length: 10 * second, farm: 1, machine: 1})
+			s.add(fault{kind: kill, at: gone, length: back - gone, farm: 1, machine: 1})
+			s.add(fault{kind: kill, at: gone + 300*milli, length: back - gone, farm: 1, machine: 2})
+			s.trip(whileTapped, 1, 1, hot)
+			play(t, s, nil, func(r *run) {
+				if len(r.listed) != 1 || r.listed[0].Standing != want {
+					r.Errorf("the alerts are %+v, want one that is %s", r.listed, want)
+					return
+				}
+				h := r.feeds.alerts[r.listed[0].ID]
+				if h.first.Standing != api.Provisional || len(h.first.Without) == 0 || h.atFarm >= r.origin+back {
+					r.Errorf("it was first shown at %.1f s, as %+v", (h.atFarm - r.origin).Seconds(), h.first)
+				}
+			})
+		})
+	}
 }
