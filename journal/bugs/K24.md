@@ -4,12 +4,14 @@
 
 **Cause.** An edge that hears no gateway and no other edge takes itself for cut off, and that time counts towards no silence.
 
-**Fix, in part.** An edge that hears headquarters has a network that works, and now counts as listening. The alert has its true time, and is raised when the quorum returns.
+**A first fix.** An edge that hears headquarters has a network that works, and counts as listening. The alert has its true time, and is raised when the quorum returns.
 
-**Left.** No edge hears a gateway, another edge or headquarters. Take two such outages, one with a gateway that goes on sending into the dead network and one with a gateway that stops.
-Every machine gets the same packets in both, until the outage ends, so no design can ring during the second and not the first. Afterwards a backlog may tell them apart, but only from a gateway that buffers.
+That left the time in which no edge hears a gateway, another edge or headquarters. Take two such outages, one with a gateway that goes on sending into the dead network and one with a gateway that stops.
+Every machine gets the same packets in both, so a farm must ring in both or in neither. It rang in neither, as after a power cut.
 
-The choice is therefore to ring in both or in neither. Promise 8 goes by arrivals, and read strictly it wants both: an alert for every sensor after each failure of a farm's network.
-windsnap rings in neither, as after a power cut. A gateway that is still silent afterwards rings one `for` later.
+**Fix.** Promise 8 goes by arrivals, and so wants both. A farm of one edge already rang in both, and so did one whose link stayed up.
+An edge now counts as listening from when it first hears another machine until it stops or is frozen. One that starts into a dead network is still in its blackout.
 
-**Tests.** `TestSilenceWhileOnlyHeadquartersIsHeard`. `TestKnownSilenceWhileNoEdgeHearsAnybody` is an expected failure.
+**Cost.** A failure of a farm's whole network rings every `silent` rule that it outlasts.
+
+**Tests.** `TestSilenceWhileOnlyHeadquartersIsHeard` and `TestSilenceWhileNoEdgeHearsAnybody`.
