@@ -70,7 +70,7 @@ func (s *source) trim(fleet *catalog.Catalog) *catalog.Catalog {
 		t := *fleet.Farm(s.farm).Turbine(id)
 		slices.Sort(kinds[id])
 		model := catalog.Model{Name: fleet.Models[t.Model].Name, Kinds: kinds[id]}
-		if t.Model = slices.IndexFunc(cat.Models, func(m catalog.Model) bool { return slices.Equal(m.Kinds, model.Kinds) }); t.Model < 0 {
+		if t.Model = slices.IndexFunc(cat.Models, func(m catalog.Model) bool { return m.Name == model.Name && slices.Equal(m.Kinds, model.Kinds) }); t.Model < 0 {
 			t.Model, cat.Models = len(cat.Models), append(cat.Models, model)
 		}
 		t.Neighbours = slices.DeleteFunc(slices.Clone(t.Neighbours), func(n int) bool { return kinds[n] == nil })
@@ -81,7 +81,7 @@ func (s *source) trim(fleet *catalog.Catalog) *catalog.Catalog {
 }
 
 func (s *source) Describe() replay.Description {
-	return replay.Description{Catalog: s.cat, Farm: s.farm, Start: s.span.From + 1, Absolute: true, NameTurbines: true}
+	return replay.Description{Catalog: s.cat, Farm: s.farm, Start: s.span.From + 1, Absolute: true, OfFleet: true}
 }
 
 func (s *source) Select(groups []sample.Group) { s.wanted = groups }

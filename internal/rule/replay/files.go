@@ -51,7 +51,7 @@ func (j *Job) Run(ctx context.Context) error {
 	printer := Printer{Out: out, JSON: j.JSON, Source: source.Describe()}
 	var plans []*plan.Plan
 	for _, rule := range lang.Read(j.Rules) {
-		r := Check(rule, printer.Source.Catalog, j.Fleet)
+		r := check(rule, printer.Source, j.Fleet)
 		switch r.Outcome {
 		case lang.Stop:
 			fmt.Fprint(j.Notes, rule.Report(j.Rules.Name, r))

@@ -93,7 +93,7 @@ func (p *Printer) about(key plan.Key) string {
 	case key.Turbine == 0:
 		return "the farm"
 	}
-	turbine, alone := fmt.Sprint("turbine ", key.Turbine), !p.Source.NameTurbines
+	turbine, alone := fmt.Sprint("turbine ", key.Turbine), !p.Source.OfFleet
 	switch {
 	case key.Sensor == 0 && alone:
 		return "the turbine"

@@ -36,8 +36,8 @@ type Description struct {
 	Farm     int
 	Start    sample.Time // No sample is earlier.
 	Absolute bool        // Times count from the Unix epoch.
-	// NameTurbines says that the turbines are real ones, and so worth naming even if there is one.
-	NameTurbines bool
+	// OfFleet says that the turbines are the fleet's own. They are named even if there is one, and a rule means what it does there.
+	OfFleet bool
 }
 
 // Stretch is all of a source after the stretch before, up to Through. Its runs may reach further.
