@@ -80,11 +80,13 @@ func (n News) Note(before, after *index.Row) {
 	// Late input can take back an end or a withdrawal. The alert's story is then told again from its start.
 	revived := was.Standing == records.Withdrawn && is.Standing != records.Withdrawn
 	reopened := was.Cleared != 0 && is.Cleared == 0
-	add(!before.Announced() && !justRecovered || revived || reopened, api.HookAlertRaised)
+	isNew := !before.Announced() && !justRecovered
+	add(isNew || revived || reopened, api.HookAlertRaised)
 	undecided := was.Standing == records.Provisional || was.Standing == records.Unjudged
 	add(undecided && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
 	add(was.Standing != records.Withdrawn && is.Standing == records.Withdrawn, api.HookAlertWithdrawn)
 	add((was.Cleared == 0 || revived) && is.Cleared != 0, api.HookAlertCleared)
+	add(isNew && after.Committed() && after.Recorded(), api.HookSnapshotSaved) // It was saved under a shelf.
 }
 
 // Queue adds the news to a batch, in the order in which things happen to an alert.
@@ -102,7 +104,7 @@ func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 	for _, row := range rows {
 		n := len(row.Revisions)
 		first := (n == 1 || row.Revisions[n-2].Pending) && !row.Recovered
-		if row.Committed() && !row.Alert.Shelved && (first || row.Latest().State == records.Complete) {
+		if row.Committed() && row.Announced() && (first || row.Latest().State == records.Complete) {
 			saved = append(saved, subject{row, n - 1})
 		}
 	}
