@@ -92,6 +92,19 @@ func (d *detector) newCode(key int, t sample.Time, i int) (code float64, ok bool
 	return 0, false
 }
 
+// changedMember returns the member of a key whose sample at t meets a test of "changes", or nil.
+func (d *detector) changedMember(key int, t sample.Time, i int) *instance {
+	if d.cond.Tests[i].Check != plan.Changes {
+		return nil
+	}
+	for _, column := range d.members[key] {
+		if m := &d.instances[column]; m.at == t && m.verdict&(1<<i) != 0 {
+			return m
+		}
+	}
+	return nil
+}
+
 // rangForAnother reports whether a key has an open episode, whose last alert was for another code.
 // In a group any of its alerts may have been this member's last, so all must be for others.
 func (d *detector) rangForAnother(key, i int, code float64) bool {

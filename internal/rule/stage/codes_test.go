@@ -67,3 +67,40 @@ func TestCodeOfAGroupThatFirstShowsAfterALongGap(t *testing.T) {
 	}
 	wantEvents(t, task.Advance(epoch+362*second, nil), "1 raised warn", "180 raised warn")
 }
+
+// The code changes at 2.05 s, and has its next sample at 3.05 s.
+func TestAChangeRingsOnlyAtItsOwnTime(t *testing.T) {
+	changes := plan.Test{Severity: plan.Critical, Check: plan.Changes, Match: &plan.Gate{}}
+	twice := changes
+	twice.Times, twice.Within = 2, 60*second
+	start := func(values []float64, tests ...plan.Test) *stage.Task {
+		cond := &plan.Condition{Read: []plan.Sensors{{Kind: state}}, Tests: tests, Clear: plan.Clear{Manual: true}}
+		task := stage.New(cond, smallFleet(), 1, stage.Partition{Turbine: 1}, epoch)
+		var points []sample.Point
+		for i, v := range values {
+			points = append(points, sample.Point{Time: epoch + sample.Time(i)*second + 50*ms, Value: v})
+		}
+		task.Feed(1, new(makeRun(state, 0, [][]sample.Point{points}, 0, len(points))))
+		return task
+	}
+	cleared := func(task *stage.Task) []stage.Event {
+		events := task.Advance(epoch+2500*ms, nil)
+		task.End(events[0].Key, epoch+2500*ms)
+		return task.Advance(epoch+4*second, events)
+	}
+	t.Run("not after a clear", func(t *testing.T) {
+		wantEvents(t, cleared(start([]float64{0, 0, 7, 7}, changes)), "2.05 raised critical")
+	})
+	t.Run("not for a rule that begins after it", func(t *testing.T) {
+		task := start([]float64{0, 0, 7, 7}, changes)
+		task.Resume(epoch+2500*ms, nil)
+		wantEvents(t, task.Advance(epoch+4*second, nil))
+	})
+	t.Run("the next one counts", func(t *testing.T) {
+		wantEvents(t, cleared(start([]float64{0, 1, 7, 8}, twice)), "2.05 raised critical", "3.05 raised critical")
+	})
+	t.Run("a fault that lasts rings again", func(t *testing.T) {
+		is := plan.Test{Severity: plan.Warn, Check: plan.Is, Match: &plan.Gate{In: []float64{7}}}
+		wantEvents(t, cleared(start([]float64{0, 0, 7, 7}, is, changes)), "2.05 raised critical", "2.6 raised warn")
+	})
+}

@@ -226,6 +226,9 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 		if (some|silent)&bit == 0 || test.Check == plan.Stuck && every&(bit<<unchanged) == 0 || d.doubts(test, key, t) {
 			continue
 		}
+		if test.Check == plan.Changes && test.Severity > e.Severity && d.changedMember(key, t, i) == nil {
+			continue // A change is an instant. One from before a clear by hand, or before the rule, is no fault that lasts.
+		}
 		d.unchecked[key] = d.unchecked[key] && (!warming || e.Waits)
 		if _, isNew := d.newCode(key, t, i); !warming && (waits || isNew || test.Severity > e.Severity) {
 			d.raise(key, t, i, waits || test.Severity <= e.Severity)
@@ -254,9 +257,11 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	e, test, bit := &d.episodes[key], &d.cond.Tests[i], verdict(1)<<i
 	value, isNew := d.newCode(key, t, i)
 	sampled := t
-	switch {
+	switch changed := d.changedMember(key, t, i); {
 	case test.Check == plan.Silent:
 		value, sampled = quietFor(d.cond, test).Seconds(), 0
+	case !isNew && changed != nil:
+		value = changed.value
 	case !isNew:
 		m := d.firstWith(key, t, bit)
 		value, sampled = m.value, m.at

@@ -78,7 +78,7 @@ func newJudge(c *plan.Condition, in *stream) judge {
 	return j
 }
 
-// note takes a column's next sample, and reports whether its verdict, or its code, is new.
+// note takes a column's next sample, and reports whether its verdict or its code is new, or it is a change that meets a test.
 func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	m, tests := &j.instances[column], j.cond.Tests
 	opened := j.in.openSince(column, t)
@@ -97,7 +97,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	}
 	m.value, m.at = v, t
 
-	now, inside, stuck := judged, true, false
+	now, inside, stuck, changes := judged, true, false, false
 	var before float64
 	if j.codes != nil {
 		before = j.codes[column].take(t, v, max(opened, t-j.cond.CodeRecall()))
@@ -140,6 +140,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 		}
 		if met {
 			now |= 1 << i
+			changes = changes || test.Check == plan.Changes
 		}
 	}
 	m.resting = inside && j.shadows == nil
@@ -167,7 +168,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 	was := m.verdict
 	m.verdict, m.resting = now, m.resting && now == calm
 	newCode := j.codes != nil && j.codes[column].judge(tests, now, before)
-	return now != was || newCode
+	return now != was || newCode || changes
 }
 
 // maybeBeyond reports whether some value from low to high is beyond a test's limit, or either is unknown.
