@@ -1,11 +1,19 @@
-# final-2: a held-up ping lets an old will outrank the next report
+# final-2: a held-up ping let an old will outrank the next report
 
 **Found by** an independent test of the fix of [change-8](change-8.md), on real processes.
 
 **It showed** when the network held a gateway's packets for 6 s. It reconnected at another edge and reported. Its old ping and close then arrived, and the will held.
 
-**Cause.** Only reports after the old connection's last packet count, and the ping arrives after the report.
+**Cause.** Only reports after the old connection's last packet counted, and the ping arrived after the report.
 
-**State.** Open, and no fix was tried. To count from the connection's start would take a second live connection for a later one, which is what [final-1](final-1.md) and [relive-5](relive-5.md) were.
+**Fix.** Nothing shows when the old connection ended, or even that it had, so its will gets no time. If a later connection of the same client has reported a sensor under a will of its own, and has not ended, the old will's value for that sensor is left out (`ingest/field/willtime.go`).
+That is right in both histories. If the gateway has moved, its report stands. If it had two live connections and has died, the later one's will comes. It also mends a delayed close where the next report's clock is slow.
 
-**Test.** `TestKnownAWillWhosePingIsHeldUpComesBeforeTheNextReport`, an expected failure.
+**Not taken.** Dating the will just before the later report, as for a delayed close. A gateway that keeps two connections would then get a false alert at the time that it connected.
+
+**Cost.** The gateway's absence between the two connections doesn't show.
+
+**What stays.** The will holds if the later connection has said goodbye ([final-1](final-1.md)), or the old one has a change that is dated after its report.
+Under another client id no fix is possible: a gateway that has moved, and one of two clients that has died, send the same, and the second one's will is true ([relive-5](relive-5.md)).
+
+**Tests.** The last three of `afterwill_test.go` in `internal/edge/ingest/mqtt`, and the same on real processes. `TestKnownAWillWhoseCloseIsDelayedGivesWayToAnotherClientID` is an expected failure.

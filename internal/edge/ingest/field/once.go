@@ -28,14 +28,16 @@ const (
 
 // Sender is one connection of a client that names its messages. It belongs to one goroutine.
 type Sender struct {
-	client uint32
-	heard  sample.Time
-	pause  sample.Span // The last long one.
-	looks  map[look]series.Names
+	client    uint32
+	connected sample.Time
+	heard     sample.Time
+	pause     sample.Span // The last long one.
+	looks     map[look]series.Names
 	// latest has the farm time of each sensor's last change.
-	latest   map[turbineSensor]sample.Time
-	will     []*willed
-	standing sample.Time // This edge's, when the will's sensors were last vouched for.
+	latest      map[turbineSensor]sample.Time
+	will        []*willed
+	standing    sample.Time // This edge's, when the will's sensors were last vouched for.
+	soughtWills bool        // Those of earlier connections.
 }
 
 type turbineSensor struct {
@@ -49,9 +51,12 @@ type look struct {
 	from  sample.Time
 }
 
-// NewSender takes a client's id among those of the write's gateway.
-func (w *Write) NewSender(id string) *Sender {
-	return &Sender{client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), heard: w.Arrived, looks: map[look]series.Names{}, latest: map[turbineSensor]sample.Time{}}
+// NewSender takes a client's id among those of the write's gateway, and when it connected.
+func (w *Write) NewSender(id string, connected sample.Time) *Sender {
+	return &Sender{
+		client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), connected: connected, heard: w.Arrived,
+		looks: map[look]series.Names{}, latest: map[turbineSensor]sample.Time{},
+	}
 }
 
 // Hear notes that the connection has been read.

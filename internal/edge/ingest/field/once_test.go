@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // connect returns a connection to an edge, which sends one untimed value in each named message.
@@ -16,7 +17,7 @@ func (s *site) connect(edge int) func(name uint32, resent bool, value float64) {
 		}
 		return w
 	}
-	sender := begin().NewSender("client")
+	sender := begin().NewSender("client", sample.Now())
 	return func(name uint32, resent bool, value float64) {
 		w := begin()
 		sender.Hear(w)

@@ -46,6 +46,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	losses := p.datedLosses()
 	p.findCompanions()
 	t.correctTimes(ctx, cat, p, arrived)
+	w.sender.vouch(ctx, w, p, losses)
 	if len(losses) > 0 {
 		p.addLosses(losses, t.currentClocks(), arrived)
 	}

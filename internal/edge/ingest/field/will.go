@@ -1,6 +1,8 @@
 package field
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -19,6 +21,9 @@ type willed struct {
 	// since is when the connection last vouched for its value, or zero. refused says that a change has been refused since.
 	since   sample.Time
 	refused bool
+	// reported is when the connection first sent a sample of it, or zero.
+	reported sample.Time
+	former   *formerWill
 }
 
 // SetWill takes a write that has only the connection's will, and that is never committed.
@@ -33,27 +38,32 @@ func (s *Sender) SetWill(will *Write) {
 	}
 }
 
-// vouch adds an Affirm for each of the will's sensors that a part is the first to report, and says which client did. There may be no sender.
-func (s *Sender) vouch(p *Part, came sample.Time) {
+// vouch adds an Affirm for each of the will's sensors that a part is the first to give a value, and says which client did.
+// The part's samples have their offsets. There may be no sender.
+func (s *Sender) vouch(ctx context.Context, w *Write, p *Part, losses []loss) {
 	if s == nil || len(s.will) == 0 {
 		return
 	}
-	losses := p.datedLosses()
+	s.findFormerWills(ctx, w, p)
 	for _, one := range s.will {
 		if one.id != p.entry.ID {
 			continue
 		}
-		isSample := func(r series.Reading) bool { return r.IsSample() && int(r.Sensor) == one.sensor.Index }
+		samples := one.samplesIn(p)
+		givesValue := len(samples) > 0 && one.replaceFormer(p, samples, w.Came)
+		if len(samples) > 0 {
+			one.reported = cmp.Or(one.reported, w.Came)
+		}
 		isLast := func(l loss) bool { return l.sensor == one.sensor && !l.followed }
 		switch {
 		case slices.ContainsFunc(losses, isLast):
 			one.refused = true
-		case int(one.sensor.Kind) < len(p.readings) && slices.ContainsFunc(p.readings[one.sensor.Kind], isSample):
+		case givesValue:
 			one.refused = false
 			if one.since == 0 {
-				one.since = came
-				p.addNotice(one.sensor, series.Affirm, came, 0)
-				p.add(one.sensor, series.Name(s.client, firstReport, came))
+				one.since = w.Came
+				p.addNotice(one.sensor, series.Affirm, w.Came, 0)
+				p.add(one.sensor, series.Name(s.client, firstReport, w.Came))
 			}
 		}
 	}
@@ -87,12 +97,16 @@ func (s *Sender) VouchAgain(w *Write) {
 // It returns the time, from at on, that the will must follow.
 func (s *Sender) endWill(w *Write, at sample.Time) sample.Time {
 	for _, one := range s.will {
-		if one.since == 0 {
+		since := one.since
+		if since == 0 && one.former != nil {
+			since = one.reported // It has vouched for nothing, but the next connection knows a will by this notice.
+		}
+		if since == 0 {
 			continue
 		}
 		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
-			at = max(at, one.since+2)
-			p.addNotice(one.sensor, series.Doubt, at-1, at-1-one.since)
+			at = max(at, since+2)
+			p.addNotice(one.sensor, series.Doubt, at-1, at-1-since)
 		}
 	}
 	s.will = nil

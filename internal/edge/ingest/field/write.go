@@ -51,6 +51,8 @@ type Write struct {
 	message  *Message        // The one at hand, if it has a name.
 	sender   *Sender         // Its connection, if that outlasts it.
 	refusing bool            // What is being added has been refused.
+	// superseded is the sensors of a will whose values are left out.
+	superseded []turbineSensor
 }
 
 // Problem is the first thing that was refused at one place.
@@ -238,6 +240,9 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 			at = w.stampFor(p, sensors[0])
 		}
 		for _, s := range sensors {
+			if len(w.superseded) > 0 && slices.Contains(w.superseded, turbineSensor{p.entry.ID, idOf(s)}) {
+				continue
+			}
 			onChange := w.index.cat.Kinds[s.Kind].OnChange
 			p.addSample(s, r, onChange, at)
 			if onChange && r.Mode == Birth {

@@ -111,9 +111,12 @@ func (l *Log) acknowledge() {
 	l.held = nil
 }
 
-// Gather implements field.Sink.
+// Gather implements field.Sink. As an edge's log does, it also gives the changes from before the span.
 func (l *Log) Gather(_ context.Context, q log.Query) []log.Entry {
-	return slices.DeleteFunc(l.Entries(q.Turbine), func(e log.Entry) bool { return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() })
+	return slices.DeleteFunc(l.Entries(q.Turbine), func(e log.Entry) bool {
+		mayHold := e.Flags&log.Changes != 0 && e.Span.To <= q.Span.From
+		return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() && !mayHold
+	})
 }
 
 // Lane implements field.Sink. Each component is a lane.

@@ -5,8 +5,6 @@ package mqtt
 import (
 	"testing"
 	"time"
-
-	v5 "github.com/eclipse/paho.golang/packets"
 )
 
 // These are expected to fail: see known/README.md.
@@ -38,47 +36,14 @@ func TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival(t *testing.T) {
 	})
 }
 
-func TestKnownAWillComesBeforeTheNextReportOfASlowClock(t *testing.T) {
-	for name, stamp := range map[string]func() int64{
-		"a little slow": func() int64 { return nowMillis() - 500 },
-		"far behind":    func() int64 { return nowMillis() - 12_000 },
-		"whole seconds": func() int64 { return nowMillis() / 1000 * 1000 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			onBench(t, func(b *bench) {
-				defer b.inputs.Stalls.Watch(b.Context())()
-				b.will = new(stopWill)
-				b.deliver(change(stamp(), 1))
-				time.Sleep(3100 * time.Millisecond)
-				must(b, b.hangUp(b.Context(), nil)())
-				time.Sleep(200 * time.Millisecond)
-				b.reconnect()
-				b.will = new(stopWill)
-				b.deliver(change(stamp(), 1))
-				if b.lastValue() != 1 {
-					t.Error("the will outranks the next report")
-				}
-			})
-		})
-	}
-}
-
-func TestKnownAWillWhosePingIsHeldUpComesBeforeTheNextReport(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.will = new(stopWill)
+func TestKnownAWillWhoseCloseIsDelayedGivesWayToAnotherClientID(t *testing.T) {
+	withWills(t, func(b *bench) {
 		b.deliver(change(nowMillis(), 1))
 		left := b.session
-		time.Sleep(100 * time.Millisecond)
-		b.reconnect()
-		b.will = new(stopWill)
+		b.comeBack(100 * time.Millisecond)
+		b.hello.clientID = "another"
 		b.deliver(change(nowMillis(), 1))
-		time.Sleep(100 * time.Millisecond)
-		w, err := left.inputs.NewWrite(protocol, left.who)
-		must(b, err)
-		_, err = left.handle(w, []packet{{typ: v5.PINGREQ}})
-		must(b, err)
-		must(b, w.Start(b.Context())())
-		must(b, left.hangUp(b.Context(), nil)())
+		b.die(left)
 		if b.lastValue() != 1 {
 			t.Error("the old will holds")
 		}

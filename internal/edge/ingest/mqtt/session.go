@@ -159,7 +159,7 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 
 func (s *session) hear(w *field.Write) {
 	if s.sender == nil {
-		s.sender = w.NewSender(s.hello.clientID)
+		s.sender = w.NewSender(s.hello.clientID, s.connected)
 		s.noteWill()
 	}
 	s.sender.Hear(w)
