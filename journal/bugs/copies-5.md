@@ -10,6 +10,10 @@
 
 **A wrong first try** let any log's loss explain a hole. Seed 21000019 then showed a source's silence as `disk_failed`.
 
-**Left.** Once any disk has been replaced, damage in an older span can still be named for a source's silence within it (seed 21000506). It takes damage that hides which entries were lost, so that the log can only give their times. Nothing records whether the census had made up for the one before the other, and the time of a census would not settle it: damage may be older than its discovery. A fix needs each log to store, for each loss, whether every other disk was still there when it was found. That was not tried. `TestKnownSilenceBesideDamageAfterANewDisk` is an expected failure, and passes without the new disk.
+**A second fix.** Once any disk had been replaced, damage in an older span was still named for a source's silence within it. It takes damage that hides which entries were lost, so that the log can only give their times.
+A census that meets no damage now records that it has made up for the disks that came or went (`Census.MadeUp`). Later damage to one log then explains no hole, but in spans that were damaged already, or too old to copy.
 
-**Test.** `TestADamagedBlockIsReadFromTheOtherDisk` and `TestDamageThatNobodyReadsIsRepaired`, in the simulation.
+**Left.** In the other order, damage and then a new disk, it is still named (seed 21000506). A log keeps the spans that it has lost, and not when it found each, so a census can't say which it has made up for.
+That needs a new field in the log's stored losses, and was not tried. Where both copies are damaged, the moment between two blocks of a field gateway's entries is listed as `source_silent`.
+
+**Tests.** `TestADamagedBlockIsReadFromTheOtherDisk`, `TestDamageThatNobodyReadsIsRepaired` and `TestSilenceBesideDamageAfterANewDisk`, in the simulation, and `TestDamageCostsNoLastCopyOnceACensusHasMadeUpForANewDisk`. `TestKnownSilenceBesideDamageBeforeANewDisk` is an expected failure.

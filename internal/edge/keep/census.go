@@ -28,6 +28,8 @@ type count struct {
 	again bool
 	// copying says that the pass has found entries on no other disk, and stuck that some have found no room.
 	copying, stuck bool
+	// expiredThrough is that of the last clean pass.
+	expiredThrough sample.Time
 }
 
 // pass is one walk through the log, newest first.
@@ -39,6 +41,8 @@ type pass struct {
 	short   []string
 	stuck   bool
 	endedAt time.Time
+	// expiredThrough is how far the entries bear that were too old for another log.
+	expiredThrough sample.Time
 }
 
 // runCensus keeps every entry of this log on a second disk, and tells the ledger when all edges have done so.
@@ -127,7 +131,7 @@ func (k *Keeper) noteProgress(p *pass) {
 	p.endedAt = time.Now()
 	k.count.copying, k.count.stuck = false, p.stuck
 	if !p.stuck {
-		k.count.clean = p.basis
+		k.count.clean, k.count.expiredThrough = p.basis, p.expiredThrough
 	}
 }
 

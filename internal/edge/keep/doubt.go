@@ -35,6 +35,8 @@ type doubt struct {
 	lostThrough sample.Time
 	// unpaired is up to when a log's loss may be of the last copy: the other's disk has gone since, or there was none.
 	unpaired sample.Time
+	// unpairedDamage is the same for a loss by damage, which a census may have ruled out.
+	unpairedDamage sample.Time
 }
 
 // doubtOf takes the disks of the edges that have answered.
@@ -76,6 +78,10 @@ func doubtOf(table *route.Table, disks map[string]disk) doubt {
 		}
 	}
 	slices.Sort(d.begun)
+	d.unpairedDamage = d.unpaired
+	if d.unpaired <= census.MadeUp {
+		d.unpairedDamage = min(d.unpaired, census.LoneThrough)
+	}
 	return d
 }
 
@@ -134,7 +140,8 @@ func (d *doubt) MayLackChangesThrough() sample.Time {
 
 // nextCensus is for when every live edge has found all its entries on a second disk.
 // It reports false if some may still be only on an edge that is down.
-func nextCensus(table *route.Table, disks map[string]disk) (state.Census, bool) {
+func nextCensus(p *poll) (state.Census, bool) {
+	table, disks := p.table, p.disks
 	d := doubtOf(table, disks)
 	if d.uncovered > 0 && d.uncovered+len(d.begun) >= copies {
 		return state.Census{}, false
@@ -142,6 +149,10 @@ func nextCensus(table *route.Table, disks map[string]disk) (state.Census, bool) 
 	next := state.Census{Epoch: table.View.Epoch, Born: map[string]sample.Time{}, Covered: map[string]sample.Time{}, LostThrough: d.lostThrough}
 	if len(d.begun) >= copies {
 		next.LostThrough = max(next.LostThrough, d.begun[len(d.begun)-copies])
+	}
+	next.MadeUp, next.LoneThrough = table.Census.MadeUp, table.Census.LoneThrough
+	if p.basis.Mishaps == 0 && next.MadeUp < d.unpaired && d.unpaired < sample.Forever {
+		next.MadeUp, next.LoneThrough = d.unpaired, max(next.LoneThrough, p.loneThrough)
 	}
 	for _, at := range table.Retired {
 		next.Retired = max(next.Retired, at)

@@ -37,6 +37,8 @@ func (g *Gathered) Explain(kind sample.KindID) (missing []Missing) {
 				final = sample.Spans{loss.Span}
 			case g.uncovered > 0:
 				missing = appendMissing(missing, final.Holes(loss.Span), Missing{Reason: records.EdgesAway, Lasts: like.Lasts})
+			case loss.Reason == records.DiskFailed:
+				final = final.Add(loss.Span.Clip(sample.Span{From: -sample.Forever, To: g.unpairedDamage}))
 			default:
 				final = final.Add(loss.Span.Clip(sample.Span{From: -sample.Forever, To: g.unpaired}))
 			}

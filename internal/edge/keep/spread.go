@@ -70,6 +70,7 @@ func (k *Keeper) spreadLane(ctx context.Context, p *pass, edges []string, lone [
 			lone[i].Kinds = holding.Lacks[i]
 			if edge == home && holding.Expired[i] != "" {
 				lone[i].Kinds = lone[i].Kinds.Minus(holding.Expired[i])
+				p.expiredThrough = max(p.expiredThrough, lone[i].Span.To+carryPause)
 			}
 		}
 		lone = slices.DeleteFunc(lone, func(h log.Header) bool { return h.Kinds == "" })

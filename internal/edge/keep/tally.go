@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // basis is all that can cost the farm a copy. An edge's count holds until it changes.
@@ -23,6 +24,8 @@ type tally struct {
 	Used    bool // Its log has had an entry.
 	// Clean is the basis on which it has found all its entries on a second disk.
 	Clean basis
+	// LoneThrough is up to when that may not hold: it has lost entries to damage, or had some that were too old for another log.
+	LoneThrough sample.Time `cbor:",omitempty"`
 }
 
 type tallyRequest struct {
@@ -41,8 +44,10 @@ func (k *Keeper) answerTally(ctx context.Context, request tallyRequest) (tally, 
 		}
 	}
 	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps(), Used: k.log.Last() != 0}
+	damaged := k.log.DamagedThrough()
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	t.LoneThrough = max(damaged, k.count.expiredThrough)
 	if !k.count.again {
 		t.Clean = k.count.clean
 	}
@@ -65,6 +70,8 @@ type poll struct {
 	basis basis
 	disks map[string]disk
 	used  bool // Some log has had an entry.
+	// loneThrough is the latest of the tallies'.
+	loneThrough sample.Time
 	// counting is the edges that have yet to find all their entries on a second disk.
 	counting []string
 }
@@ -88,6 +95,7 @@ func (k *Keeper) poll(ctx context.Context, request tallyRequest) (*poll, error) 
 		}
 		p.basis.Mishaps += t.Mishaps
 		p.used = p.used || t.Used
+		p.loneThrough = max(p.loneThrough, t.LoneThrough)
 		p.disks[edge], clean[edge] = t.Disk, t.Clean
 	}
 	for _, edge := range edges {
@@ -103,7 +111,7 @@ func (k *Keeper) record(ctx context.Context, p *poll) error {
 	if len(p.counting) > 0 {
 		return nil
 	}
-	next, ok := nextCensus(p.table, p.disks)
+	next, ok := nextCensus(p)
 	if !ok || next.Equal(p.table.Census) {
 		return nil
 	}

@@ -88,6 +88,27 @@ func (a *about) lost(q Query) []Loss {
 	return lost
 }
 
+// DamagedThrough returns the end of the last span that the log remembers having lost to damage, or zero.
+// Damage that this process has found may so far show only in Mishaps.
+func (l *Log) DamagedThrough() (through sample.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	note := func(spans sample.Spans) {
+		if len(spans) > 0 {
+			through = max(through, spans[len(spans)-1].To)
+		}
+	}
+	note(l.about.Unnamed)
+	for _, rows := range l.about.Lost {
+		for _, row := range rows {
+			if row.Reason == records.DiskFailed {
+				note(row.Spans)
+			}
+		}
+	}
+	return through
+}
+
 // hasDropped reports whether a budget has ever cost an entry.
 func (a *about) hasDropped() bool {
 	for _, rows := range a.Lost {

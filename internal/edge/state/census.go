@@ -24,12 +24,16 @@ type Census struct {
 	Sole string `cbor:",omitempty"`
 	// LostThrough is up to when entries may have been lost for good: two disks went with no census between, or were put back, or the ledger went.
 	LostThrough sample.Time `cbor:",omitempty"`
+	// MadeUp is the last time at which a disk came or went, and a census then met no new damage.
+	// That one found two copies of every entry after LoneThrough, so damage to one log since costs none of those.
+	MadeUp      sample.Time `cbor:",omitempty"`
+	LoneThrough sample.Time `cbor:",omitempty"`
 }
 
 // Equal reports whether two say the same of the farm's disks.
 func (c Census) Equal(o Census) bool {
 	return (c.Epoch == 0) == (o.Epoch == 0) && maps.Equal(c.Born, o.Born) && maps.Equal(c.Covered, o.Covered) &&
-		c.Retired == o.Retired && c.Sole == o.Sole && c.LostThrough == o.LostThrough
+		c.Retired == o.Retired && c.Sole == o.Sole && c.LostThrough == o.LostThrough && c.MadeUp == o.MadeUp
 }
 
 // Covers reports whether an edge is down, and the others have made up for that.

@@ -167,7 +167,7 @@ func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []s
 // Match is how a source's samples of a span compare with a digest.
 type Match struct {
 	Same bool // It has all of the span, with just those samples.
-	// Noted says that some of the span is noted as sparse. A late sample beyond it may have closed that silence.
+	// Noted says that some of the span is noted as some sensors' silence. A late sample beyond it may have shown that to be none.
 	Noted bool
 	Runs  []byte
 }
@@ -182,5 +182,5 @@ func Compare(source Source, place Place, span sample.Span, digest uint64) (Match
 	if errors.Is(err, ErrDamaged) {
 		return Match{}, nil
 	}
-	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.sparse.Meets(span), Runs: runs}, err
+	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.paused.Meets(span), Runs: runs}, err
 }

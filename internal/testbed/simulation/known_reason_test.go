@@ -2,32 +2,9 @@
 
 package simulation
 
-import (
-	"slices"
-	"strings"
-	"testing"
+import "testing"
 
-	"github.com/windsnap/windsnap/internal/testbed/sim"
-)
-
-// The farm has made up for the new disk long before the damage, so every sample has a good copy throughout.
-func TestKnownSilenceBesideDamageAfterANewDisk(t *testing.T) {
-	s := small(rawLimit)
-	s.holdMB, s.turbines = smallBlocks, 1
-	s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 500 * milli}}
-	s.trip(rawLimit, 1, 1, 5*second)
-	s.befall(0, sim.Silence, 17*second, 6*second, 0)
-	s.add(fault{kind: linkDown, at: milli, length: 200 * second, farm: 1}, away(wipe, 3, 50_000, 51_000))
-	s.add(away(kill, 1, 100_000, 102_000))
-	play(t, s, func(r *run) {
-		r.at(101*second, func() {
-			disk := r.groups[1].machines[0].disk
-			paths, _ := disk.Files(logFolder)
-			for _, path := range paths {
-				if strings.HasSuffix(path, ".block") {
-					r.check(disk.Flip(path, 0.9999)) // In its index, so only the block's times are known.
-				}
-			}
-		})
-	}, func(r *run) { r.sleepUntil(scrubbed) })
+// The farm has made up for the damage long before the new disk, so every sample has a good copy throughout.
+func TestKnownSilenceBesideDamageBeforeANewDisk(t *testing.T) {
+	playSilenceBesideDamage(t, 100_000, 150_000)
 }
