@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -103,9 +105,25 @@ func (s *Session) newPassword() (string, error) {
 	return typed[0], nil
 }
 
-// parseLength reads "90s", "1h30m", "10 min" or "7d".
+var (
+	lengthForm = regexp.MustCompile(`^ *\+?([\d.]+ *\pL+ *)+$`)
+	unitWord   = regexp.MustCompile(`\pL+`)
+	// shortUnits has the units that may be typed as words.
+	shortUnits = map[string]string{
+		"sec": "s", "secs": "s", "second": "s", "seconds": "s",
+		"min": "m", "mins": "m", "minute": "m", "minutes": "m",
+		"hr": "h", "hrs": "h", "hour": "h", "hours": "h",
+		"day": "d", "days": "d",
+	}
+)
+
+// parseLength reads "90s", "1h30m", "10 min" or "7 days".
 func parseLength(text string) (time.Duration, bool) {
-	text = strings.NewReplacer(" ", "", "min", "m").Replace(text)
+	if !lengthForm.MatchString(text) {
+		return 0, false
+	}
+	text = unitWord.ReplaceAllStringFunc(text, func(word string) string { return cmp.Or(shortUnits[word], word) })
+	text = strings.ReplaceAll(text, " ", "")
 	if days, ok := strings.CutSuffix(text, "d"); ok {
 		n, err := strconv.ParseFloat(days, 64)
 		return time.Duration(n * 24 * float64(time.Hour)), err == nil && n > 0 && n <= 36500
