@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"math"
 	"strconv"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Trigger says what an alert's rule read and tested, for drawing.
@@ -46,7 +48,7 @@ type Series struct {
 // Values is finite numbers and NaN, which is null in JSON.
 type Values []float64
 
-// MarshalJSON writes a value that a float32 holds with no more digits than that needs.
+// MarshalJSON writes a value that a float32 holds as sample.AppendNarrow does.
 func (values Values) MarshalJSON() ([]byte, error) {
 	b := append(make([]byte, 0, 2+10*len(values)), '[')
 	for i, v := range values {
@@ -57,7 +59,7 @@ func (values Values) MarshalJSON() ([]byte, error) {
 		case math.IsNaN(v):
 			b = append(b, "null"...)
 		case float64(float32(v)) == v:
-			b = strconv.AppendFloat(b, v, 'g', -1, 32)
+			b = sample.AppendNarrow(b, v)
 		default:
 			b = strconv.AppendFloat(b, v, 'g', -1, 64)
 		}

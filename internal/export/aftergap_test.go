@@ -37,7 +37,15 @@ func TestAValueThatStandsAfterAGapIsShown(t *testing.T) {
 	}
 
 	// An export of version 1 has no such row, and still verifies.
-	f.forge(func(m *Manifest) { m.Version = 1 })
+	f.remakeCSV(1)
+	if r := f.verify(t); shown(f) != 1 || len(r.Problems) > 0 {
+		t.Errorf("version 1 is:\n%s\n%s", f.text("csv/"+table+".csv"), r)
+	}
+}
+
+// remakeCSV makes the export one of an earlier version.
+func (f files) remakeCSV(version int) {
+	f.forge(func(m *Manifest) { m.Version = version })
 	e, b := f.open(), &bundle{}
 	for i := range e.Tables {
 		writeCSV(b, must.Get(e.sheet(&e.Tables[i])))
@@ -46,7 +54,4 @@ func TestAValueThatStandsAfterAGapIsShown(t *testing.T) {
 		f.put(made.Name, string(must.Get(io.ReadAll(flate.NewReader(bytes.NewReader(made.body))))))
 	}
 	f.forge(func(*Manifest) {})
-	if r := f.verify(t); shown(f) != 1 || len(r.Problems) > 0 {
-		t.Errorf("version 1 is:\n%s\n%s", f.text("csv/"+table+".csv"), r)
-	}
 }

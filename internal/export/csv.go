@@ -40,6 +40,7 @@ func writeCSV(b *bundle, s *sheet) []string {
 		}
 		b.text(name, func(w io.Writer) {
 			l := newLines(w, options)
+			l.rounds = s.manifest.Version < keepsShortNumbers
 			l.text(header...)
 			l.end()
 			for rows := 0; now < sample.Forever && (!l.excel || rows < excelRows); rows++ {

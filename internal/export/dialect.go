@@ -16,6 +16,7 @@ import (
 type lines struct {
 	out          io.Writer
 	excel, comma bool
+	rounds       bool // As exports did before Version 3.
 	line         []byte
 	err          error
 }
@@ -82,7 +83,7 @@ func (l *lines) decimal(start int) {
 	l.empty()
 }
 
-// number writes the fewest digits that read back as the same float64, or float32.
+// number writes a value that is kept as a float64, or as a float32.
 // Excel gets an empty cell for what it has no number for: it would chart text as zero.
 func (l *lines) number(v float64, wide bool) {
 	start := len(l.line)
@@ -90,8 +91,10 @@ func (l *lines) number(v float64, wide bool) {
 	case l.excel && !finite(v):
 	case wide:
 		l.line = strconv.AppendFloat(l.line, v, 'g', -1, 64)
-	default:
+	case l.rounds:
 		l.line = strconv.AppendFloat(l.line, v, 'g', -1, 32)
+	default:
+		l.line = sample.AppendNarrow(l.line, v)
 	}
 	l.decimal(start)
 }

@@ -181,7 +181,7 @@ func TestViewsArePinnedToTheVersion(t *testing.T) {
 			}
 		}
 	}
-	if got := fmt.Sprintf("%d %x", Version, sum.Sum(nil)[:8]); got != "2 b90b358470fea22f" {
+	if got := fmt.Sprintf("%d %x", Version, sum.Sum(nil)[:8]); got != "3 b90b358470fea22f" {
 		t.Errorf("the views are now %q: keep them as they were, or raise Version", got)
 	}
 }

@@ -8,10 +8,13 @@ import (
 )
 
 // Version is that of the manifest and of every file that it lists.
-const Version = 2
+const Version = 3
 
 // restatesAfterGaps is the first Version whose views show the value that stood when a gap ended.
 const restatesAfterGaps = 2
+
+// keepsShortNumbers is the first Version whose CSV files round no whole number, or other short one, to a float32's digits.
+const keepsShortNumbers = 3
 
 const (
 	manifestFile = "manifest.json"

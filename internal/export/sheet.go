@@ -27,7 +27,7 @@ type track struct {
 	breaks sample.Spans // The gaps after which a view shows a restated value again.
 }
 
-// point is a sample with the width that it was sent in.
+// point is a sample with the width that it is kept in.
 type point struct {
 	sample.Point
 	wide bool

@@ -149,7 +149,7 @@ func TestOpen(t *testing.T) {
 	if _, err := Open(filepath.Join(dir, "text.csv")); !errors.Is(err, ErrNotExport) {
 		t.Errorf("a CSV file gave %v", err)
 	}
-	f.put(manifestFile, `{"windsnap_export": 3, "tables": 7}`)
+	f.put(manifestFile, `{"windsnap_export": 4, "tables": 7}`)
 	if _, err := OpenFS(fstest.MapFS(f)); err == nil || !strings.Contains(err.Error(), "later windsnap") {
 		t.Errorf("a later version gave %v", err)
 	}
