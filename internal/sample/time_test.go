@@ -7,7 +7,7 @@ import (
 )
 
 // bits is a set of the instants 1 to 63, as the model of Spans.
-func bits(spans ...Span) (set uint64) {
+func bitsOf(spans ...Span) (set uint64) {
 	for _, s := range spans {
 		for t := s.From + 1; t <= s.To; t++ {
 			set |= 1 << t
@@ -30,7 +30,7 @@ func TestSpansAgreeWithBitSets(t *testing.T) {
 	}
 	for range 20_000 {
 		a, b, s := spans(), spans(), span()
-		before, x, y, z := slices.Clone(a), bits(a...), bits(b...), bits(s)
+		before, x, y, z := slices.Clone(a), bitsOf(a...), bitsOf(b...), bitsOf(s)
 		for name, c := range map[string]struct {
 			got  Spans
 			want uint64
@@ -42,7 +42,7 @@ func TestSpansAgreeWithBitSets(t *testing.T) {
 			for i, part := range c.got {
 				tidy = tidy && !part.Empty() && (i == 0 || c.got[i-1].To < part.From)
 			}
-			if bits(c.got...) != c.want || !tidy {
+			if bitsOf(c.got...) != c.want || !tidy {
 				t.Fatalf("%s of %v with %v or %v gives %v", name, a, b, s, c.got)
 			}
 		}
