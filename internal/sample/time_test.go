@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// bits is a set of the instants 1 to 63, as the model of Spans.
+// bitsOf is a set of the instants 1 to 63, as the model of Spans.
 func bitsOf(spans ...Span) (set uint64) {
 	for _, s := range spans {
 		for t := s.From + 1; t <= s.To; t++ {
