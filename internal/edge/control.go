@@ -22,7 +22,9 @@ const (
 	leaderless, handBack = 3, 10
 	// stranded is how many it takes before an edge does so when it is alone or has just started, and
 	// before it tells headquarters itself.
-	stranded        = 15
+	stranded = 15
+	// longUnled is how many it takes before it connects only to say so. That is well within a record's deadline.
+	longUnled       = 300
 	manyPatience    = 700 * time.Millisecond
 	longestElection = 4 * time.Second
 	// aloneAfter is how long an edge must have heard no other before its alerts wait for no ledger.

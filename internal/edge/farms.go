@@ -75,6 +75,8 @@ func (f uplinkFarm) Stranded() bool {
 	return true
 }
 
+func (f uplinkFarm) LongUnled() bool { return f.unled.Load() > longUnled }
+
 func (f uplinkFarm) SetUnrouted(unrouted bool) { f.mesh.SetUnrouted(unrouted) }
 
 func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {

@@ -14,11 +14,12 @@ import (
 )
 
 // note goes through the archive's log without being stored, so that a question
-// reaches whichever machine has the farm's connection, and the answer comes back.
+// reaches whichever machine has the farm's connection, and the answer comes back. It also tells every machine of an edge with no leader.
 type note struct {
 	Farm   int
 	Ask    *records.Ask    `cbor:",omitempty"`
 	Answer *records.Answer `cbor:",omitempty"`
+	Unled  *unled          `cbor:",omitempty"`
 }
 
 // question is an Ask that this machine awaits the answer to.
@@ -35,6 +36,9 @@ func (h *HQ) noted(data []byte) {
 	}
 	if s := h.session(n.Farm); s != nil && n.Ask != nil {
 		s.send(&records.Down{Ask: n.Ask})
+	}
+	if n.Unled != nil {
+		h.noteUnled(n.Farm, *n.Unled)
 	}
 	if n.Answer != nil {
 		h.mu.Lock()

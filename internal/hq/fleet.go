@@ -118,6 +118,10 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 	if record == nil {
 		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d has never connected to headquarters.", farm)
 	}
+	if edge := h.unledEdge(farm, record); edge != "" {
+		return assemble.NoQuorum, fmt.Sprintf("Farm %d's edge machine %s reaches headquarters, and has no quorum: too few of the farm's edge machines can reach one another. "+
+			"The samples are sent when they can.", farm, edge)
+	}
 	if !record.linkUp(sample.Now()) {
 		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s, or half or more of its edge machines have.", farm, clock(record.LastContact))
 	}

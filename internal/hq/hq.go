@@ -90,6 +90,7 @@ type HQ struct {
 	mu       sync.Mutex
 	sessions map[int]*session // By farm.
 	received map[int]int64    // Bytes, by farm.
+	unled    map[int]unled    // By farm.
 	asks     map[question]chan *records.Answer
 }
 
@@ -138,7 +139,7 @@ func Start(o Options) (*HQ, error) {
 	h := &HQ{
 		opts: o, log: o.Log, feed: web.NewFeed(), hookEvents: make(chan struct{}, 1),
 		queues:   newQueues(),
-		sessions: map[int]*session{}, received: map[int]int64{}, asks: map[question]chan *records.Answer{},
+		sessions: map[int]*session{}, received: map[int]int64{}, unled: map[int]unled{}, asks: map[question]chan *records.Answer{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	node := o.Settings.Node

@@ -103,7 +103,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 		s.run()
 		return
 	}
-	// A messenger only brings alerts, and says nothing of how its farm is.
+	// A messenger speaks only for its own edge.
 	<-s.ctx.Done()
 	_ = s.conn.Close()
 	s.work.Wait()
@@ -198,6 +198,9 @@ func (s *session) handle(data []byte) error {
 	}
 	if up.Detour {
 		s.isDetour.Store(true)
+	}
+	if up.Unled {
+		s.passOnUnled()
 	}
 	// Shelves come first, so that the alerts which they name send no webhook.
 	if err := s.storeShelves(up.Shelves); err != nil {

@@ -35,10 +35,11 @@ func testsSilence(farm *state.State) bool {
 	})
 }
 
-// carryNews tells headquarters of alerts while the farm has no leader. The connection carries nothing else,
+// carryNews tells headquarters of alerts while the farm has no leader, and of that. The connection carries nothing else,
 // and replaces no other, since this edge may only be cut off from a farm that is well.
 func (u *Uplink) carryNews(ctx context.Context) error {
-	conn := u.dial(ctx, u.HQ, "", func() bool { return u.Farm.Stranded() && u.hasNews() }, func(error) { u.Farm.SetUnrouted(true) })
+	needed := func() bool { return u.Farm.Stranded() && (u.Farm.LongUnled() || u.hasNews()) }
+	conn := u.dial(ctx, u.HQ, "", needed, func(error) { u.Farm.SetUnrouted(true) })
 	u.Farm.SetUnrouted(false)
 	if conn == nil {
 		return nil
@@ -55,6 +56,7 @@ func (u *Uplink) carryNews(ctx context.Context) error {
 	work.Go(func() error { return s.receive(ctx) })
 	work.Go(func() error { return s.sendAlerts(ctx) })
 	work.Go(func() error { return s.sendNoted(ctx) })
+	work.Go(func() error { return s.sendUnled(ctx) })
 	work.Go(func() error {
 		for u.Farm.Stranded() && chans.Sleep(ctx, leaderEvery) {
 		}
@@ -64,4 +66,17 @@ func (u *Uplink) carryNews(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// sendUnled lets headquarters tell a lost quorum from a lost link.
+func (s *session) sendUnled(ctx context.Context) error {
+	for chans.Sleep(ctx, records.UnledEvery) {
+		if !s.Farm.LongUnled() {
+			continue
+		}
+		if err := s.conn.Send(records.Pack(records.Up{Unled: true}), satlink.Tail, 0); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }

@@ -186,6 +186,8 @@ func (r *rig) Hearing() int { return int(r.hearing.Load()) }
 
 func (r *rig) Stranded() bool { return false }
 
+func (r *rig) LongUnled() bool { return false }
+
 func (r *rig) SetUnrouted(bool) {}
 
 func (r *rig) Read(f func(*state.State)) {

@@ -26,6 +26,8 @@ type Farm interface {
 	Leader() string
 	// Stranded reports whether the farm has had no leader for a while, and this edge speaks for those in its reach.
 	Stranded() bool
+	// LongUnled reports whether this edge has had no leader for far longer than an election or a start takes.
+	LongUnled() bool
 	// SetUnrouted says whether it is failing to get through, so that the next edge tries too.
 	SetUnrouted(bool)
 	// Fellows lists the other edges that could lead, by name.

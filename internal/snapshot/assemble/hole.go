@@ -19,7 +19,7 @@ const (
 	DigestMismatch  records.Reason = "digest_mismatch"    // A piece has other samples than its markers stand for.
 	ValueMismatch   records.Reason = "value_mismatch"     // The samples don't give the alert's value.
 	NotChecked      records.Reason = "not_checked"        // The record was due before its steps and its value had been recomputed, or an old time compared.
-	NoQuorum        records.Reason = "no_quorum"          // The farm could not yet commit the alert, and so has made no cut.
+	NoQuorum        records.Reason = "no_quorum"          // The farm could not yet commit the alert, or send its samples.
 )
 
 var words = map[records.Reason]string{

@@ -39,7 +39,12 @@ type Up struct {
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 	// Detour, with Alerts, says that the connection came by a search for an edge with a route. So the link was there before it.
 	Detour bool `cbor:"71,keyasint,omitempty"`
+	// Unled comes from a messenger every UnledEvery, while its edge has long had no leader.
+	Unled bool `cbor:"82,keyasint,omitempty"`
 }
+
+// UnledEvery is the time between two messages with Up.Unled.
+const UnledEvery = 2 * time.Second
 
 // Check asks whether headquarters has a span already, with exactly some samples. If so, its message counts as saved.
 type Check struct {
@@ -67,7 +72,7 @@ type Hello struct {
 	// Oldest is the time of the earliest alert that the farm remembers, and LastSaved that of the latest
 	// record that it has heard of. They say which revisions it may have missed.
 	Oldest, LastSaved sample.Time `cbor:",omitempty"`
-	// Messenger opens a connection that carries only alerts, and replaces no other.
+	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
 	Active map[AlertID]int `cbor:",omitempty"`

@@ -99,6 +99,8 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 		})
 	case "not_arrived":
 		return onItsWay
+	case "no_quorum":
+		return onItsWay && c.twoDown(farm, stopsMachine).Meets(sofar)
 	case "farm_unreachable":
 		return onItsWay && (c.struck(farm, sofar, disconnects) || c.twoDown(farm, stopsMachine).Meets(sofar))
 	}
