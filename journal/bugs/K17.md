@@ -9,7 +9,13 @@
 
 **Done.** The words now say that the step differs, and that such samples are only the likely reason.
 
-**State.** Open. Why the step differed was not found. Samples of the half second before the blackout, which headquarters had in several pieces, are the likeliest place.
-Both seeds pass in the orders 0 to 9 and 1001 to 1004, but a change to the code changes a seed's order of events, so that is no proof of a fix. Seed 6001657 later passed in the orders 1005 to 1012 too, which left nothing to trace.
+**Cause.** Seed 6001657 was traced on 0.2.0, with a print of every step's outputs at both ends. They differed only on one turbine, for the samples from 57.1 s to 57.7 s.
+A piece with those had left at 58.26 s, when only their primary's disk had synced them. The blackout came at 58.35 s, their gateway forgot them, and that disk was then emptied.
+So headquarters had samples that the farm had not, and the farm sealed again without them.
 
-**Test.** Seed 6001657 is an expected failure in `known/INDEX.txt`, and does not show today.
+**Fix.** It had been mended meanwhile, for another bug: a piece leaves only once two disks have its samples (`HurrySync` in `edge/keep/secure.go`).
+
+**Left.** A piece does leave if no second disk has taken its samples in 20 s, or its edge's log has stalled. With the other two disks stalled for 27 s none left, so no story shows that.
+A step that differs while a silence in its input is open is still `cause_missing`, and the words say that this is only likely.
+
+**Tests.** `TestSamplesThatOneDiskHadGoWithIt` gives the same untrue `cause_missing` if a piece waits for its own disk alone. And the seed.
