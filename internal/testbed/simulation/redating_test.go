@@ -156,3 +156,13 @@ func TestSwitchFollowsTheStepThatItsBacklogProves(t *testing.T) {
 		})
 	})
 }
+
+func TestFastClockIsPutRightThoughEachFlushIsSeveralMessages(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].every, s.gateways[0].most = 5*second, 137
+	s.befall(0, sim.Clock, second, 0, 8)
+	s.befall(0, sim.Reboot, 20*second, 300*milli, 0)
+	s.befall(0, sim.Clock, 20*second, 0, 0)
+	s.trip(rawLimit, 1, 1, 80*second)
+	play(t, s, nil, completeAlerts(1))
+}

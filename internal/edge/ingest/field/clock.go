@@ -51,6 +51,7 @@ type sensorClock struct {
 	lead   sample.Time // How far ahead of their arrival its samples were then.
 	pace   pace
 	run    run
+	level  level
 	// unbroken says that its times have run on with no jump since it was last seen to be ahead, however late they now come.
 	unbroken bool
 }
@@ -106,6 +107,7 @@ func (t *turbine) correctTimes(ctx context.Context, cat *catalog.Catalog, p *Par
 		return
 	}
 	t.checkSteps(ctx, clocks, arrived)
+	t.checkLevels(ctx, clocks, arrived)
 	if t.examine(cat, p, clocks, arrived) {
 		t.saveClocks(ctx, arrived)
 	}
@@ -234,6 +236,9 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 	runsOn := times[0] <= seen.pace.highest+tolerance && newest > seen.pace.highest && startOfRun(times, len(times)-1) == times[0]
 	seen.run.note(times, arrived, &seen.pace)
 	seen.pace.note(times, arrived, c.From)
+	if !onChange {
+		seen.level.note(times, arrived)
+	}
 	isTimely := seen.noteLead(newest-arrived, -c.Offset, arrived)
 	seen.unbroken = seen.ahead == arrived && !isTimely || seen.unbroken && runsOn
 	if seen.ahead == arrived {
@@ -263,11 +268,19 @@ func (w *clockWatch) ended(clocks []records.Clock, sensor records.SensorID, time
 			return records.Clock{From: from, Offset: step.Offset, Since: arrived}, true
 		}
 	}
-	var offset sample.Time
-	if lead := newest - arrived; lead > tolerance {
-		offset = -lead / sample.Millisecond * sample.Millisecond
+	if seen.level.confirmed && seen.levelShowsStep(c.Offset) {
+		return seen.levelClock(), true
 	}
+	offset := provedBy(newest - arrived)
 	return seen.setBack(offset), seen.pace.setBack && seen.pace.isSteady() && offset-c.Offset > tolerance
+}
+
+// provedBy returns the offset that a sample's lead on its arrival proves.
+func provedBy(lead sample.Time) sample.Time {
+	if lead <= tolerance {
+		return 0
+	}
+	return -lead / sample.Millisecond * sample.Millisecond
 }
 
 // isBeyond reports whether a source time is later than any that a clock can have given by some time.
