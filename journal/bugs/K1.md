@@ -14,3 +14,7 @@ The loss is narrowed already: a notice goes to every edge in reach and to headqu
 **Seed 202893** shows it in about one order of three, since [K56](K56.md)'s fix shows a silence with no quorum. Its three edges are frozen nearly all the time for a minute, and none reaches another. The one that showed the alert dials headquarters all along, and then dies for good. The seed has moved from `once_failed.txt` to the expected failures. The simulation drops the datagrams of a frozen machine, where a real one would send them on waking, so it is harsher than life here. That was left as it is.
 
 **Why K56's fix stays.** An independent review objected that it turns a seed that passed into one that fails. Without it, every silence of a whole gateway with no quorum goes unseen and misses the five minutes, which is one of the brief's own promises. With it, such an alert runs the risk that every other alert of a lone edge already did, and only if that edge's disk is then lost.
+
+**Seed 213050** showed it in one order of 37, over three commits. An edge that is frozen for most of a minute shows an alert 1.7 s after a blackout, and dies for good 24 s later.
+A trace of its dials has one connection to a peer in that time, which was dropped within half a second, and it never reached headquarters. The others never raise that alert.
+A longer wait for a dial would change the odds and no more, and would slow every edge's return after a partition, so it was not tried. The seed stays in `once_failed.txt`, where its order is fixed.
