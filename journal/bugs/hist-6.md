@@ -12,5 +12,6 @@ The notice ends only the `Follow` notices from before the import, so a gateway t
 I first meant the source stage to log it at the import. But that can't tell which kinds a gateway sends, so a dead gateway's values would have come back as good.
 
 **Left.** An edge that has never heard the gateway's fast samples, and has no former catalogue that makes this message's fast, logs nothing. The value is then unknown until it is reported, 2 minutes or more after the last `Follow`.
+`TestKnownAValueHoldsAtANewEdgeOnceAnImportHasTakenOutThePeriodicSensors` is an expected failure. No fix was tried: that edge can't tell whether the gateway has a fast sensor left.
 
 **Tests.** `follow_test.go` in `internal/edge/ingest/field`, and the properties of `internal/edge/series` now draw such notices. The script that found it passes.

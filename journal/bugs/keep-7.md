@@ -8,6 +8,6 @@
 
 **Fix.** The ledger keeps when each of the last 64 processes last reported, which each does once a second (`state/lives.go`). The doubt begins a second before that.
 
-**Left.** With no quorum before the blackout, it still goes by the last carry.
+**Left.** With no quorum before the blackout, it goes by the last report or carry. `TestKnownAQuietNodeInABlackoutAfterALostQuorum` is an expected failure. No fix was tried: each edge would have to write down that it is alive.
 
 **Test.** `TestAQuietNodeIsUnknownFromJustBeforeABlackout`. The script that found it passes.

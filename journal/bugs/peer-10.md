@@ -4,6 +4,7 @@
 
 **Cause.** A step that leaves the clock within 2 s of the farm's gets no offset, so the times have a hole. A batch has no way to say that a step made it.
 
-**State.** Open, and no fix was built. An offset would shift a clock that is now right, for good. A fix needs a new value of `before` in the batch protocol, which older edges refuse, and a reason for it in records.
+**State.** Open. The record's words are now true: where numbers run on across a leap of up to 2 s, it says that the sensor paused or its clock stepped (`TestAShortLeapOfNumberedTimesMayBeTheClocks`).
+It is still partial, with `source_silent`, since a pause and a step give headquarters the same samples. An offset would shift a clock that is now right, for good, and one that lasts a few seconds would misdate those. A fix needs a new value of `before` in the batch protocol, which older edges refuse, and a reason for it in records.
 
 **Test.** `TestKnownSmallStepOfABatchGatewaysClock`, an expected failure.

@@ -17,8 +17,11 @@ const (
 	enoughSpacings = 50
 	// longestStall is how late a sample may be, on a sensor whose times are those of its arrivals.
 	longestStall = 2 * sample.Second
+	// longestLeap is the largest step of a batch gateway's clock that gets no offset.
+	longestLeap = 2 * sample.Second
 
 	silentWords  = "The farm got nothing from this sensor."
+	leapWords    = "The sensor's times leap here, but its sequence numbers run on. It paused, or its clock stepped forward."
 	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
 	redatedWords = "The source's times go back here. Its clock has stepped, or the farm is still moving its samples to their right times."
 	restartWords = "The source restarted and began its sequence numbers again."
@@ -235,6 +238,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 		limit := max(c.due(last), c.due(next))
 		if c.exact {
 			limit += limit / 2
+		}
+		if !unnumbered(last.Incarnation) && pause(last, next) <= limit+longestLeap {
+			h.Detail = leapWords
 		}
 		return h, pause(last, next) > limit
 	case last == nil && next == nil:
