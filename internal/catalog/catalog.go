@@ -64,6 +64,8 @@ type Kind struct {
 	Tags    []string `json:"tags,omitempty"`
 	// Former holds the names that the kind had before it was renamed. They still find it.
 	Former []string `json:"former,omitempty"`
+	// WasOne says that the kind has grown from one sensor. A gateway's sample with no number is still that one's.
+	WasOne bool `json:"was_one,omitempty"`
 	// States gives words to a maker's numbers, by rising number.
 	States []StateName `json:"states,omitempty"`
 	// Snapshot says whether alerts save the kind by default. If it is nil, the name decides.

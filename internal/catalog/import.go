@@ -117,6 +117,7 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 	for _, m := range c.Models {
 		slices.Sort(m.Kinds)
 	}
+	c.NoteGrowth(previous)
 	c.clashes(func(kind sample.KindID, reason string) { im.faultAt(&sensorForm, lines[kind], reason) })
 	if im.faults != nil {
 		return nil, im.faults

@@ -44,3 +44,24 @@ func TestATagStaysWithItsSensor(t *testing.T) {
 		t.Error("a whole catalogue may swap them")
 	}
 }
+
+func TestANameStaysWithItsSensorWhenASecondIsAdded(t *testing.T) {
+	const head = "name,count,unit,hz,aliases\n"
+	for name, sheets := range map[string][]string{
+		"oil":    {"oil,1,bar,1,\n", "oil,2,bar,1,\n", "oil,3,bar,2,\n", "gear oil,3,bar,2,oil\n"},
+		"P":      {"oil,1,bar,1,P\n", "oil,2,bar,1,P\n"},
+		"pump 1": {"pump 1,1,bar,1,\n", "pump 1,1,bar,1,\npump 2,1,bar,1,\n"},
+	} {
+		var cat *Catalog
+		for _, rows := range sheets {
+			cat = imported(t, cat, head+rows, oneTurbine)
+			if s, ok := cat.Names().Lookup(&cat.Farms[0].Turbines[0], name); !ok || s.Index != 0 {
+				t.Errorf("under %q, %q is %v, %v", rows, name, s, ok)
+			}
+		}
+	}
+	pair := imported(t, imported(t, nil, head+"oil,2,bar,1,\n", oneTurbine), head+"oil,3,bar,1,\n", oneTurbine)
+	if s, ok := pair.Names().Lookup(&pair.Farms[0].Turbines[0], "oil"); ok {
+		t.Errorf("the name of a set that never was one sensor is %v", s)
+	}
+}

@@ -116,6 +116,17 @@ func (k *Kind) all() Sensor {
 	return Sensor{k.ID, Whole}
 }
 
+// NoteGrowth sets WasOne in the kinds that have grown from one sensor, since an earlier version or before. That may be nil.
+func (c *Catalog) NoteGrowth(previous *Catalog) {
+	if previous == nil {
+		return
+	}
+	for i := range min(len(c.Kinds), len(previous.Kinds)) {
+		k, old := &c.Kinds[i], &previous.Kinds[i]
+		k.WasOne = k.WasOne || old.WasOne || old.Count == 1 && k.Count > 1
+	}
+}
+
 // isTaken reports whether a name already stands for a sensor of another name than a kind's.
 func (n *Names) isTaken(name string, kind sample.KindID) bool {
 	return slices.ContainsFunc(n.byName[Fold(name)], func(e named) bool { return n.cat.Kinds[e.Kind].Name != n.cat.Kinds[kind].Name })
@@ -206,11 +217,17 @@ func (n *Names) spelled(name string) []Sensor {
 	return out
 }
 
-// Lookup returns the one sensor of a turbine that a name or tag stands for.
+// Lookup returns the one sensor of a turbine that a name or tag stands for. That of a set which has grown from one sensor stands for its first.
 func (n *Names) Lookup(t *Turbine, name string) (Sensor, bool) {
-	for _, s := range n.Find(name) {
+	found := n.Find(name)
+	for _, s := range found {
 		if s.Index != Whole && n.cat.Has(t, s.Kind) {
 			return s, true
+		}
+	}
+	for _, s := range found {
+		if n.cat.Has(t, s.Kind) && n.cat.Kinds[s.Kind].WasOne {
+			return Sensor{s.Kind, 0}, true
 		}
 	}
 	return Sensor{}, false

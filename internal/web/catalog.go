@@ -45,6 +45,7 @@ func (s *Server) putCatalog(c *call) (any, error) {
 		if err := next.Follows(old); err != nil {
 			return nil, err
 		}
+		next.NoteGrowth(old)
 		return &next, nil
 	})
 }

@@ -171,3 +171,20 @@ func TestAPolledSwitchGoesToTheSensorThatHasItsNameNow(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayGoesOnWhenAnImportAddsASecondSensor(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(at(inlet, sample.Now(), 1))
+		s.steady(10*time.Second, 0)
+		s.reimport(func(cat *catalog.Catalog) {
+			cat.Kinds[oil].Count, cat.Kinds[inlet].Count = 2, 2
+			cat.NoteGrowth(s.farm.Catalog())
+		})
+		s.steady(time.Minute, 0)
+		s.keep(at(inlet, sample.Now(), 2))
+		s.expectTrueTimes(oil, 700)
+		if changes := s.samples(inlet); len(changes) != 2 {
+			s.Errorf("the changes are %+v", changes)
+		}
+	})
+}
