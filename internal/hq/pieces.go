@@ -88,7 +88,7 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 				few[i].Gaps[j].Said = said
 			}
 			summary.Gaps = few[i].Gaps
-			checked[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: summary.Encode()}
+			checked[i] = archive.FarmPiece{Farm: s.farm, Piece: s.forEveryRelease(few[i]), Summary: summary.Encode()}
 		}
 		return nil
 	})

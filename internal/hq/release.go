@@ -3,6 +3,7 @@ package hq
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -63,4 +64,18 @@ func (s *session) awaitUpgrade(level int) error {
 		}
 	}
 	return nil
+}
+
+// forEveryRelease leaves the turns of a piece with samples to its summary, while headquarters may have a machine of 0.1.0.
+// That drops them, and so would take a piece that comes again for stored where the others don't. Their packs would differ from then on.
+// It serves only farms of its own release, which have no marks.
+func (s *session) forEveryRelease(piece records.Piece) records.Piece {
+	if s.hello.Marks || len(piece.Data) == 0 || s.archive.Upgraded() {
+		return piece
+	}
+	piece.Gaps = slices.Clone(piece.Gaps)
+	for i := range piece.Gaps {
+		piece.Gaps[i].Said = records.Turn{}
+	}
+	return piece
 }

@@ -273,12 +273,12 @@ func (c *caretaker) empty(id packID, row packRow) error {
 		if n == 0 {
 			return ErrDamaged
 		}
-		var piece pieceRow
-		if err := c.use(func(db *pebble.DB) error { _, err := get(db, key, &piece); return err }); err != nil {
+		at := place{Pack: id, Offset: offset, Size: n}
+		if err := c.use(func(db *pebble.DB) (err error) { key, _, err = pieceAt(db, key, at); return err }); err != nil {
 			return err
 		}
-		if piece.Place == (place{Pack: id, Offset: offset, Size: n}) {
-			moves, size = append(moves, move{Key: key, Data: data, From: piece.Place}), size+n
+		if key != nil {
+			moves, size = append(moves, move{Key: key, Data: data, From: at}), size+n
 		}
 		if offset += n; size >= moveBytes || offset == row.Size && size > 0 {
 			ctx, cancel := context.WithTimeout(c.ctx, silence)

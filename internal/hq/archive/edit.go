@@ -76,11 +76,11 @@ func (e *edit) run(index uint64, c *command) {
 		e.apply(c.Batch)
 	}
 	for _, m := range c.Moves {
-		var row pieceRow
-		if e.get(m.Key, &row) && row.Place == m.From {
+		key, row, err := pieceAt(e.batch, m.Key, m.From)
+		if e.must(err); key != nil {
 			e.free(row.Place)
-			row.Place = e.store(m.Key, m.Data)
-			e.put(m.Key, row)
+			row.Place = e.store(key, m.Data)
+			e.put(key, row)
 		}
 	}
 	if row := e.rows[e.state.Pack]; row != nil && row.sparse() {

@@ -42,10 +42,13 @@ func checkFollows(disk vfs.FS, path string, next *contents) error {
 }
 
 // berth is where a dump has a piece within a pack. There is one for every piece, so it is small.
-type berth struct{ offset, size, keySum uint32 }
+type berth struct {
+	offset, size, keySum uint32
+	hasGaps              bool
+}
 
-func berthOf(key []byte, offset, size int) berth {
-	return berth{uint32(offset), uint32(size), crc32.Checksum(key, castagnoli)}
+func berthOf(key []byte, hasGaps bool, offset, size int) berth {
+	return berth{uint32(offset), uint32(size), crc32.Checksum(sharedPart(key, hasGaps), castagnoli), hasGaps}
 }
 
 // berths has each pack's by rising offset.
@@ -63,7 +66,7 @@ func readBerths(disk vfs.FS, path string) (berths, error) {
 				return err
 			}
 			if at := row.Place; at.Size > 0 {
-				all[at.Pack] = append(all[at.Pack], berthOf(p.Key, at.Offset, at.Size))
+				all[at.Pack] = append(all[at.Pack], berthOf(p.Key, len(row.Gaps) > 0, at.Offset, at.Size))
 			}
 		}
 		return nil
@@ -88,7 +91,7 @@ func (all berths) check(in *packs, id packID, size int) error {
 			due = due[1:]
 		}
 		overlaps := len(due) > 0 && int(due[0].offset) < at+n
-		if overlaps && due[0] != berthOf(key, at, n) || at+n > size {
+		if overlaps && due[0] != berthOf(key, due[0].hasGaps, at, n) || at+n > size {
 			return errOtherHistory
 		}
 		at += n

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -84,23 +83,6 @@ func groupOfKey(rest []byte) sample.Group {
 
 func appendTime(key []byte, t sample.Time) []byte {
 	return binary.BigEndian.AppendUint64(key, uint64(t)^1<<63)
-}
-
-// pieceKey returns the key of one of the batch's pieces.
-func (b *Batch) pieceKey(i int) []byte {
-	p := &b.Pieces[i]
-	span, class := p.Piece.Span, byte(short)
-	if uint64(span.To-span.From) > uint64(shortPiece) {
-		class = long
-	}
-	key := appendTime(appendTime(append(groupPrefix(p.Farm, p.Piece.Group), class), span.To), span.From)
-	hash := xxhash.New()
-	_, _ = hash.Write(records.Marshal(append([]records.Gap{}, p.Piece.Gaps...)))
-	_, _ = hash.Write(p.Piece.Data)
-	if i < len(b.Editions) && b.Editions[i] != 0 {
-		_, _ = hash.Write(binary.AppendUvarint(nil, b.Editions[i]))
-	}
-	return hash.Sum(key)
 }
 
 func spanOfKey(key []byte) sample.Span {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -115,7 +114,7 @@ func (a *Archive) Load(ctx context.Context, h Head) (records.Piece, error) {
 	for at := h.place; at.Size > 0; {
 		take := func(record []byte) bool {
 			key, data, size := parseRecord(record, at.Pack, at.Offset)
-			if size == at.Size && bytes.Equal(key, h.key) {
+			if size == at.Size && h.isFor(key) {
 				h.Data = data
 			}
 			return h.Data != nil

@@ -57,6 +57,11 @@ func MarkedPiece(head *archive.Head) (records.Piece, error) {
 	summary, err := assemble.DecodeSummary(head.Summary)
 	piece := head.Piece
 	piece.Mark = summary.Mark
+	if len(summary.Gaps) == len(piece.Gaps) { // Of a piece that was stored beside release 0.1.0, only the summary has the turns.
+		for i := range piece.Gaps {
+			piece.Gaps[i].Said = summary.Gaps[i].Said
+		}
+	}
 	return piece, err
 }
 

@@ -3,9 +3,12 @@
 package releases
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -145,4 +148,32 @@ func TestAFarmThatIsUpgradedFirstKeepsItsSamplesForHeadquarters(t *testing.T) {
 		hq.run(today)
 		f.alerts(hq, 1, complete)
 	})
+}
+
+// The alert's window begins before its samples, so a piece has both samples and a gap.
+func TestMachinesOfTwoReleasesFillTheirPacksAlike(t *testing.T) {
+	eachRelease(t, 3, func(f *fleet, _ string) {
+		for _, m := range f.hq[:2] {
+			m.run(today)
+			f.ready(f.hq...)
+		}
+		began := time.Now()
+		f.send(func() string {
+			if time.Since(began) > 5*time.Second {
+				return "oil_temp=120,alarm_code=0"
+			}
+			return sound
+		})
+		f.eventually("the old machine has samples", func() bool { return len(f.hq[2].packs()) > 0 })
+		f.eventually("all machines have the same packs", func() bool {
+			return bytes.Equal(f.hq[0].packs(), f.hq[2].packs()) && bytes.Equal(f.hq[1].packs(), f.hq[2].packs())
+		})
+	})
+}
+
+func (m *machine) packs() (all []byte) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(m.dir, "data/archive/packs/*.pack"))) {
+		all = append(all, must.Get(os.ReadFile(path))...)
+	}
+	return all
 }
