@@ -24,6 +24,8 @@ type run struct {
 	holes              holes
 	blind              sample.Spans
 	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
+	// lostThrough is the end of the last span that it went without because the farm has lost it for good.
+	lostThrough sample.Time
 	// unjudged is where it lacked input, or an episode's waits, because a budget had run out, unless the ledger has that.
 	unjudged sample.Spans
 
@@ -198,6 +200,9 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	}
 	if hole.Reason == records.HoldFull || hole.Reason == records.OutboxFull {
 		r.unjudged = r.unjudged.Add(sample.Span{From: max(hole.Span.From, r.since), To: hole.Span.To + r.warmUp})
+	}
+	if !hole.Open && !hole.Some {
+		r.lostThrough = max(r.lostThrough, hole.Span.To)
 	}
 	if !hole.Open {
 		return

@@ -3,6 +3,7 @@ package flow
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -91,6 +92,21 @@ func TestAnOpeningMarkerHasAStageKeepItsWindow(t *testing.T) {
 		f.mark(true, 1, 2)
 		f.runUntil(82)
 		f.wantSealed()
+	})
+}
+
+func TestASealOfOutputsThatWentWithoutLostSamplesIsRebuilt(t *testing.T) {
+	story(t, average, func(f *farm) {
+		f.heatFarm()
+		f.lack(2, series.Hole{Span: f.span(60, 65), Reason: records.OutboxFull})
+		f.runUntil(51)
+		f.mark(false, 1, 2)
+		f.runUntil(81)
+		f.mark(true, 1, 2)
+		f.runUntil(82)
+		if seal := f.wantSealed(); !seal.Rebuilt {
+			f.t.Errorf("its seal is %+v", seal)
+		}
 	})
 }
 

@@ -39,7 +39,8 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 		return notYet
 	}
 	current := !t.outdated(causes) && t.staleThrough <= causes.From && !t.wasBlind(causes)
-	if !current || t.front.start > causes.From || t.front.kept > window.From {
+	// Headquarters may have what the farm has lost, so such a seal must say that it is rebuilt.
+	if !current || t.front.lostThrough > causes.From || t.front.start > causes.From || t.front.kept > window.From {
 		return notKept
 	}
 	for step := a.leading; step < len(seals); step++ {
