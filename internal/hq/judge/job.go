@@ -33,6 +33,7 @@ type job struct {
 	deriving sample.Time // Since when its steps are being recomputed, or zero.
 	wake     sample.Time // When to consider it again, if nothing else happens.
 
+	seen      seen
 	standing  standing    // As decide last found it.
 	gapsSince sample.Time // When nothing but gaps was first left.
 	newsSince sample.Time // When something first changed that no revision has.
@@ -160,6 +161,7 @@ func (job *job) needsDeriving() bool {
 // decide says what to do with a job, and when its record is due or it should be looked at again.
 // waiting is how many alerts have no record.
 func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
+	job.see(now)
 	if job.scope == nil {
 		return job.decidePending(now, waiting)
 	}
@@ -207,7 +209,7 @@ func (job *job) decidePending(now sample.Time, waiting int) (action, sample.Time
 
 // deadline is when the job's first record must be written.
 func (job *job) deadline(now sample.Time, waiting int) sample.Time {
-	due := job.row.Value.Due
+	due := job.due()
 	at := due - min(sample.Time(waiting)*leadPerJob, longestLead)
 	if at > now { // More alerts may come meanwhile.
 		at = min(at, max(due-longestLead, now+longestLead/8))
@@ -238,7 +240,7 @@ func (job *job) recordAt(now sample.Time, sealed bool, waiting int) sample.Time 
 func (job *job) finalAt(now sample.Time) sample.Time {
 	last, wasRevised := job.row.Value.Latest(), len(job.row.Value.Revisions) > 1
 	if job.standing == lost && wasRevised && last.State == records.Partial && !last.Awaits {
-		return max(now, last.Saved+firstPause)
+		return max(now, job.lastSaved()+firstPause)
 	}
 	return now
 }
@@ -246,7 +248,7 @@ func (job *job) finalAt(now sample.Time) sample.Time {
 // revisionAt is recordAt for a record that still waits for something. Late samples and their
 // seals come apart, so it gives the rest time to follow the first news.
 func (job *job) revisionAt(now sample.Time) sample.Time {
-	last := job.row.Value.Latest().Saved
+	last := job.lastSaved()
 	if job.saved == job.version() && job.standing > lost {
 		return last + giveUp
 	}

@@ -22,7 +22,7 @@ func (job *job) lastCall(waiting int) sample.Time {
 		return sample.Forever
 	}
 	writing := min(sample.Time(waiting)*leadPerJob, longestLead) / 2
-	return max(job.row.Value.Due+lastCallAfter-writing, job.deriving+leastDeriving)
+	return max(job.due()+lastCallAfter-writing, job.deriving+leastDeriving)
 }
 
 // decideUnchecked takes the place of decide's answer while the job's steps are being recomputed.
