@@ -199,7 +199,7 @@ func alertsList() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer s.noteUnlinked(search.Farm, "Its latest alerts are not here")
+		defer s.noteUnlinked(search.Farm, notHere)
 		rows := fold(alerts)
 		if each || s.asJSON {
 			rows = rows[:0]
@@ -234,6 +234,9 @@ func alertsWatch() *cobra.Command {
 			return err
 		}
 		w := watcher{Session: s, problem: "not connected"}
+		ctx, stop := context.WithCancel(s.Ctx)
+		defer stop()
+		go w.links.follow(ctx, s.API, filter.Farm)
 		if err := s.Watch(s.Ctx, filter, w.take); !errors.Is(err, context.Canceled) {
 			return err
 		}

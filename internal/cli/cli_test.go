@@ -161,6 +161,6 @@ func TestDoubtsAreSaidAloud(t *testing.T) {
 	}})
 	sh.run("alerts,list,--rule,Hot,--until,2027-01-05,--standing,withdrawn", ", withdrawn", "Its latest alerts are not here")
 	sh.run("alerts,list,--standing,confirmed", "No alert matches")
-	sh.run("export,alerts,-o,-", "standing reason", ",withdrawn,")
+	sh.run("export,alerts,-o,-", "standing reason", ",withdrawn,", "Its latest alerts are not here")
 	sh.run("fleet", "unknown", "farm 1: There is no link")
 }

@@ -63,6 +63,7 @@ func exportAlerts() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer s.noteUnlinked(search.Farm, notHere)
 		defer body.Close()
 		written, err := s.save(path, body)
 		if err == nil {

@@ -123,7 +123,11 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	}
 }
 
-const notDelivered = "It goes on as before until the link is back"
+const (
+	noLink       = "There is no link to farm %d. %s."
+	notDelivered = "It goes on as before until the link is back"
+	notHere      = "Its latest alerts are not here"
+)
 
 // noteUnlinked says what follows if headquarters has no link to a farm. Zero stands for any.
 func (s *Session) noteUnlinked(farm int, consequence string) {
@@ -132,12 +136,20 @@ func (s *Session) noteUnlinked(farm int, consequence string) {
 		s.note("Could not check the farms' links: %s", err)
 		return
 	}
+	for _, id := range unlinked(&fleet, farm) {
+		s.note(noLink, id, consequence)
+	}
+}
+
+// unlinked lists the farms that headquarters has no link to: all of them, or only one. At a farm, there are none.
+func unlinked(fleet *api.Fleet, farm int) (ids []int) {
 	atHQ := len(fleet.HQ) > 0
 	for _, f := range fleet.Farms {
 		if atHQ && !f.LinkUp && (farm == 0 || farm == f.ID) {
-			s.note("There is no link to farm %d. %s.", f.ID, consequence)
+			ids = append(ids, f.ID)
 		}
 	}
+	return ids
 }
 
 // sent follows a change that the farms must hear of, unless it has failed.

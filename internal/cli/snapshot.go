@@ -34,8 +34,12 @@ func (s *Session) target(wait bool) (alert, snapshot string, err error) {
 		snapshot = id
 	default:
 		newest, err := s.Alerts(s.Ctx, client.AlertSearch{Limit: 1})
-		if err != nil || len(newest) == 0 {
-			return "", "", cmp.Or(err, errors.New("there has been no alert yet"))
+		if err != nil {
+			return "", "", err
+		}
+		s.noteUnlinked(0, notHere)
+		if len(newest) == 0 {
+			return "", "", errors.New("there has been no alert yet")
 		}
 		alert = newest[0].ID
 	}
@@ -149,12 +153,19 @@ func (s *Session) snapshot(whole *api.Snapshot) {
 	for _, state := range slices.Sorted(maps.Keys(whole.States)) {
 		states = append(states, api.Count(whole.States[state], "")+" "+state)
 	}
-	first := row{Alert: whole.Members[0]}
+	standing := api.ThatStand(whole.Members)
+	first := row{Alert: standing[0]}
+	summary := strings.Join(states, ", ")
+	if first.Standing == api.Withdrawn {
+		summary += "; all withdrawn"
+	} else if withdrawn := len(whole.Members) - len(standing); withdrawn > 0 {
+		summary += "; " + api.Count(withdrawn, "") + " withdrawn"
+	}
 	s.field("Snapshot", "%s: %s", whole.ID, whole.State)
 	if whole.Saved != 0 {
 		s.field("Saved", "%s after the first alert", between(first.Time, whole.Saved))
 	}
-	s.field("Alerts", "%s", strings.Join(states, ", "))
+	s.field("Alerts", "%s", summary)
 	s.field("First", "%s at %s, %s: %s", first.ID, exactly(first.Time), first.Place(), first.describe())
 	s.contents(&whole.Contents, whole.Review, first.Time)
 }

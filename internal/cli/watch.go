@@ -16,6 +16,7 @@ const lateAfter = api.Time(10 * time.Second)
 type watcher struct {
 	*Session
 	problem string
+	links   links
 	heard   api.Time // The server's time at the last good batch.
 	now     api.Time // And at the last of any.
 	// said has the alerts that it has told of, and the status of each then.
@@ -33,6 +34,7 @@ func (w *watcher) take(batch api.Batch) error {
 		w.note("Watching %s. Ctrl-C stops.", w.Address())
 	}
 	w.problem = batch.Problem
+	w.links.tell(w.Session)
 	if w.asJSON {
 		out := json.NewEncoder(w.cmd.OutOrStdout())
 		for _, e := range batch.Events {
