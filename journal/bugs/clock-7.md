@@ -11,7 +11,14 @@
 **What failed.** The message that holds the step has samples of both runs with the same times. The correction tells them apart by their order, but a message is logged in several entries if its times lie far apart, and then the earlier run moved too.
 Such a message now stays as it is, and only those after it move.
 
-**What stays.** That one message. A backlog that comes out of order or to several edges, or that has a later gap. A clock that is set back only part of the way.
+**Out of order, or at several edges,** no taker sees the break. The correction now walks back from the new clock's samples while their times keep an even pace, and moves those, and the changes among them (`series/leadup.go`). It stops where the old run's lie among them.
+The first version began just above the step that the taker had given, and so missed an overlap above that and moved the old run.
+In 600 drawn backlogs it mended over a third of the misdated samples. In two, of a jittering sensor that was slower than declared, it also misdated more of the old run.
+
+A step part of the way is now seen after a backlog in order ([flush-1](flush-1.md)).
+
+**What stays.** The message that holds the step. Out of order: the samples whose source times the old run also has in the backlog, for as long as the step at most, and those before a later gap or resend.
+Not tried: chaining whole messages by their first and last times, which would tell the runs apart unless both have the same stamps.
 Their records show the offset, and are partial where the misdated samples begin and end.
 
-**Tests.** `TestFastClockIsPutRightEarlyInABacklog` in the simulation, and the last two of `field/setback_test.go`. `TestKnownFastClockIsPutRightInABacklogThatComesNewestFirst` is an expected failure.
+**Tests.** `TestFastClockIsPutRightEarlyInABacklog` and `TestFastClockIsPutRightInABacklogThatComesNewestFirst` in the simulation, `field/leadup_test.go`, and the last two of `field/setback_test.go`. `TestKnownAStepBackInABacklogThatComesNewestFirstMovesItsOverlap` is an expected failure.

@@ -15,6 +15,6 @@ In 800 drawn gateways, with steps, backlogs, resends and changes of edge, that h
 **Cost.** A gateway with a fast clock that sends over 2 s of samples again, and then stays exactly as far behind, now looks set back. Its samples are then dated late by that delay, as [K32](K32.md)'s are.
 
 **What stays.** A clock that is set back only part of the way, and is still over 2 s fast, keeps its old offset if its messages come out of order or at several edges. It can also where a split flush passes through being on time, since the offset then ends and comes back.
-Where a clock is put right and its messages come out of order, the first two flushes stay early. Both are listed with [clock-7](clock-7.md).
+That is listed with [clock-7](clock-7.md).
 
 **Tests.** `level_test.go` in `internal/edge/ingest/field`, and `TestFastClockIsPutRightThoughEachFlushIsSeveralMessages` in the simulation.

@@ -27,6 +27,7 @@ type Correction struct {
 	moves []move // Of periodic samples, but for those after a step back.
 
 	shared    map[records.SensorID][]fastRun // By report-on-change sensor.
+	leadUps   []leadUp
 	timely    []timely
 	disproved []sample.Time // When steps back were seen that were none.
 }

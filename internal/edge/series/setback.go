@@ -19,12 +19,17 @@ func (c *Correction) redateEras(all []dating, sensor records.SensorID, steps []r
 		}
 		return slices.Contains(c.disproved, step.At)
 	})
+	leadUps := c.noteLeadUp(all, sensor, steps, shape)
 	all = slices.DeleteFunc(all, func(d dating) bool {
+		led := slices.IndexFunc(leadUps, func(l leadUp) bool { return l.has(&d) })
 		i := slices.IndexFunc(steps, func(step records.SetBack) bool { return d.followsStep(&step, shape) })
 		switch {
 		case i >= 0 && !steps[i].Agrees(d.Offset):
 			d.right = steps[i].Offset
 		case i >= 0:
+		case led >= 0:
+			d.right = leadUps[led].step.Offset
+		case slices.ContainsFunc(leadUps, func(l leadUp) bool { return l.hasMoved(&d) }):
 		case shape.OnChange && c.wasOnlyDelayed(&d, sensor):
 		default:
 			return slices.ContainsFunc(steps, d.trailsStep)
@@ -66,7 +71,7 @@ func disproves(all []dating, step *records.SetBack, shape Shape) bool {
 // followsStep reports whether a sample was taken after a step back, and came before that was seen.
 func (d *dating) followsStep(step *records.SetBack, shape Shape) bool {
 	lead := d.Time + step.Offset - d.arrived
-	if d.arrived < step.Since || d.arrived > step.At || lead > sample.Second {
+	if d.arrived < step.Since || d.arrived > step.At || d.outruns(step) {
 		return false
 	}
 	if !shape.OnChange {

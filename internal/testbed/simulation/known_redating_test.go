@@ -9,7 +9,3 @@ import "testing"
 func TestKnownBacklogOfAFastClockStallsForMinutes(t *testing.T) {
 	play(t, stalledBacklog(2*minute), nil, standing(1))
 }
-
-func TestKnownFastClockIsPutRightInABacklogThatComesNewestFirst(t *testing.T) {
-	play(t, putRightEarly(newestFirst), nil, standing(1))
-}

@@ -110,7 +110,7 @@ func TestGapOfAGatewayThatFlushesNewestFirst(t *testing.T) {
 	})
 }
 
-// putRightEarly has an alert in the part of a backlog that follows its clock's step back.
+// putRightEarly has an alert in the part of a backlog that follows its clock's step back, at 20 s.
 func putRightEarly(backlog order) *script {
 	s := loneTurbine(line, backlog)
 	s.gateways[0].every = 200 * milli
@@ -124,6 +124,10 @@ func putRightEarly(backlog order) *script {
 
 func TestFastClockIsPutRightEarlyInABacklog(t *testing.T) {
 	play(t, putRightEarly(oldestFirst), nil, standing(1))
+}
+
+func TestFastClockIsPutRightInABacklogThatComesNewestFirst(t *testing.T) {
+	play(t, putRightEarly(newestFirst), nil, standing(1))
 }
 
 func TestFirstChangeAfterAClockIsPutRightIsSoonConfirmed(t *testing.T) {

@@ -4,6 +4,7 @@ package field_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,5 +79,18 @@ func TestKnownAFastClockBehindADelayIsDatedRightly(t *testing.T) {
 		s.every(20*time.Second, func(now sample.Time, value float64) { s.keep(at(oil, now-delay+fast, value-delay.Seconds())) })
 		s.redate()
 		s.expectTrueTimes(oil, 200)
+	})
+}
+
+// Here the input may tell, if the messages' times show which follows which.
+func TestKnownAStepBackInABacklogThatComesNewestFirstMovesItsOverlap(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(time.Minute, 8*second)
+		backlog := slices.Concat(s.buffer(10*time.Second, 8*second), s.buffer(40*time.Second, 0))
+		slices.Reverse(backlog)
+		s.drain(backlog)
+		s.steady(10*time.Second, 0)
+		s.redate()
+		s.expectTrueTimes(oil, 1200)
 	})
 }
