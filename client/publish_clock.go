@@ -137,13 +137,13 @@ func (c *sourceClock) stepped(back, to sample.Time) bool {
 }
 
 // followsStepBack reports whether a pause has hidden a step back. That is so if the old clock never showed a time,
-// or it is the present one, and not what the source's lag leads to on the old clock.
+// or it is the present one or lags that as the source did, and is not what the source's lag leads to on the old clock.
 func (c *sourceClock) followsStepBack(t sample.Time) bool {
 	if t > c.now+batchproto.ClockTolerance {
 		return false
 	}
 	keepsItsLag := within(c.oldNow-t-c.lag, batchproto.ClockTolerance)
-	isPresent := t >= c.now-batchproto.ClockTolerance
+	isPresent := t >= c.now-batchproto.ClockTolerance || within(c.now-t-c.lag, batchproto.ClockTolerance)
 	return t > c.oldEnd+batchproto.ClockTolerance || isPresent && !keepsItsLag
 }
 

@@ -194,6 +194,35 @@ func TestAClockIsPutRightInAPause(t *testing.T) {
 	}
 }
 
+func TestTheClockOfASourceThatAlwaysLagsIsPutRightInAPause(t *testing.T) {
+	const lag = 5 * time.Second
+	for _, resumes := range []bool{true, false} {
+		wrong := 20 * time.Second
+		clock := func() time.Time { return time.Now().Add(wrong) }
+		withProbe(t, PublishOptions{Clock: clock}, func(p *probe) {
+			send := func() {
+				for range 10 {
+					time.Sleep(tenth)
+					at := clock().Add(-lag)
+					must(p.T, errors.Join(p.Add(p.oil, at, float64(p.sent)), p.Flush(at)))
+					p.sent++
+				}
+			}
+			send()
+			wrong = 0
+			time.Sleep(30 * time.Second)
+			if resumes {
+				must(p.T, p.Resume(clock().Add(-lag)))
+			}
+			send()
+			if offset := p.Status().Offset; offset != 0 {
+				p.Errorf("a right clock has the offset %v", offset)
+			}
+			p.expectAll(0)
+		})
+	}
+}
+
 func TestABacklogFromBeforeAStepBackKeepsItsOffset(t *testing.T) {
 	wrong := 20 * time.Second
 	clock := func() time.Time { return time.Now().Add(wrong) }

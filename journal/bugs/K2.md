@@ -15,7 +15,10 @@ Keeping both runs breaks promise 6 for the second, and dropping one breaks promi
 
 **Mended** where a fast clock is set back: the runs then get different offsets, also in the first 2 s, so neither passes for the other ([check-16](check-16.md)).
 
-**Not done.** A message in which other samples differ from the first run is no resend, so its equal ones could be kept too. Those samples already declare the step.
+**Tried, and taken out.** We kept an equal sample if it came over a second after its first copy, and one step after the sample before it, as a second run does and most resends don't.
+That kept 199 of the test's 200. But what a reader kept then depended on how the entries were batched, and on entries outside a late sample's span, so `TestBatchingMakesNoDifference` and `TestNewsIsNeverTooNarrow` failed. It also answers the second history wrongly.
+
+**Not tried.** A message in which other samples differ from the first run is no resend, so its equal ones could be kept too. Those samples already declare the step.
 But a resend of that message may be split otherwise, and reading looks back only 8 s, so a long run of equal values would count differently in a part than in the whole.
 
 **Test.** `TestKnownEqualSamplesAfterAStepBackAreKept`, an expected failure.

@@ -11,6 +11,6 @@ If there are, the change gets the least offset that puts it after the last one. 
 
 **No fix is possible without such samples.** "On" comes stamped 10:00:05, and a second later "off" stamped 10:00:00. If the clock stepped back, the switch is off. If the second message was held up, it is on, and promise 10 says that order doesn't matter.
 
-**What else stays.** A change that comes before three samples of the second run, or at another edge than the last change, or while a clock of its turbine has an offset. Rules still judge the two runs merged, and records list them as `source_restarted`.
+**What else stays.** A change that comes before three samples of the second run, or at another edge than the last change, or while a clock of its turbine has an offset. The last two could be mended by asking the logs for the last change, which has not been tried. Rules still judge the two runs merged, and records list them as `source_restarted`.
 
 **Tests.** `overtaken_test.go` in `internal/edge/ingest/field`. `TestKnownAChangeAfterAStepBackHolds` is an expected failure.

@@ -10,6 +10,8 @@
 
 **Not taken.** Looking in the logs for a first copy. An edge that has just woken may not reach the others in time, and would take the copy for new.
 
+**Not tried,** for the stale copy that is read late: deciding by whether its gateway has broken off the connection, as [K23](K23.md) does, in place of the 250 ms. That needs to know which bytes were waiting at the waking.
+
 **No fix is possible for all of it.** With whole-second times, "shut" that is read on waking, after "open" at another edge, may have been sent before that or after it. Nothing in the two writes tells which.
 `TestKnownAChangeThatComesAsAnEdgeWakesKeepsItsPlace` is an expected failure.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The client had measured the step, and waited for the samples to jump back, in case some from before it were still to come. After a longer pause they never do.
 
-**Fix.** A step back is also taken at a jump or a `Resume` to the present time, and at any time that the old clock never showed.
+**Fix.** A step back is also taken at a jump or a `Resume` to the present time, or to one that lags it as the source did before, and at any time that the old clock never showed.
 
-**Left.** If the source is over 2 s behind after the pause, or an undeclared pause is as long as the step, its samples could as well be a backlog from before the step. They keep the old offset for up to the length of the step and that lag.
+**Left.** If the source is over 2 s behind after the pause, and by another lag than before, or an undeclared pause is as long as the step, its samples could as well be a backlog from before the step, so no fix is possible. They keep the old offset for up to the length of the step and that lag.
 
-**Test.** `TestAClockIsPutRightInAPause` and `TestABacklogFromBeforeAStepBackKeepsItsOffset`.
+**Test.** `TestAClockIsPutRightInAPause`, `TestTheClockOfASourceThatAlwaysLagsIsPutRightInAPause` and `TestABacklogFromBeforeAStepBackKeepsItsOffset`.

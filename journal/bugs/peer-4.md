@@ -10,4 +10,7 @@
 
 **Left.** If the gateway's clock is over 2 s wrong, its new run measures a slightly different offset, and the two still count as two.
 
+**Tried, and taken out.** We compared the two by source time. They were then one change in a span that held both, but a span that began between them had the copy, so a window counted differently in parts than whole.
+The two can be up to 2 s apart, and a reader has no batch from before its span. **Not tried:** having the edge tell a new run its predecessor's offset, which changes the protocol.
+
 **Test.** `TestAChangeThatARestartedGatewayTellsAgainIsOneSample`.
