@@ -10,8 +10,13 @@
 
 - Gaps with no turn are hashed as 0.1.0 did, so its commands give its keys.
 - Until HQ is upgraded, a 0.1.0 farm's pieces with samples have their turns only in their summaries. Otherwise 0.1.0 would skip a resent piece that the others store, and every later offset would differ.
-- Keys that differ already do no harm: a piece with gaps is known by its place and the rest of its key.
+- Data under another key is taken only if it gives the index's hash, in the way of some release.
+- Offsets can differ too, since 0.2.0 had no such care. A copy by place is therefore compared with the index, in a repair, a scrub, a backup and a restore. What is lacking is asked for by the key's stem, wherever the other machine has it. Dead space that nobody has is filled.
+- A machine that takes a copy of an index checks its recent packs, and those of another length, and says that it lacks samples until it has.
 
 **Not enough.** One hash for all. 0.1.0 and 0.2.0 differ from each other, and their heartbeats can't be told apart.
+The first fix ignored the hash of a piece with gaps. That passed other data of the same span and size, missed pieces that differ by their edition, and did nothing for offsets.
 
-**Tests.** `TestAPieceHasTheKeyThatItsWritersReleaseGaveIt` and `TestMachinesWhoseHashesDifferStandInForEachOther`, in `internal/hq/archive`, and `TestMachinesOfTwoReleasesFillTheirPacksAlike`, which runs the real releases.
+**Left.** Machines whose offsets differ are not made alike again. That costs room and, when a backup changes its source, a new folder.
+
+**Tests.** `TestAPieceHasTheKeyThatItsWritersReleaseGaveIt`, `TestMachinesWhoseHashesDifferStandInForEachOther`, `TestMachinesWhoseOffsetsDifferStandInForEachOther`, `TestOtherDataInAPiecesPlaceIsNeverPassedOn` and `TestAPieceIsKnownUnderEveryReleasesKey`, in `internal/hq/archive`, and `TestMachinesOfTwoReleasesFillTheirPacksAlike`, which runs the real releases.

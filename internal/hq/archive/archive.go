@@ -4,7 +4,8 @@
 // Every batch, pieces and all, goes through a ledger. So when Write returns, one
 // fsync on each of a majority has made data and index durable together. Each machine
 // then builds the same index and the same packs, byte for byte, and so any part that
-// is damaged or missing can be copied from another.
+// is damaged or missing can be copied from another. Machines that once ran different
+// releases may differ, so a copy is compared with the index, and made piece by piece if need be.
 //
 // No read returns bytes that fail their checksum.
 package archive

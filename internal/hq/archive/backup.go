@@ -66,7 +66,7 @@ func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir s
 
 	from := &peers{dial: dial, addrs: func() []string { return slices.Clone(addrs) }}
 	defer from.close()
-	made, damage, err := copyPacks(ctx, packs, &seen, due, func(ctx context.Context, at place, take func([]byte) bool) error {
+	made, damage, err := copyPacks(ctx, packs, &seen, due, from.finder, func(ctx context.Context, at place, take func([]byte) bool) error {
 		// Only what the index's own machine fails to give counts as damaged.
 		b, err := from.ask(ctx, sourceAddr, at)
 		if err == nil && !take(b) {
@@ -142,14 +142,14 @@ func readDumpFile(disk vfs.FS, path string, seen *contents, take func(*chunk, []
 
 // copyPacks fills a folder with the packs that a dump names, as far as good copies exist.
 // It stops, and leaves a pack as it is, if that has other pieces than are due.
-func copyPacks(ctx context.Context, to *packs, seen *contents, due berths, fetch fetcher) (made Copy, damage, err error) {
+func copyPacks(ctx context.Context, to *packs, seen *contents, due *berths, newFinder func() finder, fetch fetcher) (made Copy, damage, err error) {
 	made = Copy{PieceBytes: seen.state.PieceBytes, Behind: seen.behind}
 	hurt := 0
 	for _, id := range slices.Sorted(maps.Keys(seen.packs)) {
 		if err := due.check(to, id, seen.packs[id].Size); err != nil {
 			return made, nil, err
 		}
-		n, err := to.mend(ctx, id, seen.packs[id].Size, fetch)
+		n, err := copyPack(ctx, to, id, seen.packs[id].Size, due, newFinder, fetch)
 		if made.Copied += int64(n); errors.Is(err, ErrDamaged) {
 			hurt++
 			damage = fmt.Errorf("%d of %d packs are incomplete, such as %w", hurt, len(seen.packs), err)
@@ -158,6 +158,25 @@ func copyPacks(ctx context.Context, to *packs, seen *contents, due berths, fetch
 		}
 	}
 	return made, damage, nil
+}
+
+// copyPack copies by place, and then compares the pack with the dump. With newFinder, it then looks for each piece that is lacking.
+func copyPack(ctx context.Context, to *packs, id packID, size int, due *berths, newFinder func() finder, fetch fetcher) (int, error) {
+	copied, err := to.mend(ctx, id, size, fetch)
+	isWhole, canLook := err == nil && due.areFilled(to, id, size), newFinder != nil
+	if isWhole || err != nil && (!canLook || !errors.Is(err, ErrDamaged)) {
+		return copied, err
+	}
+	entries, err := due.entries(id)
+	if err != nil {
+		return copied, err
+	}
+	var find finder = func(context.Context, *entry) ([]byte, error) { return nil, nil }
+	if canLook {
+		find = newFinder()
+	}
+	rebuilt, err := to.rebuild(ctx, id, size, entries, find)
+	return copied + rebuilt, err
 }
 
 // Restore fills the empty archive of a stopped machine from a backup. Started together
@@ -196,7 +215,7 @@ func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error)
 		return Copy{}, fmt.Errorf("read %s: %w", backup, err)
 	}
 	from := &packs{fs: disk, dir: disk.PathJoin(backup, packsDir)}
-	made, damage, err := copyPacks(ctx, to, &seen, due, func(_ context.Context, at place, take func([]byte) bool) error {
+	made, damage, err := copyPacks(ctx, to, &seen, due, nil, func(_ context.Context, at place, take func([]byte) bool) error {
 		take(from.read(at))
 		return nil
 	})

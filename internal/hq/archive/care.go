@@ -52,16 +52,25 @@ func (a *Archive) suspect(id packID) {
 	a.rouse()
 }
 
-// mend checks a pack, and leaves it a suspect unless it is sound.
-func (a *Archive) mend(id packID, row packRow, fetch fetcher) (int, error) {
+// mend runs a check of a pack, and leaves it a suspect unless it is sound.
+func (a *Archive) mend(id packID, check func() (int, error)) (int, error) {
 	a.locked(func() { delete(a.suspects, id) })
-	n, err := a.packs.mend(a.ctx, id, row.Size, fetch)
+	n, err := check()
 	a.locked(func() {
 		if a.repaired += int64(n); err != nil {
 			a.suspects[id] = true
 		}
 	})
 	return n, err
+}
+
+// survey suspects the packs whose lengths show that they are not as an index has them.
+func (a *Archive) survey(rows map[packID]packRow, present packID) {
+	for id, row := range rows {
+		if size := a.packs.size(id); size < row.Size || size > row.Size && id < present {
+			a.suspect(id)
+		}
+	}
 }
 
 func (a *Archive) takeCare() {
@@ -98,7 +107,7 @@ func (c *caretaker) checkIndex() bool {
 	}
 	err := c.reach(c.state)
 	c.catchUpListener()
-	ix := c.index
+	ix, present := c.index, c.state.Pack
 	<-c.turn
 	if c.note(cannotApply, err); err != nil {
 		return false
@@ -109,11 +118,7 @@ func (c *caretaker) checkIndex() bool {
 		if err != nil {
 			return false
 		}
-		for id, row := range rows {
-			if c.packs.size(id) < row.Size {
-				c.suspect(id)
-			}
-		}
+		c.survey(rows, present)
 		c.surveyed, c.untidy = ix, true
 	}
 	return true
@@ -164,11 +169,18 @@ func (c *caretaker) repair() {
 // check mends one pack, and reports whether it is sound.
 func (c *caretaker) check(id packID, row packRow) bool {
 	short := c.packs.size(id) < row.Size
-	n, err := c.mend(id, row, func(ctx context.Context, at place, take func([]byte) bool) error {
-		if short && c.full() {
-			return ErrFull
+	n, err := c.mend(id, func() (int, error) {
+		copied, err := c.packs.mend(c.ctx, id, row.Size, func(ctx context.Context, at place, take func([]byte) bool) error {
+			if short && c.full() {
+				return ErrFull
+			}
+			return c.peers.fetch(ctx, at, take)
+		})
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return copied, err
 		}
-		return c.peers.fetch(ctx, at, take)
+		rebuilt, err := c.audit(id)
+		return copied + rebuilt, err
 	})
 	if n > 0 && !short {
 		c.log.Warn("repaired a damaged pack", "pack", id.String(), "bytes", n)
@@ -274,11 +286,12 @@ func (c *caretaker) empty(id packID, row packRow) error {
 			return ErrDamaged
 		}
 		at := place{Pack: id, Offset: offset, Size: n}
-		if err := c.use(func(db *pebble.DB) (err error) { key, _, err = pieceAt(db, key, at); return err }); err != nil {
+		var piece *entry
+		if err := c.use(func(db *pebble.DB) (err error) { piece, err = entryAt(db, at, key, data); return err }); err != nil {
 			return err
 		}
-		if key != nil {
-			moves, size = append(moves, move{Key: key, Data: data, From: at}), size+n
+		if piece != nil {
+			moves, size = append(moves, move{Key: piece.key, Data: data, From: at}), size+n
 		}
 		if offset += n; size >= moveBytes || offset == row.Size && size > 0 {
 			ctx, cancel := context.WithTimeout(c.ctx, silence)

@@ -76,11 +76,11 @@ func (e *edit) run(index uint64, c *command) {
 		e.apply(c.Batch)
 	}
 	for _, m := range c.Moves {
-		key, row, err := pieceAt(e.batch, m.Key, m.From)
-		if e.must(err); key != nil {
-			e.free(row.Place)
-			row.Place = e.store(key, m.Data)
-			e.put(key, row)
+		piece, err := entryAt(e.batch, m.From, m.Key, m.Data)
+		if e.must(err); piece != nil {
+			e.free(piece.Place)
+			piece.Place = e.store(piece.key, m.Data)
+			e.put(piece.key, piece.pieceRow)
 		}
 	}
 	if row := e.rows[e.state.Pack]; row != nil && row.sparse() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +16,7 @@ import (
 
 // A machine that is put back from a disk image fills the same places of the same packs with
 // other pieces, whose checksums are all good. So a backup goes by what its packs hold, and not by their names.
-var errOtherHistory = errors.New("holds a newer backup, or one from another headquarters, or from before a restore or a disk image was put back; back up to a new folder")
+var errOtherHistory = errors.New("holds a newer backup, or one from another headquarters, or from before a restore or a disk image was put back, or one whose packs were laid out otherwise during an upgrade; back up to a new folder")
 
 // checkFollows refuses a dump that can't have come after the one in a backup's folder.
 func checkFollows(disk vfs.FS, path string, next *contents) error {
@@ -42,59 +43,98 @@ func checkFollows(disk vfs.FS, path string, next *contents) error {
 }
 
 // berth is where a dump has a piece within a pack. There is one for every piece, so it is small.
-type berth struct {
-	offset, size, keySum uint32
-	hasGaps              bool
+type berth struct{ offset, size, keySum uint32 }
+
+func berthOf(key []byte, offset, size int) berth {
+	return berth{uint32(offset), uint32(size), crc32.Checksum(key, castagnoli)}
 }
 
-func berthOf(key []byte, hasGaps bool, offset, size int) berth {
-	return berth{uint32(offset), uint32(size), crc32.Checksum(sharedPart(key, hasGaps), castagnoli), hasGaps}
+// berths says where a dump has its pieces.
+type berths struct {
+	disk   vfs.FS
+	path   string
+	byPack map[packID][]berth // By rising offset.
 }
 
-// berths has each pack's by rising offset.
-type berths map[packID][]berth
-
-func readBerths(disk vfs.FS, path string) (berths, error) {
-	all := berths{}
-	err := readDumpFile(disk, path, &contents{}, func(c *chunk, _ []byte) error {
-		for _, p := range c.Pairs {
-			if !bytes.HasPrefix(p.Key, []byte{pieceSpace}) {
-				continue
-			}
-			var row pieceRow
-			if err := records.Unmarshal(p.Value, &row); err != nil {
-				return err
-			}
-			if at := row.Place; at.Size > 0 {
-				all[at.Pack] = append(all[at.Pack], berthOf(p.Key, len(row.Gaps) > 0, at.Offset, at.Size))
-			}
-		}
-		return nil
+func readBerths(disk vfs.FS, path string) (*berths, error) {
+	all := &berths{disk: disk, path: path, byPack: map[packID][]berth{}}
+	err := all.visit(func(e entry) {
+		at := e.Place
+		all.byPack[at.Pack] = append(all.byPack[at.Pack], berthOf(e.key, at.Offset, at.Size))
 	})
-	for _, list := range all {
+	for _, list := range all.byPack {
 		slices.SortFunc(list, func(a, b berth) int { return cmp.Compare(a.offset, b.offset) })
 	}
 	return all, err
 }
 
+// visit reads the dump's entries that have data.
+func (all *berths) visit(take func(entry)) error {
+	return readDumpFile(all.disk, all.path, &contents{}, func(c *chunk, _ []byte) error {
+		for _, p := range c.Pairs {
+			if !bytes.HasPrefix(p.Key, []byte{pieceSpace}) {
+				continue
+			}
+			e := entry{key: p.Key}
+			if err := records.Unmarshal(p.Value, &e.pieceRow); err != nil {
+				return err
+			}
+			if e.Place.Size > 0 {
+				take(e)
+			}
+		}
+		return nil
+	})
+}
+
+// entries reads the whole dump again, for one pack's entries, in the order of its berths.
+func (all *berths) entries(id packID) (entries []entry, err error) {
+	err = all.visit(func(e entry) {
+		if e.Place.Pack == id {
+			entries = append(entries, e)
+		}
+	})
+	sortByOffset(entries)
+	return entries, err
+}
+
 // check refuses a pack that has a good record where the dump has another piece, or across the pack's end.
-func (all berths) check(in *packs, id packID, size int) error {
-	due := all[id]
+func (all *berths) check(in *packs, id packID, size int) error {
+	due, next := all.byPack[id], 0
+	entries := sync.OnceValues(func() ([]entry, error) { return all.entries(id) })
 	b := in.read(place{Pack: id, Size: in.size(id)})
 	for at := 0; at < min(len(b), size); {
-		key, _, n := parseRecord(b[at:], id, at)
+		key, data, n := parseRecord(b[at:], id, at)
 		if n == 0 {
 			at++
 			continue
 		}
-		for len(due) > 0 && int(due[0].offset+due[0].size) <= at {
-			due = due[1:]
-		}
-		overlaps := len(due) > 0 && int(due[0].offset) < at+n
-		if overlaps && due[0] != berthOf(key, due[0].hasGaps, at, n) || at+n > size {
+		if at+n > size {
 			return errOtherHistory
+		}
+		for next < len(due) && int(due[next].offset+due[next].size) <= at {
+			next++
+		}
+		if overlaps := next < len(due) && int(due[next].offset) < at+n; overlaps && due[next] != berthOf(key, at, n) {
+			list, err := entries()
+			if err != nil {
+				return err
+			}
+			if e := &list[next]; e.Place != (place{Pack: id, Offset: at, Size: n}) || !e.is(key, data) {
+				return errOtherHistory
+			}
 		}
 		at += n
 	}
 	return nil
+}
+
+// areFilled reports whether each berth of a pack has a good record under the dump's own key.
+func (all *berths) areFilled(in *packs, id packID, size int) bool {
+	b := in.read(place{Pack: id, Size: size})
+	return !slices.ContainsFunc(all.byPack[id], func(due berth) bool {
+		at := int(due.offset)
+		key, _, n := parseRecord(b[min(at, len(b)):], id, at)
+		return due != berthOf(key, at, n)
+	})
 }

@@ -213,14 +213,18 @@ func (a *Archive) pull(addr string, want state) error {
 	}
 	// This machine may have acknowledged commands that the copy makes it skip. So it
 	// must hold their data before it lets the ledger forget them. Older packs can wait.
+	var recent []packID
 	for id, row := range seen.packs {
-		if id < want.Pack {
+		if id < min(want.Pack, seen.state.Pack) {
 			continue
 		}
-		_, err := a.mend(id, row, func(ctx context.Context, at place, take func([]byte) bool) error {
-			b, err := a.peers.ask(ctx, addr, at)
-			take(b)
-			return err
+		recent = append(recent, id)
+		_, err := a.mend(id, func() (int, error) {
+			return a.packs.mend(a.ctx, id, row.Size, func(ctx context.Context, at place, take func([]byte) bool) error {
+				b, err := a.peers.ask(ctx, addr, at)
+				take(b)
+				return err
+			})
 		})
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return err
@@ -235,6 +239,12 @@ func (a *Archive) pull(addr string, want state) error {
 	if err := a.openIndex(); err != nil {
 		return err
 	}
+	// The copy may have pieces in other places than this machine had them.
+	a.survey(seen.packs, seen.state.Pack)
+	for _, id := range recent {
+		a.suspect(id)
+	}
+	a.peers.prefer(addr)
 	a.log.Info("copied the index", "from", addr, "index", seen.state.Applied)
 	a.skipped = true
 	a.catchUpListener()

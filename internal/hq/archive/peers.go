@@ -32,6 +32,8 @@ type request struct {
 	Backup bool `cbor:",omitempty"`
 	// Standing asks for a selfReport, in place of what else is set.
 	Standing bool `cbor:",omitempty"`
+	// Stem asks for the places of the pieces whose keys have it, in place of what else is set.
+	Stem []byte `cbor:",omitempty"`
 }
 
 func (a *Archive) serve(raw net.Conn) {
@@ -48,6 +50,12 @@ func (a *Archive) serve(raw net.Conn) {
 			cancel()
 			return
 		}
+		if len(r.Stem) > 0 {
+			if mtls.WriteFrame(conn, records.Marshal(a.placesOf(r.Stem))) != nil {
+				return
+			}
+			continue
+		}
 		if r.Read == nil {
 			a.serveDump(raw, r)
 			return
@@ -56,6 +64,18 @@ func (a *Archive) serve(raw net.Conn) {
 			return
 		}
 	}
+}
+
+// placesOf lists none if the index can't be read.
+func (a *Archive) placesOf(stem []byte) (places []place) {
+	_ = a.use(func(db *pebble.DB) error {
+		entries, err := readEntries(db, Prefix(stem), func(at place) bool { return at.Size > 0 })
+		for i := range entries {
+			places = append(places, entries[i].Place)
+		}
+		return err
+	})
+	return places
 }
 
 // serveDump sends the index, and keeps its packs until the other end hangs up.
@@ -108,29 +128,98 @@ type peers struct {
 	closed bool
 }
 
-// fetch is a fetcher that passes over machines that don't answer.
-func (p *peers) fetch(ctx context.Context, at place, take func([]byte) bool) error {
+// prefer has a machine asked first.
+func (p *peers) prefer(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.best = addr
+}
+
+// try goes through the machines until one has what is wanted.
+func (p *peers) try(ctx context.Context, has func(addr string) bool) error {
 	addrs := p.addrs()
 	p.mu.Lock()
 	if i := slices.Index(addrs, p.best); i > 0 {
 		addrs[0], addrs[i] = addrs[i], addrs[0]
 	}
 	p.mu.Unlock()
-	for _, addr := range addrs {
-		if b, err := p.ask(ctx, addr, at); err == nil && take(b) {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.best = addr
-			return nil
-		}
+	if i := slices.IndexFunc(addrs, has); i >= 0 {
+		p.prefer(addrs[i])
+		return nil
 	}
 	return ctx.Err()
 }
 
+// fetch is a fetcher that passes over machines that don't answer.
+func (p *peers) fetch(ctx context.Context, at place, take func([]byte) bool) error {
+	return p.try(ctx, func(addr string) bool {
+		b, err := p.ask(ctx, addr, at)
+		return err == nil && take(b)
+	})
+}
+
+func (p *peers) anyAnswers(ctx context.Context) bool {
+	return slices.ContainsFunc(p.addrs(), func(addr string) bool {
+		_, err := p.ask(ctx, addr, place{})
+		return err == nil
+	})
+}
+
+// finder returns a finder that asks no more of a machine that has once failed to answer.
+func (p *peers) finder() finder {
+	silent := map[string]bool{}
+	return func(ctx context.Context, e *entry) (data []byte, err error) {
+		err = p.try(ctx, func(addr string) bool {
+			if silent[addr] {
+				return false
+			}
+			var failure error
+			data, failure = p.askFor(ctx, addr, e)
+			silent[addr] = failure != nil
+			return data != nil
+		})
+		return data, err
+	}
+}
+
+// askFor returns an entry's data if one machine has it: in the same place, or else where its own index says.
+func (p *peers) askFor(ctx context.Context, addr string, e *entry) ([]byte, error) {
+	read := func(at place) ([]byte, error) {
+		record, err := p.ask(ctx, addr, at)
+		return e.dataIn(record, at), err
+	}
+	if data, err := read(e.Place); data != nil || err != nil {
+		return data, err
+	}
+	// An earlier release takes this for a read of nothing.
+	frame, err := p.call(ctx, addr, request{Stem: stemOf(e.key), Read: &place{}}, maxFrame)
+	if err != nil || len(frame) == 0 {
+		return nil, err
+	}
+	var places []place
+	if err := records.Unmarshal(frame, &places); err != nil {
+		return nil, err
+	}
+	for _, at := range places {
+		if at.Size != e.Place.Size {
+			continue
+		}
+		if data, err := read(at); data != nil || err != nil {
+			return data, err
+		}
+	}
+	return nil, nil
+}
+
 // ask returns what one machine has at a place, unchecked.
 func (p *peers) ask(ctx context.Context, addr string, at place) ([]byte, error) {
+	return p.call(ctx, addr, request{Read: &at}, at.Size)
+}
+
+// call makes a request whose answer is one frame, of up to limit bytes.
+func (p *peers) call(ctx context.Context, addr string, r request, limit int) ([]byte, error) {
 	if conn := p.takeIdle(addr); conn != nil {
-		if b, err := p.exchange(ctx, conn, addr, at); err == nil {
+		if b, err := p.exchange(ctx, conn, addr, r, limit); err == nil {
 			return b, nil
 		}
 	}
@@ -138,7 +227,7 @@ func (p *peers) ask(ctx context.Context, addr string, at place) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	return p.exchange(ctx, conn, addr, at)
+	return p.exchange(ctx, conn, addr, r, limit)
 }
 
 func (p *peers) takeIdle(addr string) (conn net.Conn) {
@@ -150,11 +239,11 @@ func (p *peers) takeIdle(addr string) (conn net.Conn) {
 	return conn
 }
 
-func (p *peers) exchange(ctx context.Context, raw net.Conn, addr string, at place) (b []byte, err error) {
+func (p *peers) exchange(ctx context.Context, raw net.Conn, addr string, r request, limit int) (b []byte, err error) {
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	conn := mtls.Impatient(raw, silence/2)
-	if err = mtls.WriteFrame(conn, records.Marshal(request{Read: &at})); err == nil {
-		b, err = mtls.ReadFrame(conn, nil, at.Size)
+	if err = mtls.WriteFrame(conn, records.Marshal(r)); err == nil {
+		b, err = mtls.ReadFrame(conn, nil, limit)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -38,12 +38,15 @@ func pieceWithGap(i int) FarmPiece {
 	return p
 }
 
-// rehash gives each piece another hash, in the index and the packs, as if another release had stored it.
+// rehash gives each piece the hash of release 0.2.0, in the index and the packs.
 func (n *node) rehash() {
 	for _, h := range must.Get(n.Heads(1, firstTurbine, always)) {
-		key := slices.Clone(h.key)
-		key[len(key)-1]++
-		record := appendRecord(nil, h.place.Pack, h.place.Offset, key, must.Get(n.Load(n.c.Context(), h)).Data)
+		data := must.Get(n.Load(n.c.Context(), h)).Data
+		key := slices.Concat(stemOf(h.key), pieceHash(gapsOf020(h.Gaps), data, 0))
+		if slices.Equal(key, h.key) {
+			n.c.Fatal("the releases give the same key")
+		}
+		record := appendRecord(nil, h.place.Pack, h.place.Offset, key, data)
 		n.turn <- struct{}{}
 		row, _, err := getBytes(n.index.db, h.key)
 		n.c.must(err)

@@ -111,30 +111,25 @@ func (a *Archive) Have(farm int, wanted sample.Spans) ([]records.Have, error) {
 // Load returns a piece with its data: from another machine, if this one's copy is
 // damaged or missing.
 func (a *Archive) Load(ctx context.Context, h Head) (records.Piece, error) {
-	for at := h.place; at.Size > 0; {
-		take := func(record []byte) bool {
-			key, data, size := parseRecord(record, at.Pack, at.Offset)
-			if size == at.Size && h.isFor(key) {
-				h.Data = data
-			}
-			return h.Data != nil
-		}
-		if take(a.packs.read(at)) {
+	e := &entry{h.key, pieceRow{Place: h.place, Gaps: h.Gaps, Summary: h.Summary}}
+	for e.Place.Size > 0 {
+		if h.Data = e.dataIn(a.packs.read(e.Place), e.Place); h.Data != nil {
 			break
 		}
 		var row pieceRow
 		var found bool
-		if err := a.use(func(db *pebble.DB) (err error) { found, err = get(db, h.key, &row); return err }); err != nil {
+		err := a.use(func(db *pebble.DB) (err error) { found, err = get(db, h.key, &row); return err })
+		if err != nil {
 			return records.Piece{}, err
 		} else if !found {
 			return records.Piece{}, ErrDropped
-		} else if row.Place != at {
-			at = row.Place
+		} else if row.Place != e.Place {
+			e.Place = row.Place
 			continue
 		}
-		a.suspect(at.Pack)
-		if err := a.peers.fetch(ctx, at, take); h.Data == nil {
-			return records.Piece{}, cmp.Or(err, fmt.Errorf("read pack %s: %w", at.Pack, ErrDamaged))
+		a.suspect(e.Place.Pack)
+		if h.Data, err = a.peers.finder()(ctx, e); h.Data == nil {
+			return records.Piece{}, cmp.Or(err, fmt.Errorf("read pack %s: %w", e.Place.Pack, ErrDamaged))
 		}
 		break
 	}
