@@ -107,7 +107,7 @@ type FarmCoverage struct {
 	Watched   int     `json:"watched"`
 	WouldFire int     `json:"would_fire,omitempty"`
 	Blind     []Blind `json:"blind,omitempty"`
-	// Unjudged is when the rule may lack alerts, because the farm had dropped some of its input at a budget.
+	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.
 	Unjudged []Span `json:"unjudged,omitempty"`
 	// Stale says that the link is down, so this is what the farm last reported.
 	Stale bool `json:"stale,omitempty"`

@@ -91,7 +91,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; no link to " + api.Numbered("farm", unheard)
 	}
 	if unjudged != nil {
-		out.Summary += "; in the last day, a budget ran out and left some input unjudged on " + api.Numbered("farm", unjudged)
+		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)
 	}
 	if rule.Trial {
 		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/webtest"
@@ -85,6 +86,20 @@ func TestCoverageCountsWhatNoFarmReports(t *testing.T) {
 	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage
 	equal(t, "summary", coverage.Summary, "watching 88 of 180 turbines; version 1 not yet reported by farm 2; no link to farm 2")
 	equal(t, "blind on farm 2", len(coverage.Farms[1].Blind[0].Turbines), 90)
+}
+
+// A farm doesn't say why: an upgrade leaves such a span too.
+func TestCoverageGuessesNoReasonForAnUnjudgedSpan(t *testing.T) {
+	backend, site := headquarters(t)
+	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot}))
+	backend.With(func(s *webtest.State) {
+		lately := sample.Spans{{From: sample.Now() - sample.Minute, To: sample.Now()}}
+		status := records.RuleStatus{Rule: rule.ID, Version: 1, Watched: 90}
+		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}, {ID: 2, LinkUp: true, Rules: []records.RuleStatus{status}}}
+		s.Fleet.Farms[0].Rules[0].Unjudged = lately
+	})
+	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage
+	equal(t, "summary", coverage.Summary, "watching 180 of 180 turbines; in the last day, some input went unjudged on farm 1")
 }
 
 func TestCatalogChangeKeepsEveryRuleWorking(t *testing.T) {
