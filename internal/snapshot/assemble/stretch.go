@@ -91,7 +91,7 @@ func joinJittered(list []stretch) []stretch {
 		return list
 	}
 	usual := usualSpacing(list)
-	limit := min(usual+usual/2, RestateWithin) // A report-on-change sensor's long pauses must keep their places.
+	limit := min(unbrokenSpacing(list, usual)*3/2, RestateWithin) // A report-on-change sensor's long pauses must keep their places.
 	quick := quickRuns(list, usual*2/3)
 	out := list[:1]
 	for i, next := range list[1:] {
@@ -103,6 +103,31 @@ func joinJittered(list []stretch) []stretch {
 		out = append(out, next)
 	}
 	return out
+}
+
+// unbrokenSpacing is the usual one, unless so many samples with no numbers are lost that it spans several steps.
+// A fifth of the spacings are then from a quarter of it to about half, which jitter doesn't bring about.
+func unbrokenSpacing(list []stretch, usual sample.Time) sample.Time {
+	var short []sample.Time
+	rows := 0
+	add := func(spacing sample.Time, times int) {
+		if usual/4 <= spacing && spacing <= usual*11/20 {
+			short = append(short, slices.Repeat([]sample.Time{spacing}, times)...)
+		}
+	}
+	for i := range list {
+		s := &list[i]
+		rows += s.Count
+		add(s.meanSpacing(), s.Count-1)
+		if i > 0 {
+			add(s.Start-list[i-1].End, 1)
+		}
+	}
+	if !unnumbered(list[0].Incarnation) || 5*len(short) < rows {
+		return usual
+	}
+	slices.Sort(short)
+	return short[len(short)/2]
 }
 
 // quickRuns marks the stretches with no numbers that lie in a run of several spacings under a limit.
