@@ -13,4 +13,6 @@ Pieces of earlier releases are judged as before. The farm also no longer goes by
 **Left.** The farm looks back 4.5 s, which is few steps for a slow sensor. Of a million samples with an even jitter of 30%, it found a false loss after none at 2, 4 and 10 Hz, 67 at 1 Hz and 576 at 0.5 Hz. With 25% it found none.
 A longer look would widen every read of the log, and was not tried. While another sensor of the kind is silent for over 2 s, a loss that leaves under 1.75 steps is not listed, in a record that is partial anyway.
 
+An independent test of gateways found the same on real processes, with 30 sensors and 49 gaps. Its script now passes. It also saw gaps where times are too coarse for the rate, as with milliseconds at 750 Hz, which this does not mend.
+
 **Tests.** `TestJitterOfThirtyPercentIsNoLoss` and `TestOneSensorsLossAmidJitterIsListed` in the simulation, and `TestALossAmidJitterMakesNoSecondOne`. `TestKnownJitterOfASlowSensorIsNoLoss` is an expected failure.

@@ -6,4 +6,4 @@
 
 **Cause.** The change came 3 s late, during a carry. The carry was dated from before it and repeated it, so the change passed for a resend, and was not listed as late.
 
-**Fix.** 407690fd had already mended that for a doubt (`WithoutCarriesOf`). With that commit alone added, the failing run passes. So do 135 orders of the seed on later code.
+**Fix.** 407690fd had already mended that for a doubt (`WithoutCarriesOf`). With that commit alone added, the failing run passes. So do 140 orders of the seed on later code.
