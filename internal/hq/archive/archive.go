@@ -79,8 +79,8 @@ type Archive struct {
 	state    state
 	waiting  map[uint64]*outcome
 	problems map[string]string
-	suspects map[packID]bool
-	pins     int // Copies under way, which need every pack to stay.
+	suspects map[packID]int // Counts the reasons for each.
+	pins     int            // Copies under way, which need every pack to stay.
 	missing  int64
 	repaired int64
 }
@@ -106,7 +106,7 @@ func Open(cfg Config) (*Archive, error) {
 		cfg: cfg, log: cfg.Log, packs: packs,
 		opened: make(chan struct{}), wake: make(chan struct{}, 1), turn: make(chan struct{}, 1),
 		large:   make(chan struct{}, largeAtOnce),
-		waiting: map[uint64]*outcome{}, problems: map[string]string{}, suspects: map[packID]bool{},
+		waiting: map[uint64]*outcome{}, problems: map[string]string{}, suspects: map[packID]int{},
 	}
 	a.peers = &peers{addrs: a.others, dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		return cfg.Net.Dial(ctx, addr, Service)

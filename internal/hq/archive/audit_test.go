@@ -58,7 +58,6 @@ func TestMachinesWhoseOffsetsDifferStandInForEachOther(t *testing.T) {
 					c.must(n.disk.Flip(path, 0.5))
 				}
 				n.has(0, count)
-				time.Sleep(time.Hour)
 				n.hasOnItsOwn(0, count)
 			}
 		},

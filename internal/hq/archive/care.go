@@ -48,17 +48,20 @@ func (a *Archive) rouse() {
 }
 
 func (a *Archive) suspect(id packID) {
-	a.locked(func() { a.suspects[id] = true })
+	a.locked(func() { a.suspects[id]++ })
 	a.rouse()
 }
 
-// mend runs a check of a pack, and leaves it a suspect unless it is sound.
+// mend runs a check of a pack, which is a suspect no more once that has found it sound, unless it was suspected anew meanwhile.
 func (a *Archive) mend(id packID, check func() (int, error)) (int, error) {
-	a.locked(func() { delete(a.suspects, id) })
+	var reasons int
+	a.locked(func() { reasons = a.suspects[id] })
 	n, err := check()
 	a.locked(func() {
 		if a.repaired += int64(n); err != nil {
-			a.suspects[id] = true
+			a.suspects[id]++
+		} else if a.suspects[id] == reasons {
+			delete(a.suspects, id)
 		}
 	})
 	return n, err

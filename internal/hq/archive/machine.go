@@ -233,18 +233,18 @@ func (a *Archive) pull(addr string, want state) error {
 	missing := a.packs.missing(seen.packs)
 	a.locked(func() { a.missing = missing })
 	a.closeIndex()
-	if err := adoptDraft(a.cfg.FS, a.cfg.Dir); err != nil {
-		return err
-	}
-	if err := a.openIndex(); err != nil {
-		return err
-	}
 	// The copy may have pieces in other places than this machine had them.
 	a.survey(seen.packs, seen.state.Pack)
 	for _, id := range recent {
 		a.suspect(id)
 	}
 	a.peers.prefer(addr)
+	if err := adoptDraft(a.cfg.FS, a.cfg.Dir); err != nil {
+		return err
+	}
+	if err := a.openIndex(); err != nil {
+		return err
+	}
 	a.log.Info("copied the index", "from", addr, "index", seen.state.Applied)
 	a.skipped = true
 	a.catchUpListener()
