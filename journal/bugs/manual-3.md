@@ -17,6 +17,8 @@
 **Not enough.** One hash for all. 0.1.0 and 0.2.0 differ from each other, and their heartbeats can't be told apart.
 The first fix ignored the hash of a piece with gaps. That passed other data of the same span and size, missed pieces that differ by their edition, and did nothing for offsets.
 
+A pack also ceased to be a suspect as its check began, so that a machine could for a moment say that it had everything. Repeating the tests showed that.
+
 **Left.** Machines whose offsets differ are not made alike again. That costs room and, when a backup changes its source, a new folder.
 
 **Tests.** `TestAPieceHasTheKeyThatItsWritersReleaseGaveIt`, `TestMachinesWhoseHashesDifferStandInForEachOther`, `TestMachinesWhoseOffsetsDifferStandInForEachOther`, `TestOtherDataInAPiecesPlaceIsNeverPassedOn` and `TestAPieceIsKnownUnderEveryReleasesKey`, in `internal/hq/archive`, and `TestMachinesOfTwoReleasesFillTheirPacksAlike`, which runs the real releases.
