@@ -26,7 +26,6 @@ type Correction struct {
 	voids []log.Entry
 	moves []move // Of periodic samples, but for those after a step back.
 
-	shared    map[records.SensorID][]fastRun // By report-on-change sensor.
 	leadUps   []leadUp
 	timely    []timely
 	disproved []sample.Time // When steps back were seen that were none.
@@ -47,10 +46,8 @@ func (c *Correction) Add(entries []log.Entry, shape Shape) {
 	entries = slices.Clone(entries)
 	slices.SortFunc(entries, func(a, b log.Entry) int { return byID(a.ID, b.ID) })
 	sections := standingSections(entries, shape.Kind)
-	var beside map[records.SensorID][]besideNotice
 	if !shape.OnChange {
 		c.noteTimely(sections)
-		beside = besideNotices(entries)
 	}
 	bySensor := make([][]dating, shape.Sensors)
 	before := make([]int, shape.Sensors)
@@ -69,9 +66,7 @@ func (c *Correction) Add(entries []log.Entry, shape Shape) {
 	rights := map[*Reading]sample.Time{}
 	for index, all := range bySensor {
 		sensor := records.SensorOf(shape.Kind, uint16(index))
-		redated := c.redateEras(slices.Clone(all), sensor, c.stepsOf(sensor, shape), shape)
-		c.noteShared(redated, sensor, shape, beside[sensor])
-		for _, d := range c.followShared(all, redated, sensor) {
+		for _, d := range c.redateEras(all, sensor, c.stepsOf(sensor, shape), shape) {
 			switch {
 			case d.right == d.Offset:
 			case c.Within.Has(d.Farm()):

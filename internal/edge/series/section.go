@@ -65,7 +65,7 @@ const (
 	Last
 	// Again is Untimed, from a message that has come before. It has the time that the message got then, and no other has.
 	Again
-	// Named and Released let an edge find that time. They change nothing that is read. See Name, Release and Beside.
+	// Named and Released let an edge find that time. They change nothing that is read. See Name and Release.
 	Named
 	Released
 	// Lost is a Doubt for a message or sample that is known to be lost or refused. It is about the value in force at its time, whenever that arrived, and no Replay voids it.

@@ -147,7 +147,7 @@ func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine in
 		if len(copies) > 0 || correction.MoreToCome { // Alerts wait for the next look.
 			rest = leastRest
 		}
-		if !s.setClocks(ctx, correction.SharedClocks()) || !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) || correction.MoreToCome {
+		if !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) || correction.MoreToCome {
 			undone = undone.Add(span)
 		}
 	}
@@ -186,20 +186,8 @@ func (s *Stages) correct(ctx context.Context, table *route.Table, turbine int, m
 	}
 	fast := records.FastKinds(m.clocks, correction.Now-redateAgainFor)
 	add(fast.And(m.kinds).Minus(onChange), onChange)
-	add(fast.Or(correction.Sharing()).And(onChange), "")
+	add(fast.And(onChange), "")
 	return correction
-}
-
-// setClocks reports whether the ledger has taken some clocks.
-func (s *Stages) setClocks(ctx context.Context, clocks []records.Clock) bool {
-	ctx, cancel := context.WithTimeout(ctx, keepPatience)
-	defer cancel()
-	for _, c := range clocks {
-		if s.Ledger.Commit(ctx, state.Command{Clock: &c}) != nil {
-			return false
-		}
-	}
-	return true
 }
 
 // keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.

@@ -144,23 +144,6 @@ func TestFirstChangeAfterAClockIsPutRightIsSoonConfirmed(t *testing.T) {
 	})
 }
 
-// The changes are dated before their arrival, so only the periodic samples around them show their clock.
-func TestSwitchFollowsTheStepThatItsBacklogProves(t *testing.T) {
-	onEach(t, []kind{kind(line), kind(mqttJSON)}, func(t *testing.T, s *script) {
-		s.rules, s.turbines, s.taps = []rule{tapIsHigh}, 1, []tap{{-minute, 1}, {30 * second, 3}, {35 * second, 1}}
-		s.gateways[0].components = append(s.gateways[0].components, tapComponent)
-		s.befall(0, sim.Outage, 5*second, 70*second, 0)
-		s.befall(0, sim.Clock, 10*second, 0, 10)
-		play(t, s, nil, func(r *run) {
-			standing(1)(r)
-			noneVouchedIsWithdrawn(r)
-			if late := sample.Time(r.alerts[0].Time) - r.origin - 30*second; late > clockTolerance+beat {
-				r.Errorf("%s is dated %v s late", r.describe(r.alerts[0]), late.Seconds())
-			}
-		})
-	})
-}
-
 func TestFastClockIsPutRightThoughEachFlushIsSeveralMessages(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)
 	s.gateways[0].every, s.gateways[0].most = 5*second, 137

@@ -147,11 +147,7 @@ func (t *turbine) currentClocks() []records.Clock {
 	clocks := t.sink.Clocks(t.id)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.clocks.withUnsaved(clocks)
-}
-
-func (w *clockWatch) withUnsaved(clocks []records.Clock) []records.Clock {
-	for _, c := range w.unsaved {
+	for _, c := range t.clocks.unsaved {
 		clocks = records.AddClock(clocks, c)
 	}
 	return clocks
@@ -171,10 +167,6 @@ func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records
 	watch := &t.clocks
 	var times []sample.Time
 	var gateway fastGateway
-	latest := clocks // With what this part's periodic samples have shown.
-	if onChange && len(p.companions) > 0 {
-		latest = watch.withUnsaved(clocks)
-	}
 	for sensor, readings := range p.sensors() {
 		if kind, _ := sensor.Split(); cat.Kinds[kind].OnChange != onChange {
 			continue
@@ -190,12 +182,9 @@ func (t *turbine) examineSensors(cat *catalog.Catalog, p *Part, clocks []records
 		}
 		newest := times[len(times)-1]
 		c, found := measure(clocks, sensor, times, arrived)
-		if shared, ok := p.sharedFast(latest, sensor, times, arrived); ok && (!found || shared.Offset < c.Offset) {
-			c, found = records.Clock{From: min(shared.From, cmp.Or(c.From, shared.From)), Offset: shared.Offset}, true
-		}
 		if found {
 			watch.begin(&c, sensor, slices.Max(times), arrived)
-		} else if c, found = p.sharedSetBack(latest, sensor, times, arrived); !found {
+		} else {
 			c, found = watch.ended(clocks, sensor, times, arrived, p.gateway, onChange)
 		}
 		if found {

@@ -94,3 +94,20 @@ func TestKnownAStepBackInABacklogThatComesNewestFirstMovesItsOverlap(t *testing.
 		s.expectTrueTimes(oil, 1200)
 	})
 }
+
+// Here the input does tell: the periodic samples beside the change move.
+func TestKnownALateChangeFollowsItsGatewaysStep(t *testing.T) {
+	withSite(t, func(s *site) {
+		const ahead = 10 * second
+		s.steady(20*time.Second, 0)
+		backlog := s.buffer(30*time.Second, ahead)
+		backlog[10] = append(backlog[10], at(inlet, s.start+31*second+ahead, 31))
+		s.drain(backlog)
+		s.steady(2*time.Second, ahead)
+		s.redate()
+		s.expectNearTrueTimes(oil, 520, 2)
+		if late := (s.samples(inlet)[0].Time - s.start).Seconds() - 31; late > 2 {
+			s.Errorf("the change is dated %v s late", late)
+		}
+	})
+}

@@ -20,13 +20,13 @@ func TestABacklogInAnyOrderMovesAsFarAsItsTwoRunsCanBeToldApart(t *testing.T) {
 				draw := rand.New(rand.NewPCG(seed, 1))
 				s.keep(at(inlet, s.start+ahead, 0))
 				s.steady(time.Minute, ahead)
-				backlog := s.relay(time.Duration(draw.IntN(3))*4*time.Second, ahead, ahead)
+				backlog := s.relay(time.Duration(draw.IntN(3))*4*time.Second, ahead)
 				stepped := (sample.Now() - s.start).Seconds()
 				time.Sleep(time.Duration(draw.IntN(2)*draw.IntN(3000)) * time.Millisecond)
-				backlog = append(backlog, s.relay(20*time.Second, 0, 0)...)
-				backlog = append(backlog, s.relay(5*time.Second, 0, 0)...)
+				backlog = append(backlog, s.relay(20*time.Second, 0)...)
+				backlog = append(backlog, s.relay(5*time.Second, 0)...)
 				backlog = append(backlog, at(inlet, sample.Now(), (sample.Now()-s.start).Seconds()))
-				backlog = append(backlog, s.relay(40*time.Second, 0, 0)...)
+				backlog = append(backlog, s.relay(40*time.Second, 0)...)
 				messages := slices.Collect(slices.Chunk(backlog, 5+draw.IntN(50)))
 				slices.Reverse(messages)
 				if seed%2 == 0 {
@@ -50,4 +50,10 @@ func TestABacklogInAnyOrderMovesAsFarAsItsTwoRunsCanBeToldApart(t *testing.T) {
 			})
 		})
 	}
+}
+
+// relay returns the oil temperatures that a gateway gets in some time, in that order.
+func (s *site) relay(d time.Duration, ahead sample.Time) (got []reading) {
+	s.every(d, func(now sample.Time, value float64) { got = append(got, at(oil, now+ahead, value)) })
+	return got
 }

@@ -34,9 +34,6 @@ type Part struct {
 	replayed []sample.Time
 	losses   []loss
 
-	order      neighbours
-	companions companions // Set once all samples have been added.
-
 	clocks []records.Clock // The turbine's, if there are former catalogues.
 	// reachesBack says that some readings may be of the time of one.
 	reachesBack bool
@@ -48,7 +45,7 @@ func (p *Part) reset(entry *catalog.Turbine, kinds int, gateway uint32) {
 	for kind := range readings {
 		readings[kind] = readings[kind][:0]
 	}
-	*p = Part{entry: entry, gateway: gateway, readings: readings, replayed: p.replayed[:0], order: neighbours{changes: p.order.changes[:0]}}
+	*p = Part{entry: entry, gateway: gateway, readings: readings, replayed: p.replayed[:0]}
 }
 
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
@@ -62,9 +59,6 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
 	}
 	if kept.HasTime() {
 		p.times = p.times.Hull(instant(r.Time))
-	}
-	if kept.Mode == series.Timed {
-		p.order.add(timed{idOf(s), r.Time}, onChange)
 	}
 	p.add(s, kept)
 	if r.Mode == Replayed {

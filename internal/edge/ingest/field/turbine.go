@@ -44,7 +44,6 @@ func (r *repeat) is(other series.Reading) bool {
 func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log.Entry, kept func()) {
 	cat, arrived := w.index.cat, w.Arrived
 	losses := p.datedLosses()
-	p.findCompanions()
 	t.correctTimes(ctx, cat, p, arrived)
 	w.sender.vouch(ctx, w, p, losses)
 	if len(losses) > 0 {
@@ -74,7 +73,6 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	repeats := t.dropRepeats(p, arrived)
-	p.addCompanions(onChange)
 	g := t.gateways[p.gateway]
 	if g == nil {
 		g = new(gateway)

@@ -204,15 +204,10 @@ func (l *Log) Redate(turbine int, span sample.Span) int {
 	clocks := l.Clocks(turbine)
 	correction := series.Correction{Within: span, Now: sample.Now(), Clocks: clocks}
 	for _, onChange := range []bool{false, true} {
-		for kind := range records.FastKinds(clocks, 0).Or(correction.Sharing()).All() {
+		for kind := range records.FastKinds(clocks, 0).All() {
 			if shape := l.shape(turbine, kind); shape.OnChange == onChange {
 				correction.Add(l.Entries(turbine), shape)
 			}
-		}
-	}
-	for _, clock := range correction.SharedClocks() {
-		if err := l.SetClock(l.t.Context(), clock); err != nil {
-			l.t.Fatal(err)
 		}
 	}
 	copies, voids := correction.Entries()
