@@ -5,16 +5,12 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [check-34](check-34.md) | `replay` still misreads two recordings | Open |
-| [final-2](final-2.md) | a held-up ping lets an old will outrank the next report | Open |
-| [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Open |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Open |
 | [K7](K7.md) | after a restore, a webhook's message that was neither delivered nor in the backup is lost | Open |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Open |
-| [K17](K17.md) | a revision gives an untrue `cause_missing` | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
 | [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Open |
 | [K22](K22.md) | a sample with no time counts twice when it is sent again | Open |
@@ -22,19 +18,20 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Open |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Open |
 | [K32](K32.md) | an offset is only the least that the samples prove | Open |
-| [K36](K36.md) | K35, K36: reasons that name two causes | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [K82](K82.md) | no outside program had ever read a COMTRADE export | Open |
-| [keep-3](keep-3.md) | a will outranks the next connection's report | Open |
+| [manual-2](manual-2.md) | an HQ whose disk stays full comes back from one restart only | Open |
+| [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule (open) | Open |
 | [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Open |
-| [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Open |
 | [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
-| [seed-1200037](seed-1200037.md) | a sensor is called silent at a window's end, and lost nothing | Open |
-| [seed-32000518](seed-32000518.md) | acknowledged samples cross the link again | Open |
-| [seed-32000585](seed-32000585.md) | a record says `farm_down` untruly | Open |
+| [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Open |
+| [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Open |
+| [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Open |
+| [seed-41000428](seed-41000428.md) | a switch's alert ends early across a reboot | Open |
+| [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Open |
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
 | [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
@@ -51,25 +48,30 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | Mended in part |
 | [copies-5](copies-5.md) | the standby's good copy was never read | Mended in part |
 | [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
+| [final-2](final-2.md) | a held-up ping let an old will outrank the next report | Mended in part |
+| [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Mended in part |
+| [flush-1](flush-1.md) | a fast clock that was put right kept its offset for good, if each flush was several messages | Mended in part |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
 | [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
 | [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
 | [import-5](import-5.md) | another farm's share of a waiting snapshot is dropped for good | Mended in part |
+| [jitter](jitter.md) | times that vary by 30% of a step make records partial, and hide losses | Mended in part |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
 | [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Mended in part |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
 | [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended in part |
+| [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
 | [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended in part |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Mended in part |
 | [K23](K23.md) | an untimed sample that is read on waking is dated then | Mended in part |
-| [K24](K24.md) | a silence is missed while no edge hears anybody | Mended in part |
 | [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Mended in part |
 | [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
 | [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
 | [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Mended in part |
+| [K36](K36.md) | K35, K36: reasons that name two causes | Mended in part |
 | [K56](K56.md) | with no quorum, a gateway's silence was held back, and had no record in time | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
@@ -77,24 +79,25 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
 | [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | Mended in part |
+| [keep-3](keep-3.md) | a will outranked the next connection's report | Mended in part |
 | [keep-7](keep-7.md) | a short blackout makes a quiet node silent from up to 20 s before it | Mended in part |
 | [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
 | [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended in part |
 | [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | Mended in part |
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Mended in part |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Mended in part |
+| [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Mended in part |
 | [peer-4](peer-4.md) | a Go gateway's restart made an earlier record partial | Mended in part |
-| [peer-7](peer-7.md) | a false alert that was raised during a refill stood for good | Mended in part |
 | [record-1](record-1.md) | a late sensor's backlog erased saved samples | Mended in part |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
 | [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | Mended in part |
 | [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended in part |
 | [record-9](record-9.md) | a farm showed an old revision for good | Mended in part |
 | [relive-2](relive-2.md) | after an import lowers a rate, a record lists a silence between two samples that follow each other | Mended in part |
+| [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Mended in part |
 | [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
 | [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
-| [stage-135](stage-135.md) | after a restart or a review, an alert forgets that it waits for a missing member | Mended in part |
 | [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
 | [tools-3](tools-3.md) | a new ledger gave a saved alert a second snapshot id | Mended in part |
 | [tools-7](tools-7.md) | after a restore, records waited for samples that the farm's log had | Mended in part |
@@ -155,6 +158,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [check-29](check-29.md) | a recipient for whom the mail server is slow delays the others by 10 s | Mended |
 | [check-31](check-31.md) | during an upgrade, renaming a rule takes it off a farm that is still on 0.2.0 | Mended |
 | [check-32](check-32.md) | core-4 remains when a sensor's interval equals the window | Mended |
+| [check-34](check-34.md) | `replay` misread two recordings | Mended |
 | [ci-doctor](ci-doctor.md) | `doctor` stops a service that is just starting | Mended |
 | [ci-join](ci-join.md) | tests of joining took "try another machine" for an answer | Mended |
 | [ci-ports](ci-ports.md) | tests of the MQTT and line protocol servers failed when their process stood still | Mended |
@@ -200,6 +204,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [doubt-not-late](doubt-not-late.md) | a doubt that a carry logs is not listed as late | Mended |
 | [feed-1](feed-1.md) | a restarted edge's feed shows an alert as pending, after it had its snapshot id | Mended |
 | [final-1](final-1.md) | a visit to another edge made a will miss | Mended |
+| [frozen-farm](frozen-farm.md) | a frozen farm's silence is put on the source | Mended |
 | [fuzz-1372](fuzz-1372.md) | two confirmed alerts stand for one episode | Mended |
 | [hist-3](hist-3.md) | a change in a fast clock's backlog loses its offset | Mended |
 | [hist-4](hist-4.md) | an edit of a rule's message and an import, with the link down, clear its active alerts | Mended |
@@ -212,6 +217,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [import-9](import-9.md) | an alert stays active for ever once its feeder or turbine is gone | Mended |
 | [import-10](import-10.md) | growing a set raises `silent` alerts from before the sensor existed | Mended |
 | [import-11](import-11.md) | a cut-off edge's alert is kept under its rule's next version | Mended |
+| [import-refused-text](import-refused-text.md) | an import was said to break a rule whose text this release refuses anyway | Mended |
 | [input-1](input-1.md) | many samples with one time stall an edge | Mended |
 | [input-2](input-2.md) | Sparkplug data that a bridge queued during a failover is thrown away | Mended |
 | [input-3](input-3.md) | one open quote loses the rest of a write | Mended |
@@ -223,6 +229,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Mended |
 | [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
 | [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
+| [K24](K24.md) | a silence is missed while no edge hears anybody | Mended |
 | [K33](K33.md) | a piece could leave before its samples had a second disk | Mended |
 | [K37](K37.md) | with two edges dead, Fleet says that the link is down | Mended |
 | [K38](K38.md) | if only some sensors of a kind stopped, the fleet counted them for up to 25 s | Mended |
@@ -245,6 +252,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [last-1](last-1.md) | an MQTT goodbye makes a doubted value good again | Mended |
 | [last-2](last-2.md) | a carry loops for ever, and rules stop | Mended |
 | [last-3](last-3.md) | after two kills of an edge, a Sparkplug switch is unknown from too early | Mended |
+| [ledger-1](ledger-1.md) | an import that added a second sensor blinded the first | Mended |
 | [link-1](link-1.md) | a slow link stayed full of the farm's own handshakes | Mended |
 | [link-2](link-2.md) | a leader with no route cut off its whole farm | Mended |
 | [link-3](link-3.md) | notes on a storm broke every connection | Mended |
@@ -256,6 +264,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [load-3](load-3.md) | a farm stayed down after a short lack of processor time | Mended |
 | [load-4](load-4.md) | an edge that took over delayed its own turbines' alerts | Mended |
 | [load-6](load-6.md) | with several gateways a turbine, a failed edge's load landed on one neighbour | Mended |
+| [manual-1](manual-1.md) | after HQ's clock has been ahead, a partial record is not revised | Mended |
+| [manual-3](manual-3.md) | after a rolling upgrade from 0.1.0, HQ's machines had the same pieces under different keys | Mended |
+| [manual-4](manual-4.md) | after the upgrade from 0.1.0, coverage blamed a disk budget | Mended |
 | [open-gap-blocks-retire](open-gap-blocks-retire.md) | one dead sensor kept `fleet retire` from working | Mended |
 | [ops-1](ops-1.md) | one start with the date ahead locked HQ out | Mended |
 | [ops-2](ops-2.md) | after a restore was cut short, HQ started empty, and swallowed the farms' snapshots | Mended |
@@ -269,6 +280,11 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [ops-11](ops-11.md) | a farm never started if its first edge was joined twice | Mended |
 | [ops-13](ops-13.md) | after its clocks had been ahead, a farm missed alerts for as long as they were | Mended |
 | [ops-14](ops-14.md) | after HQ's clock had been ahead, farms ignored its requests for their share of snapshots | Mended |
+| [outlet-1](outlet-1.md) | clearing a `changes` alert by hand invented another | Mended |
+| [outlet-2](outlet-2.md) | `replay` over an export took turbines for the wrong model | Mended |
+| [outlet-3](outlet-3.md) | a shelf dropped an announced alert's `snapshot_saved` | Mended |
+| [outlet-5](outlet-5.md) | the command line read `30 mins` as 30 milliseconds | Mended |
+| [outlet-7](outlet-7.md) | commands kept quiet about a lost link, and about a withdrawn alert | Mended |
 | [page-1](page-1.md) | a flood is cut at the list's first 200 alerts, and shown as whole | Mended |
 | [page-2](page-2.md) | Fahrenheit limits become Celsius with no question | Mended |
 | [page-3](page-3.md) | a snapshot by hand saves a later window than its dialog shows | Mended |
@@ -284,6 +300,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [peer-3](peer-3.md) | `only while running` went by an oil pump | Mended |
 | [peer-5](peer-5.md) | one mail that is slow or refused holds up all later ones for a day | Mended |
 | [peer-6](peer-6.md) | `replay` misread four kinds of recording | Mended |
+| [peer-7](peer-7.md) | a false alert that was raised during a refill stood for good | Mended |
 | [peer-8](peer-8.md) | the mean of a yaw error of -3 was 357, with no question | Mended |
 | [peer-9](peer-9.md) | a polled switch made records partial | Mended |
 | [peer-11](peer-11.md) | a limit with no unit before one in MW was not questioned | Mended |
@@ -312,8 +329,16 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
 | [retry-4](retry-4.md) | one write across a fast clock's step back moves the past | Mended |
 | [retry-5](retry-5.md) | the first change after a fast clock is put right is provisional for a minute | Mended |
+| [second-1](second-1.md) | a step back inside a backlog withdrew a switch's true alerts | Mended |
+| [second-2](second-2.md) | a switch with a right clock took another device's fast one | Mended |
 | [seed-213050](seed-213050.md) | one silence gives two confirmed alerts | Mended |
+| [seed-241126](seed-241126.md) | a record stays `seal_mismatch`, though headquarters has every sample | Mended |
+| [seed-1200037](seed-1200037.md) | a sensor is called silent at a window's end, and lost nothing | Mended |
 | [seed-1800017](seed-1800017.md) | 2 s of a backlog that was dated again cross the link twice | Mended |
+| [seed-23005360](seed-23005360.md) | a steady loss of a third of a sensor's samples is listed wrongly, or not at all | Mended |
+| [seed-31001230](seed-31001230.md) | a record waits for good for a late change | Mended |
+| [seed-32000518](seed-32000518.md) | acknowledged samples cross the link again | Mended |
+| [seed-32000585](seed-32000585.md) | a record says `farm_down` untruly | Mended |
 | [shown-1](shown-1.md) | `except turbine 3 farm 1` leaves out all of farm 1 | Mended |
 | [shown-2](shown-2.md) | `alerts watch` misses a withdrawal during its failover | Mended |
 | [shown-3](shown-3.md) | a flood is led by a withdrawn alert | Mended |
@@ -322,6 +347,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [shown-6](shown-6.md) | a report-on-change sensor that has gone bad is drawn as good | Mended |
 | [shown-7](shown-7.md) | an alert that cleared under a shelf is announced when the quorum returns | Mended |
 | [shown-8](shown-8.md) | a webhook gets an alert's `snapshot_saved` before its `alert_raised` | Mended |
+| [stage-135](stage-135.md) | after a restart or a review, an alert forgets that it waits for a missing member | Mended |
 | [story-1](story-1.md) | after a blackout, a Sparkplug value is unknown from too early | Mended |
 | [story-2](story-2.md) | a standby of a moment vouches for an old report-on-change value | Mended |
 | [story-3](story-3.md) | copies of some entries pass for proof that none is missing | Mended |
