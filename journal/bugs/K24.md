@@ -15,3 +15,5 @@ An edge now counts as listening from when it first hears another machine until i
 **Cost.** A failure of a farm's whole network rings every `silent` rule that it outlasts.
 
 **Tests.** `TestSilenceWhileOnlyHeadquartersIsHeard` and `TestSilenceWhileNoEdgeHearsAnybody`.
+
+**A cost,** shown by an independent test of the fix. One running edge that is cut off from everything counts as listening. When the other two were away for 25 s, every turbine got a confirmed silence, since nothing had arrived.
