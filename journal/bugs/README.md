@@ -32,6 +32,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Open |
 | [seed-41000428](seed-41000428.md) | a switch's alert ends early across a reboot | Open |
 | [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Open |
+| [third-2](third-2.md) | a cut-off edge turns a restart into silence | Open |
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
 | [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
