@@ -174,7 +174,9 @@ func join(shares []share) *Recording {
 	out.Mark.Digest = 0
 	var runs sample.Builder
 	notes := map[records.Reason]sample.Spans{}
+	var caveats records.Caveats
 	for _, s := range shares {
+		caveats = append(caveats, records.CaveatsIn(s.gaps).Within(s.part)...)
 		for whole := range sample.Runs(s.runs) {
 			part := whole.Clip(s.part)
 			runs.Add(&part)
@@ -201,6 +203,7 @@ func join(shares []share) *Recording {
 			out.Gaps = append(out.Gaps, records.Note(span, reason))
 		}
 	}
+	out.Gaps = append(out.Gaps, caveats.Joined().Notes()...)
 	out.Runs = runs.Bytes()
 	return out
 }

@@ -28,6 +28,8 @@ type Stretch struct {
 	// Runs has each sensor's samples in rising time, none twice.
 	Runs  []byte
 	Holes []Hole
+	// Caveats say where times or values can't be taken as they stand. They lie within Span, and are Joined.
+	Caveats records.Caveats `cbor:",omitempty"`
 	// Emptied is where samples may have been moved away, to their right times. Only a read of the past sets it.
 	Emptied sample.Spans `cbor:",omitempty"`
 	// Heard stands in for Runs in tests of silence, if HeardApart is set. It has a row for each
@@ -47,10 +49,11 @@ func joined(parts []Stretch) Stretch {
 	var runs, hearings [][]byte
 	for _, part := range parts {
 		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
+		all.Caveats = append(all.Caveats, part.Caveats...)
 		all.HeardApart = all.HeardApart || part.HeardApart
 		runs, hearings = append(runs, part.Runs), append(hearings, part.Hearings())
 	}
-	all.Runs = slices.Concat(runs...)
+	all.Runs, all.Caveats = slices.Concat(runs...), all.Caveats.Joined()
 	if all.HeardApart {
 		all.Heard = slices.Concat(hearings...)
 	}

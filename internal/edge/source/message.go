@@ -22,9 +22,15 @@ const pushHeader = 26
 
 type pushExtra struct {
 	_          struct{} `cbor:",toarray"`
-	Holes      []series.Hole
+	Notes      []pushNote
 	Heard      []byte
 	HeardApart bool
+}
+
+// pushNote is a hole, or else the stretch's caveats. An edge of release 0.3.0 takes those for an empty hole.
+type pushNote struct {
+	series.Hole
+	Caveats records.Caveats `cbor:",omitempty"`
 }
 
 var le = binary.LittleEndian
@@ -36,8 +42,15 @@ func (p *Push) append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, uint64(p.Span.To))
 	dst = le.AppendUint32(dst, uint32(len(p.Runs)))
 	dst = append(dst, p.Runs...)
-	if len(p.Holes) > 0 || p.HeardApart {
-		dst = append(dst, records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart})...)
+	var notes []pushNote
+	for _, hole := range p.Holes {
+		notes = append(notes, pushNote{Hole: hole})
+	}
+	if len(p.Caveats) > 0 {
+		notes = append(notes, pushNote{Hole: series.Hole{Reason: records.SourceSilent}, Caveats: p.Caveats})
+	}
+	if len(notes) > 0 || p.HeardApart {
+		dst = append(dst, records.Marshal(pushExtra{Notes: notes, Heard: p.Heard, HeardApart: p.HeardApart})...)
 	}
 	return dst
 }
@@ -58,7 +71,14 @@ func parsePush(body []byte) (p Push, ok bool) {
 	}
 	var extra pushExtra
 	err := records.Unmarshal(body[end:], &extra)
-	p.Holes, p.Heard, p.HeardApart = extra.Holes, extra.Heard, extra.HeardApart
+	p.Heard, p.HeardApart = extra.Heard, extra.HeardApart
+	for _, note := range extra.Notes {
+		if note.Caveats != nil {
+			p.Caveats = note.Caveats
+		} else {
+			p.Holes = append(p.Holes, note.Hole)
+		}
+	}
 	return p, err == nil
 }
 

@@ -105,6 +105,7 @@ func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 	for _, emptied := range stretch.Emptied.Clip(span) {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
 	}
+	gaps = append(gaps, stretch.Caveats.Within(span).Notes()...)
 	return part{span, runs, gaps, sample.Digest(runs, span)}
 }
 

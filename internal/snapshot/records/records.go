@@ -188,6 +188,8 @@ type Gap struct {
 	Doubted bool `cbor:",omitempty"`
 	// Unknown, with an empty Span, gives the reason for one sensor's gap, in a piece that has the others' samples.
 	Unknown *Unknown `cbor:",omitempty"`
+	// Caveat stands alone. Such a gap is only a note, and nothing is missing.
+	Caveat *Caveat `cbor:",omitempty"`
 	// Said is set by headquarters. Of two gaps in one span, the one that the farm said last counts.
 	Said Turn `cbor:",omitzero"`
 }

@@ -1,0 +1,120 @@
+package records
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Timing says how far the times of some samples can be trusted.
+type Timing string
+
+// The timings.
+const (
+	AsSent     Timing = "as_sent"    // Their own stamps, from a clock that agreed with the farm's within OnTime.
+	Measured   Timing = "measured"   // With an offset that their gateway measured, or that an admin set.
+	Estimated  Timing = "estimated"  // With an offset that their arrivals gave. They are late by their gateway's delay, if any.
+	Unverified Timing = "unverified" // They came over OnTime after the times shown: a delay, or a slow clock.
+	Arrival    Timing = "arrival"    // They had no stamps, and have the times at which they were read. Some may be resends.
+)
+
+// OnTime is how far a sample's time may be from its arrival, and count as true.
+const OnTime = 2 * sample.Second
+
+// IsDoubtful reports whether times may be further than OnTime from the true ones.
+func (t Timing) IsDoubtful() bool { return t == Estimated || t == Unverified || t == Arrival }
+
+// Caveat is what a reader must know of some adjacent sensors of a group, in a span in which they have values.
+// It is either about their times or about their values. A source stage says it, and it goes with the
+// samples to alerts and records. Nothing on that way decides it again.
+type Caveat struct {
+	First int         `cbor:"1,keyasint,omitempty"` // Counted from 0.
+	Count int         `cbor:"2,keyasint,omitempty"`
+	Span  sample.Span `cbor:"3,keyasint"`
+
+	Timing Timing `cbor:"4,keyasint,omitempty"`
+	// Lag, with Unverified, is how much later than shown the true times can be.
+	Lag sample.Time `cbor:"5,keyasint,omitempty"`
+	// Stall, with Arrival, is a time in which their edge stood still. They may have come at any moment of it.
+	Stall sample.Span `cbor:"6,keyasint,omitzero"`
+
+	// Unsure is why report-on-change values may be out of date, and Since is from when.
+	Unsure Reason      `cbor:"7,keyasint,omitempty"`
+	Since  sample.Time `cbor:"8,keyasint,omitempty"`
+}
+
+// Has reports whether the caveat is about a sensor, counted from 0.
+func (c *Caveat) Has(sensor int) bool { return c.First <= sensor && sensor < c.First+c.Count }
+
+// compareWords orders caveats by what they say. Those that are equal can be joined.
+func compareWords(a, b *Caveat) int {
+	return cmp.Or(cmp.Compare(a.Timing, b.Timing), cmp.Compare(a.Stall.From, b.Stall.From), cmp.Compare(a.Stall.To, b.Stall.To),
+		cmp.Compare(a.Unsure, b.Unsure), cmp.Compare(a.Since, b.Since))
+}
+
+// Caveats are those of one group. No method changes its receiver.
+type Caveats []Caveat
+
+// Within returns the parts of the caveats that lie in some spans.
+func (list Caveats) Within(spans ...sample.Span) (parts Caveats) {
+	for _, c := range list {
+		for _, c.Span = range sample.Spans(spans).Clip(c.Span) {
+			parts = append(parts, c)
+		}
+	}
+	return parts
+}
+
+// Joined returns the caveats in a fixed order, with one for those that say the same of spans or sensors that touch.
+func (list Caveats) Joined() Caveats {
+	if len(list) < 2 {
+		return list
+	}
+	inTime := slices.Clone(list).join(
+		func(a, b *Caveat) int { return cmp.Or(a.First-b.First, a.Count-b.Count) },
+		func(c *Caveat) sample.Span { return c.Span })
+	return inTime.join(
+		func(a, b *Caveat) int {
+			return cmp.Or(cmp.Compare(a.Span.From, b.Span.From), cmp.Compare(a.Span.To, b.Span.To))
+		},
+		func(c *Caveat) sample.Span {
+			return sample.Span{From: sample.Time(c.First), To: sample.Time(c.First + c.Count)}
+		})
+}
+
+// join makes one, in place, of the caveats that are equal across, and that touch along.
+func (list Caveats) join(across func(a, b *Caveat) int, along func(*Caveat) sample.Span) Caveats {
+	slices.SortFunc(list, func(a, b Caveat) int {
+		return cmp.Or(across(&a, &b), compareWords(&a, &b), cmp.Compare(along(&a).From, along(&b).From))
+	})
+	out := list[:1]
+	for _, c := range list[1:] {
+		last := &out[len(out)-1]
+		if across(last, &c) != 0 || compareWords(last, &c) != 0 || along(last).To < along(&c).From {
+			out = append(out, c)
+			continue
+		}
+		last.Span, last.Lag = last.Span.Hull(c.Span), max(last.Lag, c.Lag)
+		last.Count = max(last.Count, c.First+c.Count-last.First)
+	}
+	return out
+}
+
+// Notes returns the caveats in the form in which a piece has them.
+func (list Caveats) Notes() (notes []Gap) {
+	for _, c := range list {
+		notes = append(notes, Gap{Caveat: &c})
+	}
+	return notes
+}
+
+// CaveatsIn is the reverse of Notes. It passes over all other gaps.
+func CaveatsIn(gaps []Gap) (list Caveats) {
+	for _, g := range gaps {
+		if g.Caveat != nil {
+			list = append(list, *g.Caveat)
+		}
+	}
+	return list
+}
