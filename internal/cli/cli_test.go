@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -151,11 +152,11 @@ func TestDoubtsAreSaidAloud(t *testing.T) {
 	sh.run("rules,add,--name,Hot,"+hot, "Added rule 1", "no link to farm 1")
 	sh.run("rules,undo,Hot", "error:", "would remove the rule", "--yes")
 	sh.backend.With(func(s *webtest.State) {
-		s.Fleet.Farms = []web.Farm{{ID: 1, Rules: []records.RuleStatus{{Rule: 1, Version: 1}}}}
+		s.Fleet.Farms = []model.Farm{{ID: 1, Rules: []records.RuleStatus{{Rule: 1, Version: 1}}}}
 	})
 	sh.run("rules,undo,Hot,--yes", "Removed rule 1")
 	sh.run("rules,list", "removed, but still running at farm 1")
-	sh.backend.Put(web.Alert{Alert: records.Alert{
+	sh.backend.Put(model.Alert{Alert: records.Alert{
 		Farm: 1, Rule: 1, Version: 1, Severity: plan.Alert, Standing: records.Withdrawn,
 		Time: sample.Time(api.At(time.Date(2027, 1, 5, 23, 0, 0, 0, time.UTC))),
 	}})

@@ -13,13 +13,13 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/cli"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 func (sh *shell) setLink(up bool) {
 	sh.backend.With(func(s *webtest.State) {
-		s.Fleet.HQ, s.Fleet.Farms = make([]records.EdgeHealth, 1), []web.Farm{{ID: 1, LinkUp: up}}
+		s.Fleet.HQ, s.Fleet.Farms = make([]records.EdgeHealth, 1), []model.Farm{{ID: 1, LinkUp: up}}
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 	startPatience = 10 * time.Second
 )
 
-// backend is the edge as a web.Backend.
+// backend is the edge as a model.Backend.
 type backend struct{ *Edge }
 
 func (b backend) Ready() error {
@@ -51,7 +51,7 @@ func (b backend) votes() bool {
 
 func (b backend) Config() *records.Config { return b.replica.config.Load() }
 
-func (b backend) Feed() *web.Feed { return b.replica.feed }
+func (b backend) Feed() *model.Feed { return b.replica.feed }
 
 func (b backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog) {
 	b.Read(func(s *state.State) { rule, cat = s.Rule(id, version) })
@@ -61,13 +61,13 @@ func (b backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog
 func (b backend) Catalog(version int) (cat *catalog.Catalog, err error) {
 	b.Read(func(s *state.State) { cat = s.Catalogs[version] })
 	if cat == nil {
-		return nil, fmt.Errorf("%w: this farm does not have version %d of the catalogue: ask headquarters", web.ErrNotFound, version)
+		return nil, fmt.Errorf("%w: this farm does not have version %d of the catalogue: ask headquarters", model.ErrNotFound, version)
 	}
 	return cat, nil
 }
 
-func (b backend) Fleet(ctx context.Context) (web.Fleet, error) {
-	return web.Fleet{Farms: []web.Farm{b.survey(ctx)}}, nil
+func (b backend) Fleet(ctx context.Context) (model.Fleet, error) {
+	return model.Fleet{Farms: []model.Farm{b.survey(ctx)}}, nil
 }
 
 func (b backend) Reception(ctx context.Context, _, turbine int) (*records.Reception, error) {
@@ -80,7 +80,7 @@ func (b backend) Rehearse(ctx context.Context, _ int, ask *records.Rehearsal) (*
 
 func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]records.Probe, error) {
 	if farmID != b.opts.Settings.Farm {
-		return nil, fmt.Errorf("%w: this is farm %d; ask headquarters about farm %d", web.ErrNotFound, b.opts.Settings.Farm, farmID)
+		return nil, fmt.Errorf("%w: this is farm %d; ask headquarters about farm %d", model.ErrNotFound, b.opts.Settings.Farm, farmID)
 	}
 	return b.probeRule(ctx, rule, turbine)
 }
@@ -102,9 +102,9 @@ func (b backend) maySoonCatchUp() bool {
 	return hasLeader || running < stranded*mesh.Beat || running < startPatience && reachesMost
 }
 
-func (b backend) Alert(ctx context.Context, id records.AlertID) (web.Alert, error) {
+func (b backend) Alert(ctx context.Context, id records.AlertID) (model.Alert, error) {
 	if err := b.awaitLedger(ctx); err != nil {
-		return web.Alert{}, err
+		return model.Alert{}, err
 	}
 	b.replica.mu.RLock()
 	defer b.replica.mu.RUnlock()
@@ -112,10 +112,10 @@ func (b backend) Alert(ctx context.Context, id records.AlertID) (web.Alert, erro
 	if committed != nil && !committed.Trial || p != nil {
 		return shown(committed, p), nil
 	}
-	return web.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", web.ErrNotFound, id)
+	return model.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", model.ErrNotFound, id)
 }
 
-func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
+func (b backend) Alerts(ctx context.Context, q model.Query) ([]model.Alert, error) {
 	if err := b.awaitLedger(ctx); err != nil {
 		return nil, err
 	}
@@ -126,12 +126,12 @@ func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 			committed = append(committed, alert)
 		}
 	}
-	var pending []web.Alert
+	var pending []model.Alert
 	for id, p := range b.replica.pending {
 		pending = append(pending, shown(b.replica.State.Alerts[id], p))
 	}
 	b.replica.mu.RUnlock()
-	return q.Select(func(yield func(web.Alert) bool) {
+	return q.Select(func(yield func(model.Alert) bool) {
 		for _, alert := range committed {
 			if !yield(shown(alert, nil)) {
 				return
@@ -149,12 +149,12 @@ func (b backend) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
 func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error) {
 	if scope.Alert != nil {
 		if alert, err := b.Alert(ctx, scope.Alert.ID()); err == nil && alert.State != "" && alert.State != records.Collecting {
-			return nil, web.ErrAtHQ
+			return nil, model.ErrAtHQ
 		}
 		shipped := false
 		b.Read(func(s *state.State) { shipped = scope.Alert.Snapshot != "" && s.Cuts[scope.Alert.Snapshot] == nil })
 		if shipped {
-			return nil, web.ErrAtHQ
+			return nil, model.ErrAtHQ
 		}
 	}
 	if err := b.Ready(); b.table.Load() == nil {
@@ -174,7 +174,7 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 			for _, gap := range piece.Gaps {
 				// A cut stops wanting a span only when headquarters has it.
 				if committed && gap.Reason != records.SourceSilent && !pinned()[place.Group].Covers(gap.Span) {
-					return nil, web.ErrAtHQ
+					return nil, model.ErrAtHQ
 				}
 			}
 		}
@@ -190,7 +190,7 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 
 func (b backend) commit(ctx context.Context, e entry) error {
 	if e.Records == nil { // Those are sessions, or the audit log itself.
-		e.Records = web.AuditOf(ctx)
+		e.Records = model.AuditOf(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitPatience)
 	defer cancel()
@@ -219,16 +219,16 @@ func (b backend) Clocks(turbine int) []records.Clock { return sink(b).Clocks(tur
 
 func (b backend) Retire(ctx context.Context, name string, loseData bool) error {
 	if err := b.retire(ctx, name, loseData); err != nil {
-		return fmt.Errorf("%w: %w", web.ErrRefused, err)
+		return fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
 	return nil
 }
 
-func (b backend) Write(ctx context.Context, records ...web.Record) error {
+func (b backend) Write(ctx context.Context, records ...model.Record) error {
 	return b.commit(ctx, entry{Records: records})
 }
 
-func (b backend) Scan(from, to string, limit int) ([]web.Record, error) {
+func (b backend) Scan(from, to string, limit int) ([]model.Record, error) {
 	b.replica.mu.RLock()
 	defer b.replica.mu.RUnlock()
 	return b.replica.Records.Scan(from, to, limit), nil

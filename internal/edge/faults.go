@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// Inject implements web.Injector.
+// Inject implements model.Injector.
 func (b backend) Inject(_ context.Context, f api.Fault) error {
 	d := time.Duration(f.Seconds * float64(time.Second))
 	switch f.Type {
@@ -25,7 +25,7 @@ func (b backend) Inject(_ context.Context, f api.Fault) error {
 	case api.FaultSlowDisk:
 		b.disk.slow.Store(&slowness{time.Now().Add(d), time.Duration(f.DelaySeconds * float64(time.Second))})
 	default:
-		return fmt.Errorf("%w: no fault is called %q", web.ErrRefused, f.Type)
+		return fmt.Errorf("%w: no fault is called %q", model.ErrRefused, f.Type)
 	}
 	return nil
 }

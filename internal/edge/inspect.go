@@ -17,7 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // inspection is one edge's account of itself.
@@ -88,7 +88,7 @@ func (e *Edge) unjudged() (problems []string) {
 }
 
 // survey asks every edge in reach about itself, and puts the answers together.
-func (e *Edge) survey(ctx context.Context) web.Farm {
+func (e *Edge) survey(ctx context.Context) model.Farm {
 	statuses := e.mesh.Statuses()
 	var mu sync.Mutex
 	var work sync.WaitGroup
@@ -104,7 +104,7 @@ func (e *Edge) survey(ctx context.Context) web.Farm {
 	}
 	work.Wait()
 
-	out, addresses := web.Farm{ID: e.opts.Settings.Farm}, e.addresses()
+	out, addresses := model.Farm{ID: e.opts.Settings.Farm}, e.addresses()
 	e.Read(func(s *state.State) {
 		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers)
 		for _, name := range slices.Sorted(maps.Keys(s.View.Edges)) {
@@ -206,7 +206,7 @@ func (e *Edge) probeRule(ctx context.Context, rule, turbine int) ([]records.Prob
 	if len(owners) > 0 {
 		return probes, nil
 	}
-	return nil, fmt.Errorf("%w: rule %d does not watch turbine %d of this farm", web.ErrNotFound, rule, turbine)
+	return nil, fmt.Errorf("%w: rule %d does not watch turbine %d of this farm", model.ErrNotFound, rule, turbine)
 }
 
 func ownersOf(s *state.State, table *route.Table, rule, turbine int) (owners []string) {

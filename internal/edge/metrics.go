@@ -6,7 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // intake counts what gateways have given this edge, on every protocol.
@@ -32,8 +32,8 @@ func (in *intake) count(e *log.Entry) {
 	in.bytes.Add(int64(len(e.Data)))
 }
 
-// Measure implements web.Metered.
-func (b backend) Measure(m web.Meter) {
+// Measure implements model.Metered.
+func (b backend) Measure(m model.Meter) {
 	m.Gauge("ingest_sources", "Batch gateways that are connected to this edge.", float64(b.counters.Sources.Load()))
 	m.Counter("ingest_batches_total", "Batches that this edge has taken.", float64(b.intake.batches.Load()))
 	m.Counter("ingest_samples_total", "Samples that this edge has taken, resends included.", float64(b.intake.samples.Load()))

@@ -15,7 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -190,9 +190,9 @@ func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
 }
 
 // shown returns an alert as people see it. Either the ledger's record or the notice may be nil.
-func shown(committed *state.Alert, p *pending) (alert web.Alert) {
+func shown(committed *state.Alert, p *pending) (alert model.Alert) {
 	if committed != nil {
-		alert = web.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved}
+		alert = model.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved}
 	} else {
 		alert.Alert = p.notice.Alert
 	}
@@ -227,7 +227,7 @@ func (r *replica) showPending(list []state.Notice) {
 		if addsNothing || r.State.Has(&notice) {
 			continue
 		}
-		var before *web.Alert
+		var before *model.Alert
 		if committed != nil || old != nil {
 			before = new(shown(committed, old))
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/rehearse"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // takeTurn waits until this edge is reading the logs for nobody else, so that people's questions take one core at most.
@@ -28,11 +28,11 @@ func (e *Edge) rehearse(ctx context.Context, ask *records.Rehearsal) (*records.R
 	defer done()
 	table := e.table.Load()
 	if table == nil {
-		return nil, fmt.Errorf("%w: the farm has not had the catalogue yet", web.ErrRefused)
+		return nil, fmt.Errorf("%w: the farm has not had the catalogue yet", model.ErrRefused)
 	}
 	found, err := rehearse.Run(ctx, table, e.sources.Fetch, ask)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", web.ErrRefused, err)
+		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
 	return found, nil
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // listedRefusals is how many different refusals a Reception has at most.
@@ -33,7 +33,7 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 	defer done()
 	table := e.table.Load()
 	if table == nil || table.Catalog.Farm(table.Farm).Turbine(turbine) == nil {
-		return nil, fmt.Errorf("%w: the farm's catalogue has no turbine %d yet", web.ErrNotFound, turbine)
+		return nil, fmt.Errorf("%w: the farm's catalogue has no turbine %d yet", model.ErrNotFound, turbine)
 	}
 	out := e.gatherRefusals(ctx, table, turbine)
 	out.At = sample.Now()

@@ -17,7 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/upgrade"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // format is the first byte of the ledger's entries and snapshots. Release 0.1.0 had
@@ -38,7 +38,7 @@ func unmarshal(data []byte, record any) (bool, error) {
 // entry is one command of the farm's ledger.
 type entry struct {
 	state.Command
-	Records []web.Record `cbor:",omitempty"`
+	Records []model.Record `cbor:",omitempty"`
 	// Incarnation replaces the random part of snapshot ids. Their count alone would repeat after a disk image is put back.
 	Incarnation string `cbor:",omitempty"`
 }
@@ -46,13 +46,13 @@ type entry struct {
 // stored is a snapshot of the farm's ledger.
 type stored struct {
 	State   *state.State
-	Records web.RecordSet
+	Records model.RecordSet
 }
 
 // replica is this edge's copy of the ledger's state, with the alerts that it shows
 // while the ledger has not committed them. It is a ledger.Machine.
 type replica struct {
-	feed           *web.Feed
+	feed           *model.Feed
 	config         atomic.Pointer[records.Config]
 	current        atomic.Bool
 	changed        func(state.Changes)
@@ -71,7 +71,7 @@ type replica struct {
 
 func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *replica {
 	return &replica{
-		feed: web.NewFeed(), log: samples, changed: changed, pendingChanged: make(chan struct{}, 1),
+		feed: model.NewFeed(), log: samples, changed: changed, pendingChanged: make(chan struct{}, 1),
 		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
 	}
 }
@@ -126,7 +126,7 @@ func (r *replica) announce(change state.AlertChange) {
 	if len(r.pending) > 0 { // An id is a hash.
 		p = r.pending[change.After.ID()]
 	}
-	var before *web.Alert
+	var before *model.Alert
 	if change.Before != nil || p != nil {
 		before = new(shown(change.Before, p))
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A farm keeps its own copy of each version of a rule and of the catalogue, and gateways
@@ -168,7 +168,7 @@ func (s *session) overlap(config *records.Config, said *records.Recital) (ahead,
 	compare(said.Config, ours.Config)
 	compare(said.Catalog, ours.Catalog)
 	for _, theirs := range said.Rules {
-		var last web.RuleChange
+		var last model.RuleChange
 		var decodeErr error
 		err := s.archive.ScanBack(index.Rules.Range(uint64(theirs.ID)), func(_, value []byte) bool {
 			decodeErr = records.Unmarshal(value, &last)
@@ -188,12 +188,12 @@ func reissue(b *archive.Batch, config *records.Config) {
 }
 
 // newVersions returns an edit that changes only the versions of the catalogue and of every rule.
-func newVersions(config *records.Config, by string, next func(version int) int) web.Edit {
-	e := web.Edit{Catalog: new(*config.Catalog)}
+func newVersions(config *records.Config, by string, next func(version int) int) model.Edit {
+	e := model.Edit{Catalog: new(*config.Catalog)}
 	e.Catalog.Version = next(e.Catalog.Version)
 	for _, rule := range config.Rules {
 		rule.Version, rule.Catalog = next(rule.Version), e.Catalog.Version
-		e.Rules = append(e.Rules, web.RuleChange{Rule: rule, What: web.RuleRechecked, By: by, At: sample.Now()})
+		e.Rules = append(e.Rules, model.RuleChange{Rule: rule, What: model.RuleRechecked, By: by, At: sample.Now()})
 	}
 	return e
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const stateRule = "read turbine state | alert if it is 4"
@@ -41,7 +41,7 @@ func (r *rig) importing(names ...string) error {
 	}
 	config := r.any().Config()
 	next := must.Get(catalog.Import(config.Catalog, strings.NewReader(sheet), nil))
-	return r.any().Edit(r.Context(), web.Edit{Base: config.Version, Catalog: next})
+	return r.any().Edit(r.Context(), model.Edit{Base: config.Version, Catalog: next})
 }
 
 func idOf(config *records.Config, name string) int {
@@ -183,7 +183,7 @@ func TestATestRuleThatNobodyEndsIsRemoved(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		test := *r.rule(oilRule)
 		test.ID, test.Test = test.ID+1, true
-		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: test, What: web.RuleAdded, At: sample.Now()}}})
+		r.edit(model.Edit{Rules: []model.RuleChange{{Rule: test, What: model.RuleAdded, At: sample.Now()}}})
 		if time.Sleep(5*time.Minute + 50*time.Second); len(r.any().Config().Rules) != 2 {
 			r.Error("it was removed while its test could be running")
 		}
@@ -199,7 +199,7 @@ func TestARestoreGivesNoSensorALostPlaceInASet(t *testing.T) {
 			config := r.any().Config()
 			sheet := "name,component,unit,hz,tags\ndoor,tower,mm,1," + strings.Join(tags, ";")
 			next := must.Get(catalog.Import(config.Catalog, strings.NewReader(sheet), nil))
-			return r.any().Edit(r.Context(), web.Edit{Base: config.Version, Catalog: next})
+			return r.any().Edit(r.Context(), model.Edit{Base: config.Version, Catalog: next})
 		}
 		r.check(importing("A", "B"))
 		f := r.farm(1)

@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // note goes through the archive's log without being stored, so that a question
@@ -67,7 +67,7 @@ func (h *HQ) Reception(ctx context.Context, farm, turbine int) (*records.Recepti
 		return nil, err
 	}
 	if answer.Reception == nil {
-		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can show its sensors", web.ErrRefused, farm)
+		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can show its sensors", model.ErrRefused, farm)
 	}
 	return answer.Reception, nil
 }
@@ -79,7 +79,7 @@ func (h *HQ) Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*r
 		return nil, err
 	}
 	if answer.Rehearsed == nil {
-		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can try a rule", web.ErrRefused, farm)
+		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can try a rule", model.ErrRefused, farm)
 	}
 	return answer.Rehearsed, nil
 }
@@ -90,7 +90,7 @@ func (h *HQ) askIfUp(ctx context.Context, farm int, ask records.Ask) (*records.A
 		return nil, errCatchingUp
 	}
 	if !v.farms[farm].linkUp(sample.Now()) {
-		return nil, fmt.Errorf("%w: farm %d is out of reach, so only its own pages can show its values: either its link is down, or half or more of its edge machines are", web.ErrRefused, farm)
+		return nil, fmt.Errorf("%w: farm %d is out of reach, so only its own pages can show its values: either its link is down, or half or more of its edge machines are", model.ErrRefused, farm)
 	}
 	return h.ask(ctx, farm, ask)
 }
@@ -112,11 +112,11 @@ func (h *HQ) ask(ctx context.Context, farm int, ask records.Ask) (*records.Answe
 	select {
 	case a := <-answer:
 		if a.Error != "" {
-			return nil, fmt.Errorf("%w: %s", web.ErrRefused, strings.TrimPrefix(a.Error, web.ErrRefused.Error()+": "))
+			return nil, fmt.Errorf("%w: %s", model.ErrRefused, strings.TrimPrefix(a.Error, model.ErrRefused.Error()+": "))
 		}
 		return a, nil
 	case <-time.After(records.AnswerWithin):
-		return nil, fmt.Errorf("%w: farm %d did not answer within %s", web.ErrRefused, farm, records.AnswerWithin)
+		return nil, fmt.Errorf("%w: farm %d did not answer within %s", model.ErrRefused, farm, records.AnswerWithin)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

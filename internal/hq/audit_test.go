@@ -13,13 +13,14 @@ import (
 	"github.com/windsnap/windsnap/internal/hq"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 // crashing stores a change, and nothing that the API writes after it.
 type crashing struct{ *hq.HQ }
 
-func (crashing) Write(context.Context, ...web.Record) error { return context.Canceled }
+func (crashing) Write(context.Context, ...model.Record) error { return context.Canceled }
 
 func TestAChangeIsStoredWithItsAuditEntry(t *testing.T) {
 	r, c := withAPI(t)

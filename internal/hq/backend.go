@@ -13,17 +13,17 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 var _ interface {
-	web.Backend
-	web.Headquarters
-	web.Gauges
+	model.Backend
+	model.Headquarters
+	model.Gauges
 } = (*HQ)(nil)
 
 // Feed returns the feed of every change to an alert, whichever machine made it.
-func (h *HQ) Feed() *web.Feed { return h.feed }
+func (h *HQ) Feed() *model.Feed { return h.feed }
 
 func (h *HQ) row(id records.AlertID) (*index.Row, error) {
 	row, err := index.GetRow(h.archive, id)
@@ -34,30 +34,30 @@ func (h *HQ) row(id records.AlertID) (*index.Row, error) {
 }
 
 func noAlert(id records.AlertID) error {
-	return fmt.Errorf("%w: headquarters has no alert %s", web.ErrNotFound, id)
+	return fmt.Errorf("%w: headquarters has no alert %s", model.ErrNotFound, id)
 }
 
 // deleted is noAlert, with the review if retention has left one.
 func (h *HQ) deleted(id records.AlertID) error {
-	record, err := index.Get[web.Review](h.archive, index.Remains.Key(uint64(id)))
+	record, err := index.Get[model.Review](h.archive, index.Remains.Key(uint64(id)))
 	if review := record.Value; review != nil {
 		return fmt.Errorf("%w. The review of alert %s, by %s at %s, has the verdict %q and the note %q",
-			web.ErrDeleted, id, review.By, clock(review.At), review.Verdict, review.Note)
+			model.ErrDeleted, id, review.By, clock(review.At), review.Verdict, review.Note)
 	}
 	return cmp.Or(err, noAlert(id))
 }
 
 // Alert returns one alert.
-func (h *HQ) Alert(_ context.Context, id records.AlertID) (web.Alert, error) {
+func (h *HQ) Alert(_ context.Context, id records.AlertID) (model.Alert, error) {
 	row, err := h.row(id)
 	if err != nil {
-		return web.Alert{}, err
+		return model.Alert{}, err
 	}
 	return h.reviewed(row.View()), nil
 }
 
 // Alerts searches the alerts.
-func (h *HQ) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
+func (h *HQ) Alerts(ctx context.Context, q model.Query) ([]model.Alert, error) {
 	alerts, err := index.Search(ctx, h.archive, q)
 	for i := range alerts {
 		alerts[i] = h.reviewed(alerts[i])
@@ -108,7 +108,7 @@ func (h *HQ) Picture(ctx context.Context, id records.AlertID, revision int) (*as
 		revision = len(row.Revisions)
 	}
 	if revision < 0 || revision > len(row.Revisions) {
-		return nil, fmt.Errorf("%w: alert %s has no revision %d", web.ErrNotFound, id, revision)
+		return nil, fmt.Errorf("%w: alert %s has no revision %d", model.ErrNotFound, id, revision)
 	}
 	var saved index.Revision
 	if revision > 0 {
@@ -121,7 +121,7 @@ func (h *HQ) Picture(ctx context.Context, id records.AlertID, revision int) (*as
 	case revision == 0:
 		return h.Survey(ctx, scope)
 	case saved.IsVoid():
-		return nil, fmt.Errorf("%w: revision %d of alert %s was saved while headquarters lacked its rule, and has no streams", web.ErrNotFound, revision, id)
+		return nil, fmt.Errorf("%w: revision %d of alert %s was saved while headquarters lacked its rule, and has no streams", model.ErrNotFound, revision, id)
 	case saved.Pending:
 		return assemble.Unrecorded(scope)
 	}
@@ -150,8 +150,8 @@ func (h *HQ) Revisions(_ context.Context, id records.AlertID) ([]assemble.Revisi
 	return out, nil
 }
 
-// Write implements web.Records.
-func (h *HQ) Write(ctx context.Context, records ...web.Record) error {
+// Write implements model.Records.
+func (h *HQ) Write(ctx context.Context, records ...model.Record) error {
 	var b archive.Batch
 	for _, r := range records {
 		key := index.Web.Named(r.Key)
@@ -170,14 +170,14 @@ func (h *HQ) Write(ctx context.Context, records ...web.Record) error {
 	return nil
 }
 
-// Scan implements web.Records.
-func (h *HQ) Scan(from, to string, limit int) ([]web.Record, error) {
+// Scan implements model.Records.
+func (h *HQ) Scan(from, to string, limit int) ([]model.Record, error) {
 	if from >= to || limit <= 0 {
 		return nil, nil
 	}
-	var out []web.Record
+	var out []model.Record
 	err := h.archive.Scan(archive.Range{From: index.Web.Named(from), To: index.Web.Named(to)}, func(key, value []byte) bool {
-		out = append(out, web.Record{Key: string(key[1:]), Value: slices.Clone(value)})
+		out = append(out, model.Record{Key: string(key[1:]), Value: slices.Clone(value)})
 		return len(out) < limit
 	})
 	return out, err

@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // TakeSnapshot stores a person's request, unless it is stored. It goes to the farm until the farm sends it back.
@@ -51,7 +51,7 @@ func (h *HQ) catalogByHand(a *records.Alert) (*catalog.Catalog, error) {
 		}
 	}
 	if !fits {
-		return nil, fmt.Errorf("%w: the request names a farm, turbine or sensor that its catalogue lacks", web.ErrNotFound)
+		return nil, fmt.Errorf("%w: the request names a farm, turbine or sensor that its catalogue lacks", model.ErrNotFound)
 	}
 	return cat, nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // byHand returns the scope of a request for the streams that an alert has.
@@ -65,7 +65,7 @@ func TestRetentionSparesWhatIsAskedForWhileItDeletes(t *testing.T) {
 		f.send(records.Up{Pieces: r.pieces(old, 1, always)})
 		f.awaitVerdict(old, records.Complete, 1, promptly)
 		count := r.served(r.picture(r.any(), old, 1))
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 1}))
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, RetentionDays: 1}))
 		r.powerOff(r.machines...)
 		time.Sleep(48 * time.Hour)
 		r.boot(r.machines[0])

@@ -15,7 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // The caches of old versions are emptied when they reach these sizes.
@@ -69,7 +69,7 @@ func (h *HQ) rule(id, version, farm int) (*records.Rule, *catalog.Catalog, error
 		return rule, cat, nil
 	}
 
-	change, err := index.Get[web.RuleChange](h.archive, index.Rules.Key(uint64(id), uint64(version)))
+	change, err := index.Get[model.RuleChange](h.archive, index.Rules.Key(uint64(id), uint64(version)))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,7 +77,7 @@ func (h *HQ) rule(id, version, farm int) (*records.Rule, *catalog.Catalog, error
 		if rule, cat, err := h.lostRule(id, version, farm); rule != nil || err != nil {
 			return rule, cat, err
 		}
-		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", web.ErrNotFound, version, id)
+		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", model.ErrNotFound, version, id)
 	}
 	rule = &change.Value.Rule
 	if cat, err = h.Catalog(rule.Catalog); err != nil {
@@ -105,7 +105,7 @@ func (h *HQ) Catalog(version int) (*catalog.Catalog, error) {
 		return nil, err
 	}
 	if record.Value == nil {
-		return nil, fmt.Errorf("%w: headquarters has no version %d of the catalogue", web.ErrNotFound, version)
+		return nil, fmt.Errorf("%w: headquarters has no version %d of the catalogue", model.ErrNotFound, version)
 	}
 	if c.catalogs == nil || len(c.catalogs) >= cachedCatalogs {
 		c.catalogs = map[int]*catalog.Catalog{}
@@ -115,7 +115,7 @@ func (h *HQ) Catalog(version int) (*catalog.Catalog, error) {
 }
 
 // isUnknown tells an alert that makes no sense here from a failure of the archive.
-func isUnknown(err error) bool { return errors.Is(err, web.ErrNotFound) }
+func isUnknown(err error) bool { return errors.Is(err, model.ErrNotFound) }
 
 // ruleOf returns the rule and catalogue of an alert, as its farm ran them, once it is sure that they have its key.
 func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
@@ -131,7 +131,7 @@ func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 	turbine := farm.Turbine(key.Turbine)
 	if farm == nil || key.Turbine != 0 && turbine == nil ||
 		key.Sensor != 0 && (!cat.Has(turbine, key.Kind) || key.Sensor < 0 || key.Sensor > cat.Kinds[key.Kind].Count) {
-		return nil, nil, fmt.Errorf("%w: the alert is about a farm, turbine or sensor that its rule's catalogue lacks", web.ErrNotFound)
+		return nil, nil, fmt.Errorf("%w: the alert is about a farm, turbine or sensor that its rule's catalogue lacks", model.ErrNotFound)
 	}
 	return rule.At(a.Farm), cat, nil
 }
@@ -145,14 +145,14 @@ func (h *HQ) scope(a *records.Alert) (*assemble.Scope, error) {
 }
 
 // Edit changes the configuration, and keeps the versions that it adds for ever.
-func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
+func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 	v := h.view()
 	if v == nil {
 		return errCatchingUp
 	}
 	config := v.config
 	if e.Base != config.Version {
-		return web.ErrConflict
+		return model.ErrConflict
 	}
 	if e.Catalog != nil || e.Rules != nil {
 		if err := h.needUpgrade(ctx, "parts of a rule or of the catalogue"); err != nil {
@@ -169,13 +169,13 @@ func (h *HQ) Edit(ctx context.Context, e web.Edit) error {
 	putEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {
-		return web.ErrConflict
+		return model.ErrConflict
 	}
 	return err
 }
 
 // putEdit adds an edit to a batch, on condition that config is still the latest.
-func putEdit(b *archive.Batch, config *records.Config, e web.Edit, version int) {
+func putEdit(b *archive.Batch, config *records.Config, e model.Edit, version int) {
 	key := index.ConfigVersion.Key()
 	latest := archive.Condition{Key: key, Value: records.Marshal(config.Version)}
 	index.Set(b, key, version)
@@ -204,7 +204,7 @@ func putEdit(b *archive.Batch, config *records.Config, e web.Edit, version int) 
 // advance returns the configuration after some of the records that Edit writes. They may
 // be one batch, or all that were ever written; a configuration that has them stays as it is.
 func advance(config *records.Config, pairs []archive.Pair) (*records.Config, error) {
-	var e web.Edit
+	var e model.Edit
 	version, life := config.Version, lineage{Floor: config.Floor}
 	for _, pair := range pairs {
 		var err error
@@ -219,7 +219,7 @@ func advance(config *records.Config, pairs []archive.Pair) (*records.Config, err
 			e.Catalog = &catalog.Catalog{}
 			err = records.Unmarshal(pair.Value, e.Catalog)
 		case index.Rules:
-			e.Rules = append(e.Rules, web.RuleChange{})
+			e.Rules = append(e.Rules, model.RuleChange{})
 			err = records.Unmarshal(pair.Value, &e.Rules[len(e.Rules)-1])
 		}
 		if err != nil {
@@ -266,46 +266,46 @@ func (h *HQ) LastRuleID() int {
 }
 
 // RuleHistory returns the changes of one rule, or with zero of all, oldest first.
-func (h *HQ) RuleHistory(_ context.Context, id int) ([]web.RuleChange, error) {
+func (h *HQ) RuleHistory(_ context.Context, id int) ([]model.RuleChange, error) {
 	keys := index.Rules.Range()
 	if id != 0 {
 		keys = index.Rules.Range(uint64(id))
 	}
-	pairs, err := index.All[web.RuleChange](h.archive, keys)
-	out := make([]web.RuleChange, len(pairs))
+	pairs, err := index.All[model.RuleChange](h.archive, keys)
+	out := make([]model.RuleChange, len(pairs))
 	for i, record := range pairs {
 		out[i] = *record.Value
 	}
 	if id == 0 {
-		slices.SortStableFunc(out, func(a, b web.RuleChange) int { return int(a.At - b.At) })
+		slices.SortStableFunc(out, func(a, b model.RuleChange) int { return int(a.At - b.At) })
 	}
 	return out, err
 }
 
 // Policy returns headquarters' own settings.
-func (h *HQ) Policy() web.Policy {
+func (h *HQ) Policy() model.Policy {
 	if v := h.view(); v != nil {
 		return v.policy
 	}
-	return web.Policy{}
+	return model.Policy{}
 }
 
 // SetPolicy replaces the policy that has the version before p's.
-func (h *HQ) SetPolicy(ctx context.Context, p web.Policy) error {
+func (h *HQ) SetPolicy(ctx context.Context, p model.Policy) error {
 	if err := h.needUpgrade(ctx, "parts of a webhook, or the holds that retention must respect"); err != nil {
 		return err
 	}
 	return h.update(ctx, func(b *archive.Batch) error {
-		old, err := index.Get[web.Policy](h.archive, index.Policy.Key())
+		old, err := index.Get[model.Policy](h.archive, index.Policy.Key())
 		if err != nil {
 			return err
 		}
-		var have web.Policy
+		var have model.Policy
 		if old.Value != nil {
 			have = *old.Value
 		}
 		if p.Version != have.Version+1 {
-			return web.ErrConflict
+			return model.ErrConflict
 		}
 		b.If, b.Vital = append(b.If, old.Unchanged()), true // Retention is how people make room.
 		index.Set(b, old.Key, p)

@@ -79,7 +79,7 @@ func (h *HQ) whyCatchingUp() error {
 	return errCatchingUp
 }
 
-// Current implements web.Headquarters.
+// Current implements model.Headquarters.
 func (h *HQ) Current(ctx context.Context) error {
 	for {
 		if h.view() == nil {

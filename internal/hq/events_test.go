@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func eventsOf(deliveries []api.Delivery) (events []string) {
@@ -53,7 +53,7 @@ func TestWebhooksFollowAnAlertsStanding(t *testing.T) {
 				r.Errorf("%q lacks %q", text, want)
 			}
 		}
-		if found, _ := r.any().Alerts(r.Context(), web.Query{Standing: records.Withdrawn}); len(found) != 1 || found[0].ID() != wrong.Alert.ID() {
+		if found, _ := r.any().Alerts(r.Context(), model.Query{Standing: records.Withdrawn}); len(found) != 1 || found[0].ID() != wrong.Alert.ID() {
 			r.Errorf("withdrawn: %+v", found)
 		}
 	})
@@ -64,7 +64,7 @@ func TestAWebhookHearsOnlyWhatItsFilterSelects(t *testing.T) {
 		hook, chosen, other := r.listen(api.HookAlertRaised), r.rule(oilRule), r.rule(gearboxRule)
 		narrowed := r.any().Policy().Webhooks[0]
 		narrowed.Farms, narrowed.Rules, narrowed.Severity = []int{1}, []int{chosen.ID}, plan.Alert
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 2, Webhooks: []web.Webhook{narrowed}}))
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 2, Webhooks: []model.Webhook{narrowed}}))
 		now := sample.Now()
 		wanted, mild := r.alert(chosen, 1, 1, now), r.alert(chosen, 1, 2, now)
 		mild.Alert.Severity = plan.Warn
@@ -108,8 +108,8 @@ func TestAReviewOutlastsAllThatTheFarmSendsLater(t *testing.T) {
 		pending := *scope.Alert
 		pending.Snapshot = ""
 		f.send(records.Up{Alerts: []records.Alert{pending}})
-		review := web.Review{Verdict: "real fault", Hold: true}
-		r.check(r.any().Review(r.Context(), []records.AlertID{pending.ID()}, func(web.Review) (web.Review, error) { return review, nil }))
+		review := model.Review{Verdict: "real fault", Hold: true}
+		r.check(r.any().Review(r.Context(), []records.AlertID{pending.ID()}, func(model.Review) (model.Review, error) { return review, nil }))
 		f.raise(scope)
 		scope.Alert.Rev, scope.Alert.Cleared = 1, sample.Now()
 		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})

@@ -6,7 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // OccupyJudges takes every turn that recomputing could have, as a storm's steps do for minutes.
@@ -17,6 +17,6 @@ func (h *HQ) OccupyJudges(ctx context.Context) (leave func(), err error) {
 // HoldAsRelease010 stores a hold as a machine of 0.1.0 does: for a whole snapshot, in a table of its own.
 func (h *HQ) HoldAsRelease010(ctx context.Context, snapshot string) error {
 	var b archive.Batch
-	index.Set(&b, index.Reviews.Named(snapshot), web.Review{Hold: true})
+	index.Set(&b, index.Reviews.Named(snapshot), model.Review{Hold: true})
 	return h.write(ctx, &b)
 }

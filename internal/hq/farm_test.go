@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func TestAFarmWritesOnlyAsItself(t *testing.T) {
@@ -50,7 +50,7 @@ func TestAlertsThatMakeNoSenseAreKeptAndHarmNothing(t *testing.T) {
 			spoil(scope.Alert)
 			f.raise(scope)
 			f.awaitVerdict(scope, records.Partial, 1, promptly)
-			if _, err := r.any().Picture(r.Context(), scope.Alert.ID(), 0); !errors.Is(err, web.ErrNotFound) {
+			if _, err := r.any().Picture(r.Context(), scope.Alert.ID(), 0); !errors.Is(err, model.ErrNotFound) {
 				r.Errorf("its picture: %v", err)
 			}
 		}
@@ -73,7 +73,7 @@ func TestAlertsArriveInAnyOrder(t *testing.T) {
 				f.wait(time.Second)
 			}
 		}
-		all, _ := r.any().Alerts(r.Context(), web.Query{Snapshot: scope.Alert.Snapshot})
+		all, _ := r.any().Alerts(r.Context(), model.Query{Snapshot: scope.Alert.Snapshot})
 		if len(all) != 1 || all[0].Cleared == 0 || all[0].Rev != 2 {
 			r.Errorf("the alerts are %+v", all)
 		}
@@ -120,11 +120,11 @@ func TestConfigurationReachesFarmsAndKeepsItsHistory(t *testing.T) {
 		smaller.Version = 3
 		next := snapshottest.Rule(r, smaller, 1, oilRule)
 		next.Version = 2
-		r.edit(web.Edit{Catalog: smaller, Rules: []web.RuleChange{{Rule: *next, What: web.RuleRechecked, By: "bo", At: sample.Now()}}})
+		r.edit(model.Edit{Catalog: smaller, Rules: []model.RuleChange{{Rule: *next, What: model.RuleRechecked, By: "bo", At: sample.Now()}}})
 		if config := f.awaitDown("the new configuration", isConfig).Config; config.Version != version+1 || config.Rules[0].Version != 2 {
 			r.Errorf("the farm got %+v", config)
 		}
-		if err := r.any().Edit(r.Context(), web.Edit{Base: version}); !errors.Is(err, web.ErrConflict) {
+		if err := r.any().Edit(r.Context(), model.Edit{Base: version}); !errors.Is(err, model.ErrConflict) {
 			r.Errorf("an edit of an old version: %v", err)
 		}
 		// The turbine has left the catalogue, but not the one that the alert's rule ran with.
@@ -222,7 +222,7 @@ func TestActionsAndShelvesGoUntilTheFarmShowsThem(t *testing.T) {
 		r.check(m.Act(r.Context(), 1, []records.Action{{Alert: scope.Alert.ID(), Ack: ack}}))
 		r.check(m.Shelve(r.Context(), shelf))
 		r.check(m.Shelve(r.Context(), records.Shelf{ID: "elsewhere", Farm: 2, Until: shelf.Until, Changed: 1}))
-		if acked, _ := m.Alerts(r.Context(), web.Query{Acked: new(true)}); len(acked) != 1 || *acked[0].Ack != ack {
+		if acked, _ := m.Alerts(r.Context(), model.Query{Acked: new(true)}); len(acked) != 1 || *acked[0].Ack != ack {
 			r.Errorf("acknowledged: %+v", acked)
 		}
 
@@ -261,7 +261,7 @@ func TestAnyMachineCanAskAFarm(t *testing.T) {
 			r.Errorf("probes %+v: %v", probes, err)
 		}
 		for farm := 1; farm <= 2; farm++ { // One stays silent, and one has no link.
-			if _, err := r.any().Probe(r.Context(), farm, 5, 3); !errors.Is(err, web.ErrRefused) {
+			if _, err := r.any().Probe(r.Context(), farm, 5, 3); !errors.Is(err, model.ErrRefused) {
 				r.Errorf("farm %d: %v", farm, err)
 			}
 		}

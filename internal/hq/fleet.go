@@ -14,7 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // machineRecord is a headquarters machine's report on itself.
@@ -61,12 +61,12 @@ func (h *HQ) problems() []string {
 }
 
 // Fleet returns the latest health of headquarters and of every farm.
-func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
+func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 	v, now := h.view(), sample.Now()
 	if v == nil {
-		return web.Fleet{}, errCatchingUp
+		return model.Fleet{}, errCatchingUp
 	}
-	fleet := web.Fleet{Restored: v.lineage.At}
+	fleet := model.Fleet{Restored: v.lineage.At}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {
@@ -88,7 +88,7 @@ func (h *HQ) Fleet(context.Context) (web.Fleet, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		record := v.farms[id]
-		farm := web.Farm{ID: id, LinkUp: record.linkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
+		farm := model.Farm{ID: id, LinkUp: record.linkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()

@@ -8,7 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // holdingRule has a window so short that it can lack a member of the group.
@@ -18,7 +18,7 @@ func TestARuleThatCountsValuesInForceWaitsForItsFarmsUpgrade(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		plain := r.rule(gearboxRule)
 		holding := snapshottest.Rule(r, r.cat, plain.ID+1, holdingRule)
-		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *holding, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
+		r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *holding, What: model.RuleAdded, By: "ada", At: sample.Now()}}})
 		f := r.farm(1)
 		f.connect(r.any(), records.Hello{Marks: true})
 		had := f.awaitDown("the configuration", isConfig).Config
@@ -45,7 +45,7 @@ func TestAnEditTakesNoRuleFromAFarmThatIsNotUpgraded(t *testing.T) {
 		f.connect(r.any(), records.Hello{Marks: true})
 		f.wait(5 * time.Second)
 		holding := snapshottest.Rule(r, r.cat, 1, holdingRule)
-		r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *holding, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
+		r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *holding, What: model.RuleAdded, By: "ada", At: sample.Now()}}})
 		if got := r.any().Config().At(1).For(2).Rules; len(got) != 1 {
 			r.Errorf("release 0.2.0 gets %+v", got)
 		}

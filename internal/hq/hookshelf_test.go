@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func TestAnAlertThatIsAnnouncedIsAlsoSaidToBeSaved(t *testing.T) {
@@ -26,7 +26,7 @@ func TestAnAlertThatIsAnnouncedIsAlsoSaidToBeSaved(t *testing.T) {
 			inBubble(t, 1, 1, func(r *rig) {
 				c := &receiver{TB: r, open: true}
 				r.hooks = c
-				r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, Webhooks: []web.Webhook{{ID: "1", URL: "https://good.example/", Secret: "secret", Events: both}}}))
+				r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, Webhooks: []model.Webhook{{ID: "1", URL: "https://good.example/", Secret: "secret", Events: both}}}))
 				rule, f := r.rule(oilRule), r.connected(1)
 				scope := r.alert(rule, 1, 1, sample.Now())
 				heard := func(want ...string) {

@@ -34,6 +34,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // writeLimit is how long a write may wait for the other machines.
@@ -58,13 +59,13 @@ type Options struct {
 	Hooks http.RoundTripper
 }
 
-// HQ is a running machine. It implements web.Backend and web.Headquarters.
+// HQ is a running machine. It implements model.Backend and model.Headquarters.
 type HQ struct {
 	opts    Options
 	log     *slog.Logger
 	archive *archive.Archive
 	server  *web.Server
-	feed    *web.Feed
+	feed    *model.Feed
 	queues
 	pieceWriter pieceWriter
 
@@ -137,7 +138,7 @@ func Start(o Options) (*HQ, error) {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	h := &HQ{
-		opts: o, log: o.Log, feed: web.NewFeed(), hookEvents: make(chan struct{}, 1),
+		opts: o, log: o.Log, feed: model.NewFeed(), hookEvents: make(chan struct{}, 1),
 		queues:   newQueues(),
 		sessions: map[int]*session{}, received: map[int]int64{}, unled: map[int]unled{}, asks: map[question]chan *records.Answer{},
 	}
@@ -185,7 +186,7 @@ func (h *HQ) write(ctx context.Context, b *archive.Batch) error {
 	}
 	// The API's own records are sessions, and the audit log itself.
 	if slices.ContainsFunc(b.Set, func(p archive.Pair) bool { return index.Table(p.Key[0]) != index.Web }) {
-		for _, entry := range web.AuditOf(ctx) {
+		for _, entry := range model.AuditOf(ctx) {
 			b.Set = append(b.Set, archive.Pair{Key: index.Web.Named(entry.Key), Value: entry.Value})
 		}
 	}

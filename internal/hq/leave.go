@@ -10,8 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/ledger"
-	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A machine leaves by being retired, or by being replaced, which revokes its certificate. Either is
@@ -30,7 +30,7 @@ func (h *HQ) member(name string) (ledger.Member, bool) {
 func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 	member, found := h.member(name)
 	if !found {
-		return fmt.Errorf("%w: headquarters has no machine named %q", web.ErrNotFound, name)
+		return fmt.Errorf("%w: headquarters has no machine named %q", model.ErrNotFound, name)
 	}
 	leaving := index.Leaving.Key(member.ID)
 	if err := h.update(ctx, func(b *archive.Batch) error {
@@ -42,7 +42,7 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 		if err != nil {
 			return err
 		}
-		putEdit(b, config, web.Edit{}, config.Version+1)
+		putEdit(b, config, model.Edit{}, config.Version+1)
 		index.Set(b, leaving, name)
 		return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return staying/2 + 1 })
 	}); err != nil {
@@ -50,12 +50,12 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 	}
 	err := h.archive.Remove(ctx, name)
 	if errors.Is(err, ledger.ErrTooFew) {
-		return errors.Join(fmt.Errorf("%w: %w", web.ErrRefused, err), h.write(ctx, &archive.Batch{Delete: [][]byte{leaving}}))
+		return errors.Join(fmt.Errorf("%w: %w", model.ErrRefused, err), h.write(ctx, &archive.Batch{Delete: [][]byte{leaving}}))
 	}
 	return err
 }
 
-// MayReplace implements web.Headquarters.
+// MayReplace implements model.Headquarters.
 func (h *HQ) MayReplace(ctx context.Context, farm int, name string, register *access.State, loseData bool) error {
 	if farm != 0 {
 		return h.mayReplaceEdge(ctx, farm, name, register, loseData)
@@ -97,12 +97,12 @@ func (h *HQ) mayLeave(ctx context.Context, name string, register *access.State, 
 	}
 	switch {
 	case working+len(away) == 0:
-		return fmt.Errorf("%w: %s is the only headquarters machine that has caught up", web.ErrRefused, name)
+		return fmt.Errorf("%w: %s is the only headquarters machine that has caught up", model.ErrRefused, name)
 	case working < enough(working+len(away)):
-		return fmt.Errorf("%w: without %s, too few headquarters machines would be running to go on: %s. See to that first", web.ErrRefused, name, strings.Join(away, ", and "))
+		return fmt.Errorf("%w: without %s, too few headquarters machines would be running to go on: %s. See to that first", model.ErrRefused, name, strings.Join(away, ", and "))
 	case len(lacking) > 0 && !loseData:
 		return fmt.Errorf(`%w: %s may have the only copy of some saved snapshots: %s. Keep it running until "windsnap fleet" shows no problem; --lose-data goes ahead`,
-			web.ErrRefused, name, strings.Join(lacking, ", and "))
+			model.ErrRefused, name, strings.Join(lacking, ", and "))
 	}
 	return nil
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func (r *rig) refused(err error, words string) {
 	r.Helper()
-	if !errors.Is(err, web.ErrRefused) || !strings.Contains(err.Error(), words) {
+	if !errors.Is(err, model.ErrRefused) || !strings.Contains(err.Error(), words) {
 		r.Errorf("want a refusal with %q, got %v", words, err)
 	}
 }

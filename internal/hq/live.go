@@ -31,7 +31,7 @@ type poll struct {
 	values map[assemble.Place][]float64
 }
 
-// Readings implements web.Gauges.
+// Readings implements model.Gauges.
 func (h *HQ) Readings(ctx context.Context, kinds []sample.KindID) map[assemble.Place][]float64 {
 	polls := h.polls(kinds)
 	for _, p := range polls {

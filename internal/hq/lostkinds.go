@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Samples are kept by a kind's id and a place in its set. Both are counted up, so after a restore
@@ -56,7 +56,7 @@ func (h *HQ) keepsLostMembers(old, next *catalog.Catalog) error {
 		for place := old.Kinds[id].Count; place < min(len(lost), len(kind.Tags)); place++ {
 			if !strings.EqualFold(kind.Tags[place], lost[place]) {
 				return fmt.Errorf("%w: the tag %q would take on the past of %q, which %q had in that place until headquarters was restored: keep that one there, and add new ones after it",
-					web.ErrRefused, kind.Tags[place], lost[place], kind.Name)
+					model.ErrRefused, kind.Tags[place], lost[place], kind.Name)
 			}
 		}
 	}
@@ -84,5 +84,5 @@ func (h *HQ) mayAddSensors(next *catalog.Catalog) error {
 	}
 	slices.Sort(farms)
 	return fmt.Errorf("%w: headquarters was restored, and has not heard which sensors %s had since the backup, so a new one could get the id of one of those. "+
-		"Try again once the link is up, and the edges run this release, or after %s", web.ErrRefused, api.Numbered("farm", farms), clock(v.lineage.At+lossShown))
+		"Try again once the link is up, and the edges run this release, or after %s", model.ErrRefused, api.Numbered("farm", farms), clock(v.lineage.At+lossShown))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A restore loses the versions of rules that came after its backup, and a farm may have raised alerts under those.
@@ -53,7 +53,7 @@ func (h *HQ) lostRule(id, version, farm int) (*records.Rule, *catalog.Catalog, e
 
 // recoverRules has the records made of the farm's alerts that were stored without their rules.
 func (s *session) recoverRules() error {
-	alerts, err := index.Search(s.ctx, s.archive, web.Query{Farm: s.farm, State: api.Partial, Limit: farmRemembers})
+	alerts, err := index.Search(s.ctx, s.archive, model.Query{Farm: s.farm, State: api.Partial, Limit: farmRemembers})
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // mirror holds the archive's small records that are read all the time, decoded.
@@ -24,11 +24,11 @@ type mirror struct {
 type view struct {
 	config  *records.Config
 	lineage lineage
-	policy  web.Policy
+	policy  model.Policy
 	shelves []records.Shelf
 	farms   map[int]*farmRecord
 	// snapshotReviews changes only while a machine runs release 0.1.0.
-	snapshotReviews map[string]web.Review
+	snapshotReviews map[string]model.Review
 }
 
 // firstConfig is in force until the first edit. It has the reference turbine and no farms.
@@ -74,7 +74,7 @@ func (h *HQ) readLineage(v *view) error {
 }
 
 func (h *HQ) readPolicy(v *view) error {
-	policy, err := index.Get[web.Policy](h.archive, index.Policy.Key())
+	policy, err := index.Get[model.Policy](h.archive, index.Policy.Key())
 	if policy.Value != nil {
 		v.policy = *policy.Value
 	}

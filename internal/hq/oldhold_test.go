@@ -9,7 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // The hold comes while the upgraded machines are running, as from the last machine of a rolling upgrade.
@@ -35,11 +35,11 @@ func TestRetentionSparesAHoldThatRelease010Stored(t *testing.T) {
 		}
 		r.settle()
 		r.check(r.any().HoldAsRelease010(r.Context(), held.Alert.Snapshot))
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 1}))
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, RetentionDays: 1}))
 		time.Sleep(2 * time.Minute)
 
 		for _, m := range r.machines {
-			if _, err := m.Alert(r.Context(), other.Alert.ID()); !errors.Is(err, web.ErrNotFound) {
+			if _, err := m.Alert(r.Context(), other.Alert.ID()); !errors.Is(err, model.ErrNotFound) {
 				r.Errorf("the alert with no hold: %v", err)
 			}
 			if a := must.Get(m.Alert(r.Context(), held.Alert.ID())); !a.Review.Hold {

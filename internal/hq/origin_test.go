@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func TestARuleSaysWhichVersionLastChangedItsCondition(t *testing.T) {
@@ -17,7 +17,7 @@ func TestARuleSaysWhichVersionLastChangedItsCondition(t *testing.T) {
 		}{{hot + " | snapshot only power", 1}, {hot, 1}, {hotter, 0}, {hotter, 4}} {
 			rule := snapshottest.Rule(r, r.cat, id, step.text)
 			rule.Version = i + 2
-			r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *rule, What: web.RuleChanged}}})
+			r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: model.RuleChanged}}})
 			if got := r.any().Config().Rules[0].Origin; got != step.origin {
 				r.Errorf("version %d has the origin %d, want %d", rule.Version, got, step.origin)
 			}

@@ -20,7 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // receiver stands in for every webhook's server. It refuses until it is opened.
@@ -64,7 +64,7 @@ func TestAFloodIsOneWebhookMessageThatSurvivesFailover(t *testing.T) {
 		c := &receiver{TB: r}
 		r.hooks = c
 		events := []string{api.HookAlertRaised, api.HookSnapshotSaved}
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, Webhooks: []web.Webhook{
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, Webhooks: []model.Webhook{
 			{ID: "hung", URL: "https://hung.example/", Secret: "secret", Events: events},
 			{ID: "good", URL: "https://good.example/", Secret: "secret", Events: events},
 		}}))
@@ -124,7 +124,7 @@ func TestRetention(t *testing.T) {
 		}
 		expired, held, active := saved(1, old-sample.Hour, true), saved(1, old, true), saved(2, old-2*sample.Hour, false)
 		neighbour := saved(2, old-20*sample.Second, true) // Its samples lie partly in the held one's window.
-		hold := func(web.Review) (web.Review, error) { return web.Review{Hold: true}, nil }
+		hold := func(model.Review) (model.Review, error) { return model.Review{Hold: true}, nil }
 		r.check(r.any().Review(r.Context(), []records.AlertID{held.Alert.ID()}, hold))
 		count := r.served(r.picture(r.any(), held, 1))
 
@@ -138,8 +138,8 @@ func TestRetention(t *testing.T) {
 		}
 		left := func(want ...*assemble.Scope) {
 			r.Helper()
-			all, _ := r.any().Alerts(r.Context(), web.Query{})
-			if !slices.EqualFunc(all, want, func(a web.Alert, s *assemble.Scope) bool { return a.ID() == s.Alert.ID() }) {
+			all, _ := r.any().Alerts(r.Context(), model.Query{})
+			if !slices.EqualFunc(all, want, func(a model.Alert, s *assemble.Scope) bool { return a.ID() == s.Alert.ID() }) {
 				r.Fatalf("%d alerts are left, want %d", len(all), len(want))
 			}
 		}
@@ -147,7 +147,7 @@ func TestRetention(t *testing.T) {
 		left(held, neighbour, expired, active)
 		f.connect(r.any(), records.Hello{})
 		recent := saved(3, sample.Now(), true)
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 30}))
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, RetentionDays: 30}))
 		restart(29)
 		left(recent, held, active)
 		for _, scope := range []*assemble.Scope{recent, held, active} {
@@ -155,7 +155,7 @@ func TestRetention(t *testing.T) {
 				r.Errorf("a kept snapshot has %d samples of %d, and lacks %+v", r.served(p), count, p.Missing)
 			}
 		}
-		if _, err := r.any().Picture(r.Context(), expired.Alert.ID(), 0); !errors.Is(err, web.ErrNotFound) {
+		if _, err := r.any().Picture(r.Context(), expired.Alert.ID(), 0); !errors.Is(err, model.ErrNotFound) {
 			r.Errorf("an expired snapshot: %v", err)
 		}
 		if have := f.connect(r.any(), records.Hello{Wanted: sample.Spans{expired.Window}}).Have; len(have) > 0 {

@@ -9,7 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Either end can go back: headquarters by a restore or a disk image, and a farm by a disk image or a
@@ -52,7 +52,7 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 	if level < records.Release && !restored {
 		return nil // It would send them all again, at every connection.
 	}
-	query := web.Query{Farm: s.farm, Active: new(false), Limit: farmRemembers}
+	query := model.Query{Farm: s.farm, Active: new(false), Limit: farmRemembers}
 	if !restored {
 		query.Standing = records.Provisional
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 var today = records.Hello{Marks: true, Release: records.Release}
@@ -95,17 +95,17 @@ func TestAnAlertThatRetentionHasDeletedStaysDeleted(t *testing.T) {
 		old.Alert.Cleared = sample.Now()
 		f.send(records.Up{Alerts: []records.Alert{*old.Alert}, Pieces: r.pieces(old, 1, always)})
 		f.awaitVerdict(old, records.Complete, 1, promptly)
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, RetentionDays: 1}))
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, RetentionDays: 1}))
 		r.powerOff(r.machines...)
 		time.Sleep(48 * time.Hour)
 		r.boot(r.machines[0])
 		time.Sleep(2 * time.Minute)
-		r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 2}))
+		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 2}))
 
 		backlog := r.alert(rule, 1, 2, old.Alert.Time)
 		backlog.Alert.Cleared, old.Alert.Resent, old.Alert.Rev = old.Alert.Cleared, true, 1
 		r.connected(1).raise(old, backlog)
-		if all := must.Get(r.any().Alerts(r.Context(), web.Query{})); len(all) != 1 || all[0].ID() != backlog.Alert.ID() {
+		if all := must.Get(r.any().Alerts(r.Context(), model.Query{})); len(all) != 1 || all[0].ID() != backlog.Alert.ID() {
 			r.Errorf("the alerts are %+v", all)
 		}
 	})

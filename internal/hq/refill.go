@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // besideWindow is how far outside a window a sample can decide whether one is missing at its end.
@@ -85,15 +85,15 @@ func (s *session) reopenAlerts(found disputes) error {
 		hull = hull.Hull(spans[0]).Hull(spans[len(spans)-1])
 	}
 	// An alert that is still collecting may have its record on the way, made without the pieces.
-	alerts, err := s.Alerts(s.ctx, web.Query{Since: hull.From - plan.After, Until: hull.To + nearby})
+	alerts, err := s.Alerts(s.ctx, model.Query{Since: hull.From - plan.After, Until: hull.To + nearby})
 	if err != nil {
 		return err
 	}
-	byHand, err := s.Alerts(s.ctx, web.Query{ByHand: true, Since: hull.From - records.LongestByHand, Until: hull.To + nearby})
+	byHand, err := s.Alerts(s.ctx, model.Query{ByHand: true, Since: hull.From - records.LongestByHand, Until: hull.To + nearby})
 	if err != nil {
 		return err
 	}
-	alerts = slices.DeleteFunc(append(alerts, byHand...), func(a web.Alert) bool { return a.Snapshot == "" || !s.needsAny(&a.Alert, found) })
+	alerts = slices.DeleteFunc(append(alerts, byHand...), func(a model.Alert) bool { return a.Snapshot == "" || !s.needsAny(&a.Alert, found) })
 	return updateAll(s.ctx, s.HQ, alerts, s.reopen)
 }
 
@@ -109,7 +109,7 @@ func (s *session) needsAny(a *records.Alert, spans disputes) bool {
 	})
 }
 
-func (s *session) reopen(b *archive.Batch, alerts iter.Seq2[int, web.Alert]) error {
+func (s *session) reopen(b *archive.Batch, alerts iter.Seq2[int, model.Alert]) error {
 	for _, alert := range alerts {
 		before, err := index.GetRow(s.archive, alert.ID())
 		if err != nil {

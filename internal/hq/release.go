@@ -9,7 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A release drops the fields that it doesn't know from every record that it rewrites. So
@@ -51,7 +51,7 @@ func (h *HQ) needUpgrade(ctx context.Context, change string) error {
 	waitingFor, err := h.finishUpgrade(ctx)
 	if len(waitingFor) > 0 {
 		return fmt.Errorf("%w: headquarters is being upgraded, and an earlier release could lose %s. Upgrade or retire %s, and try again",
-			web.ErrRefused, change, strings.Join(waitingFor, " and "))
+			model.ErrRefused, change, strings.Join(waitingFor, " and "))
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // diskOfEarlierRelease has the archive of one of two machines that ran 0.2.0.
@@ -68,6 +68,6 @@ func upgradeTogether(t *testing.T, write time.Duration) {
 				t.Fatal("they never became ready")
 			}
 		}
-		r.check(r.any().SetPolicy(t.Context(), web.Policy{Version: r.any().Policy().Version + 1}))
+		r.check(r.any().SetPolicy(t.Context(), model.Policy{Version: r.any().Policy().Version + 1}))
 	})
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // replacePatience lets a farm whose leader has just died connect again and answer. The machine that joins waits for longer.
@@ -38,13 +38,13 @@ func (h *HQ) mayReplaceEdge(ctx context.Context, farm int, name string, register
 		switch answer := h.askToSpare(ctx, farm, name); {
 		case answer == nil:
 		case answer.Objection != "":
-			return fmt.Errorf("%w: %s; --lose-data goes ahead", web.ErrRefused, answer.Objection)
+			return fmt.Errorf("%w: %s; --lose-data goes ahead", model.ErrRefused, answer.Objection)
 		default:
 			return nil
 		}
 	}
 	return fmt.Errorf("%w: %s may have the only copy of some samples, and farm %d can't be asked: that takes its link, most of its edges, and release 0.3.0 or later. "+
-		"Start %s if you can. --lose-data goes ahead, and loses nothing more if its disk is gone already", web.ErrRefused, name, farm, name)
+		"Start %s if you can. --lose-data goes ahead, and loses nothing more if its disk is gone already", model.ErrRefused, name, farm, name)
 }
 
 // askToSpare returns nil if the farm's present connection brings no answer.

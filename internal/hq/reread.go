@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Farms run a rule's stored plan, and an earlier release may have made that from a misreading of
@@ -59,7 +59,7 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 	if err := known.update(ctx, v.config); err != nil {
 		return err
 	}
-	e := web.Edit{Base: v.config.Version}
+	e := model.Edit{Base: v.config.Version}
 	var refused, waiting []string
 	for _, rule := range v.config.Rules {
 		today := known[[2]int{rule.ID, rule.Version}]
@@ -75,7 +75,7 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 		}
 		next := rule
 		next.Version, next.Plan, next.Catalog = rule.Version+1, *today.plan, v.config.Catalog.Version
-		e.Rules = append(e.Rules, web.RuleChange{Rule: next, What: web.RuleRechecked, By: "upgrade", At: sample.Now()})
+		e.Rules = append(e.Rules, model.RuleChange{Rule: next, What: model.RuleRechecked, By: "upgrade", At: sample.Now()})
 	}
 	h.misread.Store(new(misreadProblems(refused, waiting)))
 	if e.Rules == nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // misread stores a rule as an earlier release would have, which took its text for another.
@@ -18,7 +18,7 @@ func (r *rig) misread(text, takenFor string) {
 	if rule.Plan.Holds() {
 		rule.Plan.StopHolding()
 	}
-	r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *rule, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
+	r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: model.RuleAdded, By: "ada", At: sample.Now()}}})
 }
 
 func TestARuleThatAnEarlierReleaseMisreadIsPutRight(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func (r *rig) backup() *memdisk.Disk {
@@ -143,7 +143,7 @@ func TestAnEmptyHeadquartersLeavesAFarmItsRulesAndSamples(t *testing.T) {
 		}
 		cat := *r.cat
 		cat.Version = r.any().Config().Catalog.Version + 1
-		r.edit(web.Edit{Catalog: &cat})
+		r.edit(model.Edit{Catalog: &cat})
 		f.awaitDown("the welcome", isWelcome)
 	})
 }
@@ -174,8 +174,8 @@ func TestARestorePutsActiveAlertsRightAndRepeatsNoWebhook(t *testing.T) {
 		f.awaitDown("the lost shelf's end", func(d *records.Down) bool { return len(d.Shelves) == 1 && d.Shelves[0].Until <= sample.Now() })
 		f.wait(20 * time.Second)
 
-		active, err := r.any().Alerts(r.Context(), web.Query{Active: new(true)})
-		if err != nil || len(active) != 2 || slices.ContainsFunc(active, func(a web.Alert) bool { return a.ID() == ended.Alert.ID() }) {
+		active, err := r.any().Alerts(r.Context(), model.Query{Active: new(true)})
+		if err != nil || len(active) != 2 || slices.ContainsFunc(active, func(a model.Alert) bool { return a.ID() == ended.Alert.ID() }) {
 			r.Errorf("active: %+v, %v", active, err)
 		}
 		for scope, want := range map[*assemble.Scope]int{ended: 2, steady: 1, later: 1} {

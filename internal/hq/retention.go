@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -171,7 +171,7 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 			return err
 		}
 		a := row.View()
-		ofSnapshot, err := index.Get[web.Review](s.archive, index.Reviews.Named(a.Snapshot))
+		ofSnapshot, err := index.Get[model.Review](s.archive, index.Reviews.Named(a.Snapshot))
 		if err != nil {
 			return err
 		}

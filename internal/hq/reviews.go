@@ -7,11 +7,11 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// Review implements web.Headquarters.
-func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(web.Review) (web.Review, error)) error {
+// Review implements model.Headquarters.
+func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(model.Review) (model.Review, error)) error {
 	if err := h.needUpgrade(ctx, "a verdict, note or hold"); err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(web.
 	})
 }
 
-func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(web.Review) (web.Review, error)) error {
+func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(model.Review) (model.Review, error)) error {
 	row, err := index.GetRow(h.archive, id)
 	if err != nil {
 		return err
@@ -45,16 +45,16 @@ func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(web.Rev
 }
 
 // reviewed gives an alert that has no review of its own the one that 0.1.0 stored for its snapshot.
-func (h *HQ) reviewed(a web.Alert) web.Alert {
-	if v := h.view(); v != nil && a.Review == (web.Review{}) {
+func (h *HQ) reviewed(a model.Alert) model.Alert {
+	if v := h.view(); v != nil && a.Review == (model.Review{}) {
 		a.Review = v.snapshotReviews[a.Snapshot]
 	}
 	return a
 }
 
 func (h *HQ) readSnapshotReviews(v *view) error {
-	reviews, err := index.All[web.Review](h.archive, index.Reviews.Range())
-	v.snapshotReviews = map[string]web.Review{}
+	reviews, err := index.All[model.Review](h.archive, index.Reviews.Range())
+	v.snapshotReviews = map[string]model.Review{}
 	for _, review := range reviews {
 		v.snapshotReviews[string(review.Key[1:])] = *review.Value
 	}

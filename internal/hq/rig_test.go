@@ -29,8 +29,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
-	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -81,7 +81,7 @@ func (r *rig) start(machines int, cat *catalog.Catalog) {
 	})
 	r.settle()
 	cat.Version, r.cat = 2, cat
-	r.edit(web.Edit{Catalog: cat})
+	r.edit(model.Edit{Catalog: cat})
 }
 
 // withAPI starts one machine in real time, and returns an admin's client of it.
@@ -176,7 +176,7 @@ func (r *rig) await(what string, limit time.Duration, done func() bool) {
 	}
 }
 
-func (r *rig) edit(e web.Edit) {
+func (r *rig) edit(e model.Edit) {
 	r.Helper()
 	e.Base = r.any().Config().Version
 	r.check(r.any().Edit(r.Context(), e))
@@ -188,7 +188,7 @@ func (r *rig) edit(e web.Edit) {
 func (r *rig) rule(text string) *records.Rule {
 	r.Helper()
 	rule := snapshottest.Rule(r, r.cat, r.any().LastRuleID()+1, text)
-	r.edit(web.Edit{Rules: []web.RuleChange{{Rule: *rule, What: web.RuleAdded, By: "ada", At: sample.Now()}}})
+	r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: model.RuleAdded, By: "ada", At: sample.Now()}}})
 	return rule
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // shelvesEvery is how soon the start or end of a shelf shows.
@@ -129,17 +129,17 @@ func (s *session) confirmShelves(shelves []records.Shelf) error {
 	return s.tell(func() error {
 		s.endLostShelves(shelves)
 		t, now := &s.steward, sample.Now()
-		copies := map[string]web.ShelfCopy{}
+		copies := map[string]model.ShelfCopy{}
 		maps.Copy(copies, t.record.Shelves)
 		for _, shelf := range shelves {
 			if version := int64(shelf.Changed); version >= t.shelved[shelf.ID].version {
 				t.shelved[shelf.ID] = delivery{version: version, confirmed: true}
 			}
 			if shelf.Changed > copies[shelf.ID].Changed {
-				copies[shelf.ID] = web.ShelfCopy{Changed: shelf.Changed, Until: shelf.Until}
+				copies[shelf.ID] = model.ShelfCopy{Changed: shelf.Changed, Until: shelf.Until}
 			}
 		}
-		maps.DeleteFunc(copies, func(_ string, c web.ShelfCopy) bool { return now-c.Until > shelfMemory })
+		maps.DeleteFunc(copies, func(_ string, c model.ShelfCopy) bool { return now-c.Until > shelfMemory })
 		if maps.Equal(copies, t.record.Shelves) {
 			return nil
 		}

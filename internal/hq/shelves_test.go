@@ -9,14 +9,14 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // listen adds a webhook that accepts everything.
 func (r *rig) listen(events ...string) *receiver {
 	c := &receiver{TB: r, open: true}
 	r.hooks = c
-	r.check(r.any().SetPolicy(r.Context(), web.Policy{Version: 1, Webhooks: []web.Webhook{
+	r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 1, Webhooks: []model.Webhook{
 		{ID: "good", URL: "https://good.example/", Secret: "secret", Events: events},
 	}}))
 	return c

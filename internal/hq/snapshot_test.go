@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -379,7 +379,7 @@ func TestAHundredFarmsReturnAtOnce(t *testing.T) {
 				f.awaitVerdict(scope, records.Complete, 1, 10*time.Second)
 			}
 		}
-		if all, err := r.any().Alerts(r.Context(), web.Query{}); len(all) != 400 {
+		if all, err := r.any().Alerts(r.Context(), model.Query{}); len(all) != 400 {
 			r.Errorf("%d alerts: %v", len(all), err)
 		}
 	})

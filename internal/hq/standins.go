@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // withStandIns returns an edit's changes with a plan for each farm that is not upgraded and can't run the rule's own.
 // That farm would otherwise lose the rule.
-func (v *view) withStandIns(e web.Edit) []web.RuleChange {
+func (v *view) withStandIns(e model.Edit) []model.RuleChange {
 	changes, cat := slices.Clone(e.Rules), cmp.Or(e.Catalog, v.config.Catalog)
 	behind := v.farmsBehind()
 	for i := range changes {

@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -39,7 +39,7 @@ type farmRecord struct {
 	Behind  bool `cbor:",omitempty"`
 	Config  int
 	Health  records.Health
-	Shelves map[string]web.ShelfCopy `cbor:",omitempty"`
+	Shelves map[string]model.ShelfCopy `cbor:",omitempty"`
 	// Refounded says that it has had another ledger before.
 	Refounded bool `cbor:",omitempty"`
 	// PutBack is the last time of which it has lost its logs to disk images, as Logs have shown.

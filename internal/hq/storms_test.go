@@ -17,7 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const linkBytesPerSecond = 500_000
@@ -200,7 +200,7 @@ func BenchmarkDownload(b *testing.B) {
 	r, _ := withAPI(b)
 	r.cat = catalog.Reference(2, 33)
 	r.cat.Version = 3
-	r.edit(web.Edit{Catalog: r.cat})
+	r.edit(model.Edit{Catalog: r.cat})
 	scope := r.alert(r.rule("read gearbox oil temp | alert if above 95 | snapshot only all sensors from whole farm"), 1, 1, sample.Now())
 	groups, samples := scope.Groups(), 0
 	ups := make([]records.Up, len(groups))

@@ -5,7 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // testLife is longer than "windsnap doctor --test-alert" waits for its alert and that one's record.
@@ -17,18 +17,18 @@ func (h *HQ) removeOldTests(ctx context.Context) error {
 	if config == nil {
 		return errCatchingUp
 	}
-	e := web.Edit{Base: config.Version}
+	e := model.Edit{Base: config.Version}
 	for _, rule := range config.Rules {
 		if !rule.Test {
 			continue
 		}
-		added, err := index.Get[web.RuleChange](h.archive, index.Rules.Key(uint64(rule.ID), 1))
+		added, err := index.Get[model.RuleChange](h.archive, index.Rules.Key(uint64(rule.ID), 1))
 		if err != nil {
 			return err
 		}
 		if added.Value == nil || now-added.Value.At > testLife {
 			rule.Version++
-			e.Rules = append(e.Rules, web.RuleChange{Rule: rule, What: web.RuleRemoved, By: "headquarters", At: now})
+			e.Rules = append(e.Rules, model.RuleChange{Rule: rule, What: model.RuleRemoved, By: "headquarters", At: now})
 		}
 	}
 	if e.Rules == nil {

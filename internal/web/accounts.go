@@ -9,11 +9,12 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // editAccess changes the access state, unless that would leave no admin.
 func (s *Server) editAccess(c *call, change func(*access.State) error) error {
-	return s.edit(c, func(config *records.Config, e *Edit) error {
+	return s.edit(c, func(config *records.Config, e *model.Edit) error {
 		state, err := access.Decode(config.Access)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -38,11 +39,11 @@ func (s *Server) ruleActivity(c *call) (any, error) {
 		tallies[rule.ID] = &tally{api.RuleActivity{Rule: rule.ID}, map[[2]int]int{}}
 	}
 	since := sample.Now() - activityDays*24*sample.Hour
-	reached, err := s.eachAlert(c, Query{Since: since}, func(a *Alert) { tallies[a.Rule].count(a) })
+	reached, err := s.eachAlert(c, model.Query{Since: since}, func(a *model.Alert) { tallies[a.Rule].count(a) })
 	if err != nil {
 		return nil, err
 	}
-	if _, err = s.eachAlert(c, Query{Active: new(true)}, func(a *Alert) { tallies[a.Rule].countActive(a) }); err != nil {
+	if _, err = s.eachAlert(c, model.Query{Active: new(true)}, func(a *model.Alert) { tallies[a.Rule].countActive(a) }); err != nil {
 		return nil, err
 	}
 	out := api.Activity{Since: api.Time(reached), Rules: []api.RuleActivity{}}
@@ -55,10 +56,10 @@ func (s *Server) ruleActivity(c *call) (any, error) {
 
 // eachAlert visits a search's alerts, newest first, with a turn on a processor for each slice. It stops
 // after maxCounted, and returns the time since which it has visited all.
-func (s *Server) eachAlert(c *call, q Query, visit func(*Alert)) (sample.Time, error) {
+func (s *Server) eachAlert(c *call, q model.Query, visit func(*model.Alert)) (sample.Time, error) {
 	q.Limit = laterSlice
 	for read := 0; read < maxCounted; read += q.Limit {
-		var alerts []Alert
+		var alerts []model.Alert
 		err := s.compute(c, func() (err error) {
 			alerts, err = s.Backend.Alerts(c.Context(), q)
 			return err
@@ -70,22 +71,22 @@ func (s *Server) eachAlert(c *call, q Query, visit func(*Alert)) (sample.Time, e
 			return q.Since, err
 		}
 		last := &alerts[len(alerts)-1]
-		q.Before, q.Until = Position{Time: last.Time, ID: last.ID()}, last.Time
+		q.Before, q.Until = model.Position{Time: last.Time, ID: last.ID()}, last.Time
 	}
 	return q.Until + 1, nil
 }
 
 // counts reports whether an alert belongs in a tally, which is nil for a rule that has been removed.
-func (t *tally) counts(a *Alert) bool { return t != nil && a.Stands() != records.Withdrawn }
+func (t *tally) counts(a *model.Alert) bool { return t != nil && a.Stands() != records.Withdrawn }
 
-func (t *tally) count(a *Alert) {
+func (t *tally) count(a *model.Alert) {
 	if t.counts(a) {
 		t.Alerts++
 		t.places[[2]int{a.Farm, a.Key.Turbine}]++
 	}
 }
 
-func (t *tally) countActive(a *Alert) {
+func (t *tally) countActive(a *model.Alert) {
 	if t.counts(a) {
 		t.Active++
 		t.ActiveSince = api.Time(a.Time)

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -22,7 +23,7 @@ func TestActivityCountsAWeekAndWhatStillStands(t *testing.T) {
 		rules = append(rules, must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: fmt.Sprint("read gearbox bearing temp | alert if above ", 95+limit)})))
 	}
 	now, day := sample.Now(), 24*sample.Hour
-	past := func(rule api.Rule, count int, age sample.Time, active bool) []web.Alert {
+	past := func(rule api.Rule, count int, age sample.Time, active bool) []model.Alert {
 		alerts := webtest.Storm(rule, "s", count)
 		for i := range alerts {
 			alerts[i].Time += now - age - webtest.Epoch

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A farm's rules, added up, must fit its edges while one of them is away. journal/admission.md has the reasons.
@@ -157,7 +158,7 @@ func (e *estimates) demands(rules []records.Rule) map[int]demand {
 
 // admitRules refuses an edit that would overload a farm. With a new catalogue, next has the estimates
 // for that, and is otherwise nil. The caller is the one who is editing.
-func (s *Server) admitRules(c *call, config *records.Config, e *Edit, next *estimates) error {
+func (s *Server) admitRules(c *call, config *records.Config, e *model.Edit, next *estimates) error {
 	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return err
@@ -168,7 +169,7 @@ func (s *Server) admitRules(c *call, config *records.Config, e *Edit, next *esti
 	next = cmp.Or(next, s.estimates)
 	before, after := s.estimates.demands(config.Rules), next.demands(e.Apply(config).Rules)
 	for _, farm := range next.cat.Farms {
-		health := fleet.farm(farm.ID).Health
+		health := fleet.Farm(farm.ID).Health
 		if why := overload(before[farm.ID], after[farm.ID], capacityOf(&health)); why != "" {
 			return refusal(http.StatusConflict, api.CodeConflict, "farm %d has no room for that: %s", farm.ID, why)
 		}

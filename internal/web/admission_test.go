@@ -9,14 +9,14 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 // equip has farm 1 report some like edges.
 func equip(b *webtest.Backend, edges, cores int, memory int64) {
 	health := records.Health{Edges: slices.Repeat([]records.EdgeHealth{{Cores: cores, MemoryLimit: memory}}, edges)}
-	b.With(func(s *webtest.State) { s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Health: health}} })
+	b.With(func(s *webtest.State) { s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: true, Health: health}} })
 }
 
 func confirmed(format string, args ...any) api.RuleRequest {

@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s *Server) siteNames(farmID, turbineID int) (farmName, turbineName string)
 	return farm.Name, turbineName
 }
 
-func (s *Server) alertOf(a *Alert) api.Alert {
+func (s *Server) alertOf(a *model.Alert) api.Alert {
 	out := api.Alert{
 		ID: a.ID().String(), Farm: a.Farm, Key: keyOf(a.Key), Rule: a.Rule, RuleVersion: a.Version,
 		Severity: a.Severity.String(), Value: api.Float(a.Value),
@@ -63,7 +64,7 @@ func (s *Server) alertOf(a *Alert) api.Alert {
 		Standing: string(a.Stands()), StandingReason: a.StandingReason, Without: skipsOf(a.Without),
 		Review: reviewOf(a.Review),
 	}
-	if hasRecord(a) {
+	if model.HasRecord(a) {
 		out.Revision, out.Saved = a.Revision, api.Time(a.Saved)
 	}
 	if a.Ack != nil {
@@ -99,7 +100,7 @@ func noteOf(action records.Action) api.Note {
 	return note
 }
 
-func (s *Server) alertsOf(alerts []Alert) []api.Alert {
+func (s *Server) alertsOf(alerts []model.Alert) []api.Alert {
 	out := make([]api.Alert, len(alerts))
 	for i := range alerts {
 		out[i] = s.alertOf(&alerts[i])
@@ -121,21 +122,21 @@ func (s *Server) absent(what, id string) error {
 	return notFound("there is no %s %s", what, id)
 }
 
-func (s *Server) findAlert(c *call, text string) (Alert, error) {
+func (s *Server) findAlert(c *call, text string) (model.Alert, error) {
 	id, ok := parseAlertID(text)
 	if !ok {
-		return Alert{}, notFound("%q is not an alert's id, which is \"a\" and 16 hexadecimal digits", text)
+		return model.Alert{}, notFound("%q is not an alert's id, which is \"a\" and 16 hexadecimal digits", text)
 	}
 	a, err := s.Backend.Alert(c.Context(), id)
-	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDeleted) {
+	if errors.Is(err, model.ErrNotFound) && !errors.Is(err, model.ErrDeleted) {
 		err = s.absent("alert", text)
 	}
 	return a, err
 }
 
 // members returns a snapshot's alerts, oldest first.
-func (s *Server) members(c *call, snapshot string) ([]Alert, error) {
-	alerts, err := s.Backend.Alerts(c.Context(), Query{Snapshot: snapshot, Limit: maxMembers})
+func (s *Server) members(c *call, snapshot string) ([]model.Alert, error) {
+	alerts, err := s.Backend.Alerts(c.Context(), model.Query{Snapshot: snapshot, Limit: maxMembers})
 	if err == nil && len(alerts) == 0 {
 		err = s.absent("snapshot", snapshot)
 	}
@@ -145,7 +146,7 @@ func (s *Server) members(c *call, snapshot string) ([]Alert, error) {
 }
 
 // membersInTurn is members for a request that holds no turn on a processor.
-func (s *Server) membersInTurn(c *call, snapshot string) (alerts []Alert, err error) {
+func (s *Server) membersInTurn(c *call, snapshot string) (alerts []model.Alert, err error) {
 	err = s.promptShare(c).Do(c.Context(), func() error {
 		alerts, err = s.members(c, snapshot)
 		return err
@@ -171,8 +172,8 @@ func severityNamed(name string) plan.Severity {
 }
 
 // filter reads the parameters that a search and the feed share.
-func (p *params) filter() Query {
-	return Query{
+func (p *params) filter() model.Query {
+	return model.Query{
 		Farm: p.number("farm", math.MaxInt32), Turbine: p.number("turbine", math.MaxInt32), Rule: p.number("rule", math.MaxInt32),
 		Snapshot: p.text("snapshot"),
 		Severity: severityNamed(p.choice("severity", severityNames()...)),
@@ -180,7 +181,7 @@ func (p *params) filter() Query {
 }
 
 // search reads the parameters of a search, apart from its paging.
-func (p *params) search() Query {
+func (p *params) search() model.Query {
 	q := p.filter()
 	q.Since, _ = p.period("since")
 	_, q.Until = p.period("until")
@@ -246,7 +247,7 @@ func (s *Server) act(c *call, clear bool) (any, error) {
 	return api.Done{Count: count}, nil
 }
 
-func (s *Server) targets(c *call, req *api.Action) ([]Alert, error) {
+func (s *Server) targets(c *call, req *api.Action) ([]model.Alert, error) {
 	if err := cmp.Or(short("note", req.Note, maxNote), short("key", req.Key, maxKey)); err != nil {
 		return nil, err
 	}
@@ -260,9 +261,9 @@ func (s *Server) targets(c *call, req *api.Action) ([]Alert, error) {
 }
 
 // findAlerts returns each of the named alerts once.
-func (s *Server) findAlerts(c *call, ids []string) ([]Alert, error) {
+func (s *Server) findAlerts(c *call, ids []string) ([]model.Alert, error) {
 	slices.Sort(ids)
-	var alerts []Alert
+	var alerts []model.Alert
 	for _, id := range slices.Compact(ids) {
 		a, err := s.findAlert(c, id)
 		if err != nil {

@@ -15,10 +15,11 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
-func stormAt(t testing.TB, site *webtest.Site, count int) []web.Alert {
+func stormAt(t testing.TB, site *webtest.Site, count int) []model.Alert {
 	return webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot})), "s1", count)
 }
 

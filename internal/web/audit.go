@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -19,26 +20,15 @@ const (
 	farmAuditSize = 5000
 )
 
-type auditKey struct{}
-
 // withAudit lets a Backend find the entry that must go with a request's change.
 func (s *Server) withAudit(ctx context.Context, c *call) context.Context {
 	if c.Method == http.MethodGet {
 		return ctx
 	}
-	return context.WithValue(ctx, auditKey{}, func() Record {
+	return model.WithAudit(ctx, func() model.Record {
 		c.changedAt.CompareAndSwap(0, s.auditTime())
 		return s.auditRecord(c, c.changedAt.Load(), fmt.Sprintf("made a change by %s %.200s, of which no more was recorded", c.Method, c.URL.Path))
 	})
-}
-
-// AuditOf returns the record that a Backend must store in one step with a request's change, if the context
-// is a request's. It says who asked for what, and stays only if the machine fails before it has said more.
-func AuditOf(ctx context.Context) []Record {
-	if record, ok := ctx.Value(auditKey{}).(func() Record); ok {
-		return []Record{record()}
-	}
-	return nil
 }
 
 // audit records a change that has been made. The process's log gets it too, so
@@ -62,20 +52,20 @@ func (s *Server) auditTime() int64 {
 }
 
 // auditRecord makes an entry. Keys fall as time rises, so that a scan gives the newest first.
-func (s *Server) auditRecord(c *call, at int64, what string) Record {
+func (s *Server) auditRecord(c *call, at int64, what string) model.Record {
 	entry := api.AuditEntry{At: api.Time(at), Who: c.who.Name, From: c.address(), Machine: s.Node.Name, What: what}
-	return Record{Key: fmt.Sprintf("%s%016x-%s", auditPrefix, math.MaxInt64-at, s.Node.Name), Value: records.Marshal(entry)}
+	return model.Record{Key: fmt.Sprintf("%s%016x-%s", auditPrefix, math.MaxInt64-at, s.Node.Name), Value: records.Marshal(entry)}
 }
 
 // auditRecords returns the writes that add an entry, in place of the one that went with the change.
-func (s *Server) auditRecords(c *call, what string) []Record {
+func (s *Server) auditRecords(c *call, what string) []model.Record {
 	s.Log.Info("audit", "who", c.who.Name, "from", c.address(), "what", what)
-	stored := []Record{s.auditRecord(c, cmp.Or(c.changedAt.Swap(0), s.auditTime()), what)}
+	stored := []model.Record{s.auditRecord(c, cmp.Or(c.changedAt.Swap(0), s.auditTime()), what)}
 	if s.hq == nil {
 		// If the scan fails, the next entry trims for both.
 		all, _ := s.Backend.Scan(auditPrefix, auditPrefix+"~", 2*farmAuditSize)
 		for _, old := range all[min(len(all), farmAuditSize-1):] {
-			stored = append(stored, Record{Key: old.Key})
+			stored = append(stored, model.Record{Key: old.Key})
 		}
 	}
 	return stored

@@ -19,6 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // The limits of a snapshot by hand, besides records.LongestByHand.
@@ -42,7 +43,7 @@ func (s *Server) takeSnapshot(c *call) (any, error) {
 	number := s.numberOf(c, req)
 	asked, err := s.Backend.Alert(c.Context(), records.AlertID(number))
 	var leftOut []int
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, model.ErrNotFound) {
 		asked, leftOut, err = s.takeNew(c, &req, number)
 	}
 	if err != nil {
@@ -68,7 +69,7 @@ func (s *Server) numberOf(c *call, req api.SnapshotRequest) uint64 {
 
 // takeNew works out a request that this machine has not had before, and stores it unless it is a dry run.
 // It also returns the other farms of the snapshot that the request adds to.
-func (s *Server) takeNew(c *call, req *api.SnapshotRequest, number uint64) (asked Alert, leftOut []int, err error) {
+func (s *Server) takeNew(c *call, req *api.SnapshotRequest, number uint64) (asked model.Alert, leftOut []int, err error) {
 	err = s.compute(c, func() error {
 		now := sample.Now()
 		from, err := s.originOf(c, req.MoreOf, now)
@@ -86,8 +87,8 @@ func (s *Server) takeNew(c *call, req *api.SnapshotRequest, number uint64) (aske
 }
 
 // store keeps a request if its farm has room for one more, unless it is a dry run.
-func (s *Server) store(c *call, asked Alert, dryRun bool) (Alert, error) {
-	collecting, err := s.Backend.Alerts(c.Context(), Query{ByHand: true, Farm: asked.Farm, State: api.Collecting, Limit: mostCollecting})
+func (s *Server) store(c *call, asked model.Alert, dryRun bool) (model.Alert, error) {
+	collecting, err := s.Backend.Alerts(c.Context(), model.Query{ByHand: true, Farm: asked.Farm, State: api.Collecting, Limit: mostCollecting})
 	switch {
 	case err != nil:
 		return asked, err
@@ -169,7 +170,7 @@ func (s *Server) originOf(c *call, id string, now sample.Time) (origin, error) {
 	if id == "" {
 		return origin{at: now, window: plan.Window(now)}, nil
 	}
-	var alerts []Alert
+	var alerts []model.Alert
 	var err error
 	if _, isAlert := parseAlertID(id); isAlert {
 		alerts, err = s.findAlerts(c, []string{id})

@@ -11,7 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -85,7 +85,7 @@ func TestLogReachIgnoresAnEdgeThatIsOnlyNew(t *testing.T) {
 	b, site := headquarters(t)
 	now := sample.Now()
 	reach := func(edges ...records.EdgeHealth) time.Duration {
-		b.With(func(s *webtest.State) { s.Fleet.Farms = []web.Farm{{ID: 1, Health: records.Health{Edges: edges}}} })
+		b.With(func(s *webtest.State) { s.Fleet.Farms = []model.Farm{{ID: 1, Health: records.Health{Edges: edges}}} })
 		return time.Duration(now - sample.Time(must.Get(site.Fleet(t.Context())).Farms[0].LogFrom))
 	}
 	old, fresh := records.EdgeHealth{HoldFrom: now - 3*sample.Hour}, records.EdgeHealth{HoldFrom: now - sample.Minute}

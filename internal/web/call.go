@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -196,11 +197,11 @@ func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	case ok:
 	case errors.Is(err, fair.ErrFull):
 		answer = tooMany("requests")
-	case errors.Is(err, ErrNotFound):
+	case errors.Is(err, model.ErrNotFound):
 		answer = notFound("%s", err)
-	case errors.Is(err, ErrConflict), errors.Is(err, ErrRefused):
-		answer = conflict("%s", strings.TrimPrefix(err.Error(), ErrRefused.Error()+": "))
-	case errors.Is(err, ErrAtHQ):
+	case errors.Is(err, model.ErrConflict), errors.Is(err, model.ErrRefused):
+		answer = conflict("%s", strings.TrimPrefix(err.Error(), model.ErrRefused.Error()+": "))
+	case errors.Is(err, model.ErrAtHQ):
 		answer = refusal(http.StatusConflict, api.CodeHQOnly, "%s", err)
 	default:
 		// The pattern is logged and not the path, which may hold a sign-in code.

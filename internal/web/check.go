@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func (s *Server) checkRule(c *call) (any, error) {
@@ -80,7 +81,7 @@ func (r *readings) Latest(farm int, g sample.Group) []float64 {
 // readingsFor checks a rule to learn which current values a check could use, and fetches those.
 // It returns nil if it asks no farm.
 func (s *Server) readingsFor(c *call, text string, cat *catalog.Catalog) (lang.Live, error) {
-	gauges, ok := s.Backend.(Gauges)
+	gauges, ok := s.Backend.(model.Gauges)
 	if !ok {
 		return nil, nil
 	}

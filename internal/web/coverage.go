@@ -10,20 +10,21 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // coverage joins the farms' reports with what the rules should be watching.
 type coverage struct {
 	cat      *catalog.Catalog
-	farms    []Farm
+	farms    []model.Farm
 	statuses []map[int]*records.RuleStatus // By rule, for each of farms.
 	atHQ     bool
 }
 
-func (s *Server) coverage(fleet Fleet, config *records.Config) *coverage {
+func (s *Server) coverage(fleet model.Fleet, config *records.Config) *coverage {
 	cov := &coverage{cat: config.Catalog, atHQ: s.hq != nil}
 	for _, known := range s.farms(config.Catalog) {
-		farm, statuses := fleet.farm(known.ID), map[int]*records.RuleStatus{}
+		farm, statuses := fleet.Farm(known.ID), map[int]*records.RuleStatus{}
 		for i := range farm.Rules {
 			statuses[farm.Rules[i].Rule] = &farm.Rules[i]
 		}
@@ -135,7 +136,7 @@ func (s *Server) removedRules(c *call, config *records.Config, cov *coverage) ([
 	history, err := s.hq.RuleHistory(c.Context(), 0)
 	last := map[int]records.Rule{}
 	for _, change := range history {
-		if rule := change.Rule; change.What == RuleRemoved && ruleIn(config, rule.ID) == nil {
+		if rule := change.Rule; change.What == model.RuleRemoved && ruleIn(config, rule.ID) == nil {
 			last[rule.ID] = rule
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -32,7 +33,7 @@ type counting struct {
 	beforeReading func()
 }
 
-func (b *counting) Alerts(ctx context.Context, q web.Query) ([]web.Alert, error) {
+func (b *counting) Alerts(ctx context.Context, q model.Query) ([]model.Alert, error) {
 	if b.beforeReading != nil {
 		b.beforeReading()
 	}
@@ -46,7 +47,7 @@ type stormed struct {
 	*counting
 	t      *testing.T
 	server *web.Server
-	storm  []web.Alert
+	storm  []model.Alert
 }
 
 func newStormed(t *testing.T, alerts int) *stormed {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func sensorsOf(cat *catalog.Catalog, farm *catalog.Farm) (count int) {
@@ -62,7 +63,7 @@ func (s *Server) noteMessengers(ctx context.Context, farms []api.Farm) error {
 		if s.hq == nil || f.LinkUp {
 			continue
 		}
-		newest, err := s.Backend.Alerts(ctx, Query{Farm: f.ID, Limit: 1})
+		newest, err := s.Backend.Alerts(ctx, model.Query{Farm: f.ID, Limit: 1})
 		if err != nil {
 			return err
 		}

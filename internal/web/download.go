@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 var le = binary.LittleEndian
@@ -59,7 +60,7 @@ func (s *Server) download(c *call, p *params, name string, open func(*api.Manife
 		return err
 	}
 	if d.pic == nil {
-		return ErrAtHQ
+		return model.ErrAtHQ
 	}
 	all := d.pic.Streams()
 	streams, err := d.filter.pick(d.pic.Catalog, all)

@@ -25,6 +25,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/codec"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -81,7 +82,7 @@ func fill(backend *webtest.Backend, spoil func(*records.Piece) error) {
 }
 
 // sealed adds a rule and one alert of it, whose steps have been sealed.
-func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text string) *web.Alert {
+func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text string) *model.Alert {
 	a := webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
 	rule, cat := backend.Rule(a.Rule, a.Version)
 	window := plan.Window(a.Time)
@@ -235,7 +236,7 @@ func TestSnapshotIsItsMembersUnion(t *testing.T) {
 
 func TestFarmThatNoLongerHoldsTheSamples(t *testing.T) {
 	backend, hq := headquarters(t)
-	fill(backend, func(*records.Piece) error { return web.ErrAtHQ })
+	fill(backend, func(*records.Piece) error { return model.ErrAtHQ })
 	farm, id := webtest.Serve(t, backend, web.Options{Farm: 1}), sealed(t, backend, hq, hot).ID().String()
 	p := must.Get(farm.Picture(t.Context(), id, 0))
 	equal(t, "claims nothing about the samples", p.AtHQ && p.Missing == nil && p.Progress == nil, true)

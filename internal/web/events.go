@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 type listener struct {
 	*Server
 	*call
-	query   Query
+	query   model.Query
 	next    uint64 // The number of the first event that it has not read.
 	buffer  []byte
 	trouble string // The machine's problem, if it had one just before the feed was last read.
@@ -50,7 +51,7 @@ func (s *Server) feed(c *call) error {
 	c.w.Header().Set("X-Accel-Buffering", "no")
 
 	feed := s.Backend.Feed()
-	next, exact := feed.seek(cursor)
+	next, exact := feed.Seek(cursor)
 	l.next = next
 	if cursor != "" && !exact {
 		if err := l.restate(); err != nil {
@@ -72,7 +73,7 @@ func (l *listener) follow() {
 		}
 		caughtUp := wake != nil
 		if len(events) > 0 || caughtUp && beatDue {
-			if l.send(l.Backend.Feed().cursor(l.next), events) != nil {
+			if l.send(l.Backend.Feed().Cursor(l.next), events) != nil {
 				return
 			}
 		}
@@ -106,15 +107,15 @@ var errTooSlow = errors.New("the listener is too slow for the feed")
 
 // read returns those of the next few events that the listener asked for or, once it has
 // caught up, a channel that closes when there are more.
-func (l *listener) read() ([]*event, <-chan struct{}, error) {
+func (l *listener) read() ([]*model.Event, <-chan struct{}, error) {
 	// The problem is taken first, so that a heartbeat without one comes after all that it vouches for.
 	l.trouble = l.problem()
-	events, wake, ok := l.Backend.Feed().read(l.next, batchSize)
+	events, wake, ok := l.Backend.Feed().Read(l.next, batchSize)
 	if !ok {
 		return nil, nil, errTooSlow
 	}
 	l.next += uint64(len(events))
-	return slices.DeleteFunc(events, func(e *event) bool { return !l.query.Match(&e.alert) }), wake, nil
+	return slices.DeleteFunc(events, func(e *model.Event) bool { return !l.query.Match(&e.Alert) }), wake, nil
 }
 
 // restate sends the latest alerts as they stand, a slice at a time and the newest slice first. What
@@ -125,8 +126,8 @@ func (l *listener) restate() error {
 	q := l.query
 	q.Limit = maxPage
 	// A slice may be older than what the listener has had of these.
-	told := map[records.AlertID]*event{}
-	rest := Position{Time: sample.Forever}
+	told := map[records.AlertID]*model.Event{}
+	rest := model.Position{Time: sample.Forever}
 	for found, err := range l.slices(l.call, q) {
 		if err != nil {
 			return err
@@ -147,15 +148,15 @@ func (l *listener) restate() error {
 }
 
 // sendNews sends the events that have come, while a restatement has yet to go on from rest.
-func (l *listener) sendNews(rest Position, told map[records.AlertID]*event) error {
+func (l *listener) sendNews(rest model.Position, told map[records.AlertID]*model.Event) error {
 	for rest.Time != 0 {
 		events, wake, err := l.read()
 		if err != nil || wake != nil {
 			return err
 		}
 		for _, e := range events {
-			if e.alert.Time <= rest.Time {
-				told[e.alert.ID()] = e
+			if e.Alert.Time <= rest.Time {
+				told[e.Alert.ID()] = e
 			}
 		}
 		if len(events) == 0 {
@@ -169,7 +170,7 @@ func (l *listener) sendNews(rest Position, told map[records.AlertID]*event) erro
 }
 
 // sendSlice sends a slice's alerts, oldest first. One that has been told of goes as its last event had it.
-func (l *listener) sendSlice(found *slice, told map[records.AlertID]*event) error {
+func (l *listener) sendSlice(found *slice, told map[records.AlertID]*model.Event) error {
 	const opening = `{"type":"` + api.EventCurrent + `","alert":`
 	if len(found.ids) == 0 {
 		return nil
@@ -178,7 +179,7 @@ func (l *listener) sendSlice(found *slice, told map[records.AlertID]*event) erro
 	for i, id := range slices.Backward(found.ids) {
 		alert := found.alert(i)
 		if e := told[id]; e != nil {
-			alert = mustJSON(l.alertOf(&e.alert))
+			alert = mustJSON(l.alertOf(&e.Alert))
 		}
 		l.buffer = append(append(append(l.buffer, opening...), alert...), "},"...)
 	}
@@ -186,12 +187,12 @@ func (l *listener) sendSlice(found *slice, told map[records.AlertID]*event) erro
 }
 
 // send writes one api.Batch, joining the JSON of its events.
-func (l *listener) send(cursor string, events []*event) error {
+func (l *listener) send(cursor string, events []*model.Event) error {
 	feed, encode := l.Backend.Feed(), l.eventJSON
 	join := func() error {
 		l.open(cursor)
 		for _, e := range events {
-			l.buffer = append(append(l.buffer, feed.text(e, encode)...), ',')
+			l.buffer = append(append(l.buffer, feed.Text(e, encode)...), ',')
 		}
 		return nil
 	}
@@ -227,8 +228,8 @@ func (l *listener) flush() error {
 	return http.NewResponseController(l.w).Flush()
 }
 
-func (s *Server) eventJSON(e *event) []byte {
-	return mustJSON(api.Event{Type: e.kind, Alert: s.alertOf(&e.alert)})
+func (s *Server) eventJSON(e *model.Event) []byte {
+	return mustJSON(api.Event{Type: e.Kind, Alert: s.alertOf(&e.Alert)})
 }
 
 // mustJSON encodes a type of package api, which can't fail.

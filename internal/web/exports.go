@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/export"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // exportOptions reads the format, of which the first is the default, and the decimal mark.
@@ -47,7 +48,7 @@ func (s *Server) export(c *call, p *params, open func(*export.Job) error) (err e
 	if err := s.compute(c, func() error { return open(&job) }); err != nil {
 		return err
 	} else if job.Picture == nil {
-		return ErrAtHQ
+		return model.ErrAtHQ
 	}
 	all := job.Picture.Streams()
 	if job.Streams, err = filter.pick(job.Picture.Catalog, all); err != nil {

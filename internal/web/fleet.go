@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func (s *Server) node(c *call) (any, error) {
@@ -31,14 +32,6 @@ func (s *Server) farms(cat *catalog.Catalog) []catalog.Farm {
 	return nil
 }
 
-// farm returns what is known of a farm, which may be nothing.
-func (f *Fleet) farm(id int) Farm {
-	if i := slices.IndexFunc(f.Farms, func(farm Farm) bool { return farm.ID == id }); i >= 0 {
-		return f.Farms[i]
-	}
-	return Farm{ID: id}
-}
-
 func (s *Server) fleet(c *call) (any, error) {
 	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
@@ -54,7 +47,7 @@ func (s *Server) fleet(c *call) (any, error) {
 	})(c)
 }
 
-func (s *Server) describeFleet(fleet Fleet) api.Fleet {
+func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), Farms: []api.Farm{}}
 	if err := s.Backend.Ready(); err != nil {
 		out.Problem = err.Error()
@@ -72,7 +65,7 @@ func (s *Server) describeFleet(fleet Fleet) api.Fleet {
 		}
 	}
 	for _, farm := range farms {
-		f := fleet.farm(farm.ID)
+		f := fleet.Farm(farm.ID)
 		one := api.Farm{
 			ID: farm.ID, Name: farm.Name, Turbines: len(farm.Turbines),
 			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
@@ -111,7 +104,7 @@ func (s *Server) retire(c *call) (any, error) {
 	}
 	group := fleet.HQ
 	if s.hq == nil {
-		group = fleet.farm(s.Farm).Health.Edges
+		group = fleet.Farm(s.Farm).Health.Edges
 	}
 	if !slices.ContainsFunc(group, func(m records.EdgeHealth) bool { return m.Name == name }) {
 		return nil, notFound("%s has no fellow machine %q: an edge is retired at its own farm's address", s.Node.Name, name)
@@ -124,7 +117,7 @@ func (s *Server) retire(c *call) (any, error) {
 }
 
 func (s *Server) inject(c *call) (any, error) {
-	injector, ok := s.Backend.(Injector)
+	injector, ok := s.Backend.(model.Injector)
 	if !ok || !s.Faults {
 		return nil, forbidden("this machine takes no faults: only an edge does, with faults = true in its settings")
 	}

@@ -3,15 +3,16 @@ package web
 import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Only an edge that has no fellow may found its farm's ledger, or there would be two. After a
 // restore the register may lack some, so the farm's own reports count too.
 
 // fellows returns the address of each machine of a holder's group, and whether there may be others.
-func fellows(state *access.State, fleet *Fleet, holder *access.Holder) (addresses map[string]string, unlisted bool) {
+func fellows(state *access.State, fleet *model.Fleet, holder *access.Holder) (addresses map[string]string, unlisted bool) {
 	addresses = state.Fellows(holder.Farm)
-	farm := fleet.farm(holder.Farm)
+	farm := fleet.Farm(holder.Farm)
 	if reported := farm.HealthAt >= fleet.Restored && (farm.LinkUp || fleet.Restored != 0); holder.Role != trust.Edge || !reported {
 		return addresses, false
 	}
@@ -30,8 +31,8 @@ func fellows(state *access.State, fleet *Fleet, holder *access.Holder) (addresse
 
 // mayFound reports whether a holder that has just been admitted is known to be alone. succeeds
 // says that it takes the place of a machine which nobody had revoked, and which so had a farm.
-func mayFound(state *access.State, fleet *Fleet, holder *access.Holder, succeeds bool) bool {
+func mayFound(state *access.State, fleet *model.Fleet, holder *access.Holder, succeeds bool) bool {
 	addresses, unlisted := fellows(state, fleet, holder)
-	unheard := fleet.farm(holder.Farm).HealthAt < fleet.Restored
+	unheard := fleet.Farm(holder.Farm).HealthAt < fleet.Restored
 	return len(addresses) == 1 && !unlisted && (!succeeds || !unheard)
 }

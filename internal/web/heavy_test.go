@@ -20,11 +20,12 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 // Alert takes for ever over the alert whose id is all zeros.
-func (b *counting) Alert(ctx context.Context, id records.AlertID) (web.Alert, error) {
+func (b *counting) Alert(ctx context.Context, id records.AlertID) (model.Alert, error) {
 	if id == 0 {
 		<-b.over
 	}
@@ -50,7 +51,7 @@ func TestAlertsWaitForNoCostlyRequest(t *testing.T) {
 }
 
 // fast starts a headquarters whose first kind has some sensors at some rate, and an alert of those.
-func fast(t *testing.T, sensors int, hz float64) (*webtest.Site, *web.Alert) {
+func fast(t *testing.T, sensors int, hz float64) (*webtest.Site, *model.Alert) {
 	cat := catalog.Reference(1, 1)
 	cat.Kinds[0].Count, cat.Kinds[0].Hz, cat.Kinds[0].Tags = sensors, hz, nil
 	backend := webtest.NewBackend(cat)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A search is read, encoded and sent a slice at a time, so a long one takes no more memory than
@@ -23,10 +24,10 @@ const (
 // slice is some consecutive alerts of a search, newest first. It never changes.
 type slice struct {
 	ids  []records.AlertID
-	json []byte   // Each alert's, with a comma before it.
-	ends []int    // Where each alert ends in json.
-	next Position // Where the search goes on, or zero if it has no more.
-	read uint64   // How many searches had begun before it was read.
+	json []byte         // Each alert's, with a comma before it.
+	ends []int          // Where each alert ends in json.
+	next model.Position // Where the search goes on, or zero if it has no more.
+	read uint64         // How many searches had begun before it was read.
 }
 
 func (s *slice) alert(i int) []byte {
@@ -92,7 +93,7 @@ func (s *sharedSlices) keep(query string, fresh *slice) {
 }
 
 // slices yields up to q.Limit alerts of a search. It ends after an error.
-func (s *Server) slices(c *call, q Query) iter.Seq2[*slice, error] {
+func (s *Server) slices(c *call, q model.Query) iter.Seq2[*slice, error] {
 	return func(yield func(*slice, error) bool) {
 		search := s.shared.begin()
 		defer s.shared.end()
@@ -107,7 +108,7 @@ func (s *Server) slices(c *call, q Query) iter.Seq2[*slice, error] {
 	}
 }
 
-func (s *Server) slice(c *call, q Query, search uint64, first bool) (*slice, error) {
+func (s *Server) slice(c *call, q model.Query, search uint64, first bool) (*slice, error) {
 	query := string(records.Marshal(q))
 	found, _ := s.shared.find(query, search)
 	if found != nil {
@@ -135,7 +136,7 @@ func (s *Server) slice(c *call, q Query, search uint64, first bool) (*slice, err
 	return found, err
 }
 
-func (s *Server) readSlice(c *call, q Query) (*slice, error) {
+func (s *Server) readSlice(c *call, q model.Query) (*slice, error) {
 	const usualBytes = 600
 	limit := q.Limit
 	q.Limit++
@@ -146,7 +147,7 @@ func (s *Server) readSlice(c *call, q Query) (*slice, error) {
 	out := &slice{json: make([]byte, 0, usualBytes*len(alerts))}
 	if len(alerts) > limit {
 		alerts = alerts[:limit]
-		out.next = Position{Time: alerts[limit-1].Time, ID: alerts[limit-1].ID()}
+		out.next = model.Position{Time: alerts[limit-1].Time, ID: alerts[limit-1].ID()}
 	}
 	for i := range alerts {
 		out.json = append(append(out.json, ','), mustJSON(s.alertOf(&alerts[i]))...)
@@ -157,7 +158,7 @@ func (s *Server) readSlice(c *call, q Query) (*slice, error) {
 }
 
 // page reads a search with its paging.
-func (p *params) page() Query {
+func (p *params) page() model.Query {
 	q := p.search()
 	q.Limit = cmp.Or(p.number("limit", maxPage), 100)
 	if page := p.text("page"); page != "" {

@@ -12,39 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/windsnap/windsnap/internal/base/version"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
-
-// Meter reports figures of one scrape. Labels are names and values in turn.
-type Meter chan<- prometheus.Metric
-
-// Gauge reports a value that may fall.
-func (m Meter) Gauge(name, help string, value float64, labels ...string) {
-	m.report(prometheus.GaugeValue, name, help, value, labels)
-}
-
-// Counter reports a count since the process started.
-func (m Meter) Counter(name, help string, value float64, labels ...string) {
-	m.report(prometheus.CounterValue, name, help, value, labels)
-}
-
-func (m Meter) report(kind prometheus.ValueType, name, help string, value float64, pairs []string) {
-	labels := prometheus.Labels{}
-	for i := 0; i < len(pairs); i += 2 {
-		labels[pairs[i]] = pairs[i+1]
-	}
-	desc := prometheus.NewDesc("windsnap_"+name, help, nil, labels)
-	metric, err := prometheus.NewConstMetric(desc, kind, value)
-	if err != nil {
-		metric = prometheus.NewInvalidMetric(desc, err)
-	}
-	m <- metric
-}
-
-// Metered is implemented by a Backend that has figures besides those of its Fleet.
-type Metered interface{ Measure(Meter) }
 
 // metrics serves Prometheus's format. Headquarters reports every farm, since nothing may connect into one.
 func (s *Server) metrics() http.Handler {
@@ -68,7 +39,7 @@ func truth(b bool) float64 {
 }
 
 func (s scrape) Collect(out chan<- prometheus.Metric) {
-	m := Meter(out)
+	m := model.Meter(out)
 	m.Gauge("build_info", "The release that this machine runs.", 1, "version", version.String())
 	m.Gauge("ready", "Whether this machine can do its work.", truth(s.Backend.Ready() == nil))
 	if s.Creds != nil {
@@ -78,10 +49,10 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 		m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
 		m.Gauge("disk_size_bytes", "The size of the data folder's disk.", float64(usage.TotalBytes))
 	}
-	if metered, ok := s.Backend.(Metered); ok {
+	if metered, ok := s.Backend.(model.Metered); ok {
 		metered.Measure(m)
 	}
-	s.Backend.Feed().counts.collect(out)
+	s.Backend.Feed().Measure(m)
 	s.measureGateways(m)
 
 	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
@@ -91,11 +62,11 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 		return // It is not ready, and has said so.
 	}
 	for i := range fleet.HQ {
-		m.machine("hq", &fleet.HQ[i])
+		measureMachine(m, "hq", &fleet.HQ[i])
 	}
 	if config, err := s.config(); err == nil {
 		for _, farm := range s.farms(config.Catalog) {
-			if known := fleet.farm(farm.ID); known.LastContact == 0 && known.Health.Edges == nil {
+			if known := fleet.Farm(farm.ID); known.LastContact == 0 && known.Health.Edges == nil {
 				fleet.Farms = append(fleet.Farms, known) // One that was never heard from is down.
 			}
 		}
@@ -105,7 +76,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func (s scrape) measureGateways(m Meter) {
+func (s scrape) measureGateways(m model.Meter) {
 	all, _ := s.certificates() // Every other request reports an unreadable state.
 	soonest := map[int]sample.Time{}
 	for _, c := range all {
@@ -118,14 +89,14 @@ func (s scrape) measureGateways(m Meter) {
 	}
 }
 
-func (m Meter) machine(farm string, e *records.EdgeHealth) {
+func measureMachine(m model.Meter, farm string, e *records.EdgeHealth) {
 	labels := []string{"farm", farm, "machine", e.Name}
 	m.Gauge("machine_live", "Whether a machine is working.", truth(e.State == "live"), labels...)
 	m.Gauge("machine_leader", "Whether a machine leads its group.", truth(e.Leader), labels...)
 	m.Gauge("machine_problems", `How many problems "windsnap fleet" lists for a machine.`, float64(len(e.Problems)), labels...)
 }
 
-func (s scrape) measureFarm(m Meter, f *Farm) {
+func (s scrape) measureFarm(m model.Meter, f *model.Farm) {
 	farm, h := strconv.Itoa(f.ID), &f.Health
 	gauge := func(name, help string, value float64) { m.Gauge(name, help, value, "farm", farm) }
 	gauge("link_up", "Whether a farm is connected to headquarters.", truth(f.LinkUp))
@@ -147,7 +118,7 @@ func (s scrape) measureFarm(m Meter, f *Farm) {
 	}
 	for i := range h.Edges {
 		e := &h.Edges[i]
-		if m.machine(farm, e); e.State == "down" {
+		if measureMachine(m, farm, e); e.State == "down" {
 			continue
 		}
 		gauge := func(name, help string, value float64) { m.Gauge(name, help, value, "farm", farm, "machine", e.Name) }
@@ -160,52 +131,5 @@ func (s scrape) measureFarm(m Meter, f *Farm) {
 		gauge("outbox_budget_bytes", "The outbox's budget.", float64(e.OutboxBudget))
 		gauge("sensors_seen", "Sensors that are sending.", float64(e.SensorsSeen))
 		gauge("sensors_expected", "Sensors that the catalogue expects.", float64(e.SensorsDue))
-	}
-}
-
-// alertCounts follows a Feed. Every machine of a group counts the same alerts.
-type alertCounts struct {
-	raised, saved   *prometheus.CounterVec
-	detect, picture prometheus.Histogram
-}
-
-func newAlertCounts() *alertCounts {
-	counter := func(name, help, label string, values ...string) *prometheus.CounterVec {
-		vec := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "windsnap_" + name, Help: help}, []string{label})
-		for _, value := range values {
-			vec.WithLabelValues(value) // A series that starts at 1 shows no increase.
-		}
-		return vec
-	}
-	histogram := func(name, help string) prometheus.Histogram {
-		return prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "windsnap_" + name, Help: help, Buckets: []float64{0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 60, 120, 270, 600, 3600},
-		})
-	}
-	return &alertCounts{
-		raised: counter("alerts_raised_total", "Alerts that this machine has learnt of.", "severity",
-			plan.Warn.String(), plan.Alert.String(), plan.Critical.String()),
-		saved:   counter("alerts_saved_total", "Alerts whose snapshot has reached a state.", "state", string(records.Partial), string(records.Complete)),
-		detect:  histogram("time_to_alert_seconds", "From the triggering sample until its detector fired."),
-		picture: histogram("time_to_picture_seconds", "From the end of an alert's window until its snapshot was complete."),
-	}
-}
-
-func (a *alertCounts) count(before, after *Alert) {
-	if before == nil {
-		a.raised.WithLabelValues(after.Severity.String()).Inc()
-		a.detect.Observe(max(0, after.Raised-after.Time).Seconds())
-	}
-	if hasRecord(after) && (before == nil || before.State != after.State) {
-		a.saved.WithLabelValues(string(after.State)).Inc()
-		if after.State == records.Complete {
-			a.picture.Observe(max(0, after.Saved-after.Time-plan.After).Seconds())
-		}
-	}
-}
-
-func (a *alertCounts) collect(out chan<- prometheus.Metric) {
-	for _, c := range []prometheus.Collector{a.raised, a.saved, a.detect, a.picture} {
-		c.Collect(out)
 	}
 }

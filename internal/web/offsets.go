@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // maxOffset is more than any clock is out whose samples an edge takes.
@@ -15,13 +16,13 @@ const maxOffset = 100 * 365 * 24 * sample.Hour
 
 // turbineClocks is one turbine of this farm, and where its clocks are kept.
 type turbineClocks struct {
-	Timekeeper
+	model.Timekeeper
 	cat     *catalog.Catalog
 	turbine int
 }
 
 func (s *Server) turbineClocks(c *call) (turbineClocks, error) {
-	keeper, ok := s.Backend.(Timekeeper)
+	keeper, ok := s.Backend.(model.Timekeeper)
 	if !ok || s.hq != nil {
 		return turbineClocks{}, conflict("a turbine's offsets are kept at its farm: use the address of one of that farm's edges")
 	}

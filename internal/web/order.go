@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // savingSeconds is about how long a snapshot takes from its last sample's leaving to its record.
@@ -58,7 +59,7 @@ func logFrom(health *records.Health) (from sample.Time) {
 }
 
 // orderOf says what a request holds, what it costs, and what stands in its way.
-func (s *Server) orderOf(c *call, asked *Alert) (api.SnapshotOrder, error) {
+func (s *Server) orderOf(c *call, asked *model.Alert) (api.SnapshotOrder, error) {
 	scope, err := s.scope(asked)
 	if err != nil {
 		return api.SnapshotOrder{}, err
@@ -67,12 +68,12 @@ func (s *Server) orderOf(c *call, asked *Alert) (api.SnapshotOrder, error) {
 	if err != nil {
 		return api.SnapshotOrder{}, err
 	}
-	farm, window := fleet.farm(asked.Farm), scope.Window
+	farm, window := fleet.Farm(asked.Farm), scope.Window
 	order := api.SnapshotOrder{Farm: farm.ID, Window: spanOf(window), At: api.Time(asked.Time), Cost: costOf(scope.Catalog, scope.Parts), LogFrom: api.Time(logFrom(&farm.Health))}
 	order.ReadBack = fmt.Sprintf("Farm %d, %s: %s, from %s for %s. That is about %s.", farm.ID, api.Turbines(scope.Catalog, farm.ID, turbinesOf(scope.Parts)...),
 		sensorsIn(scope, order.Cost.Sensors), utc(window.From+1), roughly(window.Len()-1), api.Size(order.Cost.Bytes))
 	order.ReadBack += unevenWords(scope, farm.ID)
-	if hasRecord(asked) {
+	if model.HasRecord(asked) {
 		return order, nil
 	}
 	if farm.LinkUp {

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -107,7 +108,7 @@ func (s *Server) series(c *call, revision int, pick func(*assemble.Scope) ([]ass
 	}
 	var pic *assemble.Picture
 	switch {
-	case s.hq != nil && (revision != 0 || hasRecord(&a)):
+	case s.hq != nil && (revision != 0 || model.HasRecord(&a)):
 		pic, err = s.hq.Picture(c.Context(), a.ID(), revision)
 	case revision != 0:
 		err = s.notHQ()

@@ -6,9 +6,10 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-func (s *Server) editPolicy(c *call, change func(*Policy) error) error {
+func (s *Server) editPolicy(c *call, change func(*model.Policy) error) error {
 	return s.retry(c, func() error {
 		p := s.hq.Policy()
 		if err := c.saw(func(seen versions) bool { return seen.policy == p.Version }); err != nil {
@@ -34,7 +35,7 @@ func (s *Server) setRetention(c *call) (any, error) {
 	if req.Days < 0 || req.Days > 36500 {
 		return nil, badRequest("days must be from 1 to 36500, or 0 to keep snapshots for ever")
 	}
-	if err := s.editPolicy(c, func(p *Policy) error { p.RetentionDays = req.Days; return nil }); err != nil {
+	if err := s.editPolicy(c, func(p *model.Policy) error { p.RetentionDays = req.Days; return nil }); err != nil {
 		return nil, err
 	}
 	if req.Days == 0 {

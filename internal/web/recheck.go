@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // draft is a new catalogue, and what it makes of the rules. Nearly all of it is worked out
@@ -36,7 +37,7 @@ func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Cat
 	if d.names == nil {
 		return out, nil
 	}
-	err = s.edit(c, func(config *records.Config, e *Edit) error {
+	err = s.edit(c, func(config *records.Config, e *model.Edit) error {
 		if config.Catalog.Version != d.old.Version {
 			return conflict("somebody else has just changed the catalogue: look at that change first")
 		}
@@ -49,7 +50,7 @@ func (s *Server) changeCatalog(c *call, dryRun bool, build func(old *catalog.Cat
 		}
 		out.Changed, out.Rules, out.Notes = true, len(e.Rules), slices.Concat(d.notes, questions)
 		if dryRun {
-			*e = Edit{}
+			*e = model.Edit{}
 		}
 		return nil
 	})
@@ -117,7 +118,7 @@ func (d *draft) build(build func(old *catalog.Catalog) (*catalog.Catalog, error)
 }
 
 // fill puts the catalogue and a new version of each rule in an edit. It returns the checks' questions and notes.
-func (d *draft) fill(c *call, config *records.Config, e *Edit) (questions []string, err error) {
+func (d *draft) fill(c *call, config *records.Config, e *model.Edit) (questions []string, err error) {
 	var broken []string
 	for _, rule := range config.Rules {
 		result, ok := d.checked[rule.Text]
@@ -140,7 +141,7 @@ func (d *draft) fill(c *call, config *records.Config, e *Edit) (questions []stri
 		checked := *result.Plan
 		checked.KeepArithmetic(&rule.Plan.Condition, d.old) // Or an import would take the rule from farms of earlier releases.
 		rule.Version, rule.Plan, rule.Catalog = rule.Version+1, checked, d.next.Version
-		e.add(c, RuleRechecked, rule)
+		addChange(e, c, model.RuleRechecked, rule)
 	}
 	if broken != nil {
 		err := conflict("the new catalogue would break %s: change or remove those first", api.Count(len(broken), "rule"))

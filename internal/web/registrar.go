@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // maxRegistrarConns keeps strangers from using up the files that the archive needs.
@@ -165,7 +166,7 @@ func (r registrar) join(c *call) (any, error) {
 	return out, nil
 }
 
-func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet, req *enrol.JoinRequest) (*access.Holder, error) {
+func (r registrar) admit(ctx context.Context, state *access.State, fleet *model.Fleet, req *enrol.JoinRequest) (*access.Holder, error) {
 	code, err := findCode(state, req.Secret)
 	if err != nil {
 		return nil, err
@@ -202,7 +203,7 @@ func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet,
 	earlier := cmp.Or(state.FindHolder(code.Farm, req.Name), holder)
 	succeeds := req.Replace && !state.IsRevoked(earlier.Identity)
 	// A founder's successor waits for the word of all its fellows, so it can't found a second ledger.
-	foundsInstead := earlier.Founder && fleet.Restored == 0 && fleet.farm(code.Farm).LastContact == 0
+	foundsInstead := earlier.Founder && fleet.Restored == 0 && fleet.Farm(code.Farm).LastContact == 0
 	if err := state.Admit(holder, req.Replace); err != nil {
 		return nil, conflict("%s", err)
 	}
@@ -213,7 +214,7 @@ func (r registrar) admit(ctx context.Context, state *access.State, fleet *Fleet,
 }
 
 // mayJoinHQ guards the name of a machine that is at work. The register may not know of it, after a restore.
-func (r registrar) mayJoinHQ(fleet *Fleet, req *enrol.JoinRequest) error {
+func (r registrar) mayJoinHQ(fleet *model.Fleet, req *enrol.JoinRequest) error {
 	if req.Name == r.Node.Name {
 		return conflict("%s is the machine that answered: choose another name", req.Name)
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-func reviewOf(r Review) *api.Review {
-	if r == (Review{}) {
+func reviewOf(r model.Review) *api.Review {
+	if r == (model.Review{}) {
 		return nil
 	}
 	out := &api.Review{Verdict: r.Verdict, Note: r.Note, Hold: r.Hold, By: r.By, At: api.Time(r.At)}
@@ -25,14 +26,14 @@ func reviewOf(r Review) *api.Review {
 	return out
 }
 
-func sameJudgement(a, b Review) bool {
+func sameJudgement(a, b model.Review) bool {
 	return a.Verdict == b.Verdict && a.Note == b.Note && a.Hold == b.Hold
 }
 
 // sharedReview returns the review that all the alerts agree on, or nil.
-func sharedReview(alerts []Alert) *api.Review {
+func sharedReview(alerts []model.Alert) *api.Review {
 	first := alerts[0].Review
-	if slices.ContainsFunc(alerts, func(a Alert) bool { return !sameJudgement(a.Review, first) }) {
+	if slices.ContainsFunc(alerts, func(a model.Alert) bool { return !sameJudgement(a.Review, first) }) {
 		return nil
 	}
 	return reviewOf(first)
@@ -75,13 +76,13 @@ func (s *Server) reviewSnapshot(c *call) (any, error) {
 	return reviewOf(first.Review), err
 }
 
-func (s *Server) review(c *call, what string, alerts []Alert, req *api.ReviewRequest) error {
+func (s *Server) review(c *call, what string, alerts []model.Alert, req *api.ReviewRequest) error {
 	changes, err := checkReview(req)
 	if err != nil {
 		return err
 	}
 	now := sample.Now()
-	change := func(old Review) (Review, error) { return revised(old, req, c.who.Name, now) }
+	change := func(old model.Review) (model.Review, error) { return revised(old, req, c.who.Name, now) }
 	ids := make([]records.AlertID, len(alerts))
 	// A flood is stored in parts, so what can be refused is refused before the first.
 	for i := range alerts {
@@ -122,8 +123,8 @@ func checkReview(req *api.ReviewRequest) (changes []string, err error) {
 }
 
 // revised applies a request to a review, unless it would overwrite one that the person has not seen.
-func revised(old Review, req *api.ReviewRequest, by string, now sample.Time) (Review, error) {
-	r := Review{
+func revised(old model.Review, req *api.ReviewRequest, by string, now sample.Time) (model.Review, error) {
+	r := model.Review{
 		Verdict: *cmp.Or(req.Verdict, &old.Verdict), Note: *cmp.Or(req.Note, &old.Note), Hold: *cmp.Or(req.Hold, &old.Hold),
 		By: by, At: max(now, old.At+1),
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -84,16 +85,16 @@ func defaultName(config *records.Config, tidy string, id int) string {
 	return string(name)
 }
 
-func (e *Edit) add(c *call, what string, rule records.Rule) {
-	e.Rules = append(e.Rules, RuleChange{Rule: rule, What: what, By: c.who.Name, At: sample.Now()})
+func addChange(e *model.Edit, c *call, what string, rule records.Rule) {
+	e.Rules = append(e.Rules, model.RuleChange{Rule: rule, What: what, By: c.who.Name, At: sample.Now()})
 }
 
 // saveRule commits the one change that fill makes, if it makes any.
-func (s *Server) saveRule(c *call, fill func(*records.Config, *Edit) error) error {
-	var changes []RuleChange
-	err := s.edit(c, func(config *records.Config, e *Edit) error {
+func (s *Server) saveRule(c *call, fill func(*records.Config, *model.Edit) error) error {
+	var changes []model.RuleChange
+	err := s.edit(c, func(config *records.Config, e *model.Edit) error {
 		err := fill(config, e)
-		if changes = e.Rules; err != nil || changes == nil || changes[0].What == RuleRemoved {
+		if changes = e.Rules; err != nil || changes == nil || changes[0].What == model.RuleRemoved {
 			return err
 		}
 		rule := &changes[0].Rule
@@ -121,7 +122,7 @@ func (s *Server) addRule(c *call) (any, error) {
 		return nil, err
 	}
 	var out api.Rule
-	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
+	err := s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		rule := records.Rule{ID: s.hq.LastRuleID() + 1, Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
 		check, err := compile(&rule, s.names.of(config.Catalog), req.Confirm)
 		if err != nil {
@@ -134,7 +135,7 @@ func (s *Server) addRule(c *call) (any, error) {
 			rule = config.Rules[same]
 		} else {
 			rule.Name = cmp.Or(rule.Name, defaultName(config, check.Tidy, rule.ID))
-			e.add(c, RuleAdded, rule)
+			addChange(e, c, model.RuleAdded, rule)
 		}
 		out = ruleOf(&rule)
 		out.Check, out.Unchanged = check, e.Rules == nil
@@ -149,7 +150,7 @@ func (s *Server) changeRule(c *call) (any, error) {
 		return nil, err
 	}
 	var out api.Rule
-	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
+	err := s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		old, err := s.findRule(c, config)
 		if err != nil {
 			return err
@@ -170,7 +171,7 @@ func (s *Server) changeRule(c *call) (any, error) {
 				return err
 			}
 			rule.Version++
-			e.add(c, RuleChanged, rule)
+			addChange(e, c, model.RuleChanged, rule)
 		}
 		out = ruleOf(&rule)
 		out.Check, out.Unchanged = check, e.Rules == nil
@@ -185,7 +186,7 @@ func (s *Server) hasDefaultName(config *records.Config, rule *records.Rule) bool
 }
 
 func without(config *records.Config, id int) *records.Config {
-	return (&Edit{Rules: []RuleChange{{Rule: records.Rule{ID: id}, What: RuleRemoved}}}).Apply(config)
+	return (&model.Edit{Rules: []model.RuleChange{{Rule: records.Rule{ID: id}, What: model.RuleRemoved}}}).Apply(config)
 }
 
 // stillAt refuses a change by someone who last saw another version. Zero passes.
@@ -202,14 +203,14 @@ func (s *Server) removeRule(c *call) (any, error) {
 	if err := p.done(); err != nil {
 		return nil, err
 	}
-	return nil, s.saveRule(c, func(config *records.Config, e *Edit) error {
+	return nil, s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		old, err := s.findRule(c, config)
 		if err != nil {
 			return err
 		}
 		rule := *old
 		rule.Version++
-		e.add(c, RuleRemoved, rule)
+		addChange(e, c, model.RuleRemoved, rule)
 		return stillAt(old, seen)
 	})
 }
@@ -225,7 +226,7 @@ func (s *Server) undoRule(c *call) (any, error) {
 	}
 	mayRemove := seen == 0 || remove != nil && *remove
 	var out api.RuleChange
-	err := s.saveRule(c, func(config *records.Config, e *Edit) error {
+	err := s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		id, err := strconv.Atoi(c.PathValue("rule"))
 		if err != nil || id < 1 {
 			return notFound("%q is not a rule's number", c.PathValue("rule"))
@@ -238,34 +239,34 @@ func (s *Server) undoRule(c *call) (any, error) {
 		if err := stillAt(&latest, seen); err != nil {
 			return err
 		}
-		history = slices.DeleteFunc(slices.Clone(history), func(change RuleChange) bool { return change.What == RuleRechecked })
-		rule, what := latest, RuleRemoved
-		if n := len(history); n > 1 && history[n-2].What != RuleRemoved {
-			rule, what = history[n-2].Rule, RuleRestored
+		history = slices.DeleteFunc(slices.Clone(history), func(change model.RuleChange) bool { return change.What == model.RuleRechecked })
+		rule, what := latest, model.RuleRemoved
+		if n := len(history); n > 1 && history[n-2].What != model.RuleRemoved {
+			rule, what = history[n-2].Rule, model.RuleRestored
 			rule.Name = cmp.Or(name, rule.Name)
 			if _, err := compile(&rule, s.names.of(config.Catalog), true); err != nil {
-				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", ErrRefused, err.Error())
+				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", model.ErrRefused, err.Error())
 			}
 			if err := s.keepsMeaning(&history[n-2].Rule, config.Catalog); err != nil {
 				return err
 			}
 		}
-		if what == RuleRemoved && !mayRemove {
+		if what == model.RuleRemoved && !mayRemove {
 			return conflict("undoing would remove rule %d, since its last change put it in force: say remove=true to go ahead", id)
 		}
 		rule.Version = max(latest.Version+1, config.Floor)
-		e.add(c, what, rule)
+		addChange(e, c, what, rule)
 		out = changeOf(&e.Rules[0])
 		return nil
 	})
 	return out, err
 }
 
-func changeOf(change *RuleChange) api.RuleChange {
+func changeOf(change *model.RuleChange) api.RuleChange {
 	return api.RuleChange{Rule: ruleOf(&change.Rule), What: change.What, By: change.By, At: api.Time(change.At)}
 }
 
-func (s *Server) history(c *call, id int) ([]RuleChange, error) {
+func (s *Server) history(c *call, id int) ([]model.RuleChange, error) {
 	history, err := s.hq.RuleHistory(c.Context(), id)
 	if err == nil && id != 0 && len(history) == 0 {
 		err = notFound("there has never been a rule %d", id)

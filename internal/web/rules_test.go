@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -51,7 +52,7 @@ func TestRuleLife(t *testing.T) {
 	refused(t, errOf(site.Rule(ctx, rule.ID)), api.CodeNotFound, "in force")
 	equal(t, "an id is not reused", must.Get(site.AddRule(ctx, api.RuleRequest{Text: hot})).ID, rule.ID+1)
 	equal(t, "undo the removal", must.Get(site.UndoRule(ctx, rule.ID)).Name, "Hot")
-	equal(t, "undo the adding", must.Get(site.UndoRule(ctx, rule.ID+1)).What, web.RuleRemoved)
+	equal(t, "undo the adding", must.Get(site.UndoRule(ctx, rule.ID+1)).What, model.RuleRemoved)
 
 	var story []string
 	for _, change := range must.Get(site.RuleHistory(ctx, rule.ID)) {
@@ -81,7 +82,7 @@ func TestCoverageCountsWhatNoFarmReports(t *testing.T) {
 	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: hot}))
 	backend.With(func(s *webtest.State) {
 		status := records.RuleStatus{Rule: rule.ID, Version: 1, Watched: 88, Blind: map[string][]int{"silent": {4, 5}}}
-		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}}
+		s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}}
 	})
 	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage
 	equal(t, "summary", coverage.Summary, "watching 88 of 180 turbines; version 1 not yet reported by farm 2; no link to farm 2")
@@ -95,7 +96,7 @@ func TestCoverageGuessesNoReasonForAnUnjudgedSpan(t *testing.T) {
 	backend.With(func(s *webtest.State) {
 		lately := sample.Spans{{From: sample.Now() - sample.Minute, To: sample.Now()}}
 		status := records.RuleStatus{Rule: rule.ID, Version: 1, Watched: 90}
-		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}, {ID: 2, LinkUp: true, Rules: []records.RuleStatus{status}}}
+		s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: true, Rules: []records.RuleStatus{status}}, {ID: 2, LinkUp: true, Rules: []records.RuleStatus{status}}}
 		s.Fleet.Farms[0].Rules[0].Unjudged = lately
 	})
 	coverage := must.Get(site.Rule(t.Context(), rule.ID)).Coverage

@@ -1,3 +1,9 @@
+// Package web serves the HTTP API of headquarters and of each farm. It owns all
+// conversion to and from package api, the checking of requests, authentication and
+// the audit log. A node supplies a model.Backend, which only stores and fetches.
+//
+// No route answers without authentication, except the health checks, signing in and the
+// pages' own files.
 package web
 
 import (
@@ -19,11 +25,12 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/hangup"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Options is what a node gives Start.
 type Options struct {
-	Backend Backend
+	Backend model.Backend
 	Node    settings.Node
 	Farm    int  // Zero at headquarters.
 	Faults  bool // Serve the fault route, if Backend is an Injector.
@@ -40,7 +47,7 @@ type Options struct {
 // Server is one node's API.
 type Server struct {
 	Options
-	hq      Headquarters // Nil at a farm.
+	hq      model.Headquarters // Nil at a farm.
 	handler http.Handler
 	http    *http.Server
 
@@ -71,7 +78,7 @@ func Start(o Options) (*Server, error) {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{Options: o, queues: newQueues()}
-	s.hq, _ = o.Backend.(Headquarters)
+	s.hq, _ = o.Backend.(model.Headquarters)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.handler = s.guard(s.mux())
 	if err := s.listen(); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -43,10 +44,10 @@ func usedKey(code string) string      { return fmt.Sprintf("session/u%x", access
 // group. People must be able to see its alerts then, most of all.
 type unsharedSessions struct {
 	mu  sync.Mutex
-	set RecordSet
+	set model.RecordSet
 }
 
-func (u *unsharedSessions) apply(stored []Record) {
+func (u *unsharedSessions) apply(stored []model.Record) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.set.Apply(stored)
@@ -55,7 +56,7 @@ func (u *unsharedSessions) apply(stored []Record) {
 func (u *unsharedSessions) has(key string) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	_, found := u.set.find(key)
+	_, found := u.set.Find(key)
 	return found
 }
 
@@ -96,22 +97,22 @@ func (s *Server) sessionAccount(state *access.State, key string) (*access.Accoun
 }
 
 // makeRoom returns the deletions of sessions that have ended, or refuses one more.
-func (s *Server) makeRoom(fresh session) ([]Record, error) {
+func (s *Server) makeRoom(fresh session) ([]model.Record, error) {
 	all, err := s.sessions("session/")
 	if err != nil {
 		return nil, err
 	}
 	var own int
-	var dropped, underOldSecrets []Record
+	var dropped, underOldSecrets []model.Record
 	for key, one := range all {
 		switch {
 		case one.Expires <= sample.Now():
-			dropped = append(dropped, Record{Key: key})
+			dropped = append(dropped, model.Record{Key: key})
 		case one.Name != fresh.Name:
 		case bytes.Equal(one.Stamp, fresh.Stamp):
 			own++
 		default:
-			underOldSecrets = append(underOldSecrets, Record{Key: key})
+			underOldSecrets = append(underOldSecrets, model.Record{Key: key})
 		}
 	}
 	// Those go only when they must, since it may be this machine's secret that is old.
@@ -128,32 +129,32 @@ func (s *Server) makeRoom(fresh session) ([]Record, error) {
 }
 
 // keep stores a session under a new secret, and drops those that have ended.
-func (s *Server) keep(ctx context.Context, keyOf func(secret string) string, fresh session, also ...Record) (secret string, err error) {
+func (s *Server) keep(ctx context.Context, keyOf func(secret string) string, fresh session, also ...model.Record) (secret string, err error) {
 	dropped, err := s.makeRoom(fresh)
 	if err != nil {
 		return "", err
 	}
 	s.unshared.apply(dropped)
 	secret = rand.Text()
-	added := []Record{{Key: keyOf(secret), Value: records.Marshal(fresh)}}
+	added := []model.Record{{Key: keyOf(secret), Value: records.Marshal(fresh)}}
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	if err := s.Backend.Write(ctx, slices.Concat(dropped, added, also)...); err != nil {
 		s.Log.Warn("a session is valid on this machine only", "who", fresh.Name, "err", err)
 		// That write may yet be applied, also after a sign-out. So nobody gets its secret.
 		secret = rand.Text()
-		s.unshared.apply([]Record{{Key: keyOf(secret), Value: added[0].Value}})
+		s.unshared.apply([]model.Record{{Key: keyOf(secret), Value: added[0].Value}})
 	}
 	return secret, nil
 }
 
 // forget ends a session on every machine.
 func (s *Server) forget(ctx context.Context, key string) error {
-	s.unshared.apply([]Record{{Key: key}})
+	s.unshared.apply([]model.Record{{Key: key}})
 	if shared, err := s.Backend.Scan(key, key+"~", 1); err != nil || len(shared) == 0 {
 		return err
 	}
-	return s.Backend.Write(ctx, Record{Key: key})
+	return s.Backend.Write(ctx, model.Record{Key: key})
 }
 
 // cookieName differs by group, since browsers share cookies between the ports of a host.
@@ -262,11 +263,11 @@ func (s *Server) useLink(ctx context.Context, code string, link session) (bool, 
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	if s.unshared.has(linkKey(code)) {
-		s.unshared.apply([]Record{{Key: linkKey(code)}})
+		s.unshared.apply([]model.Record{{Key: linkKey(code)}})
 		return true, nil
 	}
-	mark := Record{Key: usedKey(code), Value: records.Marshal(session{Stamp: []byte(rand.Text()), Expires: link.Expires}), New: true}
-	if err := s.Backend.Write(ctx, mark, Record{Key: linkKey(code)}); err != nil {
+	mark := model.Record{Key: usedKey(code), Value: records.Marshal(session{Stamp: []byte(rand.Text()), Expires: link.Expires}), New: true}
+	if err := s.Backend.Write(ctx, mark, model.Record{Key: linkKey(code)}); err != nil {
 		return false, err
 	}
 	stored, err := s.Backend.Scan(mark.Key, mark.Key+"~", 1)

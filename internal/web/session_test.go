@@ -8,7 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -29,7 +29,7 @@ func TestNoSignInEndsAnotherSession(t *testing.T) {
 	// Copies of its record stand for 998 more, whose passwords would take long to check.
 	copies := slices.Repeat(must.Get(b.Scan("session/c", "session/d", 1)), 998)
 	for i := range copies {
-		copies[i] = web.Record{Key: fmt.Sprint("session/c", i), Value: copies[i].Value}
+		copies[i] = model.Record{Key: fmt.Sprint("session/c", i), Value: copies[i].Value}
 	}
 	equal(t, "write", b.Write(ctx, copies...), nil)
 	equal(t, "the last that there is room for", newBrowser(t).signIn(site, "ann", password), http.StatusOK)

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Headquarters stores whether each alert is shelved, because it keeps alerts for longer than
@@ -16,7 +17,7 @@ import (
 // shelvesEvery is how soon the start or end of a shelf shows in a farm's feed.
 const shelvesEvery = 500 * time.Millisecond
 
-func (s *Server) isShelved(a *Alert) bool {
+func (s *Server) isShelved(a *model.Alert) bool {
 	if s.hq != nil {
 		return a.Shelved
 	}
@@ -24,7 +25,7 @@ func (s *Server) isShelved(a *Alert) bool {
 }
 
 // search returns the alerts that a query selects.
-func (s *Server) search(ctx context.Context, q Query) ([]Alert, error) {
+func (s *Server) search(ctx context.Context, q model.Query) ([]model.Alert, error) {
 	if s.hq != nil || q.Shelved == nil {
 		return s.Backend.Alerts(ctx, q)
 	}
@@ -47,9 +48,9 @@ func (s *Server) announceShelves() {
 		if slices.Equal(inForce, announced) {
 			continue
 		}
-		same := func(a Alert) bool { return namedBy(announced, &a) == namedBy(inForce, &a) }
-		if err := s.Backend.Feed().update(func() ([]Alert, error) {
-			active, err := s.Backend.Alerts(s.ctx, Query{Active: new(true)})
+		same := func(a model.Alert) bool { return namedBy(announced, &a) == namedBy(inForce, &a) }
+		if err := s.Backend.Feed().Update(func() ([]model.Alert, error) {
+			active, err := s.Backend.Alerts(s.ctx, model.Query{Active: new(true)})
 			return slices.DeleteFunc(slices.Clone(active), same), err
 		}); err == nil {
 			announced = inForce
@@ -57,6 +58,6 @@ func (s *Server) announceShelves() {
 	}
 }
 
-func namedBy(shelves records.Shelves, a *Alert) bool {
+func namedBy(shelves records.Shelves, a *model.Alert) bool {
 	return slices.ContainsFunc(shelves, func(s records.Shelf) bool { return s.Names(&a.Alert) })
 }

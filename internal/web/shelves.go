@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *Server) listShelves(c *call) (any, error) {
 }
 
 // shelvingFarms returns the farms to which this machine passes shelves on.
-func (s *Server) shelvingFarms(c *call) ([]Farm, error) {
+func (s *Server) shelvingFarms(c *call) ([]model.Farm, error) {
 	if s.hq == nil {
 		return nil, nil
 	}
@@ -66,15 +67,15 @@ func (s *Server) shelvingFarms(c *call) ([]Farm, error) {
 	if err != nil {
 		return nil, err
 	}
-	var farms []Farm
+	var farms []model.Farm
 	for _, known := range config.Catalog.Farms {
-		farms = append(farms, fleet.farm(known.ID))
+		farms = append(farms, fleet.Farm(known.ID))
 	}
 	return farms, nil
 }
 
 // awaiting lists the farms where a shelf does not yet work as it does here.
-func awaiting(farms []Farm, shelf records.Shelf, now sample.Time) []int {
+func awaiting(farms []model.Farm, shelf records.Shelf, now sample.Time) []int {
 	var ids []int
 	for _, farm := range farms {
 		has := farm.Shelves[shelf.ID]

@@ -5,10 +5,11 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Describe gives an alert as the API shows it, for messages that leave by other ways.
-func (s *Server) Describe(a *Alert) api.Alert { return s.alertOf(a) }
+func (s *Server) Describe(a *model.Alert) api.Alert { return s.alertOf(a) }
 
 // Site returns the address at which people reach the pages, with no final slash.
 func (s *Server) Site() string {

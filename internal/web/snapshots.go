@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func spanOf(s sample.Span) api.Span {
@@ -26,7 +27,7 @@ func ruleOf(r *records.Rule) api.Rule {
 	return api.Rule{ID: r.ID, Version: r.Version, Name: r.Name, Text: r.Text, Trial: r.Trial, Catalog: r.Catalog}
 }
 
-func (s *Server) scope(a *Alert) (*assemble.Scope, error) {
+func (s *Server) scope(a *model.Alert) (*assemble.Scope, error) {
 	if a.ByHand != nil {
 		cat, err := s.Backend.Catalog(a.ByHand.Catalog)
 		if err != nil {
@@ -44,7 +45,7 @@ func (s *Server) scope(a *Alert) (*assemble.Scope, error) {
 // survey is the Backend's, but gives no picture and no error where only headquarters has it.
 func (s *Server) survey(c *call, scope *assemble.Scope) (*assemble.Picture, error) {
 	pic, err := s.Backend.Survey(c.Context(), scope)
-	if errors.Is(err, ErrAtHQ) {
+	if errors.Is(err, model.ErrAtHQ) {
 		return nil, nil
 	}
 	return pic, err
@@ -156,7 +157,7 @@ func (s *Server) tracePicture(c *call, revision int, quick bool) (*api.Picture, 
 
 // savedPicture opens a revision by its number, and sets the alert's state to that
 // revision's. So a revision that is saved meanwhile can't mix with it.
-func (s *Server) savedPicture(c *call, a *Alert, number int, out *api.Picture) (*assemble.Picture, error) {
+func (s *Server) savedPicture(c *call, a *model.Alert, number int, out *api.Picture) (*assemble.Picture, error) {
 	revisions, err := s.hq.Revisions(c.Context(), a.ID())
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A test alert comes from a real rule on real samples, so that it takes no path of its own.
@@ -36,7 +37,7 @@ func (s *Server) startTest(c *call, id trust.Identity) (any, error) {
 		return nil, err
 	}
 	var test enrol.Test
-	err = s.saveRule(c, func(config *records.Config, e *Edit) error {
+	err = s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		cat := config.Catalog
 		if _, err := s.findTurbine(config, req.Farm, req.Turbine); err != nil {
 			return err
@@ -52,7 +53,7 @@ func (s *Server) startTest(c *call, id trust.Identity) (any, error) {
 		}
 		rule := records.Rule{ID: test.Rule, Version: 1, Name: testRuleName(req.Farm), Test: true, Text: fmt.Sprintf(testRuleText, test.Sensor, req.Farm, turbine.ID)}
 		_, err := compile(&rule, s.names.of(cat), true)
-		e.add(c, RuleAdded, rule)
+		addChange(e, c, model.RuleAdded, rule)
 		return err
 	})
 	return test, err
@@ -81,11 +82,11 @@ func (s *Server) endTest(c *call, id trust.Identity) (any, error) {
 }
 
 func (s *Server) removeTest(c *call, farm int) error {
-	return s.saveRule(c, func(config *records.Config, e *Edit) error {
+	return s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		if old := ruleNamed(config, testRuleName(farm)); old != nil && old.Test {
 			rule := *old
 			rule.Version++
-			e.add(c, RuleRemoved, rule)
+			addChange(e, c, model.RuleRemoved, rule)
 		}
 		return nil
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -108,12 +109,12 @@ func TestWhatAFarmHasNotHeardDoesNotLookDelivered(t *testing.T) {
 	rule := must.Get(site.AddRule(ctx, api.RuleRequest{Text: "read nacelle temp | alert if above 70"}))
 	shelf := must.Get(site.Shelve(ctx, api.Shelf{Rule: rule.ID, Reason: "chatters", Until: api.At(time.Now().Add(time.Hour))}))
 	equal(t, "a new shelf", fmt.Sprint(shelf.WaitingFarms), "[1 2]")
-	report := func(farms ...web.Farm) { backend.With(func(s *webtest.State) { s.Fleet.Farms = farms }) }
-	running := func(id, version int) web.Farm {
+	report := func(farms ...model.Farm) { backend.With(func(s *webtest.State) { s.Fleet.Farms = farms }) }
+	running := func(id, version int) model.Farm {
 		has := backend.Shelves()[0]
-		return web.Farm{
+		return model.Farm{
 			ID: id, Rules: []records.RuleStatus{{Rule: rule.ID, Version: version}},
-			Shelves: map[string]web.ShelfCopy{has.ID: {Changed: has.Changed, Until: has.Until}},
+			Shelves: map[string]model.ShelfCopy{has.ID: {Changed: has.Changed, Until: has.Until}},
 		}
 	}
 	unheard := running(2, 1)
@@ -128,7 +129,7 @@ func TestWhatAFarmHasNotHeardDoesNotLookDelivered(t *testing.T) {
 	equal(t, "a shelf's end", fmt.Sprint(ended.WaitingFarms, ended.Ended), "[2] true")
 
 	equal(t, "remove", site.RemoveRule(ctx, rule.ID), nil)
-	report(web.Farm{ID: 1}, unheard)
+	report(model.Farm{ID: 1}, unheard)
 	removed := must.Get(site.AllRules(ctx))[0]
 	equal(t, "a removal", fmt.Sprint(removed.WaitingFarms, removed.Removed), "[2] true")
 }
@@ -146,7 +147,7 @@ func TestAFarmIsHealthyOnlyOnEvidence(t *testing.T) {
 		"unknown [There is no link":        {false, []records.EdgeHealth{hearing}},
 	} {
 		backend.With(func(s *webtest.State) {
-			s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: c.linkUp, Health: records.Health{Edges: c.edges}}}
+			s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: c.linkUp, Health: records.Health{Edges: c.edges}}}
 		})
 		farm := must.Get(site.Fleet(t.Context())).Farms[0]
 		if got := fmt.Sprint(farm.Alerting, " ", farm.Problems); !strings.HasPrefix(got, want) || farm.SensorsDue < 1000 {
@@ -158,7 +159,7 @@ func TestAFarmIsHealthyOnlyOnEvidence(t *testing.T) {
 func TestAFarmWhoseAlertsAreStillCrossingGetsNoAllClear(t *testing.T) {
 	backend, site := headquarters(t)
 	backend.With(func(s *webtest.State) {
-		s.Fleet.Farms = []web.Farm{{ID: 1, LinkUp: true, Behind: true, Health: records.Health{Edges: []records.EdgeHealth{{State: "live", SensorsSeen: 5}}}}}
+		s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: true, Behind: true, Health: records.Health{Edges: []records.EdgeHealth{{State: "live", SensorsSeen: 5}}}}}
 	})
 	if farm := must.Get(site.Fleet(t.Context())).Farms[0]; farm.Alerting != api.AlertingUnknown || len(farm.Problems) != 1 {
 		t.Errorf("got %s, with %q", farm.Alerting, farm.Problems)
@@ -174,7 +175,7 @@ func TestALostQuorumIsNotBlamedOnTheLink(t *testing.T) {
 		"Half or more of the farm's edge machines seem to be down": alert.Received - 1,
 		"There is no link to the farm: either":                     alert.Received + 1,
 	} {
-		backend.With(func(s *webtest.State) { s.Fleet.Farms = []web.Farm{{ID: alert.Farm, LastContact: lastContact}} })
+		backend.With(func(s *webtest.State) { s.Fleet.Farms = []model.Farm{{ID: alert.Farm, LastContact: lastContact}} })
 		if got := must.Get(site.Fleet(t.Context())).Farms[alert.Farm-1].Problems; len(got) != 1 || !strings.HasPrefix(got[0], want) {
 			t.Errorf("got %q, want %q", got, want)
 		}

@@ -11,15 +11,16 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // lateBackend times out on every write, and keeps it for later.
 type lateBackend struct {
-	web.Backend
-	writes chan []web.Record
+	model.Backend
+	writes chan []model.Record
 }
 
-func (b lateBackend) Write(_ context.Context, records ...web.Record) error {
+func (b lateBackend) Write(_ context.Context, records ...model.Record) error {
 	b.writes <- records
 	return context.DeadlineExceeded
 }
@@ -27,7 +28,7 @@ func (b lateBackend) Write(_ context.Context, records ...web.Record) error {
 func TestASessionThatIsSharedTooLateStaysEnded(t *testing.T) {
 	backend, hq := headquarters(t)
 	must.Get(hq.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
-	late := lateBackend{backend, make(chan []web.Record, 8)}
+	late := lateBackend{backend, make(chan []model.Record, 8)}
 	server := must.Get(web.Start(web.Options{Backend: late, Farm: 1, Node: settings.Node{Name: "e1", Data: t.TempDir()}}))
 	defer server.Close()
 	edge, b := httptest.NewServer(server.Handler()), newBrowser(t)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 )
 
 // webhookOf leaves out all of the address that could be a secret.
-func webhookOf(w Webhook) api.Webhook {
+func webhookOf(w model.Webhook) api.Webhook {
 	out := api.Webhook{ID: w.ID, Format: cmp.Or(w.Format, api.FormatJSON), Events: w.Events, From: w.From, To: w.To}
 	out.Farms, out.Rules = w.Farms, w.Rules
 	if w.Severity != 0 {
@@ -49,14 +50,14 @@ func (s *Server) addWebhook(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	hook := Webhook{ID: newID("w")}
-	if err := hook.setAddress(&req); err != nil {
+	hook := model.Webhook{ID: newID("w")}
+	if err := setAddress(&hook, &req); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(hook.setEvents(req.Events), hook.setFilter(req.HookFilter, config), hook.setSecret(req.Secret)); err != nil {
+	if err := cmp.Or(setEvents(&hook, req.Events), setFilter(&hook, req.HookFilter, config), setSecret(&hook, req.Secret)); err != nil {
 		return nil, err
 	}
-	err = s.editPolicy(c, func(p *Policy) error {
+	err = s.editPolicy(c, func(p *model.Policy) error {
 		if len(p.Webhooks) >= maxWebhooks {
 			return conflict("there are already %d webhooks: remove one first", maxWebhooks)
 		}
@@ -72,14 +73,14 @@ func (s *Server) addWebhook(c *call) (any, error) {
 	return out, nil
 }
 
-func (w *Webhook) setAddress(req *api.Webhook) error {
+func setAddress(w *model.Webhook, req *api.Webhook) error {
 	w.URL, w.Format = strings.TrimSpace(req.URL), strings.ToLower(req.Format)
 	u, err := url.Parse(w.URL)
 	if err != nil || u.Hostname() == "" || !slices.Contains([]string{"https", "http", "smtp", "smtps"}, u.Scheme) {
 		return badRequest("a webhook's address starts with https:// or http:// and a host, or for mail with smtp:// or smtps://")
 	}
 	if strings.HasPrefix(u.Scheme, "smtp") {
-		return w.setMail(req)
+		return setMail(w, req)
 	}
 	w.Format = cmp.Or(w.Format, api.FormatJSON)
 	switch {
@@ -91,7 +92,7 @@ func (w *Webhook) setAddress(req *api.Webhook) error {
 	return nil
 }
 
-func (w *Webhook) setMail(req *api.Webhook) error {
+func setMail(w *model.Webhook, req *api.Webhook) error {
 	w.Format, w.From, w.To = cmp.Or(w.Format, api.FormatMail), req.From, req.To
 	switch {
 	case w.Format != api.FormatMail:
@@ -108,7 +109,7 @@ func (w *Webhook) setMail(req *api.Webhook) error {
 }
 
 // setEvents gives a program the events that make a work order, and people those that need them.
-func (w *Webhook) setEvents(events []string) error {
+func setEvents(w *model.Webhook, events []string) error {
 	for _, event := range events {
 		if !slices.Contains(api.HookEvents(), event) {
 			return badRequest("%q is not an event: choose from %s", event, strings.Join(api.HookEvents(), ", "))
@@ -126,7 +127,7 @@ func (w *Webhook) setEvents(events []string) error {
 }
 
 // setFilter refuses a filter that could never match.
-func (w *Webhook) setFilter(filter api.HookFilter, config *records.Config) error {
+func setFilter(w *model.Webhook, filter api.HookFilter, config *records.Config) error {
 	w.Farms, w.Rules, w.Severity = filter.Farms, filter.Rules, severityNamed(strings.ToLower(filter.Severity))
 	if filter.Severity != "" && w.Severity == 0 {
 		return badRequest("severity must be one of %s, not %q", strings.Join(severityNames(), ", "), filter.Severity)
@@ -144,7 +145,7 @@ func (w *Webhook) setFilter(filter api.HookFilter, config *records.Config) error
 	return nil
 }
 
-func (w *Webhook) setSecret(secret string) error {
+func setSecret(w *model.Webhook, secret string) error {
 	switch {
 	case w.Format != api.FormatJSON && secret != "":
 		return badRequest("only the format json is signed with a secret")
@@ -170,8 +171,8 @@ func (w *Webhook) setSecret(secret string) error {
 
 func (s *Server) removeWebhook(c *call) (any, error) {
 	id := c.PathValue("id")
-	err := s.editPolicy(c, func(p *Policy) error {
-		i := slices.IndexFunc(p.Webhooks, func(w Webhook) bool { return w.ID == id })
+	err := s.editPolicy(c, func(p *model.Policy) error {
+		i := slices.IndexFunc(p.Webhooks, func(w model.Webhook) bool { return w.ID == id })
 		if i < 0 {
 			return notFound("there is no webhook %q", id)
 		}

@@ -10,19 +10,19 @@ package upgrade
 import (
 	"github.com/windsnap/windsnap/internal/edge/upgrade/oldstate"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Ledger is a farm's ledger as 0.1.0 kept it. records.Marshal gives its snapshot.
 type Ledger struct {
 	Old     *oldstate.State `cbor:"State"`
-	Records web.RecordSet
+	Records model.RecordSet
 	Book    oldstate.Book `cbor:",omitempty"`
 }
 
 type oldEntry struct {
 	oldstate.Command
-	Records []web.Record   `cbor:",omitempty"`
+	Records []model.Record `cbor:",omitempty"`
 	Page    *oldstate.Page `cbor:",omitempty"`
 }
 

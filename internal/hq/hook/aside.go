@@ -11,7 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A receiver may refuse one message for what it says, and take all others. Such a message is set
@@ -44,7 +44,7 @@ func putAside(b *archive.Batch, stored index.Record[[]post], posts []post) {
 }
 
 // sendOrSetAside returns nil if the queue may go on once the batch is written.
-func (c *Config) sendOrSetAside(ctx context.Context, b *archive.Batch, hook web.Webhook, message *post) error {
+func (c *Config) sendOrSetAside(ctx context.Context, b *archive.Batch, hook model.Webhook, message *post) error {
 	stored, aside, err := c.readAside(hook.ID)
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (c *Config) sendOrSetAside(ctx context.Context, b *archive.Batch, hook web.
 func staysAside(err error) bool { return errors.Is(err, errContent) || errors.Is(err, errBehind) }
 
 // sendAfter sends a message, unless it would overtake one of some that wait. Nil says that it is done with.
-func (c *Config) sendAfter(ctx context.Context, hook web.Webhook, waiting []post, message *post) error {
+func (c *Config) sendAfter(ctx context.Context, hook model.Webhook, waiting []post, message *post) error {
 	if sample.Now()-message.At > giveUp {
 		c.Log.Error("gave up a webhook's message after a day", "webhook", hook.ID, "message", message.ID)
 		return nil
@@ -90,7 +90,7 @@ type asidePace struct {
 }
 
 // tendAside tries those messages if that is due, and reports whether some may still wait.
-func (c *Config) tendAside(ctx context.Context, hook web.Webhook, pace *asidePace) (someWait bool) {
+func (c *Config) tendAside(ctx context.Context, hook model.Webhook, pace *asidePace) (someWait bool) {
 	if time.Now().Before(pace.due) {
 		return true
 	}
@@ -108,7 +108,7 @@ func (c *Config) tendAside(ctx context.Context, hook web.Webhook, pace *asidePac
 }
 
 // retryAside tries each in its order, and returns how many it has had to leave.
-func (c *Config) retryAside(ctx context.Context, hook web.Webhook) (left int, err error) {
+func (c *Config) retryAside(ctx context.Context, hook model.Webhook) (left int, err error) {
 	for {
 		stored, aside, err := c.readAside(hook.ID)
 		if err != nil || left >= len(aside) {

@@ -14,7 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -32,8 +32,8 @@ const (
 // Config is what delivery works with.
 type Config struct {
 	Archive   *archive.Archive
-	Policy    func() web.Policy
-	Describe  func(*web.Alert) api.Alert
+	Policy    func() model.Policy
+	Describe  func(*model.Alert) api.Alert
 	FarmName  func(farm int) string
 	Site      string            // Where people reach the pages, with no final slash.
 	Queued    <-chan struct{}   // Signalled when events are stored.
@@ -94,7 +94,7 @@ func (c *Config) drain(ctx context.Context, id string) {
 	var pace asidePace
 	for {
 		hooks := queuesOf(c.Policy().Webhooks...)
-		i := slices.IndexFunc(hooks, func(w web.Webhook) bool { return w.ID == id })
+		i := slices.IndexFunc(hooks, func(w model.Webhook) bool { return w.ID == id })
 		if i < 0 {
 			return
 		}
@@ -119,7 +119,7 @@ func (c *Config) drain(ctx context.Context, id string) {
 }
 
 // advance posts the stored message, or else makes the next one.
-func (c *Config) advance(ctx context.Context, hook web.Webhook) (pause time.Duration, done bool, err error) {
+func (c *Config) advance(ctx context.Context, hook model.Webhook) (pause time.Duration, done bool, err error) {
 	stored, err := index.Get[post](c.Archive, index.HookPosts.Named(hook.ID))
 	if err != nil {
 		return 0, false, err

@@ -3,16 +3,16 @@ package hook
 import (
 	"fmt"
 
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // lanesOf returns the queues into which a webhook's events go, each as a webhook of its own. Every recipient
 // of mail has one, since a server may refuse any of them, for a while or for good.
-func lanesOf(hook web.Webhook) []web.Webhook {
+func lanesOf(hook model.Webhook) []model.Webhook {
 	if len(hook.To) < 2 {
-		return []web.Webhook{hook}
+		return []model.Webhook{hook}
 	}
-	lanes := make([]web.Webhook, len(hook.To))
+	lanes := make([]model.Webhook, len(hook.To))
 	for i := range lanes {
 		lanes[i] = hook
 		lanes[i].ID, lanes[i].To = fmt.Sprintf("%s#%d", hook.ID, i+1), hook.To[i:i+1]
@@ -21,7 +21,7 @@ func lanesOf(hook web.Webhook) []web.Webhook {
 }
 
 // queuesOf returns all the queues in which some webhooks may have events. Releases up to 0.2.0 had one for all recipients.
-func queuesOf(hooks ...web.Webhook) (queues []web.Webhook) {
+func queuesOf(hooks ...model.Webhook) (queues []model.Webhook) {
 	for _, hook := range hooks {
 		if len(hook.To) >= 2 {
 			queues = append(queues, hook)

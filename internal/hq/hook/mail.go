@@ -11,13 +11,13 @@ import (
 	"github.com/wneessen/go-mail"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // subjectLength is the most characters of a message's text that go in its subject.
 const subjectLength = 150
 
-func sendMail(ctx context.Context, server *mailServer, hook web.Webhook, m *api.Delivery, lines []string) error {
+func sendMail(ctx context.Context, server *mailServer, hook model.Webhook, m *api.Delivery, lines []string) error {
 	message := mail.NewMsg()
 	if err := errors.Join(message.From(hook.From), message.To(hook.To...)); err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // idle is a session that is never given any mail.
@@ -29,7 +29,7 @@ func TestAMailPasswordNeedsTLS(t *testing.T) {
 	server.AllowInsecureAuth = true
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	hook := web.Webhook{URL: "smtp://ada:hush@" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+	hook := model.Webhook{URL: "smtp://ada:hush@" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
 	err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
 	if err == nil || !strings.Contains(err.Error(), "STARTTLS") || strings.Contains(err.Error(), "hush") {
 		t.Errorf("sending gave %v", err)
@@ -63,7 +63,7 @@ func TestAMailThatWasTakenIsDeliveredWhateverFollows(t *testing.T) {
 	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) { return &oneMail{conn: c}, nil }))
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+	hook := model.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
 	if err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
 		t.Errorf("it would be sent again: %v", err)
 	}
@@ -102,7 +102,7 @@ func TestAMailWaitsItsTurnAtAServerThatLimitsConnections(t *testing.T) {
 			return &limitedMail{oneMail{conn: c}, isOver, refuse, refused, &open}, nil
 		}))
 		go func() { _ = server.Serve(listener) }()
-		hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+		hook := model.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
 		shared := newMailServer()
 		var sending sync.WaitGroup
 		for range 2 {
@@ -139,7 +139,7 @@ func TestAServersVerdictOnATextIsAwaitedAndUnderstood(t *testing.T) {
 		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return session, nil }))
 		go func() { _ = server.Serve(listener) }()
-		hook := web.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+		hook := model.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
 		err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
 		server.Close()
 		refusal, _ := errors.AsType[*smtp.SMTPError](session.verdict)

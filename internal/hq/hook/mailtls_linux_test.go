@@ -19,7 +19,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const mailUser, mailPassword = "ada@example.com", "p@ss/w:ö rd"
@@ -83,7 +83,7 @@ func TestMailGoesOverTLSWithAPassword(t *testing.T) {
 			}
 			go func() { _ = server.Serve(listener) }()
 			address := url.URL{Scheme: scheme, User: url.UserPassword(mailUser, c.password), Host: listener.Addr().String()}
-			hook := web.Webhook{URL: address.String(), From: "a@example.com", To: []string{"b@example.com"}}
+			hook := model.Webhook{URL: address.String(), From: "a@example.com", To: []string{"b@example.com"}}
 			err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
 			server.Close()
 			if (err == nil) != (c.taken == 1) || tries.Load() != c.tries || taken.Load() != c.taken || err != nil && strings.Contains(err.Error(), c.password) {

@@ -13,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // event is some alerts to which one thing happened at once, or a change of one farm's link.
@@ -31,14 +31,14 @@ func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/"
 
 // Audience is whom events are queued for.
 type Audience struct {
-	Webhooks []web.Webhook
+	Webhooks []model.Webhook
 	// Apart gives each recipient of mail a queue of its own. A leader of an earlier release would not deliver those.
 	Apart bool
 }
 
 // store adds the event to a webhook's queues. The number tells it from others of the same moment.
-func (e event) store(b *archive.Batch, hook web.Webhook, apart bool, number uint64) {
-	lanes := []web.Webhook{hook}
+func (e event) store(b *archive.Batch, hook model.Webhook, apart bool, number uint64) {
+	lanes := []model.Webhook{hook}
 	if apart {
 		lanes = lanesOf(hook)
 	}
@@ -142,10 +142,10 @@ func QueueLink(b *archive.Batch, to Audience, kind string, farm int, since sampl
 func selects(filter []int, id int) bool { return len(filter) == 0 || slices.Contains(filter, id) }
 
 // Forget adds to a batch the deletion of all that waits for webhooks that a new policy removes.
-func Forget(b *archive.Batch, before, after web.Policy) {
+func Forget(b *archive.Batch, before, after model.Policy) {
 	kept := queuesOf(after.Webhooks...)
 	for _, hook := range queuesOf(before.Webhooks...) {
-		if !slices.ContainsFunc(kept, func(w web.Webhook) bool { return w.ID == hook.ID }) {
+		if !slices.ContainsFunc(kept, func(w model.Webhook) bool { return w.ID == hook.ID }) {
 			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)))
 			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), asideKey(hook.ID))
 		}

@@ -8,11 +8,11 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func TestEachCompleteRevisionIsAMessageOfItsOwn(t *testing.T) {
-	policy := web.Policy{Webhooks: []web.Webhook{{ID: "1", Events: []string{api.HookSnapshotSaved}}}}
+	policy := model.Policy{Webhooks: []model.Webhook{{ID: "1", Events: []string{api.HookSnapshotSaved}}}}
 	row, turns := &index.Row{Alert: records.Alert{Snapshot: "s1"}}, map[int]bool{}
 	for range 3 {
 		row.Revisions = append(row.Revisions, index.Revision{State: records.Complete})

@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // errAddress stands for an error that would quote the address, which may be a secret.
 var errAddress = errors.New("the address is not valid")
 
 // send makes one attempt to deliver a message, in the webhook's format.
-func (c *Config) send(ctx context.Context, hook web.Webhook, message *post) error {
+func (c *Config) send(ctx context.Context, hook model.Webhook, message *post) error {
 	var m api.Delivery
 	if err := json.Unmarshal(message.Body, &m); err != nil {
 		return err
@@ -40,7 +40,7 @@ func (c *Config) send(ctx context.Context, hook web.Webhook, message *post) erro
 }
 
 // signed returns the headers of Standard Webhooks.
-func signed(hook web.Webhook, message *post) http.Header {
+func signed(hook model.Webhook, message *post) http.Header {
 	key := hook.Key
 	if key == nil {
 		key = []byte(hook.Secret)

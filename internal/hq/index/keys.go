@@ -31,13 +31,13 @@ const (
 
 	ConfigVersion Table = 'n' // The version of the next three together.
 	Access        Table = 'u' // report.Config.Access.
-	Rules         Table = 'r' // id, version: web.RuleChange.
+	Rules         Table = 'r' // id, version: model.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
 	LostMembers   Table = 't' // kind id: the tags of a set that a farm has had with more members than headquarters.
 	LostRules     Table = 'R' // id, version: a records.Rule that a restore had lost, and a farm has given back.
 	LostCatalogs  Table = 'K' // version: the catalog.Catalog of such rules.
 	Lineage       Table = 'b' // Which life of the archive this is, and where numbering went on after a restore.
-	Policy        Table = 'p' // web.Policy.
+	Policy        Table = 'p' // model.Policy.
 	Web           Table = 'w' // Package web's own key.
 
 	Farms    Table = 'f' // farm: its link and latest status.

@@ -14,13 +14,13 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// Backend is a web.Backend and web.Headquarters. Several servers may share one.
+// Backend is a model.Backend and model.Headquarters. Several servers may share one.
 type Backend struct {
-	feed *web.Feed
+	feed *model.Feed
 
 	mu    sync.Mutex
 	state State
@@ -30,13 +30,13 @@ type Backend struct {
 type State struct {
 	Config    *records.Config
 	Catalogs  map[int]*catalog.Catalog
-	History   []web.RuleChange
-	Alerts    map[records.AlertID]web.Alert
+	History   []model.RuleChange
+	Alerts    map[records.AlertID]model.Alert
 	Pieces    assemble.PieceFunc
 	Shelves   []records.Shelf
-	Records   web.RecordSet
-	Policy    web.Policy
-	Fleet     web.Fleet
+	Records   model.RecordSet
+	Policy    model.Policy
+	Fleet     model.Fleet
 	Faults    []api.Fault
 	Retired   []string
 	Clocks    map[int][]records.Clock
@@ -47,9 +47,9 @@ type State struct {
 
 // NewBackend returns a Backend with no rule and no alert.
 func NewBackend(cat *catalog.Catalog) *Backend {
-	return &Backend{feed: web.NewFeed(), state: State{
+	return &Backend{feed: model.NewFeed(), state: State{
 		Config: &records.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
-		Alerts: map[records.AlertID]web.Alert{}, Clocks: map[int][]records.Clock{},
+		Alerts: map[records.AlertID]model.Alert{}, Clocks: map[int][]records.Clock{},
 		Pieces: func(assemble.Place, sample.Span) ([]records.Piece, error) { return nil, nil },
 	}}
 }
@@ -67,7 +67,7 @@ func read[T any](b *Backend, get func(*State) T) (out T) {
 }
 
 // Put adds or replaces alerts, and publishes the changes.
-func (b *Backend) Put(alerts ...web.Alert) {
+func (b *Backend) Put(alerts ...model.Alert) {
 	b.With(func(s *State) {
 		for _, a := range alerts {
 			if before, ok := s.Alerts[a.ID()]; ok {
@@ -80,10 +80,10 @@ func (b *Backend) Put(alerts ...web.Alert) {
 	})
 }
 
-// The methods below are those of web.Backend, web.Headquarters and web.Injector.
+// The methods below are those of model.Backend, model.Headquarters and model.Injector.
 
-func (b *Backend) Feed() *web.Feed { return b.feed }
-func (b *Backend) Ready() error    { return read(b, func(s *State) error { return s.CutOff }) }
+func (b *Backend) Feed() *model.Feed { return b.feed }
+func (b *Backend) Ready() error      { return read(b, func(s *State) error { return s.CutOff }) }
 
 func (b *Backend) Current(context.Context) error { return b.Ready() }
 
@@ -107,27 +107,27 @@ func (b *Backend) Catalog(version int) (*catalog.Catalog, error) {
 }
 
 func (b *Backend) TakeSnapshot(_ context.Context, asked records.Alert) error {
-	b.Put(web.Alert{Alert: asked})
+	b.Put(model.Alert{Alert: asked})
 	return nil
 }
 
-func (b *Backend) Fleet(context.Context) (web.Fleet, error) {
-	return read(b, func(s *State) web.Fleet { return s.Fleet }), nil
+func (b *Backend) Fleet(context.Context) (model.Fleet, error) {
+	return read(b, func(s *State) model.Fleet { return s.Fleet }), nil
 }
 
 func (b *Backend) Probe(context.Context, int, int, int) ([]records.Probe, error) {
 	return []records.Probe{{Step: "read", Time: sample.Now(), Value: 71.5}}, nil
 }
 
-func (b *Backend) Alert(_ context.Context, id records.AlertID) (web.Alert, error) {
-	if a := read(b, func(s *State) web.Alert { return s.Alerts[id] }); a.Time != 0 {
+func (b *Backend) Alert(_ context.Context, id records.AlertID) (model.Alert, error) {
+	if a := read(b, func(s *State) model.Alert { return s.Alerts[id] }); a.Time != 0 {
 		return a, nil
 	}
-	return web.Alert{}, web.ErrNotFound
+	return model.Alert{}, model.ErrNotFound
 }
 
-func (b *Backend) Alerts(_ context.Context, q web.Query) ([]web.Alert, error) {
-	return read(b, func(s *State) []web.Alert { return q.Select(maps.Values(s.Alerts)) }), nil
+func (b *Backend) Alerts(_ context.Context, q model.Query) ([]model.Alert, error) {
+	return read(b, func(s *State) []model.Alert { return q.Select(maps.Values(s.Alerts)) }), nil
 }
 
 func (b *Backend) Survey(_ context.Context, scope *assemble.Scope) (*assemble.Picture, error) {
@@ -199,7 +199,7 @@ func (b *Backend) Inject(_ context.Context, fault api.Fault) error {
 	return nil
 }
 
-func (b *Backend) Write(_ context.Context, records ...web.Record) error {
+func (b *Backend) Write(_ context.Context, records ...model.Record) error {
 	return read(b, func(s *State) error {
 		if s.CutOff == nil {
 			s.Records.Apply(records)
@@ -208,14 +208,14 @@ func (b *Backend) Write(_ context.Context, records ...web.Record) error {
 	})
 }
 
-func (b *Backend) Scan(from, to string, limit int) ([]web.Record, error) {
-	return read(b, func(s *State) []web.Record { return s.Records.Scan(from, to, limit) }), nil
+func (b *Backend) Scan(from, to string, limit int) ([]model.Record, error) {
+	return read(b, func(s *State) []model.Record { return s.Records.Scan(from, to, limit) }), nil
 }
 
-func (b *Backend) Edit(_ context.Context, e web.Edit) error {
+func (b *Backend) Edit(_ context.Context, e model.Edit) error {
 	return read(b, func(s *State) error {
 		if e.Base != s.Config.Version {
-			return web.ErrConflict
+			return model.ErrConflict
 		}
 		s.Config, s.History = e.Apply(s.Config), append(s.History, e.Rules...)
 		s.Catalogs[s.Config.Catalog.Version] = s.Config.Catalog
@@ -232,12 +232,12 @@ func (b *Backend) LastRuleID() (last int) {
 	return last
 }
 
-func (b *Backend) RuleHistory(_ context.Context, id int) ([]web.RuleChange, error) {
-	all := read(b, func(s *State) []web.RuleChange { return slices.Clone(s.History) })
-	return slices.DeleteFunc(all, func(c web.RuleChange) bool { return id != 0 && c.Rule.ID != id }), nil
+func (b *Backend) RuleHistory(_ context.Context, id int) ([]model.RuleChange, error) {
+	all := read(b, func(s *State) []model.RuleChange { return slices.Clone(s.History) })
+	return slices.DeleteFunc(all, func(c model.RuleChange) bool { return id != 0 && c.Rule.ID != id }), nil
 }
 
-func (b *Backend) Review(ctx context.Context, ids []records.AlertID, change func(web.Review) (web.Review, error)) error {
+func (b *Backend) Review(ctx context.Context, ids []records.AlertID, change func(model.Review) (model.Review, error)) error {
 	for _, id := range ids {
 		a, err := b.Alert(ctx, id)
 		if err != nil {
@@ -251,12 +251,14 @@ func (b *Backend) Review(ctx context.Context, ids []records.AlertID, change func
 	return nil
 }
 
-func (b *Backend) Policy() web.Policy { return read(b, func(s *State) web.Policy { return s.Policy }) }
+func (b *Backend) Policy() model.Policy {
+	return read(b, func(s *State) model.Policy { return s.Policy })
+}
 
-func (b *Backend) SetPolicy(_ context.Context, p web.Policy) error {
+func (b *Backend) SetPolicy(_ context.Context, p model.Policy) error {
 	return read(b, func(s *State) error {
 		if p.Version != s.Policy.Version+1 {
-			return web.ErrConflict
+			return model.ErrConflict
 		}
 		s.Policy = p
 		return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Token is the set-up token of every Site.
@@ -36,9 +37,9 @@ func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 	o.Backend, o.Node = b, settings.Node{Name: "hq1", Data: t.TempDir()}
 	if o.Farm != 0 {
 		o.Node.Name, o.Backend = "e1", struct {
-			web.Backend
-			web.Injector
-			web.Timekeeper
+			model.Backend
+			model.Injector
+			model.Timekeeper
 		}{b, b, b}
 	}
 	if err := access.WriteSetup(o.Node.Data, Token); err != nil {
@@ -68,8 +69,8 @@ func Client(t testing.TB, token string, addresses ...string) *client.API {
 const Epoch = 1_800_000_000*sample.Second + 1
 
 // Storm returns alerts of a rule that reads kind 0, from Epoch on, 50 µs apart.
-func Storm(rule api.Rule, snapshot string, count int) []web.Alert {
-	alerts := make([]web.Alert, count)
+func Storm(rule api.Rule, snapshot string, count int) []model.Alert {
+	alerts := make([]model.Alert, count)
 	for i := range alerts {
 		at := Epoch + sample.Time(i)*sample.Millisecond/20
 		alerts[i].Alert = records.Alert{

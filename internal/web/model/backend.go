@@ -1,10 +1,6 @@
-// Package web serves the HTTP API of headquarters and of each farm. It owns all
-// conversion to and from package api, the checking of requests, authentication and
-// the audit log. A node supplies a Backend, which only stores and fetches.
-//
-// No route answers without authentication, except the health checks, signing in and the
-// pages' own files.
-package web
+// Package model is what the HTTP API asks of a machine: the Backend that headquarters and an edge
+// each supply, and the values that pass through it. It serves nothing itself.
+package model
 
 import (
 	"context"
@@ -13,7 +9,6 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/listing"
@@ -63,8 +58,8 @@ type Backend interface {
 	Alerts(ctx context.Context, q Query) ([]Alert, error)
 	// Feed returns the feed to which the node publishes every change of an alert.
 	Feed() *Feed
-	// Survey checks what this node has now of a scope, as picture.Assemble does. The
-	// scope may be a picture.Union. A farm may fail with ErrAtHQ.
+	// Survey checks what this node has now of a scope, as assemble.Assemble does. The
+	// scope may be a assemble.Union. A farm may fail with ErrAtHQ.
 	Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error)
 	// Act acknowledges or clears alerts of one farm, which exist.
 	Act(ctx context.Context, farm int, actions []records.Action) error
@@ -155,51 +150,3 @@ type (
 	Position = listing.Position
 	Review   = listing.Review
 )
-
-// Fleet is the health of what a node can see.
-type Fleet struct {
-	HQ    []records.EdgeHealth // Name, State, Leader, Since and Problems. Empty at a farm.
-	Farms []Farm               // One that has never been heard from may be left out.
-	// Restored is when headquarters last found that it had gone back, as by a restore, or zero.
-	Restored sample.Time
-}
-
-// Farm is the latest that is known of one farm.
-type Farm struct {
-	ID          int
-	LinkUp      bool
-	Behind      bool        // It may have alerts that headquarters lacks, although its link is up.
-	LastContact sample.Time // When a message last crossed the link.
-	Config      int
-	Health      records.Health
-	HealthAt    sample.Time          // When headquarters took it.
-	Rules       []records.RuleStatus // All of them.
-	// Shelves has the farm's copy of each shelf, by id, as it last told headquarters.
-	Shelves map[string]ShelfCopy
-	// ReceivedBytes counts the messages that this headquarters process has had from the farm.
-	ReceivedBytes int64
-}
-
-// ShelfCopy is what matters of the version of a shelf that a farm has.
-type ShelfCopy struct{ Changed, Until sample.Time }
-
-// Policy is headquarters' own settings, which don't go to the farms.
-type Policy struct {
-	Version       int
-	Webhooks      []Webhook
-	RetentionDays int // Zero keeps snapshots for ever.
-}
-
-// Webhook is an address to which headquarters sends events, as in api.Webhook.
-type Webhook struct {
-	ID, URL, Secret string
-	Events          []string
-	// Key signs deliveries. Without one, the bytes of Secret do.
-	Key      []byte        `cbor:",omitempty"`
-	Format   string        `cbor:",omitempty"` // Empty means api.FormatJSON.
-	Farms    []int         `cbor:",omitempty"`
-	Rules    []int         `cbor:",omitempty"`
-	Severity plan.Severity `cbor:",omitempty"`
-	From     string        `cbor:",omitempty"`
-	To       []string      `cbor:",omitempty"`
-}

@@ -1,4 +1,4 @@
-package web
+package model
 
 import (
 	"crypto/rand"
@@ -31,26 +31,27 @@ type Feed struct {
 	texts  [textsKept]atomic.Pointer[text] // That of event n is at n % textsKept, unless another's is.
 
 	mu   sync.Mutex
-	ring []*event // Event n is at n % feedSize.
+	ring []*Event // Event n is at n % feedSize.
 	next uint64
 	from uint64        // The first event after the last Break.
 	wake chan struct{} // Closed by the next event; nil while nobody waits.
 }
 
-type event struct {
-	kind  string
-	alert Alert
+// Event is one change of an alert.
+type Event struct {
+	Kind  string
+	Alert Alert
 	n     uint64 // Its number in the feed.
 }
 
 // text is an event's JSON. The first listener encodes it for all.
 type text struct {
-	of   *event
+	of   *Event
 	json func() []byte
 }
 
-// text returns what encode gives for an event, or gave for it lately.
-func (f *Feed) text(e *event, encode func(*event) []byte) []byte {
+// Text returns what encode gives for an event, or gave for it lately.
+func (f *Feed) Text(e *Event, encode func(*Event) []byte) []byte {
 	slot := &f.texts[e.n%textsKept]
 	t := slot.Load()
 	if t == nil || t.of != e {
@@ -75,7 +76,7 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	defer f.mu.Unlock()
 	add := func(changed bool, kind string) {
 		if changed {
-			f.push(&event{kind: kind, alert: after, n: f.next})
+			f.push(&Event{Kind: kind, Alert: after, n: f.next})
 		}
 	}
 	add(before == nil, api.EventRaised)
@@ -88,7 +89,7 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	add(ends, api.EventCleared)
 	endMoves := !ends && (before.Cleared != after.Cleared || before.ClearedBy != after.ClearedBy)
 	add(endMoves || handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without), api.EventUpdated)
-	add(hasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
+	add(HasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 
 // handling is what an "updated" event tells of.
@@ -105,10 +106,10 @@ func handlingOf(a *Alert) handling {
 	return handling{a.Ack != nil, a.Unchecked, a.Shelved, a.WaitsForFarm, a.Stands(), a.StandingReason, a.Review, math.Float64bits(a.Value), len(a.Remarks)}
 }
 
-// update announces as updated the alerts that read returns. One that was published meanwhile
+// Update announces as updated the alerts that read returns. One that was published meanwhile
 // is left out, since the copy that was read may be the older.
-func (f *Feed) update(read func() ([]Alert, error)) error {
-	n, _ := f.seek("")
+func (f *Feed) Update(read func() ([]Alert, error)) error {
+	n, _ := f.Seek("")
 	alerts, err := read()
 	if err != nil {
 		return err
@@ -118,12 +119,12 @@ func (f *Feed) update(read func() ([]Alert, error)) error {
 	published := map[records.AlertID]bool{}
 	for ; n < f.next; n++ {
 		if e := f.ring[n%feedSize]; e != nil {
-			published[e.alert.ID()] = true
+			published[e.Alert.ID()] = true
 		}
 	}
 	for _, a := range alerts {
 		if !published[a.ID()] {
-			f.push(&event{kind: api.EventUpdated, alert: a, n: f.next})
+			f.push(&Event{Kind: api.EventUpdated, Alert: a, n: f.next})
 		}
 	}
 	return nil
@@ -138,7 +139,7 @@ func (f *Feed) Break() {
 	f.from = f.next
 }
 
-func (f *Feed) push(e *event) {
+func (f *Feed) push(e *Event) {
 	if len(f.ring) < feedSize {
 		f.ring = append(f.ring, nil)
 	}
@@ -150,11 +151,12 @@ func (f *Feed) push(e *event) {
 	}
 }
 
-func hasRecord(a *Alert) bool { return a.ShownState() == api.Partial || a.ShownState() == api.Complete }
+// HasRecord reports whether an alert's snapshot has been saved, whole or in part.
+func HasRecord(a *Alert) bool { return a.ShownState() == api.Partial || a.ShownState() == api.Complete }
 
-// read returns up to limit events from number n on or, if there are none, a
+// Read returns up to limit events from number n on or, if there are none, a
 // channel that closes when there are. It reports false if event n has been overwritten.
-func (f *Feed) read(n uint64, limit int) ([]*event, <-chan struct{}, bool) {
+func (f *Feed) Read(n uint64, limit int) ([]*Event, <-chan struct{}, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if n < f.from || f.next-n > feedSize {
@@ -166,18 +168,19 @@ func (f *Feed) read(n uint64, limit int) ([]*event, <-chan struct{}, bool) {
 		}
 		return nil, f.wake, true
 	}
-	events := make([]*event, min(uint64(limit), f.next-n))
+	events := make([]*Event, min(uint64(limit), f.next-n))
 	for i := range events {
 		events[i] = f.ring[(n+uint64(i))%feedSize]
 	}
 	return events, nil, true
 }
 
-func (f *Feed) cursor(n uint64) string { return fmt.Sprintf("%s-%d", f.name, n) }
+// Cursor names the place before event n, for Seek.
+func (f *Feed) Cursor(n uint64) string { return fmt.Sprintf("%s-%d", f.name, n) }
 
-// seek returns the number of the first event after a cursor. If the feed can't
+// Seek returns the number of the first event after a cursor. If the feed can't
 // resume there, it returns the number of the next event to come, and false.
-func (f *Feed) seek(cursor string) (uint64, bool) {
+func (f *Feed) Seek(cursor string) (uint64, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	number, ours := strings.CutPrefix(cursor, f.name+"-")

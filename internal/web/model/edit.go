@@ -1,0 +1,57 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Edit is one checked change of the configuration. records.Marshal encodes it.
+type Edit struct {
+	Base    int              // The version that it was checked against.
+	Catalog *catalog.Catalog `cbor:",omitempty"` // Nil keeps the catalogue.
+	Rules   []RuleChange     `cbor:",omitempty"`
+	Access  []byte           `cbor:",omitempty"` // Nil keeps the access state.
+}
+
+// RuleChange is one entry of a rule's history. Each has a version of its own.
+type RuleChange struct {
+	Rule records.Rule
+	What string // One of the constants below.
+	By   string
+	At   sample.Time
+}
+
+// What can happen to a rule.
+const (
+	RuleAdded     = "added"
+	RuleChanged   = "changed"
+	RuleRemoved   = "removed"
+	RuleRestored  = "restored"  // By undo.
+	RuleRechecked = "rechecked" // Against a new catalogue.
+)
+
+// Apply returns the next configuration, with its rules by rising id. It leaves c as it is.
+func (e *Edit) Apply(c *records.Config) *records.Config {
+	next := *c
+	next.Version++
+	if e.Catalog != nil {
+		next.Catalog = e.Catalog
+	}
+	if e.Access != nil {
+		next.Access = e.Access
+	}
+	next.Rules = slices.Clone(c.Rules)
+	for _, change := range e.Rules {
+		i, found := slices.BinarySearchFunc(next.Rules, change.Rule.ID, func(r records.Rule, id int) int { return r.ID - id })
+		if found {
+			next.Rules = slices.Delete(next.Rules, i, i+1)
+		}
+		if change.What != RuleRemoved {
+			next.Rules = slices.Insert(next.Rules, i, change.Rule)
+		}
+	}
+	return &next
+}
