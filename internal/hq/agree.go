@@ -1,19 +1,15 @@
 package hq
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A farm keeps its own copy of each version of a rule and of the catalogue, and gateways
@@ -25,8 +21,8 @@ const mendEvery = 20 * sample.Second
 
 // agree compares what the farm runs with what it should, and then lets the steward supply it.
 // before is the farm's record as the connection found it.
-func (s *session) agree(hello *records.Hello, before farmRecord) error {
-	config := s.Config()
+func (s *session) agree(hello *records.Hello, before index.Farm) error {
+	config := s.hq.Config()
 	if config == nil {
 		return errCatchingUp
 	}
@@ -54,20 +50,20 @@ func (s *session) agree(hello *records.Hello, before farmRecord) error {
 // followRelease is for a farm that can't say what it runs. Release 0.1.0 must give up the rules
 // that it has misread, and its successor needs those, and all that it dropped.
 func (s *session) followRelease(release, earlier int) error {
-	return s.update(s.ctx, func(b *archive.Batch) error {
-		config, err := s.readConfig()
+	return s.hq.update(s.ctx, func(b *archive.Batch) error {
+		config, err := index.ReadConfig(s.hq.archive)
 		if err != nil {
 			return err
 		}
 		if release != earlier && (earlier == 1 || len(config.At(s.farm).For(release).Rules) < len(config.Rules)) {
-			reissue(b, config)
+			restore.Reissue(b, config)
 		}
 		return nil
 	})
 }
 
 // compare has the farm say what it runs, and returns once the next configuration will put that right.
-func (s *session) compare(before farmRecord) error {
+func (s *session) compare(before index.Farm) error {
 	s.send(&records.Down{Recite: true})
 	var said *records.Recital
 	select {
@@ -77,21 +73,21 @@ func (s *session) compare(before farmRecord) error {
 	}
 	mended, compared := before.Mended, 0
 	for ok := true; ok; ok = chans.Sleep(s.ctx, stewardEvery) {
-		if config := s.Config(); config == nil || config.Version == compared || isRecent(mended) {
+		if config := s.hq.Config(); config == nil || config.Version == compared || isRecent(mended) {
 			continue
 		}
-		var m mending
-		if err := s.changeLineage(s.ctx, func(b *archive.Batch, _ *lineage, config *records.Config) (err error) {
+		var m restore.Mending
+		if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
 			compared = config.Version
-			m, err = s.mend(b, config, said, before.Config)
+			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, said, before.Config)
 			return err
 		}); err != nil {
 			return err
 		}
-		if m.changed {
+		if m.Changed {
 			mended = sample.Now()
 		}
-		if err := s.tell(func() error { return s.noteMending(m, mended, said.Config.Version) }); err != nil || m.clash == "" {
+		if err := s.tell(func() error { return s.noteMending(m, mended, said.Config.Version) }); err != nil || m.Clash == "" {
 			return err
 		}
 	}
@@ -102,112 +98,17 @@ func isRecent(mended sample.Time) bool {
 	return sample.Span{From: mended, To: mended + mendEvery}.Has(sample.Now())
 }
 
-// mending is what came of one comparison.
-type mending struct {
-	changed bool   // There are new versions.
-	lost    bool   // The farm has had changes that headquarters has lost.
-	clash   string // Why it must have no configuration, in plain words.
-}
-
-func (s *session) noteMending(m mending, mended sample.Time, version int) error {
-	if m == (mending{}) {
+func (s *session) noteMending(m restore.Mending, mended sample.Time, version int) error {
+	if m == (restore.Mending{}) {
 		return nil
 	}
 	record := &s.steward.record
-	record.Mended, record.Clash = mended, m.clash
-	if m.lost {
+	record.Mended, record.Clash = mended, m.Clash
+	if m.Lost {
 		record.Lost, record.LostAt = version, sample.Now()
 	}
-	s.log.Warn("a farm's configuration is not what its version says", "farm", s.farm, "version", version, "lost", m.lost, "clash", m.clash)
+	s.log.Warn("a farm's configuration is not what its version says", "farm", s.farm, "version", version, "lost", m.Lost, "clash", m.Clash)
 	return s.record(s.ctx, &archive.Batch{})
-}
-
-// mend adds to a batch the versions that will replace all that the farm has wrong.
-// confirmed is the version that headquarters had seen the farm reach.
-func (s *session) mend(b *archive.Batch, config *records.Config, said *records.Recital, confirmed int) (mending, error) {
-	lost, err := s.lostKinds(said)
-	if err != nil {
-		return mending{}, err
-	}
-	kinds, clashes, err := config.Catalog.Adopt(lost)
-	if err != nil {
-		return mending{}, fmt.Errorf("the farm's catalogue: %w", err)
-	}
-	if err := s.noteLostMembers(b, kinds, lost); err != nil {
-		return mending{}, err
-	}
-	ahead, differs, err := s.overlap(config, said)
-	if err != nil {
-		return mending{}, err
-	}
-	adopts := !bytes.Equal(records.Marshal(kinds), records.Marshal(config.Catalog.Kinds))
-	// Below the floor, all has been renumbered already. A version that is ahead of the clock can't be overtaken.
-	sinceFloor := config.Floor <= said.Config.Version && said.Config.Version <= max(config.Version, floorAt(sample.Now())-1)
-	m := mending{clash: clashText(s.farm, clashes, config.Catalog, said.Kinds)}
-	m.lost = sinceFloor && (ahead || (differs || adopts || len(clashes) > 0) && confirmed < said.Config.Version)
-	m.changed = m.lost || adopts || sinceFloor && differs
-
-	next := *config
-	next.Catalog = new(*config.Catalog)
-	next.Catalog.Kinds = kinds
-	if m.lost {
-		s.renumber(b, &next)
-	} else if m.changed {
-		reissue(b, &next)
-	}
-	return m, nil
-}
-
-// overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.
-func (s *session) overlap(config *records.Config, said *records.Recital) (ahead, differs bool, err error) {
-	compare := func(theirs, ours records.Print) {
-		ahead = ahead || theirs.Version > ours.Version
-		differs = differs || theirs.Version == ours.Version && theirs.Digest != ours.Digest
-	}
-	ours := config.At(s.farm).Recite()
-	compare(said.Config, ours.Config)
-	compare(said.Catalog, ours.Catalog)
-	for _, theirs := range said.Rules {
-		var last model.RuleChange
-		var decodeErr error
-		err := s.archive.ScanBack(index.Rules.Range(uint64(theirs.ID)), func(_, value []byte) bool {
-			decodeErr = records.Unmarshal(value, &last)
-			return false
-		})
-		if err = cmp.Or(err, decodeErr); err != nil {
-			return false, false, err
-		}
-		compare(theirs, last.Rule.At(s.farm).Print())
-	}
-	return ahead, differs, nil
-}
-
-// reissue gives the configuration, its catalogue and its rules their next versions, with the same content.
-func reissue(b *archive.Batch, config *records.Config) {
-	putEdit(b, config, newVersions(config, "headquarters", func(version int) int { return version + 1 }), config.Version+1)
-}
-
-// newVersions returns an edit that changes only the versions of the catalogue and of every rule.
-func newVersions(config *records.Config, by string, next func(version int) int) model.Edit {
-	e := model.Edit{Catalog: new(*config.Catalog)}
-	e.Catalog.Version = next(e.Catalog.Version)
-	for _, rule := range config.Rules {
-		rule.Version, rule.Catalog = next(rule.Version), e.Catalog.Version
-		e.Rules = append(e.Rules, model.RuleChange{Rule: rule, What: model.RuleRechecked, By: by, At: sample.Now()})
-	}
-	return e
-}
-
-func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs []catalog.Kind) string {
-	if len(clashes) == 0 {
-		return ""
-	}
-	var pairs []string
-	for _, id := range clashes[:min(len(clashes), 20)] {
-		pairs = append(pairs, fmt.Sprintf("%q has the id of its %.80q", ours.Kinds[id].Name, theirs[id].Name))
-	}
-	return fmt.Sprintf("farm %d gets no change of rules, catalogue or users, since it has sensors that headquarters has lost: %s. "+
-		"Import the sensor sheet without the first of each pair, wait until this message has gone, and import it whole again", farm, strings.Join(pairs, ", and "))
 }
 
 // withheld says why a farm of an earlier release doesn't run some rules.
@@ -222,4 +123,33 @@ func withheld(config *records.Config, farm, release int) (statuses []records.Rul
 		}
 	}
 	return statuses
+}
+
+// awaitOwnFarm holds back the welcome, and so the pieces, of a farm that headquarters has lost. This
+// archive may be an empty one that a restore is about to replace, and the farm lets go of what is acknowledged.
+func (s *session) awaitOwnFarm() error {
+	for {
+		var isLost bool
+		if err := s.tell(func() error {
+			v := s.hq.view()
+			isLost = v != nil && restore.HasLostFarm(v.config, s.farm, &s.steward.record)
+			return nil
+		}); err != nil || !isLost {
+			return err
+		}
+		if !chans.Sleep(s.ctx, stewardEvery) {
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+// overtake renumbers if the farm is ahead.
+func (s *session) overtake(version int) error {
+	if config := s.hq.Config(); config == nil || version <= config.Version {
+		return nil
+	}
+	return s.hq.changeLineage(s.ctx, func(b *archive.Batch, old *restore.Lineage, config *records.Config) error {
+		restore.Overtake(b, old, s.hq.lifeNow(), config, version)
+		return nil
+	})
 }

@@ -89,7 +89,7 @@ func (h *HQ) askIfUp(ctx context.Context, farm int, ask records.Ask) (*records.A
 	if v == nil {
 		return nil, errCatchingUp
 	}
-	if !v.farms[farm].linkUp(sample.Now()) {
+	if !v.farms[farm].LinkUp(sample.Now()) {
 		return nil, fmt.Errorf("%w: farm %d is out of reach, so only its own pages can show its values: either its link is down, or half or more of its edge machines are", model.ErrRefused, farm)
 	}
 	return h.ask(ctx, farm, ask)

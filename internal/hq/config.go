@@ -1,7 +1,6 @@
 package hq
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -26,9 +26,7 @@ type ruleCache struct {
 	mu       sync.RWMutex
 	rules    map[[2]int]*records.Rule
 	catalogs map[int]*catalog.Catalog
-	// These are the ones that farms have given back.
-	lostRules    map[[2]int]*records.Rule
-	lostCatalogs map[int]*catalog.Catalog
+	lost     restore.LostRules
 }
 
 // Config returns the configuration, or nil while the machine is catching up.
@@ -74,7 +72,7 @@ func (h *HQ) rule(id, version, farm int) (*records.Rule, *catalog.Catalog, error
 		return nil, nil, err
 	}
 	if change.Value == nil {
-		if rule, cat, err := h.lostRule(id, version, farm); rule != nil || err != nil {
+		if rule, cat, err := c.lost.Get(h.archive, id, version, farm); rule != nil || err != nil {
 			return rule, cat, err
 		}
 		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", model.ErrNotFound, version, id)
@@ -160,95 +158,18 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 		}
 	}
 	if e.Catalog != nil {
-		if err := cmp.Or(h.mayAddSensors(e.Catalog), h.keepsLostMembers(config.Catalog, e.Catalog)); err != nil {
+		if err := cmp.Or(v.lineage.MayAddSensors(config.Catalog, e.Catalog, v.farms), restore.KeepsLostMembers(h.archive, config.Catalog, e.Catalog)); err != nil {
 			return err
 		}
 	}
 	e.Rules = v.withStandIns(e)
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
-	putEdit(&b, config, e, config.Version+1)
+	index.PutEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {
 		return model.ErrConflict
 	}
 	return err
-}
-
-// putEdit adds an edit to a batch, on condition that config is still the latest.
-func putEdit(b *archive.Batch, config *records.Config, e model.Edit, version int) {
-	key := index.ConfigVersion.Key()
-	latest := archive.Condition{Key: key, Value: records.Marshal(config.Version)}
-	index.Set(b, key, version)
-	if e.Access != nil {
-		index.Set(b, index.Access.Key(), e.Access)
-	}
-	if first := firstConfig(); config.Version == first.Version {
-		latest = archive.Condition{Key: key, Absent: true}
-		index.Set(b, index.Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
-	}
-	if e.Catalog != nil {
-		index.Set(b, index.Catalogs.Key(uint64(e.Catalog.Version)), e.Catalog)
-	}
-	before := map[int]*records.Rule{}
-	for i := range config.Rules {
-		before[config.Rules[i].ID] = &config.Rules[i]
-	}
-	for _, change := range e.Rules {
-		change.Rule.Follow(before[change.Rule.ID])
-		before[change.Rule.ID] = &change.Rule
-		index.Set(b, index.Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
-	}
-	b.If = append(b.If, latest)
-}
-
-// advance returns the configuration after some of the records that Edit writes. They may
-// be one batch, or all that were ever written; a configuration that has them stays as it is.
-func advance(config *records.Config, pairs []archive.Pair) (*records.Config, error) {
-	var e model.Edit
-	version, life := config.Version, lineage{Floor: config.Floor}
-	for _, pair := range pairs {
-		var err error
-		switch index.Table(pair.Key[0]) {
-		case index.ConfigVersion:
-			err = records.Unmarshal(pair.Value, &version)
-		case index.Lineage:
-			err = records.Unmarshal(pair.Value, &life)
-		case index.Access:
-			err = records.Unmarshal(pair.Value, &e.Access)
-		case index.Catalogs:
-			e.Catalog = &catalog.Catalog{}
-			err = records.Unmarshal(pair.Value, e.Catalog)
-		case index.Rules:
-			e.Rules = append(e.Rules, model.RuleChange{})
-			err = records.Unmarshal(pair.Value, &e.Rules[len(e.Rules)-1])
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if version <= config.Version {
-		return config, nil
-	}
-	next := e.Apply(config)
-	next.Version, next.Floor = version, life.Floor
-	return next, nil
-}
-
-// readConfig puts the configuration together from the latest version of each record.
-// The version is read first, so an edit that comes meanwhile is applied again, whole.
-func (h *HQ) readConfig() (*records.Config, error) {
-	var latest []archive.Pair
-	for _, table := range []index.Table{index.ConfigVersion, index.Lineage, index.Access, index.Catalogs, index.Rules} {
-		if err := h.archive.ScanBack(table.Range(), func(key, value []byte) bool {
-			if table != index.Rules || len(latest) == 0 || !bytes.HasPrefix(latest[len(latest)-1].Key, table.Key(index.Number(key))) {
-				latest = append(latest, archive.Pair{Key: slices.Clone(key), Value: slices.Clone(value)})
-			}
-			return table == index.Rules
-		}); err != nil {
-			return nil, err
-		}
-	}
-	return advance(firstConfig(), latest)
 }
 
 // LastRuleID is the highest id that any rule has had, or may have had before a restore.

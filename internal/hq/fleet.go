@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -75,11 +76,11 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		machine := records.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
-			machine.State, machine.Problems = "live", append(h.problems(), v.losses(now)...)
+			machine.State, machine.Problems = "live", append(h.problems(), restore.Losses(v.config, v.farms, now)...)
 			if r != nil {
 				machine.Since = r.Started
 			}
-		case r != nil && now-r.At >= silentAfter:
+		case r != nil && now-r.At >= index.SilentAfter:
 			machine.State, machine.Since = "down", r.At
 		case r != nil && member.Voter:
 			machine.State, machine.Since, machine.Problems = "live", r.Started, r.Problems
@@ -88,7 +89,7 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		record := v.farms[id]
-		farm := model.Farm{ID: id, LinkUp: record.linkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
+		farm := model.Farm{ID: id, LinkUp: record.LinkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()
@@ -111,7 +112,7 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 
 // explain says why a farm has not sent something yet, as far as headquarters knows.
 func (h *HQ) explain(farm int) (records.Reason, string) {
-	var record *farmRecord
+	var record *index.Farm
 	if v := h.view(); v != nil {
 		record = v.farms[farm]
 	}
@@ -122,7 +123,7 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 		return assemble.NoQuorum, fmt.Sprintf("Farm %d's edge machine %s reaches headquarters, and has no quorum: too few of the farm's edge machines can reach one another. "+
 			"The samples are sent when they can.", farm, edge)
 	}
-	if !record.linkUp(sample.Now()) {
+	if !record.LinkUp(sample.Now()) {
 		return assemble.FarmUnreachable, fmt.Sprintf("Farm %d's link has been down since %s, or half or more of its edge machines have.", farm, clock(record.LastContact))
 	}
 	var text strings.Builder

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -33,18 +34,18 @@ func (s *session) changeRows(ids []records.AlertID,
 	edit func(i int, row index.Record[index.Row], b *archive.Batch) (*index.Row, error), finish func(*archive.Batch, []*index.Row) error,
 ) error {
 	if len(ids) > manyRows {
-		leave, err := s.cpu.Enter(s.ctx, fair.Claim{Group: "alerts", Member: strconv.Itoa(s.farm)})
+		leave, err := s.hq.cpu.Enter(s.ctx, fair.Claim{Group: "alerts", Member: strconv.Itoa(s.farm)})
 		if err != nil {
 			return err
 		}
 		defer leave()
 	}
 	before := make([]index.Record[index.Row], len(ids))
-	err := updateAll(s.ctx, s.HQ, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
+	err := updateAll(s.ctx, s.hq, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
 		var added []*index.Row
-		rows := s.newRowWriter()
+		rows := s.hq.newRowWriter()
 		for i, id := range some {
-			row, err := index.GetRow(s.archive, id)
+			row, err := index.GetRow(s.hq.archive, id)
 			if err != nil {
 				return err
 			}
@@ -111,7 +112,7 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 				if row.Value.Committed() || stillPending {
 					return s.revisedRow(row.Value, a)
 				}
-				if expired, err := s.hasExpired(a); row.Value == nil && expired || err != nil {
+				if expired, err := s.hq.hasExpired(a); row.Value == nil && expired || err != nil {
 					return nil, err
 				}
 				return s.newRow(a, row.Value)
@@ -131,7 +132,7 @@ func supersedes(a, old *records.Alert) bool {
 	}
 	// A farm without a quorum can't count a change, but it can tell of an end.
 	hasEnded := a.Rev == old.Rev && a.Cleared != 0 && old.Cleared == 0
-	return a.Rev > old.Rev || hasEnded || old.ClearedBy == forgottenBy
+	return a.Rev > old.Rev || hasEnded || old.ClearedBy == restore.ForgottenBy
 }
 
 // newRow makes an alert's row, in place of the one that it had while pending, if any.
@@ -163,7 +164,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	if a.Snapshot == "" {
 		return row, nil
 	}
-	switch _, _, err := s.ruleOf(a); {
+	switch _, _, err := s.hq.ruleOf(a); {
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.
 		s.log.Error("stored an alert without a snapshot", "alert", a.ID(), "error", err)
@@ -201,7 +202,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	if row.Open || !row.Committed() || index.SameVerdict(&old.Alert, &have) {
 		return &row, nil
 	}
-	_, _, err := s.ruleOf(a)
+	_, _, err := s.hq.ruleOf(a)
 	if isUnknown(err) {
 		return &row, nil
 	}

@@ -42,7 +42,7 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 		if err != nil {
 			return err
 		}
-		putEdit(b, config, model.Edit{}, config.Version+1)
+		index.PutEdit(b, config, model.Edit{}, config.Version+1)
 		index.Set(b, leaving, name)
 		return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return staying/2 + 1 })
 	}); err != nil {

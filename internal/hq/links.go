@@ -40,7 +40,7 @@ func (h *HQ) queueLinks(b *archive.Batch) error {
 			b.If = append(b.If, told.Unchanged())
 			index.Set(b, told.Key, link.LastContact)
 			hook.QueueLink(b, h.audience(), api.HookLinkLost, farm.ID, link.LastContact)
-		case told.Value != nil && link.linkUp(now):
+		case told.Value != nil && link.LinkUp(now):
 			b.If = append(b.If, told.Unchanged())
 			b.Delete = append(b.Delete, told.Key)
 			hook.QueueLink(b, h.audience(), api.HookLinkRestored, farm.ID, *told.Value)

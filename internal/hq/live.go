@@ -82,7 +82,7 @@ func (h *HQ) runPoll(p *poll, kinds []sample.KindID) {
 	}
 	var asks sync.WaitGroup
 	for farm, record := range v.farms {
-		if !record.linkUp(sample.Now()) {
+		if !record.LinkUp(sample.Now()) {
 			continue
 		}
 		asks.Go(func() {

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -23,17 +23,12 @@ type mirror struct {
 // view is replaced, never changed.
 type view struct {
 	config  *records.Config
-	lineage lineage
+	lineage restore.Lineage
 	policy  model.Policy
 	shelves []records.Shelf
-	farms   map[int]*farmRecord
+	farms   map[int]*index.Farm
 	// snapshotReviews changes only while a machine runs release 0.1.0.
 	snapshotReviews map[string]model.Review
-}
-
-// firstConfig is in force until the first edit. It has the reference turbine and no farms.
-func firstConfig() *records.Config {
-	return &records.Config{Version: 1, Catalog: catalog.Reference(0, 0)}
 }
 
 // view returns nil until the machine has caught up with the archive.
@@ -50,12 +45,12 @@ func (h *HQ) load() {
 }
 
 func (h *HQ) readView() (*view, error) {
-	config, err := h.readConfig()
+	config, err := index.ReadConfig(h.archive)
 	if err != nil {
 		return nil, err
 	}
-	v := &view{config: config, farms: map[int]*farmRecord{}}
-	farms, err := index.All[farmRecord](h.archive, index.Farms.Range())
+	v := &view{config: config, farms: map[int]*index.Farm{}}
+	farms, err := index.All[index.Farm](h.archive, index.Farms.Range())
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
 	}
@@ -66,7 +61,7 @@ func (h *HQ) readView() (*view, error) {
 }
 
 func (h *HQ) readLineage(v *view) error {
-	record, err := index.Get[lineage](h.archive, index.Lineage.Key())
+	record, err := index.Get[restore.Lineage](h.archive, index.Lineage.Key())
 	if record.Value != nil {
 		v.lineage = *record.Value
 	}
@@ -141,7 +136,7 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 	}
 	v := *h.view()
 	var err error
-	if v.config, err = advance(v.config, b.Set); err == nil && touched[index.Policy] {
+	if v.config, err = index.Advance(v.config, b.Set); err == nil && touched[index.Policy] {
 		err = h.readPolicy(&v)
 	}
 	if err == nil && touched[index.Lineage] {
@@ -158,7 +153,7 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 	}
 	for _, pair := range b.Set {
 		if index.Table(pair.Key[0]) == index.Farms {
-			farm, err := index.Decode[farmRecord](pair.Key, pair.Value)
+			farm, err := index.Decode[index.Farm](pair.Key, pair.Value)
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -26,7 +27,7 @@ func (s *session) handBackPending() error {
 		s.tendLostRules()
 		var alerts []records.Alert
 		due := sample.Now() - sample.Time(handBackEvery)
-		err := index.Each(s.archive, index.Pending, sample.Forever, func(rows []index.Record[index.Row]) error {
+		err := index.Each(s.hq.archive, index.Pending, sample.Forever, func(rows []index.Record[index.Row]) error {
 			for _, row := range rows {
 				if row.Value.Alert.Farm == s.farm && row.Value.Received < due && len(alerts) < handBackMost {
 					alerts = append(alerts, row.Value.Alert)
@@ -57,7 +58,7 @@ func (s *session) adoptDeclined(declined []records.AlertID) error {
 			if err != nil {
 				return nil, err
 			}
-			return cmp.Or(withoutFarm(row, s.isRefounded()), row), nil
+			return cmp.Or(restore.WithoutFarm(row, s.isRefounded()), row), nil
 		}, func(b *archive.Batch, added []*index.Row) error {
 			return errors.Join(s.addCutsOf(b, added, false), s.addCutsOf(b, added, true))
 		}); err != nil {

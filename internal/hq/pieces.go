@@ -59,14 +59,14 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 	turn := s.claimFor(bytes)
 	room := turn
 	room.Units = int64(bytes + messageCost)
-	leave, err := s.pieces.Enter(s.ctx, room)
+	leave, err := s.hq.pieces.Enter(s.ctx, room)
 	if err != nil {
 		return err
 	}
 	defer leave()
 
 	checked := make([]archive.FarmPiece, len(few))
-	err = s.cpu.Do(s.ctx, turn, func() error {
+	err = s.hq.cpu.Do(s.ctx, turn, func() error {
 		for i := range few {
 			if err := s.keepReasons(&few[i]); err != nil {
 				return err
@@ -95,7 +95,7 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 	if err != nil {
 		return err
 	}
-	if err := s.writePieces(s.ctx, checked, bytes); err != nil {
+	if err := s.hq.writePieces(s.ctx, checked, bytes); err != nil {
 		return err
 	}
 	s.piecesStored.Store(true)
@@ -108,7 +108,7 @@ func (s *session) keepEarlier(piece *records.Piece, summary *assemble.Summary) (
 	if piece.Mark.Edition == 0 || s.hello.Level() < notesMoves {
 		return summary, nil
 	}
-	added, err := assemble.Keep(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
+	added, err := assemble.Keep(index.Source(s.ctx, s.hq.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
 	if err != nil || added == 0 {
 		return summary, err
 	}
@@ -191,8 +191,8 @@ func (s *session) check(up *records.Up) error {
 	c, claim := up.Check, s.claimFor(0)
 	claim.Group = "checks"
 	var renewed []records.Piece
-	err := s.cpu.Do(s.ctx, claim, func() error {
-		match, err := assemble.Compare(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
+	err := s.hq.cpu.Do(s.ctx, claim, func() error {
+		match, err := assemble.Compare(index.Source(s.ctx, s.hq.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
 		switch {
 		case err != nil:
 			return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -19,16 +20,13 @@ const (
 	// farmRemembers is how many finished alerts a farm keeps for certain.
 	farmRemembers = 20_000
 	doubtsAtOnce  = 2000
-
-	forgottenBy     = "its farm no longer has it"
-	forgottenReason = "Its farm no longer has it, and so can neither confirm nor withdraw it."
 )
 
 // reconcileActive asks for every alert that is active at only one end, or older here than at the farm.
 func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
 	lacking := maps.Clone(atFarm)
 	var differing []records.AlertID
-	err := index.Each(s.archive, index.Active, sample.Forever, func(rows []index.Record[index.Row]) error {
+	err := index.Each(s.hq.archive, index.Active, sample.Forever, func(rows []index.Record[index.Row]) error {
 		for _, row := range rows {
 			if a := &row.Value.Alert; a.Farm == s.farm {
 				rev, active := atFarm[a.ID()]
@@ -56,7 +54,7 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 	if !restored {
 		query.Standing = records.Provisional
 	}
-	alerts, err := index.Search(s.ctx, s.archive, query)
+	alerts, err := index.Search(s.ctx, s.hq.archive, query)
 	for some := range slices.Chunk(alerts, doubtsAtOnce) {
 		revs := map[records.AlertID]int{}
 		for i := range some {
@@ -76,7 +74,7 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 func (s *session) endForgotten(forgotten []records.AlertID) error {
 	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(forgotten))), rowsPerBatch) {
 		if err := s.changeRows(ids, func(_ int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-			return withoutFarm(row.Value, s.isRefounded()), nil
+			return restore.WithoutFarm(row.Value, s.isRefounded()), nil
 		}, nil); err != nil {
 			return err
 		}
@@ -84,35 +82,11 @@ func (s *session) endForgotten(forgotten []records.AlertID) error {
 	return nil
 }
 
-// withoutFarm returns a row that waits for no word of its farm, or nil if that changes nothing.
-func withoutFarm(old *index.Row, isRefounded bool) *index.Row {
-	if !old.Committed() || old.Undelivered { // It is yet to reach the farm's ledger.
-		return nil
-	}
-	a := old.View().Alert
-	undecided := a.Standing == records.Provisional
-	if a.Cleared != 0 && len(old.Actions) == 0 && !undecided {
-		return nil
-	}
-	if a.Cleared == 0 {
-		a.Cleared, a.ClearedBy, a.Unchecked = max(sample.Now(), a.Time), forgottenBy, false
-	}
-	if undecided && isRefounded {
-		a.Standing, a.StandingReason = records.Unjudged, records.LedgerLostReason
-	} else if undecided { // Its farm has decided it, and a restore has lost that word.
-		a.Standing, a.StandingReason = records.Unjudged, forgottenReason
-	}
-	row := *old
-	row.SetAlert(a)
-	row.Actions = nil
-	return &row
-}
-
 // keepOffsets stores admins' clock offsets, which a farm otherwise has only in its ledger.
 func (s *session) keepOffsets(clocks []records.Clock) error {
-	return s.update(s.ctx, func(b *archive.Batch) error {
+	return s.hq.update(s.ctx, func(b *archive.Batch) error {
 		for _, clock := range clocks {
-			old, err := index.Get[records.Clock](s.archive, index.Offsets.Key(uint64(s.farm), uint64(clock.Turbine)))
+			old, err := index.Get[records.Clock](s.hq.archive, index.Offsets.Key(uint64(s.farm), uint64(clock.Turbine)))
 			if err != nil {
 				return err
 			}
@@ -126,7 +100,7 @@ func (s *session) keepOffsets(clocks []records.Clock) error {
 }
 
 func (s *session) handBackOffsets() error {
-	stored, err := index.All[records.Clock](s.archive, index.Offsets.Range(uint64(s.farm)))
+	stored, err := index.All[records.Clock](s.hq.archive, index.Offsets.Range(uint64(s.farm)))
 	var down records.Down
 	for _, clock := range stored {
 		down.Offsets = append(down.Offsets, *clock.Value)

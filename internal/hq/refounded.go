@@ -30,7 +30,7 @@ func (s *session) noteRefounded(config int) error {
 
 // openRows lists the farm's committed alerts that came before some time, and whose records may yet change.
 func (s *session) openRows(before sample.Time) (open []*index.Row, err error) {
-	err = index.Each(s.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
+	err = index.Each(s.hq.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
 		for _, row := range rows {
 			if row.Value.Alert.Farm == s.farm && row.Value.Committed() && row.Value.Received < before {
 				open = append(open, row.Value)
@@ -43,19 +43,19 @@ func (s *session) openRows(before sample.Time) (open []*index.Row, err error) {
 
 // askAfterRestore asks again for what the backup's open records lack. The farm has ended their cuts, but its logs have the samples for hours.
 func (s *session) askAfterRestore() error {
-	v := s.view()
-	if v == nil || !s.restoredLately() {
+	v := s.hq.view()
+	if v == nil || !s.hq.restoredLately() {
 		return nil
 	}
 	open, err := s.openRows(v.lineage.At)
 	if err != nil {
 		return err
 	}
-	return s.update(s.ctx, func(b *archive.Batch) error { return s.addCutsOf(b, open, true) })
+	return s.hq.update(s.ctx, func(b *archive.Batch) error { return s.addCutsOf(b, open, true) })
 }
 
 func (s *session) isRefounded() bool {
-	v := s.view()
+	v := s.hq.view()
 	return v != nil && v.farms[s.farm] != nil && v.farms[s.farm].Refounded
 }
 
@@ -64,5 +64,5 @@ func (s *session) keepReasons(piece *records.Piece) error {
 	if !s.isRefounded() {
 		return nil
 	}
-	return assemble.KeepReasons(index.Source(s.ctx, s.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
+	return assemble.KeepReasons(index.Source(s.ctx, s.hq.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)
 }

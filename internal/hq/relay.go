@@ -41,7 +41,7 @@ func (s *session) addCutsOf(b *archive.Batch, added []*index.Row, own bool) erro
 		if !row.Open {
 			continue
 		}
-		rule, cat, err := s.ruleOf(&row.Alert)
+		rule, cat, err := s.hq.ruleOf(&row.Alert)
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (s *session) addCutsOf(b *archive.Batch, added []*index.Row, own bool) erro
 			key := index.Cuts.Named(id, uint64(part.Farm))
 			i := slices.IndexFunc(entries, func(e *entry) bool { return bytes.Equal(e.Key, key) })
 			if i < 0 {
-				old, err := index.Get[records.Cut](s.archive, key)
+				old, err := index.Get[records.Cut](s.hq.archive, key)
 				if err != nil {
 					return err
 				}
@@ -85,7 +85,7 @@ func (s *session) addCutsOf(b *archive.Batch, added []*index.Row, own bool) erro
 // supplyRelay sends the farm its cuts.
 func (s *session) supplyRelay(v *view, now sample.Time) error {
 	state := &s.steward.relay
-	rows, err := index.All[records.Cut](s.archive, index.Cuts.Range(uint64(s.farm)))
+	rows, err := index.All[records.Cut](s.hq.archive, index.Cuts.Range(uint64(s.farm)))
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.
 			left = append(left, record)
 		}
 	}
-	if err := s.write(s.ctx, &b); !errors.Is(err, archive.ErrConflict) {
+	if err := s.hq.write(s.ctx, &b); !errors.Is(err, archive.ErrConflict) {
 		return left, err
 	}
 	return rows, nil // One of them has just grown.
@@ -136,7 +136,7 @@ func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.
 func (s *session) settled(cat *catalog.Catalog, cut *records.Cut) (bool, error) {
 	for _, part := range cut.Parts {
 		for _, g := range part.Groups(cat) {
-			heads, err := s.archive.Heads(s.farm, g, part.Span)
+			heads, err := s.hq.archive.Heads(s.farm, g, part.Span)
 			var have sample.Spans
 			for i := range heads {
 				have = have.Union(heads[i].Settled())

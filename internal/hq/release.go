@@ -58,7 +58,7 @@ func (h *HQ) needUpgrade(ctx context.Context, change string) error {
 
 // awaitUpgrade holds back the welcome, and so the pieces, of a farm that was upgraded before all of headquarters.
 func (s *session) awaitUpgrade(level int) error {
-	for level >= records.Release && !s.archive.Upgraded() {
+	for level >= records.Release && !s.hq.archive.Upgraded() {
 		if !chans.Sleep(s.ctx, stewardEvery) {
 			return context.Cause(s.ctx)
 		}
@@ -70,7 +70,7 @@ func (s *session) awaitUpgrade(level int) error {
 // That drops them, and so would take a piece that comes again for stored where the others don't. Their packs would differ from then on.
 // It serves only farms of its own release, which have no marks.
 func (s *session) forEveryRelease(piece records.Piece) records.Piece {
-	if s.hello.Marks || len(piece.Data) == 0 || s.archive.Upgraded() {
+	if s.hello.Marks || len(piece.Data) == 0 || s.hq.archive.Upgraded() {
 		return piece
 	}
 	piece.Gaps = slices.Clone(piece.Gaps)

@@ -15,7 +15,7 @@ func (s *session) repeatRevised(hello *records.Hello) error {
 	if hello.Oldest == 0 {
 		return nil
 	}
-	return index.EachBetween(s.archive, index.Revised(s.farm), hello.Oldest, sample.Forever, func(rows []index.Record[index.Row]) error {
+	return index.EachBetween(s.hq.archive, index.Revised(s.farm), hello.Oldest, sample.Forever, func(rows []index.Record[index.Row]) error {
 		missed := newVerdicts()
 		for _, row := range rows {
 			if row.Value.Latest().Saved > hello.LastSaved-verdictsOvertake {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -37,7 +38,8 @@ var errReplaced = errors.New("the farm has a newer connection")
 
 // session is one farm's connection to this machine.
 type session struct {
-	*HQ
+	hq     *HQ
+	log    *slog.Logger
 	farm   int
 	conn   satlink.Conn
 	opened sample.Time // When the link returned, as far as this machine knows.
@@ -92,7 +94,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 		return
 	}
 	s := &session{
-		HQ: h, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
+		hq: h, log: h.log, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
 		told: make(chan func() error), wake: make(chan struct{}, 1),
 		introduced: make(chan struct{}), recital: make(chan *records.Recital, 1), reopener: reopener{turn: make(chan struct{}, 1)},
 	}
@@ -138,22 +140,22 @@ func (h *HQ) dropSessions(why error) {
 
 // run makes the session its farm's link, in place of any other.
 func (s *session) run() {
-	s.mu.Lock()
-	if old := s.sessions[s.farm]; old != nil {
+	s.hq.mu.Lock()
+	if old := s.hq.sessions[s.farm]; old != nil {
 		old.end(errReplaced)
 	}
-	s.sessions[s.farm] = s
-	s.mu.Unlock()
+	s.hq.sessions[s.farm] = s
+	s.hq.mu.Unlock()
 	s.log.Info("farm connected", "farm", s.farm, "edge", s.conn.Peer().Name)
 	s.work.Go(func() { s.end(s.handBackPending()) })
 	s.end(s.serve())
 	_ = s.conn.Close()
 	s.work.Wait()
-	s.mu.Lock()
-	if s.sessions[s.farm] == s {
-		delete(s.sessions, s.farm)
+	s.hq.mu.Lock()
+	if s.hq.sessions[s.farm] == s {
+		delete(s.hq.sessions, s.farm)
 	}
-	s.mu.Unlock()
+	s.hq.mu.Unlock()
 	s.log.Info("farm disconnected", "farm", s.farm, "why", context.Cause(s.ctx))
 	s.recordDown()
 }
@@ -163,9 +165,9 @@ func (s *session) receive(first []byte) (err error) {
 	budget := semaphore.NewWeighted(workBudget)
 	for data := first; err == nil; data, err = s.conn.Receive(s.ctx) {
 		s.heard.Store(int64(sample.Now()))
-		s.mu.Lock()
-		s.received[s.farm] += int64(len(data))
-		s.mu.Unlock()
+		s.hq.mu.Lock()
+		s.hq.received[s.farm] += int64(len(data))
+		s.hq.mu.Unlock()
 		cost := min(int64(len(data))+messageCost, workBudget)
 		if err := budget.Acquire(s.ctx, cost); err != nil {
 			return err
@@ -262,7 +264,7 @@ func (s *session) handleRest(up *records.Up) error {
 		}
 	}
 	if up.Answer != nil {
-		if err := s.write(s.ctx, &archive.Batch{Note: records.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {
+		if err := s.hq.write(s.ctx, &archive.Batch{Note: records.Marshal(note{Farm: s.farm, Answer: up.Answer})}); err != nil {
 			return fmt.Errorf("pass on an answer: %w", err)
 		}
 	}
@@ -307,13 +309,13 @@ func (s *session) have(spans sample.Spans) ([]records.Have, error) {
 	for _, span := range spans {
 		wanted = wanted.Add(span)
 	}
-	return s.archive.Have(s.farm, wanted)
+	return s.hq.archive.Have(s.farm, wanted)
 }
 
 func (s *session) welcome(hello *records.Hello) error {
 	// The session's goroutine listens only once it has claimed the farm. That write
 	// shows that this machine has all that any other one acknowledged before.
-	var before farmRecord
+	var before index.Farm
 	if err := s.tell(func() error { before = s.steward.found; return s.greeted(hello) }); err != nil {
 		return err
 	}
@@ -337,8 +339,8 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
-	v := s.view()
-	restored := v != nil && s.restoredLately() && before.LastContact < v.lineage.At
+	v := s.hq.view()
+	restored := v != nil && s.hq.restoredLately() && before.LastContact < v.lineage.At
 	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets(), s.askAfterRestore()); err != nil {
 		return err
 	}
@@ -348,7 +350,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
 		unknown := map[records.AlertID]bool{}
 		if err := s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-			if row.Value == nil && s.restoredLately() {
+			if row.Value == nil && s.hq.restoredLately() {
 				unknown[ids[i]] = true
 			}
 			if !row.Value.Committed() || row.Value.Open || !row.Value.Latest().Awaits {

@@ -105,9 +105,9 @@ func (h *HQ) reshelve(ctx context.Context) error {
 
 // storeShelves takes in the farm's shelves. It can change only those that are for it alone.
 func (s *session) storeShelves(shelves []records.Shelf) error {
-	return s.update(s.ctx, func(b *archive.Batch) error {
+	return s.hq.update(s.ctx, func(b *archive.Batch) error {
 		for _, shelf := range shelves {
-			old, err := index.Get[records.Shelf](s.archive, index.Shelves.Named(shelf.ID))
+			old, err := index.Get[records.Shelf](s.hq.archive, index.Shelves.Named(shelf.ID))
 			if err != nil {
 				return err
 			}
@@ -151,7 +151,7 @@ func (s *session) confirmShelves(shelves []records.Shelf) error {
 // endLostShelves ends at the farm any shelf for all farms that headquarters no longer has,
 // as after a restore. Nobody could end it otherwise.
 func (s *session) endLostShelves(shelves []records.Shelf) {
-	v, now := s.view(), sample.Now()
+	v, now := s.hq.view(), sample.Now()
 	var ends []records.Shelf
 	for _, shelf := range shelves {
 		known := v == nil || slices.ContainsFunc(v.shelves, func(ours records.Shelf) bool { return ours.ID == shelf.ID })

@@ -10,19 +10,18 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
 	stewardEvery = 500 * time.Millisecond
 	// configEvery is the least time between two configurations.
 	configEvery = sample.Second
-	// recordEvery is how often a link's record is written even if it says nothing new,
-	// and silentAfter how old it can be before the link counts as down.
-	recordEvery, silentAfter = 5 * sample.Second, 12 * sample.Second
+	// recordEvery is how often a link's record is written even if it says nothing new.
+	recordEvery = 5 * sample.Second
 	// What the farm has not confirmed is sent again after a pause that doubles from
 	// firstResend to lastResend.
 	firstResend, lastResend = 4 * sample.Second, 10 * sample.Minute
@@ -30,45 +29,12 @@ const (
 	shelfMemory = 3 * 24 * sample.Hour
 )
 
-// farmRecord is the state of a farm's link, and its latest status.
-type farmRecord struct {
-	Session     uint64 // Rises with each connection.
-	Up          bool
-	LastContact sample.Time
-	// Behind says that the farm may have alerts which have not crossed: it has said so, or has not yet said otherwise.
-	Behind  bool `cbor:",omitempty"`
-	Config  int
-	Health  records.Health
-	Shelves map[string]model.ShelfCopy `cbor:",omitempty"`
-	// Refounded says that it has had another ledger before.
-	Refounded bool `cbor:",omitempty"`
-	// PutBack is the last time of which it has lost its logs to disk images, as Logs have shown.
-	PutBack sample.Span         `cbor:",omitzero"`
-	Logs    map[string]knownLog `cbor:",omitempty"`
-	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
-	Lost   int         `cbor:",omitempty"`
-	LostAt sample.Time `cbor:",omitempty"`
-	// HealthAt is when Health came, and Release is that of the farm's last hello.
-	HealthAt sample.Time `cbor:",omitempty"`
-	Release  int         `cbor:",omitempty"`
-	// Compared is the floor under which headquarters has last made sure that it has all the farm's kinds.
-	Compared int `cbor:",omitempty"`
-	// Mended is when the farm last made headquarters give out new versions. Clash says why it gets no configuration.
-	Mended sample.Time `cbor:",omitempty"`
-	Clash  string      `cbor:",omitempty"`
-}
-
-// linkUp is false too if the machine that held the connection has died.
-func (f *farmRecord) linkUp(now sample.Time) bool {
-	return f != nil && f.Up && now-f.LastContact < silentAfter
-}
-
 // steward is what a session knows of its farm's needs.
 type steward struct {
 	greeted  bool
 	agreed   bool       // The versions that headquarters gives out next mean nothing else at the farm.
-	found    farmRecord // As it was before this connection.
-	record   farmRecord
+	found    index.Farm // As it was before this connection.
+	record   index.Farm
 	stored   []byte // The record as last written.
 	storedAt sample.Time
 
@@ -133,12 +99,12 @@ func (s *session) serve() error {
 func (s *session) claim() error {
 	t := &s.steward
 	*t = steward{coverage: map[int]records.RuleStatus{}, coverageAt: map[int]sample.Time{}, shelved: map[string]delivery{}}
-	if err := s.update(s.ctx, func(b *archive.Batch) error {
-		old, err := index.Get[farmRecord](s.archive, index.Farms.Key(uint64(s.farm)))
+	if err := s.hq.update(s.ctx, func(b *archive.Batch) error {
+		old, err := index.Get[index.Farm](s.hq.archive, index.Farms.Key(uint64(s.farm)))
 		if old.Value != nil {
 			t.record, t.found = *old.Value, *old.Value
 		}
-		t.record.Behind, t.statusCame = t.record.Behind || !t.found.linkUp(s.opened), s.opened
+		t.record.Behind, t.statusCame = t.record.Behind || !t.found.LinkUp(s.opened), s.opened
 		t.record.Session, t.record.Up, t.record.LastContact = t.record.Session+1, true, s.opened
 		s.number.Store(t.record.Session)
 		t.stored, t.storedAt = records.Marshal(t.record), s.opened
@@ -147,7 +113,7 @@ func (s *session) claim() error {
 	}); err != nil {
 		return err
 	}
-	coverage, err := index.Get[[]records.RuleStatus](s.archive, index.Coverage.Key(uint64(s.farm)))
+	coverage, err := index.Get[[]records.RuleStatus](s.hq.archive, index.Coverage.Key(uint64(s.farm)))
 	if coverage.Value != nil {
 		for _, status := range *coverage.Value {
 			t.coverage[status.Rule] = status
@@ -162,7 +128,7 @@ func (s *session) record(ctx context.Context, b *archive.Batch) error {
 	t.record.LastContact = sample.Time(s.heard.Load())
 	next := records.Marshal(t.record)
 	b.If, b.Set = append(b.If, archive.Condition{Key: key, Value: t.stored}), append(b.Set, archive.Pair{Key: key, Value: next})
-	err := s.write(ctx, b)
+	err := s.hq.write(ctx, b)
 	if err == nil {
 		t.stored, t.storedAt = next, sample.Now()
 	} else if errors.Is(err, archive.ErrConflict) {
@@ -176,7 +142,7 @@ func (s *session) recordDown() {
 		return
 	}
 	s.steward.record.Up = false
-	_ = s.record(s.HQ.ctx, &archive.Batch{}) // If this fails, the record soon grows too old to say "up".
+	_ = s.record(s.hq.ctx, &archive.Batch{}) // If this fails, the record soon grows too old to say "up".
 }
 
 func (s *session) greeted(hello *records.Hello) error {
@@ -184,7 +150,7 @@ func (s *session) greeted(hello *records.Hello) error {
 	if err := s.overtake(hello.Config); err != nil {
 		return err
 	}
-	if v := s.view(); v != nil && v.lost(hello.Config) {
+	if v := s.hq.view(); v != nil && v.lineage.Lost(v.config, hello.Config) {
 		s.log.Error("a farm runs a configuration that headquarters has lost", "farm", s.farm, "version", hello.Config)
 		t.record.Lost, t.record.LostAt, t.storedAt = hello.Config, sample.Now(), 0
 	}
@@ -217,7 +183,7 @@ func (s *session) status(status *records.Status, durable bool) error {
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true
 		t.record.HealthAt = sample.Now()
-		if t.record.notePutBack(status.Health) {
+		if restore.NotePutBack(&t.record, status.Health) {
 			s.log.Warn("a farm has been put back from disk images", "farm", s.farm, "from", t.record.PutBack.From.UTC())
 			chans.Signal(s.wake)
 		}
@@ -245,7 +211,7 @@ func (s *session) cover(status *records.Status) bool {
 		}
 	}
 	had := len(t.coverage)
-	if config := s.Config(); config != nil && status.Config >= config.Version {
+	if config := s.hq.Config(); config != nil && status.Config >= config.Version {
 		maps.DeleteFunc(t.coverage, func(id int, _ records.RuleStatus) bool { return findRule(config, id) == nil })
 	}
 	return len(status.Rules) > 0 || len(t.coverage) < had
@@ -253,7 +219,7 @@ func (s *session) cover(status *records.Status) bool {
 
 // supply sends the farm whatever it lacks.
 func (s *session) supply() error {
-	t, v, now := &s.steward, s.view(), sample.Now()
+	t, v, now := &s.steward, s.hq.view(), sample.Now()
 	if v == nil {
 		return errCatchingUp
 	}
@@ -270,7 +236,7 @@ func (s *session) supply() error {
 	if err := s.supplyRelay(v, now); err != nil {
 		return err
 	}
-	if !t.record.Behind && now-t.statusCame >= silentAfter { // A status goes behind alerts, so those may be filling the link.
+	if !t.record.Behind && now-t.statusCame >= index.SilentAfter { // A status goes behind alerts, so those may be filling the link.
 		t.record.Behind, t.storedAt = true, 0
 	}
 	if now-t.storedAt >= recordEvery {
@@ -285,7 +251,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if compared := t.record.Release >= records.Release || t.record.LostAt < v.lineage.At; compared && t.record.Compared != v.lineage.Floor {
 		t.record.Compared, t.storedAt = v.lineage.Floor, 0
 	}
-	spared := v.hasLostFarm(s.farm, &t.record) // Its alerting must go on.
+	spared := restore.HasLostFarm(v.config, s.farm, &t.record) // Its alerting must go on.
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
@@ -320,7 +286,7 @@ func (s *session) supplyActions(now sample.Time) error {
 		return nil
 	}
 	d.confirmed = true
-	return index.Each(s.archive, index.WithActions(s.farm), sample.Forever, func(rows []index.Record[index.Row]) error {
+	return index.Each(s.hq.archive, index.WithActions(s.farm), sample.Forever, func(rows []index.Record[index.Row]) error {
 		var down records.Down
 		for _, row := range rows {
 			down.Actions = append(down.Actions, row.Value.Actions...)

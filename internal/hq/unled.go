@@ -2,6 +2,7 @@ package hq
 
 import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -18,11 +19,11 @@ type unled struct {
 // passOnUnled tells every machine of it, unless the farm has its link.
 func (s *session) passOnUnled() {
 	now := sample.Now()
-	if v := s.view(); v == nil || v.farms[s.farm].linkUp(now) {
+	if v := s.hq.view(); v == nil || v.farms[s.farm].LinkUp(now) {
 		return
 	}
 	word := note{Farm: s.farm, Unled: &unled{Edge: s.conn.Peer().Name, At: now}}
-	_ = s.write(s.ctx, &archive.Batch{Note: records.Marshal(word)}) // It soon comes again, and the connection's alerts matter more.
+	_ = s.hq.write(s.ctx, &archive.Batch{Note: records.Marshal(word)}) // It soon comes again, and the connection's alerts matter more.
 }
 
 func (h *HQ) noteUnled(farm int, word unled) {
@@ -32,11 +33,11 @@ func (h *HQ) noteUnled(farm int, word unled) {
 }
 
 // unledEdge returns an edge that gets through and has no leader, if the farm's own connection ended well before. Otherwise it returns "".
-func (h *HQ) unledEdge(farm int, record *farmRecord) string {
+func (h *HQ) unledEdge(farm int, record *index.Farm) string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	word := h.unled[farm]
-	if sample.Now()-word.At > unledFor || word.At-record.LastContact < silentAfter {
+	if sample.Now()-word.At > unledFor || word.At-record.LastContact < index.SilentAfter {
 		return ""
 	}
 	return word.Edge

@@ -1,9 +1,10 @@
-package hq
+package restore
 
 import (
 	"fmt"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -27,13 +28,13 @@ func TestAFarmCountsAsPutBackOnlyIfEveryCopyWas(t *testing.T) {
 		"two are, and report in turn":  {[]logs{{atWork, atWork, atWork}, {old, nil, nil}, {nil, stopped(1, 25, 80), nil}}, sample.Span{From: 25, To: 70}},
 		"the farm has seen to the one": {[]logs{{atWork, atWork}, {old, atWork}, {stopped(70, 20, 70), atWork}, {nil, old}}, sample.Span{}},
 	} {
-		var record farmRecord
+		var record index.Farm
 		for _, said := range c.said {
 			var health records.Health
 			for i, log := range said {
 				health.Edges = append(health.Edges, records.EdgeHealth{Name: fmt.Sprint(i), Log: log})
 			}
-			record.notePutBack(&health)
+			NotePutBack(&record, &health)
 		}
 		if record.PutBack != c.want {
 			t.Errorf("%s: it has lost %v, want %v", name, record.PutBack, c.want)

@@ -1,14 +1,16 @@
-package hq
+package restore
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -17,22 +19,22 @@ import (
 // only the farms know which have been given out.
 
 // lostKinds returns a farm's kinds, unless its catalogue is one that headquarters has.
-func (h *HQ) lostKinds(said *records.Recital) ([]catalog.Kind, error) {
-	own, err := h.Catalog(said.Catalog.Version)
-	if isUnknown(err) || err == nil && records.PrintOf(own) != said.Catalog {
+func lostKinds(from index.Reader, said *records.Recital) ([]catalog.Kind, error) {
+	own, err := index.Get[catalog.Catalog](from, index.Catalogs.Key(uint64(said.Catalog.Version)))
+	if err == nil && (own.Value == nil || records.PrintOf(own.Value) != said.Catalog) {
 		return said.Kinds, nil
 	}
 	return nil, err
 }
 
 // noteLostMembers keeps the tags of the sets that are larger at a farm.
-func (h *HQ) noteLostMembers(b *archive.Batch, ours, theirs []catalog.Kind) error {
+func noteLostMembers(from index.Reader, b *archive.Batch, ours, theirs []catalog.Kind) error {
 	for i := range theirs {
 		tags := theirs[i].Tags
 		if len(tags) <= ours[i].Count {
 			continue
 		}
-		old, err := index.Get[[]string](h.archive, index.LostMembers.Key(uint64(i)))
+		old, err := index.Get[[]string](from, index.LostMembers.Key(uint64(i)))
 		if err != nil {
 			return err
 		}
@@ -44,9 +46,9 @@ func (h *HQ) noteLostMembers(b *archive.Batch, ours, theirs []catalog.Kind) erro
 	return nil
 }
 
-// keepsLostMembers refuses a set that grows with another tag in a lost member's place.
-func (h *HQ) keepsLostMembers(old, next *catalog.Catalog) error {
-	sets, err := index.All[[]string](h.archive, index.LostMembers.Range())
+// KeepsLostMembers refuses a set that grows with another tag in a lost member's place.
+func KeepsLostMembers(from index.Reader, old, next *catalog.Catalog) error {
+	sets, err := index.All[[]string](from, index.LostMembers.Range())
 	for _, set := range sets {
 		id, lost := int(index.Number(set.Key)), *set.Value
 		if id >= min(len(old.Kinds), len(next.Kinds)) {
@@ -63,19 +65,18 @@ func (h *HQ) keepsLostMembers(old, next *catalog.Catalog) error {
 	return err
 }
 
-// mayAddSensors refuses new sensors while a farm may know their ids from before a restore. A farm
+// MayAddSensors refuses new sensors while a farm may know their ids from before a restore. A farm
 // that stays away can't hold that up for ever: it is compared when it comes.
-func (h *HQ) mayAddSensors(next *catalog.Catalog) error {
-	v := h.view()
-	if v == nil || !h.restoredLately() {
+func (l Lineage) MayAddSensors(old, next *catalog.Catalog, known map[int]*index.Farm) error {
+	if !l.Lately(sample.Now()) {
 		return nil
 	}
-	if slices.EqualFunc(v.config.Catalog.Kinds, next.Kinds, func(was, is catalog.Kind) bool { return was.Count == is.Count }) {
+	if slices.EqualFunc(old.Kinds, next.Kinds, func(was, is catalog.Kind) bool { return was.Count == is.Count }) {
 		return nil
 	}
 	var farms []int
-	for id, farm := range v.farms {
-		if next.Farm(id) != nil && farm.Compared != v.lineage.Floor {
+	for id, farm := range known {
+		if next.Farm(id) != nil && farm.Compared != l.Floor {
 			farms = append(farms, id)
 		}
 	}
@@ -84,5 +85,5 @@ func (h *HQ) mayAddSensors(next *catalog.Catalog) error {
 	}
 	slices.Sort(farms)
 	return fmt.Errorf("%w: headquarters was restored, and has not heard which sensors %s had since the backup, so a new one could get the id of one of those. "+
-		"Try again once the link is up, and the edges run this release, or after %s", model.ErrRefused, api.Numbered("farm", farms), clock(v.lineage.At+lossShown))
+		"Try again once the link is up, and the edges run this release, or after %s", model.ErrRefused, api.Numbered("farm", farms), (l.At + lossShown).UTC().Format(time.DateTime+" UTC"))
 }

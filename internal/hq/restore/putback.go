@@ -1,9 +1,10 @@
-package hq
+package restore
 
 import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -11,18 +12,11 @@ import (
 // Edges that are put back from disk images together, or a farm's only one, can't tell that from a restart.
 // But headquarters has heard of entries that their logs no longer have.
 
-// knownLog is what headquarters has heard of one edge's log.
-type knownLog struct {
-	Born, Synced sample.Time
-	// Undone is the last stop in which the log had in truth been at work.
-	Undone sample.Span `cbor:",omitzero"`
-}
-
-// notePutBack takes a farm's health, and reports whether that shows a new time of which it has lost every copy.
-func (f *farmRecord) notePutBack(health *records.Health) bool {
-	logs := map[string]knownLog{}
+// NotePutBack takes a farm's health, and reports whether that shows a new time of which it has lost every copy.
+func NotePutBack(f *index.Farm, health *records.Health) bool {
+	logs := map[string]index.KnownLog{}
 	for _, edge := range health.Edges {
-		logs[edge.Name] = f.Logs[edge.Name].with(edge.Log)
+		logs[edge.Name] = heard(f.Logs[edge.Name], edge.Log)
 	}
 	f.Logs = logs
 	before := f.PutBack
@@ -38,12 +32,12 @@ func (f *farmRecord) notePutBack(health *records.Health) bool {
 	return f.PutBack != before
 }
 
-func (l knownLog) with(said *records.LogHealth) knownLog {
+func heard(l index.KnownLog, said *records.LogHealth) index.KnownLog {
 	if said == nil {
 		return l
 	}
 	if said.Born != l.Born { // The farm knows that it is another.
-		return knownLog{Born: said.Born, Synced: said.Synced}
+		return index.KnownLog{Born: said.Born, Synced: said.Synced}
 	}
 	for _, stop := range said.Stops {
 		if stop.Has(l.Synced) {

@@ -1,0 +1,34 @@
+package restore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// HasLostFarm reports whether a farm runs a configuration of which headquarters has lost even the farm's turbines.
+func HasLostFarm(config *records.Config, id int, record *index.Farm) bool {
+	return record.Lost != 0 && record.Config == record.Lost && config.Catalog.Farm(id) == nil
+}
+
+// Losses tells, in plain words, of the farms that ran changes which headquarters has lost.
+func Losses(config *records.Config, farms map[int]*index.Farm, now sample.Time) []string {
+	var out []string
+	for _, id := range slices.Sorted(maps.Keys(farms)) {
+		const ran = "farm %d had version %d of the rules, catalogue and users, which headquarters has lost, as after a restore. "
+		switch f := farms[id]; {
+		case f.Clash != "":
+			out = append(out, f.Clash)
+		case f.Lost == 0:
+		case HasLostFarm(config, id, f):
+			out = append(out, fmt.Sprintf(ran+"It keeps that, and the samples of its snapshots, until the catalogue here has the farm", id, f.Lost))
+		case f.Config == f.Lost || now-f.LostAt < lossShown:
+			out = append(out, fmt.Sprintf(ran+"It goes back to what headquarters has: "+records.LostChangesAdvice, id, f.Lost))
+		}
+	}
+	return out
+}

@@ -1,0 +1,94 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// Mending is what came of one comparison.
+type Mending struct {
+	Changed bool   // There are new versions.
+	Lost    bool   // The farm has had changes that headquarters has lost.
+	Clash   string // Why it must have no configuration, in plain words.
+}
+
+// Mend adds to a batch the versions that will replace all that the farm has wrong.
+// confirmed is the version that headquarters had seen the farm reach.
+func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm int, said *records.Recital, confirmed int) (Mending, error) {
+	lost, err := lostKinds(from, said)
+	if err != nil {
+		return Mending{}, err
+	}
+	kinds, clashes, err := config.Catalog.Adopt(lost)
+	if err != nil {
+		return Mending{}, fmt.Errorf("the farm's catalogue: %w", err)
+	}
+	if err := noteLostMembers(from, b, kinds, lost); err != nil {
+		return Mending{}, err
+	}
+	ahead, differs, err := overlap(from, config, farm, said)
+	if err != nil {
+		return Mending{}, err
+	}
+	adopts := !bytes.Equal(records.Marshal(kinds), records.Marshal(config.Catalog.Kinds))
+	// Below the floor, all has been renumbered already. A version that is ahead of the clock can't be overtaken.
+	sinceFloor := config.Floor <= said.Config.Version && said.Config.Version <= max(config.Version, floorAt(sample.Now())-1)
+	m := Mending{Clash: clashText(farm, clashes, config.Catalog, said.Kinds)}
+	m.Lost = sinceFloor && (ahead || (differs || adopts || len(clashes) > 0) && confirmed < said.Config.Version)
+	m.Changed = m.Lost || adopts || sinceFloor && differs
+
+	next := *config
+	next.Catalog = new(*config.Catalog)
+	next.Catalog.Kinds = kinds
+	if m.Lost {
+		renumber(b, life, &next)
+	} else if m.Changed {
+		Reissue(b, &next)
+	}
+	return m, nil
+}
+
+// overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.
+func overlap(from index.Reader, config *records.Config, farm int, said *records.Recital) (ahead, differs bool, err error) {
+	compare := func(theirs, ours records.Print) {
+		ahead = ahead || theirs.Version > ours.Version
+		differs = differs || theirs.Version == ours.Version && theirs.Digest != ours.Digest
+	}
+	ours := config.At(farm).Recite()
+	compare(said.Config, ours.Config)
+	compare(said.Catalog, ours.Catalog)
+	for _, theirs := range said.Rules {
+		var last model.RuleChange
+		var decodeErr error
+		err := from.ScanBack(index.Rules.Range(uint64(theirs.ID)), func(_, value []byte) bool {
+			decodeErr = records.Unmarshal(value, &last)
+			return false
+		})
+		if err = cmp.Or(err, decodeErr); err != nil {
+			return false, false, err
+		}
+		compare(theirs, last.Rule.At(farm).Print())
+	}
+	return ahead, differs, nil
+}
+
+func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs []catalog.Kind) string {
+	if len(clashes) == 0 {
+		return ""
+	}
+	var pairs []string
+	for _, id := range clashes[:min(len(clashes), 20)] {
+		pairs = append(pairs, fmt.Sprintf("%q has the id of its %.80q", ours.Kinds[id].Name, theirs[id].Name))
+	}
+	return fmt.Sprintf("farm %d gets no change of rules, catalogue or users, since it has sensors that headquarters has lost: %s. "+
+		"Import the sensor sheet without the first of each pair, wait until this message has gone, and import it whole again", farm, strings.Join(pairs, ", and "))
+}
