@@ -19,7 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 )
 
-var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick or slow")
+var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick, which takes in racy, or slow")
 
 // A command ends with one of these.
 const right, wrong, setUpFailed = 0, 1, 2
@@ -39,7 +39,7 @@ func readIndex(t *testing.T) (bugs []bug) {
 		}
 		what, reason, ok := strings.Cut(strings.TrimSpace(line), " => ")
 		words := strings.Fields(what)
-		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "slow"}, words[1]) {
+		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "racy", "slow"}, words[1]) {
 			t.Fatalf("INDEX.txt has the line %q", line)
 		}
 		bugs = append(bugs, bug{words[0], words[1], words[2:], regexp.MustCompile("(?m)^.*(?:" + reason + ").*$")})
@@ -68,11 +68,11 @@ func TestKnownBugs(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	for _, b := range readIndex(t) {
-		if b.group != *group {
+		if b.group != *group && (b.group != "racy" || *group != "quick") {
 			continue
 		}
 		t.Run(b.id, func(t *testing.T) {
-			if b.group == "quick" { // The others are timed, and need the cores to themselves.
+			if b.group != "slow" { // Those are timed, and need the cores to themselves.
 				t.Parallel()
 			}
 			b.judge(t, program)
@@ -87,6 +87,8 @@ func (b *bug) judge(t *testing.T, program string) {
 		status, output = b.play(t, program)
 	}
 	switch figure := b.reason.FindString(output); {
+	case status == right && b.group == "quick":
+		t.Errorf("NO LONGER SHOWN. If the bug is mended, delete its case. If not, write one that shows it:\n%s", output[max(0, len(output)-2000):])
 	case status == right:
 		t.Log("NOT SHOWN this time. If it is mended, delete its case")
 	case status == wrong && figure != "":
