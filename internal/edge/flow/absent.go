@@ -14,12 +14,12 @@ import (
 // unheard returns the input of a silence that some edge has yet to account for, and reports whether to wait for that.
 // The tasks know of all that the ledger lists as late up to the index seen.
 func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Time) (without []records.Skip, wait bool) {
-	if f.inherited || !t.isSilence(f) {
+	if f.origin == inherited || !t.isSilence(f) {
 		return nil, false
 	}
 	through, back := farm.AccountedThrough(), t.bearsOn(f.Time, f.Time)
 	span, left := farm.StraysAway(back, now) // An earlier run may have read those, so they bear on a withdrawal too.
-	if untold := back.Clip(sample.Span{From: through, To: sample.Forever}); !f.absent && !untold.Empty() {
+	if untold := back.Clip(sample.Span{From: through, To: sample.Forever}); f.origin != absent && !untold.Empty() {
 		span, left = span.Hull(untold), max(left, through)
 	}
 	if span.Empty() {

@@ -86,7 +86,7 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 		}
 	}
 	for id, f := range v.changed {
-		if f.absent {
+		if f.origin == absent {
 			v.assess(f)
 		}
 		front.changed[id] = f
@@ -108,7 +108,7 @@ func (r *run) find(f *finding) *finding {
 func (r *run) expectUncommitted(others map[records.AlertID]*finding, span sample.Span) {
 	for id, f := range others {
 		if span.Has(f.Time) && r.changed[id] == nil {
-			r.changed[id] = &finding{Finding: f.Finding, id: id, absent: true}
+			r.changed[id] = &finding{Finding: f.Finding, id: id, origin: absent}
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package flow
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -30,19 +28,19 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
 		isAnothers := have == nil && !judges.Has(f.Time) || have != nil && !farm.Follows(t.slot, have)
-		if isAnothers || have == nil && f.absent {
+		if isAnothers || have == nil && f.origin == absent {
 			diff.forget(front, id)
 			continue
 		}
 		if t.awaitsReview(f, have) {
 			continue
 		}
-		_, mayBeInherited := t.bequestTo(farm, f)
-		if have == nil && (t.holds(f, now) || mayBeInherited && now < f.Found+holdFor) {
+		c := t.caveatsOf(farm, f, diff.seen, now)
+		if have == nil && c.fleeting() && now < f.Found+holdFor {
 			diff.hold(f.Found + holdFor)
 			continue
 		}
-		want, final := t.wanted(farm, f, have, diff.seen, now)
+		want, final := t.wanted(farm, f, have, c)
 		f.final = final
 		switch {
 		case have == nil || have.Differs(&want):
@@ -74,50 +72,28 @@ func (d *difference) forget(front *run, id records.AlertID) {
 	}
 }
 
-// holds reports whether an alert lacks only the word that its input is on two disks, and that may come any moment.
-func (t *task) holds(f *finding, now sample.Time) bool {
-	return !t.isSecured(f) && now < f.Found+holdFor && now >= f.waitUntil && !t.doubtful(f)
-}
-
-func (t *task) isSecured(f *finding) bool { return f.Time <= t.secured && f.after < t.answered }
-
-// sure reports whether nothing that is known of could still change an alert.
-func (t *task) sure(f *finding, now sample.Time) bool {
-	if f.Time > t.front.done {
-		return false
-	}
-	if !f.assessed {
-		t.front.assess(f)
-	}
-	return t.isSecured(f) && now >= f.waitUntil && !t.doubtful(f)
-}
-
 // wanted returns what the ledger should now have of an alert, and whether that is the task's last word.
 // What has once been confirmed or withdrawn changes only when the task is sure.
-func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, seen uint64, now sample.Time) (want state.Finding, final bool) {
+func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, c caveats) (want state.Finding, final bool) {
 	want, final = f.Finding, true
-	want.Slot = t.slot
-	lacked, mayBeInherited := t.bequestTo(farm, f)
-	sure := !f.inherited && t.sure(f, now) && !mayBeInherited
-	unheard, mayBeHeard := t.unheard(farm, f, seen, now)
-	undated, mayMove := t.undated(farm, f, now)
-	want.Without, sure = slices.Concat(f.Without, lacked, unheard, undated), sure && !mayBeHeard && !mayMove
+	want.Slot, want.Without = t.slot, c.without
+	sure := c.sure()
 	decided := have != nil && have.Standing != records.Provisional
 	switch {
-	case f.inherited && have != nil:
+	case f.origin == inherited && have != nil:
 		want = have.Finding()
-	case decided && (!sure || f.lost && !f.absent): // Without samples that it once had, the farm knows no better than it did.
+	case decided && (!sure || f.lost && f.origin != absent): // Without samples that it once had, the farm knows no better than it did.
 		want, final = have.Finding(), sure
-	case f.absent && sure:
+	case f.origin == absent && sure:
 		want.Standing = records.Withdrawn
-	case f.absent:
+	case f.origin == absent:
 		want, final = have.Finding(), false
 	case sure:
 		want.Standing = records.Confirmed
 	default:
 		want.Standing, final = records.Provisional, false
 	}
-	if f.absent || want.Standing == records.Withdrawn {
+	if f.origin == absent || want.Standing == records.Withdrawn {
 		return want, final
 	}
 	want.Slot, want.Ended, want.Unchecked, want.Waited = t.slot, f.Ended, f.Unchecked, f.Waited
@@ -151,7 +127,7 @@ func (t *task) waiver() state.Waiver {
 	// A successor must look again at the alerts that are not final.
 	var unsure sample.Span
 	for _, f := range t.front.changed {
-		if f.Time <= w.Through && !f.final && !f.inherited {
+		if f.Time <= w.Through && !f.final && f.origin != inherited {
 			unsure = unsure.Hull(sample.Span{From: f.Time - 1, To: f.Time})
 		}
 	}

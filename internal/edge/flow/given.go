@@ -80,7 +80,7 @@ func (r *run) last(key plan.Key) *finding {
 // That is what the farm has lost, and for a confirmed alert a value that is now in doubt: a doubt is no sample, and disproves nothing.
 func (r *run) lacksCauseThrough(believed *finding) sample.Time {
 	lost := r.holes.lostThrough(r.bearsOn(r.done, r.done))
-	if !believed.confirmed {
+	if believed.belief < asConfirmed {
 		return lost
 	}
 	return max(lost, r.holes.doubtedThrough(r.done))
@@ -89,7 +89,7 @@ func (r *run) lacksCauseThrough(believed *finding) sample.Time {
 // hasAllThatRaised reports whether an alert was itself raised without all that is lost. The run then knows no less than the one that raised it.
 // What a silence names may have been at hand all the same, and one that was taken as given names what the farm has lost since.
 func (r *run) hasAllThatRaised(believed *finding) bool {
-	if believed.Unproven || r.isSilence(believed) || believed.confirmed && r.holes.doubtedThrough(r.done) != 0 {
+	if believed.Unproven || r.isSilence(believed) || believed.belief >= asConfirmed && r.holes.doubtedThrough(r.done) != 0 {
 		return false
 	}
 	for g, list := range r.holes {
@@ -118,10 +118,10 @@ func (r *run) passStart(believed *finding) {
 	last := r.last(believed.Key)
 	found := last != nil && last.id == believed.id
 	// An alert that nothing bears out must not displace one that was confirmed on whole input.
-	displaced := last != nil && last.Unproven && believed.whole
+	displaced := last != nil && last.Unproven && believed.belief == asWhole
 	lacking := r.lacksCauseThrough(believed)
 	knowsEnough := lacking == 0 || r.hasAllThatRaised(believed)
-	if found || believed.unseen || knowsEnough && !displaced || r.repeats(believed, last) {
+	if found || believed.belief == asGuess || knowsEnough && !displaced || r.repeats(believed, last) {
 		return
 	}
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
@@ -133,7 +133,7 @@ func (r *run) passStart(believed *finding) {
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
 // that were cut off from each other have each raised their own.
 func (r *run) repeats(f, last *finding) bool {
-	if last == nil || f.confirmed || f.Severity > last.Severity || r.testsCodes() {
+	if last == nil || f.belief >= asConfirmed || f.Severity > last.Severity || r.testsCodes() {
 		return false
 	}
 	between := sample.Span{From: last.Time, To: f.Time}

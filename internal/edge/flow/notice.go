@@ -109,7 +109,7 @@ func (t *task) notices(farm *state.State, led bool, steady, wait sample.Time) (n
 		shownEnded, shown := t.shown[id]
 		isOver := shownEnded || have != nil && have.Cleared != 0
 		isNew := have == nil && !shown
-		if isOver || isNew && (f.absent || !entry.Span.Has(f.Time) || f.Found+wait > now) {
+		if isOver || isNew && (f.origin == absent || !entry.Span.Has(f.Time) || f.Found+wait > now) {
 			continue
 		}
 		// The ledger's verdict on that time had input which is now out of reach.
@@ -146,7 +146,7 @@ func (t *task) endOf(f *finding, led bool) sample.Time {
 	if f.Ended > t.until {
 		return 0 // That is for its heir to say.
 	}
-	if !f.absent {
+	if f.origin != absent {
 		return f.Ended
 	}
 	if led || len(t.front.open[f.Key]) > 0 || t.front.done <= f.Time {

@@ -13,18 +13,18 @@ func (r *run) noteRepeats() {
 	if r.testsCodes() || r.testsSilence {
 		return
 	}
-	absent := map[plan.Key][]*finding{}
+	unfound := map[plan.Key][]*finding{}
 	for _, f := range r.changed {
-		if f.absent && f.Time > r.since {
-			absent[f.Key] = append(absent[f.Key], f)
+		if f.origin == absent && f.Time > r.since {
+			unfound[f.Key] = append(unfound[f.Key], f)
 		}
 	}
 	for _, first := range r.changed {
-		isOwn := !first.absent && first.Time > r.since && !first.Unproven
+		isOwn := first.origin != absent && first.Time > r.since && !first.Unproven
 		if !isOwn || len(first.Missing) > 0 || r.cleared[first.id] != nil {
 			continue
 		}
-		for _, f := range absent[first.Key] {
+		for _, f := range unfound[first.Key] {
 			isWithin := first.Time < f.Time && f.Time <= r.done && first.activeAt(f.Time)
 			if isWithin && f.Severity <= first.Severity {
 				f.moot = max(f.moot, r.condition().Ending(sample.Span{From: first.Time, To: first.Time}).From)

@@ -45,7 +45,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	for _, dated := range farm.Tasks[t.slot].Alerts {
 		alert := farm.Alerts[dated.ID]
 		if changed[dated.ID] == nil && alert.Standing != records.Withdrawn {
-			list = append(list, &finding{Finding: t.findingOf(farm, alert), id: dated.ID, stopped: alert.Stopped, inherited: true})
+			list = append(list, &finding{Finding: t.findingOf(farm, alert), id: dated.ID, stopped: alert.Stopped, origin: inherited})
 		}
 	}
 	for id, f := range changed {
@@ -53,21 +53,31 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 		if alert := farm.Alerts[id]; alert != nil {
 			own.stopped = alert.Stopped
 		}
-		if !f.absent || f.Time > t.front.done {
+		if f.origin != absent || f.Time > t.front.done {
 			list = append(list, &own)
 		}
 	}
 	for _, f := range list {
 		alert := farm.Alerts[f.id]
-		f.confirmed = alert != nil && alert.Standing == records.Confirmed
-		f.whole = f.confirmed && len(alert.Without) == 0
-		f.unseen = t.isUnseenGuess(f, alert)
-		if f.confirmed {
+		f.belief = t.beliefIn(f, alert)
+		if f.belief >= asConfirmed {
 			f.Without, f.Losses = alert.Without, alert.Losses // A run may since have found it again on less.
 		}
 	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
 	return list
+}
+
+func (t *task) beliefIn(f *finding, have *state.Alert) belief {
+	switch {
+	case t.isUnseenGuess(f, have):
+		return asGuess
+	case have == nil || have.Standing != records.Confirmed:
+		return asProvisional
+	case len(have.Without) > 0:
+		return asConfirmed
+	}
+	return asWhole
 }
 
 // clears lists the task's alerts that people have cleared, withdrawn ones too.

@@ -51,14 +51,8 @@ type finding struct {
 	stopped sample.Time // When a person cleared it.
 	// restless is stage.Event's, or zero if the run did not raise it.
 	restless sample.Time
-	// absent says that the ledger may have it, and that the run has not found it.
-	absent bool
-	// inherited says that it was raised before the run's time. The run can only say how it ends.
-	inherited bool
-	// confirmed says that the ledger had it as confirmed when it was believed, and whole that it then named no missing input.
-	confirmed, whole bool
-	// unseen says that it was a guess when it was believed, and that nobody had been told of it.
-	unseen bool
+	origin   origin
+	belief   belief
 	// moot, if it is absent, is the time up to which no input could bring it back. It may be zero.
 	moot sample.Time
 	// after is the task's count of securings from before it was found by a review.
@@ -67,6 +61,31 @@ type finding struct {
 	final bool
 	lack
 }
+
+// origin is how a run came to know of an alert.
+type origin uint8
+
+const (
+	// The run has raised it, or takes it as given.
+	raisedHere origin = iota
+	// It was raised before the run's time. The run can only say how it ends.
+	inherited
+	// The ledger may have it, and the run has not found it.
+	absent
+)
+
+// belief is how firmly an alert stood when a run began. Each is firmer than the last.
+type belief int8
+
+const (
+	// It was a guess, and nobody had been told of it.
+	asGuess belief = iota - 1
+	asProvisional
+	// The ledger had it as confirmed.
+	asConfirmed
+	// It also named no missing input.
+	asWhole
+)
 
 // newRun starts a run from the alerts that are believed to stand, by rising time, and those that people have cleared.
 func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
@@ -134,7 +153,7 @@ func (r *run) expect(farm *state.State, span sample.Span) {
 		}
 		alert := farm.Alerts[dated.ID]
 		if dated.Time <= span.To && alert.Standing != records.Withdrawn && r.changed[dated.ID] == nil {
-			r.changed[dated.ID] = &finding{Finding: alert.Finding(), id: dated.ID, absent: true}
+			r.changed[dated.ID] = &finding{Finding: alert.Finding(), id: dated.ID, origin: absent}
 		}
 	}
 }
@@ -261,7 +280,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	if e.Type != stage.Raised {
 		return raised
 	}
-	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), restless: e.Restless, Finding: state.Finding{
+	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), origin: raisedHere, restless: e.Restless, Finding: state.Finding{
 		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing),
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,

@@ -282,9 +282,6 @@ func (r *Runner) advance(t *task) {
 	}
 }
 
-// doubtful reports whether an alert may rest on input that has changed.
-func (t *task) doubtful(f *finding) bool { return t.outdated(t.bearsOn(f.restless, f.Time)) }
-
 // wasBlind reports whether some input in a span may have been out of reach.
 func (t *task) wasBlind(span sample.Span) bool {
 	return t.blind.Meets(span) || t.front.blind.Meets(span)

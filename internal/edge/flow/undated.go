@@ -11,7 +11,7 @@ import (
 
 // undated returns the holes into which an alert's samples may yet move, if their clock proves fast, and reports whether to wait for that.
 func (t *task) undated(farm *state.State, f *finding, now sample.Time) (without []records.Skip, wait bool) {
-	if len(farm.Undated) == 0 || f.absent || f.inherited || stage.IsSilence(t.condition(), f.Severity, f.Value) {
+	if len(farm.Undated) == 0 || f.origin == absent || f.origin == inherited || stage.IsSilence(t.condition(), f.Severity, f.Value) {
 		return nil, false
 	}
 	for i := range farm.Undated {

@@ -60,7 +60,7 @@ func (r *run) noteForgotten(believed []*finding) {
 // passWait comes just before a believed alert. One that is no graver than its episode shows that the episode was waiting.
 func (r *run) passWait(believed *finding) {
 	last := r.last(believed.Key)
-	if last != nil && believed.Time <= r.forgotten[last.id] && believed.Severity <= last.Severity && believed.confirmed {
+	if last != nil && believed.Time <= r.forgotten[last.id] && believed.Severity <= last.Severity && believed.belief >= asConfirmed {
 		r.stages.Waits(believed.Key)
 	}
 }

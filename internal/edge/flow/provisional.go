@@ -1,0 +1,69 @@
+package flow
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// reason is why a task can't yet confirm an alert, or withdraw it.
+type reason string
+
+const (
+	notReached     reason = "the front has not judged its time"
+	onOneDisk      reason = "its input is not known to be on two disks"
+	inputMissing   reason = "some of its input is missing, and may yet come"
+	inputChanged   reason = "late input awaits a review"
+	mayBeInherited reason = "it may be part of an episode from before an import"
+	mayBeHeard     reason = "an edge may have heard what seems silent"
+	mayMove        reason = "its samples may move to other times"
+)
+
+// caveats is all that qualifies what a task has found of an alert.
+type caveats struct {
+	// reasons keep it provisional.
+	reasons []reason
+	// without is the input that it names as missing. That stays when the task has given up waiting.
+	without []records.Skip
+}
+
+// caveatsOf alone decides whether an alert is provisional, and what it names as missing.
+// The tasks know of all that the ledger lists as late up to the index seen.
+func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.Time) (c caveats) {
+	reached := f.Time <= t.front.done
+	if reached && !f.assessed && f.origin != inherited {
+		t.front.assess(f)
+	}
+	c.add(notReached, nil, !reached || f.origin == inherited)
+	c.add(onOneDisk, nil, f.Time > t.secured || f.after >= t.answered)
+	c.add(inputMissing, f.Without, now < f.waitUntil)
+	c.add(inputChanged, nil, t.outdated(t.bearsOn(f.restless, f.Time)))
+
+	without, waits := t.bequestTo(farm, f)
+	c.add(mayBeInherited, without, waits)
+	without, waits = t.unheard(farm, f, seen, now)
+	c.add(mayBeHeard, without, waits)
+	without, waits = t.undated(farm, f, now)
+	c.add(mayMove, without, waits)
+	return c
+}
+
+// add names some missing input, and the reason if the alert waits for it.
+func (c *caveats) add(why reason, without []records.Skip, waits bool) {
+	c.without = append(c.without, without...)
+	if waits {
+		c.reasons = append(c.reasons, why)
+	}
+}
+
+func (c *caveats) has(why reason) bool { return slices.Contains(c.reasons, why) }
+
+// sure reports whether nothing that the task still waits for could change the alert.
+func (c *caveats) sure() bool { return len(c.reasons) == 0 }
+
+// fleeting reports whether the alert waits for a word that may come any moment.
+func (c *caveats) fleeting() bool {
+	return c.has(mayBeInherited) || c.has(onOneDisk) && !c.has(inputMissing) && !c.has(inputChanged)
+}
