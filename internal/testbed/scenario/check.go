@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/promise"
+	"github.com/windsnap/windsnap/internal/testbed/record"
 )
 
 // Check checks the promises of a run that has been played, while its cluster is still up.
@@ -39,7 +41,25 @@ func (r *Run) Check(ctx context.Context) (*promise.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Record.Checked, r.Record.Violations = true, report.Violations
+	tooLarge, err := r.checkMemory()
+	if err != nil {
+		return nil, err
+	}
+	r.Record.Checked, r.Record.Violations = true, slices.Concat(report.Violations, tooLarge)
 	r.Record.LostSamples = report.Lost
 	return report, r.Record.Save(r.Layout.Dir)
+}
+
+// checkMemory holds the edges to the size that their story gives them.
+func (r *Run) checkMemory() ([]record.Violation, error) {
+	limit := r.Record.Story.EdgeMB
+	if limit == 0 {
+		return nil, nil
+	}
+	figures, err := r.Figures()
+	if err != nil || figures.EdgePeakRSS <= limit {
+		return nil, err
+	}
+	text := fmt.Sprintf("an edge took %.0f MiB of memory; the limit is %.0f MiB", figures.EdgePeakRSS, limit)
+	return []record.Violation{{Promise: promise.AlertingComesFirst, Text: text}}, nil
 }

@@ -42,6 +42,7 @@ type Figures struct {
 	SamplesSaved int64 `json:"samples_saved"`
 	LinkFigures
 	MachineFigures
+	OutageFigures
 
 	// These are of a story's readers, and of all their loads of the alert list.
 	ListLoads  int     `json:"list_loads,omitempty"`
@@ -112,6 +113,7 @@ func (r *Run) Figures() (*Figures, error) {
 	}
 	f.LinkFigures = linkFigures(rec, r.Layout, readings, alerts, f.SamplesSaved)
 	f.MachineFigures = machineFigures(rec, r.Layout, readings)
+	f.OutageFigures = outageFigures(rec, alerts)
 
 	sent := sendTimes(rec, model)
 	all := classFigures(alerts, sent)

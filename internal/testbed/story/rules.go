@@ -66,12 +66,7 @@ func (t *teller) fewTurbineRules(total int) {
 	kinds := analogKinds(math.MaxInt)
 	dice := t.dice(drawQuiet)
 	for len(t.Rules) < total {
-		kind := pick(dice, kinds...)
-		turbines := dice.Perm(t.Turbines)[:2+dice.IntN(4)]
-		for i := range turbines {
-			turbines[i]++
-		}
-		slices.Sort(turbines)
+		kind, turbines := pick(dice, kinds...), t.fewTurbines(dice)
 		t.quiet("read %s | only turbines %s | %s", kind.Name, list(turbines), turbineSteps(dice, kind))
 	}
 }

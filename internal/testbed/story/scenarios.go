@@ -31,6 +31,7 @@ var stories = map[string]func(*teller){
 	"alert-rate":          loaded(alertRate),
 	"rules":               manyRules,
 	"flood":               loaded(flood),
+	"backlog":             confined(backlog),
 }
 
 // loaded tells a story among the quiet rules of a working farm.

@@ -51,6 +51,8 @@ type Story struct {
 	AllFast  bool // Every sensor reports at 100 Hz.
 	HoldMB   *int64
 	Wiring   sim.Wiring `json:",omitzero"`
+	// EdgeMB, if set, is the most memory that an edge may take.
+	EdgeMB float64 `json:",omitzero"`
 	// Readers is how many people load the alert list, again and again, from the origin until ReadFor.
 	Readers int         `json:",omitzero"`
 	ReadFor sample.Time `json:",omitzero"`
@@ -233,6 +235,7 @@ const (
 	drawFaults
 	drawSources
 	drawEverywhere
+	drawClose
 )
 
 func (t *teller) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(t.Seed, stream)) }
