@@ -171,8 +171,8 @@ func severityNamed(name string) plan.Severity {
 	return plan.Severity(1 + slices.Index(severityNames(), name))
 }
 
-// filter reads the parameters that a search and the feed share.
-func (p *params) filter() model.Query {
+// filterOf reads the parameters that a search and the feed share.
+func filterOf(p *params) model.Query {
 	return model.Query{
 		Farm: p.number("farm", math.MaxInt32), Turbine: p.number("turbine", math.MaxInt32), Rule: p.number("rule", math.MaxInt32),
 		Snapshot: p.text("snapshot"),
@@ -180,9 +180,9 @@ func (p *params) filter() model.Query {
 	}
 }
 
-// search reads the parameters of a search, apart from its paging.
-func (p *params) search() model.Query {
-	q := p.filter()
+// searchOf reads the parameters of a search, apart from its paging.
+func searchOf(p *params) model.Query {
+	q := filterOf(p)
 	q.Since, _ = p.period("since")
 	_, q.Until = p.period("until")
 	q.Standing = records.Standing(p.choice("standing", api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged))

@@ -42,7 +42,7 @@ func (s *Server) snapshotSamples(c *call) error {
 }
 
 func (s *Server) download(c *call, p *params, name string, open func(*api.Manifest) (*assemble.Picture, error)) (err error) {
-	d := download{call: c, binary: p.choice("format", "jsonl", "binary") == "binary", filter: p.streamFilter()}
+	d := download{call: c, binary: p.choice("format", "jsonl", "binary") == "binary", filter: streamFilterOf(p)}
 	if err := p.done(); err != nil {
 		return err
 	}

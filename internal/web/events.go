@@ -37,7 +37,7 @@ type listener struct {
 // feed serves server-sent events. Each is an api.Batch, and its id is the cursor.
 func (s *Server) feed(c *call) error {
 	p := c.params()
-	l := listener{Server: s, call: c, query: p.filter(), trouble: s.problem()}
+	l := listener{Server: s, call: c, query: filterOf(p), trouble: s.problem()}
 	cursor := cmp.Or(c.Header.Get("Last-Event-ID"), p.text("cursor"))
 	if err := p.done(); err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// exportOptions reads the format, of which the first is the default, and the decimal mark.
-func (p *params) exportOptions(formats ...string) export.Options {
+// exportOptionsOf reads the format, of which the first is the default, and the decimal mark.
+func exportOptionsOf(p *params, formats ...string) export.Options {
 	o := export.Options{Format: cmp.Or(p.choice("format", formats...), formats[0]), DecimalComma: p.choice("decimal", "point", "comma") == "comma"}
 	if o.DecimalComma && o.Format != export.CSV && o.Format != export.Excel {
 		p.refuse("decimal", "point for the format "+o.Format)
@@ -36,7 +36,7 @@ func (s *Server) exportSnapshot(c *call) error {
 }
 
 func (s *Server) export(c *call, p *params, open func(*export.Job) error) (err error) {
-	job, filter := export.Job{Options: p.exportOptions(export.Formats()...), Status: api.Manifest{Format: 1}}, p.streamFilter()
+	job, filter := export.Job{Options: exportOptionsOf(p, export.Formats()...), Status: api.Manifest{Format: 1}}, streamFilterOf(p)
 	if err := p.done(); err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (c *call) attach(kind, name string) {
 // exportAlerts writes every alert that a search finds, newest first.
 func (s *Server) exportAlerts(c *call) error {
 	p := c.params()
-	q, options := p.search(), p.exportOptions(export.Excel, export.CSV)
+	q, options := searchOf(p), exportOptionsOf(p, export.Excel, export.CSV)
 	if err := p.done(); err != nil {
 		return err
 	}

@@ -157,9 +157,9 @@ func (s *Server) readSlice(c *call, q model.Query) (*slice, error) {
 	return out, nil
 }
 
-// page reads a search with its paging.
-func (p *params) page() model.Query {
-	q := p.search()
+// pageOf reads a search with its paging.
+func pageOf(p *params) model.Query {
+	q := searchOf(p)
 	q.Limit = cmp.Or(p.number("limit", maxPage), 100)
 	if page := p.text("page"); page != "" {
 		if _, err := fmt.Sscanf(page, "%d.%x", &q.Before.Time, &q.Before.ID); err != nil {
@@ -174,7 +174,7 @@ func (p *params) page() model.Query {
 func (s *Server) listAlerts(c *call) error {
 	const opening = `{"alerts":[`
 	p := c.params()
-	q := p.page()
+	q := pageOf(p)
 	if err := p.done(); err != nil {
 		return err
 	}

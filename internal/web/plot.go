@@ -22,8 +22,8 @@ const (
 	quickStreams = 200
 )
 
-// offset returns a number of seconds on either side of an alert.
-func (p *params) offset(name string, otherwise sample.Time) sample.Time {
+// offsetOf returns a number of seconds on either side of an alert.
+func offsetOf(p *params, name string, otherwise sample.Time) sample.Time {
 	text := p.text(name)
 	if text == "" {
 		return otherwise
@@ -39,7 +39,7 @@ func (p *params) offset(name string, otherwise sample.Time) sample.Time {
 func (s *Server) plot(c *call) (any, error) {
 	p := c.params()
 	revision, buckets := p.number("revision", math.MaxInt32), cmp.Or(p.number("buckets", maxBuckets), 1000)
-	from, to := p.offset("from", -sample.Forever), p.offset("to", sample.Forever)
+	from, to := offsetOf(p, "from", -sample.Forever), offsetOf(p, "to", sample.Forever)
 	names := p.list("stream")
 	if err := p.done(); err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 // and a stream must match one of each.
 type streamFilter map[string][]string
 
-func (p *params) streamFilter() streamFilter {
+func streamFilterOf(p *params) streamFilter {
 	f := streamFilter{}
 	for _, param := range []string{"stream", "farm", "turbine", "kind", "component"} {
 		for _, value := range p.list(param) {
