@@ -22,6 +22,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/signin"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -48,7 +49,7 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 	for _, route := range site.Server.AllRoutes() {
 		method, path, _ := strings.Cut(regexp.MustCompile(`\{[^}]*}`).ReplaceAllString(route.Pattern, "1"), " ")
 		isAPI := strings.HasPrefix(path, api.Prefix)
-		if route.Role == web.Public {
+		if route.Role == signin.Public {
 			equal(t, route.Pattern+" may be public", !isAPI || path == "/api/v1/session", true)
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
-	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 type object = map[string]any
@@ -105,7 +105,7 @@ func (d *describer) content(value any) object {
 func (d *describer) operation(op *operation, role api.Role) object {
 	out := object{"operationId": op.id, "summary": op.summary, "responses": d.responses(op)}
 	needs := "It needs the role " + string(role) + " or above. "
-	if role == web.Public {
+	if role == signin.Public {
 		needs, out["security"] = "It needs no token. ", []object{}
 	}
 	out["description"] = strings.TrimSpace(needs + string(op.where))

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
 func sensorsOf(cat *catalog.Catalog, farm *catalog.Farm) (count int) {
@@ -33,7 +34,7 @@ func (s *Server) diagnose(f *api.Farm, isBehind bool) {
 	problem := func(format string, args ...any) { f.Problems = append(f.Problems, fmt.Sprintf(format, args...)) }
 	f.Alerting = api.AlertingUnknown
 	switch {
-	case s.hq != nil && !f.LinkUp:
+	case s.HQ != nil && !f.LinkUp:
 		problem("There is no link to the farm: either that is down, or half or more of its edge machines are. It may have alerts that are not shown, and changes made here wait.")
 	case len(f.Edges) == 0:
 		problem("The farm has not yet reported on its machines.")
@@ -48,7 +49,7 @@ func (s *Server) diagnose(f *api.Farm, isBehind bool) {
 		f.Alerting = api.AlertingYes
 	}
 	switch {
-	case s.hq != nil || f.LinkUp:
+	case s.HQ != nil || f.LinkUp:
 	case len(f.Edges) > 0 && !slices.ContainsFunc(f.Edges, func(m api.Machine) bool { return m.Leader }):
 		problem("With no leader the farm can't use its link to headquarters, or tell whether that is up. Snapshots wait here.")
 	default:
@@ -60,7 +61,7 @@ func (s *Server) diagnose(f *api.Farm, isBehind bool) {
 func (s *Server) noteMessengers(ctx context.Context, farms []api.Farm) error {
 	for i := range farms {
 		f := &farms[i]
-		if s.hq == nil || f.LinkUp {
+		if s.HQ == nil || f.LinkUp {
 			continue
 		}
 		newest, err := s.Backend.Alerts(ctx, model.Query{Farm: f.ID, Limit: 1})
@@ -69,7 +70,7 @@ func (s *Server) noteMessengers(ctx context.Context, farms []api.Farm) error {
 		}
 		if len(newest) > 0 && newest[0].Snapshot == "" && api.Time(newest[0].Received) > f.LastContact {
 			f.Problems = []string{fmt.Sprintf("Half or more of the farm's edge machines seem to be down, and not its link: one of them sent an alert by itself at %s. "+
-				"Such alerts don't count as contact, and changes made here wait.", utc(newest[0].Received))}
+				"Such alerts don't count as contact, and changes made here wait.", serve.UTC(newest[0].Received))}
 		}
 	}
 	return nil

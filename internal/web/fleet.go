@@ -7,37 +7,28 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/alerts"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
-func (s *Server) node(c *call) (any, error) {
-	node := api.Node{Role: "edge", Farm: s.Farm, Name: s.Node.Name, Now: api.Time(sample.Now()), Faults: s.Faults, You: c.who}
-	if s.hq != nil {
-		node.Role, node.Policy = "hq", s.hq.Policy().Version
+func (s *Server) node(c *serve.Call) (any, error) {
+	node := api.Node{Role: "edge", Farm: s.Farm, Name: s.Node.Name, Now: api.Time(sample.Now()), Faults: s.Faults, You: c.Who}
+	if s.HQ != nil {
+		node.Role, node.Policy = "hq", s.HQ.Policy().Version
 	}
-	if config, err := s.config(); err == nil {
+	if config, err := s.Config(); err == nil {
 		node.Config, node.Catalog = config.Version, config.Catalog.Version
 	}
 	return node, nil
 }
 
-// farms returns the farms that this machine speaks for.
-func (s *Server) farms(cat *catalog.Catalog) []catalog.Farm {
-	if s.Farm == 0 {
-		return cat.Farms
-	}
-	if own := cat.Farm(s.Farm); own != nil {
-		return []catalog.Farm{*own}
-	}
-	return nil
-}
-
-func (s *Server) fleet(c *call) (any, error) {
+func (s *Server) fleet(c *serve.Call) (any, error) {
 	fleet, err := s.Backend.Fleet(c.Context())
 	if err != nil {
 		return nil, err
 	}
-	return s.costly(func(*call) (any, error) {
+	return s.Costly(func(*serve.Call) (any, error) {
 		out := s.describeFleet(fleet)
 		if out.Problem != "" { // This machine's alerts may be old.
 			return out, nil
@@ -54,9 +45,9 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 	}
 	var farms []catalog.Farm
 	cat := &catalog.Catalog{}
-	if config, err := s.config(); err == nil {
+	if config, err := s.Config(); err == nil {
 		cat = config.Catalog
-		out.Config, farms = config.Version, slices.Clone(s.farms(config.Catalog))
+		out.Config, farms = config.Version, slices.Clone(s.Farms(config.Catalog))
 	}
 	// A farm that the catalogue doesn't have yet is shown too: that is when it is being installed.
 	for _, f := range fleet.Farms {
@@ -71,7 +62,7 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
-			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(logFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
+			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(alerts.LogFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
 		}
 		s.diagnose(&one, f.Behind)
 		out.Farms = append(out.Farms, one)
@@ -92,10 +83,10 @@ func machinesOf(all []records.EdgeHealth) []api.Machine {
 	return out
 }
 
-func (s *Server) retire(c *call) (any, error) {
-	name, p := c.PathValue("name"), c.params()
-	loseData := p.choice("lose_data", "true", "false") == "true"
-	if err := p.done(); err != nil {
+func (s *Server) retire(c *serve.Call) (any, error) {
+	name, p := c.PathValue("name"), c.Params()
+	loseData := p.Choice("lose_data", "true", "false") == "true"
+	if err := p.Done(); err != nil {
 		return nil, err
 	}
 	fleet, err := s.Backend.Fleet(c.Context())
@@ -103,26 +94,26 @@ func (s *Server) retire(c *call) (any, error) {
 		return nil, err
 	}
 	group := fleet.HQ
-	if s.hq == nil {
+	if s.HQ == nil {
 		group = fleet.Farm(s.Farm).Health.Edges
 	}
 	if !slices.ContainsFunc(group, func(m records.EdgeHealth) bool { return m.Name == name }) {
-		return nil, notFound("%s has no fellow machine %q: an edge is retired at its own farm's address", s.Node.Name, name)
+		return nil, serve.NotFound("%s has no fellow machine %q: an edge is retired at its own farm's address", s.Node.Name, name)
 	}
 	if err := s.Backend.Retire(c.Context(), name, loseData); err != nil {
 		return nil, err
 	}
-	s.audit(c, "retired machine %s", name)
+	s.Audit(c, "retired machine %s", name)
 	return nil, nil
 }
 
-func (s *Server) inject(c *call) (any, error) {
+func (s *Server) inject(c *serve.Call) (any, error) {
 	injector, ok := s.Backend.(model.Injector)
 	if !ok || !s.Faults {
-		return nil, forbidden("this machine takes no faults: only an edge does, with faults = true in its settings")
+		return nil, serve.Forbidden("this machine takes no faults: only an edge does, with faults = true in its settings")
 	}
 	var f api.Fault
-	if err := c.read(&f); err != nil {
+	if err := c.Read(&f); err != nil {
 		return nil, err
 	}
 	needs := map[string]struct {
@@ -136,13 +127,13 @@ func (s *Server) inject(c *call) (any, error) {
 	}
 	switch need, known := needs[f.Type]; {
 	case !known:
-		return nil, badRequest("%q is not a type of fault", f.Type)
+		return nil, serve.BadRequest("%q is not a type of fault", f.Type)
 	case !need.given:
-		return nil, badRequest("%s needs %s", f.Type, need.what)
+		return nil, serve.BadRequest("%s needs %s", f.Type, need.what)
 	case f.Seconds <= 0 || f.Seconds > 3600:
-		return nil, badRequest("a fault lasts for more than 0 and up to 3600 seconds")
+		return nil, serve.BadRequest("a fault lasts for more than 0 and up to 3600 seconds")
 	}
 	// The entry comes first, since a slow disk would hold it up.
-	s.audit(c, "asked for the fault %s for %g s", f.Type, f.Seconds)
+	s.Audit(c, "asked for the fault %s for %g s", f.Type, f.Seconds)
 	return nil, injector.Inject(c.Context(), f)
 }

@@ -55,7 +55,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	s.Backend.Feed().Measure(m)
 	s.measureGateways(m)
 
-	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	ctx, cancel := context.WithTimeout(s.Life, 3*time.Second)
 	defer cancel()
 	fleet, err := s.Backend.Fleet(ctx)
 	if err != nil {
@@ -64,8 +64,8 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	for i := range fleet.HQ {
 		measureMachine(m, "hq", &fleet.HQ[i])
 	}
-	if config, err := s.config(); err == nil {
-		for _, farm := range s.farms(config.Catalog) {
+	if config, err := s.Config(); err == nil {
+		for _, farm := range s.Farms(config.Catalog) {
 			if known := fleet.Farm(farm.ID); known.LastContact == 0 && known.Health.Edges == nil {
 				fleet.Farms = append(fleet.Farms, known) // One that was never heard from is down.
 			}
@@ -77,7 +77,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 }
 
 func (s scrape) measureGateways(m model.Meter) {
-	all, _ := s.certificates() // Every other request reports an unreadable state.
+	all, _ := s.enrolment.Certificates() // Every other request reports an unreadable state.
 	soonest := map[int]sample.Time{}
 	for _, c := range all {
 		if ends := sample.Time(c.Expires); ends != 0 && !c.Revoked && (soonest[c.Farm] == 0 || ends < soonest[c.Farm]) {
@@ -113,7 +113,7 @@ func (s scrape) measureFarm(m model.Meter, f *model.Farm) {
 		}
 	}
 	gauge("unwatched_rule_turbines", "Pairs of a rule and a turbine that it is not watching now.", float64(blind))
-	if s.hq != nil {
+	if s.HQ != nil {
 		m.Counter("link_received_bytes_total", "Payload that this machine has had from a farm.", float64(f.ReceivedBytes), "farm", farm)
 	}
 	for i := range h.Edges {

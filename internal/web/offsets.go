@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
 // maxOffset is more than any clock is out whose samples an edge takes.
@@ -21,16 +22,16 @@ type turbineClocks struct {
 	turbine int
 }
 
-func (s *Server) turbineClocks(c *call) (turbineClocks, error) {
+func (s *Server) turbineClocks(c *serve.Call) (turbineClocks, error) {
 	keeper, ok := s.Backend.(model.Timekeeper)
-	if !ok || s.hq != nil {
-		return turbineClocks{}, conflict("a turbine's offsets are kept at its farm: use the address of one of that farm's edges")
+	if !ok || s.HQ != nil {
+		return turbineClocks{}, serve.Conflict("a turbine's offsets are kept at its farm: use the address of one of that farm's edges")
 	}
-	config, err := s.config()
+	config, err := s.Config()
 	if err != nil {
 		return turbineClocks{}, err
 	}
-	turbine, err := typedTurbine(config.Catalog.Names(), s.Farm, c.PathValue("turbine"))
+	turbine, err := serve.TypedTurbine(config.Catalog.Names(), s.Farm, c.PathValue("turbine"))
 	if err != nil {
 		return turbineClocks{}, err
 	}
@@ -52,7 +53,7 @@ func (t turbineClocks) offsets() []api.Offset {
 	return offsets
 }
 
-func (s *Server) listOffsets(c *call) (any, error) {
+func (s *Server) listOffsets(c *serve.Call) (any, error) {
 	t, err := s.turbineClocks(c)
 	if err != nil {
 		return nil, err
@@ -60,23 +61,23 @@ func (s *Server) listOffsets(c *call) (any, error) {
 	return t.offsets(), nil
 }
 
-func (s *Server) setOffset(c *call) (any, error) {
+func (s *Server) setOffset(c *serve.Call) (any, error) {
 	t, err := s.turbineClocks(c)
 	if err != nil {
 		return nil, err
 	}
 	var request api.OffsetRequest
-	if err := c.read(&request); err != nil {
+	if err := c.Read(&request); err != nil {
 		return nil, err
 	}
 	if request.Offset == nil || *request.Offset > int64(maxOffset) || *request.Offset < -int64(maxOffset) {
-		return nil, badRequest("give offset_ns, of no more than 100 years")
+		return nil, serve.BadRequest("give offset_ns, of no more than 100 years")
 	}
-	clock := records.AdminClock(t.Clocks(t.turbine), t.turbine, sample.Time(*request.Offset), c.who.Name, sample.Now())
+	clock := records.AdminClock(t.Clocks(t.turbine), t.turbine, sample.Time(*request.Offset), c.Who.Name, sample.Now())
 	if text := c.Header.Get(api.SeenHeader); text != "" {
 		var seen api.Time
 		if text != api.NoOffset && seen.UnmarshalText([]byte(text)) != nil {
-			return nil, badRequest("%s must be the time at which the last admin's offset was set, or %s", api.SeenHeader, api.NoOffset)
+			return nil, serve.BadRequest("%s must be the time at which the last admin's offset was set, or %s", api.SeenHeader, api.NoOffset)
 		}
 		clock.Replaces = new(sample.Time(seen))
 	}
@@ -88,9 +89,9 @@ func (s *Server) setOffset(c *call) (any, error) {
 	// The same offset by the same admin is this request's own, through another machine.
 	switch last := records.LastAdminClock(clocks); {
 	case taken:
-		s.audit(c, "set the offset of turbine %d to %s", t.turbine, time.Duration(clock.Offset))
+		s.Audit(c, "set the offset of turbine %d to %s", t.turbine, time.Duration(clock.Offset))
 	case last.Offset != clock.Offset || last.By != clock.By:
-		return nil, conflict("turbine %d's offset has been set meanwhile: look at that first", t.turbine)
+		return nil, serve.Conflict("turbine %d's offset has been set meanwhile: look at that first", t.turbine)
 	}
 	return t.offsets(), nil
 }

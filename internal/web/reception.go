@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
 const (
@@ -22,21 +23,21 @@ const (
 	silentSeconds = 4
 )
 
-func (s *Server) showReception(c *call) (any, error) {
-	p := c.params()
-	farm := p.number("farm", math.MaxInt32)
-	if err := p.done(); err != nil {
+func (s *Server) showReception(c *serve.Call) (any, error) {
+	p := c.Params()
+	farm := p.Number("farm", math.MaxInt32)
+	if err := p.Done(); err != nil {
 		return nil, err
 	}
-	config, err := s.config()
+	config, err := s.Config()
 	if err != nil {
 		return nil, err
 	}
 	name := c.PathValue("turbine")
-	if farm, err = s.findFarm(config, cmp.Or(farm, s.farmOfNames(config.Catalog, name))); err != nil {
+	if farm, err = s.FindFarm(config, cmp.Or(farm, s.FarmOfNames(config.Catalog, name))); err != nil {
 		return nil, err
 	}
-	turbine, err := typedTurbine(config.Catalog.Names(), farm, name)
+	turbine, err := serve.TypedTurbine(config.Catalog.Names(), farm, name)
 	if err != nil {
 		return nil, err
 	}

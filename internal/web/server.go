@@ -1,92 +1,61 @@
-// Package web serves the HTTP API of headquarters and of each farm. It owns all
+// Package web serves the HTTP API of headquarters and of each farm. It and the packages under it own all
 // conversion to and from package api, the checking of requests, authentication and
 // the audit log. A node supplies a model.Backend, which only stores and fetches.
+// This package has the table of routes, and those of the fleet's health and settings.
 //
 // No route answers without authentication, except the health checks, signing in and the
 // pages' own files.
 package web
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/snapshot/assemble"
-	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/alerts"
+	"github.com/windsnap/windsnap/internal/web/enrolment"
 	"github.com/windsnap/windsnap/internal/web/hangup"
-	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/rules"
+	"github.com/windsnap/windsnap/internal/web/samples"
+	"github.com/windsnap/windsnap/internal/web/serve"
+	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // Options is what a node gives Start.
-type Options struct {
-	Backend model.Backend
-	Node    settings.Node
-	Farm    int  // Zero at headquarters.
-	Faults  bool // Serve the fault route, if Backend is an Injector.
-	// FS holds Node.Data. Nil means the real disk.
-	FS vfs.FS
-	// Creds serve TLS, unless the site has a certificate of its own. Nil loads them
-	// from Node.Data if they are needed.
-	Creds *trust.Credentials
-	// Listener, if set, is served in place of Node.Web. With neither, only Handler serves.
-	Listener net.Listener
-	Log      *slog.Logger
-}
+type Options = serve.Options
 
 // Server is one node's API.
 type Server struct {
-	Options
-	hq      model.Headquarters // Nil at a farm.
+	*serve.Core
 	handler http.Handler
 	http    *http.Server
 
-	ctx     context.Context // Ends at Close.
-	stop    context.CancelFunc
-	closing sync.RWMutex // Orders work.Add before work.Wait.
-	work    sync.WaitGroup
-
-	accounts  atomic.Pointer[decodedAccess]
-	throttle  access.Throttle
-	unshared  unsharedSessions
-	lastAudit atomic.Int64
-
-	queues
-	shared   sharedSlices
-	names    vocabularies
-	channels assemble.Channels
-	// estimates belongs to whoever is editing.
-	estimates *estimates
+	signin    *signin.Server
+	enrolment *enrolment.Server
+	rules     *rules.Server
+	alerts    *alerts.Server
+	samples   *samples.Server
 }
 
 // Start serves the API until Close. Beyond loopback it serves only TLS.
 func Start(o Options) (*Server, error) {
-	if o.FS == nil {
-		o.FS = vfs.Default
-	}
-	if o.Log == nil {
-		o.Log = slog.New(slog.DiscardHandler)
-	}
-	s := &Server{Options: o, queues: newQueues()}
-	s.hq, _ = o.Backend.(model.Headquarters)
-	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.handler = s.guard(s.mux())
+	core := serve.New(o)
+	s := &Server{Core: core, signin: signin.New(core), rules: rules.New(core)}
+	s.enrolment = enrolment.New(core, s.signin, s.rules)
+	s.alerts = alerts.New(core, s.signin)
+	s.samples = samples.New(core, s.alerts)
+	s.handler = s.Guard(s.mux())
 	if err := s.listen(); err != nil {
-		s.stop()
+		s.Stop()
 		return nil, fmt.Errorf("serve the API on %s: %w", o.Node.Web, err)
 	}
-	if s.hq == nil {
-		s.work.Go(s.announceShelves)
+	if s.HQ == nil {
+		s.Work.Go(s.alerts.AnnounceShelves)
 	}
 	return s, nil
 }
@@ -110,7 +79,7 @@ func (s *Server) listen() (err error) {
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	watched := hangup.Watch(s.http, s.Listener)
-	s.work.Go(func() {
+	s.Work.Go(func() {
 		var err error
 		if config == nil {
 			err = s.http.Serve(watched)
@@ -151,49 +120,16 @@ func (s *Server) Handler() http.Handler { return s.handler }
 
 // Close ends every request, and returns when no handler is using the Backend.
 func (s *Server) Close() error {
-	s.closing.Lock()
-	s.stop()
-	s.closing.Unlock()
+	s.Stop()
 	var err error
 	if s.http != nil {
 		err = s.http.Close()
 	}
-	s.work.Wait()
+	s.Work.Wait()
 	return err
 }
 
-// guard does what every request needs, whatever its route.
-func (s *Server) guard(next http.Handler) http.Handler {
-	origins := http.NewCrossOriginProtection()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		h := w.Header()
-		h.Set("Content-Security-Policy", "default-src 'self'; object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Referrer-Policy", "same-origin")
-		h.Set("Cross-Origin-Resource-Policy", "same-origin")
-		h.Set("Cache-Control", "no-store")
-		if origins.Check(r) != nil {
-			s.fail(w, r, forbidden("a page of another site may not change anything here"))
-			return
-		}
-		if !s.enter() {
-			s.fail(w, r, unavailable("this machine is stopping"))
-			return
-		}
-		defer s.work.Done()
-		ctx, cancel := context.WithCancel(r.Context())
-		defer cancel()
-		defer context.AfterFunc(s.ctx, cancel)()
-		next.ServeHTTP(w, r.WithContext(ctx))
-	})
-}
-
-func (s *Server) enter() bool {
-	s.closing.RLock()
-	defer s.closing.RUnlock()
-	if s.ctx.Err() != nil {
-		return false
-	}
-	s.work.Add(1)
-	return true
+// ServeRegistrar admits and renews machines on a listener, until Close. It needs Options.Creds.
+func (s *Server) ServeRegistrar(l net.Listener, authority *trust.Authority) {
+	s.enrolment.ServeRegistrar(l, authority)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Describe gives an alert as the API shows it, for messages that leave by other ways.
-func (s *Server) Describe(a *model.Alert) api.Alert { return s.alertOf(a) }
+func (s *Server) Describe(a *model.Alert) api.Alert { return s.alerts.AlertOf(a) }
 
 // Site returns the address at which people reach the pages, with no final slash.
 func (s *Server) Site() string {

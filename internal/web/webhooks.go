@@ -11,7 +11,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/alerts"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
 const (
@@ -33,33 +35,33 @@ func webhookOf(w model.Webhook) api.Webhook {
 	return out
 }
 
-func (s *Server) listWebhooks(*call) (any, error) {
+func (s *Server) listWebhooks(*serve.Call) (any, error) {
 	hooks := []api.Webhook{}
-	for _, w := range s.hq.Policy().Webhooks {
+	for _, w := range s.HQ.Policy().Webhooks {
 		hooks = append(hooks, webhookOf(w))
 	}
 	return hooks, nil
 }
 
-func (s *Server) addWebhook(c *call) (any, error) {
+func (s *Server) addWebhook(c *serve.Call) (any, error) {
 	var req api.Webhook
-	if err := c.readUpTo(16<<10, &req); err != nil {
+	if err := c.ReadUpTo(16<<10, &req); err != nil {
 		return nil, err
 	}
-	config, err := s.config()
+	config, err := s.Config()
 	if err != nil {
 		return nil, err
 	}
-	hook := model.Webhook{ID: newID("w")}
+	hook := model.Webhook{ID: serve.NewID("w")}
 	if err := setAddress(&hook, &req); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(setEvents(&hook, req.Events), setFilter(&hook, req.HookFilter, config), setSecret(&hook, req.Secret)); err != nil {
 		return nil, err
 	}
-	err = s.editPolicy(c, func(p *model.Policy) error {
+	err = s.EditPolicy(c, func(p *model.Policy) error {
 		if len(p.Webhooks) >= maxWebhooks {
-			return conflict("there are already %d webhooks: remove one first", maxWebhooks)
+			return serve.Conflict("there are already %d webhooks: remove one first", maxWebhooks)
 		}
 		p.Webhooks = append(p.Webhooks, hook)
 		return nil
@@ -68,7 +70,7 @@ func (s *Server) addWebhook(c *call) (any, error) {
 		return nil, err
 	}
 	out := webhookOf(hook)
-	s.audit(c, "added webhook %s to %s", out.ID, out.URL)
+	s.Audit(c, "added webhook %s to %s", out.ID, out.URL)
 	out.Secret = hook.Secret
 	return out, nil
 }
@@ -77,7 +79,7 @@ func setAddress(w *model.Webhook, req *api.Webhook) error {
 	w.URL, w.Format = strings.TrimSpace(req.URL), strings.ToLower(req.Format)
 	u, err := url.Parse(w.URL)
 	if err != nil || u.Hostname() == "" || !slices.Contains([]string{"https", "http", "smtp", "smtps"}, u.Scheme) {
-		return badRequest("a webhook's address starts with https:// or http:// and a host, or for mail with smtp:// or smtps://")
+		return serve.BadRequest("a webhook's address starts with https:// or http:// and a host, or for mail with smtp:// or smtps://")
 	}
 	if strings.HasPrefix(u.Scheme, "smtp") {
 		return setMail(w, req)
@@ -85,9 +87,9 @@ func setAddress(w *model.Webhook, req *api.Webhook) error {
 	w.Format = cmp.Or(w.Format, api.FormatJSON)
 	switch {
 	case w.Format == api.FormatMail || req.From != "" || len(req.To) > 0:
-		return badRequest("mail needs a mail server's address, which starts with smtp:// or smtps://")
+		return serve.BadRequest("mail needs a mail server's address, which starts with smtp:// or smtps://")
 	case !slices.Contains([]string{api.FormatJSON, api.FormatSlack, api.FormatTeams}, w.Format):
-		return badRequest("%q is not a format: choose from json, slack, teams and mail", req.Format)
+		return serve.BadRequest("%q is not a format: choose from json, slack, teams and mail", req.Format)
 	}
 	return nil
 }
@@ -96,13 +98,13 @@ func setMail(w *model.Webhook, req *api.Webhook) error {
 	w.Format, w.From, w.To = cmp.Or(w.Format, api.FormatMail), req.From, req.To
 	switch {
 	case w.Format != api.FormatMail:
-		return badRequest("a mail server takes only the format mail")
+		return serve.BadRequest("a mail server takes only the format mail")
 	case w.From == "" || len(w.To) == 0:
-		return badRequest("mail needs a sender (from) and at least one recipient (to)")
+		return serve.BadRequest("mail needs a sender (from) and at least one recipient (to)")
 	}
 	for _, address := range append([]string{w.From}, w.To...) {
 		if _, err := mail.ParseAddress(address); err != nil {
-			return badRequest("%q is not one mail address", address)
+			return serve.BadRequest("%q is not one mail address", address)
 		}
 	}
 	return nil
@@ -112,7 +114,7 @@ func setMail(w *model.Webhook, req *api.Webhook) error {
 func setEvents(w *model.Webhook, events []string) error {
 	for _, event := range events {
 		if !slices.Contains(api.HookEvents(), event) {
-			return badRequest("%q is not an event: choose from %s", event, strings.Join(api.HookEvents(), ", "))
+			return serve.BadRequest("%q is not an event: choose from %s", event, strings.Join(api.HookEvents(), ", "))
 		}
 	}
 	switch {
@@ -128,18 +130,18 @@ func setEvents(w *model.Webhook, events []string) error {
 
 // setFilter refuses a filter that could never match.
 func setFilter(w *model.Webhook, filter api.HookFilter, config *records.Config) error {
-	w.Farms, w.Rules, w.Severity = filter.Farms, filter.Rules, severityNamed(strings.ToLower(filter.Severity))
+	w.Farms, w.Rules, w.Severity = filter.Farms, filter.Rules, alerts.SeverityNamed(strings.ToLower(filter.Severity))
 	if filter.Severity != "" && w.Severity == 0 {
-		return badRequest("severity must be one of %s, not %q", strings.Join(severityNames(), ", "), filter.Severity)
+		return serve.BadRequest("severity must be one of %s, not %q", strings.Join(alerts.SeverityNames(), ", "), filter.Severity)
 	}
 	for _, farm := range w.Farms {
 		if config.Catalog.Farm(farm) == nil {
-			return notFound("there is no farm %d", farm)
+			return serve.NotFound("there is no farm %d", farm)
 		}
 	}
 	for _, rule := range w.Rules {
-		if ruleIn(config, rule) == nil {
-			return notFound("there is no rule %d", rule)
+		if serve.RuleIn(config, rule) == nil {
+			return serve.NotFound("there is no rule %d", rule)
 		}
 	}
 	return nil
@@ -148,7 +150,7 @@ func setFilter(w *model.Webhook, filter api.HookFilter, config *records.Config) 
 func setSecret(w *model.Webhook, secret string) error {
 	switch {
 	case w.Format != api.FormatJSON && secret != "":
-		return badRequest("only the format json is signed with a secret")
+		return serve.BadRequest("only the format json is signed with a secret")
 	case w.Format != api.FormatJSON:
 		return nil
 	case secret == "":
@@ -163,24 +165,24 @@ func setSecret(w *model.Webhook, secret string) error {
 	}
 	key, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(encoded, "="))
 	if err != nil || len(key) == 0 {
-		return badRequest("a secret that starts with %s goes on in Base64", standardPrefix)
+		return serve.BadRequest("a secret that starts with %s goes on in Base64", standardPrefix)
 	}
 	w.Key = key
 	return nil
 }
 
-func (s *Server) removeWebhook(c *call) (any, error) {
+func (s *Server) removeWebhook(c *serve.Call) (any, error) {
 	id := c.PathValue("id")
-	err := s.editPolicy(c, func(p *model.Policy) error {
+	err := s.EditPolicy(c, func(p *model.Policy) error {
 		i := slices.IndexFunc(p.Webhooks, func(w model.Webhook) bool { return w.ID == id })
 		if i < 0 {
-			return notFound("there is no webhook %q", id)
+			return serve.NotFound("there is no webhook %q", id)
 		}
 		p.Webhooks = slices.Delete(p.Webhooks, i, i+1)
 		return nil
 	})
 	if err == nil {
-		s.audit(c, "removed webhook %s", id)
+		s.Audit(c, "removed webhook %s", id)
 	}
 	return nil, err
 }

@@ -1,0 +1,197 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
+)
+
+// A farm's rules, added up, must fit its edges while one of them is away. journal/admission.md has the reasons.
+const (
+	// The rest of an edge is for ingest, the log, snapshots and rules that are catching up.
+	coreShare, memoryShare = 0.5, 1.0 / 3
+	// mostCores is for one edge, however many it has: its heavy rules run one after another.
+	mostCores = 0.75
+	// A farm is taken to be of this size until it has said what it has.
+	usualEdges, usualCores, usualMemory = 10, 2, 4 << 30
+)
+
+// capacity is what a farm can give to its rules.
+type capacity struct {
+	edges int
+	each  stage.Load // What its smallest edge can.
+}
+
+func capacityOf(health *records.Health) capacity {
+	cores, memory := math.Inf(1), math.Inf(1)
+	for _, edge := range health.Edges {
+		if edge.Cores > 0 && edge.MemoryLimit > 0 {
+			cores, memory = min(cores, float64(edge.Cores)), min(memory, float64(edge.MemoryLimit))
+		}
+	}
+	if math.IsInf(cores, 1) {
+		cores, memory = usualCores, usualMemory
+	}
+	edges := len(health.Edges)
+	if edges == 0 {
+		edges = usualEdges
+	}
+	return capacity{edges, stage.Load{Cores: min(cores*coreShare, mostCores), Bytes: memory * memoryShare}}
+}
+
+func (c capacity) total() stage.Load {
+	working := float64(max(1, c.edges-1))
+	return stage.Load{Cores: working * c.each.Cores, Bytes: working * c.each.Bytes}
+}
+
+// excess says how a load has grown beyond a limit, or is "". A load that is no larger than
+// before always passes, so that a farm which has lost machines can still have its rules put right.
+func excess(before, after, limit stage.Load) string {
+	switch {
+	case after.Bytes > max(before.Bytes, limit.Bytes):
+		return fmt.Sprintf("%.2f GB of memory, of %.2f GB", after.Bytes/(1<<30), limit.Bytes/(1<<30))
+	case after.Cores > max(before.Cores, limit.Cores):
+		return fmt.Sprintf("%.2f processor cores, of %.2f", after.Cores, limit.Cores)
+	}
+	return ""
+}
+
+// demand is what a configuration's rules take of one farm.
+type demand struct {
+	total stage.Load
+	// whole is the most that one rule across turbines takes, which has to fit one edge.
+	whole stage.Load
+	// The rules that take most of each.
+	hungriest, busiest *records.Rule
+	most               stage.Load
+	// read has the kinds that any rule reads, by turbine.
+	read map[int]sample.Kinds
+}
+
+// ruleLoad is what one rule takes of one farm by itself, and what it reads there.
+type ruleLoad struct {
+	stage.Load
+	turbines []int
+	kinds    sample.Kinds
+}
+
+// channels returns what the groups take that some rule reads.
+func (d *demand) channels(cat *catalog.Catalog, farm *catalog.Farm) stage.Load {
+	groups := 0
+	for id, kinds := range d.read {
+		turbine := farm.Turbine(id)
+		for kind := range kinds.All() {
+			if cat.Has(turbine, kind) {
+				groups++
+			}
+		}
+	}
+	return stage.Channels(groups)
+}
+
+func (d *demand) add(rule *records.Rule, load *ruleLoad) {
+	d.total = d.total.Plus(load.Load)
+	for _, id := range load.turbines {
+		if read := d.read[id]; !load.kinds.Within(read) {
+			d.read[id] = read.Or(load.kinds)
+		}
+	}
+	if rule.Plan.AcrossTurbines() {
+		d.whole = stage.Load{Cores: max(d.whole.Cores, load.Cores), Bytes: max(d.whole.Bytes, load.Bytes)}
+	}
+	if load.Bytes > d.most.Bytes {
+		d.hungriest, d.most.Bytes = rule, load.Bytes
+	}
+	if load.Cores > d.most.Cores {
+		d.busiest, d.most.Cores = rule, load.Cores
+	}
+}
+
+// estimates has what rules take on each farm of one catalogue, by their text.
+type estimates struct {
+	cat    *catalog.Catalog
+	byText map[string][]ruleLoad
+}
+
+func newEstimates(cat *catalog.Catalog) *estimates { return &estimates{cat, map[string][]ruleLoad{}} }
+
+func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
+	loads, kinds := make([]ruleLoad, len(cat.Farms)), sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
+	for i, farm := range cat.Farms {
+		loads[i] = ruleLoad{stage.Estimate(&p.Condition, cat, farm.ID), p.Watched(cat, farm.ID), kinds}
+	}
+	return loads
+}
+
+// demands adds up some rules, by farm.
+func (e *estimates) demands(rules []records.Rule) map[int]demand {
+	all := make([]demand, len(e.cat.Farms))
+	for i := range all {
+		all[i].read = map[int]sample.Kinds{}
+	}
+	for i := range rules {
+		rule := &rules[i]
+		if e.byText[rule.Text] == nil {
+			e.byText[rule.Text] = loadsOf(&rule.Plan, e.cat)
+		}
+		for farm, load := range e.byText[rule.Text] {
+			all[farm].add(rule, &load)
+		}
+	}
+	byFarm := map[int]demand{}
+	for i, d := range all {
+		farm := &e.cat.Farms[i]
+		d.total = d.total.Plus(d.channels(e.cat, farm))
+		byFarm[farm.ID] = d
+	}
+	return byFarm
+}
+
+// admitRules refuses an edit that would overload a farm. With a new catalogue, next has the estimates
+// for that, and is otherwise nil. The caller is the one who is editing.
+func (s *Server) admitRules(c *serve.Call, config *records.Config, e *model.Edit, next *estimates) error {
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return err
+	}
+	if s.estimates == nil || s.estimates.cat.Version != config.Catalog.Version || len(s.estimates.byText) > 2*maxRules {
+		s.estimates = newEstimates(config.Catalog)
+	}
+	next = cmp.Or(next, s.estimates)
+	before, after := s.estimates.demands(config.Rules), next.demands(e.Apply(config).Rules)
+	for _, farm := range next.cat.Farms {
+		health := fleet.Farm(farm.ID).Health
+		if why := overload(before[farm.ID], after[farm.ID], capacityOf(&health)); why != "" {
+			return serve.Refusal(http.StatusConflict, api.CodeConflict, "farm %d has no room for that: %s", farm.ID, why)
+		}
+	}
+	return nil
+}
+
+// overload says in what way a farm can't meet a new demand, or is "".
+func overload(before, after demand, farm capacity) string {
+	if need := excess(before.whole, after.whole, farm.each); need != "" {
+		return fmt.Sprintf("a rule across turbines runs on one edge, and would need about %s that an edge has for rules. "+
+			"Read fewer sensors, or shorten its windows", need)
+	}
+	need, limit := excess(before.total, after.total, farm.total()), farm.total()
+	if need == "" {
+		return ""
+	}
+	largest := after.busiest
+	if after.total.Bytes > limit.Bytes {
+		largest = after.hungriest
+	}
+	return fmt.Sprintf("its rules together would need about %s that its %s can spare. Narrow or remove a rule, or add an edge. The largest is %q",
+		need, api.Count(farm.edges, "edge"), largest.Name)
+}

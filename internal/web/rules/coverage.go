@@ -1,0 +1,206 @@
+package rules
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
+)
+
+// coverage joins the farms' reports with what the rules should be watching.
+type coverage struct {
+	cat      *catalog.Catalog
+	farms    []model.Farm
+	statuses []map[int]*records.RuleStatus // By rule, for each of farms.
+	atHQ     bool
+}
+
+func (s *Server) coverage(fleet model.Fleet, config *records.Config) *coverage {
+	cov := &coverage{cat: config.Catalog, atHQ: s.HQ != nil}
+	for _, known := range s.Farms(config.Catalog) {
+		farm, statuses := fleet.Farm(known.ID), map[int]*records.RuleStatus{}
+		for i := range farm.Rules {
+			statuses[farm.Rules[i].Rule] = &farm.Rules[i]
+		}
+		cov.farms, cov.statuses = append(cov.farms, farm), append(cov.statuses, statuses)
+	}
+	return cov
+}
+
+// waiting lists the farms that run something other than this version of a rule. One that
+// the rule leaves out, or any if it is removed, may still run an earlier version.
+func (cov *coverage) waiting(rule *records.Rule, removed bool) []int {
+	var farms []int
+	for i, farm := range cov.farms {
+		status := cov.statuses[i][rule.ID]
+		runsAnother := status != nil && (removed || status.Version != rule.Version)
+		runsNone := status == nil && !removed && len(rule.Plan.Watched(cov.cat, farm.ID)) > 0
+		if runsAnother || runsNone {
+			farms = append(farms, farm.ID)
+		}
+	}
+	return farms
+}
+
+func (cov *coverage) describe(rule *records.Rule) api.Rule {
+	out := serve.RuleOf(rule)
+	out.Coverage, out.WaitingFarms = cov.of(rule), cov.waiting(rule, false)
+	return out
+}
+
+func (cov *coverage) of(rule *records.Rule) *api.Coverage {
+	out := &api.Coverage{Farms: []api.FarmCoverage{}}
+	var unheard, unjudged []int
+	for i, farm := range cov.farms {
+		turbines := rule.Plan.Watched(cov.cat, farm.ID)
+		if len(turbines) == 0 {
+			continue
+		}
+		one := api.FarmCoverage{Farm: farm.ID, Turbines: len(turbines)}
+		if status := cov.statuses[i][rule.ID]; status == nil {
+			one.Blind = []api.Blind{{Reason: "the farm has not reported running this rule", Turbines: turbines}}
+		} else {
+			one.Version, one.Since, one.WouldFire = status.Version, api.Time(status.Since), status.WouldFire
+			one.Watched = min(status.Watched, len(turbines)) // An older version may watch more.
+			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
+				one.Blind = append(one.Blind, api.Blind{Reason: reason, Turbines: status.Blind[reason]})
+			}
+			for _, span := range status.Unjudged {
+				one.Unjudged = append(one.Unjudged, serve.SpanOf(span))
+			}
+			if status.Unjudged.Meets(sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}) {
+				unjudged = append(unjudged, farm.ID)
+			}
+		}
+		if one.Stale = cov.atHQ && !farm.LinkUp; one.Stale {
+			unheard = append(unheard, farm.ID)
+		}
+		out.Turbines, out.Watched, out.WouldFire = out.Turbines+one.Turbines, out.Watched+one.Watched, out.WouldFire+one.WouldFire
+		out.Farms = append(out.Farms, one)
+	}
+	out.Summary = fmt.Sprintf("watching %s of %s", api.Count(out.Watched, ""), api.Count(out.Turbines, "turbine"))
+	if behind := cov.waiting(rule, false); behind != nil {
+		out.Summary += fmt.Sprintf("; version %d not yet reported by %s", rule.Version, api.Numbered("farm", behind))
+	}
+	if unheard != nil {
+		out.Summary += "; no link to " + api.Numbered("farm", unheard)
+	}
+	if unjudged != nil {
+		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)
+	}
+	if rule.Trial {
+		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")
+	}
+	return out
+}
+
+func (s *Server) ListRules(c *serve.Call) (any, error) {
+	p := c.Params()
+	removed := p.Flag("removed")
+	if err := p.Done(); err != nil {
+		return nil, err
+	}
+	config, err := s.Config()
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	return s.Costly(func(c *serve.Call) (any, error) {
+		return s.describeRules(c, config, s.coverage(fleet, config), removed != nil && *removed)
+	})(c)
+}
+
+func (s *Server) describeRules(c *serve.Call, config *records.Config, cov *coverage, removed bool) ([]api.Rule, error) {
+	out := make([]api.Rule, len(config.Rules))
+	for i := range config.Rules {
+		out[i] = cov.describe(&config.Rules[i])
+	}
+	if !removed || s.HQ == nil {
+		return out, nil
+	}
+	gone, err := s.removedRules(c, config, cov)
+	return append(out, gone...), err
+}
+
+// removedRules returns the last version of each rule that is no longer in force.
+func (s *Server) removedRules(c *serve.Call, config *records.Config, cov *coverage) ([]api.Rule, error) {
+	history, err := s.HQ.RuleHistory(c.Context(), 0)
+	last := map[int]records.Rule{}
+	for _, change := range history {
+		if rule := change.Rule; change.What == model.RuleRemoved && serve.RuleIn(config, rule.ID) == nil {
+			last[rule.ID] = rule
+		}
+	}
+	var out []api.Rule
+	for _, id := range slices.Sorted(maps.Keys(last)) {
+		rule := last[id]
+		one := serve.RuleOf(&rule)
+		one.Removed, one.WaitingFarms = true, cov.waiting(&rule, true)
+		out = append(out, one)
+	}
+	return out, err
+}
+
+func (s *Server) ShowRule(c *serve.Call) (any, error) {
+	config, err := s.Config()
+	if err != nil {
+		return nil, err
+	}
+	rule, err := s.findRule(c, config)
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	return s.Costly(func(*serve.Call) (any, error) {
+		out := s.coverage(fleet, config).describe(rule)
+		out.Check = checkOfRunning(rule, s.Names.Of(config.Catalog).Check(rule.Text, nil))
+		return out, nil
+	})(c)
+}
+
+func (s *Server) Probe(c *serve.Call) (any, error) {
+	p := c.Params()
+	farm, turbine := p.Number("farm", math.MaxInt32), p.Number("turbine", math.MaxInt32)
+	if err := p.Done(); err != nil {
+		return nil, err
+	}
+	config, err := s.Config()
+	if err != nil {
+		return nil, err
+	}
+	rule, err := s.findRule(c, config)
+	if err != nil {
+		return nil, err
+	}
+	if turbine == 0 {
+		return nil, serve.BadRequest("say which turbine")
+	}
+	if farm, err = s.FindTurbine(config, farm, turbine); err != nil {
+		return nil, err
+	}
+	if !slices.Contains(rule.Plan.Watched(config.Catalog, farm), turbine) {
+		return nil, serve.Conflict("rule %d does not watch farm %d, turbine %d: its \"only\" leaves it out, or it lacks the sensors", rule.ID, farm, turbine)
+	}
+	probes, err := s.Backend.Probe(c.Context(), farm, rule.ID, turbine)
+	out := make([]api.Probe, len(probes))
+	for i, p := range probes {
+		out[i] = api.Probe{
+			Step: p.Step, Key: serve.KeyOf(p.Key), SensorName: serve.SensorName(config.Catalog, p.Key),
+			Time: api.Time(p.Time), Value: api.Float(p.Value), Note: p.Note,
+		}
+	}
+	return out, err
+}
