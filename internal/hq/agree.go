@@ -2,7 +2,6 @@ package hq
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -26,39 +25,18 @@ func (s *session) agree(hello *records.Hello, before index.Farm) error {
 	if config == nil {
 		return errCatchingUp
 	}
-	var err error
-	switch {
-	case hello.Config == 0:
-	case hello.Level() < records.Release:
-		err = s.followRelease(hello.Level(), before.Release)
-	case hello.Digest != config.At(s.farm).Recite().Config.Digest || hello.Config != config.Version:
-		err = s.compare(before)
-	}
-	if err != nil {
-		return err
+	if hello.Config != 0 && (hello.Digest != config.At(s.farm).Recite().Config.Digest || hello.Config != config.Version) {
+		if err := s.compare(before); err != nil {
+			return err
+		}
 	}
 	return s.tell(func() error {
 		t := &s.steward
-		if t.record.Release != hello.Level() || t.record.Clash != "" {
-			t.record.Release, t.record.Clash, t.storedAt = hello.Level(), "", 0
+		if t.record.Release != hello.Release || t.record.Clash != "" {
+			t.record.Release, t.record.Clash, t.storedAt = hello.Release, "", 0
 		}
 		t.agreed = true
 		return s.supply()
-	})
-}
-
-// followRelease is for a farm that can't say what it runs. Release 0.1.0 must give up the rules
-// that it has misread, and its successor needs those, and all that it dropped.
-func (s *session) followRelease(release, earlier int) error {
-	return s.hq.update(s.ctx, func(b *archive.Batch) error {
-		config, err := index.ReadConfig(s.hq.archive)
-		if err != nil {
-			return err
-		}
-		if release != earlier && (earlier == 1 || len(config.At(s.farm).For(release).Rules) < len(config.Rules)) {
-			restore.Reissue(b, config)
-		}
-		return nil
 	})
 }
 
@@ -109,20 +87,6 @@ func (s *session) noteMending(m restore.Mending, mended sample.Time, version int
 	}
 	s.log.Warn("a farm's configuration is not what its version says", "farm", s.farm, "version", version, "lost", m.Lost, "clash", m.Clash)
 	return s.record(s.ctx, &archive.Batch{})
-}
-
-// withheld says why a farm of an earlier release doesn't run some rules.
-func withheld(config *records.Config, farm, release int) (statuses []records.RuleStatus) {
-	why := fmt.Sprintf("the farm runs release 0.%d.0, which can't run this rule: upgrade its edges", release)
-	for _, rule := range config.Rules {
-		if release == 0 || rule.At(farm).RunsOn(release) {
-			continue
-		}
-		if turbines := rule.Plan.Watched(config.Catalog, farm); len(turbines) > 0 {
-			statuses = append(statuses, records.RuleStatus{Rule: rule.ID, Version: rule.Version, Blind: map[string][]int{why: turbines}})
-		}
-	}
-	return statuses
 }
 
 // awaitOwnFarm holds back the welcome, and so the pieces, of a farm that headquarters has lost. This

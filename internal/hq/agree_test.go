@@ -24,7 +24,7 @@ func copyOf(config *records.Config) *records.Config {
 // running connects as a farm of today's release that runs a configuration, and reports whether it had to recite that.
 func (f *farm) running(config *records.Config) (recited bool) {
 	said := config.Recite()
-	f.connect(f.r.any(), records.Hello{Marks: true, Release: records.Release, Config: config.Version, Digest: said.Config.Digest})
+	f.connect(f.r.any(), records.Hello{Release: records.Release, Config: config.Version, Digest: said.Config.Digest})
 	time.Sleep(time.Second)
 	if recited = slices.ContainsFunc(f.forget(), func(d *records.Down) bool { return d.Recite }); recited {
 		f.send(records.Up{Recital: said})
@@ -64,28 +64,6 @@ func TestAFarmThatRunsWhatItShouldChangesNothing(t *testing.T) {
 	})
 }
 
-func TestAnEarlierReleaseGetsNoRuleThatItWouldMisread(t *testing.T) {
-	inBubble(t, 1, 1, func(r *rig) {
-		plain, newer := r.rule(oilRule), r.rule(stateRule)
-		f := r.farm(1)
-		f.connect(r.any(), records.Hello{})
-		had := f.awaitDown("the configuration", isConfig).Config
-		if len(had.Rules) != 1 || had.Rules[0].ID != plain.ID {
-			r.Errorf("release 0.1.0 got %+v", had.Rules)
-		}
-		f.send(records.Up{Status: &records.Status{At: sample.Now(), Config: had.Version}})
-		statuses := must.Get(r.any().Fleet(r.Context())).Farms[0].Rules
-		if len(statuses) != 1 || statuses[0].Rule != newer.ID || len(statuses[0].Blind) != 1 {
-			r.Errorf("the coverage is %+v", statuses)
-		}
-
-		f.connect(r.any(), records.Hello{Marks: true, Config: had.Version})
-		if got := f.awaitDown("the configuration", isConfig).Config; len(got.Rules) != 2 || got.Catalog.Version <= had.Catalog.Version || got.Rules[0].Version <= had.Rules[0].Version {
-			r.Errorf("release 0.2.0 got catalogue %d, and %+v", got.Catalog.Version, got.Rules)
-		}
-	})
-}
-
 func TestWhatAnEarlierReleaseDroppedIsSentAgain(t *testing.T) {
 	for name, strip := range map[string]func(*records.Config){
 		"part of the catalogue": func(c *records.Config) { c.Catalog.Farms[0].Turbines[0].Neighbours = nil },
@@ -96,7 +74,7 @@ func TestWhatAnEarlierReleaseDroppedIsSentAgain(t *testing.T) {
 			inBubble(t, 1, 1, func(r *rig) {
 				r.rule(stateRule)
 				f, ran := r.farm(1), copyOf(r.any().Config())
-				f.connect(r.any(), records.Hello{Marks: true, Config: ran.Version})
+				f.connect(r.any(), records.Hello{Config: ran.Version})
 				time.Sleep(time.Second)
 				strip(ran)
 				f.running(ran)

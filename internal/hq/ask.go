@@ -66,10 +66,7 @@ func (h *HQ) Reception(ctx context.Context, farm, turbine int) (*records.Recepti
 	if err != nil {
 		return nil, err
 	}
-	if answer.Reception == nil {
-		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can show its sensors", model.ErrRefused, farm)
-	}
-	return answer.Reception, nil
+	return given(answer.Reception, farm)
 }
 
 // Rehearse asks a farm to try a rule on its past.
@@ -78,10 +75,15 @@ func (h *HQ) Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*r
 	if err != nil {
 		return nil, err
 	}
-	if answer.Rehearsed == nil {
-		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can try a rule", model.ErrRefused, farm)
+	return given(answer.Rehearsed, farm)
+}
+
+// given refuses an answer that lacks the part which was asked for.
+func given[T any](part *T, farm int) (*T, error) {
+	if part == nil {
+		return nil, fmt.Errorf("%w: farm %d must be upgraded before it can answer that", model.ErrRefused, farm)
 	}
-	return answer.Rehearsed, nil
+	return part, nil
 }
 
 func (h *HQ) askIfUp(ctx context.Context, farm int, ask records.Ask) (*records.Answer, error) {

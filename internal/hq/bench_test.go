@@ -42,6 +42,7 @@ func eachSize(b *testing.B, run func(*testing.B, *rig, *farm)) {
 func (f *farm) finish(scopes []*assemble.Scope, ups ...records.Up) time.Duration {
 	var messages [][]byte
 	for _, up := range ups {
+		up.Marks = marksOf(up.Pieces, 0)
 		messages = append(messages, records.Pack(up))
 	}
 	start := time.Now()
@@ -171,6 +172,7 @@ func (f *farm) sendAll(ups []records.Up) time.Duration {
 	for _, up := range ups {
 		f.sent++
 		up.N = f.sent
+		up.Marks = marksOf(up.Pieces, 0)
 		messages = append(messages, records.Pack(up))
 	}
 	start := time.Now()

@@ -162,7 +162,10 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 			return err
 		}
 	}
-	e.Rules = v.withStandIns(e)
+	e.Rules = slices.Clone(e.Rules)
+	for i := range e.Rules {
+		e.Rules[i].Rule.StandIns = nil
+	}
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	index.PutEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)

@@ -59,10 +59,8 @@ func (h *HQ) Ready() error {
 		return errBehind
 	case !h.votes():
 		return errCatchingUp
-	case !h.hasSaidRelease.Load() && !h.archive.Upgraded(): // Until then, the others refuse changes for its sake.
-		return errCatchingUp
 	}
-	return nil
+	return h.releaseTrouble()
 }
 
 // votes reports whether the machine counts in the quorum. Until it does, no other can be spared for its sake.

@@ -28,7 +28,7 @@ func TestAnOldTimeByHandWaitsForTheFarmsCheck(t *testing.T) {
 func TestAnEditionWithFewerSamplesTakesNoneAway(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		f, scope := r.farm(1), r.alert(r.rule(oilRule), 1, 1, sample.Now()-sample.Minute)
-		f.connect(r.any(), records.Hello{Marks: true, Release: records.Release})
+		f.connect(r.any(), records.Hello{Release: records.Release})
 		f.raise(scope)
 		var first, second records.Up
 		for _, piece := range r.pieces(scope, 1, always) {

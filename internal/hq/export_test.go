@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
@@ -18,5 +19,12 @@ func (h *HQ) OccupyJudges(ctx context.Context) (leave func(), err error) {
 func (h *HQ) HoldAsRelease010(ctx context.Context, snapshot string) error {
 	var b archive.Batch
 	index.Set(&b, index.Reviews.Named(snapshot), model.Review{Hold: true})
+	return h.write(ctx, &b)
+}
+
+// AddAsRelease030 stores a rule with its stand-ins.
+func (h *HQ) AddAsRelease030(ctx context.Context, rule *records.Rule) error {
+	var b archive.Batch
+	index.PutEdit(&b, h.Config(), model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: model.RuleAdded}}}, h.Config().Version+1)
 	return h.write(ctx, &b)
 }

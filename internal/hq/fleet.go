@@ -102,9 +102,6 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 				return farm.Config >= v.config.Version && findRule(v.config, r.Rule) == nil
 			})
 		}
-		for _, status := range withheld(v.config, id, record.Release) {
-			farm.Rules = append(slices.DeleteFunc(farm.Rules, func(r records.RuleStatus) bool { return r.Rule == status.Rule }), status)
-		}
 		fleet.Farms = append(fleet.Farms, farm)
 	}
 	return fleet, nil
@@ -130,6 +127,9 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 	fmt.Fprintf(&text, "The samples have not come from farm %d yet.", farm)
 	if h.restoredLately() {
 		fmt.Fprintf(&text, " Headquarters was restored from a backup at %s, and samples that it had taken since that backup are gone unless the farm still has them.", clock(h.view().lineage.At))
+	}
+	if record.Clash != "" && record.Release < records.OldestPeer {
+		text.WriteString(" They wait there until it is upgraded.")
 	}
 	if backlog := record.Health.BacklogBytes; backlog >= 1e6 {
 		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)

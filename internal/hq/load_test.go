@@ -50,7 +50,8 @@ func backlogs(r *rig, alerts, filled int) []*backlog {
 				if i < filled {
 					scope.Alert.Seals = snapshottest.Seals(scope, always, scope.Window.To)
 					for _, piece := range r.pieces(scope, farm.ID, always) {
-						l.messages = append(l.messages, records.Up{Pieces: []records.Piece{piece}})
+						one := []records.Piece{piece}
+						l.messages = append(l.messages, records.Up{Pieces: one, Marks: marksOf(one, 0)})
 					}
 				}
 				l.scopes, l.messages[1].Alerts = append(l.scopes, scope), append(l.messages[1].Alerts, *scope.Alert)

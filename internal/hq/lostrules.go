@@ -75,7 +75,7 @@ func (s *session) reopenVoid(void []records.AlertID) error {
 
 // tendLostRules recovers rules if some may be lost, and can be had. What fails is tried again.
 func (s *session) tendLostRules() {
-	if s.hello.Level() < records.Release || !s.hq.restoredLately() || s.hasRules.Swap(true) {
+	if s.hello.Release < records.OldestPeer || !s.hq.restoredLately() || s.hasRules.Swap(true) {
 		return
 	}
 	if err := s.recoverRules(); err != nil {

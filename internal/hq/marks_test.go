@@ -19,21 +19,17 @@ const (
 	grace    = 10 * time.Second
 )
 
-// marking connects a farm that records by markers.
+// marking connects a farm whose test chooses its marks.
 func (r *rig) marking(id int) *farm {
 	f := r.farm(id)
-	f.revises = true
-	f.connect(r.any(), records.Hello{Marks: true})
+	f.revises, f.marksItself = true, true
+	f.connect(r.any(), records.Hello{})
 	return f
 }
 
 func (f *farm) ship(edition uint64, pieces ...records.Piece) {
 	f.r.Helper()
-	up := records.Up{Pieces: pieces}
-	for _, p := range pieces {
-		up.Marks = append(up.Marks, snapshottest.Marked(p, edition).Mark)
-	}
-	f.send(up)
+	f.send(records.Up{Pieces: pieces, Marks: marksOf(pieces, edition)})
 }
 
 // causes returns the one group that an alert's rule reads, with the samples at some times turned bad.
@@ -105,7 +101,7 @@ func TestNothingIsCompleteWithoutItsMarkers(t *testing.T) {
 		if reasons(p) != "marker_not_arrived" || slices.ContainsFunc(p.Missing, func(m assemble.Missing) bool { return m.Step > 0 }) {
 			r.Errorf("with no marker on a related stream, the record lacks %+v", p.Missing)
 		}
-		if have := f.connect(r.any(), records.Hello{Marks: true, Wanted: sample.Spans{scope.Window}}).Have; len(have) != 1 {
+		if have := f.connect(r.any(), records.Hello{Wanted: sample.Spans{scope.Window}}).Have; len(have) != 1 {
 			r.Errorf("headquarters says that it has %+v", have)
 		}
 		f.ship(1, pieces[1:]...)
@@ -144,7 +140,7 @@ func TestALaterEditionRevisesOnlyWhatItChanges(t *testing.T) {
 		f.awaitVerdict(late, records.Complete, 2, promptly)
 		overtaken, _ := r.causes(both, early.Window.To, late.Window.To)
 		f.ship(3, overtaken)
-		f.connect(r.any(), records.Hello{Marks: true, Wanted: sample.Spans{both.Window}})
+		f.connect(r.any(), records.Hello{Wanted: sample.Spans{both.Window}})
 		f.stays(late, 2)
 		f.stays(early, 1)
 		if first, second := r.badSamples(late, 1), r.badSamples(late, 2); first != 0 || second != 1 {

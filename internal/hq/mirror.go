@@ -27,7 +27,7 @@ type view struct {
 	policy  model.Policy
 	shelves []records.Shelf
 	farms   map[int]*index.Farm
-	// snapshotReviews changes only while a machine runs release 0.1.0.
+	// snapshotReviews is what release 0.1.0 stored.
 	snapshotReviews map[string]model.Review
 }
 

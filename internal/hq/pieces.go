@@ -36,7 +36,7 @@ func (s *session) storePieces(up *records.Up) error {
 		p := &pieces[i]
 		if i < len(marks) && marks[i].Given() {
 			p.Mark = marks[i]
-		} else if s.hello.Marks {
+		} else {
 			assemble.Void(p, assemble.MarkerMissing)
 		}
 	}
@@ -88,7 +88,7 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 				few[i].Gaps[j].Said = said
 			}
 			summary.Gaps = few[i].Gaps
-			checked[i] = archive.FarmPiece{Farm: s.farm, Piece: s.forEveryRelease(few[i]), Summary: summary.Encode()}
+			checked[i] = archive.FarmPiece{Farm: s.farm, Piece: few[i], Summary: summary.Encode()}
 		}
 		return nil
 	})
@@ -104,8 +104,7 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 
 // keepEarlier adds to a piece what it would take from earlier editions, and returns its summary as it then is.
 func (s *session) keepEarlier(piece *records.Piece, summary *assemble.Summary) (*assemble.Summary, error) {
-	const notesMoves = 3 // The first release whose pieces say where samples may rightly go.
-	if piece.Mark.Edition == 0 || s.hello.Level() < notesMoves {
+	if piece.Mark.Edition == 0 {
 		return summary, nil
 	}
 	added, err := assemble.Keep(index.Source(s.ctx, s.hq.archive), assemble.Place{Farm: s.farm, Group: piece.Group}, piece)

@@ -46,10 +46,7 @@ func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
 }
 
 // reconcileEnded asks whether the farm has more to say of its provisional alerts or, once after a restore, of any.
-func (s *session) reconcileEnded(level int, restored bool) error {
-	if level < records.Release && !restored {
-		return nil // It would send them all again, at every connection.
-	}
+func (s *session) reconcileEnded(restored bool) error {
 	query := model.Query{Farm: s.farm, Active: new(false), Limit: farmRemembers}
 	if !restored {
 		query.Standing = records.Provisional
@@ -60,11 +57,7 @@ func (s *session) reconcileEnded(level int, restored bool) error {
 		for i := range some {
 			revs[some[i].ID()] = some[i].Rev
 		}
-		if level < records.Release {
-			s.send(&records.Down{Unknown: slices.Sorted(maps.Keys(revs))})
-		} else {
-			s.send(&records.Down{Doubted: revs})
-		}
+		s.send(&records.Down{Doubted: revs})
 	}
 	return err
 }

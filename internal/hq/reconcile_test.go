@@ -12,7 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-var today = records.Hello{Marks: true, Release: records.Release}
+var today = records.Hello{Release: records.Release}
 
 func (f *farm) doubted() map[records.AlertID]int {
 	f.connect(f.r.any(), today)

@@ -1,12 +1,15 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -15,19 +18,48 @@ import (
 // A release drops the fields that it doesn't know from every record that it rewrites. So
 // until all machines have said that they run this one, what people would take for kept is refused.
 
-// notUpgraded lists the machines that have not said that they run this release.
-func (h *HQ) notUpgraded() (names []string, err error) {
+// othersReleases returns what each other machine has last said that it runs. One that has said nothing counts as the oldest that may work.
+func (h *HQ) othersReleases() (map[string]int, error) {
+	releases := map[string]int{}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {
 			return nil, err
 		}
-		// A machine with a full disk writes no heartbeat.
-		if member.Name != h.opts.Settings.Name && (record.Value == nil || record.Value.Release < records.Release) {
-			names = append(names, member.Name)
-		}
+		releases[member.Name] = cmp.Or(record.Value, &machineRecord{Release: records.OldestPeer}).Release
 	}
-	return names, nil
+	delete(releases, h.opts.Settings.Name) // With a full disk, it writes no heartbeat.
+	return releases, nil
+}
+
+// machinesBefore lists the machines that may run a release before some other.
+func (h *HQ) machinesBefore(release int) ([]string, error) {
+	releases, err := h.othersReleases()
+	maps.DeleteFunc(releases, func(_ string, theirs int) bool { return theirs >= release })
+	return slices.Sorted(maps.Keys(releases)), err
+}
+
+// releaseTrouble says why the machine can't work beside the others yet, or returns nil.
+func (h *HQ) releaseTrouble() error {
+	if h.archive.Upgraded() {
+		return nil
+	}
+	if !h.hasSaidRelease.Load() { // Until then, the others refuse changes for its sake.
+		return errCatchingUp
+	}
+	tooOld, err := h.machinesBefore(records.OldestPeer)
+	if len(tooOld) > 0 {
+		return fmt.Errorf("upgrade or retire %s now: this release takes no farms beside one from before 0.3.0", strings.Join(tooOld, " and "))
+	}
+	return err
+}
+
+// refuseOldFarm takes the place of a welcome. Without that, a farm sends only its alerts, and keeps their samples.
+func (s *session) refuseOldFarm() error {
+	record := &s.steward.record
+	record.Release = s.hello.Release
+	record.Clash = fmt.Sprintf("upgrade farm %d now: it runs a release before 0.3.0, so its samples wait there, and it gets no change of rules, catalogue or users", s.farm)
+	return s.record(s.ctx, &archive.Batch{})
 }
 
 // finishUpgrade shuts earlier releases out of the archive, if no machine runs one. Otherwise it lists those that may.
@@ -40,7 +72,7 @@ func (h *HQ) finishUpgrade(ctx context.Context) (waitingFor []string, err error)
 	if err := h.archive.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if waitingFor, err = h.notUpgraded(); err != nil || len(waitingFor) > 0 {
+	if waitingFor, err = h.machinesBefore(records.Release); err != nil || len(waitingFor) > 0 {
 		return waitingFor, err
 	}
 	return nil, h.archive.Upgrade(ctx)
@@ -57,25 +89,11 @@ func (h *HQ) needUpgrade(ctx context.Context, change string) error {
 }
 
 // awaitUpgrade holds back the welcome, and so the pieces, of a farm that was upgraded before all of headquarters.
-func (s *session) awaitUpgrade(level int) error {
-	for level >= records.Release && !s.hq.archive.Upgraded() {
+func (s *session) awaitUpgrade() error {
+	for s.hello.Release >= records.Release && !s.hq.archive.Upgraded() {
 		if !chans.Sleep(s.ctx, stewardEvery) {
 			return context.Cause(s.ctx)
 		}
 	}
 	return nil
-}
-
-// forEveryRelease leaves the turns of a piece with samples to its summary, while headquarters may have a machine of 0.1.0.
-// That drops them, and so would take a piece that comes again for stored where the others don't. Their packs would differ from then on.
-// It serves only farms of its own release, which have no marks.
-func (s *session) forEveryRelease(piece records.Piece) records.Piece {
-	if s.hello.Marks || len(piece.Data) == 0 || s.hq.archive.Upgraded() {
-		return piece
-	}
-	piece.Gaps = slices.Clone(piece.Gaps)
-	for i := range piece.Gaps {
-		piece.Gaps[i].Said = records.Turn{}
-	}
-	return piece
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -69,5 +71,32 @@ func upgradeTogether(t *testing.T, write time.Duration) {
 			}
 		}
 		r.check(r.any().SetPolicy(t.Context(), model.Policy{Version: r.any().Policy().Version + 1}))
+	})
+}
+
+func TestAFarmFromBefore030IsRefusedWithNothingLost(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f, scope := r.farm(1), r.alert(r.rule(oilRule), 1, 1, sample.Now())
+		f.dial(r.any())
+		f.pipe.up <- records.Pack(records.Up{Hello: &records.Hello{}})
+		f.raise(scope)
+		f.wait(5 * time.Minute)
+		if slices.ContainsFunc(f.forget(), func(d *records.Down) bool { return d.Welcome != nil || d.Config != nil }) {
+			r.Error("it was asked for its samples, or given rules")
+		}
+		if said := r.problems(); !strings.HasPrefix(said, "upgrade farm 1 now") {
+			r.Errorf("health says %q", said)
+		}
+		if why := r.picture(r.any(), scope, 1).Missing[0].Detail; !strings.Contains(why, "until it is upgraded") {
+			r.Errorf("the record says %q", why)
+		}
+
+		f.connect(r.any(), records.Hello{Release: records.OldestPeer})
+		f.awaitDown("the configuration", isConfig)
+		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 2, time.Minute)
+		if said := r.problems(); said != "" {
+			r.Errorf("on 0.3.0, health says %q", said)
+		}
 	})
 }

@@ -74,7 +74,7 @@ func (h *HQ) askToSpare(ctx context.Context, farm int, name string) *records.Ans
 // sessionThatSpares numbers a farm's connection, or is zero if that can't carry the question. An earlier release would take it for another.
 func (h *HQ) sessionThatSpares(farm int) uint64 {
 	v := h.view()
-	if v == nil || !v.farms[farm].LinkUp(sample.Now()) || v.farms[farm].Release < records.Release {
+	if v == nil || !v.farms[farm].LinkUp(sample.Now()) || v.farms[farm].Release < records.OldestPeer {
 		return 0
 	}
 	return v.farms[farm].Session

@@ -17,14 +17,15 @@ func TestAnEdgeIsReplacedOnlyOnItsFarmsWord(t *testing.T) {
 		isAsk := func(d *records.Down) bool { return d.Ask != nil }
 		r.check(replace()) // The farm has never worked.
 
-		f.connect(r.any(), records.Hello{Marks: true})
+		f.dial(r.any())
+		f.send(records.Up{Hello: &records.Hello{Release: 2}})
 		r.refused(replace(), "can't be asked")
 		for _, heard := range f.forget() {
 			if isAsk(heard) {
 				r.Error("release 0.2.0 was asked")
 			}
 		}
-		today := records.Hello{Marks: true, Release: records.Release}
+		today := records.Hello{Release: records.Release}
 		f.connect(r.any(), today)
 		r.refused(replace(), "can't be asked")
 

@@ -17,7 +17,6 @@ import (
 
 // Farms run a rule's stored plan, and an earlier release may have made that from a misreading of
 // its text. So the leader reads every text again, and gives such a rule a new version.
-// It gives another whenever a farm that runs a stand-in is upgraded.
 
 // readings has what this release makes of each rule, by id and version. It lacks a plan where the text is refused.
 type readings map[[2]int]reading
@@ -60,37 +59,31 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 		return err
 	}
 	e := model.Edit{Base: v.config.Version}
-	var refused, waiting []string
+	var refused []string
 	for _, rule := range v.config.Rules {
 		today := known[[2]int{rule.ID, rule.Version}]
 		if today.plan == nil {
 			refused = append(refused, strconv.Itoa(rule.ID))
 			continue
 		}
-		if !today.isSame || rule.StandIns != nil {
-			waiting = append(waiting, strconv.Itoa(rule.ID))
-		}
-		if !h.archive.Upgraded() || today.isSame && !v.hasOutgrown(&rule) {
+		if !h.archive.Upgraded() || today.isSame && rule.StandIns == nil {
 			continue
 		}
 		next := rule
 		next.Version, next.Plan, next.Catalog = rule.Version+1, *today.plan, v.config.Catalog.Version
 		e.Rules = append(e.Rules, model.RuleChange{Rule: next, What: model.RuleRechecked, By: "upgrade", At: sample.Now()})
 	}
-	h.misread.Store(new(misreadProblems(refused, waiting)))
+	h.misread.Store(new(misreadProblems(refused)))
 	if e.Rules == nil {
 		return nil
 	}
 	return h.Edit(ctx, e)
 }
 
-func misreadProblems(refused, waiting []string) (problems []string) {
-	const misread = "some rules (%s) run as an earlier release read them, and may miss or invent alerts"
-	if refused != nil {
-		problems = append(problems, fmt.Sprintf(misread+`. This release refuses their text: see "windsnap rules show", and reword them`, catalog.SomeOf(refused)))
+func misreadProblems(refused []string) []string {
+	if refused == nil {
+		return nil
 	}
-	if waiting != nil {
-		problems = append(problems, fmt.Sprintf(misread+", on each farm until it and headquarters are upgraded", catalog.SomeOf(waiting)))
-	}
-	return problems
+	return []string{fmt.Sprintf("some rules (%s) run as an earlier release read them, and may miss or invent alerts. "+
+		`This release refuses their text: see "windsnap rules show", and reword them`, catalog.SomeOf(refused))}
 }

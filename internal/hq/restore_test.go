@@ -79,6 +79,7 @@ func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
 					f := r.farm(1)
 					r.farm(2).connect(r.any(), records.Hello{Config: had})
 					f.connect(r.any(), records.Hello{Config: ran.Version, Waiting: []records.AlertID{7}})
+					f.send(records.Up{Recital: ran.Recite()})
 					f.awaitDown("the alert to be asked for", func(d *records.Down) bool { return slices.Equal(d.Unknown, []records.AlertID{7}) })
 					if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran.Version {
 						r.Errorf("the farm ran %d and got %d", ran.Version, got.Version)
@@ -109,7 +110,7 @@ func TestAFarmThatIsAheadOfAnOldDiskIsOvertaken(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		image := r.any().disk.Crash(nil)
 		r.rule(oilRule)
-		ran := r.any().Config().Version
+		ran, said := r.any().Config().Version, r.any().Config().Recite()
 		time.Sleep(time.Minute)
 		r.startOn(image)
 		f := r.farm(1)
@@ -118,6 +119,7 @@ func TestAFarmThatIsAheadOfAnOldDiskIsOvertaken(t *testing.T) {
 			r.Errorf("an impossible version took headquarters to %d", got)
 		}
 		f.connect(r.any(), records.Hello{Config: ran})
+		f.send(records.Up{Recital: said})
 		if got := f.awaitDown("the configuration", isConfig).Config; got.Version <= ran || got.Floor != got.Version {
 			r.Errorf("the farm ran %d and got %+v", ran, got)
 		}

@@ -1,6 +1,7 @@
 package hq_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -321,12 +322,13 @@ func (p *pipe) isClosed() bool {
 
 // farm is a farm that does only what its test tells it to.
 type farm struct {
-	r        *rig
-	identity trust.Identity
-	pipe     *pipe
-	sent     uint64
-	revises  bool                  // It sends late samples, which can add a revision to a complete record.
-	tally    atomic.Pointer[tally] // If set, it takes all that the farm hears.
+	r           *rig
+	identity    trust.Identity
+	pipe        *pipe
+	sent        uint64
+	revises     bool                  // It sends late samples, which can add a revision to a complete record.
+	marksItself bool                  // Its test gives pieces their marks, or none.
+	tally       atomic.Pointer[tally] // If set, it takes all that the farm hears.
 
 	mu       sync.Mutex
 	saved    map[uint64]bool
@@ -385,8 +387,21 @@ func (f *farm) connect(m *machine, hello records.Hello) *records.Welcome {
 func (f *farm) post(up records.Up) uint64 {
 	f.sent++
 	up.N = f.sent
+	if up.Hello != nil {
+		up.Hello.Release = cmp.Or(up.Hello.Release, records.Release)
+	}
+	if up.Marks == nil && !f.marksItself {
+		up.Marks = marksOf(up.Pieces, 0)
+	}
 	f.pipe.up <- records.Pack(up)
 	return up.N
+}
+
+func marksOf(pieces []records.Piece, edition uint64) (marks []records.Mark) {
+	for _, p := range pieces {
+		marks = append(marks, snapshottest.Marked(p, edition).Mark)
+	}
+	return marks
 }
 
 func (f *farm) isSaved(n uint64) bool {

@@ -313,6 +313,9 @@ func (s *session) have(spans sample.Spans) ([]records.Have, error) {
 }
 
 func (s *session) welcome(hello *records.Hello) error {
+	if hello.Release < records.OldestPeer {
+		return s.tell(s.refuseOldFarm)
+	}
 	// The session's goroutine listens only once it has claimed the farm. That write
 	// shows that this machine has all that any other one acknowledged before.
 	var before index.Farm
@@ -324,7 +327,7 @@ func (s *session) welcome(hello *records.Hello) error {
 			s.end(fmt.Errorf("compare configurations: %w", err))
 		}
 	})
-	if err := s.awaitUpgrade(hello.Level()); err != nil {
+	if err := s.awaitUpgrade(); err != nil {
 		return err
 	}
 	if err := s.awaitOwnFarm(); err != nil {
@@ -341,7 +344,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
 	v := s.hq.view()
 	restored := v != nil && s.hq.restoredLately() && before.LastContact < v.lineage.At
-	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(hello.Level(), restored), s.handBackOffsets(), s.askAfterRestore()); err != nil {
+	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(restored), s.handBackOffsets(), s.askAfterRestore()); err != nil {
 		return err
 	}
 	if err := s.repeatRevised(hello); err != nil {

@@ -224,7 +224,7 @@ func (s *session) supply() error {
 		return errCatchingUp
 	}
 	if !t.greeted {
-		return nil
+		return s.refreshRecord(now)
 	}
 	if t.agreed {
 		s.supplyConfig(v, now)
@@ -239,7 +239,11 @@ func (s *session) supply() error {
 	if !t.record.Behind && now-t.statusCame >= index.SilentAfter { // A status goes behind alerts, so those may be filling the link.
 		t.record.Behind, t.storedAt = true, 0
 	}
-	if now-t.storedAt >= recordEvery {
+	return s.refreshRecord(now)
+}
+
+func (s *session) refreshRecord(now sample.Time) error {
+	if now-s.steward.storedAt >= recordEvery {
 		return s.record(s.ctx, &archive.Batch{})
 	}
 	return nil
@@ -247,8 +251,7 @@ func (s *session) supply() error {
 
 func (s *session) supplyConfig(v *view, now sample.Time) {
 	t := &s.steward
-	// A farm of an earlier release can't say which kinds came with the changes that headquarters has lost.
-	if compared := t.record.Release >= records.Release || t.record.LostAt < v.lineage.At; compared && t.record.Compared != v.lineage.Floor {
+	if t.record.Compared != v.lineage.Floor {
 		t.record.Compared, t.storedAt = v.lineage.Floor, 0
 	}
 	spared := restore.HasLostFarm(v.config, s.farm, &t.record) // Its alerting must go on.
@@ -256,7 +259,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
-		s.send(&records.Down{Config: v.config.At(s.farm).For(t.record.Release)})
+		s.send(&records.Down{Config: v.config.At(s.farm)})
 	}
 }
 

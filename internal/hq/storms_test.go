@@ -55,6 +55,7 @@ func stormPieces(r *rig, rule *records.Rule, start, length sample.Time) (message
 		for _, g := range union.Groups() {
 			piece := snapshottest.Marked(snapshottest.Whole(r.cat, g.Place, g.Span.Clip(span)), 1)
 			up := records.Up{N: 1<<32 + uint64(len(messages)), Pieces: []records.Piece{piece}, Marks: []records.Mark{piece.Mark}}
+			up.Marks = marksOf(up.Pieces, 0)
 			messages = append(messages, records.Pack(up))
 		}
 	}

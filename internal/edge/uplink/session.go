@@ -104,7 +104,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
 
 func (s *session) hello() error {
 	runs := s.recital().Config
-	hello := records.Hello{Marks: true, Release: records.Release, Config: runs.Version, Digest: runs.Digest, Active: map[records.AlertID]int{}}
+	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
 		hello.Wanted = wanted(state.CutList(), sample.Now())
 		for _, id := range state.Order {

@@ -17,8 +17,8 @@ type command struct {
 	ID    uint64 `cbor:"1,keyasint"` // Tells its writer the outcome.
 	Batch *Batch `cbor:"2,keyasint,omitempty"`
 	Moves []move `cbor:"3,keyasint,omitempty"`
-	// Upgrade raises the format.
-	Upgrade bool `cbor:"4,keyasint,omitempty"`
+	// Upgrade is a format to raise the archive to. Release 0.3.0 also used the key 4 for it.
+	Upgrade byte `cbor:"-"`
 }
 
 // move takes a piece out of a pack that is mostly dead.
@@ -69,8 +69,8 @@ func (e *edit) get(key []byte, record any) bool {
 
 func (e *edit) run(index uint64, c *command) {
 	e.state.Applied = index
-	if c.Upgrade {
-		e.state.Version = formatVersion
+	if c.Upgrade != 0 {
+		e.state.Version = max(e.state.Version, int(c.Upgrade))
 	}
 	if c.Batch != nil {
 		e.apply(c.Batch)

@@ -8,39 +8,37 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// An archive stays in the format of releases 0.1.0 and 0.2.0 while it may have a machine that runs one.
-// The layout is the same. What differs is the records, of which those releases would drop parts.
-const sharedFormat, formatVersion = 1, 2
-
-// upgradeMark begins the command that raises the format. Earlier releases can't decode it, and so store nothing from then on.
-const upgradeMark = 2
+// An archive stays in an earlier release's format while it may have a machine that runs that. The layouts are the same.
+// What differs is the records, of which an earlier release would drop parts.
+const firstFormat, formatVersion = 1, 3
 
 var errVersion = errors.New("written by a newer release")
 
 func (s state) check() error {
-	if s.Version < sharedFormat || s.Version > formatVersion {
+	if s.Version < firstFormat || s.Version > formatVersion {
 		return fmt.Errorf("format version %d: %w", s.Version, errVersion)
 	}
 	return nil
 }
 
+// encode begins an upgrade with its format. Earlier releases can't decode that, and so store nothing from then on.
 func (c *command) encode() []byte {
-	if c.Upgrade {
-		return append([]byte{upgradeMark}, records.Marshal(c)...)
+	if c.Upgrade != 0 {
+		return append([]byte{c.Upgrade}, records.Marshal(c)...)
 	}
 	return records.Marshal(c)
 }
 
 func (c *command) decode(data []byte) error {
-	if len(data) > 0 && data[0] == upgradeMark {
-		data = data[1:]
+	if len(data) > 0 && firstFormat < data[0] && data[0] <= formatVersion {
+		c.Upgrade, data = data[0], data[1:]
 	}
 	return records.Unmarshal(data, c)
 }
 
 // Upgrade raises the archive to this release's format, which earlier releases refuse.
 func (a *Archive) Upgrade(ctx context.Context) error {
-	_, err := a.commit(ctx, &command{Upgrade: true})
+	_, err := a.commit(ctx, &command{Upgrade: formatVersion})
 	return err
 }
 

@@ -21,12 +21,12 @@ func TestANewArchiveIsInTodaysFormatOnEveryMachine(t *testing.T) {
 }
 
 func TestAnEarlierReleaseCannotSkipTheUpgrade(t *testing.T) {
-	encoded := (&command{ID: 7, Upgrade: true}).encode()
+	encoded := (&command{ID: 7, Upgrade: formatVersion}).encode()
 	var c command
 	if records.Unmarshal(encoded, &c) == nil {
 		t.Error("it decodes as any other command")
 	}
-	if err := c.decode(encoded); err != nil || c.ID != 7 || !c.Upgrade {
+	if err := c.decode(encoded); err != nil || c.ID != 7 || c.Upgrade != formatVersion {
 		t.Errorf("%+v, %v", c, err)
 	}
 }

@@ -145,7 +145,7 @@ func scan(r pebble.Reader, keys Range, back bool, visit func(key, value []byte) 
 }
 
 func readState(r pebble.Reader) (state, error) {
-	s := state{Version: sharedFormat}
+	s := state{Version: firstFormat}
 	_, err := get(r, stateKey(), &s)
 	if err == nil {
 		err = s.check()

@@ -78,7 +78,7 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 	if err := e.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	if c.Upgrade {
+	if c.Upgrade != 0 {
 		// An earlier release is then refused as it starts. If this fails, it stops at the command.
 		_ = a.index.flush(a.ctx)
 	}

@@ -94,8 +94,8 @@ func renumber(b *archive.Batch, life Lineage, config *records.Config) {
 	index.Set(b, index.Lineage.Key(), life)
 }
 
-// Reissue gives the configuration, its catalogue and its rules their next versions, with the same content.
-func Reissue(b *archive.Batch, config *records.Config) {
+// reissue gives the configuration, its catalogue and its rules their next versions, with the same content.
+func reissue(b *archive.Batch, config *records.Config) {
 	index.PutEdit(b, config, newVersions(config, "headquarters", func(version int) int { return version + 1 }), config.Version+1)
 }
 

@@ -52,7 +52,7 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	if m.Lost {
 		renumber(b, life, &next)
 	} else if m.Changed {
-		Reissue(b, &next)
+		reissue(b, &next)
 	}
 	return m, nil
 }

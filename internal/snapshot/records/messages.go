@@ -56,10 +56,7 @@ type Check struct {
 
 // Hello opens a connection. It replaces the farm's earlier one.
 type Hello struct {
-	// Marks says that the farm records by markers, so that a piece with no Mark counts for nothing. Release 0.1.0 did not.
-	Marks bool `cbor:",omitempty"`
-
-	// Release is missing before 0.3.0. Read it with Level.
+	// Release is missing before 0.3.0.
 	Release int `cbor:",omitempty"`
 
 	Config int // The version that the farm runs.

@@ -6,12 +6,11 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 )
 
-// StandIn is what some farms run in place of a rule's plan, because their release can't run that.
+// StandIn is what some farms ran in place of a rule's plan, because their release could not run that. Only release 0.3.0 made any.
 // It belongs to its version of the rule for good, so a version has one meaning at each farm.
 type StandIn struct {
-	Farms   []int
-	Release int // Theirs, when the version was made.
-	Plan    plan.Plan
+	Farms []int
+	Plan  plan.Plan
 }
 
 // HasStandIn reports whether a farm has a plan of its own.

@@ -28,11 +28,12 @@ import (
 
 // commits has each earlier release's. Programs are named by their releases, and lie in programs.
 var (
-	commits  = map[string]string{"0.1.0": "c4ef02f", "0.2.0": "ce343fc"}
+	commits  = map[string]string{refused: "ce343fc", previous: "20b30393"}
 	programs string
 )
 
-const today = "today"
+// Today's program works beside the previous release, and not beside the one before.
+const refused, previous, today = "0.2.0", "0.3.0", "today"
 
 func TestMain(m *testing.M) {
 	programs = must.Get(os.MkdirTemp("", "releases-"))
@@ -82,32 +83,27 @@ type machine struct {
 	process                  *exec.Cmd
 }
 
-// eachRelease runs a test on a fleet of each earlier release, with one turbine and a rule on its oil temp.
-func eachRelease(t *testing.T, hq int, test func(f *fleet, release string)) {
+// newFleet starts a fleet of a release, with one turbine and a rule on its oil temp.
+func newFleet(t *testing.T, release string, hq int) *fleet {
 	t.Parallel()
-	for release := range commits {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			// The addresses are this test's for as long as it holds the port that names them.
-			claim := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-			t.Cleanup(func() { claim.Close() })
-			number := claim.Addr().(*net.TCPAddr).Port
-			f := &fleet{T: t, subnet: fmt.Sprintf("127.%d.%d.", number>>8, number&255)}
-			for range hq {
-				f.hq = append(f.hq, f.add(release, "hq", len(f.hq)))
-			}
-			must.Get(f.hq[0].ImportCatalog(t.Context(), api.CatalogImport{Sensors: []byte(sensors), Layout: []byte("farm,turbine\n1,1\n")}))
-			must.Get(f.hq[0].AddRule(t.Context(), api.RuleRequest{Text: "read oil temp | alert if above 95", Confirm: true}))
-			for range 3 {
-				f.edges = append(f.edges, f.add(release, "edge", len(f.edges)))
-			}
-			f.eventually("every machine works", func() bool {
-				got, err := f.hq[0].Fleet(t.Context())
-				return err == nil && live(got.HQ) == hq && live(got.Farms[0].Edges) == len(f.edges)
-			})
-			test(f, release)
-		})
+	// The addresses are this test's for as long as it holds the port that names them.
+	claim := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { claim.Close() })
+	number := claim.Addr().(*net.TCPAddr).Port
+	f := &fleet{T: t, subnet: fmt.Sprintf("127.%d.%d.", number>>8, number&255)}
+	for range hq {
+		f.hq = append(f.hq, f.add(release, "hq", len(f.hq)))
 	}
+	must.Get(f.hq[0].ImportCatalog(t.Context(), api.CatalogImport{Sensors: []byte(sensors), Layout: []byte("farm,turbine\n1,1\n")}))
+	must.Get(f.hq[0].AddRule(t.Context(), api.RuleRequest{Text: "read oil temp | alert if above 95", Confirm: true}))
+	for range 3 {
+		f.edges = append(f.edges, f.add(release, "edge", len(f.edges)))
+	}
+	f.eventually("every machine works", func() bool {
+		got, err := f.hq[0].Fleet(t.Context())
+		return err == nil && live(got.HQ) == hq && live(got.Farms[0].Edges) == len(f.edges)
+	})
+	return f
 }
 
 func live(machines []api.Machine) (count int) {
@@ -181,7 +177,7 @@ func (f *fleet) refusesToGoBack(m *machine, release string) {
 	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
 	defer cancel()
 	out, err := m.command(ctx, release, m.role).CombinedOutput()
-	if err == nil || ctx.Err() != nil || !strings.Contains(string(out), "version 2") || strings.Contains(string(out), "panic") {
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(out), "version") || strings.Contains(string(out), "panic") {
 		f.Errorf("%s went back to %s: %v\n%s", m.name, release, err, out)
 	}
 }
