@@ -2,6 +2,7 @@ package series
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -85,6 +86,7 @@ type group struct {
 	sensors []sensor // Nil until there is a field reading.
 	lives   lives
 	voided  map[log.ID]bool
+	stalls  map[log.ID]sample.Span
 	emptied sample.Spans // Of the Void entries.
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
@@ -188,6 +190,8 @@ func (g *group) addField(e *log.Entry) sample.Time {
 
 func (g *group) addReading(l logged) {
 	switch {
+	case l.Mode == Stalled:
+		g.addStall(l)
 	case l.Mode == Follow:
 		g.lives.of(l.Gateway).follows.add(l.Farm())
 	case l.Mode == Unfollow:
@@ -239,7 +243,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	}
 	var points [][]sample.Point
 	points, out.Holes = g.points(span)
-	out.Runs = g.pack(points)
+	out.Runs, out.Caveats = g.pack(points), g.timings(span)
 	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)
 		out.HeardApart = !slices.EqualFunc(points, hearings, isHeardAsServed)
@@ -358,6 +362,7 @@ func (g *group) forget(t sample.Time) {
 	}
 	g.forgot = t
 	t -= g.shape.memory()
+	maps.DeleteFunc(g.stalls, func(_ log.ID, stall sample.Span) bool { return stall.To < t })
 	oldestDoubt := t
 	for i := range g.sensors {
 		s := &g.sensors[i]

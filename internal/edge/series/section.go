@@ -80,6 +80,9 @@ const (
 	Unbind
 )
 
+// Stalled is a notice for the whole kind. See StallOf.
+const Stalled Mode = 64
+
 // A section's body is a source time (i64), the power of ten in which times are counted (u8), and then
 // the readings, sensor by sensor. Each is a tag, and whatever differs from the reading before:
 //

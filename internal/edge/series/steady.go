@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -23,6 +24,9 @@ type steady struct {
 	all, outside struct{ end, arrived sample.Time }
 	// known is the span in which the chain has every sample that is due.
 	known sample.Span
+	// others, if set, gives all the entries around, which may show more of their clock than the chain does.
+	others     func() *group
+	hadCaveats bool // In the last span that was read.
 }
 
 // progress is one sensor's first and last time in a chain, and its last step.
@@ -39,7 +43,7 @@ func chainsIn(entries []log.Entry, shape Shape, span sample.Span, heard bool) (c
 		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
 		return touches || heard && span.Has(e.Arrived)
 	})
-	current := steady{shape: shape}
+	current := steady{shape: shape, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
 	for _, e := range near {
 		before := current
 		if _, extends := current.add(e); !extends && !before.known.Empty() {
@@ -163,7 +167,7 @@ func (s *steady) whole(limit sample.Time) sample.Time {
 // forget drops the entries that have nothing to say of the time after t, but for the last.
 func (s *steady) forget(t sample.Time) {
 	old := 0
-	for old < len(s.entries)-1 && max(s.entries[old].Span.To, s.entries[old].Arrived) <= t {
+	for old < len(s.entries)-1 && max(s.entries[old].Span.To+s.shape.margin(), s.entries[old].Arrived) <= t {
 		old++
 	}
 	s.entries = slices.Delete(s.entries, 0, old)
@@ -187,6 +191,7 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 		}
 	}
 	out := Stretch{Span: span, Runs: own.pack(s.shape.Kind, columns)}
+	out.Caveats = s.timings(span, out.Runs)
 	if !heard || !anyLate {
 		return out
 	}

@@ -106,7 +106,20 @@ func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
 	}
 	gaps = append(gaps, stretch.Caveats.Within(span).Notes()...)
+	if hasFieldSamples(runs) {
+		gaps = append(gaps, records.TimedNote(span))
+	}
 	return part{span, runs, gaps, sample.Digest(runs, span)}
+}
+
+// hasFieldSamples reports whether some runs have samples with no numbers.
+func hasFieldSamples(runs []byte) bool {
+	for r := range sample.Runs(runs) {
+		if r.Incarnation >= sample.Stepped {
+			return true
+		}
+	}
+	return false
 }
 
 // record sends a part, and behind it a marker with its digest.

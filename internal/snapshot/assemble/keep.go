@@ -40,16 +40,33 @@ func Keep(source Source, place Place, piece *records.Piece) (added int, err erro
 		return 0, err
 	}
 	sensors := make([][]sample.Point, max(sensorsIn(had), sensorsIn(has)))
+	var caveats records.Caveats
 	for i := range sensors {
 		own := appendPoints(nil, has, i)
 		lacking := lackingFrom(own, appendPoints(nil, had, i))
 		sensors[i], added = withPoints(own, lacking), added+len(lacking)
+		caveats = append(caveats, timingsOf(track, i, lacking)...)
 	}
 	if added > 0 {
+		piece.Gaps = slices.Concat(piece.Gaps, caveats.Joined().Notes())
 		runs := new(column.Packer).Append(nil, place.Kind, sensors)
 		piece.Data, piece.Mark.Digest = codec.Encode(runs), sample.Digest(runs, piece.Span)
 	}
 	return added, nil
+}
+
+// timingsOf returns what a track says of the times of some of a sensor's samples.
+func timingsOf(track *Track, sensor int, points []sample.Point) (list records.Caveats) {
+	if len(points) == 0 {
+		return nil
+	}
+	for _, c := range track.caveats.times.Within(sample.Span{From: points[0].Time - 1, To: points[len(points)-1].Time}) {
+		if c.Has(sensor) {
+			c.First, c.Count = sensor, 1
+			list = append(list, c)
+		}
+	}
+	return list
 }
 
 func sensorsIn(runs []byte) (count int) {

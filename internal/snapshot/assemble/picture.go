@@ -53,6 +53,8 @@ type Findings struct {
 	Unchecked bool
 	// Uncompared says that the farm had yet to compare the pieces of an old time with its logs.
 	Uncompared bool
+	// Timed says that the sheets have timings, as those of releases before 0.4.0 do not.
+	Timed bool
 }
 
 // Picture is one alert's snapshot at one moment. It is safe for concurrent use.
@@ -60,6 +62,9 @@ type Picture struct {
 	*Scope
 	Missing []Missing // Raw streams first. Empty when the picture is complete.
 	Clocks  []Clock
+	// Timing is that of all samples to which Caveats give no other.
+	Timing  records.Timing
+	Caveats []Caveat
 	// Unnumbered lists the groups whose sequence numbers are the picture's own, since their samples came with none.
 	Unnumbered []Kinds
 
@@ -74,7 +79,7 @@ type Picture struct {
 
 // Assemble checks all that a source has for an alert now.
 func Assemble(scope *Scope, source Source, explain Explain) (*Picture, error) {
-	found := Findings{Sheets: make([]*Sheet, len(scope.Parts))}
+	found := Findings{Sheets: make([]*Sheet, len(scope.Parts)), Timed: true}
 	for i := range found.Sheets {
 		found.Sheets[i] = &Sheet{}
 	}
@@ -105,7 +110,10 @@ func Open(scope *Scope, source Source, found Findings) *Picture {
 	}
 	p := &Picture{
 		Scope: scope, source: source, groups: scope.Groups(), derived: found.Derived,
-		choices: map[Place]Choice{}, lacks: map[Place][]Missing{},
+		choices: map[Place]Choice{}, lacks: map[Place][]Missing{}, Timing: NotRecorded,
+	}
+	if found.Timed {
+		p.Timing = records.AsSent
 	}
 	p.index = make(map[Place]int, len(p.groups))
 	for i, g := range p.groups {
@@ -114,6 +122,7 @@ func Open(scope *Scope, source Source, found Findings) *Picture {
 	for part, sheet := range found.Sheets {
 		p.takeHoles(part, sheet.Holes)
 		p.takeRemarks(part, sheet)
+		p.takeCaveats(part, sheet)
 	}
 	if found.Uncompared {
 		p.Missing = append(p.Missing, p.uncompared()...)

@@ -12,6 +12,7 @@ import (
 type Sheet struct {
 	Holes      []Hole        `cbor:",omitempty"`
 	Clocks     []Clock       `cbor:",omitempty"`
+	Caveats    []Caveat      `cbor:",omitempty"`
 	Replaced   []Replacement `cbor:",omitempty"`
 	Unnumbered []Kinds       `cbor:",omitempty"` // The groups whose samples came with no sequence numbers.
 	// ByRate says that a missing span takes no number from those groups unless a sample was due in it.
@@ -39,7 +40,9 @@ func addKind(list []Kinds, place Place) []Kinds {
 }
 
 // HasRemarks reports whether the sheet says anything of a window that lacks nothing.
-func (s *Sheet) HasRemarks() bool { return len(s.Clocks)+len(s.Replaced)+len(s.Unnumbered) > 0 }
+func (s *Sheet) HasRemarks() bool {
+	return len(s.Clocks)+len(s.Caveats)+len(s.Replaced)+len(s.Unnumbered) > 0
+}
 
 // Fills reports whether the sheet was made with every sample of a span.
 func (s *Sheet) Fills(span sample.Span) bool {

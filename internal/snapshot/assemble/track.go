@@ -30,6 +30,7 @@ type Track struct {
 	counts map[int]sample.Span
 	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
 	doubted, inDoubt sample.Spans
+	caveats          caveats
 
 	// flaws caches what check found, for one idea of the group's sensors.
 	flaws   []Hole
@@ -121,11 +122,15 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
+	t.caveats.add(s, fresh)
 	if len(t.paused) > 0 {
 		again := (&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled()
 		t.sparse, t.paused = t.sparse.Minus(again), t.paused.Minus(again)
 	}
 	for _, g := range s.Gaps {
+		if g.Caveat != nil {
+			continue
+		}
 		if g.IsNote() {
 			t.addNote(g)
 			continue
@@ -286,6 +291,9 @@ func (t *Track) remark(sheet *Sheet, place Place, span sample.Span) {
 	}
 	if ownNumbers {
 		sheet.Unnumbered, sheet.ByRate = addKind(sheet.Unnumbered, place), true
+	}
+	for _, c := range t.caveatsIn(span) {
+		sheet.Caveats = append(sheet.Caveats, Caveat{place, c})
 	}
 	for _, r := range t.replaced {
 		if r.Place, r.Span = place, r.Span.Clip(span); !r.Span.Empty() {

@@ -33,9 +33,11 @@ type Caveat struct {
 	Count int         `cbor:"2,keyasint,omitempty"`
 	Span  sample.Span `cbor:"3,keyasint"`
 
-	Timing Timing `cbor:"4,keyasint,omitempty"`
-	// Lag, with Unverified, is how much later than shown the true times can be.
-	Lag sample.Time `cbor:"5,keyasint,omitempty"`
+	Timing Timing      `cbor:"4,keyasint,omitempty"`
+	Offset sample.Time `cbor:"9,keyasint,omitempty"` // That of field samples.
+	// With Unverified, they came from LeastLag to Lag after the times shown. Their true times can be that much later.
+	LeastLag sample.Time `cbor:"10,keyasint,omitempty"`
+	Lag      sample.Time `cbor:"5,keyasint,omitempty"`
 	// Stall, with Arrival, is a time in which their edge stood still. They may have come at any moment of it.
 	Stall sample.Span `cbor:"6,keyasint,omitzero"`
 
@@ -50,11 +52,33 @@ func (c *Caveat) Has(sensor int) bool { return c.First <= sensor && sensor < c.F
 // compareWords orders caveats by what they say. Those that are equal can be joined.
 func compareWords(a, b *Caveat) int {
 	return cmp.Or(cmp.Compare(a.Timing, b.Timing), cmp.Compare(a.Stall.From, b.Stall.From), cmp.Compare(a.Stall.To, b.Stall.To),
-		cmp.Compare(a.Unsure, b.Unsure), cmp.Compare(a.Since, b.Since))
+		cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Unsure, b.Unsure), cmp.Compare(a.Since, b.Since))
 }
 
-// Caveats are those of one group. No method changes its receiver.
+// Caveats are those of one group. Only Append changes its receiver.
 type Caveats []Caveat
+
+// Append adds a caveat, unless its span is empty. It joins it to the last, if that says the same of the same sensors, and touches it.
+func (list Caveats) Append(c Caveat) Caveats {
+	if c.Span.Empty() {
+		return list
+	}
+	if n := len(list); n > 0 {
+		last := &list[n-1]
+		touches := last.Span.To >= c.Span.From && c.Span.To >= last.Span.From
+		if touches && last.First == c.First && last.Count == c.Count && compareWords(last, &c) == 0 {
+			last.take(&c)
+			return list
+		}
+	}
+	return append(list, c)
+}
+
+// take widens a caveat to hold another that says the same.
+func (c *Caveat) take(other *Caveat) {
+	c.Span, c.Count = c.Span.Hull(other.Span), max(c.Count, other.First+other.Count-c.First)
+	c.LeastLag, c.Lag = min(c.LeastLag, other.LeastLag), max(c.Lag, other.Lag)
+}
 
 // Within returns the parts of the caveats that lie in some spans.
 func (list Caveats) Within(spans ...sample.Span) (parts Caveats) {
@@ -95,8 +119,7 @@ func (list Caveats) join(across func(a, b *Caveat) int, along func(*Caveat) samp
 			out = append(out, c)
 			continue
 		}
-		last.Span, last.Lag = last.Span.Hull(c.Span), max(last.Lag, c.Lag)
-		last.Count = max(last.Count, c.First+c.Count-last.First)
+		last.take(&c)
 	}
 	return out
 }
@@ -108,6 +131,10 @@ func (list Caveats) Notes() (notes []Gap) {
 	}
 	return notes
 }
+
+// TimedNote returns the note that a piece's field samples are AsSent, unless a caveat says otherwise.
+// It speaks for the whole piece, whatever its span. Releases before 0.4.0 gave none.
+func TimedNote(span sample.Span) Gap { return Gap{Caveat: &Caveat{Span: span, Timing: AsSent}} }
 
 // CaveatsIn is the reverse of Notes. It passes over all other gaps.
 func CaveatsIn(gaps []Gap) (list Caveats) {

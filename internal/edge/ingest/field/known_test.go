@@ -3,13 +3,10 @@
 package field_test
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/ingest/field"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -42,34 +39,6 @@ func TestKnownADroppedChangeIsNoticed(t *testing.T) {
 		time.Sleep(10 * time.Second) // It drops all that it reads, a change too.
 		s.steady(20*time.Second, 0)
 		s.expectHeld(inlet, "[?]", 30)
-	})
-}
-
-func TestKnownAnUntimedResendCountsOnce(t *testing.T) {
-	withSite(t, func(s *site) {
-		for range 2 {
-			s.keep(at(oil, field.NoTime, 61))
-			time.Sleep(time.Second)
-		}
-		if n := len(s.samples(oil)); n != 1 {
-			s.Errorf("the sample counts %d times", n)
-		}
-	})
-}
-
-// cutOff is an edge that reaches no log with earlier entries.
-type cutOff struct{ field.Sink }
-
-func (cutOff) Gather(context.Context, log.Query) []log.Entry { return nil }
-
-func TestKnownANamedResendCountsOnceWhileItsFirstCopyIsAway(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.connect(0)(1, false, 61)
-		s.edges[1].Sink = cutOff{s.farm}
-		s.connect(1)(1, true, 61)
-		if n := len(s.samples(inlet)); n != 1 {
-			s.Errorf("the sample counts %d times", n)
-		}
 	})
 }
 

@@ -136,6 +136,7 @@ func (w *Write) Release(place int, m *Message) {
 
 // stampFor returns the stamp for a sensor's sample that has no time.
 func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
+	w.noteStall(p, s)
 	m, given := w.message, stamp{w.untimed, series.Untimed}
 	if m == nil {
 		return stamp{w.sender.after(p, s, w.untimedCame()), series.Untimed}

@@ -3,8 +3,11 @@ package field
 import (
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // onWaking is how soon after a stall a change must be read to count as having waited. To take a
@@ -26,6 +29,19 @@ func (w *Write) untimedCame() sample.Time {
 		return w.untimed
 	}
 	return min(w.untimed, w.Came+sample.Time(ingest.LookEvery)) // The stall had begun by then.
+}
+
+// noteStall says beside a sample with no time that it may have lain unread.
+func (w *Write) noteStall(p *Part, s catalog.Sensor) {
+	if w.Arrived-w.Came <= records.OnTime {
+		return
+	}
+	at := w.untimed
+	if w.message == nil {
+		at = w.sender.after(p, s, w.untimedCame())
+	}
+	notice := series.StallOf(w.index.cat.Kinds[s.Kind].Count, at, sample.Span{From: w.Came, To: w.woke})
+	p.readings[s.Kind] = append(p.readings[s.Kind], notice)
 }
 
 // wasGivenUp reports whether the write is read on waking, and its gateway has left.

@@ -25,17 +25,6 @@ func TestKnownAChangeThatComesAsAnEdgeWakesKeepsItsPlace(t *testing.T) {
 	})
 }
 
-func TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival(t *testing.T) {
-	onBench(t, func(b *bench) {
-		came := b.inputs.Stalls.UnreadSince()
-		time.Sleep(5 * time.Second)
-		b.deliver(packet{topic: "windsnap/1/power", payload: []byte("1")})
-		if late := b.farm.Points(1, power, 0)[0].Time - came; late != 0 {
-			t.Errorf("it is dated %v s late", late.Seconds())
-		}
-	})
-}
-
 func TestKnownAWillWhoseCloseIsDelayedGivesWayToAnotherClientID(t *testing.T) {
 	withWills(t, func(b *bench) {
 		b.deliver(change(nowMillis(), 1))

@@ -1,0 +1,123 @@
+package series
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// This file decides how far the times of field samples can be trusted. It goes only by their offsets and their first
+// arrivals, and not by how they were dated. So a mistake in dating can't hide itself.
+
+// StallOf returns the notice that an entry's samples with no times, which are dated at some time, may have come at any
+// moment of a stall. It is of a sensor that the kind lacks, so that release 0.3.0 passes over it.
+func StallOf(sensors int, at sample.Time, stall sample.Span) Reading {
+	return Reading{Sensor: uint16(sensors), Time: stall.From, Offset: at - stall.From, Value: float64(stall.Len()), Mode: Stalled}
+}
+
+func (g *group) addStall(l logged) {
+	if g.stalls == nil {
+		g.stalls = map[log.ID]sample.Span{}
+	}
+	g.stalls[l.entry] = sample.Span{From: l.Time, To: l.Time + sample.Time(l.Value)}
+}
+
+func (l *logged) lag() sample.Time { return l.arrived - l.Farm() }
+
+func (l *logged) cameOnTime() bool { return max(l.lag(), -l.lag()) <= records.OnTime }
+
+// timings returns a caveat for all samples in a span but those that are records.AsSent.
+func (g *group) timings(span sample.Span) (list records.Caveats) {
+	for i := range g.sensors {
+		list = g.appendTimings(list, i, span)
+	}
+	return list.Joined()
+}
+
+// appendTimings is timings for one sensor. A sample's word holds until the next sample.
+// It goes back in time, since a sample that came on time speaks for those that led up to it.
+func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span) records.Caveats {
+	s := &g.sensors[sensor]
+	lo, hi := s.within(span)
+	last := hi - 1
+	for last >= 0 && !s.kept[last].cameOnTime() && s.leadsOn(last) {
+		last++
+	}
+	proved := false
+	for i := last; i >= max(0, lo-1); i-- {
+		l := &s.kept[i]
+		proved = l.cameOnTime() || proved && s.leadsOn(i)
+		if i >= hi || proved && l.Offset == 0 && !l.isUntimed() {
+			continue
+		}
+		c := records.Caveat{First: sensor, Count: 1, Span: s.heldBy(i, g.shape).Clip(span), Offset: l.Offset}
+		if l.isUntimed() {
+			c.Timing, c.Stall = records.Arrival, g.stalls[l.entry]
+			list = list.Append(c)
+			continue
+		}
+		if !proved {
+			late := c
+			late.Timing, late.Lag, late.LeastLag = records.Unverified, max(0, l.lag()), max(0, l.lag())
+			if g.shape.OnChange && l.lag() > 0 { // Whatever its true time, it was in force once it had come.
+				late.Span.To = min(late.Span.To, l.arrived)
+			}
+			list, c.Span.From = list.Append(late), max(c.Span.From, late.Span.To)
+		}
+		if l.Offset != 0 {
+			c.Timing = records.Estimated
+			list = list.Append(c)
+		}
+	}
+	return list
+}
+
+// leadsOn reports whether a periodic sample is of one run of its clock with the next: nothing between them can hide a step.
+func (s *sensor) leadsOn(i int) bool {
+	if s.period == 0 || i+1 >= len(s.kept) {
+		return false
+	}
+	l, next := &s.kept[i], &s.kept[i+1]
+	return next.HasTime() && next.Offset == l.Offset && next.arrived >= l.arrived-records.OnTime &&
+		next.Time-l.Time <= s.period+records.OnTime
+}
+
+// heldBy returns the span in which a sample is its sensor's latest, and another is not overdue.
+func (s *sensor) heldBy(i int, shape Shape) sample.Span {
+	held := sample.Span{From: s.kept[i].at() - 1, To: sample.Forever}
+	if !shape.OnChange {
+		held.To = held.From + shape.reach()
+	}
+	if i+1 < len(s.kept) {
+		held.To = min(held.To, s.kept[i+1].at()-1)
+	}
+	return held
+}
+
+// timings is group.timings, for the runs that a chain has in a span. It reads no entry again if all came on time, with no offset.
+func (s *steady) timings(span sample.Span, runs []byte) records.Caveats {
+	plain := !slices.ContainsFunc(s.entries, func(e log.Entry) bool {
+		part := e.Span.Clip(span)
+		return !part.Empty() && (part.From < e.Arrived-records.OnTime || part.To > e.Arrived+records.OnTime)
+	})
+	var columns int
+	for r := range sample.Runs(runs) {
+		plain, columns = plain && r.Offset == 0, columns+r.Sensors
+	}
+	if plain && (columns >= s.shape.Sensors || !s.hadCaveats) {
+		s.hadCaveats = false
+		return nil
+	}
+	var g *group
+	if s.others != nil {
+		g = s.others()
+	} else {
+		old := slices.IndexFunc(s.entries, func(e log.Entry) bool { return e.Span.To > span.From-s.shape.margin() })
+		g = gather(s.entries[max(0, old):], s.shape)
+	}
+	list := g.timings(span)
+	s.hadCaveats = len(list) > 0
+	return list
+}

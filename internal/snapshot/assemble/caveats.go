@@ -1,0 +1,98 @@
+package assemble
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// NotRecorded is the timing of what was sent or saved by a release before 0.4.0.
+const NotRecorded records.Timing = "not_recorded"
+
+// Caveat is one of a group's, in a record.
+type Caveat struct {
+	Place Place `cbor:"20,keyasint"`
+	records.Caveat
+}
+
+// caveats is what a track's pieces say of their samples.
+type caveats struct {
+	// untimed is where field samples came from a farm that gave no timings.
+	untimed sample.Spans
+	// times are those of the pieces whose samples count, and values those of the last piece to have each span.
+	times, values records.Caveats
+}
+
+// add takes in a piece, whose samples count in some spans.
+func (all *caveats) add(s *Summary, counts sample.Spans) {
+	if len(all.values) > 0 {
+		again := (&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled()
+		all.values = all.values.Within(again.Holes(sample.Span{To: sample.Forever})...)
+	}
+	untimed := slices.ContainsFunc(s.Lanes, func(l lane) bool { return slices.ContainsFunc(l.Stretches, isField) })
+	for _, c := range records.CaveatsIn(s.Gaps) {
+		switch c.Timing {
+		case "":
+			all.values = all.values.Append(c)
+		case records.AsSent:
+			untimed = false
+		default:
+			for _, c.Span = range counts.Clip(c.Span) {
+				all.times = all.times.Append(c)
+			}
+		}
+	}
+	if untimed {
+		all.untimed = all.untimed.Union(counts)
+	}
+}
+
+func isField(s stretch) bool { return s.Incarnation >= sample.FarmIncarnations }
+
+// caveatsIn returns all that a record must say of the samples in a span.
+func (t *Track) caveatsIn(span sample.Span) records.Caveats {
+	list := slices.Concat(t.caveats.times, t.caveats.values).Within(t.filled.Clip(span)...)
+	for _, l := range t.lanes {
+		for i := range l.Stretches {
+			s := &l.Stretches[i]
+			c := records.Caveat{First: l.First, Count: l.Sensors, Span: sample.Span{From: s.Start - 1, To: s.End}}
+			if i+1 < len(l.Stretches) {
+				c.Span.To = max(s.End, l.Stretches[i+1].Start-1)
+			}
+			switch c.Span = c.Span.Clip(span); {
+			case s.End <= span.From:
+			case isField(*s):
+				c.Timing = NotRecorded
+				for _, c.Span = range t.caveats.untimed.Clip(c.Span) {
+					list = list.Append(c)
+				}
+			case !s.Restated && !sameClock(s.Offset, 0): // A batch gateway measures its own clock, so its offset says it all.
+				c.Timing = records.Measured
+				list = list.Append(c)
+			}
+		}
+	}
+	return list.Joined()
+}
+
+// takeCaveats keeps those of a sheet that are about the picture's part of it.
+func (p *Picture) takeCaveats(part int, sheet *Sheet) {
+	for _, c := range sheet.Caveats {
+		g := &p.groups[p.index[c.Place]]
+		if c.Span = c.Span.Clip(g.Span); g.Part == part && !c.Span.Empty() {
+			p.Caveats = append(p.Caveats, c)
+		}
+	}
+}
+
+// CheckedByTiming lists the periodic groups whose samples came with no numbers, so that only a pause can show a loss.
+func (p *Picture) CheckedByTiming() (list []Kinds) {
+	for _, k := range p.Unnumbered {
+		k.Kinds = slices.DeleteFunc(slices.Clone(k.Kinds), func(kind sample.KindID) bool { return p.Catalog.Kinds[kind].OnChange })
+		if len(k.Kinds) > 0 {
+			list = append(list, k)
+		}
+	}
+	return list
+}
