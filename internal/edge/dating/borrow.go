@@ -1,0 +1,130 @@
+package dating
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// lender finds offsets for the runs that were never live, such as the parts of a backlog between its gaps.
+type lender struct {
+	live   []*piece // In order of arrival.
+	base   sample.Time
+	filled sample.Spans // The farm times of the runs that have their offsets.
+	// proofs are the last few runs that no neighbour's offset would keep out of the future, and that so proved their own.
+	proofs []run
+}
+
+// borrow gives offsets to some runs, beside those that live pieces lead.
+func borrow(runs, led []run, pieces []piece, clocks []records.Clock) {
+	if len(runs) == 0 {
+		return
+	}
+	l := lender{base: records.LastAdminClock(clocks).Offset}
+	for i := range pieces {
+		if pieces[i].live {
+			l.live = append(l.live, &pieces[i])
+		}
+	}
+	for _, r := range led {
+		l.filled = l.filled.Add(r.span())
+	}
+	// Those that show most of an error go first. Of the rest, the longest have the least choice.
+	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(a.leastLag(), b.leastLag()) })
+	var rest []run
+	for _, r := range runs {
+		if InFuture(r.leastLag(), l.usual(r)) {
+			l.place(r, clocks)
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	slices.SortStableFunc(rest, func(a, b run) int { return cmp.Compare(b.under(0).Len(), a.under(0).Len()) })
+	for _, r := range rest {
+		l.place(r, clocks)
+	}
+}
+
+// neighbours returns the live pieces that came just before and after a run began to. Either may be nil.
+func (l *lender) neighbours(r run) (before, after *piece) {
+	i := sort.Search(len(l.live), func(i int) bool { return l.live[i].arrived > r[0].arrived })
+	if i > 0 {
+		before = l.live[i-1]
+	}
+	if i < len(l.live) {
+		after = l.live[i]
+	}
+	return before, after
+}
+
+// usual returns the offset that a run has if its clock has not stepped.
+func (l *lender) usual(r run) sample.Time {
+	if p := cmp.Or(l.neighbours(r)); p != nil {
+		return p.offset
+	}
+	return l.base
+}
+
+func (l *lender) place(r run, clocks []records.Clock) {
+	const mostProofs = 8
+	lag := r.leastLag()
+	offsets, floor := l.offers(r)
+	fits := func(offset sample.Time) bool {
+		return !InFuture(lag, offset) && r.under(offset).From >= floor && l.hasRoom(r.under(offset))
+	}
+	switch i := slices.IndexFunc(offsets, fits); {
+	case i >= 0 && offsets[i] == 0 && l.onlySeemsOnTime(r):
+		r.setOffset(doubtful)
+	case i >= 0:
+		r.setOffset(offsets[i])
+	case !InFuture(lag, l.usual(r)):
+		r.setOffset(l.usual(r))
+	case !InFuture(lag, 0):
+		r.setOffset(0)
+	default:
+		r.setOffset(Shared(clocks, lag))
+		l.proofs = append(l.proofs[max(0, len(l.proofs)-mostProofs):], r)
+	}
+	l.filled = l.filled.Add(r.span())
+}
+
+// onlySeemsOnTime reports whether a run is a backlog that ends in the present, beside a wrong clock. A fast clock's may do so by chance.
+func (l *lender) onlySeemsOnTime(r run) bool {
+	before, after := l.neighbours(r)
+	besideWrong := after != nil && (after.offset != 0 || before != nil && before.offset != 0)
+	return besideWrong && OnTime(r.leastLag(), 0) && !OnTime(r[0].lag(), 0)
+}
+
+// offers returns the offsets that a run may have, the likeliest first, and a farm time that it can't have begun before.
+func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
+	const longestGap = sample.Minute // In the samples of one clock.
+	floor = -sample.Forever
+	before, after := l.neighbours(r)
+	if before != nil {
+		offsets, floor = append(offsets, before.offset), before.chain.pieces[0].first+before.offset
+	}
+	if after != nil {
+		offsets = append(offsets, after.offset)
+	}
+	slices.Sort(offsets)
+	slices.Reverse(offsets)
+	offsets = append(offsets, l.base, 0)
+	own := r.under(0)
+	for _, proof := range l.proofs {
+		if other := proof.under(0); other.From-own.To <= longestGap && own.From-other.To <= longestGap {
+			offsets = append(offsets, proof.offset())
+		}
+	}
+	return offsets, floor
+}
+
+func (l *lender) hasRoom(span sample.Span) bool {
+	var overlap sample.Time
+	for _, part := range l.filled.Clip(span) {
+		overlap += part.Len()
+	}
+	return overlap <= min(Tolerance, span.Len()/2)
+}

@@ -1,0 +1,169 @@
+package dating
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// chain is pieces whose stamps follow on, in that order.
+type chain struct {
+	pieces run
+	// lastLive is the live piece that dateLive has come to, or nil.
+	lastLive *piece
+}
+
+// longestPause is the longest between two stamps that hides no step of the clock.
+func longestPause(step sample.Time) sample.Time { return step*3/2 + sample.Second }
+
+func followsOn(last, next, step sample.Time) bool {
+	return next >= last && next-last <= longestPause(step)
+}
+
+// joint is a way in which one piece may follow another. Both are places in the order of arrival.
+type joint struct {
+	from, to int
+	missing  sample.Time // How many samples would lie between them.
+}
+
+func (j joint) apart() int { return max(j.from-j.to, j.to-j.from) }
+
+// joints lists them, the best first. After a step back two pieces may fit equally, and the one that came nearer wins.
+func joints(pieces []piece, step sample.Time) []joint {
+	const mostRivals = 8
+	byStamp := make([]int, len(pieces))
+	for i := range byStamp {
+		byStamp[i] = i
+	}
+	slices.SortFunc(byStamp, func(a, b int) int {
+		return cmp.Or(cmp.Compare(pieces[a].first, pieces[b].first), cmp.Compare(pieces[a].last, pieces[b].last), a-b)
+	})
+	all := make([]joint, 0, len(pieces))
+	for n, from := range byStamp {
+		end, later := pieces[from].last, byStamp[n+1:]
+		later = later[sort.Search(len(later), func(i int) bool { return pieces[later[i]].first >= end }):]
+		for _, to := range later[:min(len(later), mostRivals)] {
+			if !followsOn(end, pieces[to].first, step) {
+				break
+			}
+			all = append(all, joint{from, to, max(0, pieces[to].first-end-step/2) / step})
+		}
+	}
+	slices.SortFunc(all, func(a, b joint) int {
+		return cmp.Or(cmp.Compare(a.missing, b.missing), a.apart()-b.apart(), a.from-b.from, b.to-a.to)
+	})
+	return all
+}
+
+// link puts each piece in a chain.
+func link(pieces []piece, step sample.Time) (chains []*chain) {
+	type ends struct{ in, out *joint }
+	taken, all := make([]ends, len(pieces)), joints(pieces, step)
+	for i := range all {
+		j := &all[i]
+		out, in := taken[j.from].out, taken[j.to].in
+		if out == nil && in == nil {
+			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0
+		}
+		for _, rival := range []*joint{out, in} {
+			if rival != nil && rival.missing == j.missing {
+				pieces[rival.to].weak = true
+			}
+		}
+	}
+	for start := range pieces {
+		if taken[start].in != nil {
+			continue
+		}
+		c := new(chain)
+		for i := start; ; i = taken[i].out.to {
+			pieces[i].chain, pieces[i].place = c, len(c.pieces)
+			c.pieces = append(c.pieces, &pieces[i])
+			if taken[i].out == nil {
+				break
+			}
+		}
+		c.markOvertaken()
+		chains = append(chains, c)
+	}
+	return chains
+}
+
+func (c *chain) markOvertaken() {
+	earliest := c.pieces[len(c.pieces)-1]
+	for _, p := range slices.Backward(c.pieces) {
+		if p.arrived < earliest.arrived {
+			earliest = p
+		}
+		p.overtaken = earliest.lag() < p.lag()-steadyWithin
+	}
+}
+
+// spread gives the offsets of a chain's live pieces to the others. The rest are those at its end that no such offset fits.
+func (c *chain) spread() (runs []run, rest run) {
+	var last *piece
+	start := 0
+	cutAt := func(end int) {
+		c.pieces[start:end].setOffset(last.offset)
+		runs, start = append(runs, c.pieces[start:end]), end
+	}
+	for _, p := range c.pieces {
+		if !p.live {
+			continue
+		}
+		if last != nil && p.offset != last.offset {
+			cutAt(c.stepBetween(last, p))
+		}
+		last = p
+	}
+	if last != nil {
+		end := c.reach(last, len(c.pieces))
+		if end < len(c.pieces) {
+			end = cmp.Or(c.lastWeak(last.place, end), end)
+		}
+		cutAt(end)
+	}
+	return runs, c.pieces[start:]
+}
+
+// reach returns the first place after a piece that its offset would put in the future, or else a limit.
+func (c *chain) reach(p *piece, limit int) int {
+	i := p.place + 1
+	for i < limit && !InFuture(c.pieces[i].lag(), p.offset) {
+		i++
+	}
+	return i
+}
+
+// lastWeak returns the last weak link after one place and up to another, or zero.
+func (c *chain) lastWeak(after, upTo int) int {
+	for i := upTo; i > after; i-- {
+		if c.pieces[i].weak {
+			return i
+		}
+	}
+	return 0
+}
+
+// stepBetween returns where the later of two live pieces' offsets begins.
+func (c *chain) stepBetween(a, b *piece) int {
+	latest := c.reach(a, b.place)
+	after := latest - 1
+	for after > a.place && !InFuture(c.pieces[after].lag(), b.offset) {
+		after--
+	}
+	if weak := c.lastWeak(after, latest); weak != 0 || b.offset < a.offset {
+		return cmp.Or(weak, latest)
+	}
+	// A step back leaves no break only if nothing was sent for as long.
+	pause := func(i int) sample.Time { return c.pieces[i].arrived - c.pieces[i-1].arrived }
+	longest := latest
+	for i := latest; i > after; i-- {
+		if pause(i) > pause(longest) {
+			longest = i
+		}
+	}
+	return longest
+}

@@ -1,0 +1,181 @@
+package dating
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Changes are too rare to show a pace or a break, so they go by periodic samples. But a gateway may relay
+// several devices, each with its own clock. So a change follows only a sensor whose offset the change before it had.
+
+// Guide is a periodic sensor of the gateway that sends some changes.
+type Guide struct {
+	Course
+	Sensor records.SensorID
+}
+
+// Changes sets the offsets of a report-on-change sensor's samples, which are in the order in which they came.
+// It returns the offset for the next, and the first stamp that it is for. There must be a sample.
+func Changes(samples []Sample, guides []Guide, terms Terms) records.Clock {
+	admin := records.LastAdminClock(terms.Clocks)
+	settled := max(terms.Settled, admin.At)
+	f := follower{guides: guides, clocks: terms.Clocks, admin: admin}
+	var changes []*Sample
+	originals := map[saying]*Sample{}
+	for i := range samples {
+		s := &samples[i]
+		if originals[s.saying()] != nil {
+			continue
+		}
+		if s.Arrived > settled {
+			s.Offset = f.offsetOf(s)
+		}
+		if f.last == nil || s.farm() >= f.last.farm() {
+			f.last = s
+		}
+		originals[s.saying()], changes = s, append(changes, s)
+	}
+	// No offset may put a change after one that both its stamp and its arrival precede.
+	for i := len(changes) - 2; i >= 0 && changes[i].Arrived > settled; i-- {
+		if s, next := changes[i], changes[i+1]; s.Stamp <= next.Stamp && s.farm() > next.farm() {
+			s.Offset = next.Offset
+		}
+	}
+	for i := range samples {
+		if s := &samples[i]; s.Arrived > settled {
+			s.Offset = originals[s.saying()].Offset
+		}
+	}
+	return f.next()
+}
+
+// follower dates one sensor's changes, each by the one before.
+type follower struct {
+	guides []Guide
+	clocks []records.Clock
+	admin  records.Clock
+	last   *Sample // Nil before the first.
+}
+
+// own returns the offset that the sensor has had.
+func (f *follower) own() sample.Time {
+	switch {
+	case f.last == nil || f.last.Arrived <= f.admin.At:
+		return f.admin.Offset
+	case f.last.Offset == doubtful:
+		return 0
+	}
+	return f.last.Offset
+}
+
+func (f *follower) offsetOf(s *Sample) sample.Time {
+	own, lag := f.own(), s.lag()
+	beside := f.beside(s)
+	switch {
+	case beside == nil:
+	case !OnTime(lag, own), beside.arrived == s.Arrived, agree(beside.offset, own):
+		return beside.offset
+	case own == 0 && distance(beside.arrived, s.Arrived) <= sample.Second:
+		return doubtful // A fast clock's backlog passes through the present.
+	}
+	if OnTime(lag, own) {
+		return own
+	}
+	for _, g := range f.guides {
+		for _, r := range g.runs {
+			if OnTime(lag, r.offset()) {
+				return r.offset()
+			}
+		}
+	}
+	const longestOvertaken = sample.Minute
+	switch {
+	case OnTime(lag, 0):
+		return 0
+	case !InFuture(lag, own) && (f.last == nil || s.Stamp+own >= f.last.farm()-longestOvertaken):
+		return own
+	case !InFuture(lag, f.admin.Offset):
+		return f.admin.Offset
+	}
+	return Shared(f.clocks, lag)
+}
+
+// beside returns the piece of the sensor's clock that spans a change's stamp, or nil. After a step back two may. Then it is
+// the one that came nearer, or else the first that keeps the changes in order.
+func (f *follower) beside(s *Sample) (best *piece) {
+	rank := func(p *piece) []sample.Time {
+		var reverses sample.Time
+		if f.last != nil && s.Stamp+p.offset < f.last.farm() {
+			reverses = 1
+		}
+		outside := max(0, p.first-s.Stamp, s.Stamp-p.last)
+		return []sample.Time{distance(p.arrived, s.Arrived) + outside, reverses, p.offset}
+	}
+	for i := range f.guides {
+		g := &f.guides[i]
+		if !f.shares(g) {
+			continue
+		}
+		for _, r := range g.runs {
+			for _, p := range r.around(s.Stamp) {
+				spans := s.Stamp >= p.first-longestPause(g.step) && s.Stamp <= p.last+longestPause(g.step)
+				// With no earlier change, only their coming together shows that the two have one clock.
+				isOfClock := f.last != nil || distance(p.arrived, s.Arrived) <= Tolerance
+				if spans && isOfClock && !InFuture(s.lag(), p.offset) && (best == nil || slices.Compare(rank(p), rank(best)) < 0) {
+					best = p
+				}
+			}
+		}
+	}
+	return best
+}
+
+// around returns the pieces on either side of a stamp.
+func (r run) around(stamp sample.Time) run {
+	i := sort.Search(len(r), func(i int) bool { return r[i].last >= stamp })
+	return r[max(0, i-1):min(len(r), i+1)]
+}
+
+// shares reports whether a guide had the sensor's offset at its last change.
+func (f *follower) shares(g *Guide) bool {
+	if f.last == nil || len(g.runs) == 0 {
+		return true
+	}
+	at, own := f.last.farm(), f.own()
+	if !slices.ContainsFunc(g.runs, func(r run) bool { return r.span().From <= at+Tolerance }) {
+		var then sample.Time
+		for _, c := range f.clocks {
+			if c.At <= f.last.Arrived && c.Has(g.Sensor) {
+				then = c.Offset
+			}
+		}
+		return agree(then, own) || agree(g.runs[0].offset(), own)
+	}
+	for i, r := range g.runs {
+		lasts := i+1 == len(g.runs) || at-Tolerance <= max(r.span().To, g.runs[i+1].span().From)
+		if r.span().From <= at+Tolerance && lasts && agree(r.offset(), own) {
+			return true
+		}
+	}
+	return false
+}
+
+// next returns the clock for the changes to come. They follow a guide's step back at once: if that is wrong, their stamps will show it.
+func (f *follower) next() records.Clock {
+	own := f.own()
+	if f.last.Arrived <= f.admin.At {
+		return records.Clock{From: f.admin.From, Offset: own}
+	}
+	next := records.Clock{From: f.last.Stamp, Offset: own}
+	for i := range f.guides {
+		c, found := f.guides[i].Clock()
+		if found && c.Offset > own+Tolerance && f.shares(&f.guides[i]) {
+			// A gateway that polls repeats the last change, which keeps its offset.
+			next = records.Clock{From: max(c.From, f.last.Stamp+1), Offset: c.Offset}
+		}
+	}
+	return next
+}

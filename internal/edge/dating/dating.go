@@ -1,0 +1,169 @@
+// Package dating works out when a field gateway's samples were taken, from their stamps and their arrivals.
+//
+// MQTT and line protocol have no round trip by which to measure a clock. There is only a sample's lag, its arrival
+// minus its stamp, which is the gateway's delay minus the clock's error. Two facts tell those apart: a clock's
+// error changes by a step, which breaks its stamps, and only a source that is live keeps one lag for long. So:
+//
+//  1. Pieces whose stamps follow on are joined into chains (chain.go).
+//  2. A live piece keeps its stamps, unless they lie after its arrival, before the end of what was live
+//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go).
+//  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go).
+//  4. A change goes by the periodic samples whose clock it has shared (changes.go).
+//
+// Here a clock steps back 60 s in an outage. The backlog's second part leads up to live samples, and goes with them:
+//
+//	stamps    0..100    100..110   50..70     70..90
+//	arrivals  0..100    130        130        130..150
+//	offset    0         0          60         60
+//
+// The package does no I/O and reads no clock. Of the offsets that samples were given before, it reads only those that are
+// settled, so the answer is the same whichever edge took a message, and whatever that one guessed.
+package dating
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// Tolerance is how far from its arrival a sample may be dated, and be on time.
+	Tolerance = 2 * sample.Second
+	// A piece is live if its lag, within steadyWithin, stays the least for liveAfter.
+	steadyWithin, liveAfter = 500 * sample.Millisecond, 10 * sample.Second
+	// A step back gets a first answer after likelyAfter. Stamps with no break get another offset
+	// only after sureAfter, since a backlog that drains slowly looks live for a while.
+	likelyAfter, sureAfter = 2 * sample.Second, 30 * sample.Second
+	// A live source that is later than farBack, and two of its steps, has a slow clock.
+	farBack = 10 * sample.Minute
+	// doubtful is the offset of stamps that are kept, though a clock's error would explain them as well. It has them shown as estimated.
+	doubtful = sample.Millisecond
+)
+
+// Terms are the farm's decisions that bear on a turbine's times.
+type Terms struct {
+	Clocks []records.Clock
+	// What had arrived by Settled keeps the offset that it has.
+	Settled sample.Time
+}
+
+// Shared returns the offset to use for one that has been measured: an earlier measurement of the same error, if there is one.
+// Sensors that share a clock then keep their order, and a resend gets the time that it had.
+func Shared(clocks []records.Clock, measured sample.Time) sample.Time {
+	for _, less := range []sample.Time{sample.Second, Tolerance - 1} {
+		for _, c := range clocks {
+			if distance(c.Offset, 0) >= Tolerance && c.Offset >= measured-less && c.Offset <= measured+sample.Second {
+				return c.Offset
+			}
+		}
+	}
+	return measured / sample.Millisecond * sample.Millisecond
+}
+
+// OnTime reports whether a lag is that of a sample which came at once, from a clock with some offset.
+func OnTime(lag, offset sample.Time) bool { return distance(lag, offset) <= Tolerance }
+
+// InFuture reports whether an offset would date a sample with some lag after its arrival.
+func InFuture(lag, offset sample.Time) bool { return offset > lag+Tolerance }
+
+func distance(a, b sample.Time) sample.Time { return max(a-b, b-a) }
+
+func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
+
+// agree reports whether two offsets may be measurements of one error.
+func agree(a, b sample.Time) bool { return (&records.Clock{Offset: a}).Agrees(b) }
+
+// piece is samples of one sensor that came together, and whose stamps follow on.
+type piece struct {
+	first, last, arrived sample.Time
+	offset               sample.Time // It is given if the piece is settled, and else worked out.
+	settled              bool
+
+	live  bool // Its offset is its own, and not its chain's or borrowed.
+	chain *chain
+	place int  // In its chain.
+	weak  bool // Its link to the piece before is not the only one possible, or spans a gap.
+	// overtaken says that one which lies well after it in its chain came before it.
+	overtaken bool
+}
+
+func (p *piece) lag() sample.Time { return p.arrived - p.last }
+
+// run is a part of a chain that has one offset.
+type run []*piece
+
+func (r run) offset() sample.Time { return r[0].offset }
+
+func (r run) setOffset(offset sample.Time) {
+	for _, p := range r {
+		p.offset = offset
+	}
+}
+
+// under returns the farm times that an offset gives it.
+func (r run) under(offset sample.Time) sample.Span {
+	return sample.Span{From: r[0].first + offset - 1, To: r[len(r)-1].last + offset}
+}
+
+func (r run) span() sample.Span { return r.under(r.offset()) }
+
+func (r run) leastLag() sample.Time {
+	least := sample.Forever
+	for _, p := range r {
+		least = min(least, p.lag())
+	}
+	return least
+}
+
+// Course is how one periodic sensor's clock has run.
+type Course struct {
+	runs []run // By the end of their farm times.
+	step sample.Time
+	// proved is the last piece that is live beyond doubt, or nil.
+	proved *piece
+}
+
+// date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.
+func date(pieces []piece, step sample.Time, clocks []records.Clock) Course {
+	chains := link(pieces, step)
+	c := Course{step: step, proved: dateLive(pieces, step, clocks)}
+	var others []run
+	for _, ch := range chains {
+		led, rest := ch.spread()
+		c.runs = append(c.runs, led...)
+		if len(rest) > 0 {
+			others = append(others, rest)
+		}
+	}
+	borrow(others, c.runs, pieces, clocks)
+	c.runs = append(c.runs, others...)
+	slices.SortStableFunc(c.runs, func(a, b run) int { return cmp.Compare(a.span().To, b.span().To) })
+	return c
+}
+
+// head is the run that has got furthest.
+func (c *Course) head() run { return c.runs[len(c.runs)-1] }
+
+// Clock returns the offset for the sensor's next samples, and the first stamp that it is for.
+func (c *Course) Clock() (_ records.Clock, found bool) {
+	if len(c.runs) == 0 {
+		return records.Clock{}, false
+	}
+	return records.Clock{From: c.head()[0].first, Offset: c.head().offset()}, true
+}
+
+// IsSettled reports whether the newest samples have their offset for good.
+func (c *Course) IsSettled() bool {
+	if len(c.runs) == 0 {
+		return true
+	}
+	head := c.head()
+	return slices.Contains(head, c.proved) && !mayBePutRight(head[len(head)-1])
+}
+
+// mayBePutRight reports whether a fast clock's piece would be on time with no offset.
+func mayBePutRight(p *piece) bool {
+	return p.offset < 0 && OnTime(p.lag(), 0) && !OnTime(p.lag(), p.offset)
+}

@@ -1,0 +1,166 @@
+package dating
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// beats returns the piece with the least lag in each quarter of a second, so that the work of steadyFrom doesn't grow with the rate of messages.
+func beats(pieces []piece) (list []*piece) {
+	const slot = steadyWithin / 2
+	var began sample.Time
+	for i := range pieces {
+		switch p, n := &pieces[i], len(list); {
+		case p.settled:
+		case n == 0 || p.arrived-began >= slot:
+			list, began = append(list, p), p.arrived
+		case p.lag() < list[n-1].lag():
+			list[n-1] = p
+		}
+	}
+	return list
+}
+
+// steadiness is how a piece's lag has held since it came.
+type steadiness struct {
+	held     sample.Time // For how long, as far as that matters.
+	leastLag sample.Time // In the first liveAfter.
+	lasts    bool        // It holds up to the last arrival.
+}
+
+// steadyFrom returns that of the first of some beats. A backlog may pass through one lag twice, so it must be met in between too.
+func steadyFrom(beats []*piece) steadiness {
+	const furthest = 256
+	from := beats[0]
+	s, met, longestWait := steadiness{leastLag: from.lag()}, from.arrived, sample.Time(0)
+	for _, p := range beats[1:min(len(beats), furthest)] {
+		if p.lag() < from.lag()-steadyWithin || s.held >= sureAfter {
+			s.lasts = false
+			break
+		}
+		wentBack := p.chain != from.chain && p.chain.pieces[0].first < from.last
+		if p.lag() > from.lag()+steadyWithin || wentBack || p.overtaken {
+			continue
+		}
+		if s.held < liveAfter {
+			s.leastLag = min(s.leastLag, p.lag())
+		}
+		met, longestWait = p.arrived, max(longestWait, p.arrived-met)
+		if held := met - from.arrived; longestWait <= held*2/3 {
+			s.held, s.lasts = held, beats[len(beats)-1].arrived-met <= steadyWithin
+		}
+	}
+	return s
+}
+
+// era is a sensor's latest live pieces that have had one lag and offset.
+type era struct {
+	clocks []records.Clock
+	admin  records.Clock // The last word of one. Its offset takes the place of zero.
+	far    sample.Time
+
+	last    *piece // Nil before the first.
+	lag     sample.Time
+	settled bool // It began with pieces that were.
+}
+
+// dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt.
+func dateLive(pieces []piece, step sample.Time, clocks []records.Clock) (proved *piece) {
+	e := era{clocks: clocks, admin: records.LastAdminClock(clocks), far: farBack + 2*step, settled: true}
+	for i := range pieces {
+		p := &pieces[i]
+		p.live = p.settled
+		if p.settled && (e.last == nil || p.last+p.offset >= e.last.last+e.last.offset) {
+			e.last, e.lag, p.chain.lastLive = p, p.lag(), p
+		}
+	}
+	if e.last != nil && !e.isFarBack(e.lag, e.last.offset) {
+		proved = e.last
+	}
+	for all := beats(pieces); len(all) > 0; all = all[1:] {
+		p, s := all[0], steadyFrom(all)
+		if s.held < likelyAfter || p.overtaken {
+			continue
+		}
+		offset, needs, isNew := e.offsetOf(p, s.leastLag)
+		if s.held < needs || s.held < liveAfter && !s.lasts {
+			continue
+		}
+		p.live, p.offset, p.chain.lastLive, e.last = true, offset, p, p
+		if isNew {
+			e.lag, e.settled = s.leastLag, false
+		}
+		if s.held >= liveAfter {
+			proved = p
+		}
+	}
+	return proved
+}
+
+// isFarBack reports whether a live source is too late for its offset to be believed.
+func (e *era) isFarBack(lag, offset sample.Time) bool { return lag-offset > e.far && !e.isBelieved() }
+
+// isBelieved reports whether an admin has said that the stamps are right, however late they come.
+func (e *era) isBelieved() bool { return e.admin.At != 0 && e.admin.Offset == 0 }
+
+// offsetOf returns the offset that a piece has if its lag holds for some time, and whether it then begins an era.
+func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, isNew bool) {
+	if e.last == nil {
+		return e.afresh(p, lag), liveAfter, true
+	}
+	was := e.last.offset
+	unbroken := p.chain == e.last.chain && p.chain.lastWeak(e.last.place, p.place) == 0
+	putRight := !unbroken && was != 0 && OnTime(lag, 0) && (was == doubtful || distance(lag, was) > sample.Second)
+	switch {
+	case InFuture(p.lag(), was), unbroken && p.chain.reach(e.last, p.place) < p.place:
+		return e.afresh(p, lag), liveAfter, true
+	case OnTime(lag, e.lag) && e.settled && e.isFarBack(lag, was):
+		return Shared(e.clocks, lag), sureAfter, true
+	case (OnTime(lag, e.lag) || OnTime(lag, was)) && !putRight:
+		return was, liveAfter, !OnTime(lag, e.lag)
+	case unbroken && was < 0 && OnTime(lag, 0):
+		return doubtful, sureAfter, true
+	case unbroken: // Its delay has changed.
+		return was, liveAfter, true
+	case e.goesBack(p, was):
+		return e.afresh(p, lag), likelyAfter, true
+	}
+	return e.afresh(p, lag), liveAfter, true
+}
+
+// goesBack reports whether an offset would begin a piece's chain before the end of the last live one.
+func (e *era) goesBack(p *piece, offset sample.Time) bool {
+	if e.last == nil || p.chain.lastLive != nil {
+		return false
+	}
+	before := e.last.chain
+	end := before.pieces[before.reach(e.last, len(before.pieces))-1].last + e.last.offset
+	return p.chain.pieces[0].first+offset < end-Tolerance
+}
+
+// afresh returns the offset of a live piece whose clock may have stepped.
+func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
+	// What has led up to it must not come to lie in the future.
+	from := 0
+	if before := p.chain.lastLive; before != nil {
+		from = min(p.place, max(before.place+1, p.chain.lastWeak(before.place, p.place)))
+	}
+	lag = min(lag, p.chain.pieces[from:p.place+1].leastLag())
+	base := e.admin.Offset
+	switch {
+	case OnTime(lag, base), lag > e.far && e.isBelieved():
+		return base
+	case OnTime(lag, 0):
+		return 0
+	case InFuture(lag, base):
+		return Shared(e.clocks, lag)
+	case e.goesBack(p, base) && !e.isFarBack(lag, base):
+		if delay := e.lag - e.last.offset; delay > Tolerance && !e.goesBack(p, lag-delay) {
+			lag -= delay // It is as late as it was before.
+		}
+		return Shared(e.clocks, lag)
+	case e.isFarBack(lag, base):
+		return Shared(e.clocks, lag)
+	}
+	return base
+}

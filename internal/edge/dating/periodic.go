@@ -1,0 +1,81 @@
+package dating
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Sample is one that came with a stamp.
+type Sample struct {
+	Stamp, Arrived sample.Time
+	// Offset is read only if the sample is settled. Otherwise it is set.
+	Offset sample.Time
+	// Says stands for its value and quality. It serves only to tell a resend.
+	Says uint64
+}
+
+func (s *Sample) lag() sample.Time  { return s.Arrived - s.Stamp }
+func (s *Sample) farm() sample.Time { return s.Stamp + s.Offset }
+
+// Periodic sets the offsets of a periodic sensor's samples, which are in the order in which they came.
+// fresh is what its turbine's sensors show of their messages, and may be nil.
+func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Course {
+	// An admin's word is for what follows it, and what came before says nothing against it.
+	admin := records.LastAdminClock(terms.Clocks).At
+	settled, step := max(terms.Settled, admin), usualStep(samples, period)
+	originals := resends(samples, step, fresh)
+	isNew := func(i int) bool {
+		_, resent := originals[i]
+		return !resent && samples[i].Arrived > admin
+	}
+	pieces, pieceOf := cut(samples, step, settled, isNew)
+	course := date(pieces, step, terms.Clocks)
+	for i := range samples {
+		if isNew(i) {
+			samples[i].Offset = pieces[pieceOf[i]].offset
+		}
+	}
+	course.dateResends(samples, originals, settled)
+	return course
+}
+
+// usualStep returns the median step between stamps, since a sensor need not keep to its declared period.
+func usualStep(samples []Sample, period sample.Time) sample.Time {
+	const least, enough = 4, 256
+	var steps []sample.Time
+	for i := 1; i < len(samples); i += len(samples)/enough | 1 {
+		if step := samples[i].Stamp - samples[i-1].Stamp; step > 0 {
+			steps = append(steps, step)
+		}
+	}
+	if len(steps) < least {
+		return max(1, period)
+	}
+	slices.Sort(steps)
+	return min(steps[(len(steps)-1)/2], max(period, slowestStep))
+}
+
+// slowestStep is the longest that a sensor is believed to have, if its declared one is shorter.
+const slowestStep = 10 * sample.Second
+
+// cut makes pieces of the samples that pass a test, and says which each is in.
+func cut(samples []Sample, step, settled sample.Time, counts func(int) bool) (pieces []piece, pieceOf []int32) {
+	pieceOf = make([]int32, len(samples))
+	var p *piece
+	for i, s := range samples {
+		if !counts(i) {
+			continue
+		}
+		if p == nil || s.Arrived != p.arrived || !followsOn(p.last, s.Stamp, step) || s.Stamp-p.last > step*3/2 || p.settled && s.Offset != p.offset {
+			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled})
+			p = &pieces[len(pieces)-1]
+		}
+		if p.settled {
+			p.offset = s.Offset
+		}
+		p.last, pieceOf[i] = s.Stamp, int32(len(pieces)-1)
+	}
+	return pieces, pieceOf
+}

@@ -1,0 +1,157 @@
+package dating
+
+import (
+	"cmp"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first gateway to draw")
+	gateways  = flag.Uint64("gateways", 300, "how many to draw")
+)
+
+func eachDrawn(check func(seed uint64, g *gateway)) {
+	for seed := *firstSeed; seed < *firstSeed+*gateways; seed++ {
+		g := drawGateway(seed)
+		Periodic(g.samples, period, nil, Terms{})
+		check(seed, g)
+	}
+}
+
+// With -v it prints the table of journal/dating.md.
+func TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate(t *testing.T) {
+	drawn, wrong := map[string]int{}, map[string]int{}
+	eachDrawn(func(seed uint64, g *gateway) {
+		bad := misdated(g.samples)
+		drawn[g.kind()]++
+		wrong[g.kind()] += min(1, len(bad))
+		seemsRight := func(s Sample) bool { return s.Offset == 0 && OnTime(s.lag(), 0) }
+		isKnowable := g.kind() == "right" || g.kind() == "fast" && len(g.steps) < 3
+		if len(bad) > 0 && isKnowable || slices.ContainsFunc(bad, seemsRight) {
+			t.Errorf("seed %d: %d misdated, from %+v, with %+v %v %v %v %v", seed, len(bad), bad[0], g.steps, g.gaps, g.outage, g.every, g.order)
+		}
+	})
+	for _, kind := range slices.Sorted(maps.Keys(drawn)) {
+		t.Logf("%s: %d of %d gateways have a misdated sample", kind, wrong[kind], drawn[kind])
+	}
+}
+
+func TestWhatATakerGuessedMakesNoDifference(t *testing.T) {
+	eachDrawn(func(seed uint64, g *gateway) {
+		guessed, r := slices.Clone(g.samples), rand.New(rand.NewPCG(seed, 1))
+		for i := range guessed {
+			guessed[i].Offset = between(r, -5000, 5000) * second
+		}
+		Periodic(guessed, period, nil, Terms{})
+		if !slices.Equal(guessed, g.samples) {
+			t.Errorf("seed %d", seed)
+		}
+	})
+}
+
+func TestSettledSamplesStay(t *testing.T) {
+	eachDrawn(func(seed uint64, g *gateway) {
+		n := len(g.samples) * int(1+seed%9) / 10
+		for i := range g.samples[:n] {
+			g.samples[i].Offset += 7 * second
+		}
+		before := slices.Clone(g.samples[:n])
+		Periodic(g.samples, period, nil, Terms{Settled: g.samples[n-1].Arrived})
+		if !slices.Equal(g.samples[:n], before) {
+			t.Errorf("seed %d", seed)
+		}
+	})
+}
+
+// story is a gateway that sends each second for 400 s. Both functions take a true time in seconds, and give seconds.
+func story(ahead, delay func(t float64) float64, silent sample.Span) (samples []Sample) {
+	var now sample.Time
+	for end := second; end <= 400*second; end += second {
+		now = max(now+ms, end+10*ms+sample.Time(delay(end.Seconds())*1000)*ms)
+		for t := end - second + period; t <= end; t += period {
+			if !silent.Has(t) {
+				samples = append(samples, Sample{Stamp: epoch + t + sample.Time(ahead(t.Seconds())*1000)*ms, Arrived: epoch + now, Says: uint64(t)})
+			}
+		}
+	}
+	return samples
+}
+
+func always(value float64) func(float64) float64 { return func(float64) float64 { return value } }
+
+// after100 has one value up to 100 s, and another from then on.
+func after100(before, after float64) func(float64) float64 {
+	return func(t float64) float64 {
+		if t <= 100 {
+			return before
+		}
+		return after
+	}
+}
+
+func TestStoriesEndAtTrueTimes(t *testing.T) {
+	drains := func(rate float64) func(float64) float64 {
+		return func(t float64) float64 { return after100(0, max(0, 8-(t-100)*rate))(t) }
+	}
+	for name, c := range map[string]struct {
+		ahead, delay func(float64) float64
+		silent       sample.Span
+	}{
+		"a step back":                            {ahead: after100(0, -60), delay: always(0)},
+		"a step back behind a delay":             {ahead: after100(0, -60), delay: always(3)},
+		"an hour slow":                           {ahead: always(-3600), delay: always(0)},
+		"an hour slow, and put right":            {ahead: after100(-3600, 0), delay: always(0)},
+		"a year fast, and then 3 s":              {ahead: after100(365*86400, 3), delay: always(0)},
+		"set back part of the way":               {ahead: after100(20, 8), delay: always(0)},
+		"put right in a gap as long":             {after100(8, 0), always(0), sample.Span{From: 100 * second, To: 108 * second}},
+		"a steady delay":                         {ahead: always(0), delay: always(20)},
+		"a delay that grows":                     {ahead: always(0), delay: after100(0, 20)},
+		"a delay that grows to an hour":          {ahead: always(0), delay: after100(0, 3600)},
+		"a fast clock's backlog drains by 10%":   {ahead: always(5), delay: drains(0.1)},
+		"a fast clock's backlog drains by 3%":    {ahead: always(5), delay: drains(0.03)},
+		"a clock that drifts until it is 6 fast": {ahead: func(t float64) float64 { return t * 6 / 400 }, delay: always(0)},
+	} {
+		samples := story(c.ahead, c.delay, c.silent)
+		Periodic(samples, period, nil, Terms{})
+		if bad := misdated(samples); len(bad) > 0 {
+			t.Errorf("%s: %d misdated, from %+v", name, len(bad), bad[0])
+		}
+	}
+}
+
+func TestASecondSenderIsNoStepBack(t *testing.T) {
+	samples := story(always(0), always(20), sample.Span{})
+	for i := range samples {
+		samples[i].Stamp, samples[i].Says = samples[i].Stamp+50*ms, samples[i].Says+uint64(50*ms)
+	}
+	samples = append(samples, story(always(0), always(0), sample.Span{})...)
+	samples = slices.DeleteFunc(samples, func(s Sample) bool { return s.Arrived > epoch+400*second })
+	slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.Arrived, b.Arrived) })
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
+func TestAnAdminsZeroHasLateStampsBelieved(t *testing.T) {
+	samples := story(always(0), always(900), sample.Span{})
+	Periodic(samples, period, nil, Terms{Clocks: []records.Clock{{At: epoch}}})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
+func BenchmarkPeriodic(b *testing.B) {
+	samples := story(after100(0, -60), always(0), sample.Span{})
+	for b.Loop() {
+		Periodic(samples, period, nil, Terms{})
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(samples)), "ns/sample")
+}

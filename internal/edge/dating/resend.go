@@ -1,0 +1,116 @@
+package dating
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A sample with the stamp and value of an earlier one is a resend, and gets that one's offset. But a clock that has
+// stepped back gives its stamps again, and a steady sensor then repeats its values too. The rest of the input may tell.
+
+// Fresh has the arrivals of the messages that are no resends, since they give some sensor a new value for an old stamp.
+type Fresh map[sample.Time]bool
+
+// Add takes one sensor's samples, in the order in which they came.
+func (f Fresh) Add(samples []Sample) {
+	twice := stampedTwice(samples)
+	stamps, seen := map[sample.Time]bool{}, map[saying]bool{}
+	for _, s := range samples {
+		if !twice.Has(s.Stamp) {
+			continue
+		}
+		if stamps[s.Stamp] && !seen[s.saying()] {
+			f[s.Arrived] = true
+		}
+		stamps[s.Stamp], seen[s.saying()] = true, true
+	}
+}
+
+type saying struct {
+	stamp sample.Time
+	says  uint64
+}
+
+func (s *Sample) saying() saying { return saying{s.Stamp, s.Says} }
+
+// stampedTwice returns a span with every stamp that two samples have.
+func stampedTwice(samples []Sample) (span sample.Span) {
+	highest := -sample.Forever
+	for _, s := range samples {
+		if s.Stamp <= highest {
+			span = span.Hull(instant(s.Stamp))
+		}
+		highest = max(highest, s.Stamp)
+	}
+	return span
+}
+
+// resends returns, for the place of each sample that seems to be one, the place of its original.
+func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
+	twice := stampedTwice(samples)
+	if twice.Empty() {
+		return nil
+	}
+	right := liveAsSent(samples, step)
+	originals, seen := map[int]int{}, map[saying]int{}
+	for i, s := range samples {
+		if !twice.Has(s.Stamp) {
+			continue
+		}
+		first, repeats := seen[s.saying()]
+		putRight := repeats && InFuture(samples[first].lag(), 0) && right.Meets(instant(s.Stamp))
+		if repeats && (samples[first].Arrived == s.Arrived || !fresh[s.Arrived] && !putRight) {
+			originals[i] = first
+		} else {
+			seen[s.saying()] = i
+		}
+	}
+	return originals
+}
+
+// liveAsSent returns the stamps with which a sensor was live and on time, if all its samples count.
+func liveAsSent(samples []Sample, step sample.Time) (stamps sample.Spans) {
+	pieces, _ := cut(samples, step, -sample.Forever, func(int) bool { return true })
+	for all := beats(pieces); len(all) > 0; all = all[1:] {
+		if p := all[0]; OnTime(p.lag(), 0) && steadyFrom(all).held >= liveAfter {
+			stamps = stamps.Add(sample.Span{From: p.first - steadyWithin, To: p.last + liveAfter})
+		}
+	}
+	return stamps
+}
+
+// dateResends gives each the offset of its original, unless it came just when a clock that had stepped back would have sent it.
+func (c *Course) dateResends(samples []Sample, originals map[int]int, settled sample.Time) {
+	if len(originals) == 0 {
+		return
+	}
+	isResend := func(i int) bool {
+		_, resent := originals[i]
+		return resent && samples[i].Arrived > settled
+	}
+	var paces []*piece
+	var filled sample.Spans
+	for _, r := range c.runs {
+		for _, p := range r {
+			filled = filled.Add(sample.Span{From: p.first + p.offset - c.step*2/3, To: p.last + p.offset + c.step*2/3})
+		}
+		if i := slices.IndexFunc(r, func(p *piece) bool { return p.live }); i >= 0 && (len(paces) == 0 || paces[len(paces)-1].offset != r.offset()) {
+			paces = append(paces, r[i])
+		}
+	}
+	pieces, pieceOf := cut(samples, c.step, settled, isResend)
+	for i := range samples {
+		if !isResend(i) {
+			continue
+		}
+		s, first := &samples[i], &samples[originals[i]]
+		s.Offset = first.Offset
+		for _, pace := range paces {
+			steppedBack := pace.arrived > first.Arrived && pace.offset > first.Offset+Tolerance && !filled.Meets(instant(s.Stamp+pace.offset))
+			if steppedBack && s.Arrived != first.Arrived && distance(pieces[pieceOf[i]].lag(), pace.lag()) <= steadyWithin {
+				s.Offset = pace.offset
+			}
+		}
+	}
+}

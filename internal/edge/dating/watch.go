@@ -1,0 +1,245 @@
+package dating
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A doubt is settled as it stands after longestDoubt, or at mostPieces. That bounds what is kept of it, and what is read to move its samples.
+const longestDoubt, mostPieces = 10 * sample.Minute, 1024
+
+// Sent is samples of one sensor that came together with one offset, and whose stamps follow on.
+type Sent struct {
+	First, Last, Arrived, Offset sample.Time
+	Says                         uint64 // Of the last.
+}
+
+func (s *Sent) lag() sample.Time { return s.Arrived - s.Last }
+
+// Watch follows one sensor's samples as they come, and tells while their times are in doubt, and when the logs need a look.
+// It keeps nothing but the last while the stamps follow on. After a break it dates an outline of them, as Periodic will.
+type Watch struct {
+	Period sample.Time
+	newest Sent           // By farm time.
+	pauses [2]sample.Time // The last between its stamps, or zero.
+	doubt  *doubt
+}
+
+type doubt struct {
+	before Sent   // The newest that is settled, if it has arrived.
+	sent   []Sent // Those since, each with the offset that it was last found to need.
+	hole   sample.Span
+	// It began at one time, and was last dated at another. It has had news since if isStale is set.
+	began, dated sample.Time
+	isStale      bool
+	// stirred is when an offset was last in question, or zero if none has been.
+	stirred   sample.Time
+	leastLag  sample.Time // Under the offsets given.
+	heldUntil sample.Time
+}
+
+// Step is the declared period or, if the sensor is slower, its own.
+func (w *Watch) Step() sample.Time {
+	const unknown = 2 * sample.Second
+	return max(1, w.Period, min(cmp.Or(w.pauses[0], unknown), cmp.Or(w.pauses[1], unknown), slowestStep))
+}
+
+// FollowsOn reports whether one stamp follows another with no break, and learns the sensor's pace from them.
+func (w *Watch) FollowsOn(last, next sample.Time) bool {
+	if next <= last {
+		return next == last
+	}
+	follows := next-last <= sample.Second || followsOn(last, next, w.Step())
+	w.pauses = [2]sample.Time{next - last, w.pauses[0]}
+	return follows
+}
+
+// Recall takes samples from before the watch began, unless they may be of a slow clock.
+func (w *Watch) Recall(s Sent) {
+	if s.lag()-s.Offset <= farBack {
+		w.FollowsOn(cmp.Or(w.newest.Last, s.First), s.First)
+		w.newest = s
+	}
+}
+
+// Reached returns the farm time of the newest sample, or zero.
+func (w *Watch) Reached() sample.Time { return w.newest.Last + w.newest.Offset }
+
+// Add takes samples as they come.
+func (w *Watch) Add(s Sent, now sample.Time) {
+	before, reached := w.newest, w.Reached()
+	isFirst, sameOffset := before.Arrived == 0, s.Offset == before.Offset
+	if sameOffset && s.Last == before.Last && s.Says == before.Says && w.doubt == nil {
+		return
+	}
+	follows := !isFirst && sameOffset && w.FollowsOn(before.Last, s.First)
+	if s.Last+s.Offset >= reached {
+		w.newest = s
+	}
+	if w.doubt == nil {
+		if isFirst && OnTime(s.lag(), s.Offset) || follows && !mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
+			return
+		}
+		start := s.First + s.Offset - 1
+		w.doubt = &doubt{before: before, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
+		if w.doubt.hole.Empty() {
+			w.doubt.hole = sample.Span{From: start, To: s.Last + s.Offset}
+		}
+	}
+	d := w.doubt
+	if !isFirst && !sameOffset || d.stirred != 0 && s.Last+s.Offset < reached-liveAfter {
+		d.stirred = now
+	}
+	d.add(s, w.Step(), now)
+}
+
+func (d *doubt) add(s Sent, step, now sample.Time) {
+	// Snapshots wait a little for a backlog's next message, and long if more is plainly to come.
+	const briefly, long = 5 * sample.Second, sample.Minute
+	if late := s.lag() - s.Offset; late < d.leastLag-steadyWithin {
+		d.heldUntil = now + briefly
+		if len(d.sent) > 0 && late > Tolerance+step {
+			d.heldUntil = now + long
+		}
+		d.leastLag = late
+	}
+	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
+	slot := steadyWithin
+	if now-d.began > 2*likelyAfter {
+		slot = likelyAfter
+	}
+	if n := len(d.sent); n == 0 || d.sent[n-1].Arrived/slot != s.Arrived/slot || !d.sent[n-1].absorb(s, step) {
+		d.sent = append(d.sent, s)
+	}
+}
+
+// absorb makes one of two that follow each other, either way round, with the lesser lag.
+func (s *Sent) absorb(next Sent, step sample.Time) bool {
+	touch := func(a, b *Sent) bool { return b.First >= a.Last && b.First-a.Last <= step*3/2 }
+	if s.Offset != next.Offset || !touch(s, &next) && !touch(&next, s) {
+		return false
+	}
+	lag := min(s.lag(), next.lag())
+	if next.Last > s.Last {
+		s.Last, s.Says = next.Last, next.Says
+	}
+	s.First, s.Arrived = min(s.First, next.First), s.Last+lag
+	return true
+}
+
+// Doubt returns where the sensor's times began to be in doubt, which is empty if they are not, and until when snapshots had better wait.
+func (w *Watch) Doubt() (hole sample.Span, heldUntil sample.Time) {
+	switch d := w.doubt; {
+	case d == nil:
+		return sample.Span{}, 0
+	case d.stirred != 0:
+		return d.hole, max(d.heldUntil, d.stirred+sureAfter)
+	default:
+		return d.hole, d.heldUntil
+	}
+}
+
+// Check dates what is in doubt, and ends the doubt as far as that is settled. If the logs need a look, it returns
+// the arrival up to which all was settled before. Call it every second, or more often.
+func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.Time, look bool) {
+	const few = 4
+	d := w.doubt
+	if d == nil || !d.isStale || len(d.sent) > few && now-d.dated < steadyWithin {
+		return 0, false
+	}
+	settled = w.Settled()
+	if admin := records.LastAdminClock(clocks); admin.At >= settled-Tolerance && w.newest.Offset == admin.Offset {
+		w.doubt = nil // An admin's word moves nothing.
+		return 0, false
+	}
+	course, differs := d.date(w.Step(), clocks, now)
+	if differs {
+		d.stirred = now
+		w.newest = slices.MaxFunc(append(d.sent[:len(d.sent):len(d.sent)], d.before), func(a, b Sent) int { return cmp.Compare(a.Last+a.Offset, b.Last+b.Offset) })
+	}
+	look = d.stirred > d.dated
+	d.dated, d.isStale = now, false
+	switch {
+	case now-d.began > longestDoubt || len(d.sent) > mostPieces:
+		w.doubt = nil
+	case d.stirred != 0 && now-d.stirred < liveAfter/2:
+		return settled, look
+	case d.isOver(&course):
+		w.doubt = nil
+	case !d.moveOn(course.proved):
+		return settled, look
+	}
+	look, d.stirred = d.stirred != 0, 0
+	return settled, look
+}
+
+// Settled returns the arrival up to which nothing is in doubt.
+func (w *Watch) Settled() sample.Time {
+	if w.doubt == nil {
+		return sample.Forever
+	}
+	settled := cmp.Or(w.doubt.before.Arrived, w.doubt.began-liveAfter)
+	for _, s := range w.doubt.sent {
+		settled = min(settled, s.Arrived-1)
+	}
+	return settled
+}
+
+// date reports whether some samples need other offsets than they were last found to.
+func (d *doubt) date(step sample.Time, clocks []records.Clock, now sample.Time) (course Course, differs bool) {
+	slices.SortStableFunc(d.sent, func(a, b Sent) int { return cmp.Compare(a.Arrived, b.Arrived) })
+	kept := d.sent[:1]
+	for _, s := range d.sent[1:] {
+		if now-s.Arrived <= sureAfter+liveAfter+3*step || !kept[len(kept)-1].absorb(s, step) {
+			kept = append(kept, s)
+		}
+	}
+	d.sent = kept
+	pieces := make([]piece, 0, len(d.sent)+1)
+	if b := d.before; b.Arrived != 0 {
+		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), offset: b.Offset, settled: true})
+	}
+	for _, s := range d.sent {
+		p := piece{first: s.First, last: s.Last, arrived: s.Arrived}
+		if len(pieces) > 0 && s.Offset == d.before.Offset && s.First <= d.before.Last && s.Last > d.before.Last && OnTime(s.lag(), d.before.lag()) {
+			p.first = d.before.Last // It begins with a resend.
+		}
+		pieces = append(pieces, p)
+	}
+	course = date(pieces, step, clocks)
+	for i, p := range pieces[len(pieces)-len(d.sent):] {
+		if !agree(p.offset, d.sent[i].Offset) {
+			d.sent[i].Offset, differs = p.offset, true
+		}
+	}
+	return course, differs
+}
+
+// isOver reports whether the last samples to come have shown that the clock runs on as it did.
+func (d *doubt) isOver(c *Course) bool {
+	last, head := d.sent[len(d.sent)-1], c.head()
+	if last.Last == d.before.Last && last.Says == d.before.Says && head.span().To == d.before.Last+d.before.Offset {
+		return true // They were resends.
+	}
+	if head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && head.under(0).Has(last.Last) && head[len(head)-1].lag() <= d.before.lag()+steadyWithin {
+		return true // So they were, and the sensor has caught up.
+	}
+	return c.IsSettled() && head.under(0).Has(last.Last)
+}
+
+// moveOn settles all that came up to a live piece, since some sensors are never without a gap. It reports whether that is anything.
+func (d *doubt) moveOn(proved *piece) bool {
+	if proved == nil || proved.settled {
+		return false
+	}
+	i := slices.IndexFunc(d.sent, func(s Sent) bool { return s.Arrived == proved.arrived && s.Last == proved.last })
+	d.before, d.sent, d.began = d.sent[i], d.sent[i+1:], proved.arrived
+	d.hole = sample.Span{From: proved.last + proved.offset, To: proved.last + proved.offset + 1}
+	for _, s := range d.sent {
+		d.hole.From = min(d.hole.From, s.First+s.Offset-1)
+	}
+	return true
+}
