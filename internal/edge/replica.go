@@ -20,13 +20,13 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// format is the first byte of the ledger's entries and snapshots. Release 0.1.0 had
-// none, and stops at one that has it, where it would otherwise go wrong.
-const format = 2
+// format is the first byte of the ledger's entries and snapshots. It says which release's logic
+// applies them. A release that changes that logic takes the next, and leaves the last one's to package upgrade.
+const format = 3
 
 func marshal(record any) []byte { return append([]byte{format}, records.Marshal(record)...) }
 
-// unmarshal reports false for what release 0.1.0 wrote.
+// unmarshal reports false for what another release wrote.
 func unmarshal(data []byte, record any) (bool, error) {
 	body, current := bytes.CutPrefix(data, []byte{format})
 	if !current {
@@ -65,7 +65,7 @@ type replica struct {
 	mu sync.RWMutex
 	stored
 	pending map[records.AlertID]*pending
-	// old is set while the ledger has had only entries of release 0.1.0. stored then just shows it.
+	// old is set while the ledger has had only entries of earlier releases. stored then just shows it.
 	old *upgrade.Ledger
 }
 
@@ -81,6 +81,9 @@ func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *repl
 func (r *replica) setCurrent(current bool) {
 	if r.current.Load() == current {
 		return
+	}
+	if current {
+		r.showOld()
 	}
 	r.mu.Lock() // So that no restatement ends before the break.
 	defer r.mu.Unlock()
@@ -106,7 +109,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 	if !isNew {
 		return
 	}
-	r.leaveOld()
+	r.leaveOld(e.Now)
 	r.mu.Lock()
 	r.State.Incarnation = cmp.Or(e.Incarnation, r.State.Incarnation)
 	changes := r.State.Apply(index, &e.Command)
@@ -163,7 +166,7 @@ func (r *replica) Restore(data []byte) error {
 		return err
 	}
 	if old != nil {
-		next = converted(old)
+		next = converted(old, sample.Forever)
 	}
 	r.replace(next, old)
 	return nil
@@ -208,7 +211,7 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
-	e.Now, e.Level = sample.Now(), state.Level3
+	e.Now = sample.Now()
 	if len(e.Notices) > 0 || e.Progress != nil && len(e.Progress.Findings) > 0 {
 		e.Incarnation = newIncarnation()
 	}

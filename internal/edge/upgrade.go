@@ -1,12 +1,11 @@
 package edge
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // upgradeFiles moves what release 0.1.0 kept beside the ledger.
@@ -24,22 +23,24 @@ func (e *Edge) upgradeFiles(logOptions log.Options) error {
 	})
 }
 
-func converted(old *upgrade.Ledger) stored {
-	return stored{State: old.State(), Records: slices.Clone(old.Records)}
+func converted(old *upgrade.Ledger, at sample.Time) (s stored) {
+	s.State, s.Records = old.Convert(at)
+	return s
 }
 
-// applyOld applies an entry of release 0.1.0. One that comes after the upgrade is
-// from an edge that was left out of it, and counts for nothing.
+// applyOld applies an earlier release's entry. One that comes after the conversion counts for nothing.
 func (r *replica) applyOld(index uint64, data []byte) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.old == nil && r.State.Index == 0 {
-		r.old = upgrade.NewLedger(r.State.Farm)
-	}
-	if r.old == nil {
+	if r.old == nil && r.State.Index != 0 {
 		return nil
 	}
-	return r.old.Apply(index, data)
+	r.mu.Lock()
+	if r.old == nil {
+		r.old = upgrade.NewLedger(r.State.Farm)
+	}
+	lastValues, err := r.old.Apply(index, data)
+	r.mu.Unlock()
+	r.logLastValues(lastValues)
+	return err
 }
 
 // showOld shows the old entries that have been replayed, so that the edge works before its farm has a leader.
@@ -47,18 +48,21 @@ func (r *replica) showOld() {
 	r.turn.Lock()
 	defer r.turn.Unlock()
 	if r.old != nil {
-		r.replace(converted(r.old), r.old)
+		r.replace(converted(r.old, sample.Forever), r.old)
 	}
 }
 
-// leaveOld converts the ledger for good, if it is still that of release 0.1.0.
-func (r *replica) leaveOld() {
-	if r.old == nil {
-		return
+// leaveOld converts the ledger for good, if it is still an earlier release's.
+func (r *replica) leaveOld(at sample.Time) {
+	if r.old != nil {
+		r.logLastValues(r.old.LastValues())
+		r.replace(converted(r.old, at), nil)
 	}
-	for _, carry := range r.old.LastValues() {
+}
+
+func (r *replica) logLastValues(carries []log.Entry) {
+	for _, carry := range carries {
 		_, _ = r.log.Append(carry) // Every edge logs them, so one whose disk fails is no loss.
+		r.log.Hurry()
 	}
-	r.log.Hurry()
-	r.replace(converted(r.old), nil)
 }

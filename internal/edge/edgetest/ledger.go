@@ -31,7 +31,6 @@ func NewLedger(turbines int, edges ...string) *Ledger {
 		members[edge] = Live(edge)
 	}
 	l.Apply(state.Command{
-		Level:  state.Level3,
 		View:   &state.ViewChange{Edges: members, Incarnation: "x"},
 		Config: &records.Config{Version: 1, Catalog: catalog.Reference(1, turbines)},
 	})

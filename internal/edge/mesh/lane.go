@@ -29,7 +29,7 @@ const (
 )
 
 // Edges of releases whose ledgers don't work together must not share work either, so these numbers rise with the ledger's.
-var services = [...]string{"mesh/2", "mesh-calls/2"}
+var services = [...]string{"mesh/3", "mesh-calls/3"}
 
 // lane carries messages one way, to one peer.
 type lane struct {

@@ -19,7 +19,7 @@ func (a *applier) takeByHand(asked records.Alert) {
 		return // It has overtaken its catalogue. Headquarters asks again.
 	}
 	want := cut.Want{ByHand: true}
-	if asked.Checking = asked.Checking || a.Level >= Level3 && a.mayHaveForgotten(asked.ByHand); asked.Checking {
+	if asked.Checking = asked.Checking || a.mayHaveForgotten(asked.ByHand); asked.Checking {
 		a.list(Late{}) // So that the source stages come to this edition.
 		want.Edition, want.Replaces = a.Index, true
 	}
@@ -30,7 +30,7 @@ func (a *applier) takeByHand(asked records.Alert) {
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	parts := slices.Clone(asked.ByHand.Parts[1:])
 	for i := range parts {
-		parts[i].Exact = a.Level >= Level3 // They name only groups of their own catalogue, which the farm may never have had.
+		parts[i].Exact = true // They name only groups of their own catalogue, which the farm may never have had.
 	}
 	a.want(asked.Snapshot, want, parts)
 }

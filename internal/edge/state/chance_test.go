@@ -128,7 +128,7 @@ func (c *chance) drawCommand() (command state.Command) {
 	return command
 }
 
-// Each command is also applied to a state that has been through a snapshot. Half the ledgers begin under release 0.2.0.
+// Each command is also applied to a state that has been through a snapshot.
 func TestNoCommandStopsTheLedgerWhateverIsImported(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -137,16 +137,11 @@ func TestNoCommandStopsTheLedgerWhateverIsImported(t *testing.T) {
 			view := &state.ViewChange{Edges: map[string]state.Member{"a": edgetest.Live("a")}, Incarnation: "x"}
 			c.apply(0, state.Command{View: view, Config: c.drawConfig()})
 			const commands = 120
-			for i := range commands {
+			for range commands {
 				c.now += sample.Time(c.IntN(3)) * second
 				command := c.drawCommand()
-				if seed%2 == 0 || i >= commands/2 {
-					command.Level = state.Level3
-				}
 				c.apply(c.now-sample.Time(c.IntN(2))*second, command)
-				if seed%2 == 0 {
-					c.wantAlertsInTheirOwnTime()
-				}
+				c.wantAlertsInTheirOwnTime()
 			}
 			c.ship(c.now)
 			for _, at := range []sample.Time{c.now + 2*state.LateLimit, c.now + 4*state.LateLimit} {
@@ -185,7 +180,7 @@ func TestTurningBackStopsNoLedger(t *testing.T) {
 	for seed := range *seeds {
 		c := &chance{ledger: &ledger{State: state.New(1), t: t}, Rand: rand.New(rand.NewPCG(seed, 3))}
 		view := &state.ViewChange{Edges: map[string]state.Member{"a": edgetest.Live("a")}, Incarnation: "x"}
-		c.apply(0, state.Command{Level: state.Level3, View: view, Config: c.drawConfig()})
+		c.apply(0, state.Command{View: view, Config: c.drawConfig()})
 		for i := range 45 {
 			command := c.drawCommand()
 			switch c.now += second; i {

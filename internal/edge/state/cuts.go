@@ -140,7 +140,7 @@ func (a *applier) settle(s Settled) {
 	if len(s.Left) > 0 {
 		left := slices.Clone(s.Left)
 		for i := range left {
-			left[i].Exact = a.Level >= Level3 // They list the groups that are still wanted.
+			left[i].Exact = true // They list the groups that are still wanted.
 		}
 		a.Cuts[s.Cut] = &cut.Cut{ID: s.Cut, Rev: a.Index, Wants: left}
 		return

@@ -40,7 +40,7 @@ func (s *State) taskAt(lineID int, key plan.Key, at sample.Time) (Slot, *Task) {
 // heirOf returns the task that judges a key from where another ends, or nil.
 func (s *State) heirOf(slot Slot, key plan.Key) (Slot, *Task) {
 	t := s.Tasks[slot]
-	if s.Level < Level3 || t == nil || t.Span.To == sample.Forever {
+	if t == nil || t.Span.To == sample.Forever {
 		return Slot{}, nil
 	}
 	return s.taskAt(slot.Line, key, t.Span.To+1)

@@ -38,7 +38,7 @@ func fittingOf(cat *catalog.Catalog, farm, turbine int) Fitting {
 // noteImport compares the catalogue in force with the next.
 func (a *applier) noteImport(next *catalog.Catalog) {
 	old := a.Catalog()
-	if a.Level < Level3 || old == nil || old == next || a.Started == 0 {
+	if old == nil || old == next || a.Started == 0 {
 		return
 	}
 	was := Import{At: a.now, Rates: map[sample.KindID]float64{}, Turbines: map[int]Fitting{}, Counts: map[sample.KindID]int{}}

@@ -12,7 +12,7 @@ type Lapses map[int]map[sample.KindID]sample.Time
 // noteLapses compares the catalogue in force with the next.
 func (a *applier) noteLapses(next *catalog.Catalog) {
 	old := a.Catalog()
-	if a.Level < Level3 || old == nil || old == next {
+	if old == nil || old == next {
 		return
 	}
 	a.Dropped = a.Dropped.With(a.Farm, old.Names(), next.Names(), a.now)

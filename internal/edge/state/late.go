@@ -51,8 +51,6 @@ type Audited struct {
 	// Own is for the entries that it was the first to log, and All for copies too. Its standbys go by the
 	// first. With the second, two edges that hold each other's copies would each wait for the other.
 	Own, All int64
-	// Copied is zero, but from release 0.2.0: the last of State.Retired since which the edge had copied what it lacked.
-	Copied sample.Time
 }
 
 // LateAfter returns what has been listed since a ledger index.
@@ -84,7 +82,6 @@ func (a *applier) report(r *Report) {
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
 		a.Audited[r.Edge] = r.Audited
 		a.noteThrough(r)
-		a.forgetRetired()
 	}
 	a.noteStrays(r)
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -165,7 +164,7 @@ func (a *applier) afterAlerts(c *records.Config, running map[int]int) sample.Tim
 			from = max(from, t.Alerts[len(t.Alerts)-1].Time)
 		}
 		// Versions follow one another, though their proposers' clocks differ a little.
-		if line := a.Lines[slot.Line]; isChanged && a.Level >= Level3 && !a.isMisdated(line) {
+		if line := a.Lines[slot.Line]; isChanged && !a.isMisdated(line) {
 			from = max(from, line.Since()+1)
 		}
 	}
@@ -221,14 +220,10 @@ func (a *applier) startWatch(rule *records.Rule, oldLine int) (goesOn bool) {
 
 // compareWatch reports whether a line, which may be nil, goes on with the newest watch, and which of its tasks can.
 func (a *applier) compareWatch(line *Line) (goesOn bool, isSameWork func(turbine int) bool) {
-	all := func(int) bool { return true }
 	if line == nil {
-		return false, all
+		return false, func(int) bool { return true }
 	}
 	old, next := a.bindingOf(line.Latest()), a.bindingOf(a.LastWatch)
-	if a.Level < Level3 {
-		return sameCondition(old.Rule, next.Rule), all
-	}
 	return next.continues(old) && !a.isMisdated(line), sameWork(old, next)
 }
 
@@ -296,15 +291,6 @@ func (a *applier) endTasks() {
 	for _, id := range active {
 		a.revise(id, func(alert *Alert) { alert.stop(a.now, RuleGone) })
 	}
-}
-
-// sameCondition is binding.continues below Level3.
-func sameCondition(a, b *records.Rule) bool {
-	x, y := a.Plan.Condition, b.Plan.Condition
-	if !x.AcrossTurbines() {
-		x.Turbines, y.Turbines = nil, nil
-	}
-	return a.Trial == b.Trial && bytes.Equal(records.Marshal(x), records.Marshal(y))
 }
 
 // forgetRules drops the rule and catalogue versions that nothing refers to.

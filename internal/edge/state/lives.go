@@ -25,7 +25,7 @@ func (s *State) LivedThrough(boot uint64) sample.Time {
 }
 
 func (a *applier) noteLife(r *Report) {
-	if a.Level < Level3 || !a.View.Works(r.Edge, r.As) {
+	if !a.View.Works(r.Edge, r.As) {
 		return
 	}
 	life := Life{Boot: r.As.Boot, Through: max(r.Through, a.LivedThrough(r.As.Boot))}

@@ -59,15 +59,13 @@ func (a *applier) takeStray(n *Notice) {
 	a.Rules[a.LastWatch] = rule
 	f.Slot, f.Standing = Slot{}, records.Withdrawn
 	alert := &Alert{Alert: n.Alert, Watch: a.LastWatch}
-	if a.Level >= Level3 && f.Time < a.Started {
+	if f.Time < a.Started {
 		a.takeEarlier(alert, f, n.Committed)
 		return
 	}
 	a.raise(alert, &f)
 	alert.StandingReason = "It was raised by a machine that was cut off, under a version of the rule that was no longer in force."
-	if a.Level >= Level3 {
-		a.listStray(alert)
-	}
+	a.listStray(alert)
 }
 
 // listStray tells the task that judges an alert's key and time that it is none of its own.
@@ -102,7 +100,7 @@ func (s *State) slotOf(alert *records.Alert) (Slot, bool) {
 		slot := SlotOf(id, stage.PartitionOf(&rule.Plan.Condition, cat, alert.Key))
 		for slot.Spell = range line.Spells[slot.Partition()] + 1 {
 			if t := s.Tasks[slot]; t != nil && t.Span.Has(alert.Time) {
-				return slot, !rule.Trial && (s.Level < Level3 || !s.isStray(alert, line, t))
+				return slot, !rule.Trial && !s.isStray(alert, line, t)
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func (a *applier) clearByHand(named *Alert, action records.Action) {
 	at := max(named.Time, min(action.At, a.now), a.now-backdateLimit)
 	for _, dated := range a.Tasks[named.Slot].Alerts {
 		alert := a.Alerts[dated.ID]
-		isGraver := alert.Severity > named.Severity && a.Level >= Level3
+		isGraver := alert.Severity > named.Severity
 		if alert.Key == named.Key && alert.Time <= named.Time && alert.Cleared == 0 && !isGraver {
 			a.revise(dated.ID, func(alert *Alert) { alert.stop(at, action.By) })
 		}

@@ -96,12 +96,8 @@ func (a *applier) placeLanes() {
 			lanes = []Lane{{}}
 		}
 		for i := range lanes {
-			start := i % len(order)
-			own := slices.Concat(order[start:], order[:start])
-			if a.Level >= Level3 { // That order's second choice is nearly always the next edge by name.
-				own = deal(edges, n-n%len(edges)+slices.Index(edges, order[start]))
-			}
-			a.placeLane(&lanes[i], own)
+			first := slices.Index(edges, order[i%len(order)])
+			a.placeLane(&lanes[i], deal(edges, n-n%len(edges)+first))
 		}
 		a.Lanes[turbine] = lanes
 	}

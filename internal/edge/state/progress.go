@@ -146,8 +146,8 @@ func (a *applier) waive(p *Progress) {
 func (s *State) AlertOf(f *Finding) *Alert {
 	line, t := s.Lines[f.Slot.Line], s.Tasks[f.Slot]
 	watch := line.At(f.Time)
-	// Below Level3 a task took up each new catalogue for all its time, and may have found a key that came with one.
-	if rule, cat := s.RuleOf(watch); !rule.Plan.HasKey(cat, s.Farm, f.Key) && (s.Level >= Level3 || s.stopped020(watch, f.Key)) {
+	// A task that release 0.2.0 began took up each new catalogue for all its time, and may have found a key that came with one.
+	if rule, cat := s.RuleOf(watch); !rule.Plan.HasKey(cat, s.Farm, f.Key) {
 		watch = t.Watch
 	}
 	alert := &Alert{Alert: f.Alert(s.Farm, s.Rules[watch], line.DataFrom), Watch: watch}
@@ -156,13 +156,6 @@ func (s *State) AlertOf(f *Finding) *Alert {
 		alert.Twin = slices.Contains(origin.Strays, alert.ID())
 	}
 	return alert
-}
-
-// stopped020 reports whether release 0.2.0 crashed at an alert of some key, and so gave it no meaning that must be kept.
-func (s *State) stopped020(watch int, key plan.Key) bool {
-	rule, cat := s.RuleOf(watch)
-	savesAround := slices.ContainsFunc(rule.Plan.Related, func(r plan.Related) bool { return r.From == plan.Feeder || r.From == plan.Neighbours })
-	return key.Turbine != 0 && cat.Farm(s.Farm).Turbine(key.Turbine) == nil && (savesAround || rule.Plan.Uses(plan.Neighbours))
 }
 
 // find makes an alert what a finding says.
@@ -175,7 +168,7 @@ func (a *applier) find(t *Task, f *Finding) {
 	}
 	f = new(a.Within(*f, have))
 	rule, cat := a.RuleOf(raised.Watch)
-	hasCauses := a.Level < Level3 || rule.Plan.HasKey(cat, a.Farm, f.Key)
+	hasCauses := rule.Plan.HasKey(cat, a.Farm, f.Key)
 	switch {
 	case have == nil && t.Span.Has(f.Time) && f.Standing != records.Withdrawn && hasCauses:
 		a.raise(raised, f)
@@ -191,7 +184,7 @@ func (a *applier) find(t *Task, f *Finding) {
 
 // isStale reports whether a finding was made from a replica that lacked a decision. A task never takes one back for a doubt.
 func (a *applier) isStale(f *Finding, have *Alert) bool {
-	return a.Level >= Level3 && f.Standing == records.Provisional && have.Standing != records.Provisional
+	return f.Standing == records.Provisional && have.Standing != records.Provisional
 }
 
 func (a *applier) count(line *Line, alert *Alert, n int) {

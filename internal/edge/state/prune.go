@@ -117,7 +117,7 @@ func (a *applier) prunePast() {
 
 // isOutlasted reports whether an heir may still change one of an ended task's alerts.
 func (a *applier) isOutlasted(t *Task) bool {
-	return a.Level >= Level3 && slices.ContainsFunc(t.Alerts, func(d Dated) bool {
+	return slices.ContainsFunc(t.Alerts, func(d Dated) bool {
 		alert := a.Alerts[d.ID]
 		return alert.lastsPast(t.Span.To) && (alert.Cleared == 0 || alert.Cleared > a.now-LateLimit)
 	})

@@ -44,7 +44,6 @@ func newLedger(t *testing.T, rule string, edges ...string) *ledger {
 		members[edge] = edgetest.Live(edge)
 	}
 	l.apply(0, state.Command{
-		Level:  state.Level3,
 		View:   &state.ViewChange{Edges: members, Incarnation: "x"},
 		Config: &records.Config{Version: 1, Catalog: catalog.Reference(1, 6)},
 	})

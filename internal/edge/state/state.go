@@ -34,9 +34,7 @@ type State struct {
 	// Index is that of the last command, and Now the latest time that any command bore.
 	Index uint64
 	Now   sample.Time
-	// Level is the highest that any command bore.
-	Level Level `cbor:",omitempty"`
-	// LevelledAt is when its tasks went over to Level3, if it had any before.
+	// LevelledAt is the end of the time that release 0.2.0 or an earlier one judged. Tasks must find the same alerts there.
 	LevelledAt sample.Time `cbor:",omitempty"`
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
@@ -120,7 +118,6 @@ func New(farm int) *State {
 // Command is one ledger entry. Every command is safe to apply twice.
 type Command struct {
 	Now      sample.Time       // The proposer's clock.
-	Level    Level             `cbor:",omitempty"`
 	View     *ViewChange       `cbor:",omitempty"`
 	Config   *records.Config   `cbor:",omitempty"`
 	Census   *Census           `cbor:",omitempty"`
@@ -166,7 +163,6 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
-	a.raiseLevel(c.Level)
 	if c.TurnBack {
 		a.turnBack()
 	}

@@ -14,9 +14,6 @@ const (
 )
 
 func (a *applier) noteStrays(r *Report) {
-	if a.Level < Level3 {
-		return
-	}
 	strayed := a.Strayed[r.Edge].Clip(sample.Span{From: a.Accounted[r.Edge] - strayCopiedAfter, To: a.now})
 	for _, late := range r.Late {
 		if late.Stray {

@@ -67,19 +67,6 @@ func (a *applier) changeView(c *ViewChange) {
 	a.Changes.Routing = true
 }
 
-// forgetRetired drops the retirements since which every edge of release 0.2.0 has copied what it lacked.
-// Later releases report no such thing, and go by the Census.
-func (a *applier) forgetRetired() {
-	copied := sample.Forever
-	for edge := range a.View.Edges {
-		copied = min(copied, a.Audited[edge].Copied)
-	}
-	if len(a.Retired) > 0 && slices.Min(a.Retired) <= copied {
-		a.Retired = slices.DeleteFunc(slices.Clone(a.Retired), func(at sample.Time) bool { return at <= copied })
-		a.Changes.Routing = true
-	}
-}
-
 // Works reports whether an edge still has the standing under which it made a command.
 func (v View) Works(edge string, as Member) bool { return as.Role == Live && v.Edges[edge] == as }
 

@@ -4,8 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/cut"
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/edge/upgrade/oldstate"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -13,10 +12,10 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// State returns the ledger's state in today's form. It depends only on what an old snapshot
-// holds, so edges agree whichever entries they have replayed. It leaves the Ledger as it is.
-func (l *Ledger) State() *state.State {
-	old, s := l.Old, state.New(l.Old.Farm)
+// converted returns the ledger's state in the form of release 0.2.0. It depends only on what an old snapshot
+// holds, so edges agree whichever entries they have replayed. It leaves the ledger as it is.
+func (l *firstLedger) converted() *level3.State {
+	old, s := l.Old, level3.New(l.Old.Farm)
 	s.Incarnation, s.Started, s.View = old.Incarnation, old.Started, old.View
 	s.Index, s.CutsAt, s.Now = old.CutsAt, old.CutsAt, stoppedAt(old)
 	s.Config, s.LastWatch, s.LastSnapshot = old.Config, old.LastWatch, old.LastSnapshot
@@ -49,21 +48,21 @@ func stoppedAt(old *oldstate.State) sample.Time {
 
 // convertWatches makes the lines and tasks. A task begins where 0.1.0 had come to: the samples
 // from before that are mostly gone, so those times can't be judged again.
-func convertWatches(old *oldstate.State, s *state.State) {
+func convertWatches(old *oldstate.State, s *level3.State) {
 	for _, w := range old.WatchList() {
 		rule, cat := old.RuleOf(w.ID)
 		line := s.Lines[w.Line]
 		if line == nil {
-			line = &state.Line{Rule: rule.ID, Span: w.Span, DataFrom: w.DataFrom, WouldFire: old.Lines[w.Line].WouldFire}
+			line = &level3.Line{Rule: rule.ID, Span: w.Span, DataFrom: w.DataFrom, WouldFire: old.Lines[w.Line].WouldFire}
 			s.Lines[w.Line] = line
 		}
 		line.Span.To = w.Span.To
-		line.Watches = append(line.Watches, state.Watch{ID: w.ID, From: w.Span.From})
+		line.Watches = append(line.Watches, level3.Watch{ID: w.ID, From: w.Span.From})
 		for _, p := range stage.Partitions(&rule.Plan.Condition, cat, old.Farm) {
-			slot := state.SlotOf(w.Line, p)
+			slot := level3.SlotOf(w.Line, p)
 			t := s.Tasks[slot]
 			if t == nil {
-				t = &state.Task{}
+				t = &level3.Task{}
 				s.Tasks[slot] = t
 			}
 			// The version before may not have finished, and this one then waited for it.
@@ -76,7 +75,7 @@ func convertWatches(old *oldstate.State, s *state.State) {
 }
 
 // declareWaits says that a rule which waits or counts may miss a fault that spans the upgrade. It begins again, without the samples before.
-func declareWaits(s *state.State) {
+func declareWaits(s *level3.State) {
 	for slot, t := range s.Tasks {
 		rule, _ := s.RuleOf(t.Watch)
 		line := s.Lines[slot.Line]
@@ -90,7 +89,7 @@ func declareWaits(s *state.State) {
 }
 
 // convertAlerts copies every alert, and lists under their tasks those that can still change.
-func convertAlerts(old *oldstate.State, s *state.State) {
+func convertAlerts(old *oldstate.State, s *level3.State) {
 	lineOf := map[records.AlertID]int{}
 	for id, line := range old.Lines {
 		for _, episode := range line.Episodes {
@@ -101,7 +100,7 @@ func convertAlerts(old *oldstate.State, s *state.State) {
 	}
 	for _, id := range old.Order {
 		was := old.Alerts[id]
-		alert := &state.Alert{Alert: was.Alert, Watch: was.Watch, AtHQ: was.AtHQ, State: was.State, Revision: was.Revision, Saved: was.Saved}
+		alert := &level3.Alert{Alert: was.Alert, Watch: was.Watch, AtHQ: was.AtHQ, State: was.State, Revision: was.Revision, Saved: was.Saved}
 		alert.Standing = records.Confirmed
 		alert.Shelved = false // It is now worked out when it is shown.
 		if was.ClearedBy == "" {
@@ -118,13 +117,13 @@ func convertAlerts(old *oldstate.State, s *state.State) {
 			line = w.Line
 		}
 		rule, cat := old.RuleOf(was.Watch)
-		slot := state.SlotOf(line, stage.PartitionOf(&rule.Plan.Condition, cat, was.Key))
+		slot := level3.SlotOf(line, stage.PartitionOf(&rule.Plan.Condition, cat, was.Key))
 		if t := s.Tasks[slot]; t != nil {
 			alert.Slot = slot
 			if active && len(old.Lines[line].Episodes[was.Key].Alerts) > 0 {
 				alert.Missing = excusedUnder(old, t.Watch, old.Lines[line].Episodes[was.Key], was.Key)
 			}
-			t.Alerts = append(t.Alerts, state.Dated{Time: was.Time, ID: id})
+			t.Alerts = append(t.Alerts, level3.Dated{Time: was.Time, ID: id})
 			t.Span.From = min(max(t.Span.From, was.Time, alert.Ended), t.Span.To)
 		}
 	}
@@ -144,7 +143,7 @@ func excusedUnder(old *oldstate.State, watch int, episode oldstate.Episode, key 
 }
 
 // convertCuts copies the open cuts. They also stay on record, for what gateways send once the farm is back.
-func convertCuts(old *oldstate.State, s *state.State) {
+func convertCuts(old *oldstate.State, s *level3.State) {
 	causes := map[string]map[sample.Group]bool{}
 	unsealed := map[string][]records.AlertID{}
 	for _, id := range s.Order {
@@ -165,8 +164,8 @@ func convertCuts(old *oldstate.State, s *state.State) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(old.Cuts)) {
-		c := &cut.Cut{ID: id, Rev: old.Cuts[id].Rev, Wants: slices.Clone(old.Cuts[id].Wants)}
-		past := &state.Past{ID: id, Stepped: unsealed[id]}
+		c := &level3.Cut{ID: id, Rev: old.Cuts[id].Rev, Wants: slices.Clone(old.Cuts[id].Wants)}
+		past := &level3.Past{ID: id, Stepped: unsealed[id]}
 		for i := range c.Wants {
 			want := &c.Wants[i]
 			want.Cause = slices.ContainsFunc(s.Groups(&want.Part), func(g sample.Group) bool { return causes[id][g] })

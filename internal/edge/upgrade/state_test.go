@@ -21,7 +21,7 @@ func TestAWaitThatTheUpgradeBeginsAgainIsDeclared(t *testing.T) {
 		old.Rules[id], old.Lines[id] = &old.Config.Rules[id-1], &oldstate.Line{}
 		old.Watches[id] = &oldstate.Watch{ID: id, Line: id, Span: sample.Span{From: 1, To: sample.Forever}, Waivers: map[int]oldstate.Waiver{1: {Through: stop}}}
 	}
-	lines := (&Ledger{Old: old}).State().Lines
+	lines := (&firstLedger{Old: old}).converted().Lines
 	if !slices.Equal(lines[1].Unjudged, sample.Spans{{From: stop, To: stop + 80*sample.Second}}) || len(lines[2].Unjudged) > 0 {
 		t.Errorf("unjudged: %v and %v", lines[1].Unjudged, lines[2].Unjudged)
 	}
@@ -40,7 +40,7 @@ func TestAnEpisodeMayEndWithoutATurbineThatWasAddedDuringIt(t *testing.T) {
 	id := active.ID()
 	old.Alerts[id], old.Order = active, []records.AlertID{id}
 	old.Lines[1] = &oldstate.Line{Episodes: map[plan.Key]oldstate.Episode{{}: {Severity: plan.Alert, Alerts: old.Order}}}
-	if missing := (&Ledger{Old: old}).State().Alerts[id].Missing; !slices.Equal(missing, []byte{0b10}) {
+	if missing := (&firstLedger{Old: old}).converted().Alerts[id].Missing; !slices.Equal(missing, []byte{0b10}) {
 		t.Errorf("it may end without %b", missing)
 	}
 }

@@ -18,8 +18,8 @@ const (
 	valuesTaker
 )
 
-// LastValues returns a Carry entry for each turbine of which the ledger has report-on-change values.
-func (l *Ledger) LastValues() (entries []log.Entry) {
+// lastValues returns a Carry entry for each turbine of which the ledger has report-on-change values.
+func (l *firstLedger) lastValues() (entries []log.Entry) {
 	for _, turbine := range slices.Sorted(maps.Keys(l.Book)) {
 		if e := carryOf(turbine, l.Book[turbine]); e.Kinds != "" {
 			entries = append(entries, e)

@@ -145,8 +145,8 @@ func Open(cfg Config) (*Group, error) {
 	}
 	listener := cfg.Net.Listen(service(cfg.protocol()))
 	g.running.Go(func() { mtls.Serve(g.ctx, listener, g.receive) })
-	if !cfg.Mixed {
-		earlier := cfg.Net.Listen(service(firstProtocol))
+	for protocol := uint32(firstProtocol); protocol < cfg.protocol(); protocol++ {
+		earlier := cfg.Net.Listen(service(protocol))
 		g.running.Go(func() { mtls.Serve(g.ctx, earlier, g.turnAway) })
 	}
 	g.running.Go(g.runDisk)

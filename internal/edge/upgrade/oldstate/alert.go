@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -43,7 +43,7 @@ func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 	})
 }
 
-func (a *applier) sent(s state.Sent) {
+func (a *applier) sent(s level3.Sent) {
 	a.update(s.Alert, func(alert *Alert) {
 		alert.AtHQ = true
 		if alert.Rev == s.Rev {

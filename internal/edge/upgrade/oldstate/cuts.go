@@ -3,8 +3,7 @@ package oldstate
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/cut"
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -14,25 +13,25 @@ import (
 func (a *applier) want(id string, rule int, parts []plan.Part) {
 	c := a.Cuts[id]
 	if c == nil {
-		c = &cut.Cut{ID: id}
+		c = &level3.Cut{ID: id}
 	}
 	if c.Rev != a.index {
-		c = &cut.Cut{ID: id, Rev: a.index, Wants: slices.Clone(c.Wants)}
+		c = &level3.Cut{ID: id, Rev: a.index, Wants: slices.Clone(c.Wants)}
 	}
-	weight := cut.Weigh(a.Catalog(), parts)
+	weight := level3.Weigh(a.Catalog(), parts)
 	for _, part := range parts {
-		c.Wants = addWant(c.Wants, cut.Want{Part: part, Weight: weight, Rule: rule})
+		c.Wants = addWant(c.Wants, level3.Want{Part: part, Weight: weight, Rule: rule})
 	}
 	a.Cuts[id], a.CutsAt = c, a.index
 }
 
-func (a *applier) settle(s state.Settled) {
+func (a *applier) settle(s level3.Settled) {
 	if c := a.Cuts[s.Cut]; c == nil || c.Rev != s.Rev {
 		return
 	}
 	a.CutsAt = a.index
 	if len(s.Left) > 0 {
-		a.Cuts[s.Cut] = &cut.Cut{ID: s.Cut, Rev: a.index, Wants: s.Left}
+		a.Cuts[s.Cut] = &level3.Cut{ID: s.Cut, Rev: a.index, Wants: s.Left}
 		return
 	}
 	delete(a.Cuts, s.Cut)
@@ -58,15 +57,15 @@ func (a *applier) relay(r *records.Relay) {
 	a.Relayed, a.RelayAt = relayed, r.At
 }
 
-// addWant is cut.AddWant as it was.
-func addWant(wants []cut.Want, w cut.Want) []cut.Want {
+// addWant is level3.AddWant as it was.
+func addWant(wants []level3.Want, w level3.Want) []level3.Want {
 	for i := range wants {
 		have := &wants[i]
 		if !slices.Equal(have.Turbines, w.Turbines) || !slices.Equal(have.Kinds, w.Kinds) {
 			continue
 		}
 		slack := 50 * sample.Millisecond
-		if min(have.Weight, w.Weight) >= cut.Heavy {
+		if min(have.Weight, w.Weight) >= level3.Heavy {
 			slack = 400 * sample.Millisecond
 		}
 		if hull := have.Span.Hull(w.Span); hull.Len()-w.Span.Len() <= slack {

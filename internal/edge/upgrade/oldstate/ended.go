@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -53,7 +53,7 @@ func (a *applier) revive(e *Event) {
 
 func (a *applier) forgetEnded() {
 	settled := a.now - reportedWithin
-	away := func(m state.Member) bool { return m.Role != state.Live || m.Since > settled }
+	away := func(m level3.Member) bool { return m.Role != level3.Live || m.Since > settled }
 	if !slices.ContainsFunc(slices.Collect(maps.Values(a.View.Edges)), away) {
 		maps.DeleteFunc(a.Ended, func(_ int, e Ended) bool { return e.At < settled })
 	}

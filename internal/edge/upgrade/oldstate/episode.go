@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -14,10 +14,10 @@ import (
 // Its waivers come after its events, so a waiver can't overtake an alert.
 type Progress struct {
 	Edge    string
-	As      state.Member  // The edge's standing when its tasks started. Any change fences them.
-	Events  []Event       `cbor:",omitempty"`
-	Seals   []state.Seals `cbor:",omitempty"`
-	Waivers []Waiver      `cbor:",omitempty"`
+	As      level3.Member  // The edge's standing when its tasks started. Any change fences them.
+	Events  []Event        `cbor:",omitempty"`
+	Seals   []level3.Seals `cbor:",omitempty"`
+	Waivers []Waiver       `cbor:",omitempty"`
 	// Clears is the ledger's count when the waivers were made. A task that hasn't heard of a
 	// clear by hand would waive the time in which its successor must raise the alert again.
 	Clears int `cbor:",omitempty"`
@@ -100,7 +100,7 @@ func (a *applier) event(e *Event) {
 			// with other data, opened the episode at another time.
 			if id, isNew := a.raise(w, e); isNew {
 				if a.inForce(w.ID, e.Key, sample.Forever) == nil {
-					a.clearAlerts([]records.AlertID{id}, max(e.Time, w.Span.To), state.RuleGone)
+					a.clearAlerts([]records.AlertID{id}, max(e.Time, w.Span.To), level3.RuleGone)
 				} else {
 					a.clearAlerts([]records.AlertID{id}, e.Time, "another machine had judged that time already")
 				}

@@ -3,13 +3,13 @@ package oldstate
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-func (a *applier) seal(s state.Seals) {
+func (a *applier) seal(s level3.Seals) {
 	if !a.Unsealed[s.Alert] {
 		return
 	}

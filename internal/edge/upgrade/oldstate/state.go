@@ -8,8 +8,7 @@ import (
 	"cmp"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/cut"
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -19,7 +18,7 @@ type State struct {
 	Farm int
 	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
 	Incarnation string
-	View        state.View
+	View        level3.View
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
 	CutsAt  uint64 // The last ledger index that changed the cuts.
@@ -38,9 +37,9 @@ type State struct {
 	Order        []records.AlertID        // Of commitment.
 	Unsent       map[records.AlertID]bool // Headquarters lacks the latest Rev.
 	Unsealed     map[records.AlertID]bool
-	Open         cut.Open
+	Open         level3.Open
 	LastSnapshot int
-	Cuts         map[string]*cut.Cut
+	Cuts         map[string]*level3.Cut
 	Shelves      []records.Shelf
 
 	// Relayed is the revision of each of headquarters' cuts that has been taken in.
@@ -53,22 +52,22 @@ func New(farm int) *State {
 	return &State{
 		Farm: farm, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
 		Watches: map[int]*Watch{}, Lines: map[int]*Line{}, Alerts: map[records.AlertID]*Alert{},
-		Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]bool{}, Cuts: map[string]*cut.Cut{},
+		Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]bool{}, Cuts: map[string]*level3.Cut{},
 	}
 }
 
 // Command is one ledger entry. Every command is safe to apply twice.
 type Command struct {
-	Now      sample.Time       // The proposer's clock.
-	View     *state.ViewChange `cbor:",omitempty"`
-	Config   *records.Config   `cbor:",omitempty"`
-	Progress *Progress         `cbor:",omitempty"`
-	Sent     []state.Sent      `cbor:",omitempty"`
-	Verdicts []records.Verdict `cbor:",omitempty"`
-	Settled  []state.Settled   `cbor:",omitempty"`
-	Relay    *records.Relay    `cbor:",omitempty"`
-	Actions  []records.Action  `cbor:",omitempty"`
-	Shelves  []records.Shelf   `cbor:",omitempty"`
+	Now      sample.Time        // The proposer's clock.
+	View     *level3.ViewChange `cbor:",omitempty"`
+	Config   *records.Config    `cbor:",omitempty"`
+	Progress *Progress          `cbor:",omitempty"`
+	Sent     []level3.Sent      `cbor:",omitempty"`
+	Verdicts []records.Verdict  `cbor:",omitempty"`
+	Settled  []level3.Settled   `cbor:",omitempty"`
+	Relay    *records.Relay     `cbor:",omitempty"`
+	Actions  []records.Action   `cbor:",omitempty"`
+	Shelves  []records.Shelf    `cbor:",omitempty"`
 }
 
 // Apply applies the command at a ledger index.
@@ -121,10 +120,10 @@ func (s *State) Catalog() *catalog.Catalog {
 	return s.Config.Catalog
 }
 
-func (a *applier) changeView(c *state.ViewChange) {
+func (a *applier) changeView(c *level3.ViewChange) {
 	if c.Epoch != a.View.Epoch {
 		return
 	}
-	a.View = state.View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
+	a.View = level3.View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 }

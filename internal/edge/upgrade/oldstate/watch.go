@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/edge/upgrade/level3"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -201,7 +201,7 @@ func (a *applier) endEpisodes(w, next *Watch) {
 	line := a.Lines[w.Line]
 	for key, episode := range line.Episodes {
 		if next == nil || !next.covers(key) {
-			a.clearAlerts(episode.Alerts, w.Span.To, state.RuleGone)
+			a.clearAlerts(episode.Alerts, w.Span.To, level3.RuleGone)
 			delete(line.Episodes, key)
 		}
 	}

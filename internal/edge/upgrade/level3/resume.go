@@ -1,4 +1,4 @@
-package state
+package level3
 
 import (
 	"cmp"

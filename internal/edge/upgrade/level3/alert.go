@@ -1,0 +1,158 @@
+package level3
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// withdrawal is who is said to have cleared an alert that was withdrawn.
+const withdrawal = "it was withdrawn"
+
+// Alert is an alert and what headquarters has said of it. It is replaced, never changed.
+type Alert struct {
+	records.Alert
+	Watch   int
+	Slot    Slot
+	Trial   bool         `cbor:",omitempty"` // It is only counted, and shown to nobody.
+	Missing []byte       `cbor:",omitempty"` // As in its Finding.
+	Waited  sample.Spans `cbor:",omitempty"` // The same.
+	Losses  []Loss       `cbor:",omitempty"` // The same.
+	// Unproven is as in its Finding. A change of that alone makes no revision.
+	Unproven bool `cbor:",omitempty"`
+	// Ended is when its value recovered. Stopped is when a person, or the end of its rule, cleared it.
+	// The record's Cleared and ClearedBy follow from these.
+	Ended     sample.Time `cbor:",omitempty"`
+	Stopped   sample.Time `cbor:",omitempty"`
+	StoppedBy string      `cbor:",omitempty"`
+
+	AtHQ     bool          `cbor:",omitempty"` // Headquarters has some Rev of it.
+	State    records.State `cbor:",omitempty"`
+	Revision int           `cbor:",omitempty"`
+	Saved    sample.Time   `cbor:",omitempty"`
+}
+
+// Sent says that headquarters has acknowledged one revision of an alert.
+type Sent struct {
+	_     struct{} `cbor:",toarray"`
+	Alert records.AlertID
+	Rev   int
+}
+
+// Finding returns what its task last said of the alert.
+func (a *Alert) Finding() Finding {
+	return Finding{
+		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
+		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
+		Losses: a.Losses,
+	}
+}
+
+// Differs reports whether a finding would change the alert.
+func (a *Alert) Differs(f *Finding) bool {
+	if f.Standing == records.Withdrawn {
+		return a.Standing != records.Withdrawn
+	}
+	active := a.Cleared == 0
+	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked || !slices.Equal(a.Waited, f.Waited) ||
+		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without) ||
+		!slices.Equal(a.Losses, f.Losses)
+}
+
+// Has reports whether a notice of the alert would add nothing to it.
+func (a *Alert) Has(n *Notice) bool { return n.Finding.Ended == 0 || a.Cleared != 0 }
+
+// WaitedAt reports whether the alert is known to have been unchecked at some time.
+func (f *Finding) WaitedAt(t sample.Time) bool {
+	return f.Waited.Meets(sample.Span{From: t - 1, To: t})
+}
+
+// Splice returns some spans, with others in their place within a time.
+func Splice(spans, others sample.Spans, within sample.Span) sample.Spans {
+	return spans.Minus(sample.Spans{}.Add(within)).Union(others.Clip(within))
+}
+
+func (a *Alert) take(f *Finding, now sample.Time) {
+	a.Standing, a.StandingReason = f.Standing, f.reason()
+	if f.Standing == records.Withdrawn {
+		if a.Cleared == 0 {
+			a.Cleared, a.ClearedBy, a.Unchecked = max(now, a.Time), withdrawal, false
+		}
+		return
+	}
+	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
+	a.Ended, a.Unchecked, a.Waited = f.Ended, f.Unchecked, f.Waited
+	a.showEnd()
+}
+
+func (a *Alert) stop(at sample.Time, by string) {
+	a.Stopped, a.StoppedBy = max(at, a.Time), by
+	a.showEnd()
+}
+
+// endWithLast clears an alert that would otherwise outlast the last task that follows it.
+func (s *State) endWithLast(a *Alert) {
+	end := s.Tasks[s.slotAt(a, sample.Forever)].Span.To
+	if end != sample.Forever && (a.Cleared == 0 || a.Cleared > end && a.ClearedBy == "") {
+		a.stop(end, RuleGone)
+	}
+}
+
+// showEnd works out how the record says that the alert ended. What a person did always shows.
+func (a *Alert) showEnd() {
+	recoveredFirst := a.StoppedBy == RuleGone && a.Ended != 0 && a.Ended <= a.Stopped
+	if a.Stopped != 0 && !recoveredFirst {
+		a.Cleared, a.ClearedBy = a.Stopped, a.StoppedBy
+	} else {
+		a.Cleared, a.ClearedBy = a.Ended, ""
+	}
+	a.Unchecked = a.Unchecked && a.Cleared == 0
+}
+
+func (a *applier) update(id records.AlertID, change func(*Alert)) {
+	before := a.Alerts[id]
+	if before == nil {
+		return
+	}
+	after := *before
+	change(&after)
+	a.Alerts[id] = &after
+	if !after.Trial {
+		a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{before, &after})
+	}
+}
+
+// revise is update for a change that headquarters must hear of.
+func (a *applier) revise(id records.AlertID, change func(*Alert)) {
+	a.update(id, func(alert *Alert) {
+		before := a.Alerts[id]
+		change(alert)
+		a.handOn(before, alert)
+		alert.Rev++
+		if !alert.Trial {
+			a.Unsent[id] = true
+		}
+	})
+}
+
+func (a *applier) sent(s Sent) {
+	a.update(s.Alert, func(alert *Alert) {
+		alert.AtHQ = true
+		if alert.Rev == s.Rev {
+			delete(a.Unsent, s.Alert)
+		}
+	})
+}
+
+func (a *applier) verdict(v records.Verdict) {
+	for _, id := range v.Alerts {
+		have := a.Alerts[id]
+		if have == nil || v.Revision < have.Revision || v.Revision == have.Revision && have.State == v.State {
+			continue
+		}
+		a.update(id, func(alert *Alert) { alert.State, alert.Revision, alert.Saved = v.State, v.Revision, v.Saved })
+	}
+}

@@ -1,0 +1,53 @@
+package level3
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// takeByHand commits a person's request for a snapshot, and gives it a cut of its own.
+func (a *applier) takeByHand(asked records.Alert) {
+	id := asked.ID()
+	if a.Alerts[id] != nil {
+		a.revise(id, func(*Alert) {}) // Headquarters may be asking again, so it must hear that the farm has it.
+		return
+	}
+	if a.Config == nil || a.Catalog().Version < asked.ByHand.Catalog {
+		return // It has overtaken its catalogue. Headquarters asks again.
+	}
+	want := Want{ByHand: true}
+	if asked.Checking = asked.Checking || a.Level >= Level3 && a.mayHaveForgotten(asked.ByHand); asked.Checking {
+		a.list(Late{}) // So that the source stages come to this edition.
+		want.Edition, want.Replaces = a.Index, true
+	}
+	alert := &Alert{Alert: asked}
+	a.Alerts[id] = alert
+	a.Order = append(a.Order, id)
+	a.Unsent[id] = true
+	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
+	parts := slices.Clone(asked.ByHand.Parts[1:])
+	for i := range parts {
+		parts[i].Exact = a.Level >= Level3 // They name only groups of their own catalogue, which the farm may never have had.
+	}
+	a.want(asked.Snapshot, want, parts)
+}
+
+// mayHaveForgotten reports whether late samples may have come for a request's time, and reopened no earlier snapshot of it.
+func (a *applier) mayHaveForgotten(h *records.ByHand) bool {
+	isOld := func(part plan.Part) bool { return part.Span.From < a.now-LateLimit }
+	return len(a.Past) >= keptAlerts || slices.ContainsFunc(h.Parts[1:], isOld)
+}
+
+// checked notes that headquarters has all that the logs have for a cut.
+func (a *applier) checked(c *Cut) {
+	if !slices.ContainsFunc(c.Wants, func(w Want) bool { return w.ByHand && w.Replaces }) {
+		return
+	}
+	for _, id := range a.Order {
+		if alert := a.Alerts[id]; alert.Checking && alert.Snapshot == c.ID {
+			a.revise(id, func(alert *Alert) { alert.Checking = false })
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package level3
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// MaxClocks is how many of a turbine's clocks the ledger keeps.
+const MaxClocks = 64
+
+// Clock gives an offset to what some of a turbine's sensors send by MQTT or line protocol.
+// Of a turbine's clocks, the last that has a sample's sensor and time counts.
+type Clock struct {
+	Turbine int
+	// Sensors are in rising order. An admin's clock has none, and is for all.
+	Sensors []SensorID  `cbor:",omitempty"`
+	From    sample.Time // The first source time that it is for.
+	Offset  sample.Time // Farm time minus source time. Zero ends an earlier one.
+	At      sample.Time // When it was set.
+	By      string      `cbor:",omitempty"` // The admin who set it.
+	// Since is set if the source's clock was set back. What arrived before it was not taken after the step.
+	Since sample.Time `cbor:",omitempty"`
+	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
+	Replaces *sample.Time `cbor:",omitempty"`
+}
+
+// LastAdminClock returns the last of a turbine's clocks that an admin has set, or a zero one.
+func LastAdminClock(clocks []Clock) Clock {
+	for _, c := range slices.Backward(clocks) {
+		if c.ForAll() {
+			return c
+		}
+	}
+	return Clock{}
+}
+
+// SensorID names a sensor within its turbine.
+type SensorID uint32
+
+// ForAll reports whether the clock is an admin's word.
+func (c *Clock) ForAll() bool { return len(c.Sensors) == 0 }
+
+// Has reports whether the clock is for a sensor.
+func (c *Clock) Has(sensor SensorID) bool {
+	_, found := slices.BinarySearch(c.Sensors, sensor)
+	return found || c.ForAll()
+}
+
+// Agrees reports whether an offset is so near the clock's that both may be measurements of one error.
+func (c *Clock) Agrees(offset sample.Time) bool {
+	return max(c.Offset-offset, offset-c.Offset) <= sample.Second
+}
+
+// LastClock returns the last of a turbine's clocks that is for a sensor at a source time, or nil.
+func LastClock(clocks []Clock, sensor SensorID, t sample.Time) *Clock {
+	for i := len(clocks) - 1; i >= 0; i-- {
+		if clocks[i].From <= t && clocks[i].Has(sensor) {
+			return &clocks[i]
+		}
+	}
+	return nil
+}
+
+// AddClock returns a turbine's clocks with one more, and doesn't change the list that it is given.
+// When two edges have measured one error, the first wins.
+func AddClock(clocks []Clock, c Clock) []Clock {
+	if c.Replaces != nil && *c.Replaces != LastAdminClock(clocks).At {
+		return clocks
+	}
+	clocks, c.Replaces = slices.Clone(clocks), nil
+	if c.ForAll() {
+		return bounded(append(clocks, c))
+	}
+	c.Sensors = slices.DeleteFunc(slices.Clone(c.Sensors), func(sensor SensorID) bool {
+		last := LastClock(clocks, sensor, sample.Forever)
+		return last != nil && last.Agrees(c.Offset) && last.From <= c.From
+	})
+	if len(c.Sensors) == 0 {
+		return clocks
+	}
+	// Sensors that share a clock may come in separate messages.
+	for i := len(clocks) - 1; i >= 0; i-- {
+		other := &clocks[i]
+		sameStep := max(other.From-c.From, c.From-other.From) <= 2*sample.Second
+		if sameStep && other.Agrees(c.Offset) && !other.ForAll() {
+			sensors := slices.Concat(other.Sensors, c.Sensors)
+			slices.Sort(sensors)
+			other.Sensors, other.From = slices.Compact(sensors), min(other.From, c.From)
+			if c.Since != 0 {
+				other.Since, other.At = min(cmp.Or(other.Since, c.Since), c.Since), max(other.At, c.At)
+			}
+			return clocks
+		}
+		if slices.ContainsFunc(c.Sensors, other.Has) {
+			break
+		}
+	}
+	return bounded(append(clocks, c))
+}
+
+// bounded drops the oldest clock of a list that is too long, but never an admin's latest word.
+func bounded(clocks []Clock) []Clock {
+	if len(clocks) <= MaxClocks {
+		return clocks
+	}
+	oldest := 0
+	if clocks[0].ForAll() && !slices.ContainsFunc(clocks[1:], func(c Clock) bool { return c.ForAll() }) {
+		oldest = 1
+	}
+	return slices.Delete(clocks, oldest, oldest+1)
+}

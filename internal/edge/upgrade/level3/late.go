@@ -1,0 +1,142 @@
+package level3
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// LateLimit is how late input can come and still be judged, if the log has what lies around it.
+const LateLimit = 24 * sample.Hour
+
+// Late is a span in which some groups have samples that a task or a cut may have gone without.
+type Late struct {
+	Index   uint64 // Set by the ledger.
+	Turbine int
+	Kinds   sample.Kinds
+	Span    sample.Span
+	// Replaces says that they may lie where others were, and not only in holes.
+	Replaces bool `cbor:",omitempty"`
+	// Stray says that the groups' source stages may not have them.
+	Stray bool `cbor:",omitempty"`
+	// Slot, if set, is the only task that must judge the span again. No samples have changed.
+	Slot *Slot `cbor:",omitempty"`
+	// Deaf says the same of every task that tests for silence.
+	Deaf bool `cbor:",omitempty"`
+	// Lost says that headquarters has samples here which the farm no longer has. They never reached a second disk.
+	Lost bool `cbor:",omitempty"`
+}
+
+// Report is what has come late into one edge's log.
+type Report struct {
+	Edge string
+	As   Member
+	Late []Late `cbor:",omitempty"`
+	// Undated is what has changed of that since its last report.
+	Undated []Undated `cbor:",omitempty"`
+	// Heard is when entries kept coming into its log, though the ledger stood still.
+	Heard sample.Spans `cbor:",omitempty"`
+	// Started is when its process did.
+	Started sample.Time
+	// Through is when the audit began. It and Audited hold if no lane has moved since PlacedAt.
+	Through  sample.Time `cbor:",omitempty"`
+	Audited  Audited
+	PlacedAt uint64
+}
+
+// Audited is two stamps of an edge's log, up to which it has reported all that is late.
+type Audited struct {
+	_ struct{} `cbor:",toarray"`
+	// Own is for the entries that it was the first to log, and All for copies too. Its standbys go by the
+	// first. With the second, two edges that hold each other's copies would each wait for the other.
+	Own, All int64
+	// Copied is zero, but from release 0.2.0: the last of State.Retired since which the edge had copied what it lacked.
+	Copied sample.Time
+}
+
+// LateAfter returns what has been listed since a ledger index.
+func (s *State) LateAfter(index uint64) []Late {
+	first := len(s.Late)
+	for first > 0 && s.Late[first-1].Index > index {
+		first--
+	}
+	return s.Late[first:]
+}
+
+func (a *applier) report(r *Report) {
+	a.noteHeard(r)
+	a.noteLife(r)
+	a.noteUndated(r.Undated)
+	if a.Config == nil {
+		return
+	}
+	for _, late := range r.Late {
+		if a.missesSomeRule(&late) {
+			a.Unjudged, a.UnjudgedAt = new(late), a.now
+		}
+		late.Span.From = max(late.Span.From, a.now-LateLimit)
+		if !late.Span.Empty() {
+			a.list(late)
+			a.reopen(&late)
+		}
+	}
+	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
+		a.Audited[r.Edge] = r.Audited
+		a.noteThrough(r)
+		a.forgetRetired()
+	}
+	a.noteStrays(r)
+}
+
+// noteLost has all that was worked out over a span done again, in the knowledge that the farm has lost it.
+func (a *applier) noteLost(late Late) {
+	if a.Config != nil {
+		a.list(late)
+		a.reopen(&late)
+	}
+}
+
+// missesSomeRule reports whether a rule ran in part of a late span that can no longer be judged.
+func (a *applier) missesSomeRule(late *Late) bool {
+	limit := a.now - LateLimit
+	if late.Span.From >= max(limit, a.ForgotThrough) {
+		return false
+	}
+	for slot, t := range a.Tasks {
+		rule, _ := a.RuleOf(t.Watch)
+		reads := late.Kinds.Meets(sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...))
+		lost := sample.Span{From: t.Began, To: min(t.Span.To, max(t.Span.From, limit))}
+		if reads && (slot.Turbine == 0 || slot.Turbine == late.Turbine) && !lost.Clip(late.Span).Empty() {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *applier) list(late Late) {
+	late.Index = a.Index
+	a.Late = append(a.Late, late)
+	a.LateAt = a.Index
+	a.Changes.Late = true
+}
+
+// doubt has a task judge one moment again.
+func (a *applier) doubt(slot Slot, at sample.Time) {
+	a.list(Late{Slot: &slot, Span: sample.Span{From: at - 1, To: at}})
+}
+
+// forgetLate drops what every waiver has seen.
+func (a *applier) forgetLate() {
+	if len(a.Late) == 0 {
+		return
+	}
+	seen := a.Index
+	for _, edge := range a.View.With(Live) {
+		seen = min(seen, a.Usual[edge].Seen)
+	}
+	for _, waiver := range a.Waivers {
+		seen = min(seen, waiver.Seen)
+	}
+	a.Late = slices.Clone(a.LateAfter(seen))
+}

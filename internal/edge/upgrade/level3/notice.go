@@ -1,0 +1,139 @@
+package level3
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Notice is an alert, or the end of one, that was shown before the ledger had it. Any edge can commit it.
+type Notice struct {
+	Finding Finding
+	Alert   records.Alert
+	// Committed is the ledger's record, if only the end is news. A ledger that is begun again lacks it.
+	Committed *records.Alert `cbor:",omitempty"`
+}
+
+// notice commits what has been shown, unless it is known, and has the alert's task judge that time again.
+func (a *applier) notice(n *Notice) {
+	if a.Config == nil || a.Has(n) {
+		return
+	}
+	f := n.Finding
+	if have := a.Alerts[n.Alert.ID()]; have != nil {
+		a.revise(have.ID(), func(alert *Alert) {
+			alert.Ended = f.Ended
+			alert.showEnd()
+		})
+		a.doubt(a.slotAt(have, f.Ended), f.Ended)
+		return
+	}
+	if slot, ok := a.slotOf(&n.Alert); ok {
+		f.Slot, f.Standing = slot, records.Provisional
+		a.find(a.Tasks[slot], &f)
+		a.doubt(slot, f.Time)
+		if f.Ended != 0 {
+			a.doubt(slot, f.Ended)
+		}
+		return
+	}
+	a.takeStray(n)
+}
+
+// takeStray commits, as withdrawn, an alert whose edge was cut off and went on with a rule that had been changed.
+func (a *applier) takeStray(n *Notice) {
+	f := n.Finding
+	rule, cat := a.Rule(n.Alert.Rule, n.Alert.Version)
+	if rule == nil || !rule.Plan.Fits(cat) || a.Catalogs[rule.Catalog] == nil {
+		a.Forgotten[n.Alert.ID()] = a.Index
+		return
+	}
+	a.LastWatch++
+	a.Rules[a.LastWatch] = rule
+	f.Slot, f.Standing = Slot{}, records.Withdrawn
+	alert := &Alert{Alert: n.Alert, Watch: a.LastWatch}
+	if a.Level >= Level3 && f.Time < a.Started {
+		a.takeEarlier(alert, f, n.Committed)
+		return
+	}
+	a.raise(alert, &f)
+	alert.StandingReason = "It was raised by a machine that was cut off, under a version of the rule that was no longer in force."
+	if a.Level >= Level3 {
+		a.listStray(alert)
+	}
+}
+
+// listStray tells the task that judges an alert's key and time that it is none of its own.
+func (a *applier) listStray(alert *Alert) {
+	for id, line := range a.Lines {
+		if line.Rule != alert.Rule {
+			continue
+		}
+		if _, t := a.taskAt(id, alert.Key, alert.Time); t != nil {
+			t.Strays = append(t.Strays, alert.ID())
+			a.restart(t)
+		}
+	}
+}
+
+// Has reports whether the ledger has, or has had, all that a notice says.
+func (s *State) Has(n *Notice) bool {
+	id := n.Alert.ID()
+	if alert := s.Alerts[id]; alert != nil {
+		return alert.Has(n)
+	}
+	return s.Forgotten[id] != 0
+}
+
+// slotOf finds the task that judges an alert's rule, key and time, if that finds the same as the alert's version.
+func (s *State) slotOf(alert *records.Alert) (Slot, bool) {
+	for id, line := range s.Lines {
+		if line.Rule != alert.Rule || !line.Span.Has(alert.Time) {
+			continue
+		}
+		rule, cat := s.RuleOf(line.At(alert.Time))
+		slot := SlotOf(id, stage.PartitionOf(&rule.Plan.Condition, cat, alert.Key))
+		for slot.Spell = range line.Spells[slot.Partition()] + 1 {
+			if t := s.Tasks[slot]; t != nil && t.Span.Has(alert.Time) {
+				return slot, !rule.Trial && (s.Level < Level3 || !s.isStray(alert, line, t))
+			}
+		}
+	}
+	return Slot{}, false
+}
+
+// isStray reports whether an alert is of a version of its rule that the farm has run, but never in some task.
+func (s *State) isStray(alert *records.Alert, line *Line, t *Task) bool {
+	first := line.At(t.Began + 1)
+	hasRun := slices.ContainsFunc(line.Watches, func(w Watch) bool {
+		return first <= w.ID && w.ID <= t.Watch && s.Rules[w.ID].Version == alert.Version
+	})
+	if hasRun {
+		return false
+	}
+	rule, _ := s.Rule(alert.Rule, alert.Version)
+	return rule != nil
+}
+
+// takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing confirms or overturns it.
+func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert) {
+	f.Standing = records.Provisional
+	if committed != nil {
+		alert.Alert = *committed
+		alert.Rev++
+		f.Standing, f.Value, f.Without = committed.Standing, committed.Value, committed.Without
+	}
+	undecided := f.Standing == records.Provisional
+	if undecided {
+		f.Standing = records.Unjudged
+	}
+	a.raise(alert, &f)
+	if undecided {
+		alert.StandingReason = records.LedgerLostReason
+	}
+	if alert.Cleared == 0 {
+		alert.stop(a.Started, "its farm's ledger was begun again")
+	}
+	delete(a.Unsealed, alert.ID())
+}

@@ -1,0 +1,160 @@
+package level3
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// maxLanes bounds a turbine's lanes. Further gateways share the first.
+const maxLanes = 8
+
+// Lane is the kinds of a turbine that one gateway sends: the unit of placement.
+// The first lane of a turbine also has every kind that no gateway has claimed.
+type Lane struct {
+	Gateway string
+	Kinds   sample.Kinds
+	// Order ranks all the farm's edges. The first that works is the lane's primary, and the next its standby.
+	Order []string
+	// Primary is the first live edge of Order, and As its standing. Both have been so since the ledger index Since.
+	Primary string
+	As      Member
+	Since   uint64
+}
+
+// Claim says which kinds of a turbine a gateway sends. The first claim to a kind stands.
+type Claim struct {
+	Turbine int
+	Gateway string
+	Kinds   sample.Kinds
+}
+
+// LaneOf returns the index of the lane that has a kind.
+func LaneOf(lanes []Lane, kind sample.KindID) int {
+	return max(0, slices.IndexFunc(lanes, func(l Lane) bool { return l.Kinds.Has(kind) }))
+}
+
+// Pick returns the first two edges of an order that pass a test. Either may be "".
+func Pick(order []string, usable func(edge string) bool) (first, second string) {
+	for _, edge := range order {
+		switch {
+		case !usable(edge):
+		case first == "":
+			first = edge
+		default:
+			return first, edge
+		}
+	}
+	return first, ""
+}
+
+func (a *applier) claim(c Claim) {
+	lanes := slices.Clone(a.Lanes[c.Turbine])
+	for _, lane := range lanes {
+		c.Kinds = c.Kinds.Minus(lane.Kinds)
+	}
+	if len(lanes) == 0 || c.Kinds == "" {
+		return
+	}
+	i := slices.IndexFunc(lanes, func(l Lane) bool { return l.Gateway == c.Gateway || l.Gateway == "" })
+	switch {
+	case i >= 0:
+		lanes[i].Gateway = c.Gateway
+	case len(lanes) < maxLanes:
+		i = len(lanes)
+		lanes = append(lanes, Lane{Gateway: c.Gateway})
+	default:
+		i = 0
+	}
+	lanes[i].Kinds = lanes[i].Kinds.Or(c.Kinds)
+	if i > 0 {
+		lanes[i].Primary = "" // The kinds have left the first lane, so this one begins anew.
+	}
+	a.Lanes[c.Turbine] = lanes
+	a.Changes.Routing = true
+}
+
+// deal ranks the edges for the n-th thing that is dealt out. First choices go round the edges,
+// and each edge's things have different second choices, so that its failure loads the others evenly.
+func deal(edges []string, n int) []string {
+	first := n % len(edges)
+	rest := slices.Concat(edges[first+1:], edges[:first])
+	turn := n / len(edges) % max(1, len(rest))
+	return slices.Concat(edges[first:first+1], rest[turn:], rest[:turn])
+}
+
+// placeLanes deals the turbines out, busiest first. A turbine's lanes have different first choices.
+func (a *applier) placeLanes() {
+	edges := slices.Sorted(maps.Keys(a.View.Edges))
+	for n, turbine := range a.turbinesByLoad() {
+		order := deal(edges, n)
+		lanes := slices.Clone(a.Lanes[turbine])
+		if len(lanes) == 0 {
+			lanes = []Lane{{}}
+		}
+		for i := range lanes {
+			start := i % len(order)
+			own := slices.Concat(order[start:], order[:start])
+			if a.Level >= Level3 { // That order's second choice is nearly always the next edge by name.
+				own = deal(edges, n-n%len(edges)+slices.Index(edges, order[start]))
+			}
+			a.placeLane(&lanes[i], own)
+		}
+		a.Lanes[turbine] = lanes
+	}
+}
+
+func (a *applier) placeLane(lane *Lane, order []string) {
+	lane.Order = order
+	primary, _ := Pick(order, a.live)
+	if primary == lane.Primary && a.View.Edges[primary] == lane.As {
+		return
+	}
+	lane.Primary, lane.As, lane.Since = primary, a.View.Edges[primary], a.Index
+	a.PlacedAt = a.Index
+}
+
+func (s *State) live(edge string) bool { return s.View.Edges[edge].Role == Live }
+
+// turbinesByLoad lists the turbines that the catalogue has or once had, by falling samples a second.
+func (s *State) turbinesByLoad() []int {
+	load := map[int]float64{}
+	for turbine := range s.Lanes {
+		load[turbine] = 0
+	}
+	cat := s.Catalog()
+	farm := cmp.Or(cat.Farm(s.Farm), &catalog.Farm{})
+	for i := range farm.Turbines {
+		turbine := &farm.Turbines[i]
+		load[turbine.ID] = 0
+		for _, kind := range cat.Models[turbine.Model].Kinds {
+			load[turbine.ID] += cat.Hz(turbine, kind) * float64(cat.Kinds[kind].Count)
+		}
+	}
+	return slices.SortedFunc(maps.Keys(load), func(x, y int) int { return cmp.Or(cmp.Compare(load[y], load[x]), x-y) })
+}
+
+// OrderOf ranks the edges for a task. One within a turbine runs where the sensors that it tests arrive.
+func (s *State) OrderOf(slot Slot, t *Task) []string {
+	lanes := s.Lanes[slot.Turbine]
+	if len(lanes) == 0 {
+		return deal(slices.Sorted(maps.Keys(s.View.Edges)), slot.Line)
+	}
+	return lanes[LaneOf(lanes, t.Anchor)].Order
+}
+
+// placeTasks gives each task its owner. One that moves takes its waiver along.
+func (a *applier) placeTasks() {
+	for slot, t := range a.Tasks {
+		owner, _ := Pick(a.OrderOf(slot, t), a.live)
+		if owner == t.Owner && a.View.Edges[owner] == t.As {
+			continue
+		}
+		a.Waivers[slot] = a.WaiverOf(slot)
+		t.Owner, t.As, t.OwnedAt = owner, a.View.Edges[owner], a.Index
+	}
+	maps.DeleteFunc(a.Usual, func(edge string, _ Waiver) bool { return !a.live(edge) })
+}

@@ -1,0 +1,266 @@
+// Package level3 is a farm's ledger as releases 0.2.0 and 0.3.0 kept it, for replaying their entries.
+//
+// It is a frozen copy of as much of 0.3.0's package state as Apply needs, with that release's rules for
+// merging alerts and adding clocks. Never mend it: stored entries must lead to the decisions that they led to then.
+package level3
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// State is the whole of the ledger's state. records.Marshal encodes it.
+type State struct {
+	Farm int
+	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
+	Incarnation string
+	// Index is that of the last command, and Now the latest time that any command bore.
+	Index uint64
+	Now   sample.Time
+	// Level is the highest that any command bore.
+	Level Level `cbor:",omitempty"`
+	// LevelledAt is when its tasks went over to Level3, if it had any before.
+	LevelledAt sample.Time `cbor:",omitempty"`
+	// Started is when the farm first had both a view and a catalogue.
+	Started sample.Time
+	// Deaf is when no edge heard a gateway or another edge, and the ledger stood still. That is nobody's silence.
+	Deaf        sample.Spans
+	Standstills []Standstill `cbor:",omitempty"`
+
+	View   View
+	Joined map[string]sample.Time // When each edge was first in a view.
+	// Retired is when edges were retired.
+	Retired []sample.Time
+	Census  Census
+	// PutBack is the last time of which headquarters says that the farm has lost its logs to disk images.
+	PutBack sample.Span    `cbor:",omitzero"`
+	Leaving *Leaving       `cbor:",omitempty"`
+	Lanes   map[int][]Lane // By turbine.
+	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
+	// changed, and CutsAt at which the cuts did.
+	PlacedAt, RoutingAt, CutsAt uint64
+
+	Config    *records.Config
+	Catalogs  map[int]*catalog.Catalog // Every version that Rules refers to.
+	Rules     map[int]*records.Rule    // By watch: those that Lines or Alerts refer to.
+	Lines     map[int]*Line
+	Tasks     map[Slot]*Task
+	LastWatch int
+	Clocks    map[int][]Clock // By turbine.
+	Births    Births          `cbor:",omitempty"`
+	Lapses    Lapses          `cbor:",omitempty"`
+	Imports   []Import        `cbor:",omitempty"` // Oldest first.
+	Dropped   catalog.Dropped `cbor:",omitempty"`
+	Undated   []Undated       `cbor:",omitempty"`
+
+	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
+	Usual   map[string]Waiver
+	Waivers map[Slot]Waiver
+	Late    []Late // By rising index, until every waiver has seen them.
+	LateAt  uint64 // The index of the last that was listed.
+	// Audited is, by edge, how far its log holds nothing late that Late has not listed.
+	Audited map[string]Audited
+	// Accounted is, by edge, the time up to which it has told of all that it heard.
+	Accounted map[string]sample.Time `cbor:",omitempty"`
+	// Strayed is, by edge, when it lately took entries that may be on its disk alone.
+	Strayed map[string]sample.Spans `cbor:",omitempty"`
+	Lives   []Life                  `cbor:",omitempty"` // The latest last.
+	// Unjudged is the latest input that came too late to be judged.
+	Unjudged   *Late
+	UnjudgedAt sample.Time
+
+	Alerts map[records.AlertID]*Alert
+	Order  []records.AlertID        // Of commitment.
+	Unsent map[records.AlertID]bool // Headquarters lacks the latest Rev.
+	// Unsealed has the alerts whose stages await markers, with the least edition that their seals must have.
+	Unsealed map[records.AlertID]uint64
+	// Forgotten has the alerts that were dropped while some edge was away. It may return with one of them.
+	// Each has the index at which it was. ForgotThrough is the latest end of any alert that was ever dropped.
+	Forgotten     map[records.AlertID]uint64
+	ForgotThrough sample.Time
+	Shelves       []records.Shelf
+
+	Open         Open
+	LastSnapshot int
+	Cuts         map[string]*Cut
+	Past         []*Past // What recent snapshots have asked for, oldest first.
+	// Relayed is the revision of each of headquarters' cuts that has been taken in.
+	Relayed map[string]int
+	RelayAt sample.Time
+}
+
+// New returns the state of a farm to which nothing has happened.
+func New(farm int) *State {
+	return &State{
+		Farm: farm, Joined: map[string]sample.Time{}, Lanes: map[int][]Lane{}, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
+		Lines: map[int]*Line{}, Tasks: map[Slot]*Task{}, Clocks: map[int][]Clock{},
+		Usual: map[string]Waiver{}, Waivers: map[Slot]Waiver{}, Audited: map[string]Audited{}, Forgotten: map[records.AlertID]uint64{},
+		Alerts: map[records.AlertID]*Alert{}, Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]uint64{},
+		Cuts: map[string]*Cut{},
+	}
+}
+
+// Command is one ledger entry. Every command is safe to apply twice.
+type Command struct {
+	Now      sample.Time       // The proposer's clock.
+	Level    Level             `cbor:",omitempty"`
+	View     *ViewChange       `cbor:",omitempty"`
+	Config   *records.Config   `cbor:",omitempty"`
+	Census   *Census           `cbor:",omitempty"`
+	Leave    *Leave            `cbor:",omitempty"`
+	Claims   []Claim           `cbor:",omitempty"`
+	Clock    *Clock            `cbor:",omitempty"`
+	Birth    *Birth            `cbor:",omitempty"`
+	Report   *Report           `cbor:",omitempty"`
+	Progress *Progress         `cbor:",omitempty"`
+	Notices  []Notice          `cbor:",omitempty"`
+	Lost     []Late            `cbor:",omitempty"`
+	Sent     []Sent            `cbor:",omitempty"`
+	Verdicts []records.Verdict `cbor:",omitempty"`
+	Settled  []Settled         `cbor:",omitempty"`
+	Relay    *records.Relay    `cbor:",omitempty"`
+	Actions  []records.Action  `cbor:",omitempty"`
+	Shelves  []records.Shelf   `cbor:",omitempty"`
+	ByHand   []records.Alert   `cbor:",omitempty"`
+	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
+	TurnBack bool `cbor:",omitempty"`
+}
+
+// Changes tells what a command changed.
+type Changes struct {
+	Routing bool // The view, the catalogue, the lanes or the tasks.
+	Cuts    bool
+	Late    bool
+	Sealing bool // The unsealed alerts.
+	Alerts  []AlertChange
+}
+
+// AlertChange is an alert before and after. Before is nil for a new one.
+type AlertChange struct{ Before, After *Alert }
+
+// applier is one command's work on the state.
+type applier struct {
+	*State
+	Changes Changes
+	now     sample.Time
+}
+
+// Apply applies the command at a ledger index.
+func (s *State) Apply(index uint64, c *Command) Changes {
+	a := applier{State: s, now: c.Now}
+	s.Index = index
+	a.raiseLevel(c.Level)
+	if c.TurnBack {
+		a.turnBack()
+	}
+	if s.trustsClockOf(c) {
+		a.noteTime(c)
+	}
+	a.route(c)
+	a.countCopies(c)
+	if c.Clock != nil {
+		s.Clocks[c.Clock.Turbine] = AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
+	}
+	if c.Birth != nil {
+		s.Births = s.Births.With(*c.Birth)
+	}
+	if c.Report != nil {
+		a.report(c.Report)
+	}
+	if c.Progress != nil {
+		a.progress(c.Progress)
+	}
+	for _, late := range c.Lost {
+		a.noteLost(late)
+	}
+	for i := range c.Notices {
+		a.notice(&c.Notices[i])
+	}
+	a.hearFromHQ(c)
+	a.prune()
+	if a.Changes.Routing {
+		s.RoutingAt = index
+	}
+	if a.Changes.Cuts {
+		s.CutsAt = index
+	}
+	return a.Changes
+}
+
+// trustsClockOf reports whether a command is from the leader or a live edge. Any other's clock may be wrong.
+func (s *State) trustsClockOf(c *Command) bool {
+	return c.View != nil || c.Report != nil && s.View.Works(c.Report.Edge, c.Report.As) || c.Progress != nil && s.View.Works(c.Progress.Edge, c.Progress.As)
+}
+
+// route applies the parts of a command that can move work.
+func (a *applier) route(c *Command) {
+	if c.View != nil {
+		a.changeView(c.View)
+	}
+	if c.Config != nil {
+		a.configure(c.Config)
+	}
+	if a.View.Epoch == 0 || a.Config == nil {
+		return
+	}
+	for _, claim := range c.Claims {
+		a.claim(claim)
+	}
+	if a.Started == 0 {
+		a.Started = max(c.Now, a.View.At)
+	}
+	if a.Changes.Routing {
+		a.placeLanes()
+		a.placeTasks()
+	}
+}
+
+func (a *applier) hearFromHQ(c *Command) {
+	if c.Relay != nil {
+		a.relay(c.Relay)
+	}
+	for _, sent := range c.Sent {
+		a.sent(sent)
+	}
+	for _, verdict := range c.Verdicts {
+		a.verdict(verdict)
+	}
+	for _, settled := range c.Settled {
+		a.settle(settled)
+	}
+	for _, action := range c.Actions {
+		a.act(action)
+	}
+	for _, shelf := range c.Shelves {
+		a.shelve(shelf)
+	}
+	for _, asked := range c.ByHand {
+		a.takeByHand(asked)
+	}
+}
+
+// Catalog returns the catalogue in force, or nil.
+func (s *State) Catalog() *catalog.Catalog {
+	if s.Config == nil {
+		return nil
+	}
+	return s.Config.Catalog
+}
+
+// Groups lists a part's groups in every catalogue that is still in use, so that an
+// edit of the catalogue takes nothing from a cut that is open.
+func (s *State) Groups(part *plan.Part) []sample.Group {
+	var out []sample.Group
+	for _, cat := range s.Catalogs {
+		out = append(out, part.Groups(cat)...)
+	}
+	if len(s.Catalogs) > 1 {
+		slices.SortFunc(out, func(a, b sample.Group) int { return cmp.Or(a.Turbine-b.Turbine, int(a.Kind)-int(b.Kind)) })
+	}
+	return slices.Compact(out)
+}

@@ -1,0 +1,35 @@
+package level3
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// undatedKeptFor is how long an Undated that was never resolved is remembered.
+const undatedKeptFor = 15 * sample.Minute
+
+// Undated says that a field source's clock may have stepped in a hole, and that it has not been heard live since.
+// If it has, the samples from there on will move.
+type Undated struct {
+	Group sample.Group
+	Hole  sample.Span
+	// Alerts wait for the backlog's end until Until, and snapshots until HeldUntil. Both are zero if the samples' times have been proved.
+	Until, HeldUntil sample.Time `cbor:",omitempty"`
+}
+
+// Span returns the times that may be wrong.
+func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
+
+func (a *applier) noteUndated(reported []Undated) {
+	a.Undated = slices.DeleteFunc(slices.Clone(a.Undated), func(old Undated) bool {
+		isSame := func(u Undated) bool { return u.Group == old.Group && u.Hole == old.Hole }
+		isOfAnotherClock := old.Until > a.now+2*sample.Minute // The edges' were ahead.
+		return old.Until < a.now-undatedKeptFor || isOfAnotherClock || slices.ContainsFunc(reported, isSame)
+	})
+	for _, u := range reported {
+		if u.Until != 0 {
+			a.Undated = append(a.Undated, u)
+		}
+	}
+}
