@@ -1,0 +1,93 @@
+package lastvalue
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A connection vouches for its values only while it lasts. The process that has it logs a Doubt
+// when it ends, unless the process itself has ended first. Then the group's primary must.
+
+// isOf reports whether a Doubt or Unbind is about the connection that began at some time. It has that only to a millisecond.
+func (n *Notice) isOf(gateway uint32, began sample.Time) bool {
+	return n.Gateway == gateway && max(n.From-began, began-n.From) < sample.Millisecond
+}
+
+// ends reports whether a notice ends an earlier Doubt or Lost.
+func (n *Notice) ends(doubt *Notice) bool {
+	if doubt.Kind == Lost || n.Kind == Affirm {
+		return n.Kind == Affirm
+	}
+	return n.Kind == Resume && doubt.Gateway == n.Gateway || n.Kind == Unbind && doubt.isOf(n.Gateway, n.From)
+}
+
+// isFreed reports whether a Doubt's connection has been unbound by some time.
+func (s *Sensor) isFreed(doubt *Notice, t sample.Time) bool {
+	return slices.ContainsFunc(s.notices.through(t).after(doubt.From), func(n Notice) bool { return n.Kind == Unbind && n.ends(doubt) })
+}
+
+// Connection is one that has vouched for a value, which no Doubt has followed.
+type Connection struct {
+	// Taker is the process that has it.
+	Taker uint64
+	// Outlived says that its taker took a change after the farm had given it up.
+	Outlived bool
+	// Heard is when its taker was last seen at work. Replaced is when the next connection vouched, or sample.Forever.
+	Heard, Replaced sample.Time
+	affirm          Notice
+}
+
+// Connections takes the sensor's changes, in order.
+func (s *Sensor) Connections(changes []Change) (open []Connection) {
+	replaced := sample.Forever
+	var freed []uint64  // The takers that have unbound the next Affirm to be met.
+	var doubts []Notice // Since that.
+	for _, n := range slices.Backward(s.notices) {
+		switch {
+		case n.Kind == Doubt && !s.isOutdated(&n):
+			doubts = append(doubts, n)
+		case n.Kind == Unbind:
+			freed = append(freed, n.Entry.Taker)
+		case n.Kind == Affirm || n.Kind == Resume:
+			c := Connection{Taker: n.Entry.Taker, Replaced: replaced, affirm: n}
+			c.hear(changes)
+			if !c.weigh(doubts) && !slices.Contains(freed, c.Taker) && n.Time+1 < replaced {
+				open = append(open, c)
+			}
+			replaced, doubts, freed = n.Time, nil, nil
+		}
+	}
+	return open
+}
+
+// hear notes the last change before the next connection, if that was its own.
+func (c *Connection) hear(changes []Change) {
+	for _, change := range slices.Backward(changes) {
+		if change.Dated > c.Replaced || change.Arrived >= c.Replaced-1 {
+			continue
+		}
+		if change.Taker == c.Taker {
+			c.Heard = change.Arrived
+		}
+		return
+	}
+}
+
+// weigh reports whether one of the Doubts since it vouched is about the last value that came of it.
+func (c *Connection) weigh(doubts []Notice) (doubted bool) {
+	for i := range doubts {
+		doubt := &doubts[i]
+		isClosed := doubt.Entry.Taker == c.Taker && doubt.Gateway == c.affirm.Gateway // What follows is a will, or another connection's.
+		doubted = doubted || isClosed || doubt.Time >= c.Heard
+		c.Outlived = c.Outlived || doubt.isOf(c.affirm.Gateway, c.affirm.Time)
+	}
+	return doubted
+}
+
+// End returns the Doubt that ends the connection, given a time at which its taker was still alive.
+func (c *Connection) End(alive sample.Time) Notice {
+	began := c.affirm.Time
+	t := min(max(began+1, c.Heard+1, min(alive, c.Replaced-sample.Second)), c.Replaced-1)
+	return Notice{Kind: Doubt, From: began, Time: t, Origin: c.affirm.Origin}
+}

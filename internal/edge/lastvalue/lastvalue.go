@@ -1,0 +1,114 @@
+// Package lastvalue decides how far a field gateway's report-on-change value can be trusted between its changes.
+//
+// A value is known, unsure or unknown. Rules go on with an unsure one, and all that comes of it says since when
+// and why. That is for input which a right value and an outdated one would both give.
+// Each change starts out known. Then:
+//
+//	Event                                        The value is           Until its next change, or
+//	The connection that vouches for it ends      unknown                another vouches, or history fills the time
+//	That connection's edge is given up           unknown                the same, or the connection is heard again
+//	That connection ends with a will             the will's             its gateway's next report
+//	  after another connection has vouched       unsure, WillDisputed   the same
+//	  and that one is its own client's, and on   as it was
+//	A change is refused, or known to be lost     unknown                a connection vouches
+//	The farm could not take or keep changes      unknown                it is confirmed
+//	Its source's signs of life stop              unknown                they go on, or a backlog fills the pause
+//	They go on, and the pause stays unfilled     unsure, GatewayPaused  it is confirmed
+//	A subscription with no such signs is quiet   unsure, SourceQuiet    the subscription sends anything
+//	Stamps and arrivals disagree on the last     unsure, OrderUnknown   it is repeated
+//	All edges restart                            unsure, FarmRestarted  it is repeated, or headquarters vouches
+//
+// A connection vouches for a value with a Sparkplug birth, or by reporting it under a will. A value is confirmed by
+// that, or by a repeat that is Current. Unknown outranks unsure.
+//
+// The package does no I/O and reads no clock. What it says depends only on the set of things that it was told.
+package lastvalue
+
+import (
+	"math"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Origin is who sent something.
+type Origin struct {
+	Gateway uint32 // Zero stands for any.
+	// Source, unless zero, is a device behind the gateway. For a will, and the notice that goes before one, it is the MQTT client.
+	Source uint32
+}
+
+// Traits are what the edge that took a report saw of it.
+type Traits uint8
+
+// The traits. They are stored.
+const (
+	// Will is a value that the end of a connection gave.
+	Will Traits = 1 << iota
+	// Current is a report with an old time that is no resend: it is the value that held when it was sent.
+	Current
+	// Replayed is flagged by its source as history.
+	Replayed
+	// Subscribed comes from a subscription behind its gateway, which doesn't tell when that dies.
+	Subscribed
+	// Numbered is for an Affirm whose connection shows each message that it loses.
+	Numbered
+)
+
+// Change is one sample of a report-on-change sensor.
+type Change struct {
+	Origin
+	// Dated is its farm time. At is when it takes effect, which is a little later if others share that.
+	Dated, At sample.Time
+	Arrived   sample.Time
+	Taker     uint64 // The process that took it.
+	Value     float64
+	Traits    Traits
+}
+
+func (c *Change) isWill() bool { return c.Traits&Will != 0 }
+
+func sameValue(a, b float64) bool { return a == b || math.IsNaN(a) && math.IsNaN(b) }
+
+// Verdict is how a value stands in the parts of a span in which it is not simply known.
+type Verdict struct {
+	Unknown sample.Spans
+	// Doubted is the part of Unknown that a notice has caused, perhaps after the value had been served.
+	Doubted sample.Spans
+	// Unsure names no sensor. It lies outside Unknown.
+	Unsure records.Caveats
+}
+
+func (v *Verdict) addUnsure(span sample.Span, why records.Reason, since sample.Time) {
+	if span.Empty() {
+		return
+	}
+	for _, part := range v.Unknown.Holes(span) {
+		v.Unsure = append(v.Unsure, records.Caveat{Span: part, Unsure: why, Since: since})
+	}
+}
+
+// Judge takes a span in which a change is the sensor's last. Before it are those that share its time.
+func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Lives) (v Verdict) {
+	v.Doubted = s.doubted(c, held, lives)
+	v.Unknown = lives.unseen(c, held, false).Union(v.Doubted)
+	lives.judgeQuiet(&v, c, held)
+	s.judgePauses(&v, c, held, lives)
+	s.judgeOrder(&v, c, held, lives)
+	judgeTie(&v, c, before, held)
+	if c.isWill() && s.isDisputed(c) {
+		v.addUnsure(held, records.WillDisputed, c.Dated)
+	}
+	return v
+}
+
+// Unheard returns the parts of such a span that count as the sensor's silence.
+// For that, a gateway is alive when the farm heard it, and not at the times of its samples.
+func (s *Sensor) Unheard(c *Change, held sample.Span, lives *Lives) sample.Spans {
+	return lives.unseen(c, held, true).Union(s.doubted(c, held, lives)).Union(lives.quiet(c, held, true))
+}
+
+// IsPresumed reports whether a value rests on nothing that shows its source to be alive at some time.
+func (s *Sensor) IsPresumed(c *Change, t sample.Time, lives *Lives) bool {
+	return lives.watching(c, t, true) == nil && s.AffirmedAt(t) == 0
+}

@@ -1,0 +1,110 @@
+package lastvalue
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Kind says what a Notice is.
+type Kind uint8
+
+// The kinds up to Report are about one sensor, and the rest about all of an origin's.
+const (
+	// Affirm says that a connection has reported the value, perhaps with its old time, and vouches for it from now on.
+	Affirm Kind = iota
+	// Resume is an Affirm with no report: its connection has outlasted its edge's absence.
+	// It ends only the Doubts about its gateway's connections.
+	Resume
+	// Doubt says that the connection which began at From has ended. A value that arrived before it is no longer known.
+	// An Affirm since From voids it.
+	Doubt
+	// Unbind says that the connection which began at From has ended properly, so that its values hold whatever becomes of its edge.
+	Unbind
+	// Lost says that a change was lost or refused. It is about the value in force at its time, whenever that arrived.
+	Lost
+	// Report is the newest sample that a message had of the sensor.
+	Report
+	// Follow says that the origin sends signs of life. It is repeated every FollowEvery.
+	Follow
+	// Unfollow ends the Follow notices up to From.
+	Unfollow
+	// Replay says that the source has sent what it stored at about this time, while it was cut off.
+	// It voids a Doubt within AliveGap of it, from before its own arrival.
+	Replay
+	// Lived sums up signs of life that had no pause since From.
+	Lived
+)
+
+// Notice is something that bears on values, and is none itself.
+type Notice struct {
+	Origin
+	Kind       Kind
+	Traits     Traits
+	From, Time sample.Time
+	Value      float64 // Of a Report.
+	// These place it in the order of arrival.
+	Arrived sample.Time
+	Entry   log.ID
+	Place   int32
+}
+
+func byMessage(a, b Notice) int {
+	return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), cmp.Compare(a.Entry.Taker, b.Entry.Taker), cmp.Compare(a.Entry.Number, b.Entry.Number))
+}
+
+func byTime(a, b Notice) int {
+	return cmp.Or(cmp.Compare(a.Time, b.Time), byMessage(a, b), cmp.Compare(a.Place, b.Place))
+}
+
+// notices are sorted by time.
+type notices []Notice
+
+func (list *notices) add(n Notice) {
+	if at, have := slices.BinarySearchFunc(*list, n, byTime); !have {
+		*list = slices.Insert(*list, at, n)
+	}
+}
+
+// through returns those up to a time.
+func (list notices) through(t sample.Time) notices {
+	return list[:sort.Search(len(list), func(i int) bool { return list[i].Time > t })]
+}
+
+// after returns the others.
+func (list notices) after(t sample.Time) notices { return list[len(list.through(t)):] }
+
+// instants are in rising order.
+type instants []sample.Time
+
+func (list *instants) add(t sample.Time) {
+	if at, have := slices.BinarySearch(*list, t); !have {
+		*list = slices.Insert(*list, at, t)
+	}
+}
+
+// first returns the first instant from a time on, or sample.Forever.
+func (list instants) first(t sample.Time) sample.Time {
+	i, _ := slices.BinarySearch(list, t)
+	if i == len(list) {
+		return sample.Forever
+	}
+	return list[i]
+}
+
+// last returns the last instant up to a time, or zero.
+func (list instants) last(t sample.Time) sample.Time {
+	if from := list.fromLast(t); len(from) > 0 && from[0] <= t {
+		return from[0]
+	}
+	return 0
+}
+
+// fromLast returns the last instant up to a time, if there is one, and all later ones.
+func (list instants) fromLast(t sample.Time) instants {
+	after, _ := slices.BinarySearch(list, t+1)
+	return list[max(0, after-1):]
+}

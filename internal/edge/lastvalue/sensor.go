@@ -1,0 +1,67 @@
+package lastvalue
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Sensor holds the notices about one sensor. Its changes are the caller's. The zero Sensor has none.
+type Sensor struct {
+	notices notices
+	affirms instants
+	reports []Notice // By arrival, one for each entry.
+}
+
+// Add takes a notice of a kind up to Report, in any order and any number of times.
+func (s *Sensor) Add(n Notice) {
+	if n.Kind == Report {
+		s.addReport(n)
+		return
+	}
+	s.notices.add(n)
+	if n.Kind == Affirm {
+		s.affirms.add(n.Time)
+	}
+}
+
+// Notices returns all but the reports, by time. The caller must not change them.
+func (s *Sensor) Notices() []Notice { return s.notices }
+
+// AffirmedAt returns the time of the last Affirm up to a time, or zero.
+func (s *Sensor) AffirmedAt(t sample.Time) sample.Time { return s.affirms.last(t) }
+
+// lastAffirm returns that notice, or nil.
+func (s *Sensor) lastAffirm(t sample.Time) *Notice {
+	list := s.notices.through(s.AffirmedAt(t))
+	for i := range slices.Backward(list) {
+		if list[i].Kind == Affirm {
+			return &list[i]
+		}
+	}
+	return nil
+}
+
+// InForce returns the notices up to a time that say all that the rest do of later times.
+// It takes the wills that the caller keeps of those times.
+func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
+	inForce := s.doubtsInForce(t, lives)
+	for i := range wills {
+		for _, n := range s.around(&wills[i]).through(t) {
+			inForce.add(n)
+		}
+	}
+	return append(inForce, s.reportsInForce(t)...)
+}
+
+// Forget drops the others.
+func (s *Sensor) Forget(t sample.Time, wills []Change, lives *Lives) {
+	if len(s.notices)+len(s.reports) < 2 {
+		return
+	}
+	kept := append(s.InForce(t, wills, lives), s.notices.after(t)...)
+	*s = Sensor{reports: slices.DeleteFunc(s.reports, func(r Notice) bool { return r.Time <= t })}
+	for _, n := range kept {
+		s.Add(n)
+	}
+}
