@@ -147,6 +147,9 @@ func (t *turbine) currentClocks() []records.Clock {
 	clocks := t.sink.Clocks(t.id)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if w := &t.clocks; w.sensors == nil {
+		w.sensors, w.gateways, w.lastSent = map[records.SensorID]sensorClock{}, map[uint32]fastGateway{}, map[uint32]*lastSent{}
+	}
 	for _, c := range t.clocks.unsaved {
 		clocks = records.AddClock(clocks, c)
 	}

@@ -84,9 +84,6 @@ func (in *Inputs) turbine(id int) *turbine {
 	t := in.turbines[id]
 	if t == nil {
 		t = &turbine{id: id, sink: in.Sink, gateways: map[uint32]*gateway{}, repeats: map[records.SensorID]repeat{}}
-		t.clocks.lastSent = map[uint32]*lastSent{}
-		t.clocks.sensors = map[records.SensorID]sensorClock{}
-		t.clocks.gateways = map[uint32]fastGateway{}
 		in.turbines[id] = t
 	}
 	return t
