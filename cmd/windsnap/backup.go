@@ -8,11 +8,12 @@ import (
 	"maps"
 	"net"
 	"path/filepath"
+	"regexp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/enrol"
@@ -32,6 +33,9 @@ func archiveCommand(use, short string, run func(context.Context, io.Writer, sett
 	path := cmd.Flags().String("settings", "", "this headquarters machine's settings file")
 	cobra.CheckErr(cmd.MarkFlagRequired("settings"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := checkLocal(args[0]); err != nil {
+			return err
+		}
 		s, err := settings.Load[settings.HQ](*path)
 		if err != nil {
 			return err
@@ -39,6 +43,16 @@ func archiveCommand(use, short string, run func(context.Context, io.Writer, sett
 		return run(cmd.Context(), cmd.OutOrStdout(), s, args[0])
 	}
 	return cmd
+}
+
+// remotePlace matches a URL, and the HOST:PATH of tools that copy. A colon between digits is a time's.
+var remotePlace = regexp.MustCompile(`^[^/]*(\D:|:\D|:$)`)
+
+func checkLocal(folder string) error {
+	if !filepath.IsAbs(folder) && remotePlace.MatchString(folder) {
+		return fmt.Errorf("%s looks like an address, and backups are in folders on this machine: mount the store, or copy the folder with its own tool. For a folder of that name, begin it with ./", folder)
+	}
+	return nil
 }
 
 func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) error {
@@ -57,7 +71,7 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 	}
 	made, err := archive.Backup(ctx, func(ctx context.Context, addr string) (net.Conn, error) {
 		return mtls.DialTLS(ctx, creds, addr, archive.Service)
-	}, addrs, vfs.Default, folder)
+	}, addrs, durable.Private, folder)
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
@@ -71,7 +85,7 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 }
 
 func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) error {
-	made, err := archive.Restore(ctx, vfs.Default, folder, filepath.Join(s.Data, "archive"))
+	made, err := archive.Restore(ctx, durable.Private, folder, filepath.Join(s.Data, "archive"))
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}

@@ -23,3 +23,14 @@ func TestBackupAsksTheMachinesThatJoinedLater(t *testing.T) {
 		t.Errorf("it did not try %s: %v", fellow, err)
 	}
 }
+
+func TestAnAddressIsNoFolderForABackup(t *testing.T) {
+	for folder, isLocal := range map[string]bool{
+		"s3://bucket/x": false, "ann@store:/backups": false, "store:bucket": false,
+		"/mnt/12:30": true, "./store:bucket": true, "backup": true, "backup-2027-01-08T12:30:00": true,
+	} {
+		if err := checkLocal(folder); (err == nil) != isLocal {
+			t.Errorf("%s: %v", folder, err)
+		}
+	}
+}
