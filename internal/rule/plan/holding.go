@@ -26,17 +26,3 @@ func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbi
 func (c *Condition) DiffersByRelease(cat *catalog.Catalog) bool {
 	return c.needsHolding(cat, c.Samplers(cat))
 }
-
-// KeepArithmetic gives a rule that has been checked again the arithmetic that it had under the
-// catalogue before. That differs only if a release without Step.Holds stored it.
-func (c *Condition) KeepArithmetic(old *Condition, cat *catalog.Catalog) {
-	if c.Holds() && !old.Holds() && old.needsHolding(cat, old.Samplers(cat)) {
-		c.StopHolding()
-	}
-}
-
-// StopHolding gives a rule that Holds the arithmetic of the releases before 0.3.0.
-func (c *Condition) StopHolding() {
-	c.Steps = slices.Clone(c.Steps)
-	c.Steps[0].Holds = false
-}

@@ -140,7 +140,6 @@ func (d *draft) fill(c *serve.Call, config *records.Config, e *model.Edit) (ques
 			questions = append(questions, about+note)
 		}
 		checked := *result.Plan
-		checked.KeepArithmetic(&rule.Plan.Condition, d.old) // Or an import would take the rule from farms of earlier releases.
 		rule.Version, rule.Plan, rule.Catalog = rule.Version+1, checked, d.next.Version
 		addChange(e, c, model.RuleRechecked, rule)
 	}

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -16,14 +14,6 @@ func checkOfRunning(rule *records.Rule, r lang.Result) *api.Check {
 		check.Message = "This rule still runs as an earlier release read it, and this one refuses its text. Reword it. " + check.Message
 	case !rule.HasCondition(r.Plan):
 		check.Message = "This rule still runs as an earlier release read it. Once headquarters is upgraded, it will mean: " + r.Tidy
-		check.Outcome, check.ReadBack = string(lang.Ask), check.Message
-	case rule.StandIns != nil:
-		var farms []int
-		for _, standIn := range rule.StandIns {
-			farms = append(farms, standIn.Farms...)
-		}
-		slices.Sort(farms)
-		check.Message = "On " + api.Numbered("farm", farms) + ", this rule runs as an earlier release read it, until the upgrade there. On the rest it means: " + r.Tidy
 		check.Outcome, check.ReadBack = string(lang.Ask), check.Message
 	}
 	return check
