@@ -38,6 +38,8 @@ type User struct {
 	Role     Role   `json:"role,omitempty"`
 	Password string `json:"password,omitempty"` // Never given back.
 	Created  Time   `json:"created,omitempty"`
+	// Unconfirmed says that a restore brought the person back, who can't sign in at headquarters yet.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // PasswordChange changes the caller's own password.
@@ -57,6 +59,8 @@ type Token struct {
 	Created  Time   `json:"created,omitempty"`
 	By       string `json:"by,omitempty"`
 	Secret   string `json:"secret,omitempty"` // Shown once, when the token is made.
+	// Unconfirmed says that a restore brought the token back, and headquarters does not accept it yet.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // AuditEntry is one change, or one sign-in.

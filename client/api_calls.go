@@ -348,6 +348,11 @@ func (a *API) RemoveUser(ctx context.Context, name string) error {
 	return a.removeAtHQ(ctx, "/users/", name)
 }
 
+// ConfirmAccounts makes the people and tokens that a restore has brought back work again.
+func (a *API) ConfirmAccounts(ctx context.Context) (api.Done, error) {
+	return apiSet[api.Done](ctx, a, http.MethodPost, "/accounts/confirm", nil)
+}
+
 // Tokens lists the tokens, without their secrets.
 func (a *API) Tokens(ctx context.Context) ([]api.Token, error) {
 	return apiGet[[]api.Token](ctx, a, "/tokens", nil)

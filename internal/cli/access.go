@@ -29,11 +29,13 @@ func usersCommand() *cobra.Command {
 		return s.show(user, err, func() { s.say("Added %s as %s.", user.Name, user.Role) })
 	})
 	add.Flags().StringVar((*string)(&role), "role", string(api.Viewer), "viewer, operator or admin")
-	return group("users", "Manage the people who can sign in", add,
+	return group("users", "Manage the people who can sign in", add, usersConfirm(),
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
 			users, err := s.Users(s.Ctx)
 			return s.show(users, err, func() {
-				columns(s, users, "Nobody has been added yet.", "NAME|ROLE|ADDED", func(u *api.User) []any { return []any{u.Name, u.Role, when(u.Created)} })
+				columns(s, users, "Nobody has been added yet.", "NAME|ROLE|ADDED", func(u *api.User) []any {
+					return []any{u.Name, roleText(string(u.Role), u.Unconfirmed), when(u.Created)}
+				})
 			})
 		}),
 		Command("role NAME ROLE", "Make a person a viewer, operator or admin", cobra.ExactArgs(2), func(s *Session) error {
@@ -85,7 +87,7 @@ func tokensCommand() *cobra.Command {
 					if t.Turbines != nil {
 						role += ", " + api.Turbines(s.forNames(), t.Farm, t.Turbines...)
 					}
-					return []any{t.Name, role, cmp.Or(when(t.Expires), "never"), when(t.Created), t.By}
+					return []any{t.Name, roleText(role, t.Unconfirmed), cmp.Or(when(t.Expires), "never"), when(t.Created), t.By}
 				})
 			})
 		}),

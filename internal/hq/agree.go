@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -54,6 +55,10 @@ func (s *session) compare(before index.Farm) error {
 		if config := s.hq.Config(); config == nil || config.Version == compared || isRecent(mended) {
 			continue
 		}
+		clash, err := s.narrowAccess(said)
+		if err != nil {
+			return err
+		}
 		var m restore.Mending
 		if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
 			compared = config.Version
@@ -62,7 +67,7 @@ func (s *session) compare(before index.Farm) error {
 		}); err != nil {
 			return err
 		}
-		if m.Changed {
+		if m.Clash = cmp.Or(m.Clash, clash); m.Changed {
 			mended = sample.Now()
 		}
 		if err := s.tell(func() error { return s.noteMending(m, mended, said.Config.Version) }); err != nil || m.Clash == "" {
@@ -70,6 +75,17 @@ func (s *session) compare(before index.Farm) error {
 		}
 	}
 	return context.Cause(s.ctx)
+}
+
+// narrowAccess keeps the next configuration from reviving an account that the farm knows to have ended.
+func (s *session) narrowAccess(said *records.Recital) (clash string, err error) {
+	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
+		if life != nil && life.Lost(config, said.Config.Version) {
+			clash, err = restore.NarrowAccess(b, config, s.farm, s.hello.Release, said)
+		}
+		return err
+	})
+	return clash, err
 }
 
 func isRecent(mended sample.Time) bool {

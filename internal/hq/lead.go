@@ -51,7 +51,7 @@ func (h *HQ) lead() (resign func()) {
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
-	work.Go(func() { h.tendRules(ctx) })
+	work.Go(func() { h.tendConfig(ctx) })
 	work.Go(func() { h.followLinks(ctx) })
 	work.Go(func() { h.followShelves(ctx) })
 	work.Go(func() {
@@ -66,13 +66,14 @@ func (h *HQ) lead() (resign func()) {
 	}
 }
 
-// tendRules makes the changes of rules that no person does, until ctx ends.
-func (h *HQ) tendRules(ctx context.Context) {
+// tendConfig makes the changes of the configuration that no person does, until ctx ends.
+func (h *HQ) tendConfig(ctx context.Context) {
 	defer h.misread.Store(nil)
 	known := readings{}
 	for chans.Sleep(ctx, 2*time.Second) { // What fails is tried again.
 		_ = h.removeOldTests(ctx)
 		_ = h.rereadRules(ctx, known)
+		_ = h.confirmAccounts(ctx)
 	}
 }
 

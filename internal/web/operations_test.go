@@ -96,6 +96,7 @@ var operations = []operation{
 	{id: "signOut", route: "DELETE /session", summary: "Sign out"},
 	{id: "makeLink", route: "POST /session/link", summary: "Make a path that signs a browser in once. It needs a token", takes: api.SignInLink{}, gives: api.SignInLink{}, body: `{"next":"/fleet"}`},
 	{id: "removeUser", route: "DELETE /users/{name}", summary: "Remove a person", where: atHQ, path: "/users/ann"},
+	{id: "confirmAccounts", route: "POST /accounts/confirm", summary: "Accept the people and tokens that a restore has brought back", where: atHQ, gives: api.Done{}},
 	{id: "addToken", route: "POST /tokens", summary: "Make a token", where: atHQ, takes: api.Token{}, gives: api.Token{}, body: `{"name":"script","role":"viewer"}`},
 	{id: "listTokens", route: "GET /tokens", summary: "The tokens, without their secrets", gives: []api.Token{}},
 	{id: "revokeToken", route: "DELETE /tokens/{name}", summary: "Revoke a token", where: atHQ, path: "/tokens/script"},

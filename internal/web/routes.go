@@ -92,6 +92,7 @@ func (s *Server) routes() []Route {
 		s.v1("POST /users", api.Admin, s.atHQ(s.signin.AddUser)),
 		s.v1("PATCH /users/{name}", api.Admin, s.atHQ(s.signin.ChangeUser)),
 		s.v1("DELETE /users/{name}", api.Admin, s.atHQ(s.signin.RemoveUser)),
+		s.v1("POST /accounts/confirm", api.Admin, s.atHQ(s.signin.ConfirmAccounts)),
 		s.v1("GET /tokens", api.Admin, s.signin.ListTokens),
 		s.v1("POST /tokens", api.Admin, s.atHQ(s.signin.AddToken)),
 		s.v1("DELETE /tokens/{name}", api.Admin, s.atHQ(s.signin.RevokeToken)),

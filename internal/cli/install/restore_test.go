@@ -4,7 +4,9 @@ package install_test
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,10 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/cli/install"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 func (s *site) backUp() (folder string) {
@@ -98,4 +102,38 @@ func TestOffsetsOutliveTheFarmsLedger(t *testing.T) {
 		offsets, _ := edge.api.Offsets(t.Context(), "1")
 		return len(offsets) == 1
 	})
+}
+
+func TestWhatWasRevokedAfterABackupStaysSo(t *testing.T) {
+	s := newSite(t)
+	ctx, setup := t.Context(), s.hq.api
+	withToken := func(secret string) *client.API {
+		options := must.Get(must.Get(client.LoadProfile(filepath.Join(s.hq.Dir, install.ProfileFile))).Options())
+		options.Token = secret
+		c := must.Get(client.NewAPI(options))
+		t.Cleanup(c.Close)
+		return c
+	}
+	script := withToken(must.Get(answerTo(s, func() (api.Token, error) { return setup.AddToken(ctx, api.Token{Name: "script", Role: api.Admin}) })).Secret)
+	code := s.code(api.JoinCode{Farm: 1})
+	backup := s.backUp()
+	must.Do(script.RevokeToken(ctx, access.SetupName))
+	s.empty(s.hq)
+	must.Get(archive.Restore(ctx, vfs.Default, backup, filepath.Join(s.hq.Data, "archive")))
+	s.start(s.hq)
+	must.Do(setup.WaitReady(ctx))
+	for name, c := range map[string]*client.API{"the set-up token": setup, "the backup's token": script} {
+		_, err := c.Tokens(ctx)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Status != http.StatusUnauthorized {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if _, err := s.admit(s.machine("e1", 1), code, false); err == nil {
+		t.Error("the backup's join code works")
+	}
+
+	secret := access.NewToken()
+	must.Do(access.WriteSetup(s.hq.Data, secret))
+	must.Get(withToken(secret).ConfirmAccounts(ctx))
+	must.Get(script.Tokens(ctx))
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
@@ -43,16 +42,14 @@ func (l Lineage) Lost(config *records.Config, version int) bool {
 	return version > config.Version || l.Had < version && version < l.Floor
 }
 
-// Notice renumbers if the archive's life is not the one that it has on record. self names this machine.
-func Notice(b *archive.Batch, old *Lineage, life Lineage, config *records.Config, self string) error {
+// Notice renumbers if the archive's life is not the one that it has on record.
+func Notice(b *archive.Batch, old *Lineage, life Lineage, config *records.Config, self Machine) error {
 	switch {
 	case old == nil:
 		index.Set(b, index.Lineage.Key(), life)
 	case old.Incarnation != life.Incarnation:
 		renumber(b, life, config)
-		if old.Authority != "" && old.Authority != life.Authority {
-			return revokeAll(b, config, self)
-		}
+		return doubtAccess(b, config, self, old.Authority != "" && old.Authority != life.Authority)
 	case old.Authority == "" && life.Authority != "":
 		old.Authority = life.Authority
 		index.Set(b, index.Lineage.Key(), old)
@@ -72,17 +69,6 @@ func Overtake(b *archive.Batch, old *Lineage, life Lineage, config *records.Conf
 // floorAt counts seconds, so it outruns any real rate of edits, and fits 32 bits until 2068.
 func floorAt(now sample.Time) int {
 	return int(now.UTC().Sub(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Second)
-}
-
-// revokeAll is for a backup that is restored into a new fleet, where none of its certificates or join codes works.
-func revokeAll(b *archive.Batch, config *records.Config, self string) error {
-	register, err := access.Decode(config.Access)
-	if err != nil {
-		return err
-	}
-	register.ChangeAuthority(self)
-	index.Set(b, index.Access.Key(), register.Encode())
-	return nil
 }
 
 // renumber gives the configuration, its catalogue and its rules versions that nobody has used.

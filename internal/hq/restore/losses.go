@@ -15,9 +15,12 @@ func HasLostFarm(config *records.Config, id int, record *index.Farm) bool {
 	return record.Lost != 0 && record.Config == record.Lost && config.Catalog.Farm(id) == nil
 }
 
-// Losses tells, in plain words, of the farms that ran changes which headquarters has lost.
+// Losses tells, in plain words, of what waits after a restore, and of the farms that ran changes which it has lost.
 func Losses(config *records.Config, farms map[int]*index.Farm, now sample.Time) []string {
 	var out []string
+	if config.Floor != 0 {
+		out = unconfirmed(config)
+	}
 	for _, id := range slices.Sorted(maps.Keys(farms)) {
 		const ran = "farm %d had version %d of the rules, catalogue and users, which headquarters has lost, as after a restore. "
 		switch f := farms[id]; {

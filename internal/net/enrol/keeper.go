@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -63,10 +65,17 @@ func (k Keeper) Run(ctx context.Context) {
 				if state, err := access.Decode(config.Access); err != nil {
 					k.Log.Error("could not read the revocations", "error", err)
 				} else {
-					k.learn(state.Revoked)
+					k.follow(state)
 				}
 			}
 		}
+	}
+}
+
+func (k Keeper) follow(state *access.State) {
+	k.learn(state.Revoked)
+	if err := state.DropRevokedSetup(vfs.Default, k.Data); err != nil {
+		k.Log.Error("could not check or delete the set-up token", "error", err)
 	}
 }
 

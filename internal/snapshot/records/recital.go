@@ -12,6 +12,7 @@ type Recital struct {
 	Config, Catalog Print
 	Rules           []Print
 	Kinds           []catalog.Kind
+	Access          []byte `cbor:",omitempty"` // From release 0.4.0 on.
 }
 
 // Print is a version of something, and a digest of it. Only a rule has an ID.
@@ -35,7 +36,7 @@ func PrintOf(cat *catalog.Catalog) Print {
 
 // Recite describes a configuration.
 func (c *Config) Recite() *Recital {
-	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds}
+	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds, Access: c.Access}
 	for i := range c.Rules {
 		r.Rules = append(r.Rules, c.Rules[i].Print())
 	}

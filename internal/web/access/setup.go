@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 )
 
@@ -58,4 +59,18 @@ func (s *State) Setup(disk vfs.FS, dataDir string) (*Account, error) {
 		return nil, nil
 	}
 	return &Account{Name: SetupName, Role: api.Admin, Token: digest}, nil
+}
+
+// DropRevokedSetup deletes a data folder's set-up token if that is revoked, so that no older state revives it.
+func (s *State) DropRevokedSetup(disk vfs.FS, dataDir string) error {
+	if account, err := s.Setup(disk, dataDir); account != nil || err != nil {
+		return err
+	}
+	switch err := disk.Remove(disk.PathJoin(dataDir, setupFile)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return durable.SyncDir(disk, dataDir)
 }

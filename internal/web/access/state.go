@@ -46,9 +46,11 @@ type Account struct {
 	// Farm and Turbines limit an api.Gateway. No Turbines means the whole farm.
 	Farm     int   `cbor:",omitempty"`
 	Turbines []int `cbor:",omitempty"`
+	// Unconfirmed says that it is from a backup, and may have been revoked since. Headquarters then refuses it.
+	Unconfirmed bool `cbor:",omitempty"`
 }
 
-// Decode reads report.Config.Access, which is empty until someone is added.
+// Decode reads records.Config.Access, which is empty until someone is added.
 func Decode(data []byte) (*State, error) {
 	s := &State{}
 	if len(data) == 0 {
@@ -57,7 +59,7 @@ func Decode(data []byte) (*State, error) {
 	return s, records.Unmarshal(data, s)
 }
 
-// Encode returns the state for report.Config.Access.
+// Encode returns the state for records.Config.Access.
 func (s *State) Encode() []byte { return records.Marshal(s) }
 
 // Find returns the account of that name, in any case, or nil.
@@ -122,7 +124,7 @@ func (s *State) Remove(name string) {
 
 // HasAdmin reports whether some admin will still be able to sign in next year.
 func (s *State) HasAdmin() bool {
-	return slices.ContainsFunc(s.Accounts, func(a Account) bool { return a.Role == api.Admin && a.Expires == 0 })
+	return slices.ContainsFunc(s.Accounts, func(a Account) bool { return a.Role == api.Admin && a.Expires == 0 && !a.Unconfirmed })
 }
 
 // Expired reports whether the account's time is over.

@@ -58,13 +58,13 @@ func (s *Server) hashPassword(c *serve.Call, text string) (*access.Password, err
 }
 
 func userOf(a *access.Account) api.User {
-	return api.User{Name: a.Name, Role: a.Role, Created: api.Time(a.Created)}
+	return api.User{Name: a.Name, Role: a.Role, Created: api.Time(a.Created), Unconfirmed: a.Unconfirmed}
 }
 
 func tokenOf(a *access.Account) api.Token {
 	return api.Token{
 		Name: a.Name, Role: a.Role, Farm: a.Farm, Turbines: a.Turbines,
-		Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By,
+		Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By, Unconfirmed: a.Unconfirmed,
 	}
 }
 
@@ -151,6 +151,7 @@ func (s *Server) updateUser(c *serve.Call, name string, role api.Role, text stri
 		account, err := findUser(state, name)
 		if err == nil {
 			account.Role, account.Password = cmp.Or(role, account.Role), cmp.Or(password, account.Password)
+			account.Unconfirmed = account.Unconfirmed && password == nil
 			user = userOf(account)
 		}
 		return err
@@ -246,8 +247,26 @@ func (s *Server) RevokeToken(c *serve.Call) (any, error) {
 		}
 		return nil
 	})
-	if err == nil {
-		s.Audit(c, "revoked token %s", name)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	s.Audit(c, "revoked token %s", name)
+	state, err := s.AccessState()
+	if err != nil {
+		return nil, err
+	}
+	return nil, state.DropRevokedSetup(s.FS, s.Node.Data)
+}
+
+func (s *Server) ConfirmAccounts(c *serve.Call) (any, error) {
+	var names []string
+	err := s.EditAccess(c, func(state *access.State) error {
+		names = state.Unconfirmed()
+		state.Confirm()
+		return nil
+	})
+	if err == nil {
+		s.Audit(c, "confirmed %s from a backup", api.Count(len(names), "account"))
+	}
+	return api.Done{Count: len(names)}, err
 }

@@ -77,6 +77,14 @@ func (s *Server) authenticate(r *http.Request) (*access.Account, error) {
 	case account.Expired(sample.Now()):
 		return nil, mustSignIn("that token has expired")
 	}
+	return s.ifConfirmed(account)
+}
+
+// ifConfirmed refuses an account from a backup at headquarters. A farm is sent none that it knew to have ended.
+func (s *Server) ifConfirmed(account *access.Account) (*access.Account, error) {
+	if account.Unconfirmed && s.HQ != nil {
+		return nil, mustSignIn(`headquarters was restored from a backup, and this account works again once an admin has run "windsnap users confirm" there`)
+	}
 	return account, nil
 }
 

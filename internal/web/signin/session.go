@@ -90,8 +90,11 @@ func (s *Server) sessionAccount(state *access.State, key string) (*access.Accoun
 	now := sample.Now()
 	if one, ok := found[key]; ok && now < one.Expires {
 		account, err := s.findAccount(state, one.Name)
-		if err != nil || account != nil && bytes.Equal(account.Stamp(), one.Stamp) && !account.Expired(now) {
-			return account, err
+		if err != nil {
+			return nil, err
+		}
+		if account != nil && bytes.Equal(account.Stamp(), one.Stamp) && !account.Expired(now) {
+			return s.ifConfirmed(account)
 		}
 	}
 	return nil, mustSignIn("the session has ended: sign in again")
@@ -207,7 +210,7 @@ func (s *Server) checkPassword(c *serve.Call, name, password string) (*access.Ac
 		return nil, mustSignIn("the name or the password is wrong")
 	}
 	s.throttle.Forgive(name, c.Address())
-	return account, nil
+	return s.ifConfirmed(account)
 }
 
 func (s *Server) SignIn(c *serve.Call) (any, error) {

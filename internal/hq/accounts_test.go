@@ -1,0 +1,100 @@
+package hq_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// changeAccess edits the accounts. A token's secret is its name.
+func (r *rig) changeAccess(add []string, remove ...string) {
+	state := must.Get(access.Decode(r.any().Config().Access))
+	for _, name := range add {
+		r.check(state.Add(access.Account{Name: name, Role: api.Admin, Token: access.Digest(name)}))
+	}
+	for _, name := range remove {
+		state.Remove(name)
+	}
+	r.edit(model.Edit{Access: state.Encode()})
+}
+
+// admits wants headquarters to accept just some of the tokens "kept", "early" and "late".
+func (r *rig) admits(when, want string) {
+	r.Helper()
+	time.Sleep(10 * time.Second)
+	var got []string
+	for _, token := range []string{"kept", "early", "late"} {
+		request, answer := httptest.NewRequest(http.MethodGet, api.Prefix+"/tokens", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		if r.any().Handler().ServeHTTP(answer, request); answer.Code == http.StatusOK {
+			got = append(got, token)
+		}
+	}
+	if strings.Join(got, " ") != want {
+		r.Errorf("%s, it accepts %v, want %q", when, got, want)
+	}
+}
+
+// revokeAndRestore revokes two of three tokens after a backup, and returns the configurations from the backup's on.
+func (r *rig) revokeAndRestore() (configs []*records.Config) {
+	r.changeAccess([]string{"kept", "early", "late"})
+	configs, backup := append(configs, r.any().Config()), r.backup()
+	for _, name := range []string{"early", "late"} {
+		r.changeAccess(nil, name)
+		configs = append(configs, r.any().Config())
+	}
+	time.Sleep(time.Minute)
+	r.admits("before the restore", "kept")
+	r.restore(backup)
+	r.admits("after the restore", "")
+	return configs
+}
+
+func TestARestoreRevivesNoRevokedToken(t *testing.T) {
+	inBubble(t, 1, 2, func(r *rig) {
+		configs := r.revokeAndRestore()
+		for i, want := range []string{"", "kept"} {
+			f, ran := r.farm(i+1), configs[i+1]
+			f.running(ran)
+			had, got := must.Get(access.Decode(ran.Access)), must.Get(access.Decode(f.awaitDown("the configuration", isConfig).Config.Access))
+			if len(got.Accounts) != len(had.Accounts) {
+				r.Errorf("farm %d had %+v, and gets %+v", i+1, had.Accounts, got.Accounts)
+			}
+			r.admits(fmt.Sprint("after farm ", i+1), want)
+		}
+	})
+}
+
+func TestAFarmThatKnowsNoMoreThanTheBackupConfirmsNothing(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.farm(1).running(r.revokeAndRestore()[0])
+		r.admits("after the farm", "")
+		if said := r.problems(); !strings.Contains(said, "windsnap users confirm") {
+			r.Errorf("health says %q", said)
+		}
+	})
+}
+
+func TestAFarmThatCannotSayWhomItAdmitsKeepsItsOwnAccounts(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f, said := r.farm(1), r.revokeAndRestore()[2].Recite()
+		said.Access = nil
+		f.connect(r.any(), records.Hello{Release: records.OldestPeer, Config: said.Config.Version})
+		f.send(records.Up{Recital: said})
+		if r.admits("after the farm", ""); slices.ContainsFunc(f.forget(), isConfig) {
+			r.Error("it got the backup's accounts")
+		}
+		r.changeAccess([]string{"new"}, "kept", "early", "late")
+		f.awaitDown("the configuration", isConfig)
+	})
+}

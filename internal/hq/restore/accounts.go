@@ -1,0 +1,90 @@
+package restore
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// A backup lacks the revocations that came after it. So headquarters refuses its accounts until
+// somebody who knows better has confirmed them: an admin, or the farms, if they had a later list.
+
+// recitesAccess is the first release whose farms say whom they let in.
+const recitesAccess = 4
+
+// Machine is what the restored machine knows besides its archive.
+type Machine struct {
+	Name    string
+	Revoked []trust.Revocation
+}
+
+// doubtAccess adds to a batch the backup's accounts and certificates, as far as they can be trusted.
+// Under a new authority, none of its certificates works.
+func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewAuthority bool) error {
+	state, err := access.Decode(config.Access)
+	if err != nil {
+		return err
+	}
+	state.Doubt()
+	for _, r := range self.Revoked {
+		state.KeepRevoked(r)
+	}
+	if hasNewAuthority {
+		state.ChangeAuthority(self.Name)
+	}
+	index.Set(b, index.Access.Key(), state.Encode())
+	return nil
+}
+
+// NarrowAccess is for a farm that runs a lost configuration. It adds to a batch the removal of what that has revoked.
+// If the farm's release can't tell, it says in plain words why the farm must keep its own.
+func NarrowAccess(b *archive.Batch, config *records.Config, farm, release int, said *records.Recital) (clash string, err error) {
+	ours, err := access.Decode(config.Access)
+	if err != nil {
+		return "", err
+	}
+	if release < recitesAccess {
+		if ours.Unconfirmed() != nil {
+			clash = fmt.Sprintf("farm %d gets no change of rules, catalogue or users until it is upgraded, or the backup's accounts are confirmed", farm)
+		}
+		return clash, nil
+	}
+	theirs, err := access.Decode(said.Access)
+	if err != nil {
+		return "", fmt.Errorf("the farm's accounts: %w", err)
+	}
+	before := ours.Encode()
+	if ours.Narrow(farm, theirs); !bytes.Equal(before, ours.Encode()) {
+		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
+	}
+	return "", nil
+}
+
+// FarmsConfirm reports whether every farm has been compared since the restore, and one had a later list than the backup.
+func (l Lineage) FarmsConfirm(config *records.Config, farms map[int]*index.Farm) (confirm bool) {
+	for _, known := range config.Catalog.Farms {
+		farm := farms[known.ID]
+		if farm == nil || farm.Compared != l.Floor {
+			return false
+		}
+		confirm = confirm || farm.Lost != 0 && farm.LostAt >= l.At && farm.Release >= recitesAccess
+	}
+	return confirm
+}
+
+// unconfirmed tells, in plain words, of the accounts that wait.
+func unconfirmed(config *records.Config) []string {
+	state, err := access.Decode(config.Access)
+	if err != nil || state.Unconfirmed() == nil { // Every request reports an unreadable state.
+		return nil
+	}
+	return []string{fmt.Sprintf(`headquarters was restored, and refuses the backup's people and tokens (%s): remove any that were revoked since, and run "windsnap users confirm"`,
+		catalog.SomeOf(state.Unconfirmed()))}
+}
