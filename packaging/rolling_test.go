@@ -122,7 +122,7 @@ func overheat(script io.Writer) (stop func() []anomaly) {
 
 // rollingRestart installs a fleet as docs/install.md says, and restarts each machine in turn.
 func rollingRestart(t *testing.T, program string) {
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(120), rand.IntN(250)) // Other packages' tests use those from 127.128.
 	var hosts []*host
 	for i, role := range append(slices.Repeat([]string{"hq"}, 3), slices.Repeat([]string{"edge"}, *edges)...) {
 		hosts = append(hosts, &host{T: t, program: program, role: role, name: fmt.Sprint(role, i+1), address: fmt.Sprint(subnet, i+1), dir: t.TempDir()})

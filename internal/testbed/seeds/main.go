@@ -33,6 +33,7 @@ var (
 	story  = flag.String("run", "", "play the test of this name, in place of a seed")
 	kinds  = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits")
 	traces = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
+	warm   = flag.Bool("build", false, "only compile, so that later runs start sooner")
 	limit  = flag.Duration("limit", 10*time.Minute, "fail a run that takes longer than this in real time")
 )
 
@@ -50,7 +51,7 @@ func main() {
 func run() error {
 	givenSeeds := flag.NArg() == 1 && *story == ""
 	givenStory := flag.NArg() == 0 && *story != ""
-	if !givenSeeds && !givenStory {
+	if !givenSeeds && !givenStory && !*warm {
 		return errors.New("after the flags, give one list of seeds, such as 17,40-50, or name a test with -run")
 	}
 	if *jobs < 1 {
@@ -74,6 +75,8 @@ func run() error {
 	}
 
 	switch {
+	case *warm:
+		return nil
 	case givenStory:
 		return show(ctx, p, "-follow", "-test.run=^"+*story+"$")
 	case len(spans) == 1 && spans[0].first == spans[0].last:
