@@ -8,7 +8,15 @@ import { launchBrowser, newTab, until, up, within } from "./site.js";
 export const password = "correct horse battery";
 const patienceMs = 90_000;
 const limit = { timeout: 240_000 };
-export const test = (title, body) => nodeTest(title, limit, body);
+/** A test that fails says what its page showed. */
+export const test = (title, body) => nodeTest(title, limit, async (t) => {
+  try {
+    await body(t);
+  } catch (error) {
+    t.diagnostic(`${page.url()} showed: ${JSON.stringify((await page.locator("body").innerText({ timeout: 5000 }).catch(String)).slice(0, 3000))}`);
+    throw error;
+  }
+});
 
 export let site, page;
 /** Until the turbines have sent a whole window and its lead-up, every snapshot is partial. */

@@ -111,7 +111,8 @@ test("an alert whose rule was removed says so", async () => {
 });
 
 test("with two of three edges dead, headquarters doesn't blame the link", async () => {
-  await watching((await site.api("POST", "/rules", { name: "oil", text: "read gearbox oil temp | alert if above 95" })).id);
+  // Turbine 2 may still be hot. An alert of its own, sent by the last edge, would end the first words before they are seen.
+  await watching((await site.api("POST", "/rules", { name: "oil", text: "read gearbox oil temp | only turbine 1 | alert if above 95" })).id);
   await site.command("kill f1-edge-2");
   await site.command("kill f1-edge-3");
   await see("either that is down, or half or more of its edge machines are");
