@@ -83,6 +83,10 @@ type Archive struct {
 	pins     int            // Copies under way, which need every pack to stay.
 	missing  int64
 	repaired int64
+
+	// These belong to the holder of turn. A damaged index goes on until command salvageAt, and the last salvage stopped at the key unsalvaged.
+	salvageAt  uint64
+	unsalvaged []byte
 }
 
 type outcome struct {
@@ -244,7 +248,7 @@ func (a *Archive) Ready() bool {
 	ready := a.group.Ready()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return ready && a.index != nil
+	return ready && a.index != nil && !a.index.withdrawn.Load()
 }
 
 // Full reports whether the disk has too little room even for records. Deleting still works.

@@ -36,7 +36,9 @@ type index struct {
 	disk    *patientDisk
 	users   sync.WaitGroup
 	damaged atomic.Bool
-	failure atomic.Pointer[failure] // The latest of its background work.
+	// withdrawn says that it is damaged, and serves only for a salvage until it is replaced.
+	withdrawn atomic.Bool
+	failure   atomic.Pointer[failure] // The latest of its background work.
 }
 
 type failure struct {
@@ -184,6 +186,9 @@ func (a *Archive) use(f func(*pebble.DB) error) error {
 		return ErrNotReady
 	}
 	defer ix.users.Done()
+	if ix.withdrawn.Load() {
+		return ErrNotReady
+	}
 	if err := f(ix.db); err != nil {
 		ix.damaged.Store(true)
 		a.rouse()

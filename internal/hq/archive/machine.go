@@ -34,6 +34,7 @@ func (a *Archive) persist(step func() error) {
 		if a.note(cannotApply, err); err == nil {
 			return
 		}
+		a.salvageAt = 0 // It may get no further, so it looks for a whole copy again.
 		chans.Sleep(a.ctx, retryAfter)
 	}
 }
@@ -176,22 +177,28 @@ func (m machine) Restore(data []byte) error {
 	return nil
 }
 
-// reach makes sure of a sound index that is at least as far as want.
+// reach makes sure of an index that is at least as far as want, and that is sound or on its way to being salvaged.
 func (a *Archive) reach(want state) error {
-	if a.index != nil && a.index.damaged.Load() {
-		if a.alone() {
+	isFarEnough := a.index != nil && a.state.Applied >= want.Applied
+	isFit := a.index != nil && (!a.index.damaged.Load() || a.state.Applied < a.salvageAt)
+	if a.index != nil && !isFit {
+		if isFit = a.alone(); isFit {
 			a.note(indexBroken, errors.New("no other machine has a copy, so restore from a backup"))
-		} else {
+		} else if !a.index.withdrawn.Swap(true) {
 			a.log.Error("the index is damaged; taking a copy from the others")
-			a.closeIndex()
 		}
 	}
-	if a.index != nil && a.state.Applied >= want.Applied {
+	if isFit && isFarEnough {
 		return nil
 	}
 	err := errors.New("no other machine has one")
 	for _, addr := range a.others() {
 		if err = a.pull(addr, want); err == nil {
+			return nil
+		}
+	}
+	if isFarEnough {
+		if err = a.salvage(); err == nil {
 			return nil
 		}
 	}
@@ -239,13 +246,18 @@ func (a *Archive) pull(addr string, want state) error {
 		a.suspect(id)
 	}
 	a.peers.prefer(addr)
+	a.log.Info("copied the index", "from", addr, "index", seen.state.Applied)
+	return a.openDraft()
+}
+
+// openDraft goes on with the draft, in place of the index that has been closed.
+func (a *Archive) openDraft() error {
 	if err := adoptDraft(a.cfg.FS, a.cfg.Dir); err != nil {
 		return err
 	}
 	if err := a.openIndex(); err != nil {
 		return err
 	}
-	a.log.Info("copied the index", "from", addr, "index", seen.state.Applied)
 	a.skipped = true
 	a.catchUpListener()
 	a.rouse()

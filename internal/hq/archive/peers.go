@@ -34,6 +34,8 @@ type request struct {
 	Standing bool `cbor:",omitempty"`
 	// Stem asks for the places of the pieces whose keys have it, in place of what else is set.
 	Stem []byte `cbor:",omitempty"`
+	// Salvage asks for what a damaged index has from a key on, in place of what else is set.
+	Salvage []byte `cbor:",omitempty"`
 }
 
 func (a *Archive) serve(raw net.Conn) {
@@ -50,8 +52,8 @@ func (a *Archive) serve(raw net.Conn) {
 			cancel()
 			return
 		}
-		if len(r.Stem) > 0 {
-			if mtls.WriteFrame(conn, records.Marshal(a.placesOf(r.Stem))) != nil {
+		if found := a.lookUp(r); found != nil {
+			if mtls.WriteFrame(conn, found) != nil {
 				return
 			}
 			continue
@@ -64,6 +66,17 @@ func (a *Archive) serve(raw net.Conn) {
 			return
 		}
 	}
+}
+
+// lookUp answers a request for part of the index, and returns nil for any other.
+func (a *Archive) lookUp(r request) []byte {
+	switch {
+	case len(r.Stem) > 0:
+		return records.Marshal(a.placesOf(r.Stem))
+	case len(r.Salvage) > 0:
+		return records.Marshal(a.readSalvage(r.Salvage))
+	}
+	return nil
 }
 
 // placesOf lists none if the index can't be read.
