@@ -20,6 +20,9 @@ func (d *doctor) health() {
 		return
 	}
 	d.machines("headquarters", d.fleet.HQ)
+	if len(d.fleet.HQ) == 2 {
+		d.found(Failure, "machines", "Join a third machine, or retire one.", "headquarters has two machines: it stops when either does, and a lost one takes a restore to replace")
+	}
 	if d.machine.Role == trust.HQ && len(d.fleet.Farms) == 0 {
 		d.found(Warning, "catalogue", catalogueFix, "it has no farm yet")
 	}
