@@ -97,7 +97,9 @@ type HQ struct {
 
 // Run runs a machine on the real disk and network until ctx ends.
 func Run(ctx context.Context, s settings.HQ) error {
-	return setback.Rerun(ctx, func(ctx context.Context) error { return runOnce(ctx, s) })
+	return runWithRoom(ctx, web.Options{Node: s.Node, FS: vfs.Default, Log: slog.Default()}, func() error {
+		return setback.Rerun(ctx, func(ctx context.Context) error { return runOnce(ctx, s) })
+	})
 }
 
 func runOnce(ctx context.Context, s settings.HQ) error {
