@@ -91,5 +91,6 @@ func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) e
 	}
 	fmt.Fprintf(out, "Restored every record and %.1f MB of samples.\n", float64(made.PieceBytes)/1e6)
 	fmt.Fprintln(out, "If there are other headquarters machines, stop them and move their archive folders away. Then start them all.")
+	fmt.Fprintln(out, `The backup's people and tokens may have been revoked since. Once headquarters runs, check them, and run "windsnap users confirm" as root.`)
 	return err
 }
