@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -34,11 +35,11 @@ func (b backend) Ready() error {
 	switch {
 	case b.stalled():
 		return errors.New("this machine can't write to its disk")
-	case !b.led.Load():
+	case !b.Led():
 		return errors.New("this machine is out of touch with most of its farm")
 	case table == nil:
 		return errors.New("the farm has not yet had its catalogue from headquarters")
-	case table.Member.Role != state.Live, !b.currency.holds(), !b.votes():
+	case table.Member.Role != state.Live, !b.verdict().Current, !b.votes():
 		return errors.New("this machine is still catching up with its farm")
 	}
 	return nil
@@ -99,7 +100,7 @@ func (b backend) awaitLedger(ctx context.Context) error {
 func (b backend) maySoonCatchUp() bool {
 	running, reachesMost := time.Since(b.started), 2*len(b.mesh.Statuses()) > len(b.ledger.Members())
 	hasLeader := b.ledger.Leader() != "" && !b.ledger.Stalled()
-	return hasLeader || running < stranded*mesh.Beat || running < startPatience && reachesMost
+	return hasLeader || running < presence.StrandedAfter*mesh.Beat || running < startPatience && reachesMost
 }
 
 func (b backend) Alert(ctx context.Context, id records.AlertID) (model.Alert, error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/ledger"
@@ -70,6 +71,7 @@ type Edge struct {
 	ledger   *ledger.Group
 	log      *log.Log
 	mesh     *mesh.Mesh
+	presence *presence.Judge
 	keeper   *keep.Keeper
 	sources  *source.Stages
 	prefixes *prefix.Stages
@@ -141,7 +143,10 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
 	e.work.Go(e.prefixes.Run)
 	e.work.Go(e.runner.Run)
-	for _, run := range []func(context.Context){e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.runControl, e.runCurrency, e.runCuts} {
+	for _, run := range []func(context.Context){
+		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run,
+		e.runLooks, e.runProofs, e.runDiary, e.runControl, e.runCuts,
+	} {
 		e.work.Go(func() { run(ctx) })
 	}
 	e.work.Go(func() {
@@ -164,13 +169,16 @@ func Start(opts Options) (*Edge, error) {
 func (e *Edge) wire(ctx context.Context) {
 	logger := e.opts.Log
 	e.background = turns.New(max(1, e.opts.Cores-1))
+	e.presence = presence.New(e.name, e.boot, time.Now(), &e.stalls.Freezes, e.loadDiary())
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
-		Commit: e.Commit, Pin: e.pinNow, Frozen: e.stalls.Long,
+		Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)
-	e.sources = source.New(source.Options{Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Unlisted: e.tellUnlisted, Background: e.background})
+	e.sources = source.New(source.Options{
+		Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background,
+	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})
 	e.runner.SetPrefixes(e.prefixes)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
@@ -24,7 +25,7 @@ func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines
 
 func (f flowFarm) Seen() uint64 { return f.sources.Seen() }
 
-func (f flowFarm) Steady() sample.Time { return sample.At(f.mesh.Steady()) }
+func (f flowFarm) Steady() sample.Time { return sample.At(f.verdict().SteadySince) }
 
 func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 
@@ -63,7 +64,7 @@ func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 
 func (f uplinkFarm) Stranded() bool {
 	// Leaders that come and go may never commit a notice.
-	unheard := f.unled.Load() > stranded || f.replica.hasNoticeOlderThan(2*adoptAfter)
+	unheard := f.verdict().Lead >= presence.Stranded || f.replica.hasNoticeOlderThan(2*adoptAfter)
 	if !unheard {
 		return false
 	}
@@ -75,7 +76,7 @@ func (f uplinkFarm) Stranded() bool {
 	return true
 }
 
-func (f uplinkFarm) LongUnled() bool { return f.unled.Load() > longUnled }
+func (f uplinkFarm) LongUnled() bool { return f.verdict().Lead == presence.LongUnled }
 
 func (f uplinkFarm) SetUnrouted(unrouted bool) { f.mesh.SetUnrouted(unrouted) }
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
@@ -55,7 +55,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	}
 	out.Health.Problems = append(out.Health.Problems, e.aloneProblems()...)
 	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)
-	if mesh.WrongClock(e.mesh.Statuses(), e.name) {
+	if presence.WrongClock(e.mesh.Statuses(), e.name) {
 		out.Health.Problems = append(out.Health.Problems, "Its clock is more than 5 s from the other machines', so it is given no work. Set its clock.")
 	}
 	if out.Health.Leader || !e.Led() {

@@ -1,10 +1,6 @@
 package edge
 
 import (
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
-
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -12,26 +8,20 @@ import (
 // summedNotices is the first byte of a file of notices that has a checksum. One with none is from release 0.2.0, or lists nothing.
 const summedNotices = 2
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 func encodeNotices(list []state.Notice) []byte {
-	record := records.Marshal(list)
 	if len(list) == 0 {
-		return record
+		return records.Marshal(list)
 	}
-	file := binary.BigEndian.AppendUint32([]byte{summedNotices}, crc32.Checksum(record, castagnoli))
-	return append(file, record...)
+	return marshalSummed([]byte{summedNotices}, list)
 }
 
 func decodeNotices(file []byte) (list []state.Notice, err error) {
-	const head = 5
-	if len(file) >= head && file[0] == summedNotices {
-		if crc32.Checksum(file[head:], castagnoli) != binary.BigEndian.Uint32(file[1:]) {
-			return nil, errors.New("wrong checksum")
-		}
-		file = file[head:]
+	if len(file) > 0 && file[0] == summedNotices {
+		err = unmarshalSummed(file[1:], &list)
+	} else {
+		err = records.Unmarshal(file, &list)
 	}
-	if err := records.Unmarshal(file, &list); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return list, nil

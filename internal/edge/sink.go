@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -42,7 +43,7 @@ func (s sink) Catalog() *catalog.Catalog {
 
 func (s sink) Healthy() bool {
 	table := s.table.Load()
-	return table != nil && table.Member.Role != state.Down && s.inTouch.Load()
+	return table != nil && table.Member.Role != state.Down && s.verdict().InTouch
 }
 
 func (s sink) CanKeep(turbine int, kinds sample.Kinds) bool { return s.keeper.CanKeep(turbine, kinds) }
@@ -66,7 +67,7 @@ func (s sink) Reached(ctx context.Context, g sample.Group) (through sample.Time)
 
 func (s sink) Lacking(ctx context.Context, g sample.Group) sample.Spans {
 	// After a blackout the others are starting too. To take them for lost would have every gateway send all that it has kept.
-	for !s.Led() && time.Since(s.started) < longestElection && chans.Sleep(ctx, mesh.Beat) {
+	for !s.Led() && time.Since(s.started) < presence.LongestElection && chans.Sleep(ctx, mesh.Beat) {
 	}
 	gather := func(q log.Query) *keep.Gathered {
 		ctx, cancel := context.WithTimeout(ctx, lackingPatience)

@@ -11,27 +11,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 // Machine is one process of an edge, as far as its keeper, on a disk and a network in memory.
 type Machine struct {
-	Disk   *vfs.MemFS
-	Log    *log.Log
-	Mesh   *mesh.Mesh
-	Keeper *keep.Keeper
+	Disk     *vfs.MemFS
+	Log      *log.Log
+	Mesh     *mesh.Mesh
+	Keeper   *keep.Keeper
+	Presence *presence.Judge
 	// Arrived, if set before Start, is given each entry that the machine logs.
 	Arrived func(*log.Entry)
 	// Commit, if set before Start, is given its keeper's commands.
 	Commit func(context.Context, state.Command) error
-	// Frozen is the times in which its process is said to have stood still.
-	Frozen atomic.Pointer[sample.Spans]
+	// Led, if set before Start, says whether it has a leader.
+	Led func() bool
 	// SyncTakes is how many nanoseconds each sync of its disk takes.
 	SyncTakes atomic.Int64
 
@@ -48,7 +50,7 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS, budget int64) *Machine {
 	m := &Machine{Disk: disk, Arrived: func(*log.Entry) {}, host: world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})}
 	m.Commit = func(context.Context, state.Command) error { return nil }
-	m.Frozen.Store(new(sample.Spans))
+	m.Led = func() bool { return true }
 	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
 	var err error
 	m.Log, err = log.Open(log.Options{
@@ -58,13 +60,13 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 	if err != nil {
 		t.Fatal(err)
 	}
+	m.Presence = presence.New(name, boot, time.Now(), new(presence.Freezes), nil)
 	m.Mesh = mesh.New(name, boot, m.host, quiet)
 	m.Keeper = keep.New(keep.Options{
 		Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) },
 		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
 		Commit: func(ctx context.Context, c state.Command) error { return m.Commit(ctx, c) },
 		Pin:    func(context.Context) error { return nil },
-		Frozen: func() sample.Spans { return *m.Frozen.Load() },
 	}, m.Log)
 	return m
 }
@@ -85,7 +87,7 @@ func (m *Machine) Start(t *testing.T, edges []string, parts ...func(context.Cont
 	ctx, cancel := context.WithCancel(t.Context())
 	var work sync.WaitGroup
 	work.Go(func() { m.Mesh.Run(ctx, func() map[string]string { return addresses }) })
-	for _, run := range append(parts, m.Log.Run, m.Keeper.Run) {
+	for _, run := range append(parts, m.Log.Run, m.Keeper.Run, m.runLooks) {
 		work.Go(func() { run(ctx) })
 	}
 	m.stop = sync.OnceFunc(func() {
@@ -97,6 +99,16 @@ func (m *Machine) Start(t *testing.T, edges []string, parts ...func(context.Cont
 		}
 	})
 	t.Cleanup(m.stop)
+}
+
+func (m *Machine) runLooks(ctx context.Context) {
+	for beat := true; beat; beat = chans.Sleep(ctx, mesh.Beat) {
+		sight := presence.Sight{Beat: true, Ready: true, InReach: m.Mesh.Statuses(), HearsPeer: m.Mesh.HearsAPeer()}
+		if m.Led() {
+			sight.Leader = m.Keeper.Self
+		}
+		m.Presence.Step(time.Now(), sight)
+	}
 }
 
 // Stop ends the process, and returns what a power cut would have left of its disk.

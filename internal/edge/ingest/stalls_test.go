@@ -54,22 +54,3 @@ func TestABatchThatLayUnreadThroughAStallIsNotHeardOnWaking(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyLongStallsAreRemembered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var stalls ingest.Stalls
-		stop := stalls.Watch(t.Context())
-		time.Sleep(time.Minute)
-		stop()
-		time.Sleep(time.Second)
-		began := stalls.UnreadSince()
-		if long := stalls.Long(); len(long) > 0 {
-			t.Errorf("after a short stall from %v, it has %v", began, long)
-		}
-		want := sample.Span{From: sample.Now(), To: sample.Now() + 9*sample.Second}
-		time.Sleep(9 * time.Second)
-		if long := stalls.Long(); len(long) != 1 || long[0] != want {
-			t.Errorf("it has %v, want %v", long, want)
-		}
-	})
-}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -30,7 +31,6 @@ const (
 	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
 	deafAtMost  = 15
 	statusEvery = 10
-	clockLimit  = 5 * sample.Second
 )
 
 // Pace says when a message leaves. Whatever is queued before it goes with it.
@@ -83,21 +83,7 @@ const (
 )
 
 // Status is what an edge says of itself.
-type Status struct {
-	Boot  uint64
-	Clock sample.Time // In a peer's status: its clock minus ours.
-	Deaf  []string    // The peers that it doesn't hear.
-	// Filled is the state.Member.Since under which it has caught up.
-	Filled sample.Time
-	// Stalled says that it can't follow the ledger, and so should be given no work.
-	Stalled bool
-	// Hearing counts the sensors that reach its source stages as often as they usually do.
-	Hearing int
-	// Heard is the latest time in which gateways' entries kept coming into its log.
-	Heard sample.Span
-	// Unrouted says that it has alerts for headquarters, and has failed to get through.
-	Unrouted bool `cbor:",omitempty"`
-}
+type Status = presence.Status
 
 // Mesh is one edge's end. Register all handlers before Run.
 type Mesh struct {
@@ -116,8 +102,7 @@ type Mesh struct {
 	work        sync.WaitGroup
 
 	mu      sync.Mutex
-	status  Status
-	steady  time.Time
+	status  presence.Status
 	changed chan struct{}
 }
 
@@ -129,7 +114,7 @@ type peer struct {
 	handling   atomic.Int32 // Its frames that are being dispatched.
 	reachable  atomic.Bool
 	generation atomic.Uint64
-	status     atomic.Pointer[Status]
+	status     atomic.Pointer[presence.Status]
 
 	mu    sync.Mutex
 	calls map[uint64]chan []byte
@@ -137,7 +122,7 @@ type peer struct {
 
 // New returns a mesh that reaches nobody yet.
 func New(self string, boot uint64, net mtls.Network, log *slog.Logger) *Mesh {
-	m := &Mesh{self: self, net: net, log: log, status: Status{Boot: boot}, steady: time.Now(), changed: make(chan struct{}, 1)}
+	m := &Mesh{self: self, net: net, log: log, status: presence.Status{Boot: boot}, changed: make(chan struct{}, 1)}
 	m.peers.Store(&map[string]*peer{})
 	m.lastCall.Store(boot)
 	m.step = time.AfterFunc(step, m.takeStep)
@@ -174,7 +159,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 	}
 	beats := chans.Every(ctx, Beat)
 	last := time.Now()
-	var told Status
+	var told presence.Status
 	var strain float64 // Rises with each late beat, and fades.
 	for beat := 0; ; beat++ {
 		if beat%statusEvery == 0 || len(*m.peers.Load()) < 2 {
@@ -184,7 +169,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		if time.Since(last) > Beat*3/2 {
 			strain++
 		}
-		status := m.judge(time.Since(last) > deafAfter*Beat, min(deafAfter+int32(strain/2), deafAtMost))
+		status := m.judge(min(deafAfter+int32(strain/2), deafAtMost))
 		last = time.Now()
 		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf)
 		told = status
@@ -243,9 +228,9 @@ func (m *Mesh) setPeers(ctx context.Context, addrs map[string]string) {
 }
 
 // judge counts a beat against every peer, and returns this edge's status.
-func (m *Mesh) judge(paused bool, patience int32) Status {
+func (m *Mesh) judge(patience int32) presence.Status {
 	var deaf []string
-	changed := paused
+	changed := false
 	for _, p := range *m.peers.Load() {
 		status := p.status.Load()
 		if p.handling.Load() > 0 {
@@ -270,7 +255,6 @@ func (m *Mesh) judge(paused bool, patience int32) Status {
 	defer m.mu.Unlock()
 	m.status.Deaf = deaf
 	if changed {
-		m.steady = time.Now()
 		chans.Signal(m.changed)
 	}
 	return m.status
@@ -329,7 +313,7 @@ func (m *Mesh) Ahead() sample.Time {
 			ahead = max(ahead, status.Clock)
 		}
 	}
-	return min(ahead, clockLimit)
+	return min(ahead, presence.ClockLimit)
 }
 
 // Reachable reports whether this edge and that one hear each other.
@@ -349,12 +333,12 @@ func (m *Mesh) Fading() bool {
 }
 
 // Statuses returns the status of every reachable edge, this one's included.
-func (m *Mesh) Statuses() map[string]Status {
+func (m *Mesh) Statuses() map[string]presence.Status {
 	m.mu.Lock()
 	own := m.status
 	m.mu.Unlock()
 	own.Clock = 0
-	out := map[string]Status{m.self: own}
+	out := map[string]presence.Status{m.self: own}
 	for name, p := range *m.peers.Load() {
 		if status := p.status.Load(); status != nil && p.reachable.Load() {
 			out[name] = *status
@@ -377,17 +361,18 @@ func (m *Mesh) SetStalled(stalled bool) {
 	m.status.Stalled = stalled
 }
 
-// TradeHeard sets that part of this edge's status, and returns what each peer last said of itself, in reach or not.
-func (m *Mesh) TradeHeard(own sample.Span) (peers sample.Spans) {
+// TradeLives gives trade what each peer last said of itself, in reach or not, and has this edge's status say what that returns.
+func (m *Mesh) TradeLives(trade func(told presence.Diary) presence.Diary) {
+	var told presence.Diary
 	for _, p := range *m.peers.Load() {
-		if status := p.status.Load(); status != nil {
-			peers = peers.Add(status.Heard)
+		if status := p.status.Load(); status != nil && max(status.Clock, -status.Clock) <= presence.ClockLimit {
+			told = append(told, status.Lives...)
 		}
 	}
+	own := trade(told)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Heard = own
-	return peers
+	m.status.Lives = own
 }
 
 // SetHearing sets that part of this edge's status.
@@ -404,24 +389,5 @@ func (m *Mesh) SetUnrouted(unrouted bool) {
 	m.status.Unrouted = unrouted
 }
 
-// Steady returns when a peer last came or went, or this machine last stood still.
-func (m *Mesh) Steady() time.Time {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.steady
-}
-
 // Changed is signalled, for one listener, when a peer comes or goes.
 func (m *Mesh) Changed() <-chan struct{} { return m.changed }
-
-// WrongClock reports whether an edge's clock is more than 5 s from those of most of the
-// others. Such an edge would age out or misdate its samples, so it is given no work.
-func WrongClock(statuses map[string]Status, name string) bool {
-	apart := 0
-	for _, other := range statuses {
-		if off := other.Clock - statuses[name].Clock; max(off, -off) > clockLimit {
-			apart++
-		}
-	}
-	return 2*apart > len(statuses)
-}

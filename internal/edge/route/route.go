@@ -81,7 +81,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		t.Member = state.Member{Role: state.Down}
 	}
 	if usable == nil {
-		usable = liveBoots(s.View)
+		usable = LiveBoots(s.View)
 		if t.Member.Role != state.Live {
 			delete(usable, self) // The view has an earlier process of this edge.
 		}
@@ -104,7 +104,8 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	return t
 }
 
-func liveBoots(view state.View) map[string]uint64 {
+// LiveBoots returns the boot of each live edge.
+func LiveBoots(view state.View) map[string]uint64 {
 	boots := map[string]uint64{}
 	for _, edge := range view.With(state.Live) {
 		boots[edge] = view.Edges[edge].Boot

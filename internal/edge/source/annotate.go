@@ -2,7 +2,6 @@ package source
 
 import (
 	"github.com/windsnap/windsnap/internal/edge/series"
-	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -21,7 +20,7 @@ func (s *Stages) annotate(piece *records.Piece) {
 	shape, rates := table.Shape(piece.Group), table.Rates(piece.Group)
 	unlisted := widened(table.Unlisted(piece.Group), shape)
 	excuse(piece, unlisted, records.NotInCatalogue)
-	excuse(piece, widened(blackouts(table.Deaf, s.Keeper.Stops()), shape).Minus(unlisted), records.FarmDown)
+	excuse(piece, widened(blackouts(table.Deaf), shape).Minus(unlisted), records.FarmDown)
 	if shape.OnChange || len(piece.Data) == 0 {
 		return
 	}
@@ -35,19 +34,10 @@ func (s *Stages) annotate(piece *records.Piece) {
 	}
 }
 
-// blackouts returns the times in which no edge heard anything and this one was stopped or frozen, each with the moment before.
-func blackouts(deaf, stops sample.Spans) (spans sample.Spans) {
+// blackouts returns the times in which the farm was deaf, each with the moment before.
+func blackouts(deaf sample.Spans) (spans sample.Spans) {
 	for _, span := range deaf {
-		for _, stop := range stops {
-			if !stop.Clip(span).Empty() {
-				// The log's last entry may be a little older than the ledger's. If it is much older, this edge was only idle.
-				from := stop.From
-				if from < span.From-state.Pause {
-					from = span.From
-				}
-				spans = spans.Add(sample.Span{From: from - unsynced, To: min(stop.To, span.To)})
-			}
-		}
+		spans = spans.Add(sample.Span{From: span.From - unsynced, To: span.To})
 	}
 	return spans
 }

@@ -7,18 +7,16 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// The ledger has the farm as deaf in both stories, as it also may with no quorum.
-func TestASilenceWhileTheFarmWasFrozenIsNotTheSources(t *testing.T) {
+func TestASilenceWhileTheFarmWasDeafIsNotTheSources(t *testing.T) {
 	for _, want := range []records.Reason{records.SourceSilent, records.FarmDown} {
 		story(t, func(f *farm) {
 			f.stream(0, 40)
 			f.raise()
 			f.runUntil(55)
-			if want == records.FarmDown {
-				f.machines["c"].Frozen.Store(&sample.Spans{f.span(40, 55)})
-			}
 			table := f.Table("c")
-			table.Deaf = sample.Spans{f.span(40, 55)}
+			if want == records.FarmDown {
+				table.Deaf = sample.Spans{f.span(40, 55)}
+			}
 			f.stages["c"].SetTable(table)
 			f.stream(55, 75)
 			var listed sample.Spans

@@ -20,6 +20,9 @@ type landing struct {
 
 // Arrived takes an entry that this edge has logged.
 func (s *Stages) Arrived(e *log.Entry) {
+	if e.Flags&(log.Carry|log.Void) == 0 {
+		s.Presence.HearGateway(sample.Now())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.turbines[e.Turbine]

@@ -11,9 +11,9 @@ import (
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
-	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -23,10 +23,6 @@ const (
 	unfedLag = 2 * sample.Second
 	// habitFrom is how much history a feed starts with, to learn its source's pace.
 	habitFrom = 30 * sample.Second
-	// After an edge has come or gone, gateways get settling to find their way before anything goes on
-	// without them. If that keeps happening, the frontiers go on after longestHold.
-	settling    = 2500 * time.Millisecond
-	longestHold = 8 * time.Second
 
 	beatsASecond = int(time.Second / mesh.Beat)
 )
@@ -106,52 +102,12 @@ func (s *Stages) hurry(c *channel, through sample.Time) {
 	}
 }
 
-// patience decides whether frontiers may go on by the clock. Just after a disturbance, a source's silence is likely the farm's own.
-type patience struct {
-	led, hears                   bool
-	looked, disturbed, heldSince time.Time
-	// calm is the last moment at which the farm was led and steady, or zero if this edge has stood still since.
-	calm    sample.Time
-	lastLed time.Time
-}
-
-func (p *patience) allows(now, steadySince time.Time, led, hears bool) bool {
-	paused := now.Sub(p.looked) > 5*mesh.Beat
-	if paused || led != p.led || hears != p.hears {
-		p.disturbed = now
-	}
-	steady := now.Sub(p.disturbed) > settling && now.Sub(steadySince) > settling
-	if steady || paused || !hears {
-		p.heldSince = now
-	}
-	if led {
-		p.lastLed = now
-	}
-	if paused {
-		p.calm = 0
-	} else if led && steady {
-		p.calm = sample.At(now)
-	}
-	p.led, p.hears, p.looked = led, hears, now
-	return hears && (steady || now.Sub(p.heldSince) > longestHold)
-}
-
-// isListening reports whether an edge with no leader would hear a gateway that sent. If they all left when its
-// peers or its leader did, it is this edge that is cut off. If some stayed, it listens for as long as the ledger will count it so.
-func (s *Stages) isListening(now, steadySince time.Time, inCompany bool) bool {
-	const pause = time.Duration(state.Pause)
-	quiet, someStayed := now.Sub(s.arrived), s.arrived.Sub(steadySince) > pause && s.arrived.Sub(s.lastLed) > pause
-	return quiet < time.Second || someStayed && (inCompany || quiet < pause)
-}
-
 // goOn moves on the frontiers whose sources have fallen behind.
 func (s *Stages) goOn(beat int) {
-	steadySince, led := s.Mesh.Steady(), s.Ledger.Led()
-	inCompany := s.Mesh.HearsAPeer()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	allowed := s.allows(now, steadySince, led, led || s.isListening(now, steadySince, inCompany))
+	farm := s.Presence.Verdict(now)
 	s.endFaults()
 	for id, t := range s.turbines {
 		hasTurn := (beat+id)%beatsASecond == 0
@@ -160,8 +116,8 @@ func (s *Stages) goOn(beat int) {
 				continue
 			}
 			// A source that had stopped before the disturbance is not finding its way.
-			stoppedBefore := led && c.feed.HadStopped(s.calm)
-			s.advance(c, sample.At(now), stoppedBefore || allowed && now.Sub(c.began) > settling)
+			stoppedBefore := farm.Lead == presence.Led && c.feed.HadStopped(farm.Calm)
+			s.advance(c, sample.At(now), stoppedBefore || farm.MayGoOn && now.Sub(c.began) > presence.Settling)
 		}
 	}
 }

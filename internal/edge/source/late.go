@@ -64,8 +64,9 @@ func (s *Stages) runReports(ctx context.Context) {
 		late = s.sift(ctx, late)
 		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Started: s.Keeper.Started(), Through: through, Audited: audited, PlacedAt: table.PlacedAt}
 		report.Undated = s.undated()
-		heard := s.Keeper.Heard()
-		s.Ledger.Read(func(farm *state.State) { report.Heard = farm.SeemsDeaf(heard, sample.Now()) })
+		now := time.Now()
+		diary := s.Presence.Diary(now)
+		s.Ledger.Read(func(farm *state.State) { _, report.Heard = farm.Listening(diary, sample.At(now)) })
 		late = s.commitReport(ctx, report, number)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -82,7 +83,8 @@ func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (
 
 // lastKnownAlive is for a birth whose process this one has never had in reach.
 func (s *Stages) lastKnownAlive(b *series.Birth, carried sample.Time) (alive sample.Time) {
-	s.Ledger.Read(func(farm *state.State) { alive = min(farm.LivedThrough(b.Taker), sample.Now()) })
+	s.Ledger.Read(func(farm *state.State) { alive = farm.LivedThrough(b.Taker) })
+	alive = min(max(alive, s.Presence.Diary(time.Now()).LivedThrough(b.Taker)), sample.Now())
 	if !b.Outlived {
 		alive = max(alive, carried) // No carry passes a birth whose process may have gone.
 	}

@@ -60,9 +60,11 @@ func story(t *testing.T, play func(f *farm)) {
 		f.world = memnet.New(1)
 		for _, edge := range edges {
 			m := edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
-			stages := source.New(source.Options{Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1)})
+			stages := source.New(source.Options{
+				Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1),
+			})
 			stages.SetReader(f)
-			m.Arrived = stages.Arrived
+			m.Arrived, m.Led = stages.Arrived, f.Led
 			f.machines[edge], f.stages[edge] = m, stages
 		}
 		f.route(edges...)

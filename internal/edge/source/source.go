@@ -25,6 +25,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -49,10 +50,11 @@ type Ledger interface {
 
 // Options configure the stages.
 type Options struct {
-	Self   string
-	Mesh   *mesh.Mesh
-	Keeper *keep.Keeper
-	Ledger Ledger
+	Self     string
+	Mesh     *mesh.Mesh
+	Keeper   *keep.Keeper
+	Ledger   Ledger
+	Presence *presence.Judge
 	// Unlisted is given what comes late while the ledger is slow to list it, or has no leader.
 	Unlisted func([]state.Late)
 	// Background is for work on the past: reading, sifting and compressing. With a turn fewer
@@ -100,9 +102,8 @@ type Stages struct {
 	wantedAt           uint64
 	standingBy         map[int]standingBy // By turbine.
 	stoodAs            state.Member
-	patience
-	lastTape uint64
-	faults   []fault
+	lastTape           uint64
+	faults             []fault
 }
 
 // turbine is the channels of one turbine that start on this edge.

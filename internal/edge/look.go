@@ -1,0 +1,70 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
+)
+
+// This file shows the presence.Judge what the edge sees.
+
+// runLooks never waits for the ledger's state, so that the verdict stays fresh while work is placed.
+func (e *Edge) runLooks(ctx context.Context) {
+	beats := chans.Every(ctx, mesh.Beat)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.mesh.Changed():
+			e.look(false)
+		case <-beats:
+			e.look(true)
+		}
+		chans.Signal(e.looked)
+	}
+}
+
+func (e *Edge) look(beat bool) {
+	e.looking.Lock()
+	defer e.looking.Unlock()
+	e.mesh.SetStalled(e.stalled())
+	sight := presence.Sight{
+		Beat: beat, Leader: e.ledger.Leader(), Ready: e.ledger.Ready(),
+		InReach: e.mesh.Statuses(), HearsPeer: e.mesh.HearsAPeer(), HearsHQ: e.uplink.HearsHeadquarters(),
+	}
+	for _, m := range e.ledger.Members() {
+		sight.Members = append(sight.Members, m.Name)
+	}
+	e.mesh.TradeLives(e.presence.Trade)
+	e.presence.Step(time.Now(), sight)
+	e.unled.Store(int64(max(0, e.verdict().Lead-presence.Unsound)))
+	e.retired.Store(e.ledger.Retired())
+}
+
+func (e *Edge) verdict() presence.Verdict { return e.presence.Verdict(time.Now()) }
+
+// Led reports whether this edge is in touch with a leader, and has caught up with it.
+func (e *Edge) Led() bool { return e.verdict().Lead == presence.Led }
+
+func (e *Edge) stalled() bool { return e.ledger.Stalled() || e.log.Stalled() }
+
+// runProofs has the ledger show, after each break in being led, that this edge has every change.
+func (e *Edge) runProofs(ctx context.Context) {
+	for beats := chans.Every(ctx, mesh.Beat); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-beats:
+		}
+		if spell, must := e.presence.Unproved(); must {
+			try, cancel := context.WithTimeout(ctx, presence.CurrentFor)
+			if asked := time.Now(); e.ledger.Barrier(try) == nil {
+				e.presence.Prove(spell, asked)
+			}
+			cancel()
+		}
+	}
+}

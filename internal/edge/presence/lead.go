@@ -1,0 +1,118 @@
+package presence
+
+import (
+	"slices"
+	"time"
+)
+
+// Lead says whether an edge is led, or else for how long it has not been. Each is worse than the last.
+type Lead int
+
+const (
+	// Led is an edge that is in touch with a leader, and has caught up with it.
+	Led Lead = iota
+	// Unsound is one that has a leader, but is behind it, can't write its disk, or reaches few edges.
+	Unsound
+	// Unled is one that has had no leader for a beat.
+	Unled
+	// Leaderless is one that places work on those in its reach, so that alerting waits neither for an election nor for a quorum.
+	Leaderless
+	// Stranded is one that does so even if it is alone or has just started, and tells headquarters itself.
+	Stranded
+	// LongUnled is one that connects only to say so. That is well within a record's deadline.
+	LongUnled
+)
+
+const (
+	// StrandedAfter, like the next two, counts beats without a leader.
+	StrandedAfter                   = 15
+	leaderlessAfter, longUnledAfter = 3, 300
+	// LongestElection is how long a farm may be without a leader, and yet be well.
+	LongestElection = 4 * time.Second
+	// CurrentFor is how long an edge vouches for its answers after it last knew that it had every change.
+	CurrentFor = 2 * time.Second
+)
+
+type lead struct {
+	leader         string
+	sound, inTouch bool
+	// with and without count the beats in a row at which it had a leader, and had none.
+	with, without int
+	lastHad       time.Time
+	// spell rises at each break in being led, and proved is whether it has been shown to have caught up since.
+	// To be led doesn't show that: a machine that was frozen wakes up believing so, and hears old messages first.
+	spell     int
+	proved    bool
+	currentAt time.Time
+}
+
+func (l *lead) step(now time.Time, self string, sight *Sight, wasFrozen bool) {
+	_, reachesLeader := sight.InReach[sight.Leader]
+	reachesMost := 2*len(sight.InReach) > len(sight.Members)
+	if sight.Beat {
+		l.with++
+		l.without++
+	}
+	isAlone := len(sight.InReach) == 1 && !reachesMost // The ledger takes longer to find that out.
+	if reachesLeader && !isAlone {
+		l.leader, l.without, l.lastHad = sight.Leader, 0, now
+	} else {
+		l.leader, l.with = "", 0
+	}
+	l.sound = sight.Ready && !sight.InReach[self].Stalled && reachesMost
+	// One that goes on is no election: the farm may have gone on with members that this edge doesn't know.
+	electing := now.Sub(l.lastHad) < LongestElection && !someHearsMore(self, sight)
+	l.inTouch = l.sound && (l.leader != "" || electing)
+
+	if wasFrozen || l.state() != Led {
+		l.spell, l.proved = l.spell+1, false
+	}
+	if l.proved {
+		l.currentAt = now
+	}
+}
+
+// someHearsMore reports whether a peer hears a member that this edge can't reach.
+func someHearsMore(self string, sight *Sight) bool {
+	for _, member := range sight.Members {
+		if _, inReach := sight.InReach[member]; inReach {
+			continue
+		}
+		for name, status := range sight.InReach {
+			if name != self && !slices.Contains(status.Deaf, member) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (l *lead) state() Lead {
+	switch {
+	case l.without > longUnledAfter:
+		return LongUnled
+	case l.without > StrandedAfter:
+		return Stranded
+	case l.without > leaderlessAfter:
+		return Leaderless
+	case l.without > 0:
+		return Unled
+	case l.leader == "" || !l.sound:
+		return Unsound
+	}
+	return Led
+}
+
+// Unproved reports whether the edge must show that it has all that its farm has committed. It then gives the spell to Prove.
+func (j *Judge) Unproved() (spell int, must bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.lead.spell, j.lead.state() == Led && !j.lead.proved
+}
+
+// Prove takes the ledger's word that the edge has all that was committed by some time of a spell.
+func (j *Judge) Prove(spell int, asked time.Time) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.lead.proved, j.lead.currentAt = spell == j.lead.spell, asked
+}
