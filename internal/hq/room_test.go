@@ -29,7 +29,8 @@ func TestAMachineThatCannotStartOnAFullDiskSaysSoAndWaits(t *testing.T) {
 			return nil
 		})
 	}()
-	answer := must.Get(http.Get("http://" + listener.Addr().String() + api.Prefix + "/alerts"))
+	answer, err := http.Get("http://" + listener.Addr().String() + api.Prefix + "/alerts")
+	must.Do(err)
 	defer answer.Body.Close()
 	if said := string(must.Get(io.ReadAll(answer.Body))); answer.StatusCode != http.StatusServiceUnavailable || !strings.Contains(said, "disk is full") {
 		t.Errorf("it answers %d, %s", answer.StatusCode, said)
