@@ -54,6 +54,10 @@ type Alert struct {
 	Raised   Time `json:"raised"`             // When the farm's detector fired.
 	Received Time `json:"received,omitempty"` // When headquarters first had it.
 
+	// Timing is the least trusted word among the samples that raised it, if Time may be over 2 s from the truth.
+	Timing       string `json:"timing,omitempty"`
+	TimingReason string `json:"timing_reason,omitempty"` // In plain words.
+
 	Standing       string `json:"standing,omitempty"`
 	StandingReason string `json:"standing_reason,omitempty"` // In plain words.
 	Without        []Skip `json:"without,omitempty"`         // The input that it was last judged without.

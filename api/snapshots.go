@@ -43,6 +43,11 @@ type Contents struct {
 	Progress *Progress `json:"progress,omitempty"`
 	Missing  []Missing `json:"missing,omitzero"`
 	Clocks   []Clock   `json:"clocks,omitempty"`
+	// Timing says how far the times of the raw streams can be trusted, wherever Timings says nothing else.
+	Timing  string   `json:"timing,omitempty"`
+	Timings []Timing `json:"timings,omitempty"`
+	// CheckedByTiming lists the periodic streams in which only a pause can show a loss. Where times are irregular, a lost sample could hide.
+	CheckedByTiming []TurbineKinds `json:"checked_by_timing,omitempty"`
 	// Numbered lists the streams whose protocol has no sequence numbers. Theirs are windsnap's, and hold only within this revision.
 	Numbered []TurbineKinds `json:"numbered_by_windsnap,omitempty"`
 }

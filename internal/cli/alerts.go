@@ -124,6 +124,9 @@ func status(a *api.Alert) string {
 	if a.Standing != "" && a.Standing != api.Confirmed {
 		words += ", " + a.Standing
 	}
+	if a.Timing != "" {
+		words += ", time: " + a.Timing
+	}
 	if a.Active && a.Unchecked {
 		words += ", unchecked"
 	}

@@ -128,6 +128,9 @@ func (s *Session) picture(p *api.Picture) {
 	if a.StandingReason != "" {
 		s.field("Standing", "%s: %s", a.Standing, a.StandingReason)
 	}
+	if a.Timing != "" {
+		s.field("Time", "%s: %s", a.Timing, a.TimingReason)
+	}
 	if a.Ack != nil {
 		s.field("Acked", "by %s at %s", a.Ack.By, when(a.Ack.At))
 	}
@@ -170,6 +173,25 @@ func (s *Session) snapshot(whole *api.Snapshot) {
 	s.contents(&whole.Contents, whole.Review, first.Time)
 }
 
+// timings says how far the times can be trusted, and the check for gaps.
+func (s *Session) timings(c *api.Contents, alert api.Time) {
+	const shown = 8
+	timings := c.TimingsByTurbine()
+	for _, t := range timings[:min(shown, len(timings))] {
+		s.field("Times", "%s for %s of farm %d, %s, within %+.1f s to %+.1f s. %s", t.Timing, c.KindNames(t.Sensors), t.Farm,
+			api.Turbines(s.forNames(), t.Farm, t.Turbine), time.Duration(t.After-alert).Seconds(), time.Duration(t.Through-alert).Seconds(), t.Detail)
+	}
+	switch {
+	case len(timings) > shown:
+		s.field("Times", "and %s more, which --json lists", api.Count(len(timings)-shown, ""))
+	case len(timings) == 0:
+		s.field("Times", "%s", strings.ReplaceAll(c.Timing, "_", " "))
+	}
+	if n := len(c.CheckedByTiming); n > 0 {
+		s.field("Gaps", "streams of %s %s", api.Count(n, "turbine"), api.CheckedByTimingWords)
+	}
+}
+
 // contents lists what is missing by reason, with times in seconds from the alert.
 func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) {
 	if c.AtHQ {
@@ -180,6 +202,7 @@ func (s *Session) contents(c *api.Contents, review *api.Review, alert api.Time) 
 	for _, clock := range c.Clocks {
 		s.field("Clock", "farm %d, %s: its times were moved by %s", clock.Farm, api.Turbines(s.forNames(), clock.Farm, clock.Turbine), time.Duration(clock.Offset))
 	}
+	s.timings(c, alert)
 	if review != nil {
 		s.field("Review", "%s", reviewWords(review))
 	}

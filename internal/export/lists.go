@@ -75,8 +75,12 @@ func writeReadme(w io.Writer, m *Manifest, cat *catalog.Catalog) {
 
 func writeStreams(w io.Writer, m *Manifest, cat *catalog.Catalog, gaps gapIndex) {
 	l := newLines(w, m.Options)
-	l.text("stream", "farm", "turbine", "step", "name", "unit", "table", "samples", "missing (s)", "tag", "farm name", "turbine name")
+	l.text("stream", "farm", "turbine", "step", "name", "unit", "table", "samples", "missing (s)", "tag", "farm name", "turbine name", "timing", "gaps checked by")
 	l.end()
+	timings := map[[2]int][]api.Timing{}
+	for _, t := range m.contents().Timings {
+		timings[[2]int{t.Farm, t.Turbine}] = append(timings[[2]int{t.Farm, t.Turbine}], t)
+	}
 	for _, table := range m.Tables {
 		for _, s := range table.Streams {
 			l.text(s.ID.String())
@@ -85,6 +89,7 @@ func writeStreams(w io.Writer, m *Manifest, cat *catalog.Catalog, gaps gapIndex)
 			l.seconds(gaps.of(s.ID).Len())
 			tag, farm, turbine := siteNames(cat, s.ID)
 			l.text(tag, farm, turbine)
+			l.text(timingsOf(m.contents(), timings[[2]int{s.ID.Farm, s.ID.Turbine}], s.ID))
 			l.end()
 		}
 	}
@@ -133,7 +138,7 @@ func NewAlertSheet(w io.Writer, o Options) AlertSheet {
 	l := newLines(w, o)
 	l.text(strings.Split("time (UTC),farm,feeder,turbine,sensor,severity,value,unit,rule,rule version,rule name,message,"+
 		"active,cleared (UTC),cleared by,shelved,acknowledged (UTC),acknowledged by,note,alert,snapshot,snapshot state,saved (UTC),"+
-		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name,farm name,value word", ",")...)
+		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name,farm name,value word,timing", ",")...)
 	l.end()
 	return AlertSheet{l}
 }
@@ -155,7 +160,7 @@ func (s AlertSheet) Add(alerts []api.Alert) error {
 		l.text(ack.By, ack.Note, a.ID, a.Snapshot, a.State)
 		l.time(a.Saved)
 		review := cmp.Or(a.Review, &api.Review{})
-		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold), a.TurbineName, a.FarmName, a.ValueWord)
+		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold), a.TurbineName, a.FarmName, a.ValueWord, a.Timing)
 		l.end()
 	}
 	return s.l.err

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,6 +47,7 @@ func (m *Manifest) remarks() []string {
 	if rest := len(c.Clocks) - mostRemarked; rest > 0 {
 		remarks = append(remarks, fmt.Sprintf("%s lists %s more.", manifestFile, api.Count(rest, "offset")))
 	}
+	remarks = append(remarks, timingRemarks(c)...)
 	if n := len(c.Numbered); n > 0 {
 		remarks = append(remarks, fmt.Sprintf(
 			"Streams of %s came with no sequence numbers. Theirs are windsnap's, and %s lists them.", api.Count(n, "turbine"), manifestFile))
@@ -57,19 +59,50 @@ func (m *Manifest) remarks() []string {
 	return remarks
 }
 
+// timingRemarks says which times can't be taken as they stand. An export of a release before 0.4.0 has no timing at all.
+func timingRemarks(c *api.Contents) (remarks []string) {
+	if c.Timing == api.NotRecorded {
+		remarks = append(remarks, fmt.Sprintf("The samples %s.", api.TimingWords(c.Timing, 0)))
+	}
+	timings := slices.DeleteFunc(c.TimingsByTurbine(), func(t api.Timing) bool { return t.Timing == api.Measured })
+	for _, t := range timings[:min(len(timings), mostRemarked)] {
+		remarks = append(remarks, fmt.Sprintf("The times of farm %d, turbine %d%s are marked %s, after %s and through %s. %s",
+			t.Farm, t.Turbine, kindNames(c, t.Sensors), strings.ToUpper(t.Timing), t.After, t.Through, t.Detail))
+	}
+	if len(timings) > mostRemarked {
+		remarks = append(remarks, fmt.Sprintf("%s marks the times of more streams.", streamsFile))
+	}
+	if n := len(c.CheckedByTiming); n > 0 {
+		remarks = append(remarks, fmt.Sprintf("Periodic streams of %s %s.", api.Count(n, "turbine"), api.CheckedByTimingWords))
+	}
+	return remarks
+}
+
 // kindNames names the kinds of some sensors in brackets, or returns "".
 func kindNames(c *api.Contents, sensors []api.Sensors) string {
-	var names []string
-	for _, kind := range c.Kinds {
-		if slices.ContainsFunc(sensors, func(s api.Sensors) bool { return s.Kind == int(kind.ID) }) {
-			names = append(names, kind.Name)
-		}
-	}
-	if len(names) == 0 {
+	if len(sensors) == 0 {
 		return ""
 	}
-	if len(names) > mostRemarked {
-		names = append(names[:mostRemarked], "and others")
+	return " (sensors of " + c.KindNames(sensors) + ")"
+}
+
+// timingsOf returns the words that a raw stream's times have, and how its gaps were found. Its turbine has some timings.
+func timingsOf(c *api.Contents, timings []api.Timing, id api.Stream) (words, checkedBy string) {
+	if id.Step != 0 {
+		return "", ""
 	}
-	return " (sensors of " + strings.Join(names, ", ") + ")"
+	var own []string
+	for _, t := range timings {
+		if t.Covers(id) && !slices.Contains(own, t.Timing) {
+			own = append(own, t.Timing)
+		}
+	}
+	checkedBy = "numbers"
+	isOwn := func(k api.TurbineKinds) bool {
+		return k.Farm == id.Farm && k.Turbine == id.Turbine && slices.Contains(k.Kinds, id.Kind)
+	}
+	if slices.ContainsFunc(c.Numbered, isOwn) {
+		checkedBy = "timing"
+	}
+	return cmp.Or(strings.Join(own, " "), c.Timing), checkedBy
 }

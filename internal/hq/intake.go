@@ -189,7 +189,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked
 	have.Ack, have.Remarks = a.Ack, a.Remarks
 	have.Standing, have.StandingReason = a.Standing, a.StandingReason
-	have.Value, have.Without, have.Checking = a.Value, a.Without, a.Checking
+	have.Value, have.Without, have.Timing, have.Checking = a.Value, a.Without, a.Timing, a.Checking
 	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
 	complete := old.Latest().State == records.Complete
 	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition

@@ -34,6 +34,9 @@ func (s *session) storePieces(up *records.Up) error {
 	said := records.Turn{Connection: s.number.Load(), Message: up.N}
 	for i := range pieces {
 		p := &pieces[i]
+		if up.Timed {
+			p.Gaps = append(p.Gaps, records.TimedNote(p.Span))
+		}
 		if i < len(marks) && marks[i].Given() {
 			p.Mark = marks[i]
 		} else {
@@ -208,7 +211,7 @@ func (s *session) check(up *records.Up) error {
 	if err != nil {
 		return err
 	}
-	return s.storePieces(&records.Up{N: up.N, Pieces: renewed, Marks: up.Marks, Period: up.Period})
+	return s.storePieces(&records.Up{N: up.N, Pieces: renewed, Marks: up.Marks, Period: up.Period, Timed: up.Timed})
 }
 
 func dataBytes(pieces []records.Piece) (bytes int) {

@@ -158,6 +158,8 @@ var (
 // choices has the fields that are one of a few words.
 var choices = map[string][]any{
 	"Alert.severity": append([]any{"none"}, severities...),
+	"Alert.timing":   {api.Estimated, api.Unverified, api.Arrival},
+	"Timing.timing":  {api.Measured, api.Estimated, api.Unverified, api.Arrival, api.NotRecorded},
 	"Alert.standing": {api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged},
 	"Alert.state":    states,
 	"Check.outcome":  {api.OK, api.Ask, api.Stop},

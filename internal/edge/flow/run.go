@@ -22,6 +22,7 @@ type run struct {
 	cursors            []sample.Time    // By input: how far it has been fed.
 	readings           []prefix.Reading // By input, for those that are derived.
 	holes              holes
+	timings            map[sample.Group]records.Caveats
 	blind              sample.Spans
 	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
 	// lostThrough is the end of the last span that it went without because the farm has lost it for good.
@@ -178,6 +179,7 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 	if stretch.Derived != nil {
 		r.feedDerived(input, stretch.Derived, span)
 	}
+	r.noteTimings(g, stretch)
 	eachRun(stretch.Runs, span, g.Turbine, r.stages.Feed)
 	for _, hole := range stretch.Holes {
 		hole.Span = hole.Span.Clip(span)
@@ -288,6 +290,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	if e.Sampled != 0 && e.Sampled <= plan.Window(e.Time).From {
 		f.Sampled = e.Sampled
 	}
+	f.Timing = r.timingOf(f)
 	r.raise(f)
 	return append(raised, f)
 }

@@ -22,6 +22,7 @@ type push struct {
 	From, Length   sample.Time
 	Runs           []byte
 	Derived        *series.Derivation
+	Caveats        records.Caveats
 }
 
 // deliver feeds raw pushes to the live passes that read them, and then has those work through all at once.
@@ -79,6 +80,7 @@ func (s *Stages) advance(in *instance, p *pass) {
 		if body == nil {
 			body = records.Marshal(push{
 				Turbine: in.id.Turbine, Steps: len(in.prefix.Steps), From: span.From, Length: span.Len(), Runs: stretch.Runs, Derived: stretch.Derived,
+				Caveats: stretch.Caveats,
 			})
 		}
 		s.sent.Add(int64(len(body)))
@@ -91,7 +93,7 @@ func (s *Stages) receivePush(from string, body []byte) {
 	if records.Unmarshal(body, &p) != nil || p.Derived == nil {
 		return
 	}
-	stretch := series.Stretch{Span: sample.Span{From: p.From, To: p.From + p.Length}, Runs: p.Runs, Derived: p.Derived}
+	stretch := series.Stretch{Span: sample.Span{From: p.From, To: p.From + p.Length}, Runs: p.Runs, Derived: p.Derived, Caveats: p.Caveats}
 	s.Tasks.Push(from, source.Push{Group: stage.Derived(p.Turbine, p.Steps-1), Stretch: stretch})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -28,6 +29,7 @@ type pass struct {
 	// By input: how far it has been fed, and how far its channel is known to have come.
 	cursors, heads []sample.Time
 	holes          []series.KindHole
+	timings        records.Caveats
 	// seen is the ledger index whose late samples it has read. outdated is where others have come since,
 	// and lost where the farm could not give it what it once had.
 	seen           uint64
@@ -63,6 +65,7 @@ func (p *pass) feed(input int, kind sample.KindID, stretch *series.Stretch) {
 		}
 		p.leader.Feed(run)
 	}
+	p.timings = p.timings.AddTimings(stretch.Caveats)
 	for _, hole := range stretch.Holes {
 		hole.Span = hole.Span.Clip(span)
 		if !hole.Span.Empty() {
@@ -125,7 +128,8 @@ func (in *instance) stretch(p *pass, span sample.Span, holesFrom sample.Time) se
 			derived.Holes = append(derived.Holes, hole)
 		}
 	}
-	return series.Stretch{Span: span, Runs: p.leader.Runs(span), Derived: derived}
+	timings := p.timings.Within(sample.Span{From: holesFrom, To: span.To})
+	return series.Stretch{Span: span, Runs: p.leader.Runs(span), Caveats: timings, Derived: derived}
 }
 
 // replay fetches one stride of a busy pass's input, no further than to, and works through it.
@@ -178,6 +182,7 @@ func (in *instance) forget(now sample.Time) {
 		}
 		bearing := sample.Span{From: p.kept - in.prefix.LookBack(), To: sample.Forever}
 		p.outdated, p.lost = p.outdated.Clip(bearing), p.lost.Clip(bearing)
+		p.timings = p.timings.Within(bearing)
 		p.holes = slices.DeleteFunc(p.holes, func(h series.KindHole) bool { return h.Span.To <= p.kept })
 	}
 }

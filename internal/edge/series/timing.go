@@ -12,9 +12,9 @@ import (
 // arrivals, and not by how they were dated. So a mistake in dating can't hide itself.
 
 // StallOf returns the notice that an entry's samples with no times, which are dated at some time, may have come at any
-// moment of a stall. It is of a sensor that the kind lacks, so that release 0.3.0 passes over it.
-func StallOf(sensors int, at sample.Time, stall sample.Span) Reading {
-	return Reading{Sensor: uint16(sensors), Time: stall.From, Offset: at - stall.From, Value: float64(stall.Len()), Mode: Stalled}
+// moment of a stall.
+func StallOf(at sample.Time, stall sample.Span) Reading {
+	return Reading{Time: stall.From, Offset: at - stall.From, Value: float64(stall.Len()), Mode: Stalled}
 }
 
 func (g *group) addStall(l logged) {

@@ -22,15 +22,10 @@ const pushHeader = 26
 
 type pushExtra struct {
 	_          struct{} `cbor:",toarray"`
-	Notes      []pushNote
+	Holes      []series.Hole
 	Heard      []byte
 	HeardApart bool
-}
-
-// pushNote is a hole, or else the stretch's caveats. An edge of release 0.3.0 takes those for an empty hole.
-type pushNote struct {
-	series.Hole
-	Caveats records.Caveats `cbor:",omitempty"`
+	Caveats    records.Caveats
 }
 
 var le = binary.LittleEndian
@@ -42,15 +37,8 @@ func (p *Push) append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, uint64(p.Span.To))
 	dst = le.AppendUint32(dst, uint32(len(p.Runs)))
 	dst = append(dst, p.Runs...)
-	var notes []pushNote
-	for _, hole := range p.Holes {
-		notes = append(notes, pushNote{Hole: hole})
-	}
-	if len(p.Caveats) > 0 {
-		notes = append(notes, pushNote{Hole: series.Hole{Reason: records.SourceSilent}, Caveats: p.Caveats})
-	}
-	if len(notes) > 0 || p.HeardApart {
-		dst = append(dst, records.Marshal(pushExtra{Notes: notes, Heard: p.Heard, HeardApart: p.HeardApart})...)
+	if len(p.Holes)+len(p.Caveats) > 0 || p.HeardApart {
+		dst = append(dst, records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats})...)
 	}
 	return dst
 }
@@ -71,14 +59,7 @@ func parsePush(body []byte) (p Push, ok bool) {
 	}
 	var extra pushExtra
 	err := records.Unmarshal(body[end:], &extra)
-	p.Heard, p.HeardApart = extra.Heard, extra.HeardApart
-	for _, note := range extra.Notes {
-		if note.Caveats != nil {
-			p.Caveats = note.Caveats
-		} else {
-			p.Holes = append(p.Holes, note.Hole)
-		}
-	}
+	p.Holes, p.Heard, p.HeardApart, p.Caveats = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats
 	return p, err == nil
 }
 

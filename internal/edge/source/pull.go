@@ -193,6 +193,7 @@ func (s *Stages) Preview(ctx context.Context, g sample.Group, span sample.Span) 
 	piece := records.Piece{Group: g, Span: stretch.Span, Gaps: gapsOf(stretch.Holes, stretch.Span, sample.Now())}
 	if len(stretch.Runs) > 0 {
 		piece.Data = codec.EncodeQuickly(stretch.Runs)
+		piece.Gaps = append(append(piece.Gaps, stretch.Caveats.Notes()...), records.TimedNote(piece.Span))
 	}
 	return []records.Piece{piece}, nil
 }

@@ -47,7 +47,7 @@ func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
 		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
-		Losses: a.Losses,
+		Losses: a.Losses, Timing: a.Timing,
 	}
 }
 
@@ -59,7 +59,7 @@ func (a *Alert) Differs(f *Finding) bool {
 	active := a.Cleared == 0
 	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked || !slices.Equal(a.Waited, f.Waited) ||
 		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without) ||
-		!slices.Equal(a.Losses, f.Losses)
+		!slices.Equal(a.Losses, f.Losses) || a.Timing != f.Timing
 }
 
 // Has reports whether a notice of the alert would add nothing to it.
@@ -84,6 +84,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		return
 	}
 	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
+	a.Timing = f.Timing
 	a.Ended, a.Unchecked, a.Waited = f.Ended, f.Unchecked, f.Waited
 	a.showEnd()
 }

@@ -17,7 +17,7 @@ type Notice struct {
 
 // NoticeOf makes a notice again from the alert that it showed.
 func NoticeOf(a *records.Alert) Notice {
-	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Ended: a.Cleared, Standing: a.Standing, Without: a.Without}
+	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Ended: a.Cleared, Standing: a.Standing, Without: a.Without, Timing: a.Timing}
 	return Notice{Finding: f, Alert: *a}
 }
 
@@ -126,7 +126,7 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 	if committed != nil {
 		alert.Alert = *committed
 		alert.Rev++
-		f.Standing, f.Value, f.Without = committed.Standing, committed.Value, committed.Without
+		f.Standing, f.Value, f.Without, f.Timing = committed.Standing, committed.Value, committed.Without, committed.Timing
 	}
 	undecided := f.Standing == records.Provisional
 	if undecided {

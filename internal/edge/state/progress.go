@@ -69,7 +69,8 @@ type Finding struct {
 	// Waited is the latest times in which it was Unchecked, if its key has members. One of those may stay away for longer than any warm-up.
 	Waited sample.Spans `cbor:"14,keyasint,omitempty"`
 	// Losses is what the farm had lost of its look-back, hole by hole. Without may name several as one.
-	Losses []Loss `cbor:"15,keyasint,omitempty"`
+	Losses []Loss              `cbor:"15,keyasint,omitempty"`
+	Timing records.AlertTiming `cbor:"23,keyasint,omitzero"`
 }
 
 // Loss is a span in which a task had no sample of a group or, with Some, none of some of its sensors.
@@ -84,7 +85,7 @@ type Loss struct {
 func (f *Finding) Alert(farm int, rule *records.Rule, dataFrom sample.Time) records.Alert {
 	return records.Alert{
 		Farm: farm, Rule: rule.ID, Version: rule.Version, Key: f.Key, Severity: f.Severity, Time: f.Time, Value: f.Value,
-		Raised: f.Found, DataFrom: dataFrom, Standing: f.Standing, StandingReason: f.reason(), Without: f.Without,
+		Raised: f.Found, DataFrom: dataFrom, Standing: f.Standing, StandingReason: f.reason(), Without: f.Without, Timing: f.Timing,
 	}
 }
 

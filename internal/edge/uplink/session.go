@@ -211,8 +211,9 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		return nil
 	}
 	short, period := piece.WithoutRate()
+	short, timed := short.WithoutTimed()
 	send := func() error {
-		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period}
+		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period, Timed: timed}
 		return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
 	}
 	if !p.doubted || piece.HasGaps() {
@@ -221,7 +222,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	asking := meaning
 	asking.instead = send
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
-	up := records.Up{N: s.number(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period}
+	up := records.Up{N: s.number(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period, Timed: timed}
 	return s.conn.Send(records.Marshal(up), p.class, p.job.rank)
 }
 

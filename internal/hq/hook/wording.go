@@ -69,7 +69,7 @@ func (c *Config) alertsText(m *api.Delivery) string {
 func detail(event string, a *api.Alert) string {
 	switch event {
 	case api.HookAlertRaised, api.HookAlertConfirmed:
-		return a.Message
+		return strings.TrimSpace(a.Message + " " + a.TimingReason)
 	case api.HookAlertWithdrawn:
 		return a.StandingReason
 	case api.HookAlertCleared:

@@ -22,8 +22,11 @@ const (
 // OnTime is how far a sample's time may be from its arrival, and count as true.
 const OnTime = 2 * sample.Second
 
+// doubtful is in order of falling trust.
+var doubtful = []Timing{Arrival, Estimated, Unverified}
+
 // IsDoubtful reports whether times may be further than OnTime from the true ones.
-func (t Timing) IsDoubtful() bool { return t == Estimated || t == Unverified || t == Arrival }
+func (t Timing) IsDoubtful() bool { return slices.Contains(doubtful, t) }
 
 // Caveat is what a reader must know of some adjacent sensors of a group, in a span in which they have values.
 // It is either about their times or about their values. A source stage says it, and it goes with the
@@ -55,7 +58,7 @@ func compareWords(a, b *Caveat) int {
 		cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Unsure, b.Unsure), cmp.Compare(a.Since, b.Since))
 }
 
-// Caveats are those of one group. Only Append changes its receiver.
+// Caveats are those of one group. Only Append and AddTimings change their receiver.
 type Caveats []Caveat
 
 // Append adds a caveat, unless its span is empty. It joins it to the last, if that says the same of the same sensors, and touches it.
@@ -144,4 +147,34 @@ func CaveatsIn(gaps []Gap) (list Caveats) {
 		}
 	}
 	return list
+}
+
+// AddTimings appends the doubtful timings among some caveats, each as if it were of the whole group.
+func (list Caveats) AddTimings(more Caveats) Caveats {
+	had := len(list)
+	for _, c := range more {
+		if c.Timing.IsDoubtful() {
+			list = append(list, Caveat{Span: c.Span, Timing: c.Timing, Lag: c.Lag})
+		}
+	}
+	if len(list) == had {
+		return list
+	}
+	return list.Joined()
+}
+
+// AlertTiming is the least trusted timing of the samples that raised an alert. It is zero if none is doubtful.
+type AlertTiming struct {
+	_      struct{} `cbor:",toarray"`
+	Timing Timing
+	Lag    sample.Time // Rounded up to seconds, so that a storm's alerts have the same.
+}
+
+// With returns the timing, with that of more samples taken in.
+func (t AlertTiming) With(c *Caveat) AlertTiming {
+	if slices.Index(doubtful, c.Timing) > slices.Index(doubtful, t.Timing) {
+		t.Timing = c.Timing
+	}
+	t.Lag = max(t.Lag, (c.Lag+sample.Second-1)/sample.Second*sample.Second)
+	return t
 }

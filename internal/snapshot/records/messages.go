@@ -25,6 +25,8 @@ type Up struct {
 	// Period stands for a RateNote on all of each of Pieces, or of Check.
 	Period sample.Time `cbor:"14,keyasint,omitempty"`
 	Check  *Check      `cbor:"13,keyasint,omitempty"`
+	// Timed stands for a TimedNote in the same way.
+	Timed bool `cbor:"23,keyasint,omitempty"`
 	// Notes are those of the piece that Check stands for.
 	Notes []Gap `cbor:"81,keyasint,omitempty"`
 	// Inquiry asks for the Holdings of times that Hello.Wanted left out.

@@ -19,3 +19,10 @@ func (p Piece) WithoutRate() (Piece, sample.Time) {
 	}
 	return p, 0
 }
+
+// WithoutTimed takes each TimedNote from a piece, and reports whether it had one. That crosses the link as Up.Timed.
+func (p Piece) WithoutTimed() (Piece, bool) {
+	had := len(p.Gaps)
+	p.Gaps = slices.DeleteFunc(slices.Clone(p.Gaps), func(g Gap) bool { return g.Caveat != nil && g.Caveat.Timing == AsSent })
+	return p, len(p.Gaps) < had
+}

@@ -78,8 +78,9 @@ type Alert struct {
 	// StandingReason says in plain words what input was missing, or what the late input showed.
 	StandingReason string `cbor:",omitempty"`
 	// Without is the input that it was last judged without. Value is among the fields that can change.
-	Without []Skip `cbor:",omitempty"`
-	Seals   []Seal `cbor:",omitempty"` // One for each step of the plan, or fewer.
+	Without []Skip      `cbor:",omitempty"`
+	Timing  AlertTiming `cbor:",omitzero"`
+	Seals   []Seal      `cbor:",omitempty"` // One for each step of the plan, or fewer.
 }
 
 // Standing says whether late input can still overturn an alert. Empty means Confirmed.

@@ -52,6 +52,9 @@ func (s *Server) AlertOf(a *model.Alert) api.Alert {
 		Standing: string(a.Stands()), StandingReason: a.StandingReason, Without: SkipsOf(a.Without),
 		Review: reviewOf(a.Review),
 	}
+	if out.Timing = string(a.Timing.Timing); out.Timing != "" {
+		out.TimingReason = "Some of its samples " + api.TimingWords(out.Timing, int64(a.Timing.Lag)) + "."
+	}
 	if model.HasRecord(a) {
 		out.Revision, out.Saved = a.Revision, api.Time(a.Saved)
 	}

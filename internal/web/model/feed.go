@@ -88,7 +88,7 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	ends := before.Cleared == 0 && after.Cleared != 0
 	add(ends, api.EventCleared)
 	endMoves := !ends && (before.Cleared != after.Cleared || before.ClearedBy != after.ClearedBy)
-	add(endMoves || handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without), api.EventUpdated)
+	add(endMoves || handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without) || before.Timing != after.Timing, api.EventUpdated)
 	add(HasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 

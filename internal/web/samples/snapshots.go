@@ -69,6 +69,10 @@ func contentsOf(scope *assemble.Scope, pic *assemble.Picture) api.Contents {
 	for _, clock := range pic.Clocks {
 		out.Clocks = append(out.Clocks, clockOf(clock))
 	}
+	out.Timing, out.Timings = string(pic.Timing), timingsOf(pic)
+	for _, kinds := range pic.CheckedByTiming() {
+		out.CheckedByTiming = append(out.CheckedByTiming, numberedOf(kinds))
+	}
 	for _, kinds := range pic.Unnumbered {
 		out.Numbered = append(out.Numbered, numberedOf(kinds))
 	}

@@ -55,9 +55,14 @@ export function Condition({ alerts }: { alerts: Alert[] }): VNode {
   );
 }
 
-/** Why an alert is provisional, or was confirmed or withdrawn. One that never was in doubt has no reason. */
-export function StandingReason({ alert: a }: { alert: Alert }): VNode | null {
-  return a.standing_reason ? <p class="standing"><b>{capital(a.standing ?? "confirmed")}:</b> {sentence(a.standing_reason)}</p> : null;
+/** Why an alert is provisional, or was confirmed or withdrawn, and why its time may be wrong. One that never was in doubt has no reason. */
+export function StandingReason({ alert: a }: { alert: Alert }): VNode {
+  return (
+    <>
+      {a.standing_reason && <p class="standing"><b>{capital(a.standing ?? "confirmed")}:</b> {sentence(a.standing_reason)}</p>}
+      {a.timing && <p class="standing"><b>Time {a.timing === "arrival" ? "of arrival" : a.timing}:</b> {a.timing_reason}</p>}
+    </>
+  );
 }
 
 const states = { pending: ["busy", "Starting"], collecting: ["busy", "Collecting"], partial: ["warn", "Partial"], complete: ["good", "Complete"] } as const;

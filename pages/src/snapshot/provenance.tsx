@@ -71,12 +71,14 @@ export function Provenance({ picture: p }: { picture: Picture }) {
             <dt>Clocks</dt>
             <dd>
               <Clocks picture={p} />
+              {p.timing === "not_recorded" ? "How far the times can be trusted was not recorded. " : "Unless marked at the top, times agreed with the farm's clock within 2 s. "}
               Times are each turbine's own. The order between turbines is only as good as their clocks.
             </dd>
             <dt>Gap check</dt>
             <dd>
               {flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}
               {ownNumbers.length > 0 && ` Some streams of ${turbinesAmong(ownNumbers, a.farm)} came without numbers. Theirs are windsnap's, and hold only within this revision.`}
+              {!!p.checked_by_timing?.length && " They are checked only by timing: where times are irregular, a lost sample could hide."}
             </dd>
             <dt>Cause check</dt>
             <dd>

@@ -47,15 +47,16 @@ export const sensorsOf = ({ first_sensor, count }: Omit<Sensors, "kind">): numbe
 /** "+8 s". */
 export const clockOffset = (clock: Clock): string => offset(Number(clock.offset_ns) / 1e9);
 
-/** Says which offsets were added to the times of a plot's lines, or is empty. */
+/** Says which offsets were added to the times of a plot's lines, and how far those can be trusted, or is empty. */
 export function offsetNote(p: Picture, spec: PlotSpec): string {
-  const shifts = (clock: Clock, s: Stream): boolean => {
+  const shifts = (clock: Pick<Clock, "farm" | "turbine" | "sensors">, s: Stream): boolean => {
     const onTurbine = !s.step && s.farm === clock.farm && s.turbine === clock.turbine;
     return onTurbine && (clock.sensors?.some((run) => run.kind === s.kind && sensorsOf(run).includes(s.sensor!)) ?? true);
   };
   const streams = spec.lines.map((line) => parse(line.stream));
   const offsets = new Set(p.clocks?.filter((clock) => streams.some((s) => shifts(clock, s))).map(clockOffset));
-  return offsets.size ? `Times shifted by ${[...offsets].join(", ")}` : "";
+  const words = new Set(p.timings?.filter((t) => t.timing !== "measured" && streams.some((s) => shifts(t, s))).map((t) => t.timing.replace("_", " ")));
+  return [offsets.size && `Times shifted by ${[...offsets].join(", ")}`, words.size && `Times: ${[...words].join(", ")}`].filter(Boolean).join(". ");
 }
 
 /** Changes whenever more of a picture has arrived. */

@@ -40,8 +40,7 @@ func (w *Write) noteStall(p *Part, s catalog.Sensor) {
 	if w.message == nil {
 		at = w.sender.after(p, s, w.untimedCame())
 	}
-	notice := series.StallOf(w.index.cat.Kinds[s.Kind].Count, at, sample.Span{From: w.Came, To: w.woke})
-	p.readings[s.Kind] = append(p.readings[s.Kind], notice)
+	p.add(s, series.StallOf(at, sample.Span{From: w.Came, To: w.woke}))
 }
 
 // wasGivenUp reports whether the write is read on waking, and its gateway has left.
