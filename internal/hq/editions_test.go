@@ -55,8 +55,15 @@ func TestAFarmHearsOfARevisionThatItMissed(t *testing.T) {
 		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
 		f.awaitVerdict(scope, records.Complete, 2, promptly)
 		next := r.farm(1)
-		next.connect(r.any(), records.Hello{Oldest: scope.Alert.Time})
+		next.connect(r.any(), records.Hello{Oldest: scope.Alert.Time, LastSaved: sample.Now() + sample.Hour})
 		next.awaitVerdict(scope, records.Complete, 2, promptly)
+
+		r.check(r.any().UnlistRevised(r.Context(), scope.Alert.ID()))
+		r.farm(1).connect(r.any(), records.Hello{Release: records.OldestPeer})
+		time.Sleep(time.Second)
+		upgraded := r.farm(1)
+		upgraded.connect(r.any(), records.Hello{Oldest: scope.Alert.Time})
+		upgraded.awaitVerdict(scope, records.Complete, 2, promptly)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/base/fair"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -27,4 +28,14 @@ func (h *HQ) AddAsRelease030(ctx context.Context, rule *records.Rule) error {
 	var b archive.Batch
 	index.PutEdit(&b, h.Config(), model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: model.RuleAdded}}}, h.Config().Version+1)
 	return h.write(ctx, &b)
+}
+
+// UnlistRevised leaves a row as the releases before 0.3.0 did, which had no list of revised ones.
+func (h *HQ) UnlistRevised(ctx context.Context, id records.AlertID) error {
+	row := must.Get(index.GetRow(h.archive, id))
+	once := *row.Value
+	once.Revisions = []index.Revision{once.Latest()}
+	var b archive.Batch
+	index.PutRow(&b, row, &once)
+	return h.write(ctx, &archive.Batch{Delete: b.Delete})
 }

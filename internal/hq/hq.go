@@ -32,6 +32,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -66,6 +67,7 @@ type HQ struct {
 	archive *archive.Archive
 	server  *web.Server
 	feed    *model.Feed
+	started sample.Time
 	queues
 	pieceWriter pieceWriter
 
@@ -140,7 +142,7 @@ func Start(o Options) (*HQ, error) {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	h := &HQ{
-		opts: o, log: o.Log, feed: model.NewFeed(), hookEvents: make(chan struct{}, 1),
+		opts: o, log: o.Log, feed: model.NewFeed(), started: sample.Now(), hookEvents: make(chan struct{}, 1),
 		queues:   newQueues(),
 		sessions: map[int]*session{}, received: map[int]int64{}, unled: map[int]unled{}, asks: map[question]chan *records.Answer{},
 	}

@@ -1,8 +1,11 @@
 package hq
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -41,16 +44,22 @@ func (s *session) openRows(before sample.Time) (open []*index.Row, err error) {
 	return open, err
 }
 
-// askAfterRestore asks again for what the backup's open records lack. The farm has ended their cuts, but its logs have the samples for hours.
-func (s *session) askAfterRestore() error {
+// askForEndedCuts asks again for what open records lack, where the farm may take that for saved: this machine may have
+// started from a backup or a disk image. The farm's logs have the samples for hours.
+func (s *session) askForEndedCuts() error {
 	v := s.hq.view()
-	if v == nil || !s.hq.restoredLately() {
-		return nil
+	if v == nil {
+		return errCatchingUp
 	}
-	open, err := s.openRows(v.lineage.At)
+	open, err := s.openRows(max(v.lineage.At, s.hq.started))
 	if err != nil {
 		return err
 	}
+	waiting := slices.Sorted(slices.Values(s.hello.Waiting))
+	open = slices.DeleteFunc(open, func(row *index.Row) bool {
+		_, isWaiting := slices.BinarySearch(waiting, row.Alert.ID())
+		return row.Received >= v.lineage.At && (row.Undelivered || isWaiting && s.hello.Wanted.Meets(plan.Window(row.Alert.Time)))
+	})
 	return s.hq.update(s.ctx, func(b *archive.Batch) error { return s.addCutsOf(b, open, true) })
 }
 

@@ -150,7 +150,7 @@ func TestAnEmptyHeadquartersLeavesAFarmItsRulesAndSamples(t *testing.T) {
 	})
 }
 
-func TestARestorePutsActiveAlertsRightAndRepeatsNoWebhook(t *testing.T) {
+func TestARestorePutsActiveAlertsRightAndRepeatsOnlyWebhooksThatMayBeLost(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		hook := r.listen(api.HookAlertRaised, api.HookAlertCleared, api.HookSnapshotSaved)
 		rule, f := r.rule(oilRule), r.connected(1)
@@ -180,14 +180,31 @@ func TestARestorePutsActiveAlertsRightAndRepeatsNoWebhook(t *testing.T) {
 		if err != nil || len(active) != 2 || slices.ContainsFunc(active, func(a model.Alert) bool { return a.ID() == ended.Alert.ID() }) {
 			r.Errorf("active: %+v, %v", active, err)
 		}
-		for scope, want := range map[*assemble.Scope]int{ended: 2, steady: 1, later: 1} {
+		for scope, want := range map[*assemble.Scope]int{ended: 2, steady: 1, later: 2} {
 			ids := map[string]bool{}
 			for _, d := range hook.about(scope) {
+				if isRepeat := scope == later && len(ids) == 1; strings.Contains(d.Text, "may be a repeat") != isRepeat {
+					r.Errorf("turbine %d has the message %+v", scope.Alert.Key.Turbine, d)
+				}
 				ids[d.ID] = true
 			}
 			if len(ids) != want {
 				r.Errorf("turbine %d's messages have %d ids, want %d", scope.Alert.Key.Turbine, len(ids), want)
 			}
 		}
+	})
+}
+
+func TestARecordThatWasCollectingInADiskImageIsAskedForAgain(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
+		f.raise(scope)
+		image := r.any().disk.Crash(nil)
+		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
+		f.wait(time.Minute)
+		r.startOn(image)
+		f.connect(r.any(), records.Hello{})
+		f.awaitDown("its cut", func(d *records.Down) bool { return d.Relay != nil && len(d.Relay.Cuts) == 1 })
 	})
 }

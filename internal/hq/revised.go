@@ -6,24 +6,25 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// verdictsOvertake is far more than one verdict can get ahead of another.
-const verdictsOvertake = 10 * sample.Minute
-
-// repeatRevised tells a farm of the revisions whose verdicts may have been lost with its last connection.
-// It asks only about records that it has not seen complete, and those too can be revised.
-func (s *session) repeatRevised(hello *records.Hello) error {
-	if hello.Oldest == 0 {
+// repeatRevised tells a farm of every revised record that it remembers, since a verdict may have been lost with its
+// last connection. It asks only about records that it has not seen complete, and those too can be revised.
+func (s *session) repeatRevised(isUpgraded bool) error {
+	if s.hello.Oldest == 0 {
 		return nil
 	}
-	return index.EachBetween(s.hq.archive, index.Revised(s.farm), hello.Oldest, sample.Forever, func(rows []index.Record[index.Row]) error {
-		missed := newVerdicts()
+	list := index.Revised(s.farm)
+	if isUpgraded { // Releases before 0.3.0 did not keep that list.
+		list = index.OfFarm(s.farm)
+	}
+	return index.EachBetween(s.hq.archive, list, s.hello.Oldest, sample.Forever, func(rows []index.Record[index.Row]) error {
+		revised := newVerdicts()
 		for _, row := range rows {
-			if row.Value.Latest().Saved > hello.LastSaved-verdictsOvertake {
-				missed.add(row)
+			if len(row.Value.Revisions) > 1 {
+				revised.add(row)
 			}
 		}
-		if len(missed.list) > 0 {
-			s.send(&records.Down{Verdicts: missed.list})
+		if len(revised.list) > 0 {
+			s.send(&records.Down{Verdicts: revised.list})
 		}
 		return nil
 	})

@@ -18,7 +18,7 @@ type rowWriter struct {
 }
 
 func (h *HQ) audience() hook.Audience {
-	return hook.Audience{Webhooks: h.Policy().Webhooks, Apart: h.archive.Upgraded()}
+	return h.Policy().Webhooks
 }
 
 func (h *HQ) newRowWriter() *rowWriter {

@@ -344,10 +344,10 @@ func (s *session) welcome(hello *records.Hello) error {
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
 	v := s.hq.view()
 	restored := v != nil && s.hq.restoredLately() && before.LastContact < v.lineage.At
-	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(restored), s.handBackOffsets(), s.askAfterRestore()); err != nil {
+	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(restored), s.handBackOffsets(), s.askForEndedCuts()); err != nil {
 		return err
 	}
-	if err := s.repeatRevised(hello); err != nil {
+	if err := s.repeatRevised(before.Release != hello.Release); err != nil {
 		return err
 	}
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {

@@ -158,7 +158,7 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 		}
 		overtakes := slices.ContainsFunc(e.Alerts, func(id records.AlertID) bool { return passed[id] })
 		switch {
-		case e.Type == first.Type && !overtakes && (e.Farm == 0 || len(b.Delete) == 0):
+		case e.Type == first.Type && e.Repeat == first.Repeat && !overtakes && (e.Farm == 0 || len(b.Delete) == 0):
 			last, ids, turns = e, append(ids, e.Alerts...), turns+e.Turns
 			b.Delete = append(b.Delete, slices.Clone(key))
 		default:

@@ -62,6 +62,10 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	default:
 		message.Link, message.Text = c.Site+"/alerts/"+message.Alerts[0].ID, c.alertsText(&message)
 	}
+	if e.Repeat {
+		message.Text += " This may be a repeat, since headquarters was restored."
+		fmt.Fprintln(identity, "repeat")
+	}
 	message.Text += " " + message.Link
 	message.ID = base32.StdEncoding.EncodeToString(identity.Sum(nil))[:26]
 	body, err := json.Marshal(message)

@@ -25,24 +25,18 @@ type event struct {
 	Turns int         `cbor:",omitempty"`
 	Farm  int         `cbor:",omitempty"`
 	Since sample.Time `cbor:",omitempty"` // When the link went down.
+	// Repeat says that it may have been delivered before a restore, which has lost the word of that.
+	Repeat bool `cbor:",omitempty"`
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
 
 // Audience is whom events are queued for.
-type Audience struct {
-	Webhooks []model.Webhook
-	// Apart gives each recipient of mail a queue of its own. A leader of an earlier release would not deliver those.
-	Apart bool
-}
+type Audience []model.Webhook
 
 // store adds the event to a webhook's queues. The number tells it from others of the same moment.
-func (e event) store(b *archive.Batch, hook model.Webhook, apart bool, number uint64) {
-	lanes := []model.Webhook{hook}
-	if apart {
-		lanes = lanesOf(hook)
-	}
-	for _, lane := range lanes {
+func (e event) store(b *archive.Batch, hook model.Webhook, number uint64) {
+	for _, lane := range lanesOf(hook) {
 		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
 	}
 }
@@ -53,7 +47,8 @@ type News map[string][]subject
 // subject is an alert that an event is about, and its part of event.Turns.
 type subject struct {
 	*index.Row
-	turns int
+	turns  int
+	repeat bool // For event.Repeat.
 }
 
 // Note works out what a change of a row is news of. Before is nil for a new alert.
@@ -81,6 +76,10 @@ func (n News) Note(before, after *index.Row) {
 	revived := was.Standing == records.Withdrawn && is.Standing != records.Withdrawn
 	reopened := was.Cleared != 0 && is.Cleared == 0
 	isNew := !before.Announced() && !justRecovered
+	// Its message may have been lost too. A repeat is worth it only if the alert still needs somebody.
+	if justRecovered && !before.Announced() && is.Cleared == 0 && is.Ack == nil {
+		n[api.HookAlertRaised] = append(n[api.HookAlertRaised], subject{Row: after, repeat: true})
+	}
 	add(isNew || revived || reopened, api.HookAlertRaised)
 	undecided := was.Standing == records.Provisional || was.Standing == records.Unjudged
 	add(undecided && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
@@ -93,7 +92,9 @@ func (n News) Note(before, after *index.Row) {
 func (n News) Queue(b *archive.Batch, to Audience) {
 	now := sample.Now()
 	for order, kind := range api.HookEvents() {
-		queue(b, to, event{Type: kind, At: now + sample.Time(order)}, n[kind])
+		for _, repeat := range []bool{false, true} {
+			queue(b, to, event{Type: kind, At: now + sample.Time(order), Repeat: repeat}, n[kind])
+		}
 	}
 }
 
@@ -105,26 +106,26 @@ func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 		n := len(row.Revisions)
 		first := (n == 1 || row.Revisions[n-2].Pending) && !row.Recovered
 		if row.Committed() && row.Announced() && (first || row.Latest().State == records.Complete) {
-			saved = append(saved, subject{row, n - 1})
+			saved = append(saved, subject{Row: row, turns: n - 1})
 		}
 	}
 	queue(b, to, event{Type: api.HookSnapshotSaved, At: sample.Now()}, saved)
 }
 
 func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
-	for _, hook := range to.Webhooks {
+	for _, hook := range to {
 		if !slices.Contains(hook.Events, e.Type) {
 			continue
 		}
 		e.Alerts, e.Turns = nil, 0
 		for _, about := range subjects {
 			a := &about.Alert
-			if a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
+			if about.repeat == e.Repeat && a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
 				e.Alerts, e.Turns = append(e.Alerts, a.ID()), e.Turns+about.turns
 			}
 		}
 		if len(e.Alerts) > 0 {
-			e.store(b, hook, to.Apart, uint64(e.Alerts[0]))
+			e.store(b, hook, uint64(e.Alerts[0]))
 		}
 	}
 }
@@ -132,9 +133,9 @@ func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 // QueueLink adds to a batch api.HookLinkLost or api.HookLinkRestored, for a link that went down at a time.
 func QueueLink(b *archive.Batch, to Audience, kind string, farm int, since sample.Time) {
 	e := event{Type: kind, At: sample.Now(), Farm: farm, Since: since}
-	for _, hook := range to.Webhooks {
+	for _, hook := range to {
 		if slices.Contains(hook.Events, kind) && selects(hook.Farms, farm) {
-			e.store(b, hook, to.Apart, uint64(farm))
+			e.store(b, hook, uint64(farm))
 		}
 	}
 }

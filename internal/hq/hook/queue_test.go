@@ -17,7 +17,7 @@ func TestEachCompleteRevisionIsAMessageOfItsOwn(t *testing.T) {
 	for range 3 {
 		row.Revisions = append(row.Revisions, index.Revision{State: records.Complete})
 		var b archive.Batch
-		QueueSaved(&b, Audience{Webhooks: policy.Webhooks}, []*index.Row{row})
+		QueueSaved(&b, policy.Webhooks, []*index.Row{row})
 		var e event
 		must.Do(records.Unmarshal(b.Set[0].Value, &e))
 		turns[e.Turns] = true

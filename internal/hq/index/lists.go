@@ -41,10 +41,12 @@ var (
 // WithActions lists a farm's rows that wait for it.
 func WithActions(farm int) Term { return Term{kind: 'x', a: farm} }
 
+// OfFarm lists all of a farm's rows.
+func OfFarm(farm int) Term { return Term{kind: 'f', a: farm} }
+
 // Revised lists a farm's rows that have more than one revision.
 func Revised(farm int) Term { return Term{kind: 'e', a: farm} }
 
-func ofFarm(farm int) Term           { return Term{kind: 'f', a: farm} }
 func ofTurbine(turbine int) Term     { return Term{kind: 't', a: turbine} }
 func ofRule(rule int) Term           { return Term{kind: 'r', a: rule} }
 func ofFarmRule(farm, rule int) Term { return Term{kind: 'b', a: farm, b: rule} }
@@ -73,7 +75,7 @@ func terms(r *Row) []Term {
 		return nil
 	}
 	a := r.View()
-	out := append(make([]Term, 0, 12), Every, ofFarm(a.Farm), ofTurbine(a.Key.Turbine), ofRule(a.Rule), ofFarmRule(a.Farm, a.Rule), ofSnapshot(a.Snapshot))
+	out := append(make([]Term, 0, 12), Every, OfFarm(a.Farm), ofTurbine(a.Key.Turbine), ofRule(a.Rule), ofFarmRule(a.Farm, a.Rule), ofSnapshot(a.Snapshot))
 	add := func(in bool, t Term) {
 		if in {
 			out = append(out, t)

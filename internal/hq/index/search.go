@@ -142,7 +142,7 @@ func listsFor(q *listing.Query) []Term {
 	add(q.Turbine != 0, ofTurbine(q.Turbine))
 	add(q.Farm != 0 && q.Rule != 0, ofFarmRule(q.Farm, q.Rule))
 	add(q.Farm == 0 && q.Rule != 0, ofRule(q.Rule))
-	add(q.Farm != 0 && q.Rule == 0, ofFarm(q.Farm))
+	add(q.Farm != 0 && q.Rule == 0, OfFarm(q.Farm))
 	add(q.Severity == plan.Alert, severe)
 	add(q.Severity == plan.Critical, critical)
 	add(is(q.Acked, true), acked)
