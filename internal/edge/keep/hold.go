@@ -1,7 +1,7 @@
 package keep
 
 import (
-	"slices"
+	"container/list"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
@@ -39,7 +39,13 @@ type held struct {
 	safe    bool
 	// abandoned says that no second disk was found for it.
 	abandoned bool
-	waiters   []func()
+	synced    bool
+	standby   string // Where its copy was last sent.
+
+	// number and place are its own among the unsettled. settled, if not nil, is closed when it leaves those.
+	number  uint64
+	place   *list.Element
+	settled chan struct{}
 }
 
 // answer is a call to make, or else an acknowledgement to send, once k.mu is free.
@@ -107,12 +113,21 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 func (k *Keeper) takeRepeat(h *held) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	h.stamp = k.repeats[h.content]
+	h.stamp = k.repeats.find(h.content)
 	if h.stamp == 0 {
 		return false
 	}
-	k.unsafe, k.holding[h.from] = append(k.unsafe, h), true
+	k.enter(h)
 	return true
+}
+
+// enter lists an entry as waiting for its disks. The caller holds k.mu.
+func (k *Keeper) enter(h *held) {
+	if k.unsettled[h.turbine] == nil {
+		k.unsettled[h.turbine] = new(unsettled)
+	}
+	k.unsettled[h.turbine].add(h)
+	k.unsynced, k.holding[h.from] = append(k.unsynced, h), true
 }
 
 // logAndFeed reports whether the log has taken an entry. The source stage gets it either way, so alerting goes on without a disk.
@@ -132,7 +147,7 @@ func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
 	if copyOf != nil && !h.primary {
 		h.origin = *copyOf
 	}
-	k.unsafe, k.holding[h.from] = append(k.unsafe, h), true
+	k.enter(h)
 	k.repeats.add(h.content, stamp)
 	k.audit.open = append(k.audit.open, h)
 	k.audit.heard.note(e, stamp, nil)
@@ -152,50 +167,42 @@ func reach(e *log.Entry) sample.Span {
 // Synced takes the log's word that it has synced.
 func (k *Keeper) Synced(log.Stamp) {
 	k.mu.Lock()
-	answers := k.settle(nil)
-	k.wakeWaiting()
-	k.mu.Unlock()
-	k.answer(answers)
-}
-
-// wakeWaiting needs k.mu held.
-func (k *Keeper) wakeWaiting() {
+	var answers []answer
+	for synced := k.log.Synced(); len(k.unsynced) > 0 && k.unsynced[0].stamp <= synced; k.unsynced = k.unsynced[1:] {
+		k.unsynced[0].synced = true
+		answers = k.settle(k.unsynced[0], answers)
+	}
 	if k.nextSync != nil {
 		close(k.nextSync)
 		k.nextSync = nil
 	}
+	k.mu.Unlock()
+	k.answer(answers)
 }
 
-// settle adds the answers for the entries that have become safe. The caller holds k.mu.
-func (k *Keeper) settle(answers []answer) []answer {
-	synced := k.log.Synced()
-	k.unsafe = slices.DeleteFunc(k.unsafe, func(h *held) bool {
-		if h.stamp > synced || !h.copied && !h.abandoned {
-			return false
-		}
-		h.safe = h.copied
-		k.wakeWaiting()
-		k.noteOutcome(h)
-		if h.safe {
-			delete(k.repeats, h.content)
-		}
-		delete(k.holding, h.from)
-		for _, waiter := range h.waiters {
-			answers = append(answers, answer{call: waiter})
-		}
-		h.waiters = nil
-		switch {
-		case !h.safe:
-		case h.from.edge == k.Self:
-			answers = k.acknowledged(h.from.ticket, answers)
-		case h.hurried || h.stamp <= k.urgent[h.from.edge]:
-			answers = append(answers, answer{to: h.from, pace: mesh.Now})
-		default:
-			answers = append(answers, answer{to: h.from, pace: mesh.NextBeat})
-		}
-		return true
-	})
-	return answers
+// settle adds the answers for an entry, if it has now become safe or been given up. The caller holds k.mu.
+func (k *Keeper) settle(h *held, answers []answer) []answer {
+	if !h.synced || !h.copied && !h.abandoned {
+		return answers
+	}
+	h.safe = h.copied
+	k.noteOutcome(h)
+	delete(k.holding, h.from)
+	answers = k.unsettled[h.turbine].remove(h, answers)
+	if h.settled != nil {
+		close(h.settled)
+	}
+	if !h.safe {
+		return answers
+	}
+	delete(k.repeats.stamps, h.content)
+	switch {
+	case h.from.edge == k.Self:
+		return k.acknowledged(h.from.ticket, answers)
+	case h.hurried || h.stamp <= k.urgent[h.from.edge]:
+		return append(answers, answer{to: h.from, pace: mesh.Now})
+	}
+	return append(answers, answer{to: h.from, pace: mesh.NextBeat})
 }
 
 func (k *Keeper) answer(answers []answer) {

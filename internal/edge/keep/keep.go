@@ -7,6 +7,8 @@
 // acknowledges once its own log has synced and the standby has acknowledged, which that does once its log has.
 // Each sender keeps a ticket until then, and sends again if the receiver changes or says that it lacks it (resend.go).
 //
+// Thousands of entries may wait at once, so nothing that is done for one looks at the others (unsettled.go, agenda.go).
+//
 // No edge refuses an entry because it is not the right one for it. Entries form a set that only grows,
 // so any two disks will do. What that costs is that a source stage may not have seen an entry. So
 // each edge audits its own log, and tells the ledger of every entry that it can't vouch for (audit.go).
@@ -77,11 +79,13 @@ type Keeper struct {
 	mu         sync.Mutex
 	lastTicket uint64
 	tickets    map[uint64]*ticket
-	unsafe     []*held              // Logged here, and not yet known to be on two disks.
+	resending  resending
+	unsynced   []*held              // In the order of logging.
+	unsettled  map[int]*unsettled   // By turbine.
 	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	unkept     map[int]time.Time    // By turbine: when its last entry for a source stage here failed to get onto two disks.
-	nextSync   chan struct{}        // If not nil, it is closed after the next sync, or when an entry has become safe.
+	nextSync   chan struct{}        // If not nil, it is closed after the next sync.
 	repeats    repeats
 	audit      audit
 	spares     spares
@@ -95,7 +99,7 @@ func New(opts Options, l *log.Log) *Keeper {
 		Options: opts, log: l, started: sample.Now(),
 		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
-	k.unkept, k.repeats = map[int]time.Time{}, repeats{}
+	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
 	k.openedAt = l.Last()
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)

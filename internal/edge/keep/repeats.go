@@ -14,7 +14,12 @@ const repeatsFor = 30 * sample.Second
 
 // repeats is the batches that are logged here and were never acknowledged, with their stamps. While an edge can find
 // no second disk, gateways send all of those again every few seconds. Each is logged once in repeatsFor.
-type repeats map[content]log.Stamp
+type repeats struct {
+	stamps map[content]log.Stamp
+	swept  sample.Time
+}
+
+func newRepeats() repeats { return repeats{stamps: map[content]log.Stamp{}} }
 
 // content tells one batch from another, whoever took it and when.
 type content struct {
@@ -35,13 +40,21 @@ func contentOf(e *log.Entry) content {
 	return content{e.Turbine, e.Kinds, e.Span, e.Before, maphash.Bytes(contentSeed, e.Data)}
 }
 
-func (r repeats) add(c content, stamp log.Stamp) {
-	if c != (content{}) {
-		r[c] = stamp
+func (r *repeats) add(c content, stamp log.Stamp) {
+	if c == (content{}) {
+		return
 	}
+	if now := sample.Time(stamp); now-r.swept > repeatsFor {
+		r.swept = now
+		maps.DeleteFunc(r.stamps, func(_ content, old log.Stamp) bool { return sample.Time(old) < now-repeatsFor })
+	}
+	r.stamps[c] = stamp
 }
 
-// forget drops the batches that were logged too long ago.
-func (r repeats) forget(before sample.Time) {
-	maps.DeleteFunc(r, func(_ content, stamp log.Stamp) bool { return sample.Time(stamp) < before })
+// find returns zero unless a batch is remembered.
+func (r *repeats) find(c content) log.Stamp {
+	if stamp, ok := r.stamps[c]; ok && sample.Time(stamp) >= sample.Now()-repeatsFor {
+		return stamp
+	}
+	return 0
 }

@@ -67,74 +67,89 @@ func (k *Keeper) awaitDisks(ctx context.Context, request secureRequest) error {
 	if k.hasUnkept(request) {
 		return errUnkept
 	}
-	awaited := func(h *held) bool { return h.primary && request.covers(h.turbine) }
 	k.mu.Lock()
-	var entries []*held
-	for _, h := range k.unsafe {
-		if awaited(h) {
-			entries = append(entries, h)
+	outcomes := make(chan bool, len(k.unsettled))
+	var turbines []int
+	for turbine, entries := range k.unsettled {
+		if entries.own.Len() > 0 && request.covers(turbine) {
+			entries.await(func(kept bool) { outcomes <- kept })
+			turbines = append(turbines, turbine)
 		}
 	}
-	done := make(chan struct{})
-	waiter := afterAll(len(entries), func() { close(done) })
-	for _, h := range entries {
-		h.waiters = append(h.waiters, waiter)
-	}
-	standbys := k.standbysOf(awaited)
 	k.mu.Unlock()
-	if len(entries) == 0 {
-		return nil
-	}
-	if request.Hurry {
+	if request.Hurry && len(turbines) > 0 {
 		k.log.Hurry()
-		k.hurryStandbys(standbys)
+		k.hurryStandbys(k.standbysOf(turbines))
 	}
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-done:
-	}
-	if slices.ContainsFunc(entries, func(h *held) bool { return !h.safe }) {
-		return errUnkept
+	for range turbines {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case kept := <-outcomes:
+			if !kept {
+				return errUnkept
+			}
+		}
 	}
 	return nil
 }
 
-// HurrySync returns nil if two disks have a group's entries in a span, or if this edge's has stalled or they have
-// found no second. Otherwise it asks for syncs at once, and returns a channel that is closed when it is worth asking again.
-func (k *Keeper) HurrySync(g sample.Group, span sample.Span) <-chan struct{} {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	synced := k.log.Synced()
-	awaited := func(h *held) bool {
-		isGivenUp := h.abandoned && h.stamp <= synced
-		return !isGivenUp && h.turbine == g.Turbine && h.kinds.Has(g.Kind) && !h.span.Clip(span).Empty()
-	}
-	if !slices.ContainsFunc(k.unsafe, awaited) || k.log.Stalled() {
-		return nil
-	}
-	k.hurryStandbys(k.standbysOf(awaited))
-	return k.hurrySync()
-}
-
-// standbysOf lists the edges that have yet to acknowledge copies of some entries. The caller holds k.mu.
-func (k *Keeper) standbysOf(awaited func(*held) bool) (standbys []string) {
-	for _, t := range k.tickets {
-		if t.held != nil && awaited(t.held) && !slices.Contains(standbys, t.to) {
-			standbys = append(standbys, t.to)
+// standbysOf lists the edges to which this one copies some turbines' entries.
+func (k *Keeper) standbysOf(turbines []int) (standbys []string) {
+	table := k.table.Load()
+	for _, turbine := range turbines {
+		for _, lane := range table.Lanes[turbine] {
+			if lane.Primary == k.Self {
+				standbys = append(standbys, lane.Standby)
+			}
 		}
 	}
 	return standbys
 }
 
+// HurrySync returns nil if two disks have a group's entries in a span, or if this edge's has stalled or they have
+// found no second. Otherwise it returns a channel that is closed when the last of them has settled. The first time
+// that an entry is asked for, both its disks are told to sync at once.
+func (k *Keeper) HurrySync(g sample.Group, span sample.Span) (settled <-chan struct{}) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	entries := k.unsettled[g.Turbine]
+	if entries == nil || k.log.Stalled() {
+		return nil
+	}
+	var standbys []string
+	for h := range entries.all() {
+		if !h.kinds.Has(g.Kind) || h.span.Clip(span).Empty() {
+			continue
+		}
+		if h.settled == nil {
+			h.settled, standbys = make(chan struct{}), append(standbys, h.standby)
+			k.log.Hurry()
+		}
+		settled = h.settled
+	}
+	k.hurryStandbys(standbys)
+	return settled
+}
+
+// noteCopySent hurries the standby of an entry that was asked for before its copy had left.
+func (k *Keeper) noteCopySent(h *held, standby string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	h.standby = standby
+	if h.settled != nil {
+		k.hurryStandbys([]string{standby})
+	}
+}
+
 func (k *Keeper) hurryStandbys(standbys []string) {
-	for _, edge := range standbys {
+	slices.Sort(standbys)
+	for _, edge := range slices.Compact(standbys) {
 		k.Mesh.Send(edge, mesh.KeepHurry, mesh.Now, func(dst []byte) []byte { return dst })
 	}
 }
 
-// hurrySync asks for a sync at once, and returns a channel that is closed after the next one, or when an entry has become safe.
-// The caller holds k.mu.
+// hurrySync asks for a sync at once, and returns a channel that is closed after the next one. The caller holds k.mu.
 func (k *Keeper) hurrySync() <-chan struct{} {
 	if k.nextSync == nil {
 		k.nextSync = make(chan struct{})

@@ -102,6 +102,7 @@ func (k *Keeper) issue(t *ticket) {
 	number := k.lastTicket
 	k.tickets[number] = t
 	to := k.address(t)
+	k.resending.schedule(number, t)
 	k.mu.Unlock()
 	k.send(number, t, to)
 }
@@ -119,6 +120,7 @@ func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
 func (k *Keeper) address(t *ticket) string {
 	t.to, t.tenure = k.receiver(t)
 	t.generation, t.sent, t.reminded = k.Mesh.Generation(t.to), time.Now(), false
+	k.resending.noteSent(t)
 	return t.to
 }
 
@@ -132,6 +134,7 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 			dst = le.AppendUint64(dst, t.held.placedAt)
 			return t.entry.Append(dst)
 		})
+		k.noteCopySent(t.held, to)
 	case to == k.Self:
 		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil)
 	default:
@@ -153,7 +156,6 @@ func (k *Keeper) receiveAck(_ string, body []byte) {
 	for ; len(body) >= 8; body = body[8:] {
 		answers = k.acknowledged(le.Uint64(body), answers)
 	}
-	answers = k.settle(answers)
 	k.mu.Unlock()
 	k.answer(answers)
 }
@@ -166,6 +168,7 @@ func (k *Keeper) acknowledged(number uint64, answers []answer) []answer {
 	case t == nil:
 	case t.held != nil:
 		t.held.copied = true
+		answers = k.settle(t.held, answers)
 	default:
 		answers = append(answers, answer{call: t.kept})
 		if t.entry.Form == log.Field {
