@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ type queue struct {
 	mu      sync.Mutex
 	pushes  []push
 	markers []source.Marker
+	// worked, if not nil, is closed when the tasks have worked through what is now queued.
+	worked chan struct{}
 }
 
 // reader is one input of one task.
@@ -103,8 +106,8 @@ func (r *Runner) runQueue(q *queue) {
 		clear(pushes)
 		q.mu.Lock()
 		pushes, q.pushes = q.pushes, pushes[:0]
-		markers := q.markers
-		q.markers = nil
+		markers, worked := q.markers, q.worked
+		q.markers, q.worked = nil, nil
 		q.mu.Unlock()
 
 		fed = r.deliver(pushes, *q.readers.Load(), fed[:0])
@@ -115,7 +118,30 @@ func (r *Runner) runQueue(q *queue) {
 			t.mu.Unlock()
 		}
 		r.sealer.see(markers)
+		if worked != nil {
+			close(worked)
+		}
 	}
+}
+
+// AwaitPushes returns when the tasks have worked through all that has been pushed so far, or ctx ends.
+func (r *Runner) AwaitPushes(ctx context.Context) {
+	for _, worked := range [...]<-chan struct{}{r.light.whenWorked(), r.heavy.whenWorked()} {
+		select {
+		case <-worked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (q *queue) whenWorked() <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.worked == nil {
+		q.worked = make(chan struct{})
+	}
+	chans.Signal(q.wake)
+	return q.worked
 }
 
 // deliver feeds pushes to their tasks, and adds those to a list.

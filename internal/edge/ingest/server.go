@@ -31,6 +31,8 @@ const (
 	statusGrid     = 100 * time.Millisecond
 	// patience is for a handshake, a write, and a gateway that has gone quiet.
 	patience = 30 * time.Second
+	// turnPatience is the longest that a batch waits at the gate. A gateway leaves after 3 s with no acknowledgement.
+	turnPatience = 1500 * time.Millisecond
 	// complainEvery spaces the errors about unknown sensors.
 	complainEvery  = 10 * sample.Second
 	maxConnections = 4096
@@ -46,6 +48,8 @@ type Options struct {
 	Log         *slog.Logger
 	// Stalls, if set, is watched by the caller.
 	Stalls *Stalls
+	// Gate, if set, is run by the caller.
+	Gate *Gate
 }
 
 // Serve speaks the batch protocol on a listener until ctx ends. Then it closes the
@@ -67,7 +71,7 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 			return
 		}
 		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1)}
-		g.window.room = make(chan struct{}, 1)
+		g.window.room, g.window.place = make(chan struct{}, 1), options.Gate.NewPlace()
 		if err := g.authenticate(ctx, config); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 				options.Counters.Refuse(records.Refused{Protocol: protocol, Reason: "handshake"}, 1, err.Error())
@@ -249,19 +253,12 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		return err
 	}
 	now := sample.Now()
-	came := g.Stalls.batchCame(b.Span, sample.At(g.started), now)
 	stray, refusal := g.checker.check(&b, now)
 	if refusal != nil {
 		refusal.Batch = g.batches
 		return refusal
 	}
-	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, g.kinds) }
-	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
-		return sinkError(err)
-	}
-	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
-	keeping, kept := g.window.add(ctx, b.Span, len(body))
-	if err := g.sink.Add(keeping, g.name, e, kept); err != nil {
+	if err := g.handOn(ctx, &b); err != nil {
 		return sinkError(err)
 	}
 	if stray != nil {
@@ -273,6 +270,24 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		}
 	}
 	return nil
+}
+
+// handOn gives the farm a batch, once that has room for it.
+func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
+	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, g.kinds) }
+	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
+		return err
+	}
+	if b.Span.To <= sample.Now()-backlogAge {
+		turn, cancel := context.WithTimeout(ctx, turnPatience)
+		_ = g.window.place.Enter(turn) // It then goes without one.
+		cancel()
+	}
+	came := g.Stalls.batchCame(b.Span, sample.At(g.started), sample.Now())
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
+	defer g.window.place.Leave(e)
+	keeping, kept := g.window.add(ctx, b.Span, len(e.Data))
+	return g.sink.Add(keeping, g.name, e, kept)
 }
 
 func sinkError(err error) error {

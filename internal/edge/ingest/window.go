@@ -14,7 +14,6 @@ const (
 	// A replay may run replayBytes ahead of its acknowledgements. Without that, a farm's replays fill every
 	// queue, the acknowledgements come too late, and the gateways move and start again.
 	replayBytes = 512 << 10
-	replayAge   = 2 * sample.Second
 	// Slow disks need more under way, or a replay would never gain on the clock. So it may also run ahead
 	// by half as much time again as its last acknowledgement took, up to longestLead.
 	longestLead = 10 * sample.Second
@@ -31,7 +30,8 @@ const (
 // An edge that is alone can keep nothing, and must still hear its gateways for as long as that lasts. So the window
 // lapses: it forgets its batches, takes more, and acknowledges none. Once one is kept, the gateway must start again.
 type window struct {
-	room chan struct{}
+	room  chan struct{}
+	place *Place
 
 	mu      sync.Mutex
 	acked   int
@@ -57,7 +57,7 @@ type unacked struct {
 func (w *window) add(connection context.Context, span sample.Span, bytes int) (keeping context.Context, kept func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.bytes > maxUnacked || len(w.waiting) > 0 && time.Since(w.moved) > keepPatience {
+	if w.cost() > maxUnacked || len(w.waiting) > 0 && time.Since(w.moved) > keepPatience {
 		w.forget()
 		w.keeping, w.waiting, w.bytes, w.lapsed = nil, nil, 0, true
 	}
@@ -83,6 +83,9 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 		chans.Signal(w.room)
 	}
 }
+
+// cost is the size of the batches that wait, in which small ones count for more than their bytes.
+func (w *window) cost() int { return w.bytes + len(w.waiting)*entryCost }
 
 func (w *window) ackedCount() int {
 	w.mu.Lock()
@@ -129,21 +132,25 @@ func (w *window) ackedThrough() sample.Time {
 func (w *window) hasRoom(span sample.Span) (bool, time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.lapsed || w.bytes < replayBytes || span.To-w.waiting[0].span.From <= w.lead, time.Since(w.moved)
+	return w.lapsed || w.cost() < replayBytes || span.To-w.waiting[0].span.From <= w.lead, time.Since(w.moved)
 }
 
 // admit slows a replay to the pace of the farm. A live batch never waits. Nor does a replay that can't be kept,
 // since the rules must still hear what follows it. A farm that is only slow is given no more than it has taken.
 func (w *window) admit(ctx context.Context, span sample.Span, canKeep func() bool) error {
-	for span.To <= sample.Now()-replayAge {
+	for span.To <= sample.Now()-backlogAge {
 		hasRoom, still := w.hasRoom(span)
 		if hasRoom || still > keepPatience || still >= replayPatience && !canKeep() {
 			return nil
 		}
-		select {
-		case <-w.room:
-		case <-time.After(replayPatience - still%replayPatience):
-		case <-ctx.Done():
+		w.place.hold(func() {
+			select {
+			case <-w.room:
+			case <-time.After(replayPatience - still%replayPatience):
+			case <-ctx.Done():
+			}
+		})
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

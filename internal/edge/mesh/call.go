@@ -24,6 +24,7 @@ type Method[Request, Reply any] struct {
 	mesh   *Mesh
 	kind   Kind
 	answer func(context.Context, Request) (Reply, error)
+	lane   int // That its requests take.
 }
 
 type outcome[Reply any] struct {
@@ -46,7 +47,13 @@ func NewMethod[Request, Reply any](m *Mesh, kind Kind, answer func(context.Conte
 		}
 		return records.Marshal(out)
 	}
-	return &Method[Request, Reply]{m, kind, answer}
+	return &Method[Request, Reply]{m, kind, answer, 1}
+}
+
+// BehindMessages has each request wait its turn among the messages to its edge, and returns the method.
+func (method *Method[Request, Reply]) BehindMessages() *Method[Request, Reply] {
+	method.lane = 0
+	return method
 }
 
 // Call asks one edge, which may be this one.
@@ -55,7 +62,7 @@ func (method *Method[Request, Reply]) Call(ctx context.Context, to string, reque
 		return method.answer(ctx, request)
 	}
 	var out outcome[Reply]
-	body, err := method.mesh.call(ctx, to, method.kind, records.Marshal(request))
+	body, err := method.mesh.call(ctx, to, method.lane, method.kind, records.Marshal(request))
 	if err == nil {
 		err = records.Unmarshal(body, &out)
 	}
@@ -68,7 +75,7 @@ func (method *Method[Request, Reply]) Call(ctx context.Context, to string, reque
 	return out.Reply, err
 }
 
-func (m *Mesh) call(ctx context.Context, to string, kind Kind, request []byte) ([]byte, error) {
+func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request []byte) ([]byte, error) {
 	p := (*m.peers.Load())[to]
 	if p == nil {
 		return nil, ErrUnreachable
@@ -81,7 +88,7 @@ func (m *Mesh) call(ctx context.Context, to string, kind Kind, request []byte) (
 	if !p.reachable.Load() {
 		return nil, ErrUnreachable
 	}
-	p.lanes[1].add(kindRequest, Now, func(dst []byte) []byte {
+	p.lanes[lane].add(kindRequest, Now, func(dst []byte) []byte {
 		return append(append(binary.LittleEndian.AppendUint64(dst, number), byte(kind)), request...)
 	})
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -56,6 +56,8 @@ type Options struct {
 	Credentials *trust.Credentials
 	Counters    *ingest.Counters
 	Log         *slog.Logger
+	// Gate, if set, is run by the caller.
+	Gate *ingest.Gate
 }
 
 // Inputs is what an edge's field protocols share.

@@ -50,6 +50,7 @@ type Write struct {
 	untimed  sample.Time     // The time for samples that have none.
 	message  *Message        // The one at hand, if it has a name.
 	sender   *Sender         // Its connection, if that outlasts it.
+	place    *ingest.Place   // Its connection's at the gate, if it has entered that.
 	refusing bool            // What is being added has been refused.
 	// superseded is the sensors of a will whose values are left out.
 	superseded []turbineSensor

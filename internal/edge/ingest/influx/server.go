@@ -15,10 +15,12 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -30,6 +32,10 @@ const (
 	maxConnections = 1024
 	// patience bounds the wait for a request's body, and for memory to hold it.
 	patience = 10 * time.Second
+	// turnPatience bounds a backlog's wait at the gate. It is under the 5 s that clients commonly allow.
+	turnPatience = 4 * time.Second
+	// textPerByte is about how much of a body makes one byte of an entry.
+	textPerByte = 4
 	// problemsShown bounds the refusals that one answer describes.
 	problemsShown = 5
 
@@ -42,7 +48,7 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 		Handler: newHandler(inputs), ReadTimeout: patience, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(inputs.Log.Handler(), slog.LevelInfo),
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, connectedKey{}, sample.Now())
+			return context.WithValue(ctx, connectionKey{}, &connection{made: sample.Now()})
 		},
 	}
 	defer inputs.Stalls.Watch(ctx)()
@@ -52,8 +58,16 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 	}
 }
 
-// connectedKey is for when a request's connection was made.
-type connectedKey struct{}
+// connectionKey is for a request's *connection.
+type connectionKey struct{}
+
+type connection struct {
+	made sample.Time
+	// place is nil before the first write, and while one is using it.
+	place atomic.Pointer[ingest.Place]
+}
+
+var errBusy = errors.New("the farm is behind, and had no room for this backlog in time: send it again")
 
 type handler struct {
 	inputs *field.Inputs
@@ -125,7 +139,14 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, who, why)
 		return
 	}
-	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point))
+	conn := r.Context().Value(connectionKey{}).(*connection)
+	place := conn.place.Swap(nil)
+	if place == nil {
+		place = h.inputs.Gate.NewPlace()
+		place.Expect(room.body.Len() / textPerByte)
+	}
+	defer conn.place.Store(place)
+	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point), conn.made, place)
 	switch {
 	case err != nil:
 		answerError(w, http.StatusServiceUnavailable, err.Error())
@@ -142,12 +163,14 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 }
 
 // commit returns when two disks have all of a body that was not refused.
-func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines) (problems []field.Problem, refused int, err error) {
-	connected, _ := ctx.Value(connectedKey{}).(sample.Time)
+func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines, connected sample.Time, place *ingest.Place) (problems []field.Problem, refused int, err error) {
+	turn, cancel := context.WithTimeoutCause(ctx, turnPatience, errBusy)
+	defer cancel()
 	var waits []func() error
 	for more := true; more; {
 		var write *field.Write
-		write, err = h.inputs.NewWrite(protocol, who)
+		write, err = field.InTurn(turn, place, func() (*field.Write, error) { return h.inputs.NewWrite(protocol, who) })
+		turn = ctx // To refuse the rest of a body would only have all of it sent again.
 		if err != nil {
 			h.inputs.Refused(protocol, who.Name, field.NotReady, 1, err.Error())
 			break

@@ -10,11 +10,14 @@ import (
 
 	v5 "github.com/eclipse/paho.golang/packets"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 )
 
 const (
 	// One commit takes the packets that came since the last began, up to these limits.
-	maxGroup, maxGroupBytes = 1024, 1 << 20
+	maxGroup, maxGroupBytes = 1024, 128 << 10
 	// After a small commit the next waits a moment, so that a stream of small messages doesn't
 	// make a log entry of each.
 	smallGroupBytes, gatherFor = 16 << 10, 10 * time.Millisecond
@@ -38,7 +41,11 @@ type connection struct {
 	groups  chan group
 	commits chan commit
 	room    *semaphore.Weighted // Of maxCommitBytes.
-	handed  chan struct{}       // Closed once the last commit has begun.
+	place   *ingest.Place
+	// inUse ends at a takeover. What is left to read then waits for no turn, since it has only lastWords.
+	inUse  context.Context
+	endUse context.CancelFunc
+	handed chan struct{} // Closed once the last commit has begun.
 
 	mu    sync.Mutex
 	endBy time.Time // Set by a takeover.
@@ -63,12 +70,14 @@ func newConnection(s *session) *connection {
 	s.hungUp = make(chan struct{})
 	return &connection{
 		session: s, groups: make(chan group, 1), commits: make(chan commit, maxCommits),
-		room: semaphore.NewWeighted(maxCommitBytes), handed: make(chan struct{}),
+		room: semaphore.NewWeighted(maxCommitBytes), handed: make(chan struct{}), place: s.inputs.Gate.NewPlace(),
 	}
 }
 
 // serve starts with the CONNACK. It returns why the connection ended, or nil if the client said goodbye.
 func (c *connection) serve(ctx context.Context, connected *clients, accepted packet) error {
+	c.inUse, c.endUse = context.WithCancel(ctx)
+	defer c.endUse()
 	id := clientID{c.who.Name, c.hello.clientID}
 	connected.enter(id, c)
 	defer connected.leave(id, c)
@@ -152,6 +161,7 @@ func (c *connection) takeOver() {
 	c.endBy = time.Now().Add(lastWords)
 	c.mu.Unlock()
 	c.setReadDeadline()
+	c.endUse()
 	<-c.handed
 }
 
@@ -200,7 +210,10 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 		if err := c.room.Acquire(ctx, size); err != nil {
 			return err
 		}
-		w, err := c.begin()
+		w, err := field.InTurn(c.inUse, c.place, c.begin)
+		if errors.Is(err, context.Canceled) {
+			w, err = c.begin()
+		}
 		if err != nil {
 			return err
 		}

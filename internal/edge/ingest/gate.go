@@ -1,0 +1,215 @@
+package ingest
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// An entry whose samples are all older than backlogAge is part of a backlog.
+	backlogAge = 2 * sample.Second
+	// entryCost is counted for each entry besides its bytes, so that whatever is bounded in bytes is bounded in entries too.
+	entryCost = 512
+	// helpingCost is how much of all backlogs is let in at once, for each processor.
+	helpingCost = 128 << 10
+	// turnCost is how much of its backlog a connection may bring before it waits for another turn.
+	turnCost = 16 << 10
+	// helpingPatience bounds the wait for a helping to be worked off, so that no machine or rule can stop all backlogs.
+	helpingPatience = 400 * time.Millisecond
+)
+
+// Gate gives backlogs the capacity that live samples leave. Those never wait at it.
+//
+// It lets in one helping at a time, and the next when the farm has worked off that and all that was queued before it.
+// So a live sample finds at most one helping of each edge in front of it, however much the gateways have kept.
+// The connections that wait get equal shares of bytes, so that each keeps hearing from its edge.
+//
+// It is safe for concurrent use. A nil Gate lets everything in.
+type Gate struct {
+	helping   int
+	workedOff func(context.Context)
+	wake      chan struct{}
+
+	mu   sync.Mutex
+	line line
+	// served is how much each connection that has always waited has been let bring.
+	served int
+	asked  int
+	inside int             // The connections that have a turn.
+	waited map[*Place]bool // Those that wait, or have lately been held.
+}
+
+// NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
+// been sent by this one, or its context ends.
+func NewGate(processors int, workedOff func(context.Context)) *Gate {
+	return &Gate{helping: max(processors, 2) * helpingCost, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}}
+}
+
+// Run lets in helpings until ctx ends.
+func (g *Gate) Run(ctx context.Context) {
+	for g.await(ctx, g.letIn) {
+		helping, cancel := context.WithTimeout(ctx, helpingPatience)
+		if g.await(helping, func() bool { return g.inside == 0 }) {
+			g.workedOff(helping)
+		}
+		cancel()
+	}
+}
+
+// await calls try under the lock until it succeeds. It reports false if ctx ends first.
+func (g *Gate) await(ctx context.Context, try func() bool) bool {
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		done := try()
+		g.mu.Unlock()
+		if done {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+		case <-g.wake:
+		}
+	}
+	return false
+}
+
+// letIn gives turns to a helping of those that wait, and reports whether any did.
+func (g *Gate) letIn() bool {
+	room := g.helping
+	for room > 0 && len(g.line) > 0 {
+		p := heap.Pop(&g.line).(*Place)
+		room, g.served = room-p.owed, max(g.served, p.rank)
+		p.owed, p.isInside, g.inside = 0, true, g.inside+1
+		chans.Signal(p.turn)
+	}
+	return room < g.helping
+}
+
+// Place is one connection's at a Gate. One goroutine at a time may use it. A nil Place never waits.
+//
+// What a message costs, and whether it is live, is known only once it has been read. So a connection pays for
+// its backlog afterwards, by waiting before its next message.
+type Place struct {
+	gate *Gate
+	turn chan struct{}
+
+	// The gate's mutex guards the rest.
+	owed         int // Since its last turn.
+	rank, number int // The lowest rank goes first, and of those the highest number.
+	index        int // In the line.
+	isInside     bool
+	delay
+}
+
+// NewPlace returns a place for a new connection.
+func (g *Gate) NewPlace() *Place {
+	if g == nil {
+		return nil
+	}
+	return &Place{gate: g, turn: make(chan struct{}, 1), delay: delay{reached: map[int]sample.Time{}}}
+}
+
+// Expect has a connection wait for a turn before its first message, which is of about some size. That is for gateways
+// that connect again whenever an answer is slow, and would else never wait. It goes ahead of all that are waiting,
+// since those that have waited longest are the likeliest to leave before their answer.
+func (p *Place) Expect(bytes int) {
+	if p != nil {
+		p.gate.mu.Lock()
+		defer p.gate.mu.Unlock()
+		p.owed = bytes
+	}
+}
+
+// Enter returns when the connection may read a message into entries, or with an error if ctx ends first.
+// Call Leave when they have been handed on.
+func (p *Place) Enter(ctx context.Context) error {
+	if p == nil || !p.join() {
+		return nil
+	}
+	var err error
+	select {
+	case <-p.turn:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p.endWait()
+	if p.isInside {
+		chans.Drain(p.turn)
+		return nil
+	}
+	heap.Remove(&g.line, p.index)
+	return err
+}
+
+// join reports whether the connection has to wait.
+func (p *Place) join() bool {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p.owed < turnCost {
+		return false
+	}
+	g.asked++
+	p.number = g.asked
+	p.beginWait()
+	heap.Push(&g.line, p)
+	chans.Signal(g.wake)
+	return true
+}
+
+// Leave ends a turn, and takes the entries that a message came to.
+func (p *Place) Leave(entries ...log.Entry) {
+	if p == nil {
+		return
+	}
+	g, live := p.gate, sample.Now()-backlogAge
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := range entries {
+		e := &entries[i]
+		if e.Span.To > live {
+			delete(p.reached, e.Turbine)
+			continue
+		}
+		cost := len(e.Data) + entryCost
+		p.owed, p.rank, p.reached[e.Turbine] = p.owed+cost, max(p.rank, g.served)+cost, e.Span.To
+	}
+	if p.isInside {
+		p.isInside, g.inside = false, g.inside-1
+		chans.Signal(g.wake)
+	}
+}
+
+// line is a heap of the places that wait.
+type line []*Place
+
+func (l line) Len() int { return len(l) }
+
+func (l line) Less(i, j int) bool {
+	return l[i].rank < l[j].rank || l[i].rank == l[j].rank && l[i].number > l[j].number
+}
+
+func (l line) Swap(i, j int) {
+	l[i], l[j] = l[j], l[i]
+	l[i].index, l[j].index = i, j
+}
+
+func (l *line) Push(place any) {
+	place.(*Place).index = len(*l)
+	*l = append(*l, place.(*Place))
+}
+
+func (l *line) Pop() any {
+	last := (*l)[len(*l)-1]
+	*l = (*l)[:len(*l)-1]
+	return last
+}
