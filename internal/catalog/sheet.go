@@ -145,7 +145,11 @@ func (s *sheet) names(column string, count float64) []string {
 	byComma := splitAt(text, ",")
 	switch {
 	case strings.Contains(text, ";") || len(byComma) < 2 || count == 1:
-		return splitAt(text, ";")
+		names := splitNames(text)
+		if column == "tags" && count == 0 && mayCutANodeID(names) {
+			s.fault(column, "%.40q could be one OPC UA node id or %d tags: if they are several, give the count", text, len(names))
+		}
+		return names
 	case float64(len(byComma)) != count:
 		s.fault(column, "%.40q could be one name or %d: part several with ';', and end a single one that holds a comma with ';'", text, len(byComma))
 	}

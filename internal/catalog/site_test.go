@@ -169,3 +169,23 @@ func TestATypedNameIsNeverTakenForAnotherTurbine(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIDIsOneTag(t *testing.T) {
+	for row, want := range map[string]string{
+		`,ns=2;s=WTUR.W`: "ns=2;s=WTUR.W", `1,ns=2;s=WTUR.W`: "ns=2;s=WTUR.W", `,ns=2;s=A; ns=2;i=7;i=2258`: "ns=2;s=A|ns=2;i=7|i=2258",
+		`,svr=1;nsu=urn:site:plc;s=W`: "svr=1;nsu=urn:site:plc;s=W", `,"ns=3;s=DB10,REAL4"`: "ns=3;s=DB10,REAL4", `,NS=2; s=W`: "NS=2;s=W",
+		`,"ns=2;s=A, ns=2;s=B"`: "ns=2;s=A|ns=2;s=B", `2,ns=2;s=A;B`: "ns=2;s=A|B", `,ns=2;s=A;B`: "",
+	} {
+		c, err := Import(nil, strings.NewReader("name,unit,hz,count,tags\npower,kW,1,"+row), strings.NewReader(oneTurbine))
+		if err != nil {
+			if want != "" || !strings.Contains(err.Error(), "give the count") {
+				t.Errorf("%s: %v", row, err)
+			}
+			continue
+		}
+		if got := strings.Join(c.Kinds[0].Tags, "|"); got != want {
+			t.Errorf("%s: got %s", row, got)
+		}
+		survivesItsSheets(t, c)
+	}
+}

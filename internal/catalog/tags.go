@@ -1,10 +1,42 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
+
+// An OPC UA node id, such as ns=2;s=WTUR.W, has a semicolon after its server and after its namespace.
+var (
+	nodeIDPrefix   = regexp.MustCompile(`(?i)^((svr|ns)=\d+|(svu|nsu)=.+)$`)
+	nodeID         = regexp.MustCompile(`(?i)(^|;)[isgb]=`)
+	commaAtAPrefix = regexp.MustCompile(`(?i), ?((svr|ns|svu|nsu)=)`)
+)
+
+// splitNames parts a list of tags at its semicolons, and keeps each node id whole.
+func splitNames(text string) (names []string) {
+	goesOn := false
+	for _, item := range splitAt(commaAtAPrefix.ReplaceAllString(text, ";$1"), ";") {
+		if goesOn {
+			names[len(names)-1] += ";" + item
+		} else {
+			names = append(names, item)
+		}
+		goesOn = nodeIDPrefix.MatchString(item)
+	}
+	return names
+}
+
+// mayCutANodeID reports whether a node id is followed by a name that is none, and so may be the rest of it.
+func mayCutANodeID(names []string) bool {
+	for i := 1; i < len(names); i++ {
+		if nodeID.MatchString(names[i-1]) && !nodeID.MatchString(names[i]) {
+			return true
+		}
+	}
+	return false
+}
 
 // movedTags reports each tag that has gone from one sensor to another that was there before. Samples are
 // kept by a sensor's place, so the tag would take on the other's past, and its value until it next reports.

@@ -63,8 +63,8 @@ func (k *Kind) faults() []string {
 	}
 	for _, tag := range slices.Concat(k.Aliases, k.Tags) {
 		out = append(out, textFault("tag", tag))
-		if strings.Contains(tag, ";") {
-			out = append(out, fmt.Sprintf("the tag %q holds a semicolon", tag))
+		if strings.Contains(tag, ";") && !slices.Equal(splitNames(tag), []string{tag}) {
+			out = append(out, fmt.Sprintf("the tag %q holds a semicolon, other than after the namespace of an OPC UA node id", tag))
 		}
 	}
 	for _, name := range k.Former {
