@@ -252,19 +252,19 @@ func (s *step) clear() {
 		s.plan.Clear = plan.Clear{For: s.hold()}
 	default:
 		sideAt := s.since(from)
-		x, at := s.limit(&s.value)
-		s.plan.Clear = plan.Clear{Check: plan.Check(how), Limit: x}
+		level := s.rawLimit(&s.value)
+		s.plan.Clear = plan.Clear{Check: plan.Check(how), Limit: s.convert(level, &s.value)}
 		if s.accept("for") {
 			s.plan.Clear.For = s.hold()
 		}
 		s.finish(holdWords)
-		s.checkClearLevel(sideAt, at)
+		s.checkClearLevel(sideAt, level)
 	}
 	s.finish(noWords)
 }
 
 // checkClearLevel refuses a level at which a value could be both alerting and clear.
-func (s *step) checkClearLevel(sideAt, limitAt span) {
+func (s *step) checkClearLevel(sideAt span, level limit) {
 	v, c := &s.value, s.plan.Clear
 	limited := false
 	for _, t := range s.plan.Tests {
@@ -279,21 +279,24 @@ func (s *step) checkClearLevel(sideAt, limitAt span) {
 		}
 		limited = true
 		if side := map[plan.Check]string{plan.Above: "less", plan.Below: "more"}[t.Check]; c.Limit != x && (c.Limit > x) == (t.Check == plan.Above) {
+			s.refuseBareClearLevel(level, t)
 			gap := math.Abs(c.Limit - x)
 			if x != 0 {
 				gap = min(gap, rounded(math.Abs(x)/10, 1))
 			}
 			gap = math.Copysign(gap, c.Limit-x)
 			better := v.write(rounded(x-gap, 10))
-			s.stop(limitAt, better, "At %s this would be both alerting and clear. Choose a clearing level of %s or %s, such as 'clear %s %s'.",
+			p := s.problem(level.at, better, "At %s this would be both alerting and clear. Choose a clearing level of %s or %s, such as 'clear %s %s'.",
 				v.write(rounded(x+gap/2, 10)), v.write(x), side, c.Check, better)
+			p.isExample = true
+			panic(p)
 		}
 	}
 	if !limited {
 		s.stop(s.span(), noFix, "This alert has no limit, so it has no clearing level. Use 'clear after' and a time, or 'clear manually'.")
 	}
 	if c.Check == plan.Below && c.Limit <= v.reach.low || c.Check == plan.Above && c.Limit >= v.reach.high {
-		s.ask(limitAt, noFix, "%s is never %s %s, so the alert would never clear. Is that what you meant?", capital(v.subject), c.Check, v.write(c.Limit))
+		s.ask(level.at, noFix, "%s is never %s %s, so the alert would never clear. Is that what you meant?", capital(v.subject), c.Check, v.write(c.Limit))
 	}
 }
 

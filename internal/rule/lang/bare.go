@@ -72,7 +72,8 @@ func (s *step) questionBare(l, beside *typedLimit) {
 	s.ask(l.at, fix, "With no unit, this is %s, but another limit is in %s. %s", own.write(l.x), other, question)
 }
 
-// mayBeFahrenheit reports whether an upper limit with no scale is so far above a sensor's usual Celsius that it suits it in Fahrenheit too.
+// mayBeFahrenheit reports whether an upper limit with no scale is so far above a sensor's usual Celsius
+// that in Fahrenheit it would still be in the top quarter of that range, or above it.
 func (s *step) mayBeFahrenheit(t plan.Test, at span) bool {
 	v := &s.value
 	isBare := slices.ContainsFunc(s.bare, func(bare typedLimit) bool { return bare.at == at })
@@ -80,5 +81,20 @@ func (s *step) mayBeFahrenheit(t plan.Test, at span) bool {
 		return false
 	}
 	scale, shift := v.conversion(unitOf("°F"))
-	return scale < 1 && shift < 0 && v.suits(plan.Above, t.High*scale+shift)
+	meant := t.High*scale + shift
+	return scale < 1 && shift < 0 && t.High > v.usual.high && meant >= v.usual.high-v.usual.width()/4 && meant < v.reach.high
+}
+
+// refuseBareClearLevel stops at a clearing level with no unit, if it would be right in the unit of its test's limit.
+func (s *step) refuseBareClearLevel(level limit, t plan.Test) {
+	v := &s.value
+	i := slices.IndexFunc(s.converted, func(c typedLimit) bool { return c.x == limitOf(t) && c.on.subject == v.subject })
+	if i < 0 || level.hasUnit && !level.scaleless {
+		return
+	}
+	other := measure{unit: s.converted[i].unit, per: level.per}
+	if scale, shift := v.conversion(other.unit); !trips(t, rounded(level.x*scale+shift, exactDigits)) {
+		s.stop(level.at, other.write(level.x), "With no unit, this is %s, which is beyond the alert's limit of %s. Did you mean %s?",
+			v.write(s.plan.Clear.Limit), v.write(limitOf(t)), other.write(level.x))
+	}
 }

@@ -125,6 +125,7 @@ func (c *checker) compile() {
 	c.plan.Clear, c.plan.Unit = defaultClear, c.value.String()
 	each((*step).clear, "clear")
 	c.questionGates()
+	c.questionAbsentSensors()
 	c.relate()
 	c.checkLimits()
 }
@@ -217,6 +218,20 @@ func (c *checker) findWatched() {
 	}
 	if len(c.watched) == 0 {
 		c.stop(c.readAt, noFix, "None of the turbines that this rule watches has %s.", c.value.subject)
+	}
+}
+
+// questionAbsentSensors asks about a condition that no watched turbine could give a value for.
+func (c *checker) questionAbsentSensors() {
+	for _, g := range c.plan.While {
+		found := false
+		c.eachWatched(func(_ int, t *catalog.Turbine) {
+			found = found || slices.ContainsFunc(g.Sensors, func(s plan.Sensors) bool { return c.cat.Has(t, s.Kind) })
+		})
+		if !found {
+			c.ask(c.whileAt, noFix, "None of the turbines that this rule watches has %s, so it would never check anything. %s", c.valueOf(g.Sensors).subject, asMeant)
+			return
+		}
 	}
 }
 

@@ -61,6 +61,8 @@ type Problem struct {
 	Line    int    `json:"line"`          // From 1.
 	Column  int    `json:"column"`        // From 1, in characters.
 	Fix     string `json:"fix,omitempty"` // The whole rule, corrected. It is never one that Check refuses.
+
+	isExample bool // Fix has a number that nobody typed, so it is never made part of another problem's.
 }
 
 // Live gives current values, so that Check can say how many turbines a rule would
@@ -105,7 +107,7 @@ func finishFix(fix string, names *index) (finished, further string) {
 		if next.Outcome != Stop {
 			return fix, further
 		}
-		if next.Problem.Fix == "" {
+		if next.Problem.Fix == "" || next.Problem.isExample {
 			return "", " After that, there is more to put right: " + aboutOffer.ReplaceAllString(next.Message, "")
 		}
 		if further == "" {

@@ -2,6 +2,7 @@ package lang
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -117,11 +118,25 @@ func (s *step) rawLimit(v *value) limit {
 	if v.symbol == "" {
 		s.accept("turbines", "turbine", "sensors", "sensor", "counts")
 	}
+	s.refuseMisspeltUnit(v)
 	if t := s.look(0); n == 0 && t.kind == word && t.start == l.digits.end && !slices.Contains(pipeStandIns, t.text) {
 		s.stop(t.span, noFix, "I don't know the unit '%s'. %s", s.typed(t.span), v.measuredIn()+".")
 	}
 	l.at = s.since(from)
 	return l
+}
+
+// refuseMisspeltUnit stops at a word that is nearly the full name of one of a value's units.
+func (s *step) refuseMisspeltUnit(v *value) {
+	const shortestName = 6
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(units)), func(name string) bool {
+		return units[name].quantity != v.quantity || len(name) < shortestName || strings.HasPrefix(name, "deg")
+	})
+	if t := s.look(0); t.kind == word {
+		if near := nearest(t.text, names); near != "" && near != t.text {
+			s.stop(t.span, near, "I don't know the unit '%s'. Did you mean '%s'?", s.typed(t.span), near)
+		}
+	}
 }
 
 // limit reads a limit and returns it in v's unit.

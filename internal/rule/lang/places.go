@@ -289,6 +289,9 @@ func (s *step) only() {
 		s.while()
 		return
 	}
+	if t, ahead := s.look(0), *s; s.head == "only" && nearest(t.text, []string{"while"}) != "" && !s.seesPart(nil) && ahead.namedFarm() == 0 {
+		s.stop(t.span, "while", "I don't know '%s' here. Did you mean 'while'?", s.typed(t.span))
+	}
 	if s.head == "except" && (s.look(0).text == "while" || s.look(0).text == "when") {
 		fix := "only while not"
 		if slices.ContainsFunc(s.tokens[s.at+1:], func(t token) bool { return t.text == "not" || slices.Contains(conditionEnders, t.text) }) {

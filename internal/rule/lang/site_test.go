@@ -216,3 +216,28 @@ wind direction,1,deg,10
 		}
 	}
 }
+
+func TestASensorThatNoWatchedTurbineHasIsQuestioned(t *testing.T) {
+	cat, err := catalog.Import(nil,
+		strings.NewReader("name,unit,hz,models\noil temp,°C,1,\ncooler temp,°C,1,new\nfan speed,rpm,1,old"),
+		strings.NewReader("farm,turbine,model\n1,1,old\n1,2,new"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for only, want := range map[string]Outcome{"only turbine 1": Ask, "only turbine 2": OK, "only farm 1": OK} {
+		r := checked(t, "read oil temp | "+only+" | only while cooler temp above 20 | alert if above 80", cat)
+		if r.Outcome != want || strings.Contains(r.Message, "None of the turbines that this rule watches has cooler temp") != (want == Ask) {
+			t.Errorf("%s: %s: %s", only, r.Outcome, r.Message)
+		}
+	}
+}
+
+func TestARuleReadsANodeID(t *testing.T) {
+	cat, err := catalog.Import(nil, strings.NewReader("name,unit,hz,tags\npower,kW,1,ns=2;s=WTUR.W\nwind,m/s,1,ns=2;s=WMET.V"), strings.NewReader("farm,turbine\n1,1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := checked(t, `read "ns=2;s=WTUR.W" | alert if above 80`, cat); r.Tidy != "read power | alert if above 80 kW" {
+		t.Errorf("%q: %s", r.Tidy, r.Message)
+	}
+}
